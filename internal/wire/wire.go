@@ -1,0 +1,151 @@
+// Package wire writes and reads the sequences of varints that make up
+// check-ins, log entries and snapshots.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// ErrMalformed is what a Reader reports for input that is cut short, runs on
+// past its end, or holds a number out of range.
+var ErrMalformed = errors.New("malformed message")
+
+// Integer is any of the project's numeric types.
+type Integer interface {
+	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Uint appends v, which must not be negative.
+func Uint[T Integer](b []byte, v T) []byte { return binary.AppendUvarint(b, uint64(v)) }
+
+// Int appends v, which may be negative.
+func Int[T Integer](b []byte, v T) []byte { return binary.AppendVarint(b, int64(v)) }
+
+// Fixed appends v in eight bytes, which suits a number with random bits.
+func Fixed[T ~uint64](b []byte, v T) []byte { return binary.BigEndian.AppendUint64(b, uint64(v)) }
+
+// Millis appends d in whole milliseconds, rounded down.
+func Millis(b []byte, d time.Duration) []byte { return Uint(b, max(d, 0).Milliseconds()) }
+
+// Bytes appends p after its length.
+func Bytes[T ~[]byte | ~string](b []byte, p T) []byte { return append(Uint(b, len(p)), p...) }
+
+// Flags appends up to seven booleans as one byte, the first in the lowest bit.
+func Flags(b []byte, flags ...bool) []byte {
+	var bits byte
+	for i, set := range flags {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return append(b, bits)
+}
+
+// A Reader takes values from the front of a message. After the first fault it
+// yields zeros, so a decoder checks once, at the end.
+type Reader struct {
+	rest []byte
+	bad  bool
+}
+
+// NewReader reads b, without copying it.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Uint reads a number written by [Uint].
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// UpTo reads a number written by [Uint], and fails if it is over limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
+	v := r.Uint()
+	if v > limit {
+		r.Fail()
+		return 0
+	}
+	return v
+}
+
+// Int reads a number written by [Int].
+func (r *Reader) Int() int64 {
+	v, n := binary.Varint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Within reads a number written by [Int], and fails if it is beyond ±limit.
+func (r *Reader) Within(limit int64) int64 {
+	v := r.Int()
+	if v > limit || v < -limit {
+		r.Fail()
+		return 0
+	}
+	return v
+}
+
+// Fixed reads a number written by [Fixed].
+func (r *Reader) Fixed() uint64 {
+	if b := r.Take(8); b != nil {
+		return binary.BigEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Millis reads a duration written by [Millis]: at most 2³² ms, or 49 days.
+func (r *Reader) Millis() time.Duration { return time.Duration(r.UpTo(1<<32)) * time.Millisecond }
+
+// Count reads how many items follow. Each takes a byte or more, so a count
+// beyond the message's length fails before anything is allocated for it.
+func (r *Reader) Count() int { return int(r.UpTo(uint64(len(r.rest)))) }
+
+// Bytes reads a string written by [Bytes]. The result points into the message.
+func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+
+// Flags reads a byte written by [Flags]. It ignores bits that it was not
+// asked for, which leaves them free for later use.
+func (r *Reader) Flags(flags ...*bool) {
+	bits := r.UpTo(0x7f)
+	for i, flag := range flags {
+		*flag = bits&(1<<i) != 0
+	}
+}
+
+// Take reads the next n bytes. The result points into the message.
+func (r *Reader) Take(n int) []byte {
+	if n > len(r.rest) {
+		r.Fail()
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// More reports whether anything is left to read.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Fail marks the message as malformed.
+func (r *Reader) Fail() { r.rest, r.bad = nil, true }
+
+// Failed reports whether any read so far has failed.
+func (r *Reader) Failed() bool { return r.bad }
+
+// End returns ErrMalformed unless the whole message was read without a fault.
+func (r *Reader) End() error {
+	if r.bad || r.More() {
+		return ErrMalformed
+	}
+	return nil
+}
