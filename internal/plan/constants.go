@@ -1,0 +1,42 @@
+package plan
+
+import (
+	"time"
+
+	"prearm/internal/unit"
+)
+
+// The frequencies of the product.
+const (
+	Nominal unit.Millihertz = 50_000
+	// Release is the level above which an activation ends, after ReleaseDwell.
+	Release unit.Millihertz = 49_850
+	// Trigger is the level below which an activation begins.
+	Trigger unit.Millihertz = 49_800
+	// Full is where the droop line reaches its whole share.
+	Full unit.Millihertz = 49_500
+)
+
+// The times that a device keeps to, and that the ledger's bounds rely on.
+const (
+	// ReleaseDwell is how long frequency must stay above Release.
+	ReleaseDwell = time.Second
+
+	// RestoreWindow is the longest that load stays off after a response ends.
+	// Spread over it, 105% of the contract comes back at under 2.5% a second.
+	RestoreWindow = 45 * time.Second
+
+	// QuietAfter is how long a device must have read above Release before it
+	// vouches that nobody can still be responding.
+	QuietAfter = ReleaseDwell + RestoreWindow + 4*time.Second
+
+	// RequestLife is the longest that a device resends one request. A lease
+	// counts from the first send, so an old request would earn a stale plan.
+	RequestLife = 10 * time.Second
+)
+
+// DriftPPM bounds how fast or slow any monotonic clock runs.
+const DriftPPM = 500
+
+// Drift returns the most that a clock can gain or lose in d, rounded up.
+func Drift(d time.Duration) time.Duration { return d/(1_000_000/DriftPPM) + 1 }
