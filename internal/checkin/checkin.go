@@ -1,0 +1,120 @@
+// Package checkin is the only exchange between a device and the cluster, the
+// same in calm and in a storm. docs/protocol.md gives its bytes.
+package checkin
+
+import (
+	"time"
+
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// Limits that keep a check-in inside one unfragmented datagram.
+const (
+	MaxBody        = 1100 // bytes of an encoded request
+	MaxReports     = 8    // in one request
+	MaxBreakpoints = 64   // in one report
+	MaxWatts       = unit.Megawatt
+)
+
+// A Number orders one device's requests: its boot count over a sequence.
+type Number uint64
+
+// NewNumber returns the number of the given request of the given boot.
+func NewNumber(boot, sequence uint32) Number { return Number(boot)<<32 | Number(sequence) }
+
+// A Request tells the cluster a device's state. The device takes the reply to
+// its newest request and no other, which is why a ledger need remember only
+// two plans for it.
+type Request struct {
+	Number Number
+
+	// AckOnly asks for the held plan to be recorded, and for no grant.
+	AckOnly bool
+	// Frozen says that an activation is running: only the held curve may be renewed.
+	Frozen bool
+	// Quiet says that the device has read above plan.Release for plan.QuietAfter.
+	Quiet bool
+	// Routine says that this is a renewal with no news, which may wait a
+	// moment to share a disk write with others.
+	Routine bool
+
+	// Offer is what the device could hold for the sustain time, were it to
+	// start at the end of a new lease. A switched load offers all or nothing.
+	Offer unit.Watts
+
+	// Version is the newest plan that the device has taken and synced, expired
+	// or not. Naming it is the acknowledgement.
+	Version plan.Version
+	// Curve is that plan's curve and Left the rest of its lease. Both are zero
+	// once the lease has ended or a reboot has voided it.
+	Curve plan.Curve
+	Left  time.Duration
+
+	// Holding is the plan's curve under which a response is still running or
+	// load is not yet restored. A fallback's is not stated.
+	Holding plan.Curve
+
+	// Reports are the oldest that are not yet saved, in order.
+	Reports []Report
+}
+
+// A Reply answers one request. All that it says is committed.
+type Reply struct {
+	Number Number
+
+	// Plan is the grant. Its version is zero if there is none.
+	Plan plan.Plan
+	// Confirm asks the device to acknowledge the grant at once.
+	Confirm bool
+	// Recorded is the version whose acknowledgement the ledger now holds.
+	Recorded plan.Version
+	// Saved says that every report up to this one is on three disks.
+	Saved ReportNumber
+
+	// Time is the cluster's time at a moment between request and reply.
+	Time unit.UTC
+	// Next is when to come back, if there is no news before.
+	Next time.Duration
+	// Resend is how long to wait for a reply before a request's first resend.
+	Resend time.Duration
+
+	// Rekey, if set, replaces the device's keys once it has synced them.
+	Rekey *Keys
+}
+
+// A ReportNumber counts one device's activations, from 1, across reboots.
+type ReportNumber uint64
+
+// A Report is a device's account of one activation.
+type Report struct {
+	Number ReportNumber
+
+	// Version is the plan that was used, or zero for the fallback.
+	Version plan.Version
+	Curve   plan.Curve
+
+	// Baseline is what the equipment drew before the crossing; negative if it exported.
+	Baseline unit.Watts
+	// Crossing is when the activation began, or zero if it could not be dated.
+	Crossing unit.UTC
+	// ToFull runs from crossing the curve's own threshold until the equipment
+	// delivered what was owed. It is zero if nothing was owed, or delivered.
+	ToFull time.Duration
+	// Duration runs from the crossing to the end of the activation.
+	Duration time.Duration
+	// Energy is what was delivered, against the baseline, within Duration.
+	Energy unit.Joules
+	// Power is the delivery against the baseline, as points in order of time
+	// to be joined by straight lines. Before the first it is zero.
+	Power []Breakpoint
+}
+
+// OnFallback reports whether the device acted without a valid plan.
+func (r *Report) OnFallback() bool { return r.Version == 0 }
+
+// A Breakpoint is one corner of a report's power.
+type Breakpoint struct {
+	After time.Duration // since the crossing
+	Watts unit.Watts
+}
