@@ -1,0 +1,64 @@
+package seal
+
+import (
+	"slices"
+
+	"github.com/plgd-dev/go-coap/v3/message"
+	"github.com/plgd-dev/go-coap/v3/message/codes"
+	"github.com/plgd-dev/go-coap/v3/udp/coder"
+)
+
+// MaxDatagram is the size of the largest packet, which any IPv6 path carries whole.
+const MaxDatagram = 1232
+
+const path = "c"
+
+var postOptions = message.Options{{ID: message.URIPath, Value: []byte(path)}}
+
+// An Exchange is what CoAP matches a response to its request by. It is not
+// authenticated: it only says which device should try to open the reply.
+type Exchange struct {
+	MessageID uint16
+	TokenSize uint8
+	Token     [8]byte
+}
+
+// AppendPost appends a confirmable POST of a sealed request.
+func AppendPost(b []byte, x Exchange, sealed []byte) []byte {
+	return appendCoAP(b, x, message.Message{Type: message.Confirmable, Code: codes.POST, Options: postOptions, Payload: sealed})
+}
+
+// AppendAck appends the acknowledgement that carries a sealed reply.
+func AppendAck(b []byte, x Exchange, sealed []byte) []byte {
+	return appendCoAP(b, x, message.Message{Type: message.Acknowledgement, Code: codes.Changed, Payload: sealed})
+}
+
+// ParsePost returns the sealed request in a packet. It points into the packet.
+func ParsePost(packet []byte) (Exchange, []byte, error) {
+	return parseCoAP(packet, message.Confirmable, codes.POST, path)
+}
+
+// ParseAck returns the sealed reply in a packet. It points into the packet.
+func ParseAck(packet []byte) (Exchange, []byte, error) {
+	return parseCoAP(packet, message.Acknowledgement, codes.Changed, "")
+}
+
+func appendCoAP(b []byte, x Exchange, m message.Message) []byte {
+	m.MessageID, m.Token = int32(x.MessageID), x.Token[:x.TokenSize]
+	size := must(coder.DefaultCoder.Size(m))
+	b = slices.Grow(b, size)
+	return b[:len(b)+must(coder.DefaultCoder.Encode(m, b[len(b):len(b)+size]))]
+}
+
+func parseCoAP(packet []byte, kind message.Type, code codes.Code, wantPath string) (Exchange, []byte, error) {
+	m := message.Message{Options: make(message.Options, 0, 8)}
+	if _, err := coder.DefaultCoder.Decode(packet, &m); err != nil || m.Type != kind || m.Code != code {
+		return Exchange{}, nil, ErrMalformed
+	}
+	if got, _ := m.Options.GetBytes(message.URIPath); string(got) != wantPath {
+		return Exchange{}, nil, ErrMalformed
+	}
+	x := Exchange{MessageID: uint16(m.MessageID), TokenSize: uint8(len(m.Token))}
+	copy(x.Token[:], m.Token)
+	return x, m.Payload, nil
+}
