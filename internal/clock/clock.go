@@ -1,0 +1,34 @@
+// Package clock is where the shells read the time. The cores never do.
+package clock
+
+import (
+	"time"
+
+	"prearm/internal/unit"
+)
+
+// A Clock gives a machine's two times.
+type Clock interface {
+	// Now never goes back, and keeps counting while the machine is suspended.
+	Now() unit.Instant
+	// Wall is the machine's idea of UTC, which may jump.
+	Wall() time.Time
+}
+
+// System is this machine's clock.
+type System struct{}
+
+// Wall implements Clock.
+func (System) Wall() time.Time { return time.Now() }
+
+// Runtime is the Go runtime's clock, which testing/synctest makes virtual.
+type Runtime struct{ start time.Time }
+
+// NewRuntime returns a clock that reads one second now, so that no reading is zero.
+func NewRuntime() Runtime { return Runtime{start: time.Now().Add(-time.Second)} }
+
+// Now implements Clock.
+func (r Runtime) Now() unit.Instant { return unit.Instant(time.Since(r.start)) }
+
+// Wall implements Clock.
+func (Runtime) Wall() time.Time { return time.Now() }

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package clock
+
+import "prearm/internal/unit"
+
+var process = NewRuntime()
+
+// Now reads the runtime's clock, which may stop during suspend. That will do
+// for a demonstration; production runs on Linux.
+func (System) Now() unit.Instant { return process.Now() }
