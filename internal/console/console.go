@@ -1,0 +1,36 @@
+// Package console serves the operator's web console. It is static files that
+// call the same HTTP API as the CLI, so it needs no quorum to open and fetches
+// nothing from any other host.
+package console
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+)
+
+//go:embed static
+var embedded embed.FS
+
+// policy allows the console's own files and its own API, and nothing else.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; " +
+	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Handler serves the console at the root of a host. Its files hold no data, so
+// they need no token.
+func Handler() http.Handler {
+	files, err := fs.Sub(embedded, "static")
+	if err != nil {
+		panic(err) // only for a malformed name
+	}
+	serve := http.FileServerFS(files)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "no-referrer")
+		// A rolling upgrade must not leave a browser with a mix of versions.
+		h.Set("Cache-Control", "no-cache")
+		serve.ServeHTTP(w, r)
+	})
+}
