@@ -1,0 +1,79 @@
+// Package cli is the prearm command. Results go to standard output, and
+// chatter to standard error.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses.
+const (
+	exitOK = 0
+	// exitBroken says that the command ran, and the answer is bad: a promise
+	// was broken, or a node met a fault.
+	exitBroken = 1
+	// exitFailed says that the command could not run.
+	exitFailed = 2
+)
+
+// A brokenError ends the process with exitBroken; any other, with exitFailed.
+type brokenError struct{ error }
+
+func broken(err error) error { return brokenError{err} }
+
+func (e brokenError) Unwrap() error { return e.error }
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "prearm",
+		Short:         "Keep a fleet of home devices armed as fast frequency reserve",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(c *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %s --help", err, c.CommandPath())
+	})
+
+	// Running a cluster.
+
+	// Running the reserve.
+
+	// Devices.
+
+	// Simulation.
+
+	return root
+}
+
+// Main runs one command and returns the process's exit status. The first
+// interrupt cancels the command's context; a second kills the process.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return execute(ctx, args, stdout, stderr)
+}
+
+func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return exitOK
+	}
+	fmt.Fprintln(stderr, "prearm:", err)
+	if errors.As(err, new(brokenError)) {
+		return exitBroken
+	}
+	return exitFailed
+}

@@ -1,0 +1,250 @@
+// Package topology says which nodes there are, which shards make up each
+// region, and which node holds each seat of each group. It is pure, and a
+// Topology is never changed in place: every change returns a new one.
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"regexp"
+	"slices"
+
+	"prearm/internal/shard"
+)
+
+// A NodeID names a node. Ids count from 1 and are never used again.
+type NodeID uint16
+
+// Nobody is the holder of a vacant seat.
+const Nobody NodeID = 0
+
+// A GroupID names a Raft group: Fleet, or the shard with the same number.
+type GroupID uint16
+
+// Fleet is the group that keeps the charter and the books.
+const Fleet GroupID = 0
+
+func (g GroupID) String() string {
+	if g == Fleet {
+		return "fleet"
+	}
+	return fmt.Sprintf("shard-%d", uint16(g))
+}
+
+// Voters is the number of seats in every group, for ever.
+const Voters = 5
+
+// Seats gives the holder of each seat of one group.
+type Seats [Voters]NodeID
+
+// Has reports whether the node holds one of the seats.
+func (s Seats) Has(id NodeID) bool { return slices.Contains(s[:], id) }
+
+// A State is where a node is in its life.
+type State string
+
+// A node's states, in the order that it passes through them.
+const (
+	Active   State = "active"
+	Draining State = "draining" // is giving up its seats, and takes no more
+	Removed  State = "removed"  // is refused by every other node
+)
+
+// A Site is a node's name and its addresses, each a host and a port.
+type Site struct {
+	Name string `json:"name"`
+	Mesh string `json:"mesh"` // TCP, for other nodes
+	Door string `json:"door"` // UDP, for devices
+	API  string `json:"api"`  // HTTPS, for operators
+}
+
+// A Node is one coordinator.
+type Node struct {
+	ID NodeID `json:"id"`
+	Site
+	State State `json:"state"`
+}
+
+// A Region is a part of the grid with its own share of the contract.
+type Region struct {
+	Name string `json:"name"`
+	// Devices is how many are expected. It fixes the number of shards.
+	Devices int        `json:"devices"`
+	Shards  []shard.ID `json:"shards"`
+}
+
+// A Topology is the shape of a cluster.
+type Topology struct {
+	Nodes   []Node   `json:"nodes"` // node n is at n-1; the removed stay
+	Regions []Region `json:"regions"`
+	Groups  []Seats  `json:"groups"` // group g is at g
+}
+
+// New lays out a cluster. It ignores the regions' Shards, and numbers its own.
+func New(sites []Site, regions []Region) (Topology, error) {
+	var t Topology
+	if len(sites) < Voters {
+		return t, fmt.Errorf("%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
+	}
+	if len(regions) == 0 {
+		return t, errors.New("there are no regions: list at least one")
+	}
+	var err error
+	for _, site := range sites {
+		if t, err = t.Add(site); err != nil {
+			return Topology{}, err
+		}
+	}
+	t.Groups = make([]Seats, 1)
+	for _, r := range regions {
+		if err := t.addRegion(r.Name, r.Devices); err != nil {
+			return Topology{}, err
+		}
+	}
+	t.deal()
+	return t, nil
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+func checkName(of, name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%s name %q: use 1 to 63 letters, digits, dots, dashes and underscores", of, name)
+	}
+	return nil
+}
+
+func (t *Topology) addRegion(name string, devices int) error {
+	if err := checkName("region", name); err != nil {
+		return err
+	}
+	if _, ok := t.Region(name); ok {
+		return fmt.Errorf("region %q is listed twice: give each its own name", name)
+	}
+	shards := (devices-1)/shard.Size + 1
+	if devices < 1 || len(t.Groups)+shards > math.MaxUint16 {
+		return fmt.Errorf("region %q cannot have %d devices: give the number that you expect to enrol", name, devices)
+	}
+	r := Region{Name: name, Devices: devices}
+	for range shards {
+		r.Shards = append(r.Shards, shard.ID(len(t.Groups)))
+		t.Groups = append(t.Groups, Seats{})
+	}
+	t.Regions = append(t.Regions, r)
+	return nil
+}
+
+// deal hands out the seats like cards, so no two nodes' loads differ by more
+// than one. Each hand is turned so that seat 0 is spread evenly too.
+func (t *Topology) deal() {
+	firsts := make(map[NodeID]int)
+	for g := range t.Groups {
+		hand, first := make([]NodeID, Voters), 0
+		for i := range hand {
+			hand[i] = NodeID((g*Voters+i)%len(t.Nodes) + 1)
+			if firsts[hand[i]] < firsts[hand[first]] {
+				first = i
+			}
+		}
+		firsts[hand[first]]++
+		t.Groups[g] = Seats(slices.Concat(hand[first:], hand[:first]))
+	}
+}
+
+func (t Topology) checkSite(s Site) error {
+	if err := checkName("node", s.Name); err != nil {
+		return err
+	}
+	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"door", s.Door}, {"api", s.API}} {
+		if host, port, err := net.SplitHostPort(a.addr); err != nil || host == "" || port == "" {
+			return fmt.Errorf("node %q: %s address %q: write it as host:port", s.Name, a.key, a.addr)
+		}
+	}
+	if s.Mesh == s.API {
+		return fmt.Errorf("node %q: mesh and api are both %s: give each its own port", s.Name, s.Mesh)
+	}
+	for _, n := range t.Members() {
+		if n.Name == s.Name {
+			return fmt.Errorf("there is already a node named %q: choose another name", s.Name)
+		}
+		if n.Door == s.Door || n.Mesh == s.Mesh || n.API == s.API || n.Mesh == s.API || n.API == s.Mesh {
+			return fmt.Errorf("node %q has an address of node %q: give each its own", s.Name, n.Name)
+		}
+	}
+	return nil
+}
+
+// Node returns the node with the given id, even if it has been removed.
+func (t Topology) Node(id NodeID) (Node, bool) {
+	if id == Nobody || int(id) > len(t.Nodes) {
+		return Node{}, false
+	}
+	return t.Nodes[id-1], true
+}
+
+// Members returns the nodes that have not been removed.
+func (t Topology) Members() []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Named returns the member with the given name.
+func (t Topology) Named(name string) (Node, error) {
+	var names []string
+	for _, n := range t.Members() {
+		if n.Name == name {
+			return n, nil
+		}
+		names = append(names, n.Name)
+	}
+	return Node{}, fmt.Errorf("there is no node named %q: use one of %v", name, names)
+}
+
+// Region returns the region with the given name.
+func (t Topology) Region(name string) (Region, bool) {
+	for _, r := range t.Regions {
+		if r.Name == name {
+			return r, true
+		}
+	}
+	return Region{}, false
+}
+
+// RegionOf returns the region that a shard is part of.
+func (t Topology) RegionOf(id shard.ID) (Region, bool) {
+	for _, r := range t.Regions {
+		if slices.Contains(r.Shards, id) {
+			return r, true
+		}
+	}
+	return Region{}, false
+}
+
+// Shards returns every shard's id, in order.
+func (t Topology) Shards() []shard.ID {
+	var all []shard.ID
+	for _, r := range t.Regions {
+		all = append(all, r.Shards...)
+	}
+	return all
+}
+
+// Seats returns who holds a group's seats: Nobody, if there is no such group.
+func (t Topology) Seats(g GroupID) Seats {
+	if int(g) >= len(t.Groups) {
+		return Seats{}
+	}
+	return t.Groups[g]
+}
+
+// Held returns the groups in which a node holds a seat.
+func (t Topology) Held(id NodeID) []GroupID {
+	var held []GroupID
+	for g, seats := range t.Groups {
+		if seats.Has(id) {
+			held = append(held, GroupID(g))
+		}
+	}
+	return held
+}
