@@ -1,0 +1,126 @@
+package scenario
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// An Action is a kind of fault.
+type Action string
+
+// The faults that strike nodes.
+const (
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	Wipe     Action = "wipe"
+	Rollback Action = "rollback"
+	Isolate  Action = "isolate"
+	Clock    Action = "clock"
+)
+
+// The faults that strike devices. The hosts play these.
+const (
+	CutRegion     Action = "cut_region"
+	RebootDevices Action = "reboot_devices"
+)
+
+// OnNodes reports whether the fault strikes nodes rather than devices.
+func (a Action) OnNodes() bool { return a != CutRegion && a != RebootDevices }
+
+// A Fault is one thing that breaks.
+type Fault struct {
+	At   time.Duration `yaml:"at"`
+	Do   Action        `yaml:"do"`
+	Node Targets       `yaml:"node,omitempty"`
+	// Age is how old the data folder is that a rollback puts back.
+	Age time.Duration `yaml:"age,omitempty"`
+	// OneWay makes an isolation lose only what the named nodes send.
+	OneWay bool `yaml:"one_way,omitempty"`
+	// By is how far a wall clock jumps.
+	By time.Duration `yaml:"by,omitempty"`
+	// Region is empty if a reboot draws from the whole fleet.
+	Region string `yaml:"region,omitempty"`
+	// Share is the part of the devices that lose power.
+	Share float64 `yaml:"share,omitempty"`
+	// For is nil if the fault is never undone.
+	For *time.Duration `yaml:"for,omitempty"`
+}
+
+// Never is later than any run ends, with room to add to it.
+const Never time.Duration = 1 << 62
+
+// Until returns when the fault is undone, or Never.
+func (f Fault) Until() time.Duration {
+	if f.For == nil {
+		return Never
+	}
+	return f.At + *f.For
+}
+
+// Active reports whether the fault holds at time t.
+func (f Fault) Active(t time.Duration) bool { return f.At <= t && t < f.Until() }
+
+// A Target is a node's number, Any, All, or "leader:" and a region.
+type Target string
+
+// The targets that name no particular node.
+const (
+	Any Target = "any"
+	All Target = "all"
+)
+
+const leaderPrefix = "leader:"
+
+// Number returns the target for node n.
+func Number(n int) Target { return Target(strconv.Itoa(n)) }
+
+// LeaderOf returns the target for whichever node serves the region's first device.
+func LeaderOf(region string) Target { return Target(leaderPrefix + region) }
+
+// Number returns the node that t names by its number.
+func (t Target) Number() (int, bool) {
+	n, err := strconv.Atoi(string(t))
+	return n, err == nil
+}
+
+// Leader returns the region whose leader t names.
+func (t Target) Leader() (region string, ok bool) {
+	return strings.CutPrefix(string(t), leaderPrefix)
+}
+
+// Targets is one target or a list of them.
+type Targets []Target
+
+// UnmarshalYAML takes a target with or without a list round it.
+func (ts *Targets) UnmarshalYAML(unmarshal func(any) error) error {
+	var value any
+	if err := unmarshal(&value); err != nil {
+		return err
+	}
+	list, ok := value.([]any)
+	if !ok {
+		list = []any{value}
+	}
+	*ts = nil
+	for _, v := range list {
+		*ts = append(*ts, Target(fmt.Sprint(v)))
+	}
+	return nil
+}
+
+// MarshalYAML writes numbers as numbers, and a lone target without a list.
+func (ts Targets) MarshalYAML() (any, error) {
+	list := make([]any, len(ts))
+	for i, t := range ts {
+		list[i] = string(t)
+		if n, ok := t.Number(); ok {
+			list[i] = n
+		}
+	}
+	if len(list) == 1 {
+		return list[0], nil
+	}
+	return list, nil
+}

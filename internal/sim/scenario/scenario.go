@@ -1,0 +1,144 @@
+// Package scenario reads the files that say what the world does to a fleet.
+// The format is in docs/scenario-format.md.
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/contract"
+	"prearm/internal/unit"
+)
+
+// A Scenario is a fleet, a grid, a network and a list of faults. Its times
+// count from time zero, when the fleet is first armed and steady.
+type Scenario struct {
+	Name string `yaml:"name"`
+	// Seed fixes the fleet, the noise and every random draw.
+	Seed      uint64        `yaml:"seed"`
+	Duration  time.Duration `yaml:"duration"`
+	Cluster   Cluster       `yaml:"cluster,flow"`
+	Contract  Contract      `yaml:"contract,flow"`
+	Regions   []Region      `yaml:"regions"`
+	Fleet     Fleet         `yaml:"fleet"`
+	Network   Network       `yaml:"network,flow"`
+	Frequency Frequency     `yaml:"frequency"`
+	Faults    []Fault       `yaml:"faults,omitempty"`
+}
+
+// Cluster sizes the coordinators.
+type Cluster struct {
+	Nodes int `yaml:"nodes"`
+}
+
+// Contract is the terms that every region shares.
+type Contract struct {
+	Product contract.Product `yaml:"product"`
+	Lease   time.Duration    `yaml:"lease"`
+	Sustain time.Duration    `yaml:"sustain"`
+}
+
+// A Region is a part of the fleet with its own share of the contract.
+type Region struct {
+	Name    string  `yaml:"name"`
+	Devices int     `yaml:"devices"`
+	MW      float64 `yaml:"mw"`
+}
+
+// Share returns the region's share of the contract.
+func (r Region) Share() unit.Watts { return unit.FromMW(r.MW) }
+
+// Fleet says what the devices are like.
+type Fleet struct {
+	Mix Mix `yaml:"mix,flow"`
+	// Drift is the part of the armed capacity that is stranded in ten minutes
+	// if nobody plans again.
+	Drift float64 `yaml:"drift"`
+	// NoiseHz is the standard deviation of each site's frequency reading.
+	NoiseHz float64 `yaml:"noise_hz"`
+	Chatty  Chatty  `yaml:"chatty,flow"`
+	Clock   Clocks  `yaml:"clock,flow"`
+}
+
+// Mix is each kind's part of the fleet. The parts add up to one.
+type Mix struct {
+	Battery     float64 `yaml:"battery"`
+	WaterHeater float64 `yaml:"water_heater"`
+	EVCharger   float64 `yaml:"ev_charger"`
+}
+
+// Chatty says that Share of the devices send every message Factor times.
+type Chatty struct {
+	Share  float64 `yaml:"share"`
+	Factor int     `yaml:"factor"`
+}
+
+// Clocks bounds how far each device's wall clock is off, and how fast or slow
+// its clocks run.
+type Clocks struct {
+	Skew     time.Duration `yaml:"skew"`
+	DriftPPM float64       `yaml:"drift_ppm"`
+}
+
+// Network lies between each device and the coordinators. Round trips are
+// log-normal with median RTT; RTTP99 is never below it. Loss and Duplicate
+// are parts of the packets, each way.
+type Network struct {
+	RTT       time.Duration `yaml:"rtt"`
+	RTTP99    time.Duration `yaml:"rtt_p99"`
+	Loss      float64       `yaml:"loss"`
+	Duplicate float64       `yaml:"duplicate"`
+}
+
+// Default returns what a file means by the keys that it leaves out.
+func Default() Scenario {
+	return Scenario{
+		Seed:     1,
+		Cluster:  Cluster{Nodes: 5},
+		Contract: Contract{Product: contract.Static, Lease: 2 * time.Minute, Sustain: 15 * time.Minute},
+		Fleet: Fleet{
+			Mix:     Mix{Battery: 0.40, WaterHeater: 0.35, EVCharger: 0.25},
+			Drift:   0.15,
+			NoiseHz: 0.005,
+			Chatty:  Chatty{Factor: 1},
+		},
+		Frequency: Frequency{Points: []Point{{0, NominalHz}}},
+	}
+}
+
+// Devices returns the size of the whole fleet.
+func (s *Scenario) Devices() int {
+	total := 0
+	for _, r := range s.Regions {
+		total += r.Devices
+	}
+	return total
+}
+
+// Share returns the whole contract.
+func (s *Scenario) Share() unit.Watts {
+	var total unit.Watts
+	for _, r := range s.Regions {
+		total += r.Share()
+	}
+	return total
+}
+
+// Region returns the position of the named region, or -1.
+func (s *Scenario) Region(name string) int {
+	return slices.IndexFunc(s.Regions, func(r Region) bool { return r.Name == name })
+}
+
+// Scaled returns the scenario with its devices and megawatts multiplied by
+// factor. A region keeps at least one device.
+func (s *Scenario) Scaled(factor float64) *Scenario {
+	scaled := *s
+	scaled.Regions = slices.Clone(s.Regions)
+	for i := range scaled.Regions {
+		r := &scaled.Regions[i]
+		r.Devices = max(1, int(math.Round(float64(r.Devices)*factor)))
+		r.MW = unit.FromMW(r.MW * factor).MW()
+	}
+	return &scaled
+}
