@@ -1,0 +1,183 @@
+package check
+
+// A Summary is the verdict on a run, and its summary.json. docs/promises.md
+// says how each figure is worked out.
+type Summary struct {
+	Name     string   `json:"name"`
+	Devices  int      `json:"devices"`
+	Promises Promises `json:"promises"`
+	// Counts says that the waits count: no promise was broken, and every
+	// region's deliverable power stayed at 97% or within one device of it.
+	Counts bool `json:"waits_count"`
+
+	ActMS   Spread   `json:"act_ms"`
+	Storms  []Storm  `json:"storms"`
+	Dips    []Dip    `json:"dips"`
+	Regions []Region `json:"regions"`
+	// InForceMax is the fleet's, as a part of the contract.
+	InForceMax float64 `json:"in_force_max"`
+
+	// LapsedDevices had power and a way to the cluster when a lease ran out.
+	LapsedDevices int `json:"lapsed_devices"`
+	// UnleasedAtEnd have both when the history ends, and no valid plan.
+	UnleasedAtEnd int `json:"unleased_at_end"`
+	// UnsavedAtEnd have both, and a report that they have not been told is saved.
+	UnsavedAtEnd int `json:"unsaved_at_end"`
+
+	Events         int `json:"events"`
+	Records        int `json:"records"`
+	MissingRecords int `json:"missing_records"`
+
+	// RestoreRateMax is the fastest that load came back on a 10 s mean, as a
+	// part of the contract a second.
+	RestoreRateMax float64 `json:"restore_rate_max"`
+	// SwitchesMax is the most often that one switched load was shed in one activation.
+	SwitchesMax int `json:"switches_max"`
+	// FalseTrips are activations that began with the true frequency clear of 49.8 Hz.
+	FalseTrips int `json:"false_trips"`
+	// Duty is, for batteries and for switched loads, the part of what a home
+	// could have served that it was asked to hold.
+	Duty map[string]Duty `json:"duty"`
+
+	Recoveries []Recovery `json:"recoveries"`
+
+	Nodes        []Node  `json:"nodes"`
+	HostLagMSMax float64 `json:"host_lag_ms_max"`
+
+	Series Series `json:"-"`
+}
+
+// Promises has one tally for each check.
+type Promises struct {
+	Act        Tally `json:"act"`
+	Lease      Tally `json:"lease"`
+	Capacity   Tally `json:"capacity"`
+	Version    Tally `json:"version"`
+	Saved      Tally `json:"saved"`
+	Settlement Tally `json:"settlement"`
+	Overshoot  Tally `json:"overshoot"`
+	Owner      Tally `json:"owner"`
+}
+
+// A Tally counts the cases of one promise, with the first few broken ones.
+type Tally struct {
+	Checked  int      `json:"checked"`
+	Broken   int      `json:"broken"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// A Spread describes times in milliseconds. Where a rank falls on a device
+// that never finished, the time is Never.
+type Spread struct {
+	P50  Millis `json:"p50"`
+	P99  Millis `json:"p99"`
+	P999 Millis `json:"p999"`
+	Max  Millis `json:"max"`
+}
+
+// A Storm is the fleet's re-arming after one release.
+type Storm struct {
+	AtS        float64 `json:"at_s"`
+	Devices    int     `json:"devices"`
+	Unfinished int     `json:"unfinished"`
+	WaitMS     Spread  `json:"wait_ms"`
+	SavedMS    Spread  `json:"saved_ms"`
+	// Groups has the waits of each region, and of the "chatty" and the "quiet".
+	Groups []Group `json:"groups"`
+	// Quantiles are the waits at 0%, 0.1% and so on to 100%, for a plot.
+	Quantiles []Millis `json:"-"`
+}
+
+// A Group is some of a storm's devices.
+type Group struct {
+	Name    string `json:"name"`
+	Devices int    `json:"devices"`
+	WaitMS  Spread `json:"wait_ms"`
+}
+
+// A Dip is what the fleet delivered in one event.
+type Dip struct {
+	AtS     float64 `json:"at_s"`
+	NadirHz float64 `json:"nadir_hz"`
+	// ReportedMW is the API's last whole answer before the crossing.
+	ReportedMW float64 `json:"reported_mw"`
+	PeakMW     float64 `json:"peak_mw"`
+	// Delivery is the least that was delivered, as a part of what ReportedMW
+	// owed, while the frequency had been clearly low for a second. It is absent
+	// if it never was.
+	Delivery *float64 `json:"delivery,omitempty"`
+	// TrackingError is, under droop, the furthest that delivery strayed from
+	// the line over the second before, as a part of ReportedMW.
+	TrackingError *float64 `json:"tracking_error,omitempty"`
+	OnPlan        int      `json:"on_plan"`
+	OnFallback    int      `json:"on_fallback"`
+}
+
+// A Region's figures are parts of its own share.
+type Region struct {
+	Name           string  `json:"name"`
+	MW             float64 `json:"mw"`
+	DeliverableMin float64 `json:"deliverable_min"`
+	ReportedMin    float64 `json:"reported_min"`
+	ReportedEnd    float64 `json:"reported_end"`
+	InForceMax     float64 `json:"in_force_max"`
+	BorrowedMax    float64 `json:"borrowed_max"`
+	DeliverableEnd float64 `json:"deliverable_end"`
+	// DeviceRating is its largest device's: what it may be short or over by.
+	DeviceRating float64 `json:"device_rating"`
+}
+
+// Duty is a spread over homes, each a part from 0 to 1.
+type Duty struct {
+	Homes int     `json:"homes"`
+	P10   float64 `json:"p10"`
+	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
+}
+
+// A Recovery tells how the fleet came through one fault.
+type Recovery struct {
+	Do     string  `json:"do"`
+	AtS    float64 `json:"at_s"`
+	Region string  `json:"region,omitempty"`
+	// ReportedMS runs until every region that the fault concerns is reported at
+	// 97% again: from the healing of a cut, and otherwise from the fault.
+	ReportedMS Millis `json:"reported_ms"`
+	// Cut is set for a cut region.
+	Cut *CutRecovery `json:"cut,omitempty"`
+}
+
+// A CutRecovery tells what became of a region that was cut off.
+type CutRecovery struct {
+	// ZeroMS runs from the cut to the last answer that reported any capacity.
+	ZeroMS Millis `json:"zero_ms"`
+	// PlanMS and SavedMS run from the healing until each device held a valid
+	// plan, and had been told that all its reports were saved.
+	PlanMS  Spread `json:"plan_ms"`
+	SavedMS Spread `json:"saved_ms"`
+	// FleetMin is the least that the whole fleet could deliver during the cut,
+	// and FleetEnd what it could just before the healing, as parts of the contract.
+	FleetMin float64 `json:"fleet_min"`
+	FleetEnd float64 `json:"fleet_end"`
+}
+
+// A Node is what one node used.
+type Node struct {
+	CPUSeconds float64 `json:"cpu_s"`
+	PeakRSSMB  float64 `json:"peak_rss_mb"`
+}
+
+// Series are the run's curves for plotting, at most about 2,000 samples each.
+// Sample i is at i times StepS seconds.
+type Series struct {
+	StepS   float64
+	Hz      []float64
+	Waiting []float64 // devices between their release and being re-armed
+	Fleet   PowerSeries
+	Regions []PowerSeries // in the order of Summary.Regions
+}
+
+// PowerSeries are in megawatts. Reported is the last answer that had arrived.
+type PowerSeries struct {
+	Reported, Borrowed, Deliverable, InForce, Delivered []float64
+}

@@ -1,0 +1,215 @@
+package history
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+const laneMagic = "prearm lane 1\n"
+
+func laneName(host, lane int) string { return fmt.Sprintf("lane-%04d-%03d.bin", host, lane) }
+
+// A Device is what is fixed about one simulated device.
+type Device struct {
+	ID       checkin.DeviceID
+	Region   int // its place in Run.Regions
+	Kind     checkin.Kind
+	Rating   unit.Watts
+	Fallback plan.Curve // as published at enrolment
+	DriftPPM int        // how fast its monotonic clock runs
+	Chatty   bool
+}
+
+// Limits is a set of the owner's limits.
+type Limits uint8
+
+// The owner's limits.
+const (
+	ReserveCharge  Limits = 1 << iota // the battery is at or under its reserve
+	MinTemperature                    // the tank is at or under its minimum
+	Departure                         // the car must charge from now on to be full in time
+	OptOut
+)
+
+// A Lane records the devices that one goroutine plays. Every method takes the
+// true time and the device's place i in the lane, counted from 0. One device's
+// records are written in the order in which they happened; different devices'
+// may be in any order. Writing allocates nothing, and errors wait for Close.
+type Lane struct {
+	file io.WriteCloser
+	out  *bufio.Writer
+	last Time
+}
+
+// NewLane starts the file of one of a host's lanes, which are counted from 0.
+func NewLane(folder Folder, host, lane int) (*Lane, error) {
+	file, err := folder.Create(laneName(host, lane))
+	if err != nil {
+		return nil, err
+	}
+	l := &Lane{file: file, out: bufio.NewWriterSize(file, 64<<10)}
+	_, err = l.out.WriteString(laneMagic)
+	return l, err
+}
+
+// Close records that the devices were watched until the given time.
+func (l *Lane) Close(at Time) error {
+	l.write(closed, at, 0)
+	return errors.Join(l.out.Flush(), l.file.Close())
+}
+
+// Device introduces device i, before anything else is said of it. It starts
+// with power and no plan, able to deliver nothing and under no limit.
+func (l *Lane) Device(at Time, i int, d Device) {
+	l.write(Introduced, at, i, int64(d.ID), int64(d.Region), int64(d.Kind), int64(d.Rating),
+		packCurve(d.Fallback), int64(d.DriftPPM), flag(d.Chatty))
+}
+
+// Sent records that a request first left the device, before the network could
+// lose it. Resends and a chatty device's copies are not recorded.
+func (l *Lane) Sent(at Time, i int, r *checkin.Request) {
+	l.write(Sent, at, i, int64(r.Number), int64(r.Version))
+	for j := range r.Reports {
+		report := &r.Reports[j]
+		l.write(Reported, at, i, int64(report.Number), int64(report.Version), int64(report.Crossing), int64(report.Energy))
+	}
+}
+
+// Got records an authentic reply as it reaches the device, taken or not.
+func (l *Lane) Got(at Time, i int, r *checkin.Reply) {
+	l.write(Got, at, i, int64(r.Number), int64(r.Plan.Version), packCurve(r.Plan.Curve),
+		r.Plan.Lease.Microseconds(), int64(r.Recorded), int64(r.Saved))
+}
+
+// Holds records that the device would now answer a dip with this plan, for as
+// long as its lease lasts. A lease that runs out is not recorded.
+func (l *Lane) Holds(at Time, i int, version plan.Version, curve plan.Curve) {
+	l.write(Holds, at, i, int64(version), packCurve(curve))
+}
+
+// Began records that the device read a crossing of 49.8 Hz and answers it with
+// the given plan, or with its fallback if version is zero. If it turns to
+// another curve before Ended, record that with Began too.
+func (l *Lane) Began(at Time, i int, version plan.Version, curve plan.Curve) {
+	l.write(Began, at, i, int64(version), packCurve(curve))
+}
+
+// Ended records that the device read the release, before it sends anything
+// about it.
+func (l *Lane) Ended(at Time, i int) { l.write(Ended, at, i) }
+
+// Power records the device's setpoint, zero when the equipment is the owner's,
+// and what the equipment truly delivers against its baseline. Both hold until
+// the next record. Only on a droop line may a change be left out: one of under
+// 2% of the curve's watts that is neither from nor to zero.
+func (l *Lane) Power(at Time, i int, asked, delivered unit.Watts) {
+	l.write(Power, at, i, int64(asked), int64(delivered))
+}
+
+// Able records what the equipment could truly deliver from now on and hold for
+// the sustain time, within the owner's limits. It comes from the physics and
+// not from the device's offer. Until load is restored it is measured against the
+// baseline from before the event. A change of under 1% of the rating may be
+// left out.
+func (l *Lane) Able(at Time, i int, watts unit.Watts) { l.write(Able, at, i, int64(watts)) }
+
+// Limited records, from the physics, which of the owner's limits now forbid
+// any response. Zero says that none does any more.
+func (l *Lane) Limited(at Time, i int, limits Limits) { l.write(Limited, at, i, int64(limits)) }
+
+// Off records that the home lost power. That ends its plan, its activation and
+// its response, with no further record.
+func (l *Lane) Off(at Time, i int) { l.write(Off, at, i) }
+
+// On records that power is back, and that the device reads the frequency again.
+func (l *Lane) On(at Time, i int) { l.write(On, at, i) }
+
+// maxRecord bounds a record's bytes: its kind and nine varints.
+const maxRecord = 1 + 9*binary.MaxVarintLen64
+
+func (l *Lane) write(kind Kind, at Time, i int, fields ...int64) {
+	if l.out.Available() < maxRecord {
+		_ = l.out.Flush() // the writer keeps its first error for Close
+	}
+	b := append(l.out.AvailableBuffer(), byte(kind))
+	b = binary.AppendVarint(b, int64(at-l.last))
+	b = binary.AppendVarint(b, int64(i))
+	for _, field := range fields {
+		b = binary.AppendVarint(b, field)
+	}
+	l.last = at
+	_, _ = l.out.Write(b)
+}
+
+func flag(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// A Curve is a plan's curve as plain numbers, so that the checker does its own
+// arithmetic on it.
+type Curve struct {
+	Watts int32
+	Line  bool  // the droop line, and not a step
+	Level uint8 // of a step, in 10 mHz under 49.8 Hz
+}
+
+func packCurve(c plan.Curve) int64 {
+	return int64(c.Watts)<<6 | flag(c.Shape == plan.Line)<<5 | int64(c.Level&31)
+}
+
+func unpackCurve(v int64) Curve {
+	return Curve{Watts: int32(v >> 6), Line: v&32 != 0, Level: uint8(v & 31)}
+}
+
+// Kind says what a record tells. Each is written by the Lane method of the
+// same name, but Introduced by Device and Reported by Sent.
+type Kind uint8
+
+// The kinds of record.
+const (
+	closed Kind = iota
+	Introduced
+	Sent
+	Reported
+	Got
+	Holds
+	Began
+	Ended
+	Power
+	Able
+	Limited
+	Off
+	On
+)
+
+var fieldCount = [...]int{Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0}
+
+// A Record is one fact about a device. Fields that its kind lacks are zero.
+type Record struct {
+	At   Time
+	Kind Kind
+
+	Limits Limits // Limited
+	Curve  Curve  // Got, Holds, Began
+
+	Asked, Watts int32 // Power; Watts also for Able
+
+	Request  uint64        // Sent, Got
+	Version  uint64        // Sent, Reported, Got, Holds, Began
+	Lease    time.Duration // Got
+	Recorded uint64        // Got
+	Report   uint64        // Reported; for Got, the last that is saved
+	Crossing unit.UTC      // Reported
+	Energy   unit.Joules   // Reported
+}

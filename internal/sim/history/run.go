@@ -1,0 +1,140 @@
+package history
+
+import (
+	"fmt"
+	"time"
+
+	"prearm/internal/unit"
+)
+
+// Time is true time, in nanoseconds since 1970: one reading of the machine's
+// wall clock, carried on by its monotonic clock. No simulated skew, drift or
+// jump touches it.
+type Time int64
+
+// At converts the standard library's time.
+func At(t time.Time) Time { return Time(t.UnixNano()) }
+
+// Add returns the time d after t.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns the time from u to t.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// A Run is what the world did, written by whoever ran it.
+type Run struct {
+	Name string `json:"name"`
+	Seed uint64 `json:"seed"`
+	// Zero is the scenario's time zero. Histories start before it, and may go
+	// on after Zero plus Duration.
+	Zero     Time          `json:"zero"`
+	Duration time.Duration `json:"duration_ns"`
+
+	Droop   bool          `json:"droop"`
+	Lease   time.Duration `json:"lease_ns"`
+	Sustain time.Duration `json:"sustain_ns"`
+	Regions []Region      `json:"regions"`
+
+	// Frequency is the grid's, joined by straight lines; the ends hold.
+	Frequency []Point `json:"frequency"`
+	NoiseHz   float64 `json:"noise_hz"`
+	// RTT is the median round trip; zero is a perfect network.
+	RTT time.Duration `json:"rtt_ns"`
+
+	Faults []Fault `json:"faults"`
+	Nodes  []Node  `json:"nodes"`
+}
+
+// A Region is a part of the fleet, after any scaling.
+type Region struct {
+	Name    string     `json:"name"`
+	Devices int        `json:"devices"`
+	Share   unit.Watts `json:"share_w"`
+}
+
+// A Point is the true frequency at a time since Zero.
+type Point struct {
+	At time.Duration `json:"at_ns"`
+	Hz float64       `json:"hz"`
+}
+
+// A Fault is one that was applied, with the times at which it really was.
+type Fault struct {
+	Do     string `json:"do"` // as in the scenario
+	From   Time   `json:"from"`
+	Until  Time   `json:"until,omitempty"`  // zero if it was never undone
+	Nodes  []int  `json:"nodes,omitempty"`  // as resolved
+	Region string `json:"region,omitempty"` // empty for all
+}
+
+// A Node is what one node used, over all of its lives.
+type Node struct {
+	CPUSeconds float64 `json:"cpu_s"`
+	PeakRSSMB  float64 `json:"peak_rss_mb"`
+}
+
+// WriteRun writes run.json.
+func WriteRun(folder Folder, run Run) error { return writeJSON(folder, "run.json", run) }
+
+// ReadRun reads what WriteRun wrote.
+func ReadRun(folder Folder) (Run, error) { return readJSON[Run](folder, "run.json") }
+
+// A Host is one process that played devices. It played the frequency by the
+// same clock that dates its lanes.
+type Host struct {
+	Index int `json:"index"`
+	Lanes int `json:"lanes"`
+	// Lag is the most that it ran behind true time, from Zero on.
+	Lag time.Duration `json:"lag_ns"`
+	// Offset is its clock less the runner's, give or take Uncertainty. Both are
+	// zero on the runner's machine.
+	Offset      time.Duration `json:"offset_ns"`
+	Uncertainty time.Duration `json:"uncertainty_ns"`
+}
+
+// WriteHost writes a host's file, once its lanes are closed.
+func WriteHost(folder Folder, host Host) error {
+	return writeJSON(folder, fmt.Sprintf("host-%04d.json", host.Index), host)
+}
+
+// ReadHosts reads every host's file.
+func ReadHosts(folder Folder) ([]Host, error) {
+	names, err := folder.Match("host-*.json")
+	if err != nil {
+		return nil, err
+	}
+	hosts := make([]Host, len(names))
+	for i, name := range names {
+		if hosts[i], err = readJSON[Host](folder, name); err != nil {
+			return nil, err
+		}
+	}
+	return hosts, nil
+}
+
+// A Call is one question to the API about capacity, and its answer.
+type Call struct {
+	Start Time   `json:"start"` // read before asking
+	End   Time   `json:"end"`   // read after the answer
+	Node  int    `json:"node"`
+	Error string `json:"error,omitempty"`
+	// Regions is empty if the call failed.
+	Regions []Capacity `json:"regions,omitempty"`
+}
+
+// Capacity is what the API said of one region.
+type Capacity struct {
+	Region string     `json:"region"`
+	Armed  unit.Watts `json:"armed_w"`
+	// Borrowed is the region's published loans: what it covers for others.
+	Borrowed unit.Watts `json:"borrowed_w,omitempty"`
+	Lent     unit.Watts `json:"lent_w,omitempty"`
+	// Partial says that the answer admitted to lacking one of the region's shards.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// WriteCalls writes calls.json. Calls may overlap, and be in any order.
+func WriteCalls(folder Folder, calls []Call) error { return writeJSON(folder, "calls.json", calls) }
+
+// ReadCalls reads what WriteCalls wrote.
+func ReadCalls(folder Folder) ([]Call, error) { return readJSON[[]Call](folder, "calls.json") }
