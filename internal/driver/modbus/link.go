@@ -1,0 +1,112 @@
+// Package modbus is a Modbus link that mends itself, and a frequency meter on one.
+package modbus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"sync"
+	"time"
+
+	"github.com/simonvetter/modbus"
+)
+
+// timeout is short because a later answer is of no use to a 1 s product.
+const timeout = 400 * time.Millisecond
+
+// An Address says where a Modbus server is.
+type Address struct {
+	// URL is tcp://host:502, rtu:///dev/ttyUSB0 or rtuovertcp://host:port.
+	URL string `yaml:"url"`
+	// Unit is the server's unit id; 1 if left out.
+	Unit uint8 `yaml:"unit"`
+	// Baud and Parity (none, even or odd) are a serial line's; 19200 and none if left out.
+	Baud   uint   `yaml:"baud"`
+	Parity string `yaml:"parity"`
+}
+
+// A Table is one of Modbus's two sets of registers.
+type Table = modbus.RegType
+
+// The tables.
+const (
+	Holding = modbus.HOLDING_REGISTER
+	Input   = modbus.INPUT_REGISTER
+)
+
+// A Link connects when it is first used, and again after any error. It is safe
+// for concurrent use.
+type Link struct {
+	url    string
+	mu     sync.Mutex
+	client *modbus.ModbusClient
+	open   bool
+}
+
+// NewLink checks the address, but does not connect: absent equipment must not stop an agent from starting.
+func NewLink(a Address) (*Link, error) {
+	parity, ok := map[string]uint{"": modbus.PARITY_NONE, "none": modbus.PARITY_NONE, "even": modbus.PARITY_EVEN, "odd": modbus.PARITY_ODD}[a.Parity]
+	if !ok {
+		return nil, fmt.Errorf("parity %q: use none, even or odd", a.Parity)
+	}
+	client, err := modbus.NewClient(&modbus.ClientConfiguration{
+		URL: a.URL, Speed: a.Baud, Parity: parity, Timeout: timeout, Logger: log.New(io.Discard, "", 0),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("url %q: use tcp://host:502 or rtu:///dev/ttyUSB0", a.URL)
+	}
+	return &Link{url: a.URL, client: client}, client.SetUnitId(max(a.Unit, 1))
+}
+
+// Read returns count registers from the given address, counted from 0.
+func (l *Link) Read(table Table, address, count uint16) (registers []uint16, err error) {
+	err = l.use(func() error {
+		registers, err = l.client.ReadRegisters(address, count, table)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read register %d at %s: %w", address, l.url, err)
+	}
+	return registers, nil
+}
+
+// Write sets consecutive holding registers in one request.
+func (l *Link) Write(address uint16, registers ...uint16) error {
+	if err := l.use(func() error { return l.client.WriteRegisters(address, registers) }); err != nil {
+		return fmt.Errorf("write register %d at %s: %w", address, l.url, err)
+	}
+	return nil
+}
+
+// NoSuchRegister reports whether err is a server's word that it has nothing at an address.
+func NoSuchRegister(err error) bool { return errors.Is(err, modbus.ErrIllegalDataAddress) }
+
+// Close hangs up.
+func (l *Link) Close() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.open {
+		return nil
+	}
+	l.open = false
+	return l.client.Close()
+}
+
+func (l *Link) use(request func() error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.open {
+		if err := l.client.Open(); err != nil {
+			return err
+		}
+		l.open = true
+	}
+	err := request()
+	if err != nil && !NoSuchRegister(err) {
+		// A late answer must not be taken for the next request's.
+		l.open = false
+		return errors.Join(err, l.client.Close())
+	}
+	return err
+}
