@@ -1,0 +1,132 @@
+package api
+
+import (
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/unit"
+)
+
+// Cluster is the nodes and their groups, as one node sees them. It needs no quorum.
+type Cluster struct {
+	Name       string             `json:"name"`
+	Time       time.Time          `json:"time"`
+	Node       int                `json:"node" doc:"The node that answered."`
+	Epoch      uint64             `json:"epoch" doc:"Rises with each restore from a backup."`
+	Generation checkin.Generation `json:"key_generation"`
+	CanLose    int                `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
+
+	Nodes    []Node    `json:"nodes"`
+	Groups   []Group   `json:"groups"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// A Node is one coordinator.
+type Node struct {
+	ID        int    `json:"id"`
+	API       string `json:"api"`
+	Door      string `json:"door"`
+	Reachable bool   `json:"reachable"`
+	Draining  bool   `json:"draining,omitempty"`
+	Version   string `json:"version,omitempty" doc:"Of its program."`
+}
+
+// A Group is one Raft group: the fleet group, which is 0, or a shard.
+type Group struct {
+	ID     int    `json:"id"`
+	Region string `json:"region,omitempty"`
+	Leader *int   `json:"leader,omitempty" doc:"The node that leads it, if any is known to."`
+	Seats  []Seat `json:"seats"`
+}
+
+// The states of a Seat.
+const (
+	SeatLeading    = "leader"
+	SeatFollowing  = "follower"
+	SeatCatchingUp = "catching_up"
+	SeatInCensus   = "census"
+	SeatUnknown    = "unknown"
+)
+
+// A Seat is one of a group's five places.
+type Seat struct {
+	Node       int    `json:"node"`
+	State      string `json:"state" enum:"leader,follower,catching_up,census,unknown"`
+	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
+	WaitingFor []int  `json:"waiting_for,omitempty" doc:"Nodes that must answer before this seat may take part."`
+}
+
+// A Contract is what has been sold: terms, standing shares, and blocks of time
+// in which other shares apply.
+type Contract struct {
+	Product  contract.Product      `json:"product" enum:"static,droop"`
+	Lease    Seconds               `json:"lease_s" doc:"How long a plan lives."`
+	CheckIn  Seconds               `json:"check_in_s,omitempty" doc:"The mean time between renewals; a sixth of the lease unless given."`
+	Sustain  Seconds               `json:"sustain_s" doc:"How long a device must be able to hold its share."`
+	Fallback *int                  `json:"fallback_percent,omitempty" doc:"The part of a region's share handed out as fallbacks at enrolment; 10 unless given."`
+	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
+	Blocks   []Block               `json:"blocks,omitempty"`
+}
+
+// A Block is a period of delivery with shares of its own.
+type Block struct {
+	From    time.Time             `json:"from"`
+	To      time.Time             `json:"to"`
+	Product *contract.Product     `json:"product,omitempty" enum:"static,droop" doc:"The standing product unless given."`
+	Shares  map[string]unit.Watts `json:"shares_w" doc:"A region left out keeps its standing share."`
+}
+
+// ContractStatus is the contract, and how far it has come into force.
+type ContractStatus struct {
+	Contract Contract `json:"contract"`
+	Ordered  Contract `json:"ordered" doc:"What shards are ordered to provide now."`
+	Revision uint64   `json:"revision" doc:"Of the orders."`
+	Changing bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
+}
+
+// A Token is a credential for this API.
+type Token struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role" enum:"read,operate,administer"`
+	Created time.Time `json:"created,omitzero" required:"false"`
+	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made."`
+}
+
+// Keys is the generation of the devices' keys.
+type Keys struct {
+	Generation checkin.Generation `json:"generation"`
+}
+
+// An AuditEntry is one change, and who asked for it.
+type AuditEntry struct {
+	Number uint64    `json:"number"`
+	Time   time.Time `json:"time"`
+	Actor  string    `json:"actor" doc:"A token's name, or prearm itself."`
+	Action string    `json:"action"`
+}
+
+// A Problem is an error, as RFC 9457 has it.
+type Problem struct {
+	Title  string  `json:"title"`
+	Status int     `json:"status"`
+	Detail string  `json:"detail,omitempty"`
+	Errors []Fault `json:"errors,omitempty"`
+}
+
+// A Fault is one thing wrong with a request.
+type Fault struct {
+	Location string `json:"location,omitempty" doc:"Such as body.devices[3]."`
+	Message  string `json:"message"`
+}
+
+func (p *Problem) Error() string {
+	text := p.Detail
+	if text == "" {
+		text = p.Title
+	}
+	for _, fault := range p.Errors {
+		text += "\n  " + fault.Location + ": " + fault.Message
+	}
+	return text
+}

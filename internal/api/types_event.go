@@ -1,0 +1,102 @@
+package api
+
+import (
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/unit"
+)
+
+// MaxSamples is the most samples that one request may post.
+const MaxSamples = 100_000
+
+// A Sample is one reading of the reference meter.
+type Sample struct {
+	Time time.Time `json:"t"`
+	Hz   float64   `json:"hz"`
+}
+
+// A Trace is samples in order of time, to be joined by straight lines.
+type Trace struct {
+	Samples []Sample `json:"samples"`
+}
+
+// An Event is a stay below 49.85 Hz that touched 49.8 Hz.
+type Event struct {
+	ID       uint64    `json:"id"`
+	Start    time.Time `json:"start" doc:"When frequency fell below 49.85 Hz."`
+	Crossing time.Time `json:"crossing" doc:"When it first touched 49.8 Hz."`
+	End      time.Time `json:"end" doc:"When it came back, or the last sample if it has not."`
+	Nadir    float64   `json:"nadir_hz"`
+	State    string    `json:"state" enum:"running,unsettled,provisional,closed" doc:"An event runs until the trace shows 5 s of calm after it."`
+
+	Statement *Statement `json:"statement,omitempty" doc:"The latest revision."`
+}
+
+// A Statement is one revision of an event's settlement.
+type Statement struct {
+	Event    uint64            `json:"event"`
+	Revision int               `json:"revision" doc:"From 1. Zero is a draft, which is not kept."`
+	Made     time.Time         `json:"made"`
+	Closed   bool              `json:"closed"`
+	Lacking  []checkin.ShardID `json:"lacking_shards" doc:"Shards that could not be heard. Their devices have no records in this revision."`
+
+	Product contract.Product `json:"product" enum:"static,droop"`
+	Share   unit.Watts       `json:"share_w" doc:"The contract at the crossing."`
+	Totals
+	Regions []RegionTotals `json:"regions"`
+	Score   Score          `json:"score"`
+	Peak    unit.Watts     `json:"peak_w" doc:"The fleet's greatest response."`
+}
+
+// Totals sum a statement's records.
+type Totals struct {
+	Records     int         `json:"records"`
+	Delivered   int         `json:"delivered"`
+	NoShare     int         `json:"no_share"`
+	Fallback    int         `json:"fallback"`
+	Missing     int         `json:"missing"`
+	Activations int         `json:"activations"`
+	Energy      unit.Joules `json:"energy_j"`
+}
+
+// RegionTotals are one region's Totals.
+type RegionTotals struct {
+	Name string `json:"name"`
+	Totals
+}
+
+// A Score is performance by the Dynamic Containment method.
+type Score struct {
+	Error float64 `json:"error" doc:"The worst distance outside the band, as a part of the contract."`
+	K     float64 `json:"k" doc:"The pay factor: 1 up to an error of 0.03, and 0 from 0.07."`
+}
+
+// A Series is an event's frequency and power, for plotting. Value i of each
+// list lies i steps after From.
+type Series struct {
+	Revision int          `json:"revision"`
+	From     time.Time    `json:"from"`
+	Step     Seconds      `json:"step_s"`
+	Hz       []float64    `json:"hz"`
+	Response []unit.Watts `json:"response_w" doc:"Reported delivery against the baseline."`
+	Owed     []unit.Watts `json:"owed_w" doc:"The contract's curve at that frequency."`
+	Lower    []unit.Watts `json:"lower_w" doc:"The scoring band."`
+	Upper    []unit.Watts `json:"upper_w"`
+}
+
+// Strays are saved activations that are in no statement.
+type Strays struct {
+	Activations []Activation      `json:"activations"`
+	Total       int               `json:"total" doc:"More than are listed, if the limit was reached."`
+	Lacking     []checkin.ShardID `json:"lacking_shards"`
+}
+
+// A HalfHour is the availability of one settlement period.
+type HalfHour struct {
+	From   time.Time  `json:"from"`
+	Share  unit.Watts `json:"share_w" doc:"The contract at its start."`
+	Mean   unit.Watts `json:"armed_mean_w" doc:"The floor's mean over the whole half hour. Time not accounted for counts as zero."`
+	Lowest unit.Watts `json:"armed_lowest_w" doc:"The floor was never below this. Zero until the half hour has ended."`
+}

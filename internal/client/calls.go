@@ -1,0 +1,213 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+)
+
+func fetch[T any](ctx context.Context, c *Client, r request) (T, error) {
+	var out T
+	err := c.call(ctx, r, &out)
+	return out, err
+}
+
+func get(path string) request { return request{method: http.MethodGet, path: path} }
+
+// quick is a read that a node answers from what it can see at once.
+func quick(path string) request {
+	return request{method: http.MethodGet, path: path, patience: quickPatience}
+}
+
+// Ready returns nil if a node is ready to serve devices.
+func (c *Client) Ready(ctx context.Context) error { return c.call(ctx, quick("/readyz"), nil) }
+
+// Whoami returns the name and role of the client's token.
+func (c *Client) Whoami(ctx context.Context) (api.Token, error) {
+	return fetch[api.Token](ctx, c, quick("/v1/whoami"))
+}
+
+// Capacity reads the reserve now.
+func (c *Client) Capacity(ctx context.Context) (api.Capacity, error) {
+	return fetch[api.Capacity](ctx, c, quick("/v1/capacity"))
+}
+
+// WatchCapacity passes on a reading a second, until ctx ends or the node is lost.
+func (c *Client) WatchCapacity(ctx context.Context, each func(api.Capacity)) error {
+	body, err := c.open(ctx, quick("/v1/capacity/stream"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for lines := bufio.NewReader(body); ; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		if data, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
+			var capacity api.Capacity
+			if err := json.Unmarshal(data, &capacity); err != nil {
+				return err
+			}
+			each(capacity)
+		}
+	}
+}
+
+// Cluster returns one node's view of the nodes and groups.
+func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
+	return fetch[api.Cluster](ctx, c, quick("/v1/cluster"))
+}
+
+// Contract returns the contract.
+func (c *Client) Contract(ctx context.Context) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, quick("/v1/contract"))
+}
+
+// SetContract replaces the contract. It returns once the change has begun.
+func (c *Client) SetContract(ctx context.Context, contract api.Contract) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract", body: contract})
+}
+
+// Device returns what the cluster knows of a device.
+func (c *Client) Device(ctx context.Context, id checkin.DeviceID) (api.Device, error) {
+	return fetch[api.Device](ctx, c, get("/v1/devices/"+id.String()))
+}
+
+// A DeviceFilter narrows the roster. Its zero value is the first page of all of it.
+type DeviceFilter struct{ Region, Name, After string }
+
+// Devices returns a page of the roster.
+func (c *Client) Devices(ctx context.Context, f DeviceFilter) (api.DevicePage, error) {
+	query := url.Values{"region": {f.Region}, "name": {f.Name}, "after": {f.After}}
+	return fetch[api.DevicePage](ctx, c, get("/v1/devices?"+query.Encode()))
+}
+
+// Activations returns a device's saved reports.
+func (c *Client) Activations(ctx context.Context, id checkin.DeviceID) ([]api.Activation, error) {
+	return fetch[[]api.Activation](ctx, c, get("/v1/devices/"+id.String()+"/activations"))
+}
+
+// Revoke shuts a device out for good.
+func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String(), nil, nil)
+}
+
+// PostMeter adds samples, in order of time, to the reference meter's trace.
+func (c *Client) PostMeter(ctx context.Context, samples []api.Sample) error {
+	for chunk := range slices.Chunk(samples, api.MaxSamples) {
+		if err := c.Call(ctx, http.MethodPost, "/v1/meter", api.Trace{Samples: chunk}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Frequency returns the last minutes of the reference meter's trace.
+func (c *Client) Frequency(ctx context.Context) (api.Trace, error) {
+	return fetch[api.Trace](ctx, c, get("/v1/frequency"))
+}
+
+// Events returns every event, oldest first.
+func (c *Client) Events(ctx context.Context) ([]api.Event, error) {
+	return fetch[[]api.Event](ctx, c, get("/v1/events"))
+}
+
+// Settle makes a new revision of an event's statement if more has been saved
+// since the last, and returns the latest.
+func (c *Client) Settle(ctx context.Context, event uint64) (api.Statement, error) {
+	path := fmt.Sprintf("/v1/events/%d/statements", event)
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, patience: longPatience})
+}
+
+// Statements returns every revision of an event's statement.
+func (c *Client) Statements(ctx context.Context, event uint64) ([]api.Statement, error) {
+	return fetch[[]api.Statement](ctx, c, get(fmt.Sprintf("/v1/events/%d/statements", event)))
+}
+
+// CloseStatement makes the given revision, which must be the latest, final.
+func (c *Client) CloseStatement(ctx context.Context, event uint64, revision int) (api.Statement, error) {
+	path := fmt.Sprintf("/v1/events/%d/statements/%d/close", event, revision)
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path})
+}
+
+// A File is one of the forms in which a statement is exported.
+type File string
+
+// The files of a statement.
+const (
+	RecordsCSV     File = "records.csv"
+	RecordsParquet File = "records.parquet"
+	SeriesCSV      File = "series.csv"
+)
+
+// Export copies one file of a revision to w. If it fails, what w got is not whole.
+func (c *Client) Export(ctx context.Context, event uint64, revision int, file File, w io.Writer) error {
+	body, err := c.Open(ctx, http.MethodGet, fmt.Sprintf("/v1/events/%d/statements/%d/%s", event, revision, file))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, body)
+	return err
+}
+
+func period(from, to time.Time) string {
+	query := url.Values{}
+	for name, t := range map[string]time.Time{"from": from, "to": to} {
+		if !t.IsZero() {
+			query.Set(name, t.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return query.Encode()
+}
+
+// Strays lists saved activations that are in no statement: those of the period,
+// and all that are undated. With zero times the period is the last day.
+func (c *Client) Strays(ctx context.Context, from, to time.Time) (api.Strays, error) {
+	return fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: "/v1/strays?" + period(from, to), patience: longPatience})
+}
+
+// Availability returns the half hours of a period; with zero times, of the last day.
+func (c *Client) Availability(ctx context.Context, from, to time.Time) ([]api.HalfHour, error) {
+	return fetch[[]api.HalfHour](ctx, c, get("/v1/availability?"+period(from, to)))
+}
+
+// Tokens lists the tokens, without their secrets.
+func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
+	return fetch[[]api.Token](ctx, c, quick("/v1/tokens"))
+}
+
+// CreateToken makes a token, and returns it with its secret.
+func (c *Client) CreateToken(ctx context.Context, name, role string) (api.Token, error) {
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/tokens", body: api.Token{Name: name, Role: role}, once: true})
+}
+
+// RevokeToken ends a token.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil, nil)
+}
+
+// RotateKeys raises the generation of the devices' keys by one.
+func (c *Client) RotateKeys(ctx context.Context) (api.Keys, error) {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return api.Keys{}, err
+	}
+	return fetch[api.Keys](ctx, c, request{method: http.MethodPut, path: "/v1/keys", body: api.Keys{Generation: cluster.Generation + 1}})
+}
+
+// Audit returns the changes numbered above after, oldest first.
+func (c *Client) Audit(ctx context.Context, after uint64) ([]api.AuditEntry, error) {
+	return fetch[[]api.AuditEntry](ctx, c, get(fmt.Sprintf("/v1/audit?after=%d", after)))
+}
