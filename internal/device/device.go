@@ -1,0 +1,181 @@
+// Package device is the whole mind of one device: readings and replies go in,
+// setpoints and requests come out. It has no clock, socket, disk or goroutine,
+// so the agent and the simulator run the same code. Start with respond.go.
+//
+// A shell owns one Device and calls it from one goroutine:
+//
+//	a frequency reading      Sample
+//	news of the equipment    Observe
+//	a reply, once opened     Receive
+//	a write is on disk       Synced
+//
+// After any of these, and whenever the time given by Due has come, it calls
+// Tick and sends what that asks for, applies Setpoint, and starts writing
+// whatever Unsynced returns.
+package device
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// Config is what a device is given at enrolment.
+type Config struct {
+	Rating   unit.Watts
+	Fallback plan.Curve
+	Keys     checkin.Keys
+	// Doors is how many addresses the shell has for the cluster; at least one.
+	Doors int
+	// Seed must differ between devices, or they would all restore at once.
+	Seed uint64
+}
+
+// Equipment is the state of what a device controls, in watts drawn from the
+// grid: negative when it exports. The device works out what that is worth
+// against its baseline, so a driver need not know that a response is running.
+type Equipment struct {
+	// Draw is what it draws now.
+	Draw unit.Watts
+	// Least is the lowest draw that the owner's limits allow now: zero for a
+	// load that may be shed, or minus a battery's greatest discharge.
+	Least unit.Watts
+	// Lasting is the lowest draw that it could keep to for the sustain time,
+	// were it to start at the end of a new lease. See [Device.Terms].
+	Lasting unit.Watts
+}
+
+// OffLimits, as Least or Lasting, says that the equipment must be left alone.
+const OffLimits = checkin.MaxWatts
+
+// The terms that a device assumes until a plan has told it better.
+const (
+	assumedLease   = 2 * time.Minute
+	assumedSustain = 15 * time.Minute
+)
+
+const never = unit.Instant(math.MaxInt64)
+
+// A Device is one device during one boot.
+type Device struct {
+	// A calm sample touches only these, which share a cache line.
+	meter      meter
+	due        unit.Instant
+	setpoint   unit.Watts
+	activated  bool // from the crossing of plan.Trigger until the release
+	responding bool // from the first watt owed until the equipment is handed back
+
+	plan    plan.Plan
+	expires unit.Instant
+
+	equipment Equipment
+	baseline  unit.Watts
+	settled   unit.Instant // until then the draw still shows the last response
+
+	response   response
+	activation activation
+
+	exchange exchange
+	retry    retry
+	calendar calendar
+	disk     disk
+
+	config Config
+	random rand.PCG
+}
+
+// Boot starts a device from what its disk holds: the zero State the first
+// time. It has no lease, since its clock has started afresh.
+func Boot(config Config, state State, now unit.Instant) *Device {
+	d := &Device{
+		meter:     newMeter(now),
+		plan:      plan.Plan{Version: state.Version, Lease: assumedLease, Sustain: assumedSustain},
+		equipment: Equipment{Least: OffLimits, Lasting: OffLimits},
+		expires:   now,
+		settled:   now,
+		config:    config,
+	}
+	if state.Sustain > 0 {
+		d.plan.Sustain = state.Sustain
+	}
+	state.Boot++
+	d.disk = disk{State: state, changes: 1}
+	d.random.Seed(config.Seed, uint64(state.Boot))
+	d.retry = retry{home: d.intn(config.Doors), first: firstResend}
+	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))
+	return d
+}
+
+// Setpoint is the power to deliver: the equipment should draw this much less
+// than Baseline. Zero means that it is the owner's again.
+func (d *Device) Setpoint() unit.Watts { return d.setpoint }
+
+// Baseline is what the equipment would draw if it were left alone. It stands
+// still from the start of a response until the equipment has been restored.
+func (d *Device) Baseline() unit.Watts { return d.baseline }
+
+// Frequency is the filtered reading.
+func (d *Device) Frequency() unit.Millihertz { return d.meter.frequency }
+
+// Plan returns the newest plan taken, and when its lease ends.
+func (d *Device) Plan() (p plan.Plan, expires unit.Instant) { return d.plan, d.expires }
+
+// Terms returns the times for which Equipment.Lasting is to be worked out.
+func (d *Device) Terms() (lease, sustain time.Duration) { return d.plan.Lease, d.plan.Sustain }
+
+// Activated reports whether frequency has crossed plan.Trigger and not yet been released.
+func (d *Device) Activated() bool { return d.activated }
+
+// Response returns the terms of the response that is running or not yet
+// restored, if there is one. Version zero is the fallback.
+func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {
+	if !d.responding {
+		return 0, plan.Curve{}, false
+	}
+	return d.response.version, d.response.curve, true
+}
+
+// Rearming reports whether the device is in the wait: released, but not yet
+// told that its reports are saved and a fresh plan is recorded.
+func (d *Device) Rearming() bool { return d.exchange.rearming }
+
+// Due returns when Tick must next be called. A Sample that changes anything
+// brings it forward to the present.
+func (d *Device) Due() unit.Instant { return min(d.due, d.meter.staleAt) }
+
+// Keys returns the keys that seal the open request and open its reply.
+func (d *Device) Keys() *checkin.Keys {
+	if d.disk.Rekeyed != nil {
+		return d.disk.Rekeyed
+	}
+	return &d.config.Keys
+}
+
+// SetDoors tells the device that the cluster now has n addresses.
+func (d *Device) SetDoors(n int) {
+	d.config.Doors = n
+	d.retry.home %= n
+}
+
+// leased is the one test of a lease. It is made where a plan is used, so a
+// timer that never fires cannot stretch one (promise 1).
+func (d *Device) leased(now unit.Instant) bool { return now < d.expires }
+
+// held returns the curve of the valid plan, or no share.
+func (d *Device) held(now unit.Instant) plan.Curve {
+	if !d.leased(now) {
+		return plan.Curve{}
+	}
+	return d.plan.Curve
+}
+
+func (d *Device) intn(n int) int { return int(d.random.Uint64() % uint64(n)) }
+
+// upTo draws a time evenly from zero up to limit.
+func (d *Device) upTo(limit time.Duration) time.Duration {
+	return time.Duration(d.random.Uint64() % uint64(max(limit, 1)))
+}

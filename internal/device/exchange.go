@@ -1,0 +1,221 @@
+package device
+
+import (
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// exchange is the device's side of the check-in.
+type exchange struct {
+	sequence uint32 // of the newest request
+	open     bool   // its reply is still awaited
+	opened   unit.Instant
+	// next is when to resend the open request, or else to open another.
+	next unit.Instant
+
+	// What the newest request said.
+	frozen  bool
+	offer   unit.Watts
+	holding plan.Curve
+
+	confirm  bool // the plan just taken is to be acknowledged at once
+	pressing bool // the next request is more than a renewal
+	rearming bool
+	// fresh is the first plan granted for a request made since the release.
+	fresh plan.Version
+}
+
+// release starts the wait. The open request is given up, because its grant
+// would not be fresh.
+func (x *exchange) release(now unit.Instant) {
+	x.open, x.next = false, now
+	x.confirm, x.pressing = false, true
+	x.rearming, x.fresh = true, 0
+}
+
+// A Send is what Tick asks the shell to send.
+type Send uint8
+
+const (
+	// SendNothing leaves the network alone.
+	SendNothing Send = iota
+	// SendNew asks for the request to be sealed, kept and sent.
+	SendNew
+	// SendAgain asks for the bytes that were kept to be sent again.
+	SendAgain
+)
+
+// Tick lets time pass, and says what to send to which door. For SendNew it
+// fills in q, which must be encoded before the device is called again.
+func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int) {
+	d.meter.expire(now)
+	d.act(now)
+
+	x := &d.exchange
+	synced := d.disk.synced == d.disk.changes
+	news := d.newsAt(now)
+	switch {
+	case !synced:
+		// Numbers, versions, keys and reports are all synced before they are sent.
+	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
+		d.compose(now, q, now >= news)
+		send, news = SendNew, never
+	case now >= x.next:
+		send = SendAgain
+	}
+	if send != SendNothing {
+		var wait time.Duration
+		door, wait = d.route(send == SendNew && q.Routine)
+		x.next = now.Add(wait)
+	}
+
+	d.due = never
+	if synced {
+		d.due = min(x.next, news)
+	}
+	if d.responding {
+		d.due = min(d.due, d.response.ends)
+	}
+	if d.activated {
+		d.due = min(d.due, d.meter.blindAt())
+	}
+	return send, door
+}
+
+// newsAt returns when the cluster should hear how the device has changed
+// since its last request: never, if that can wait for the renewal.
+func (d *Device) newsAt(now unit.Instant) unit.Instant {
+	x := &d.exchange
+	held, offer := d.held(now), d.Offer(now)
+	switch {
+	case short(offer, held.Watts) && !short(x.offer, held.Watts):
+		return now // the floor counts watts that are not there
+	case d.holding().Watts == 0 && !covers(held, x.holding):
+		return now // the ceiling keeps room that is no longer needed
+	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
+		return x.opened.Add(newsGap)
+	default:
+		return never
+	}
+}
+
+// covers reports whether c owes at least as much as other at every frequency.
+func covers(c, other plan.Curve) bool {
+	return other.Watts == 0 || c.Watts >= other.Watts && c.Shape == other.Shape && c.Level <= other.Level
+}
+
+// holding returns the plan's curve under which the equipment may still deliver.
+func (d *Device) holding() plan.Curve {
+	if !d.responding || d.response.version == 0 {
+		return plan.Curve{}
+	}
+	return d.response.curve
+}
+
+// compose opens a new request in place of any other.
+func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
+	x := &d.exchange
+	x.sequence++
+	*q = checkin.Request{
+		Number:  d.number(),
+		AckOnly: x.confirm && !news && d.leased(now),
+		Frozen:  d.activated,
+		Quiet:   d.meter.highFor(now) >= plan.QuietAfter,
+		Routine: !(news || x.open || x.pressing || x.rearming || len(d.disk.Reports) > 0) && d.leased(now),
+		Offer:   d.Offer(now),
+		Version: d.plan.Version,
+		Curve:   d.held(now),
+		Left:    max(d.expires.Sub(now), 0),
+		Holding: d.holding(),
+		Reports: fit(d.disk.sendable()),
+	}
+	x.open, x.opened = true, now
+	x.frozen, x.offer, x.holding = q.Frozen, q.Offer, q.Holding
+	x.confirm, x.pressing = false, false
+}
+
+func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot, d.exchange.sequence) }
+
+// fit returns as many of the oldest reports as are sure to fit one request.
+func fit(reports []checkin.Report) []checkin.Report {
+	// The most bytes that each can take once encoded.
+	const request, report, breakpoint = 48, 56, 8
+	room := checkin.MaxBody - request
+	for i := range reports {
+		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
+			return reports[:i]
+		}
+	}
+	return reports
+}
+
+// Receive takes a reply that came from the given door. It reports whether that
+// answered the open request; any other reply changes nothing.
+func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
+	x := &d.exchange
+	if !x.open || a.Number != d.number() {
+		return false
+	}
+	x.open, d.due = false, now
+	d.retry.home, d.retry.unanswered = door%d.config.Doors, 0
+	if a.Resend > 0 {
+		d.retry.first = max(a.Resend, minResend)
+	}
+	if a.Rekey != nil && a.Rekey.Generation > d.Keys().Generation {
+		keys := *a.Rekey
+		d.disk.Rekeyed = &keys
+		d.disk.changes++
+	}
+
+	d.calendar.learn(x.opened, now, a.Time)
+	saved, dated := d.disk.forget(a.Saved), d.disk.date(&d.calendar)
+	refused := a.Plan.Version != 0 && !d.take(now, a)
+	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
+		x.rearming = false
+	}
+
+	// Going straight back is safe only after progress, or two sides that
+	// disagree would talk as fast as the network allows.
+	unsaved := len(d.disk.Reports) > 0
+	x.pressing = x.confirm || unsaved && (saved || dated) || refused && x.frozen != d.activated
+	switch {
+	case x.pressing:
+		x.next = now
+	case x.rearming || unsaved || refused || a.Next == 0:
+		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
+	case d.leased(now):
+		x.next = now.Add(min(a.Next, max(d.expires.Sub(now)/2, minResend)))
+	default:
+		x.next = now.Add(a.Next)
+	}
+	return true
+}
+
+// take makes a grant the device's plan, unless it is old (promise 3) or would
+// change terms that are frozen.
+func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
+	x, grant := &d.exchange, a.Plan
+	if grant.Version <= d.plan.Version || d.activated && !d.renews(now, grant.Curve) {
+		return false
+	}
+	d.plan = grant
+	d.expires = x.opened.Add(grant.Lease - plan.Drift(grant.Lease))
+	d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain
+	d.disk.changes++
+
+	x.confirm = a.Confirm
+	if x.rearming && x.fresh == 0 {
+		x.fresh, x.confirm = grant.Version, true
+	}
+	return true
+}
+
+// renews reports whether a curve leaves frozen terms as they are. A lapsed plan
+// may be revived, unless the fallback has already answered in its place.
+func (d *Device) renews(now unit.Instant, c plan.Curve) bool {
+	onFallback := d.activation.answered && d.activation.version == 0
+	return c == d.held(now) || c == d.plan.Curve && !onFallback
+}

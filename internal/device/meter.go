@@ -1,0 +1,77 @@
+package device
+
+import (
+	"time"
+
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+const (
+	// SamplePeriod is the longest that a shell should leave between readings.
+	SamplePeriod = 50 * time.Millisecond
+
+	// filterDelay is how long the median takes to follow a change.
+	filterDelay = 2 * SamplePeriod
+
+	// StaleAfter is how long a device goes without a reading before it
+	// withdraws its offer: it could no longer promise to act within a second.
+	StaleAfter = time.Second
+
+	// blindLimit is how long an activation outlives the last reading. A short
+	// fault should not drop a response, and a dead meter must not hold one.
+	blindLimit = 10 * time.Second
+)
+
+// A meter is the median of the last five readings, so that two wild ones in a
+// row trip nothing.
+type meter struct {
+	recent    [4]unit.Millihertz
+	frequency unit.Millihertz
+	staleAt   unit.Instant // never, once the readings have stopped
+	// doubted is when frequency was last not known to be above plan.Release.
+	doubted unit.Instant
+}
+
+func newMeter(now unit.Instant) meter {
+	const f = plan.Nominal
+	return meter{recent: [4]unit.Millihertz{f, f, f, f}, frequency: f, staleAt: never, doubted: now}
+}
+
+func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
+	a, b, c, d := m.recent[0], m.recent[1], m.recent[2], m.recent[3]
+	m.recent = [4]unit.Millihertz{b, c, d, reading}
+	// These are the middle two of the four older readings, in either order.
+	p, q := max(min(a, b), min(c, d)), min(max(a, b), max(c, d))
+	m.frequency = max(min(p, q), min(max(p, q), reading))
+
+	if m.frequency <= plan.Release || !m.live(now) {
+		m.doubted = now
+	}
+	m.staleAt = now.Add(StaleAfter)
+}
+
+func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleAt != never }
+
+// expire notes that the readings have stopped, if they have.
+func (m *meter) expire(now unit.Instant) {
+	if now >= m.staleAt {
+		*m = newMeter(m.staleAt.Add(-StaleAfter))
+	}
+}
+
+// highFor returns how long frequency has been seen above plan.Release.
+func (m *meter) highFor(now unit.Instant) time.Duration {
+	if !m.live(now) {
+		return 0
+	}
+	return m.staleAt.Add(-StaleAfter).Sub(m.doubted)
+}
+
+// blindAt returns when a meter that has stopped is given up on.
+func (m *meter) blindAt() unit.Instant {
+	if m.staleAt != never {
+		return never
+	}
+	return m.doubted.Add(blindLimit)
+}

@@ -1,0 +1,167 @@
+package device
+
+import (
+	"time"
+
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// settleTime is how long equipment may take to resume once handed back. Its
+// draw is no baseline until then.
+const settleTime = 5 * time.Second
+
+// Sample takes a reading of frequency and returns the setpoint. This is the
+// fast path: nothing in this file waits for the network or the disk.
+func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
+	if d.meter.staleAt == never {
+		d.due = now // it can see again, which changes its offer
+	}
+	d.meter.add(now, reading)
+	if d.meter.frequency < plan.Trigger || d.activated || d.responding {
+		d.act(now)
+	}
+	return d.setpoint
+}
+
+// Observe takes the state of the equipment. Call it every second or so, and
+// as soon as the draw has followed a new setpoint: reports are made from it.
+func (d *Device) Observe(now unit.Instant, e Equipment) {
+	d.equipment = e
+	if !d.disturbed(now) {
+		d.baseline = e.Draw
+	}
+	if d.activated {
+		d.activation.measure(now, d.delivered(now), d.setpoint)
+	}
+	d.act(now)
+	d.due = now
+}
+
+// act moves the device on to what the present moment asks of it.
+func (d *Device) act(now unit.Instant) {
+	switch {
+	case !d.activated && d.meter.frequency < plan.Trigger:
+		d.activate(now)
+	case d.activated && (d.meter.highFor(now) >= plan.ReleaseDwell || now >= d.meter.blindAt()):
+		d.release(now)
+	}
+	if d.activated && !d.activation.answered {
+		d.start(now)
+	}
+	if d.responding {
+		d.follow(now)
+	}
+}
+
+// terms returns the plan if its lease is valid now, or else the fallback (promise 1).
+func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
+	if d.leased(now) {
+		return d.plan.Version, d.plan.Curve
+	}
+	return 0, d.config.Fallback
+}
+
+// activate opens an activation. Until its release the device's terms are frozen.
+func (d *Device) activate(now unit.Instant) {
+	d.activated, d.due = true, now
+	d.activation = activation{crossed: now.Add(-filterDelay)}
+	d.activation.use(d.terms(now))
+	d.activation.baseline = d.baseline
+	d.activation.measure(now, d.delivered(now), 0)
+}
+
+// start begins the activation's one response, once frequency reaches the
+// device's own threshold. From here on the lease no longer matters.
+func (d *Device) start(now unit.Instant) {
+	version, curve := d.terms(now)
+	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() {
+		return
+	}
+	d.responding, d.due = true, now
+	d.response = response{
+		version:  version,
+		curve:    curve,
+		ends:     now.Add(d.plan.Sustain),
+		followed: d.meter.frequency,
+		dwell:    minDwell + d.upTo(maxDwell-minDwell),
+	}
+	d.activation.use(version, curve)
+	d.activation.baseline = d.baseline
+	d.activation.answered, d.activation.owedFrom = true, now.Add(-filterDelay)
+}
+
+// follow delivers what the response owes, as far as the owner's limits allow (promise 7).
+func (d *Device) follow(now unit.Instant) {
+	allowed := max(d.baseline-d.equipment.Least, 0)
+	switch {
+	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
+		d.handBack(now)
+	case d.response.released && d.response.version != 0 && short(d.Offer(now), d.response.curve.Watts):
+		// It cannot be armed at this share again, and while it holds on nobody
+		// else can be given the share either.
+		d.handBack(now)
+	case d.response.released:
+		d.set(now, min(d.setpoint, allowed))
+	case d.meter.live(now):
+		d.set(now, min(d.response.owed(now, d.meter.frequency), allowed))
+	default:
+		d.set(now, min(d.setpoint, allowed))
+	}
+}
+
+// release ends the activation and files its report. Load that is still off
+// comes back at a random moment, so that the fleet's return is a ramp.
+func (d *Device) release(now unit.Instant) {
+	d.activation.measure(now, d.delivered(now), d.setpoint)
+	d.file(now)
+	d.exchange.release(now)
+	d.retry.unanswered = 0
+	d.activated, d.due = false, now
+
+	if r := &d.response; d.responding && !r.released {
+		r.released = true
+		r.ends = min(r.ends, now.Add(d.upTo(plan.RestoreWindow)))
+		if d.setpoint == 0 {
+			d.handBack(now)
+		}
+	}
+}
+
+func (d *Device) handBack(now unit.Instant) {
+	d.set(now, 0)
+	d.responding, d.due = false, now
+}
+
+func (d *Device) set(now unit.Instant, w unit.Watts) {
+	if w == d.setpoint {
+		return
+	}
+	if d.activated {
+		d.activation.turn(now, d.delivered(now))
+	}
+	d.setpoint, d.due = w, now
+	d.settled = now.Add(settleTime)
+}
+
+// disturbed reports whether the equipment's draw is the device's doing.
+func (d *Device) disturbed(now unit.Instant) bool { return d.setpoint > 0 || now < d.settled }
+
+func (d *Device) delivered(now unit.Instant) unit.Watts {
+	if !d.disturbed(now) {
+		return 0
+	}
+	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
+}
+
+// Offer is what the device could deliver and hold. One that cannot see the
+// frequency, or has used up its response to this dip, could deliver nothing.
+func (d *Device) Offer(now unit.Instant) unit.Watts {
+	if spent := d.activated && d.activation.answered && !d.responding; spent || !d.meter.live(now) {
+		return 0
+	}
+	return min(max(d.baseline-max(d.equipment.Least, d.equipment.Lasting), 0), d.config.Rating)
+}
+
+// short reports whether an offer falls short of a share by more than a power meter's noise.
+func short(offer, share unit.Watts) bool { return offer < share.Percent(98) }

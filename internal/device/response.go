@@ -1,0 +1,64 @@
+package device
+
+import (
+	"time"
+
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// How a response tracks a recovering frequency. See journal/droop.md.
+const (
+	// deadband is how far frequency must move before a battery follows it.
+	deadband unit.Millihertz = 8
+
+	// A load on the staircase comes back once frequency has stayed hysteresis
+	// above its step for a dwell, which it draws at random.
+	hysteresis unit.Millihertz = 5
+	minDwell                   = 2 * time.Second
+	maxDwell                   = 4 * time.Second
+)
+
+// A response follows one curve, which no later plan can change.
+type response struct {
+	version plan.Version // zero for the fallback
+	curve   plan.Curve
+	// ends is when the equipment is handed back: after the sustain time or,
+	// once released, at the moment drawn for its restoring.
+	ends     unit.Instant
+	released bool
+
+	followed unit.Millihertz // where on the line a battery stands
+	dwell    time.Duration
+	shedTo   unit.Instant // a load on the staircase stays off until then
+}
+
+// owed returns the power to deliver at frequency f.
+func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
+	switch {
+	case r.curve.Shape == plan.Line:
+		return r.onLine(f)
+	case r.curve.Level > 0:
+		return r.onStair(now, f)
+	default:
+		return r.curve.Watts // the static product holds until the release
+	}
+}
+
+func (r *response) onLine(f unit.Millihertz) unit.Watts {
+	if max(f-r.followed, r.followed-f) >= deadband || f <= plan.Full {
+		r.followed = f
+	}
+	return r.curve.At(r.followed)
+}
+
+func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
+	step := r.curve.Threshold()
+	if f <= step || now < r.shedTo && f <= step+hysteresis {
+		r.shedTo = now.Add(r.dwell)
+	}
+	if now < r.shedTo {
+		return r.curve.Watts
+	}
+	return 0
+}

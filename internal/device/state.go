@@ -1,0 +1,162 @@
+package device
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+	"prearm/internal/wire"
+)
+
+// MaxBacklog bounds the unsaved reports: some ten weeks of events. When it is
+// full, the oldest of those with the least energy makes way and is counted.
+const MaxBacklog = 64
+
+// State is what a device keeps across a loss of power. A lease is not part of it.
+type State struct {
+	Boot    uint32
+	Version plan.Version  // the newest taken, so that none is taken twice (promise 3)
+	Sustain time.Duration // of that plan; it also bounds the fallback
+	Rekeyed *checkin.Keys // nil while the keys of enrolment are in use
+
+	Filed   checkin.ReportNumber // the number of the newest report
+	Dropped uint64               // reports lost to a full backlog
+	Reports []checkin.Report     // not yet saved, oldest first
+}
+
+// A Mark names one state of a device, for [Device.Synced].
+type Mark uint64
+
+// disk is the state, and how far the shell has got with writing it.
+type disk struct {
+	State
+	changes, handed, synced Mark
+	// undated holds the crossings of the last few reports, if the device has
+	// not been told the time since it booted.
+	undated []unit.Instant
+}
+
+// Unsynced returns the state if it has changed since the last call. Encode it
+// before calling the device again. The device sends nothing new until it is
+// told that the write is done, so with a dead disk it goes on responding, falls
+// silent, and ends on its fallback. The shell retries a write that fails.
+func (d *Device) Unsynced() (*State, Mark, bool) {
+	if d.disk.handed == d.disk.changes {
+		return nil, 0, false
+	}
+	d.disk.handed = d.disk.changes
+	return &d.disk.State, d.disk.handed, true
+}
+
+// Synced says that the state which came with mark is on disk.
+func (d *Device) Synced(now unit.Instant, mark Mark) {
+	d.disk.synced = max(d.disk.synced, mark)
+	d.due = now
+}
+
+// Backlog returns how many reports are not yet saved, and how many were ever dropped.
+func (d *Device) Backlog() (unsaved int, dropped uint64) { return len(d.disk.Reports), d.disk.Dropped }
+
+// file closes the activation into a report.
+func (d *Device) file(now unit.Instant) {
+	k := &d.disk
+	if len(k.Reports) == MaxBacklog {
+		k.dropLeast()
+	}
+	k.Filed++
+	report := d.activation.report(now)
+	report.Number, report.Crossing = k.Filed, d.calendar.date(d.activation.crossed)
+	if report.Crossing == 0 {
+		k.undated = append(k.undated, d.activation.crossed)
+	}
+	k.Reports = append(k.Reports, report)
+	k.changes++
+}
+
+func (k *disk) dropLeast() {
+	least := 0
+	for i := range k.Reports {
+		if k.Reports[i].Energy < k.Reports[least].Energy {
+			least = i
+		}
+	}
+	if i := least - len(k.sendable()); i >= 0 {
+		k.undated = slices.Delete(k.undated, i, i+1)
+	}
+	k.Reports = slices.Delete(k.Reports, least, least+1)
+	k.Dropped++
+}
+
+// sendable returns the reports that are not waiting for a date. One left
+// undated by an earlier boot never will have one, and goes as it is.
+func (k *disk) sendable() []checkin.Report { return k.Reports[:len(k.Reports)-len(k.undated)] }
+
+// date dates the waiting reports, and reports whether there were any.
+func (k *disk) date(c *calendar) bool {
+	if len(k.undated) == 0 || c.time == 0 {
+		return false
+	}
+	waiting := k.Reports[len(k.sendable()):]
+	for i, crossed := range k.undated {
+		waiting[i].Crossing = c.date(crossed)
+	}
+	k.undated = nil
+	k.changes++
+	return true
+}
+
+// forget drops the reports up to saved, and reports whether there were any.
+func (k *disk) forget(saved checkin.ReportNumber) bool {
+	n := 0
+	for sendable := k.sendable(); n < len(sendable) && sendable[n].Number <= saved; {
+		n++
+	}
+	if n > 0 {
+		k.Reports = slices.Delete(k.Reports, 0, n)
+		k.changes++
+	}
+	return n > 0
+}
+
+const stateFormat = 1
+
+// Append appends the encoded state to b. A checksum is the shell's business.
+func (s *State) Append(b []byte) []byte {
+	b = wire.Uint(append(b, stateFormat), s.Boot)
+	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)
+	b = wire.Flags(b, s.Rekeyed != nil)
+	if k := s.Rekeyed; k != nil {
+		b = append(append(wire.Uint(b, k.Generation), k.Up[:]...), k.Down[:]...)
+	}
+	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
+	b = wire.Uint(b, len(s.Reports))
+	for i := range s.Reports {
+		b = s.Reports[i].Append(b)
+	}
+	return b
+}
+
+// Decode replaces s with the state that Append wrote.
+func (s *State) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	if r.Uint() != stateFormat {
+		r.Fail()
+	}
+	*s = State{Boot: uint32(r.UpTo(math.MaxUint32)), Version: plan.Version(r.Uint()), Sustain: r.Millis()}
+	var rekeyed bool
+	if r.Flags(&rekeyed); rekeyed {
+		s.Rekeyed = &checkin.Keys{Generation: checkin.Generation(r.UpTo(math.MaxUint16))}
+		copy(s.Rekeyed.Up[:], r.Take(len(s.Rekeyed.Up)))
+		copy(s.Rekeyed.Down[:], r.Take(len(s.Rekeyed.Down)))
+	}
+	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
+	for range r.UpTo(MaxBacklog) {
+		var report checkin.Report
+		report.Read(&r)
+		s.Reports = append(s.Reports, report)
+	}
+	return r.End()
+}
