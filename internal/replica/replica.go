@@ -1,0 +1,108 @@
+// Package replica holds one node's seats in the cluster's Raft groups.
+//
+// The consensus is hashicorp/raft's. This package adds what the library leaves
+// to its user: a census at every start, so that an old or empty disk does no
+// harm (census.go); history that is kept apart from snapshots (history.go);
+// quick elections when a node is lost (election.go); and a way to reach any
+// group's leader from any node (leader.go).
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/clock"
+	"prearm/internal/topology"
+)
+
+// The names of groups and nodes are the topology's.
+type (
+	GroupID = topology.GroupID
+	NodeID  = topology.NodeID
+)
+
+// ErrNotLeader says that this seat does not lead, or stopped leading before an
+// entry was applied. Such an entry may still be committed by the next leader.
+var ErrNotLeader = errors.New("this node does not lead the group")
+
+// A Machine is a group's replicated state. Its methods are called one at a time.
+type Machine interface {
+	// Apply takes a committed entry, which it may keep but must not change.
+	// Indexes rise, with gaps. The result goes to the entry's proposer.
+	Apply(index, term uint64, entry []byte) any
+	Snapshot() []byte
+	// Restore replaces the whole state with a snapshot.
+	Restore(snapshot []byte) error
+}
+
+// Mesh carries calls between nodes. A body belongs to its receiver.
+type Mesh interface {
+	Self() NodeID
+	Handle(method string, handler func(ctx context.Context, from NodeID, req []byte) ([]byte, error))
+	Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error)
+}
+
+// Storage is the folder that holds a node's logs, votes and snapshots.
+type Storage struct {
+	FS  vfs.FS
+	Dir string
+}
+
+// Config is a Host's world.
+type Config struct {
+	Mesh    Mesh
+	Storage Storage
+	Clock   clock.Clock
+	// Topology returns the newest known. It is called for every message.
+	Topology func() topology.Topology
+	Log      *slog.Logger
+	// Fatal is called once, on a goroutine of its own, if the disk fails,
+	// stalls or is found corrupt. By then the seat has fallen silent.
+	Fatal func(error)
+}
+
+// A Phase is what a seat is doing.
+type Phase string
+
+// A seat starts in Census, and takes no part in its group until that is over.
+const (
+	Census    Phase = "census"
+	Follower  Phase = "follower"
+	Candidate Phase = "candidate"
+	Leader    Phase = "leader"
+	Stopped   Phase = "stopped"
+)
+
+// Status describes one seat.
+type Status struct {
+	Group GroupID `json:"group"`
+	Seat  int     `json:"seat"`
+	Phase Phase   `json:"phase"`
+	// Leader is Nobody if none is within reach.
+	Leader   NodeID `json:"leader"`
+	Term     uint64 `json:"term"`
+	Last     uint64 `json:"last"`     // the index at the end of the log
+	Applied  uint64 `json:"applied"`  // the last index given to the machine
+	Snapshot uint64 `json:"snapshot"` // the index of the snapshot on disk
+	// CaughtUp says that the seat has a leader, and holds all that was
+	// committed before it started, history included.
+	CaughtUp bool `json:"caught_up"`
+	// Waiting says, for an operator, why it has not caught up, and WaitingFor
+	// names the nodes whose return would help.
+	Waiting    string   `json:"waiting,omitempty"`
+	WaitingFor []NodeID `json:"waiting_for,omitempty"`
+}
+
+// A Decision is an operator's word to seats that wait. No timer may stand in
+// for it: a node that is only paused can wake and count old acknowledgements.
+type Decision struct {
+	// Stopped nodes are not running, and are not waited for. Nothing saved is
+	// lost while stopped nodes and old or empty disks number two at most.
+	Stopped []NodeID `json:"stopped"`
+	// AcceptLoss goes on from the best log left, however many disks are gone.
+	// The stopped nodes must come back empty, if at all.
+	AcceptLoss bool `json:"accept_loss"`
+}
