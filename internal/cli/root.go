@@ -49,6 +49,7 @@ func rootCommand() *cobra.Command {
 	// Devices.
 
 	// Simulation.
+	root.AddCommand(simCommand())
 
 	return root
 }

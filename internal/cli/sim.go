@@ -1,0 +1,17 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func simCommand() *cobra.Command {
+	sim := &cobra.Command{
+		Use:   "sim",
+		Short: "Play scenarios against a real cluster, and judge what happened",
+	}
+	// Playing.
+
+	// Hosting devices.
+
+	// Judging.
+
+	return sim
+}
