@@ -149,3 +149,20 @@ func (r *Reader) End() error {
 	}
 	return nil
 }
+
+// List appends items after their count.
+func List[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	b = Uint(b, len(items))
+	for _, item := range items {
+		b = appendItem(b, item)
+	}
+	return b
+}
+
+// ReadList reads what [List] wrote. An empty list is nil.
+func ReadList[T any](r *Reader, readItem func(*Reader) T) (items []T) {
+	for n := r.Count(); n > 0 && !r.bad; n-- {
+		items = append(items, readItem(r))
+	}
+	return items
+}
