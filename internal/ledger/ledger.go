@@ -1,0 +1,165 @@
+// Package ledger bounds what a shard's devices are armed with, however their
+// plan versions overlap: a floor that is surely there (promise 2), and a
+// ceiling that cannot be passed (promise 5).
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// sweepEvery is the least time between two passes over the accounts. A lease
+// leaves the floor up to that much early, and the ceiling that much late.
+const sweepEvery = 250 * time.Millisecond
+
+const never = unit.Instant(math.MaxInt64)
+
+// A Ledger is the accounts of one shard's devices. The zero value is empty.
+type Ledger struct {
+	Totals
+	Now Clock
+
+	accounts []Account
+	// The longest lease and sustain time ever allowed for.
+	lease, sustain time.Duration
+	// quiet is a moment, on the slow hand, when no response was running.
+	quiet unit.Instant
+	// Nothing expires before these, so in calm there is seldom a sweep.
+	dueFast, dueSlow unit.Instant
+}
+
+// Open adds an account, and returns its position.
+func (l *Ledger) Open(switched bool, fallback unit.Watts) int {
+	l.accounts = append(l.accounts, Account{Switched: switched, Fallback: fallback})
+	l.add(&l.accounts[len(l.accounts)-1], +1)
+	return len(l.accounts) - 1
+}
+
+// Account returns the account at a position, for reading only.
+func (l *Ledger) Account(i int) *Account { return &l.accounts[i] }
+
+// SureFor returns how much longer the account surely holds a valid plan.
+func (l *Ledger) SureFor(a *Account) time.Duration { return max(0, a.sureUntil.Sub(l.Now.Fast)) }
+
+// Allow must be called before any plan is granted under new terms.
+func (l *Ledger) Allow(t contract.Terms) {
+	l.lease, l.sustain = max(l.lease, t.Lease), max(l.sustain, t.Sustain)
+}
+
+// Advance moves time on to a log entry's stamp, and expires what is due.
+func (l *Ledger) Advance(s Stamp) {
+	l.Now.advance(s, l.lease+time.Second)
+	if l.Now.Fast >= l.dueFast || l.Now.Slow >= l.dueSlow {
+		l.sweep()
+	}
+}
+
+// Quiet notes word that, at most ago, no response was running anywhere.
+func (l *Ledger) Quiet(ago time.Duration) { l.quiet = max(l.quiet, l.Now.Slow.Add(-ago)) }
+
+// Over reports whether every response has ended that could have started by the
+// given moment on the slow hand.
+func (l *Ledger) Over(t unit.Instant) bool {
+	return t <= l.quiet || l.Now.Slow >= t.Add(longestOf(l.sustain+plan.RestoreWindow))
+}
+
+// A Decider chooses a device's next plan, or none. It sees the device's account
+// as the request left it, and the totals of all the other accounts. It may
+// raise a share only as far as [Totals.Room] says.
+type Decider func(a *Account, others *Totals) (p plan.Plan, recall bool)
+
+// CheckIn takes in a device's request and, unless decide is nil, its next plan.
+func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	a.hear(q, &l.Now, l.lease)
+	if decide != nil {
+		var p plan.Plan
+		if p, a.Recalled = decide(a, &l.Totals); p.Version != 0 {
+			a.grant(p, &l.Now)
+		}
+	}
+	l.expire(a, l.Now.Fast)
+	l.add(a, +1)
+}
+
+// Room returns the largest share of the given form that a may be granted, if
+// these totals, which leave a out, are to stay under the product's curve of the
+// given size. What a already counts for is always allowed.
+func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
+	counted := a.Ceiling()
+	widened := most(counted, form.WithWatts(1))
+	room := t.Ceiling.room(widened, product, size)
+	switch {
+	case widened == counted:
+		return max(room, counted.Watts)
+	case room < counted.Watts:
+		return 0
+	default:
+		return room
+	}
+}
+
+// Close takes a revoked device out of the floor. It stays in the ceiling until
+// its lease is over, since it has not been told.
+func (l *Ledger) Close(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	a.sureUntil, a.Offer, a.Fallback = 0, 0, 0
+	l.add(a, +1)
+}
+
+// Forget is for a ledger restored from a backup, which cannot know what was
+// granted since. It empties the floor, and returns the moment on the slow hand
+// by which every unknown plan has expired.
+func (l *Ledger) Forget() unit.Instant {
+	l.Now.Fast = l.Now.Fast.Add(l.lease + time.Second)
+	l.sweep()
+	return l.Now.Slow.Add(longestOf(l.lease))
+}
+
+func (l *Ledger) sweep() {
+	horizon := l.Now.Fast.Add(sweepEvery)
+	l.dueFast, l.dueSlow = never, never
+	for i := range l.accounts {
+		a := &l.accounts[i]
+		if l.due(a, horizon) {
+			l.add(a, -1)
+			l.expire(a, horizon)
+			l.add(a, +1)
+		} else {
+			l.schedule(a)
+		}
+	}
+}
+
+func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
+	return a.Sure() && a.sureUntil <= horizon || a.state != absent && a.expires < l.Now.Slow
+}
+
+func (l *Ledger) expire(a *Account, horizon unit.Instant) {
+	if a.sureUntil <= horizon {
+		a.sureUntil = 0
+	}
+	if a.state != absent && a.expires < l.Now.Slow {
+		a.state = silent
+		if l.Over(a.expires) {
+			a.state = absent
+		}
+	}
+	l.schedule(a)
+}
+
+func (l *Ledger) schedule(a *Account) {
+	if a.Sure() {
+		l.dueFast = min(l.dueFast, a.sureUntil)
+	}
+	if a.state != absent {
+		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepEvery)))
+	}
+}

@@ -1,0 +1,56 @@
+package ledger
+
+import "prearm/internal/unit"
+
+// Totals are sums over accounts, kept up to date so that no decision needs to
+// look at more than one device.
+type Totals struct {
+	// Floor is what is surely armed. It is the capacity that we report.
+	Floor Sum
+	// Ceiling is what might respond. It limits what may be granted.
+	Ceiling Sum
+	// Planned is the newest plans sent, as far as devices can deliver them.
+	Planned Sum
+
+	PlannedSwitched unit.Watts
+	Offered         unit.Watts
+	OfferedSwitched unit.Watts
+	// Recalled is the spare power of the devices that were asked back soon.
+	Recalled unit.Watts
+	// Exposed is the fallbacks of the devices that may be without a plan.
+	Exposed unit.Watts
+
+	Sure, Armed, Pending, Frozen int
+}
+
+// add counts an account in, or with a sign of -1 out again.
+func (t *Totals) add(a *Account, sign unit.Watts) {
+	count := func(n *int, is bool) {
+		if is {
+			*n += int(sign)
+		}
+	}
+	floor := a.Floor()
+	t.Floor.add(floor, sign)
+	t.Ceiling.add(a.Ceiling(), sign)
+	count(&t.Sure, a.Sure())
+	count(&t.Armed, floor.Watts > 0)
+	if !a.Sure() {
+		t.Exposed += sign * a.Fallback
+	}
+	if a.state != leased {
+		return
+	}
+	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
+	count(&t.Frozen, a.Frozen)
+	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
+	t.Planned.add(planned, sign)
+	t.Offered += sign * a.Offer
+	if a.Switched {
+		t.PlannedSwitched += sign * planned.Watts
+		t.OfferedSwitched += sign * a.Offer
+	}
+	if a.Recalled {
+		t.Recalled += sign * (a.Offer - planned.Watts)
+	}
+}
