@@ -1,0 +1,150 @@
+// Package planner decides one device's share at a time, from a ledger's running
+// totals. There is no fleet-wide solve to wait for. journal/planner.md has the
+// rules that lost.
+package planner
+
+import (
+	"time"
+
+	"prearm/internal/contract"
+	"prearm/internal/ledger"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// Percentages of the budget. Between high and the contract's ceiling there is
+// room to refill a gap while the plans that left it are still in force.
+const (
+	low  = 101 // under this, whoever checks in fills the gap
+	Aim  = 102
+	high = 103 // over this, nothing is raised by choice
+)
+
+const (
+	// deadband, a percentage of a device's offer, is the least change worth an exchange.
+	deadband = 15
+	// rota is the time in which every switched load has had its turn.
+	rota = 10 * time.Minute
+)
+
+// A Budget is what a shard is to arm.
+type Budget struct {
+	Product contract.Product
+	Target  unit.Watts
+	// Limit sizes the ceiling. It is over Target while a loan is on its way
+	// back, and zero while no share may be raised at all.
+	Limit unit.Watts
+}
+
+// Decide returns a device's next curve, and whether it should come back soon
+// because its spare power is wanted. Others are the totals without it, and lot
+// is a random number that stays with the device.
+func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
+	d := decision{a: a, others: others, Budget: b, lot: lot, now: now}
+	d.keep = a.Held.Curve.WithWatts(min(a.Held.Curve.Watts, a.Offer))
+	c = d.fit(d.spare(d.want()))
+	// Twice the gap is asked back, and no more, or a recall would be a storm.
+	gap := b.Target - others.Planned.Total - c.Watts
+	return c, c.Watts < a.Offer && others.Recalled < 2*gap && b.Limit > 0
+}
+
+type decision struct {
+	Budget
+	a      *ledger.Account
+	others *ledger.Totals
+	lot    uint32
+	now    unit.UTC
+	keep   plan.Curve // what the device holds, cut to what it now offers
+}
+
+// want returns the share that the device would get if the ledger let it.
+func (d *decision) want() unit.Watts {
+	keep, offer := d.keep.Watts, d.a.Offer
+	planned := d.others.Planned.Total + keep
+	switch {
+	case planned < d.Target.Percent(low) && d.a.Switched:
+		return offer
+	case planned < d.Target.Percent(low):
+		return min(offer, d.Target.Percent(Aim)-d.others.Planned.Total)
+	}
+	fair := d.fair()
+	surplus := planned > d.Target.Percent(high)
+	switch {
+	case surplus && d.a.Switched && d.overfull():
+		return 0
+	case surplus:
+		return min(keep, fair)
+	case d.a.Holding.Watts > 0: // its share stays in the ceiling, so a cut would free nothing
+		return keep
+	case max(fair-keep, keep-fair) > offer.Percent(deadband):
+		return fair
+	default:
+		return keep
+	}
+}
+
+// fair returns the device's even part of the duty: the same fraction of its
+// offer for every battery, and that fraction of the time for a switched load.
+func (d *decision) fair() unit.Watts {
+	aim, offer := d.Target.Percent(Aim), d.a.Offer
+	if !d.a.Switched {
+		batteries := d.others.Offered - d.others.OfferedSwitched + offer
+		return min(offer, offer*max(0, aim-d.others.PlannedSwitched)/max(1, batteries))
+	}
+	period := rota.Milliseconds()
+	turn := (int64(d.lot) + int64(d.now)) % period
+	if turn*int64(d.others.Offered+offer) < period*int64(aim) {
+		return offer
+	}
+	return 0
+}
+
+// overfull reports whether the budget has shrunk from under the plans.
+func (d *decision) overfull() bool {
+	return d.others.Planned.Total+d.keep.Watts > d.Target.Percent(contract.CeilingPercent)
+}
+
+// spare limits a cut to what the floor can do without.
+func (d *decision) spare(want unit.Watts) unit.Watts {
+	needed := min(d.keep.Watts, d.Target.Percent(low)-d.others.Floor.Total)
+	switch {
+	case want >= needed:
+		return want
+	case !d.a.Switched:
+		return needed
+	case d.overfull():
+		return want
+	default:
+		return d.keep.Watts
+	}
+}
+
+// fit gives the share the product's form, and limits it to the room under the
+// ceiling (promise 5). Where that fails the device keeps what it has.
+func (d *decision) fit(want unit.Watts) plan.Curve {
+	if want == 0 {
+		return plan.Curve{}
+	}
+	form := plan.Curve{}
+	switch {
+	case d.Product == contract.Static:
+	case !d.a.Switched:
+		form.Shape = plan.Line
+	case d.keep.Level > 0:
+		form.Level = d.keep.Level
+	default:
+		return d.stair(want)
+	}
+	switch room := d.room(form); {
+	case room >= want:
+		return form.WithWatts(want)
+	case room >= d.keep.Watts && !d.a.Switched:
+		return form.WithWatts(room)
+	default:
+		return d.keep.WithWatts(min(want, d.keep.Watts))
+	}
+}
+
+func (d *decision) room(form plan.Curve) unit.Watts {
+	return d.others.Room(d.a, form, d.Product, d.Limit.Percent(contract.CeilingPercent))
+}
