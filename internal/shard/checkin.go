@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/ledger"
+	"prearm/internal/plan"
+	"prearm/internal/planner"
+	"prearm/internal/unit"
+)
+
+// recallAfter is when a device whose spare power is wanted comes back.
+const recallAfter = time.Second
+
+// A contact is what it takes to admit a device's next request, and to give its
+// last one the same answer again.
+type contact struct {
+	number     checkin.Number
+	version    plan.Version // the highest that it has been sent, or has named
+	saved      checkin.ReportNumber
+	heard      unit.UTC
+	next       time.Duration
+	rating     unit.Watts // zero once revoked
+	generation checkin.Generation
+	confirm    bool
+}
+
+// checkIn serves one request, and returns the device's position.
+func (s *Shard) checkIn(id checkin.DeviceID, g checkin.Generation, body []byte, b planner.Budget, saved *Block) (int, Verdict) {
+	i, enrolled := s.roster.positions[id]
+	if !enrolled || s.contacts[i].rating == 0 {
+		return i, Stranger
+	}
+	c, q := &s.contacts[i], &s.request
+	switch {
+	case q.Decode(body) != nil:
+		return i, Malformed
+	case g < c.generation:
+		return i, OldKeys
+	case q.Number < c.number:
+		return i, Stale
+	case q.Number == c.number && c.heard != 0:
+		return i, Repeated
+	}
+	c.number, c.generation, c.heard, c.version = q.Number, g, s.time, max(c.version, q.Version)
+
+	for j := range q.Reports {
+		if report := &q.Reports[j]; report.Number > c.saved { // promise 4: each is filed once
+			c.saved = report.Number
+			saved.add(id, report)
+			s.reports++
+		}
+	}
+	believe(q, c.rating)
+	if q.AckOnly {
+		s.ledger.CheckIn(i, q, nil)
+		return i, Accepted
+	}
+	s.ledger.CheckIn(i, q, func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
+		return s.grant(id, c, a, others, b)
+	})
+	s.appoint(id, c, s.ledger.Account(i), len(q.Reports) > 0)
+	return i, Accepted
+}
+
+// believe limits what a device says to what its equipment could do, which
+// bounds the harm of a faulty or stolen one.
+func believe(q *checkin.Request, rating unit.Watts) {
+	if q.Left == 0 || q.Version == 0 {
+		q.Curve, q.Left = plan.Curve{}, 0
+	}
+	q.Offer = min(q.Offer, rating)
+	q.Curve.Watts = min(q.Curve.Watts, rating)
+	q.Holding.Watts = min(q.Holding.Watts, rating)
+}
+
+func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
+	curve, recall := a.Held.Curve, false
+	if !a.Frozen {
+		curve, recall = planner.Decide(a, others, b, uint32(id), s.time)
+	} else if s.request.Left == 0 {
+		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
+	}
+	c.version++ // promise 3
+	return plan.Plan{Version: c.version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain}, recall
+}
+
+// appoint decides when the device is to be heard from again.
+func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, reported bool) {
+	period := s.orders.Terms.CheckIn
+	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
+
+	earliest, latest := period*3/4, period*5/4
+	switch {
+	case a.Recalled:
+		earliest = min(recallAfter, earliest)
+		latest = earliest * 5 / 4
+	case reported || !a.Sure():
+		// It came with a crowd. Spreading the crowd over the whole period
+		// leaves no echo, and no lull in which a gap could not be filled.
+		earliest = period / 10
+	}
+	dice := rand.NewPCG(uint64(id), uint64(c.number))
+	c.next = (earliest + time.Duration(dice.Uint64()%uint64(latest-earliest+1))).Truncate(time.Millisecond)
+}
+
+// reply answers the newest request of the device at position i.
+func (s *Shard) reply(i int, v Verdict) checkin.Reply {
+	switch v {
+	case Accepted, Repeated:
+	case Stale:
+		return checkin.Reply{Number: s.contacts[i].number}
+	default:
+		return checkin.Reply{}
+	}
+	c, a := &s.contacts[i], s.ledger.Account(i)
+	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: c.saved, Time: s.time, Next: c.next}
+	if a.Sent.Version != a.Held.Version {
+		reply.Plan, reply.Confirm = a.Sent.Plan, c.confirm
+	}
+	return reply
+}

@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/ledger"
+	"prearm/internal/unit"
+	"prearm/internal/wire"
+)
+
+// format opens every entry and snapshot, so that a later one can be told apart.
+const format = 1
+
+// QuietAge is the oldest that the word behind Entry.Quiet may be: a request
+// can be resent for its whole life, then be delayed, then wait to be counted.
+const QuietAge = 20 * time.Second
+
+// An Entry is one record of a shard's log: all that its leader knew and was
+// asked at one moment. Every part but the stamp may be empty.
+type Entry struct {
+	Stamp ledger.Stamp
+	Time  unit.UTC
+	// Quiet says that devices elsewhere vouch that no response is running.
+	Quiet bool
+
+	Orders     Orders
+	Neighbours []Neighbour
+
+	Enroll   []Applicant
+	Revoke   checkin.DeviceID
+	CheckIns Batch
+}
+
+// Append appends the encoded entry to b.
+func (e *Entry) Append(b []byte) []byte {
+	b = wire.Uint(e.Stamp.Append(append(b, format)), e.Time)
+	b = appendOrders(wire.Flags(b, e.Quiet), e.Orders)
+	b = wire.List(b, e.Neighbours, appendNeighbour)
+	b = wire.List(b, e.Enroll, appendApplicant)
+	return wire.Bytes(wire.Uint(b, e.Revoke), e.CheckIns)
+}
+
+// DecodeEntry reads what Entry.Append wrote. The check-ins point into b.
+func DecodeEntry(b []byte) (e Entry, err error) {
+	r := wire.NewReader(b)
+	if r.Uint() != format {
+		r.Fail()
+	}
+	e.Stamp, e.Time = ledger.ReadStamp(&r), unit.UTC(r.Uint())
+	r.Flags(&e.Quiet)
+	e.Orders = readOrders(&r)
+	e.Neighbours = wire.ReadList(&r, readNeighbour)
+	e.Enroll = wire.ReadList(&r, readApplicant)
+	e.Revoke, e.CheckIns = checkin.DeviceID(r.Uint()), r.Bytes()
+	return e, r.End()
+}
+
+// A Batch is requests that a door has opened. Batches may be joined end to end.
+type Batch []byte
+
+// Append adds a request's body, sealed under the given generation of keys.
+func (b Batch) Append(id checkin.DeviceID, g checkin.Generation, body []byte) Batch {
+	return wire.Bytes(wire.Uint(wire.Fixed(b, id), g), body)
+}
+
+func readCheckIn(r *wire.Reader) (checkin.DeviceID, checkin.Generation, []byte) {
+	return checkin.DeviceID(r.Fixed()), checkin.Generation(r.UpTo(math.MaxUint16)), r.Bytes()
+}
+
+// Count returns the number of requests, or an error if b is not a batch.
+func (b Batch) Count() (n int, err error) {
+	r := wire.NewReader(b)
+	for ; r.More(); n++ {
+		readCheckIn(&r)
+	}
+	return n, r.End()
+}
+
+// A Verdict is what became of one request.
+type Verdict uint8
+
+// The verdicts. Only the first two earn the device a reply.
+const (
+	Accepted  Verdict = iota
+	Repeated          // the device's newest request, seen before
+	Stale             // older than its newest; the reply holds only that one's number
+	OldKeys           // sealed with keys that the device has since replaced
+	Stranger          // not enrolled, or revoked
+	Malformed         // never from an honest door
+)
+
+// Answers hold a verdict and a reply for each request of a Batch, in order.
+type Answers []byte
+
+// Next splits off the first answer. The reply is a checkin.Reply's body.
+func (a Answers) Next() (v Verdict, reply []byte, rest Answers) {
+	if len(a) < 2 || len(a) < 2+int(a[1]) {
+		return Malformed, nil, nil
+	}
+	end := 2 + int(a[1])
+	return Verdict(a[0]), a[2:end], a[end:]
+}
+
+// Cut splits off the first n answers.
+func (a Answers) Cut(n int) (first, rest Answers) {
+	rest = a
+	for range n {
+		_, _, rest = rest.Next()
+	}
+	return a[:len(a)-len(rest)], rest
+}
+
+// Append adds an answer. A reply without keys is well under 256 bytes.
+func (a Answers) Append(v Verdict, reply *checkin.Reply) Answers {
+	start := len(a) + 2
+	a = reply.Append(append(a, byte(v), 0))
+	a[start-1] = byte(len(a) - start)
+	return a
+}
+
+func appendOrders(b []byte, o Orders) []byte {
+	if b = wire.Uint(b, o.Revision); o.Revision == 0 {
+		return b
+	}
+	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
+	t := o.Terms
+	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
+	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
+}
+
+func readOrders(r *wire.Reader) (o Orders) {
+	if o.Revision = r.Uint(); o.Revision == 0 {
+		return o
+	}
+	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
+	t := &o.Terms
+	t.Product, t.Fallback = contract.Product(r.UpTo(uint64(contract.Droop))), int(r.UpTo(100))
+	t.Lease, t.CheckIn, t.Sustain = r.Millis(), r.Millis(), r.Millis()
+	return o
+}
+
+func appendApplicant(b []byte, a Applicant) []byte {
+	return wire.Uint(wire.Uint(wire.Bytes(wire.Fixed(b, a.ID), a.Name), a.Kind), a.Rating)
+}
+
+func readApplicant(r *wire.Reader) Applicant {
+	return Applicant{
+		ID: checkin.DeviceID(r.Fixed()), Name: string(r.Bytes()),
+		Kind: checkin.Kind(r.UpTo(math.MaxUint8)), Rating: unit.Watts(r.Uint()),
+	}
+}
+
+func appendNeighbour(b []byte, n Neighbour) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, n.Shard), n.Epoch), n.Appetite)
+	return wire.List(b, n.Loans, appendLoan)
+}
+
+func readNeighbour(r *wire.Reader) Neighbour {
+	return Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Loans: wire.ReadList(r, readLoan)}
+}
+
+func appendLoan(b []byte, l Loan) []byte {
+	b = wire.Uint(wire.Uint(b, l.Lender), l.Borrower)
+	return wire.Uint(wire.Uint(wire.Uint(b, l.Lent), l.Recalled), l.Returned)
+}
+
+func readLoan(r *wire.Reader) Loan {
+	return Loan{
+		Lender: ID(r.Uint()), Borrower: ID(r.Uint()),
+		Lent: unit.Watts(r.Uint()), Recalled: unit.Watts(r.Uint()), Returned: unit.Watts(r.Uint()),
+	}
+}

@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"prearm/internal/checkin"
+	"prearm/internal/ledger"
+	"prearm/internal/planner"
+	"prearm/internal/unit"
+	"prearm/internal/wire"
+)
+
+// ErrDeposed is the outcome of an entry that was stamped in one term and
+// reached the log in another. Its stamp may be older than the entries before
+// it, so it changes nothing.
+var ErrDeposed = errors.New("the shard's leader changed")
+
+// A Shard is the state that every replica arrives at from the same log.
+type Shard struct {
+	id     ID
+	index  uint64 // of the last entry applied
+	time   unit.UTC
+	orders Orders
+
+	roster   roster
+	contacts []contact // by position in the roster, as are the ledger's accounts
+	ledger   ledger.Ledger
+	loans    loans
+	reports  uint64
+	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
+	unknownUntil unit.Instant
+
+	request checkin.Request // scratch
+}
+
+// New returns a shard to which nothing has been applied.
+func New(id ID) *Shard {
+	return &Shard{id: id, roster: roster{positions: map[checkin.DeviceID]int{}}, loans: loans{self: id}}
+}
+
+// An Outcome is what an entry leaves to be done. Nothing in it may reach a
+// device unless the entry is committed.
+type Outcome struct {
+	Answers Answers
+	// Enrolled are the entry's applicants as members. Err says why there are
+	// none, or why a device could not be revoked.
+	Enrolled []Member
+	Err      error
+	// Saved are the reports that the entry saved, to be archived.
+	Saved Block
+}
+
+// Apply applies the entry that the log holds at the given index and term.
+// Answers are made only if asked for: followers have nobody to give them to.
+func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
+	if e.Stamp.Term != term {
+		return Outcome{Err: ErrDeposed}
+	}
+	s.index, s.time = index, max(s.time, e.Time)
+	s.ledger.Advance(e.Stamp)
+	if e.Quiet {
+		s.ledger.Quiet(QuietAge)
+	}
+	s.obey(e.Orders)
+	if s.learning() && s.ledger.Over(s.unknownUntil) {
+		s.unknownUntil = 0
+	}
+	if len(e.Neighbours) > 0 && !s.learning() {
+		s.trade(e.Neighbours)
+	}
+	switch {
+	case len(e.Enroll) > 0:
+		out.Enrolled, out.Err = s.enroll(e.Enroll)
+	case e.Revoke != 0:
+		out.Err = s.revoke(e.Revoke)
+	}
+	s.checkIns(e.CheckIns, answer, &out)
+	return out
+}
+
+func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
+	if answer {
+		out.Answers = make(Answers, 0, len(batch))
+	}
+	budget := s.budget()
+	for r := wire.NewReader(batch); r.More(); {
+		id, generation, body := readCheckIn(&r)
+		i, verdict := s.checkIn(id, generation, body, budget, &out.Saved)
+		if answer {
+			reply := s.reply(i, verdict)
+			out.Answers = out.Answers.Append(verdict, &reply)
+		}
+	}
+}
+
+// Orders returns the orders that the shard keeps to.
+func (s *Shard) Orders() Orders { return s.orders }
+
+// Supersedes reports whether o is newer than old.
+func (o Orders) Supersedes(old Orders) bool {
+	return o.Revision != 0 && cmp.Or(cmp.Compare(o.Epoch, old.Epoch), cmp.Compare(o.Revision, old.Revision)) > 0
+}
+
+func (s *Shard) obey(o Orders) {
+	if !o.Supersedes(s.orders) {
+		return
+	}
+	s.ledger.Allow(o.Terms)
+	if o.Epoch != s.orders.Epoch && s.orders.Revision != 0 {
+		s.unknownUntil, s.loans = s.ledger.Forget(), loans{self: s.id}
+	}
+	s.orders = o
+}
+
+// learning reports whether devices may hold plans that the ledger never saw.
+func (s *Shard) learning() bool { return s.unknownUntil != 0 }
+
+func (s *Shard) budget() planner.Budget {
+	own := s.ownBudget()
+	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
+	if s.learning() {
+		b.Limit = 0
+	}
+	return b
+}
+
+// Summary returns the shard's totals.
+func (s *Shard) Summary() Summary {
+	l := &s.ledger
+	return Summary{
+		Shard: s.id, Index: s.index, Time: s.time, Orders: s.orders,
+		Settled: s.settled(), Learning: s.learning(),
+		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
+		Planned: l.Planned.Total, Offered: l.Offered,
+		Fallbacks: s.roster.fallbacks, Exposed: l.Exposed,
+		Lent: s.loans.lent().outstanding, Borrowed: s.loans.borrowed().outstanding,
+		Loans: slices.Clone(s.loans.accounts), Appetite: s.appetite(),
+		Enrolled: len(s.roster.members) - s.roster.revoked,
+		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
+		Reports: s.reports,
+	}
+}

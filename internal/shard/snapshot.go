@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+	"prearm/internal/wire"
+)
+
+// Snapshot returns the shard's whole state. Saved reports are not part of it:
+// they are in the archive, and would otherwise be rewritten every time.
+func (s *Shard) Snapshot() []byte {
+	b := append(make([]byte, 0, 1024+128*len(s.contacts)), format)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.time), s.reports)
+	b = wire.Int(wire.Int(wire.Uint(b, s.roster.pool), s.unknownUntil), s.loans.shortSince)
+	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
+	b = wire.List(b, s.roster.members, appendMember)
+	return s.ledger.Append(wire.List(b, s.contacts, appendContact))
+}
+
+// Restore returns the shard that a snapshot was taken of.
+func Restore(snapshot []byte) (*Shard, error) {
+	r := wire.NewReader(snapshot)
+	if r.Uint() != format {
+		r.Fail()
+	}
+	s := New(ID(r.Uint()))
+	s.index, s.time, s.reports = r.Uint(), unit.UTC(r.Uint()), r.Uint()
+	s.roster.pool, s.unknownUntil, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int()), unit.Instant(r.Int())
+	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
+	for n := r.Count(); n > 0 && !r.Failed(); n-- {
+		s.roster.add(readMember(&r))
+	}
+	s.contacts = wire.ReadList(&r, readContact)
+	s.ledger.Read(&r)
+	if n := len(s.roster.members); len(s.contacts) != n || s.ledger.Len() != n {
+		r.Fail()
+	}
+	if err := r.End(); err != nil {
+		return nil, fmt.Errorf("shard snapshot: %w", err)
+	}
+	return s, nil
+}
+
+func appendMember(b []byte, m Member) []byte {
+	b = checkin.AppendCurve(appendApplicant(b, m.Applicant), m.Fallback)
+	return wire.Uint(wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked), m.Index)
+}
+
+func readMember(r *wire.Reader) Member {
+	return Member{
+		Applicant: readApplicant(r), Fallback: checkin.ReadCurve(r),
+		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(),
+	}
+}
+
+func appendContact(b []byte, c contact) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.saved), c.heard)
+	return wire.Flags(wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.generation), c.confirm)
+}
+
+func readContact(r *wire.Reader) contact {
+	c := contact{
+		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), saved: checkin.ReportNumber(r.Uint()),
+		heard: unit.UTC(r.Uint()), next: r.Millis(), rating: unit.Watts(r.Uint()),
+		generation: checkin.Generation(r.UpTo(math.MaxUint16)),
+	}
+	r.Flags(&c.confirm)
+	return c
+}
