@@ -16,14 +16,19 @@ var embedded embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; " +
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Handler serves the console at the root of a host. Its files hold no data, so
-// they need no token.
-func Handler() http.Handler {
+// Files returns the console's files, so that other pages can share its look.
+func Files() fs.FS {
 	files, err := fs.Sub(embedded, "static")
 	if err != nil {
 		panic(err) // only for a malformed name
 	}
-	serve := http.FileServerFS(files)
+	return files
+}
+
+// Handler serves the console at the root of a host. Its files hold no data, so
+// they need no token.
+func Handler() http.Handler {
+	serve := http.FileServerFS(Files())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)
