@@ -1,0 +1,118 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+var errSilent = errors.New("it has stopped answering pings")
+
+// A conn carries messages both ways. Sending never blocks: whatever is sent
+// while one write is under way goes out together in the next.
+type conn struct {
+	*decoder
+	tls    *tls.Conn
+	ctx    context.Context // ends when the conn does, with the reason as its cause
+	hangUp context.CancelCauseFunc
+	missed atomic.Int32 // ticks since the last frame came
+	wake   chan struct{}
+
+	mu     sync.Mutex
+	buffer []byte    // whole frames
+	long   []message // too long for the buffer; each gives one part to every write
+}
+
+func newConn(ctx context.Context, c *tls.Conn) *conn {
+	k := &conn{tls: c, wake: make(chan struct{}, 1)}
+	k.decoder = newDecoder(c, func() { k.missed.Store(0) })
+	k.ctx, k.hangUp = context.WithCancelCause(ctx)
+	// Closing the TLS connection would first write to a peer that may not be reading.
+	context.AfterFunc(k.ctx, func() { _ = c.NetConn().Close() })
+	return k
+}
+
+// run hands each message that arrives to receive, until the conn ends.
+func (c *conn) run(receive func(message) error) error {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(c.write)
+	for {
+		m, err := c.next()
+		if err == nil {
+			err = receive(m)
+		}
+		if err != nil {
+			c.hangUp(err)
+			return context.Cause(c.ctx)
+		}
+	}
+}
+
+// send queues m. Its body must not change until it is written or withdrawn.
+func (c *conn) send(m message) {
+	c.mu.Lock()
+	switch {
+	case len(m.body) <= maxPart && len(c.buffer) < maxBuffered:
+		c.buffer = appendFrame(c.buffer, m)
+	case len(c.long) < 2*maxCalls:
+		c.long = append(c.long, m)
+	default:
+		c.hangUp(errors.New("it has stopped reading"))
+	}
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// withdraw drops whatever of a call's message has not been written.
+func (c *conn) withdraw(call uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.long = slices.DeleteFunc(c.long, func(m message) bool { return m.call == call })
+}
+
+func (c *conn) write() {
+	var frames []byte
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.wake:
+		}
+		for more := true; more; {
+			frames, more = c.take(frames[:0])
+			if _, err := c.tls.Write(frames); err != nil {
+				c.hangUp(err)
+				return
+			}
+		}
+	}
+}
+
+// take swaps spare for the frames of the next write.
+func (c *conn) take(spare []byte) (frames []byte, more bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	frames, c.buffer = c.buffer, spare
+	for range len(c.long) {
+		m := c.long[0]
+		c.long[0], c.long = message{}, c.long[1:]
+		if len(m.body) <= maxPart {
+			frames = appendFrame(frames, m)
+		} else {
+			frames = appendFrame(frames, message{kind: kindPart, call: m.call, body: m.body[:maxPart]})
+			m.body = m.body[maxPart:]
+			c.long = append(c.long, m)
+		}
+		if len(frames) >= maxBuffered {
+			break
+		}
+	}
+	return frames, len(c.long) > 0
+}

@@ -1,0 +1,33 @@
+package mesh
+
+import "time"
+
+const (
+	// PingEvery is the time between two pings of one peer.
+	PingEvery = 200 * time.Millisecond
+
+	// Silence is counted in pings and not by the clock, so that a node which
+	// was itself paused does not wake to find every peer dead.
+	silentAfter = 5  // calls to the peer fail
+	hangUpAfter = 10 // its connection is closed: TCP may have backed off for minutes
+
+	dialWithin      = time.Second
+	handshakeWithin = 3 * time.Second
+	minRedial       = 20 * time.Millisecond
+	maxRedial       = 320 * time.Millisecond
+
+	// MaxBody bounds a request or a reply.
+	MaxBody = 256 << 20
+	// maxPart bounds a frame, and so the wait of a small message behind a large one.
+	maxPart = 64 << 10
+	// maxPartial bounds the half-received messages of one connection.
+	maxPartial = 4 * MaxBody
+	// maxBuffered bounds the copies that wait to be written to one connection.
+	maxBuffered = 1 << 20
+	// maxCalls bounds the calls in flight on one connection; more get ErrBusy.
+	maxCalls = 4096
+	// maxHandshakes bounds callers not yet identified; more are hung up on.
+	maxHandshakes = 256
+	// maxIdleWorkers bounds the goroutines kept for handlers.
+	maxIdleWorkers = 16
+)

@@ -1,0 +1,96 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+)
+
+type kind byte
+
+// The dialler sends pings, requests and cancels; the other end, the rest.
+const (
+	kindPart    kind = iota // the front of a long body, which a frame of another kind ends
+	kindPing                // a stamp; answered with a ping
+	kindRequest             // a method and a body
+	kindCancel              // the caller has stopped waiting
+	kindReply
+	kindFailure // the text of a handler's error
+	kindRemoved // the dialler is no longer a member
+	kinds
+)
+
+type message struct {
+	kind   kind
+	call   uint64
+	method string
+	body   []byte
+}
+
+// A frame is a header (kind, call, the method's length, the body's length),
+// then the method, then the body.
+const headerSize = 1 + 8 + 1 + 4
+
+func appendFrame(b []byte, m message) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(m.kind)), m.call)
+	b = binary.BigEndian.AppendUint32(append(b, byte(len(m.method))), uint32(len(m.body)))
+	return append(append(b, m.method...), m.body...)
+}
+
+var errMalformed = errors.New("malformed frame")
+
+// A decoder puts messages back together from frames.
+type decoder struct {
+	from    io.Reader
+	heard   func() // called for every frame
+	partial map[uint64][]byte
+	held    int // bytes in partial
+	scratch [headerSize + 255]byte
+}
+
+func newDecoder(from io.Reader, heard func()) *decoder {
+	return &decoder{from: from, heard: heard, partial: make(map[uint64][]byte)}
+}
+
+// next returns the next whole message, whose body is the caller's to keep.
+func (d *decoder) next() (message, error) {
+	for {
+		m, err := d.frame()
+		if err != nil {
+			return message{}, err
+		}
+		d.heard()
+		if m.kind != kindPart {
+			return m, nil
+		}
+		d.partial[m.call] = m.body
+		d.held += len(m.body)
+	}
+}
+
+// frame reads one frame onto the end of its message's earlier parts.
+func (d *decoder) frame() (message, error) {
+	header := d.scratch[:headerSize]
+	if _, err := io.ReadFull(d.from, header); err != nil {
+		return message{}, err
+	}
+	m := message{kind: kind(header[0]), call: binary.BigEndian.Uint64(header[1:])}
+	method, size := d.scratch[headerSize:][:header[9]], int(binary.BigEndian.Uint32(header[10:]))
+	front := d.partial[m.call]
+	if m.kind >= kinds || size > maxPart || len(front)+size > MaxBody || d.held > maxPartial ||
+		m.kind == kindPart && size != maxPart {
+		return message{}, errMalformed
+	}
+	delete(d.partial, m.call)
+	d.held -= len(front)
+	if _, err := io.ReadFull(d.from, method); err != nil {
+		return message{}, err
+	}
+	if cap(front)-len(front) < size {
+		front = slices.Grow(front, max(size, len(front))) // doubles, where append would add a quarter
+	}
+	m.method, m.body = string(method), front[:len(front)+size]
+	_, err := io.ReadFull(d.from, m.body[len(front):])
+	return m, err
+}

@@ -1,0 +1,218 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A link is this node's way to one peer. It keeps one connection up, and
+// makes this node's calls on it; the peer's calls come on the peer's own.
+type link struct {
+	mesh        *Mesh
+	peer        NodeID
+	addr        string
+	stop        context.CancelFunc
+	kick        chan struct{} // cuts the wait before the next dial short
+	unreachable error
+
+	mu       sync.Mutex
+	conn     *conn // nil between connections
+	up       bool  // conn's pings are being answered
+	lastCall uint64
+	waiting  map[uint64]chan result
+}
+
+type result struct {
+	body []byte
+	err  error
+}
+
+func (m *Mesh) newLink(peer NodeID, addr string) *link {
+	ctx, stop := context.WithCancel(m.ctx)
+	l := &link{
+		mesh: m, peer: peer, addr: addr, stop: stop,
+		kick:        make(chan struct{}, 1),
+		unreachable: fmt.Errorf("node %d: %w", peer, ErrUnreachable),
+		waiting:     make(map[uint64]chan result),
+	}
+	m.running.Go(func() { l.keep(ctx) })
+	return l
+}
+
+func (l *link) keep(ctx context.Context) {
+	wait, said := minRedial, false
+	for {
+		answered, err := l.connect(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if answered {
+			wait, said = minRedial, false
+			if !errors.Is(err, errSilent) {
+				l.mesh.reset(l.peer)
+			}
+		}
+		if !said && (answered || wait == maxRedial) {
+			l.mesh.log.Warn("cannot reach a peer", "peer", l.peer, "addr", l.addr, "why", err)
+			said = true
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.kick:
+		case <-time.After(wait):
+		}
+		wait = min(2*wait, maxRedial)
+	}
+}
+
+// connect runs one connection to its end, and says whether the peer ever answered.
+func (l *link) connect(ctx context.Context) (answered bool, err error) {
+	secured, err := l.dial(ctx)
+	if err != nil {
+		return false, err
+	}
+	c := newConn(ctx, secured)
+	c.send(l.mesh.ping())
+	l.setConn(c)
+	defer l.setConn(nil)
+	err = c.run(func(m message) error {
+		if !answered && m.kind == kindPing {
+			answered = true
+			l.mesh.log.Info("reached a peer", "peer", l.peer)
+		}
+		return l.receive(m)
+	})
+	return answered, err
+}
+
+func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
+	dialling, cancel := context.WithTimeout(ctx, dialWithin)
+	defer cancel()
+	raw, err := l.mesh.dial(dialling, l.addr)
+	if err != nil {
+		return nil, err
+	}
+	config := l.mesh.tls.Clone()
+	config.ServerName = serverName(l.mesh.cluster, l.peer)
+	secured := tls.Client(raw, config)
+	return secured, handshake(ctx, secured)
+}
+
+// handshake closes c if it fails.
+func handshake(ctx context.Context, c *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeWithin)
+	defer cancel()
+	err := c.HandshakeContext(ctx)
+	if err != nil {
+		_ = c.NetConn().Close()
+	}
+	return err
+}
+
+func (l *link) setConn(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failCalls()
+	l.conn = c
+}
+
+// failCalls needs l.mu.
+func (l *link) failCalls() {
+	l.up = false
+	for call, done := range l.waiting {
+		l.conn.withdraw(call)
+		l.conn.send(message{kind: kindCancel, call: call})
+		done <- result{err: l.unreachable}
+	}
+	clear(l.waiting)
+}
+
+func (l *link) receive(m message) error {
+	switch m.kind {
+	case kindPing:
+		if err := l.mesh.hear(l.peer, m.body); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.up = true
+		l.mu.Unlock()
+	case kindReply:
+		l.finish(m.call, result{body: m.body})
+	case kindFailure:
+		l.finish(m.call, result{err: RemoteError(m.body)})
+	case kindRemoved:
+		l.mesh.removed(l.peer)
+		return errors.New("it says that this node has been removed")
+	default:
+		return errMalformed
+	}
+	return nil
+}
+
+func (l *link) finish(call uint64, r result) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if done, ok := l.waiting[call]; ok {
+		delete(l.waiting, call)
+		done <- r
+	}
+}
+
+func (l *link) tick(ping message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return
+	}
+	switch missed := l.conn.missed.Add(1); {
+	case missed > hangUpAfter:
+		l.conn.hangUp(errSilent)
+	case missed > silentAfter:
+		l.failCalls()
+	}
+	l.conn.send(ping)
+}
+
+func (l *link) reachable() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up
+}
+
+func (l *link) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	done := make(chan result, 1)
+	c, call, err := l.begin(method, request, done)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case r := <-done:
+		return r.body, r.err
+	case <-ctx.Done():
+		l.finish(call, result{})
+		c.withdraw(call)
+		c.send(message{kind: kindCancel, call: call})
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) begin(method string, request []byte, done chan result) (*conn, uint64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.up {
+		return nil, 0, l.unreachable
+	}
+	if len(l.waiting) >= maxCalls {
+		l.mesh.busy.Add(1)
+		return nil, 0, fmt.Errorf("node %d: %w", l.peer, ErrBusy)
+	}
+	l.lastCall++
+	l.waiting[l.lastCall] = done
+	l.conn.send(message{kind: kindRequest, call: l.lastCall, method: method, body: request})
+	return l.conn, l.lastCall, nil
+}
