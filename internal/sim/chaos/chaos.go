@@ -1,0 +1,221 @@
+// Package chaos draws scenarios in which several things break at once, at the
+// worst moments, and then everything heals. It is pure: a seed is a schedule.
+package chaos
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"prearm/internal/contract"
+	"prearm/internal/sim/scenario"
+)
+
+const (
+	// maxDamagedDisks is what promise 6 tolerates at once. Nobody outside a
+	// node knows when it has caught up, so a damaged disk counts to the end.
+	maxDamagedDisks = 2
+
+	// recovery is the calm after the last fault is undone or dip released:
+	// every reachable device is done within 30 s.
+	recovery = 30 * time.Second
+	// repayment is the calm after homes come back, whose region may have lent
+	// its budget out.
+	repayment = 60 * time.Second
+)
+
+// Small returns a scenario for Draw to start from: a few thousand devices,
+// with a product and a lease that depend on the seed.
+func Small(seed uint64) *scenario.Scenario {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	s := scenario.Default()
+	s.Name = "small"
+	s.Regions = []scenario.Region{
+		{Name: "north", Devices: 2400, MW: 1.8},
+		{Name: "south", Devices: 1200, MW: 0.9},
+		{Name: "islands", Devices: 400, MW: 0.3},
+	}
+	s.Contract.Product = pick(rng, contract.Static, contract.Static, contract.Droop)
+	// Short leases run out while the faults last.
+	s.Contract.Lease = pick(rng, 12*time.Second, 24*time.Second, 2*time.Minute)
+	s.Fleet.Chatty = scenario.Chatty{Share: 0.01, Factor: 20}
+	s.Fleet.Clock = scenario.Clocks{Skew: time.Minute, DriftPPM: 100}
+	return &s
+}
+
+// Draw returns base with its faults replaced by drawn ones. It keeps base's
+// dips and lossy network, draws them if there are none, and lengthens the run
+// until the fleet has had time to recover in full.
+func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
+	s := *base
+	s.Name, s.Seed, s.Faults = fmt.Sprintf("%s-chaos-%d", base.Name, seed), seed, nil
+	d := &drawing{Scenario: &s, rng: rand.New(rand.NewPCG(seed, 2))}
+	d.clockNode = d.node()
+	if s.Network.Loss == 0 {
+		d.network()
+	}
+	if len(d.storms()) == 0 {
+		d.frequency()
+	}
+	actions := d.actions()
+	for _, dip := range d.storms() {
+		d.last(dip.Release + recovery)
+		for range 2 + d.rng.IntN(4) {
+			d.fault(pick(d.rng, actions...), dip)
+		}
+	}
+	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return &s
+}
+
+type drawing struct {
+	*scenario.Scenario
+	rng     *rand.Rand
+	damaged []scenario.Target
+	// clockNode is the one node whose clock may jump: cluster time promises to
+	// ignore one.
+	clockNode scenario.Target
+}
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+func (d *drawing) between(lo, hi time.Duration) time.Duration {
+	return (lo + time.Duration(d.rng.Int64N(int64(hi-lo)+1))).Round(10 * time.Millisecond)
+}
+
+func (d *drawing) oneIn(n int) bool { return d.rng.IntN(n) == 0 }
+
+// last makes the run last until t at least.
+func (d *drawing) last(t time.Duration) {
+	d.Duration = max(d.Duration, t.Truncate(time.Second)+time.Second)
+}
+
+func (d *drawing) storms() []scenario.Dip {
+	return slices.DeleteFunc(d.Dips(), func(dip scenario.Dip) bool { return dip.Release == scenario.Never })
+}
+
+func (d *drawing) network() {
+	rtt := pick(d.rng, 10*time.Millisecond, 40*time.Millisecond, 120*time.Millisecond)
+	d.Network = scenario.Network{
+		RTT:       rtt,
+		RTTP99:    rtt * 15 / 2,
+		Loss:      pick(d.rng, 0.01, 0.01, 0.03, 0.08),
+		Duplicate: pick(d.rng, 0.005, 0.05),
+	}
+}
+
+// frequency draws one or two dips. The second often finds the first one's
+// faults still standing and its loads not yet restored.
+func (d *drawing) frequency() {
+	points := []scenario.Point{{At: 0, Hz: scenario.NominalHz}}
+	t := d.between(3*time.Second, 6*time.Second)
+	for range 1 + d.rng.IntN(2) {
+		nadir := pick(d.rng, 49.7, 49.6, 49.45)
+		low := t + d.between(500*time.Millisecond, 2*time.Second)
+		rise := low + d.between(2*time.Second, 5*time.Second)
+		back := rise + 400*time.Millisecond
+		points = append(points,
+			scenario.Point{At: t, Hz: scenario.NominalHz}, scenario.Point{At: low, Hz: nadir},
+			scenario.Point{At: rise, Hz: nadir}, scenario.Point{At: back, Hz: scenario.NominalHz})
+		t = back + d.between(2*time.Second, 12*time.Second)
+	}
+	d.Frequency = scenario.Frequency{Points: points}
+	d.last(t)
+}
+
+// actions draws the mix itself: a run that leaves some kinds of fault out goes
+// deeper with the others.
+func (d *drawing) actions() []scenario.Action {
+	all := []scenario.Action{
+		scenario.Kill, scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Isolate,
+		scenario.Wipe, scenario.Rollback, scenario.Clock, scenario.CutRegion, scenario.RebootDevices,
+	}
+	d.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all[:3+d.rng.IntN(len(all)-2)]
+}
+
+func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
+	f := scenario.Fault{At: d.moment(dip), Do: do, For: new(d.length())}
+	calm := recovery
+	switch do {
+	case scenario.Kill, scenario.Pause:
+		f.Node = d.nodes()
+		if d.oneIn(6) {
+			f.Node = scenario.Targets{scenario.All}
+		}
+	case scenario.Isolate:
+		f.Node, f.OneWay = d.nodes(), d.oneIn(2)
+	case scenario.Wipe, scenario.Rollback:
+		var ok bool
+		if f.Node, ok = d.disks(); !ok {
+			f.Do, f.Node = scenario.Kill, d.nodes()
+		} else if do == scenario.Rollback {
+			f.Age = d.between(100*time.Millisecond, min(f.At, 30*time.Second)+100*time.Millisecond)
+		}
+	case scenario.Clock:
+		f.Node = scenario.Targets{d.clockNode}
+		f.By = pick(d.rng, 3*time.Second, 90*time.Second, 25*time.Hour) * pick[time.Duration](d.rng, -1, 1)
+	case scenario.CutRegion:
+		f.Region, calm = d.region(), repayment
+	case scenario.RebootDevices:
+		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
+	}
+	d.Faults = append(d.Faults, f)
+	d.last(f.Until() + calm)
+}
+
+// moment is mostly the peak of the storm, while reports are being saved.
+func (d *drawing) moment(dip scenario.Dip) time.Duration {
+	switch d.rng.IntN(6) {
+	case 0:
+		return d.between(max(0, dip.Crossing-2*time.Second), dip.Release)
+	case 1:
+		return d.between(dip.Release, dip.Release+8*time.Second)
+	}
+	return d.between(dip.Release-200*time.Millisecond, dip.Release+1200*time.Millisecond)
+}
+
+// length is shorter than an election, about as long, or longer than a short lease.
+func (d *drawing) length() time.Duration {
+	return d.between(50*time.Millisecond, pick(d.rng, 500*time.Millisecond, 4*time.Second, 4*time.Second, 16*time.Second))
+}
+
+func (d *drawing) region() string { return pick(d.rng, d.Regions...).Name }
+
+func (d *drawing) node() scenario.Target { return scenario.Number(d.rng.IntN(d.Cluster.Nodes)) }
+
+func (d *drawing) target() scenario.Target {
+	if d.oneIn(2) {
+		return scenario.LeaderOf(d.region())
+	}
+	return d.node()
+}
+
+func (d *drawing) nodes() scenario.Targets {
+	var targets scenario.Targets
+	for range pick(d.rng, 1, 1, 2, 2, 3) {
+		if t := d.target(); !slices.Contains(targets, t) {
+			targets = append(targets, t)
+		}
+	}
+	return targets
+}
+
+// disks picks nodes to damage. A numbered node may be damaged again, but a
+// leader may be another node each time.
+func (d *drawing) disks() (scenario.Targets, bool) {
+	var targets scenario.Targets
+	for range 1 + d.rng.IntN(2) {
+		if len(d.damaged) < maxDamagedDisks {
+			d.damaged = append(d.damaged, d.target())
+			targets = append(targets, d.damaged[len(d.damaged)-1])
+		} else if again := pick(d.rng, d.damaged...); len(targets) == 0 {
+			if _, numbered := again.Number(); numbered {
+				targets = append(targets, again)
+			}
+		}
+	}
+	return slices.Compact(targets), len(targets) > 0
+}

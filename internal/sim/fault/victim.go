@@ -1,0 +1,99 @@
+package fault
+
+import (
+	"errors"
+	"time"
+
+	"prearm/internal/sim/scenario"
+)
+
+// A victim is a node, and a count of the faults that stand against it.
+type victim struct {
+	node Node
+	// idle is closed when all that has been asked of the node is done. Each
+	// node has its own turn, so a slow one makes no other's fault late.
+	idle chan struct{}
+
+	// The rest belongs to whichever job has the turn.
+	down, paused int
+	ahead        time.Duration
+	err          error
+}
+
+// then does job after the node's earlier ones, and returns a channel that is
+// closed when it has.
+func (v *victim) then(job func() error) chan struct{} {
+	before, done := v.idle, make(chan struct{})
+	v.idle = done
+	go func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		v.err = errors.Join(v.err, job())
+	}()
+	return done
+}
+
+func (v *victim) running() bool { return v.down == 0 && v.paused == 0 }
+
+func (v *victim) strike(f scenario.Fault, label int) error {
+	switch f.Do {
+	case scenario.Kill:
+		v.kill()
+	case scenario.Wipe:
+		v.kill()
+		return v.node.WipeDisk()
+	case scenario.Rollback:
+		v.kill()
+		return v.node.RestoreDisk(label)
+	case scenario.Pause:
+		if v.running() {
+			v.node.Pause()
+		}
+		v.paused++
+	case scenario.Clock:
+		v.ahead += f.By
+		return v.node.SetClock(v.ahead)
+	}
+	return nil
+}
+
+func (v *victim) kill() {
+	if v.down++; v.down == 1 {
+		v.node.Kill()
+	}
+}
+
+func (v *victim) undo(f scenario.Fault) error {
+	switch f.Do {
+	case scenario.Kill, scenario.Wipe, scenario.Rollback:
+		if v.down--; v.down > 0 {
+			return nil
+		}
+		if err := v.node.Start(); err != nil {
+			return err
+		}
+		if v.paused > 0 {
+			v.node.Pause()
+		}
+	case scenario.Pause:
+		if v.paused--; v.running() {
+			v.node.Resume()
+		}
+	case scenario.Clock:
+		v.ahead -= f.By
+		return v.node.SetClock(v.ahead)
+	}
+	return nil
+}
+
+// copyDisk holds the node still, so that the copy is of a single moment: the
+// folder that a crash would have left.
+func (v *victim) copyDisk(label int) error {
+	if v.running() {
+		v.node.Pause()
+		defer v.node.Resume()
+	}
+	return v.node.CopyDisk(label)
+}

@@ -1,0 +1,94 @@
+// Package link carries one node's connections to another, so that a fault can
+// cut them from outside.
+package link
+
+import (
+	"context"
+	"net"
+	"sync"
+)
+
+// A Gate lets through what one node sends to another, or holds it back.
+//
+// TCP sends again whatever a partition loses. So to the two ends a cut is
+// silence, without an error, and what was sent meanwhile arrives late unless
+// they have given up. A shut gate does the same.
+type Gate struct {
+	mu     sync.Mutex
+	opened chan struct{} // nil while the gate is open
+}
+
+// Shut shuts the gate, or opens it.
+func (g *Gate) Shut(shut bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if shut && g.opened == nil {
+		g.opened = make(chan struct{})
+	} else if !shut && g.opened != nil {
+		close(g.opened)
+		g.opened = nil
+	}
+}
+
+// pass waits until the gate is open, and reports false if ctx ends first.
+func (g *Gate) pass(ctx context.Context) bool {
+	g.mu.Lock()
+	opened := g.opened
+	g.mu.Unlock()
+	if opened == nil {
+		return true
+	}
+	select {
+	case <-opened:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Serve joins each caller of the listener to target until ctx ends. What
+// callers send passes through out, and the answers through back.
+func Serve(ctx context.Context, listener net.Listener, target string, out, back *Gate) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		calls.Go(func() { join(ctx, caller, target, out, back) })
+	}
+}
+
+func join(ctx context.Context, caller net.Conn, target string, out, back *Gate) {
+	defer caller.Close()
+	// A handshake needs both directions, and so does a refusal.
+	if !out.pass(ctx) || !back.pass(ctx) {
+		return
+	}
+	called, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, func() { caller.Close(); called.Close() })()
+	var both sync.WaitGroup
+	both.Go(func() { pour(ctx, called, caller, out) })
+	both.Go(func() { pour(ctx, caller, called, back) })
+	both.Wait()
+}
+
+// pour holds back the end of the stream as well: a node that dies behind a
+// partition is not seen to.
+func pour(ctx context.Context, to, from net.Conn, gate *Gate) {
+	defer to.Close()
+	buf := make([]byte, 64<<10)
+	for {
+		n, err := from.Read(buf)
+		if !gate.pass(ctx) || err != nil {
+			return
+		}
+		// If the receiver has gone, the sender learns it through the other gate.
+		_, _ = to.Write(buf[:n])
+	}
+}

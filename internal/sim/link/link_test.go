@@ -1,0 +1,54 @@
+package link
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// hear returns the next byte, or the reason that none came within the patience.
+func hear(c net.Conn, patience time.Duration) (string, error) {
+	_ = c.SetReadDeadline(time.Now().Add(patience))
+	buf := make([]byte, 1)
+	n, err := c.Read(buf)
+	return string(buf[:n]), err
+}
+
+func TestAOneWayCutIsSilenceAndThenALateDelivery(t *testing.T) {
+	server, front := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	var out, back Gate
+	go Serve(t.Context(), front, server.Addr().String(), &out, &back)
+	caller := must(net.Dial("tcp", front.Addr().String()))
+	called := must(server.Accept())
+	defer called.Close()
+
+	out.Shut(true)
+	must(io.WriteString(caller, "a"))
+	must(io.WriteString(called, "b"))
+	if got, err := hear(caller, time.Minute); got != "b" {
+		t.Fatalf("the open direction gave %q, %v", got, err)
+	}
+	caller.Close()
+	if got, err := hear(called, 50*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the shut direction gave %q, %v", got, err)
+	}
+
+	out.Shut(false)
+	if got, err := hear(called, time.Minute); got != "a" {
+		t.Fatalf("after the heal: %q, %v", got, err)
+	}
+	if _, err := hear(called, time.Minute); !errors.Is(err, io.EOF) {
+		t.Fatalf("the caller has gone, but: %v", err)
+	}
+}

@@ -1,0 +1,140 @@
+// Package proc runs child processes that cannot outlive their parent, and
+// measures what they use.
+package proc
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A Command says how to start a process.
+type Command struct {
+	Path string
+	Args []string
+	// Log is the file that its output is added to.
+	Log string
+	// Cores, unless empty, are the only ones that it may run on.
+	Cores []int
+}
+
+// Usage is what a process has used since it started.
+type Usage struct {
+	CPU time.Duration
+	// PeakRSS and Written, which counts what went to disk, are in bytes.
+	PeakRSS, Written int64
+}
+
+// Plus returns the usage of two processes that ran one after the other.
+func (u Usage) Plus(v Usage) Usage {
+	return Usage{u.CPU + v.CPU, max(u.PeakRSS, v.PeakRSS), u.Written + v.Written}
+}
+
+// A Process is a running child, or one that has ended.
+type Process struct {
+	// Stdin is the child's standard input.
+	Stdin io.WriteCloser
+
+	cmd  *exec.Cmd
+	done chan struct{}
+	err  error // set before done is closed
+
+	mu   sync.Mutex
+	used Usage
+}
+
+// Start starts a process in a group of its own, so that an interrupt from the
+// terminal reaches only the parent, which stops its children in order.
+func Start(c Command) (*Process, error) {
+	log, err := os.OpenFile(c.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	p := &Process{cmd: exec.Command(c.Path, c.Args...), done: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, tiedToParent()
+	if p.Stdin, err = p.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	started := make(chan error)
+	go func() {
+		// A child inherits its cores from the thread that starts it, and is
+		// killed when that thread ends. So the thread waits, and is not reused.
+		runtime.LockOSThread()
+		err := pinThread(c.Cores)
+		if err == nil {
+			err = p.cmd.Start()
+		}
+		if started <- err; err == nil {
+			p.err = p.cmd.Wait()
+			close(p.done)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start %s: %w", c.Path, err)
+	}
+	return p, nil
+}
+
+// Done is closed when the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Wait returns nil if the process ends with status zero.
+func (p *Process) Wait() error {
+	<-p.done
+	return p.err
+}
+
+// signal fails only if the process has already ended, which Wait reports.
+func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+
+// Kill ends the process without warning, and returns when it has gone.
+func (p *Process) Kill() {
+	p.Usage() // most of it cannot be read afterwards
+	p.signal(syscall.SIGKILL)
+	<-p.done
+}
+
+// Stop asks the process to end, and kills it if it has not within the grace.
+func (p *Process) Stop(grace time.Duration) error {
+	p.Usage()
+	p.signal(syscall.SIGTERM)
+	p.Resume()
+	select {
+	case <-p.done:
+		return p.err
+	case <-time.After(grace):
+		p.Kill()
+		return fmt.Errorf("still running %v after SIGTERM", grace)
+	}
+}
+
+// Pause returns when every thread of the process has stopped.
+func (p *Process) Pause() {
+	p.signal(syscall.SIGSTOP)
+	awaitStop(p.cmd.Process.Pid)
+}
+
+// Resume undoes Pause.
+func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+
+// Usage returns what the process has used so far. Outside Linux that is only
+// its CPU time, and only once it has ended.
+func (p *Process) Usage() Usage {
+	var now Usage
+	select {
+	case <-p.done:
+		now.CPU = p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+	default:
+		now = usage(p.cmd.Process.Pid)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.used = Usage{max(p.used.CPU, now.CPU), max(p.used.PeakRSS, now.PeakRSS), max(p.used.Written, now.Written)}
+	return p.used
+}
