@@ -1,0 +1,47 @@
+package mesh
+
+import (
+	"bytes"
+	"testing"
+)
+
+func FuzzFrames(f *testing.F) {
+	long := appendFrame(nil, message{kind: kindPart, call: 7, body: make([]byte, maxPart)})
+	f.Add(appendFrame(long, message{kind: kindRequest, call: 7, method: "echo", body: []byte("end")}))
+	f.Add(appendFrame(nil, message{kind: kindPing, body: stamp{1, 2, 3}.encode()}))
+	f.Add([]byte{byte(kindReply), 13: 0xff})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		d := newDecoder(bytes.NewReader(stream), func() {})
+		for total := 0; ; {
+			m, err := d.next()
+			if err != nil {
+				return
+			}
+			if total += len(m.body); total+d.held > len(stream) || d.held < 0 {
+				t.Fatalf("%d bytes gave %d, with %d held", len(stream), total, d.held)
+			}
+			c := conn{long: []message{m}}
+			var again []byte
+			for more := true; more; {
+				var frames []byte
+				frames, more = c.take(nil)
+				again = append(again, frames...)
+			}
+			got, err := newDecoder(bytes.NewReader(again), func() {}).next()
+			if err != nil || got.kind != m.kind || got.call != m.call || got.method != m.method || !bytes.Equal(got.body, m.body) {
+				t.Fatalf("%+v came back as %+v, %v", m, got, err)
+			}
+		}
+	})
+}
+
+func FuzzStamp(f *testing.F) {
+	f.Add(stamp{1, -2, 3}.encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if s, err := decodeStamp(b); err == nil {
+			if again, err := decodeStamp(s.encode()); err != nil || again != s {
+				t.Fatalf("%+v came back as %+v, %v", s, again, err)
+			}
+		}
+	})
+}
