@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"prearm/internal/settlement"
+	"prearm/internal/unit"
+)
+
+// auditEntries is how many of the newest changes the audit log keeps. Their
+// numbers show how many have gone.
+const auditEntries = 50_000
+
+// Books are what the fleet is paid by, and who changed what.
+type Books struct {
+	Meter      settlement.Meter
+	Statements map[settlement.EventID][]settlement.Revision
+	Sales      []settlement.Sale // in order of time
+	HalfHours  []HalfHour        // in order of time
+	Audit      []AuditEntry
+}
+
+// A HalfHour is what was surely armed in one settlement period. Both figures
+// are lower bounds, so of two accounts of it the higher stands.
+type HalfHour struct {
+	From         unit.UTC
+	Mean, Lowest unit.Watts
+}
+
+// An AuditEntry is one change.
+type AuditEntry struct {
+	Number        uint64
+	Time          unit.UTC
+	Actor, Action string
+}
+
+func (b *Books) record(now unit.UTC, actor, action string) {
+	number := uint64(1)
+	if len(b.Audit) > 0 {
+		number += b.Audit[len(b.Audit)-1].Number
+	}
+	b.Audit = append(b.Audit, AuditEntry{number, now, actor, action})
+	b.Audit = b.Audit[max(len(b.Audit)-auditEntries, 0):]
+}
+
+func (b *Books) sell(r Rollout) {
+	b.Sales = append(b.Sales, settlement.Sale{From: r.Since, Product: r.Due.Product, Share: r.Due.Total()})
+}
+
+// Sale returns the contract that was due at t: none, before the cluster began.
+func (b *Books) Sale(t unit.UTC) settlement.Sale {
+	if i := sort.Search(len(b.Sales), func(i int) bool { return b.Sales[i].From > t }); i > 0 {
+		return b.Sales[i-1]
+	}
+	return settlement.Sale{}
+}
+
+// measure is audited only when it adds an event: a live meter posts all day.
+func (b *Books) measure(samples settlement.Trace) string {
+	before := b.Meter.LastID
+	b.Meter.Add(samples)
+	switch last := b.Meter.LastID; last - before {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("posted the trace that shows event %d", last)
+	default:
+		return fmt.Sprintf("posted the trace that shows events %d to %d", before+1, last)
+	}
+}
+
+// Event returns an event, or the reason that there is none.
+func (b *Books) Event(id settlement.EventID) (*settlement.Event, *Refusal) {
+	if e := b.Meter.Event(id); e != nil {
+		return e, nil
+	}
+	if id != 0 && id <= b.Meter.LastID {
+		return nil, refuse(Unknown, "event %d turned out to be part of another, once more of the trace came: see prearm events", id)
+	}
+	return nil, refuse(Unknown, "there is no event %d: see prearm events, or import the meter's trace", id)
+}
+
+func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
+	event, refusal := b.Event(r.Event.ID)
+	if refusal != nil {
+		return "", refusal
+	}
+	if event.Closed {
+		return "", refuse(Conflict, "the statement of event %d is closed: later reports are listed as strays", event.ID)
+	}
+	revisions := b.Statements[event.ID]
+	if len(revisions) > 0 {
+		// Two nodes may settle at once, and the slower must not undo the faster.
+		if last := &revisions[len(revisions)-1]; r.Same(last) || last.Covers(&r) && last.Made > r.Made {
+			return "", nil
+		} else if !r.Covers(last) {
+			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
+		}
+	}
+	if b.Statements == nil {
+		b.Statements = make(map[settlement.EventID][]settlement.Revision)
+	}
+	r.Number = len(revisions) + 1
+	b.Statements[event.ID] = append(revisions, r)
+	return fmt.Sprintf("made revision %d of the statement of event %d", r.Number, event.ID), nil
+}
+
+func (b *Books) close(c Close) (string, *Refusal) {
+	event, refusal := b.Event(c.Event)
+	if refusal != nil {
+		return "", refusal
+	}
+	revisions := b.Statements[c.Event]
+	if len(revisions) == 0 || c.Revision != len(revisions) {
+		return "", refuse(Conflict, "the statement of event %d has %d revisions, and only the latest can be closed: settle it, and check the result", c.Event, len(revisions))
+	}
+	switch last := revisions[len(revisions)-1]; {
+	case event.Closed:
+		return "", nil
+	case !event.Over:
+		return "", refuse(Conflict, "the trace does not yet show the end of event %d: post the rest, and settle again", c.Event)
+	case len(last.Lacking) > 0:
+		return "", refuse(Conflict, "revision %d lacks shards %v: settle again when they can be heard", last.Number, last.Lacking)
+	case last.Event != *event || last.Trace != b.Meter.Trace.Around(event.Shown()).Sum():
+		return "", refuse(Conflict, "the trace round event %d has changed since revision %d: settle again", c.Event, last.Number)
+	}
+	event.Closed = true
+	return fmt.Sprintf("closed the statement of event %d at revision %d", c.Event, c.Revision), nil
+}
+
+func (b *Books) account(halfHours []HalfHour) {
+	for _, h := range halfHours {
+		i, found := b.findHalfHour(h.From)
+		if !found {
+			b.HalfHours = slices.Insert(b.HalfHours, i, h)
+		}
+		kept := &b.HalfHours[i]
+		kept.Mean, kept.Lowest = max(kept.Mean, h.Mean), max(kept.Lowest, h.Lowest)
+	}
+}
+
+func (b *Books) findHalfHour(from unit.UTC) (int, bool) {
+	return slices.BinarySearchFunc(b.HalfHours, from, func(h HalfHour, t unit.UTC) int { return cmp.Compare(h.From, t) })
+}
+
+// HalfHour returns the period that starts at the given time: zeros, if nobody accounted for it.
+func (b *Books) HalfHour(from unit.UTC) HalfHour {
+	if i, found := b.findHalfHour(from); found {
+		return b.HalfHours[i]
+	}
+	return HalfHour{From: from}
+}

@@ -1,0 +1,79 @@
+package fleet
+
+import (
+	"fmt"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/settlement"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+// A Command is one entry of the fleet group's log, in JSON. It does one of the
+// things below, or with none, only proves that its proposer leads.
+type Command struct {
+	// ID is random. A command that is delivered twice has its effect once.
+	ID    uint64   `json:",omitempty"`
+	Time  unit.UTC `json:",omitempty"`
+	Actor string   `json:",omitempty"`
+
+	// Found starts the charter, or replaces one of an earlier epoch.
+	Found   *Charter           `json:",omitempty"`
+	Reshape *Reshape           `json:",omitempty"`
+	Amend   *contract.Schedule `json:",omitempty"`
+	Advance *Advance           `json:",omitempty"`
+	// Grant adds a token, and Withdraw ends the one with the given name.
+	Grant    *Token `json:",omitempty"`
+	Withdraw string `json:",omitempty"`
+	// Rotate raises the generation of the devices' keys to the given one.
+	Rotate checkin.Generation `json:",omitempty"`
+
+	Measure settlement.Trace     `json:",omitempty"`
+	Revise  *settlement.Revision `json:",omitempty"`
+	Close   *Close               `json:",omitempty"`
+	Account []HalfHour           `json:",omitempty"`
+	// Note tells the audit log of a change that is made elsewhere.
+	Note string `json:",omitempty"`
+}
+
+// Reshape replaces the topology, if it is still the one that the change was
+// worked out from.
+type Reshape struct {
+	From, To topology.Topology
+	Why      string // for the audit log
+}
+
+// Advance brings the rollout up to the command's time.
+type Advance struct {
+	// Settled, unless zero, is a revision that every shard has settled within.
+	Settled uint64
+}
+
+// Close makes a statement's latest revision final.
+type Close struct {
+	Event    settlement.EventID
+	Revision int
+}
+
+// A Ground is the kind of reason for a Refusal.
+type Ground uint8
+
+// The grounds for refusing a command.
+const (
+	Invalid  Ground = iota // it could never be done
+	Unknown                // it names something that does not exist
+	Conflict               // it cannot be done as things stand
+)
+
+// A Refusal says why a command changed nothing, and what to do instead.
+type Refusal struct {
+	Ground Ground
+	Reason string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func refuse(ground Ground, format string, args ...any) *Refusal {
+	return &Refusal{ground, fmt.Sprintf(format, args...)}
+}

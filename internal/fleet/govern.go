@@ -1,0 +1,103 @@
+package fleet
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+)
+
+// maxTokens bounds the charter, and the work of checking a request.
+const maxTokens = 256
+
+func (s *State) found(c *Charter) string {
+	first := s.Charter == nil
+	if !first && c.Epoch <= s.Charter.Epoch {
+		return ""
+	}
+	s.Charter = c
+	s.sell(c.Rollout)
+	if first {
+		return fmt.Sprintf("founded cluster %q", c.Name)
+	}
+	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)
+}
+
+func (s *State) reshape(r *Reshape) (string, *Refusal) {
+	if !reflect.DeepEqual(s.Charter.Topology, r.From) {
+		return "", refuse(Conflict, "the cluster's nodes or seats changed meanwhile: try again")
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Topology = r.To
+	return r.Why, nil
+}
+
+func (s *State) amend(schedule contract.Schedule) (string, *Refusal) {
+	if err := schedule.Check(s.Charter.Regions()); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Schedule = schedule
+	s.advance(0)
+	return fmt.Sprintf("set the contract to %s, with %d blocks", describe(schedule.Standing), len(schedule.Blocks)), nil
+}
+
+func (s *State) advance(settled uint64) string {
+	switch rollout := s.Charter.Rollout; {
+	case s.Charter.Overdue(s.Time):
+		s.Charter = s.Charter.next()
+		s.Charter.Rollout = rollout.begin(s.Charter.Schedule.At(s.Time), s.Time)
+		s.sell(s.Charter.Rollout)
+		return "began a scheduled change to " + describe(s.Charter.Rollout.Due)
+	case rollout.Shrinking && settled == rollout.Revision:
+		s.Charter = s.Charter.next()
+		s.Charter.Rollout = rollout.finish()
+		return "ordered " + describe(rollout.Due) + " in full"
+	}
+	return ""
+}
+
+func describe(c contract.Contract) string {
+	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares)
+}
+
+func (s *State) grant(token Token) (string, *Refusal) {
+	tokens := s.Charter.Tokens
+	if slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == token.Name }) {
+		return "", refuse(Conflict, "there is already a token named %q: revoke it, or choose another name", token.Name)
+	}
+	if len(tokens) >= maxTokens {
+		return "", refuse(Conflict, "there are already %d tokens: revoke some", len(tokens))
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Tokens = append(slices.Clip(tokens), token)
+	return fmt.Sprintf("made token %q, which may %v", token.Name, token.Role), nil
+}
+
+func (s *State) withdraw(name string) (string, *Refusal) {
+	left := slices.DeleteFunc(slices.Clone(s.Charter.Tokens), func(t Token) bool { return t.Name == name })
+	if len(left) == len(s.Charter.Tokens) {
+		return "", refuse(Unknown, "there is no token named %q: see prearm token list", name)
+	}
+	if !slices.ContainsFunc(left, func(t Token) bool { return t.Role == Administer }) {
+		return "", refuse(Conflict, "%q is the last token that may administer: make another first", name)
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Tokens = left
+	return fmt.Sprintf("revoked token %q", name), nil
+}
+
+func (s *State) rotate(to checkin.Generation) (string, *Refusal) {
+	switch now := s.Charter.Generation; to {
+	case now:
+		return "", nil
+	case now + 1:
+		s.Charter = s.Charter.next()
+		s.Charter.Generation = to
+		return fmt.Sprintf("rotated the devices' keys to generation %d", to), nil
+	default:
+		return "", refuse(Conflict, "the keys are at generation %d: ask for %d", now, now+1)
+	}
+}

@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"prearm/internal/contract"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+// A Rollout is how far the contract that is due has come into force.
+//
+// Shards get orders at different times, so one that grew while another had yet
+// to shrink would overshoot both contracts (promise 5). Every change therefore
+// first orders the lesser of the two, and grows only when all have settled.
+type Rollout struct {
+	// Revision numbers Ordered.
+	Revision uint64
+	// Due is what the schedule has asked for since the given time.
+	Since unit.UTC
+	Due   contract.Contract
+	// Ordered is what shards are told.
+	Ordered contract.Contract
+	// Limit holds the shares that bound the plans in force.
+	Limit     map[string]unit.Watts
+	Shrinking bool
+}
+
+func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
+	r.Revision++
+	r.Since, r.Due, r.Ordered, r.Shrinking = now, due, r.Ordered.Within(due), true
+	return r
+}
+
+func (r Rollout) finish() Rollout {
+	if !r.Ordered.Equal(r.Due) {
+		r.Revision++
+	}
+	r.Ordered, r.Limit, r.Shrinking = r.Due, r.Due.Shares, false
+	return r
+}
+
+// Settled reports whether a shard has come within the charter's orders.
+func (c *Charter) Settled(s *shard.Summary) bool {
+	return s.Settled && s.Orders.Epoch == c.Epoch && s.Orders.Revision == c.Rollout.Revision
+}
+
+// Overdue reports whether the schedule asks for a change that has not begun.
+func (c *Charter) Overdue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }

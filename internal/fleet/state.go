@@ -1,0 +1,111 @@
+package fleet
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"prearm/internal/unit"
+)
+
+// remembered is how many commands' outcomes are kept, to answer a repeat.
+const remembered = 2048
+
+// State is the fleet group's state. The zero State has no charter yet.
+type State struct {
+	Charter *Charter
+	Books
+	// Time is the latest that any command has carried.
+	Time     unit.UTC
+	Outcomes []Outcome
+}
+
+// An Outcome is what came of a command.
+type Outcome struct {
+	ID      uint64
+	Refusal *Refusal `json:",omitempty"`
+}
+
+// Apply carries out one entry of the log, unless it refuses to.
+func (s *State) Apply(entry []byte) *Refusal {
+	var c Command
+	decoder := json.NewDecoder(bytes.NewReader(entry))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&c); err != nil {
+		return refuse(Invalid, "this node cannot read the command (%v): finish upgrading every node first", err)
+	}
+	if i := slices.IndexFunc(s.Outcomes, func(o Outcome) bool { return o.ID == c.ID }); i >= 0 {
+		return s.Outcomes[i].Refusal
+	}
+	s.Time = max(s.Time, c.Time)
+	action, refusal := s.do(&c)
+	if action != "" {
+		s.record(s.Time, c.Actor, action)
+	}
+	// The rest, such as a live meter's samples, are harmless to repeat.
+	if c.ID != 0 && (action != "" || refusal != nil) {
+		s.Outcomes = append(s.Outcomes, Outcome{c.ID, refusal})
+		s.Outcomes = s.Outcomes[max(len(s.Outcomes)-remembered, 0):]
+	}
+	return refusal
+}
+
+// do returns what to tell the audit log, if anything.
+func (s *State) do(c *Command) (string, *Refusal) {
+	switch {
+	case c.Found != nil:
+		return s.found(c.Found), nil
+	case s.Charter == nil:
+		return "", refuse(Conflict, "the cluster is still being founded: try again")
+	case c.Reshape != nil:
+		return s.reshape(c.Reshape)
+	case c.Amend != nil:
+		return s.amend(*c.Amend)
+	case c.Advance != nil:
+		return s.advance(c.Advance.Settled), nil
+	case c.Grant != nil:
+		return s.grant(*c.Grant)
+	case c.Withdraw != "":
+		return s.withdraw(c.Withdraw)
+	case c.Rotate != 0:
+		return s.rotate(c.Rotate)
+	case c.Measure != nil:
+		return s.measure(c.Measure), nil
+	case c.Revise != nil:
+		return s.revise(*c.Revise)
+	case c.Close != nil:
+		return s.close(*c.Close)
+	case c.Account != nil:
+		s.account(c.Account)
+	}
+	return c.Note, nil
+}
+
+// Snapshot returns the whole state, as compressed JSON.
+func (s *State) Snapshot() []byte {
+	var b bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&b, gzip.BestSpeed) // the level is valid
+	if err := json.NewEncoder(zip).Encode(s); err != nil {
+		panic(err) // all of the state came from JSON
+	}
+	_ = zip.Close() // a bytes.Buffer takes everything
+	return b.Bytes()
+}
+
+// Restore replaces the state with a snapshot. One of no bytes is the zero State.
+func (s *State) Restore(snapshot []byte) error {
+	var restored State
+	if len(snapshot) > 0 {
+		zip, err := gzip.NewReader(bytes.NewReader(snapshot))
+		if err == nil {
+			err = json.NewDecoder(zip).Decode(&restored)
+		}
+		if err != nil {
+			return fmt.Errorf("reading the fleet group's snapshot: %w", err)
+		}
+	}
+	*s = restored
+	return nil
+}

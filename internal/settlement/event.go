@@ -1,0 +1,101 @@
+package settlement
+
+import (
+	"time"
+
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+const (
+	// mergeGap is the least time between two stays that are not one.
+	mergeGap = 5 * time.Second
+
+	// Tolerance is how far outside an event a device may date its crossing. It
+	// is told the time at some moment of a request's life, and its reading is noisy.
+	Tolerance = plan.RequestLife
+)
+
+// An EventID numbers events, from 1, in the order that they became known.
+type EventID uint64
+
+// An Event is a stay below plan.Release that touches plan.Trigger.
+type Event struct {
+	ID                   EventID
+	Start, Crossing, End unit.UTC
+	Nadir                unit.Millihertz
+	// Over says that the trace runs on for long enough to rule out a merge.
+	Over bool
+	// Window holds the crossings of the event's activations. No two windows
+	// overlap, so an activation belongs to one event at most.
+	Window Span
+	// Closed says that the statement is final, and nothing here changes again.
+	Closed bool
+}
+
+func (e Event) stay() Span { return Span{e.Start, e.End} }
+
+// Shown returns the time that the event's series covers.
+func (e Event) Shown() Span { return e.stay().widened(mergeGap) }
+
+// stays finds the stays below plan.Release in a trace without holes. Those
+// that never touch plan.Trigger have no Crossing.
+func stays(run Trace) []Event {
+	var found []Event
+	for i, s := range run {
+		if s.Frequency >= plan.Release {
+			continue
+		}
+		if i == 0 || run[i-1].Frequency >= plan.Release {
+			start := run.passing(i, plan.Release)
+			if len(found) == 0 || start.Sub(found[len(found)-1].End) >= mergeGap {
+				found = append(found, Event{Start: start, Nadir: s.Frequency})
+			}
+		}
+		stay := &found[len(found)-1]
+		stay.Nadir, stay.End = min(stay.Nadir, s.Frequency), s.At
+		if stay.Crossing == 0 && s.Frequency <= plan.Trigger {
+			stay.Crossing = run.passing(i, plan.Trigger)
+		}
+		if i+1 < len(run) && run[i+1].Frequency >= plan.Release {
+			stay.End = run.passing(i+1, plan.Release)
+		}
+	}
+	for i := range found {
+		found[i].Over = run[len(run)-1].At.Sub(found[i].End) >= mergeGap
+	}
+	return found
+}
+
+// passing returns when the line that ends at sample i passes a level.
+func (tr Trace) passing(i int, level unit.Millihertz) unit.UTC {
+	if i == 0 {
+		return tr[0].At
+	}
+	a, b := tr[i-1], tr[i]
+	return a.At + (b.At-a.At)*unit.UTC(level-a.Frequency)/unit.UTC(b.Frequency-a.Frequency)
+}
+
+// frame gives each event its window. Neighbours that would overlap meet half
+// way, unless one is closed and so keeps what it has.
+func frame(events []Event) {
+	for i := range events {
+		e := &events[i]
+		if !e.Closed {
+			e.Window = e.stay().widened(Tolerance)
+		}
+		if i == 0 || events[i-1].Window.To < e.Window.From {
+			continue
+		}
+		switch before := &events[i-1]; {
+		case before.Closed && e.Closed:
+		case before.Closed:
+			e.Window.From = before.Window.To + 1
+		case e.Closed:
+			before.Window.To = e.Window.From - 1
+		default:
+			before.Window.To = (before.End + e.Start) / 2
+			e.Window.From = before.Window.To + 1
+		}
+	}
+}

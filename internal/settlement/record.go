@@ -1,0 +1,126 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/internal/checkin"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+// A Status is what one device did in one event.
+type Status uint8
+
+// A record's status is the highest of its activations'.
+const (
+	// Missing is no saved report. It is not a report of nothing delivered.
+	Missing Status = iota
+	// NoShare is a valid plan that asked for nothing.
+	NoShare
+	// Fallback is acting without a valid plan.
+	Fallback
+	// Delivered is acting on a share, whatever the energy came to.
+	Delivered
+)
+
+func (s Status) String() string {
+	return [...]string{"missing", "no_share", "fallback", "delivered"}[s]
+}
+
+func statusOf(r *checkin.Report) Status {
+	switch {
+	case r.OnFallback():
+		return Fallback
+	case r.Curve.Watts == 0:
+		return NoShare
+	}
+	return Delivered
+}
+
+// A Record is one device's part in one event.
+type Record struct {
+	*shard.Member
+	Reports []*checkin.Report // its activations, in order
+}
+
+// Fold returns exactly one record for each device of a shard that was enrolled
+// during the event (promise 4). The records point into the extract.
+func Fold(e Event, x shard.Extract) []Record {
+	reports := make(map[checkin.DeviceID][]*checkin.Report, len(x.Members))
+	for i := range x.Reports {
+		if filed := &x.Reports[i]; e.Window.Holds(filed.Report.Crossing) {
+			reports[filed.Device] = append(reports[filed.Device], &filed.Report)
+		}
+	}
+	records := make([]Record, 0, len(x.Members))
+	for i := range x.Members {
+		member := &x.Members[i]
+		own := reports[member.ID]
+		// A revocation after the start changes nothing, so that a statement's
+		// bytes do not depend on when it is read.
+		absent := member.Enrolled > e.End || member.Revoked != 0 && member.Revoked < e.Start
+		if absent && len(own) == 0 {
+			continue
+		}
+		slices.SortStableFunc(own, func(a, b *checkin.Report) int { return cmp.Compare(a.Number, b.Number) })
+		own = slices.CompactFunc(own, func(a, b *checkin.Report) bool { return a.Number == b.Number })
+		records = append(records, Record{member, own})
+	}
+	return records
+}
+
+// Main returns the first of the activations that decide the record's status,
+// or nil if it is Missing.
+func (r Record) Main() *checkin.Report {
+	var main *checkin.Report
+	for _, report := range r.Reports {
+		if main == nil || statusOf(report) > statusOf(main) {
+			main = report
+		}
+	}
+	return main
+}
+
+// Status says what the device did.
+func (r Record) Status() Status {
+	if len(r.Reports) == 0 {
+		return Missing
+	}
+	return statusOf(r.Main())
+}
+
+// Totals sum some records.
+type Totals struct {
+	// Devices counts the records of each Status.
+	Devices     [Delivered + 1]int
+	Activations int
+	Energy      unit.Joules
+}
+
+// Total sums records.
+func Total(records []Record) Totals {
+	var t Totals
+	for _, r := range records {
+		t.Devices[r.Status()]++
+		t.Activations += len(r.Reports)
+		for _, report := range r.Reports {
+			t.Energy += report.Energy
+		}
+	}
+	return t
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	for status, n := range other.Devices {
+		t.Devices[status] += n
+	}
+	t.Activations += other.Activations
+	t.Energy += other.Energy
+}
+
+// Records counts the records of every status.
+func (t Totals) Records() int {
+	return t.Devices[Missing] + t.Devices[NoShare] + t.Devices[Fallback] + t.Devices[Delivered]
+}

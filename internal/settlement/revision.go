@@ -1,0 +1,63 @@
+package settlement
+
+import (
+	"slices"
+
+	"prearm/internal/contract"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+// A Sale is the contract as a whole, from one moment on.
+type Sale struct {
+	From    unit.UTC
+	Product contract.Product
+	Share   unit.Watts
+}
+
+// A Revision is one version of an event's statement. It holds no records: it
+// is a cut through the shards' logs, from which any node derives the same ones.
+type Revision struct {
+	Number int // from 1; zero for a draft
+	Made   unit.UTC
+	// Event, Trace and Sale are what it was made from, besides the reports.
+	Event Event
+	Trace uint32 // a Trace.Sum
+	Sale  Sale
+
+	Cuts    []Cut      // in order of shard
+	Lacking []shard.ID // could not be heard
+
+	Score Score
+	Peak  unit.Watts
+}
+
+// A Cut is a place in one shard's log, and the totals up to there.
+type Cut struct {
+	Shard   shard.ID
+	Through uint64
+	Totals  Totals
+}
+
+// Cut returns the revision's cut of a shard, if it has one.
+func (r *Revision) Cut(id shard.ID) (Cut, bool) {
+	if i := slices.IndexFunc(r.Cuts, func(c Cut) bool { return c.Shard == id }); i >= 0 {
+		return r.Cuts[i], true
+	}
+	return Cut{}, false
+}
+
+// Same reports whether two revisions say the same. Logs grow with every
+// check-in, so it is the totals that tell, and not the places.
+func (r *Revision) Same(other *Revision) bool {
+	return r.Event == other.Event && r.Trace == other.Trace &&
+		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
+}
+
+// Covers reports whether r cuts every shard of an earlier revision, and none sooner.
+func (r *Revision) Covers(earlier *Revision) bool {
+	return !slices.ContainsFunc(earlier.Cuts, func(old Cut) bool {
+		cut, ok := r.Cut(old.Shard)
+		return !ok || cut.Through < old.Through
+	})
+}

@@ -1,0 +1,139 @@
+// Package settlement finds events in a reference meter's trace, and turns saved
+// reports into statements. It is pure: the same inputs give the same bytes.
+package settlement
+
+import (
+	"encoding/base64"
+	"hash/crc32"
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/unit"
+	"prearm/internal/wire"
+)
+
+// MaxGap is the longest time between samples that a straight line may join.
+// Anything longer is a hole in the trace.
+const MaxGap = 30 * time.Second
+
+// A Span is a stretch of time, both ends included.
+type Span struct{ From, To unit.UTC }
+
+// Holds reports whether t lies in the span.
+func (s Span) Holds(t unit.UTC) bool { return s.From <= t && t <= s.To }
+
+func (s Span) meets(other Span) bool { return s.From <= other.To && other.From <= s.To }
+
+func (s Span) widened(d time.Duration) Span { return Span{s.From.Add(-d), s.To.Add(d)} }
+
+// A Sample is one reading of the reference meter.
+type Sample struct {
+	At        unit.UTC
+	Frequency unit.Millihertz
+}
+
+// A Trace is samples in strict order of time.
+type Trace []Sample
+
+// search returns the index of the first sample at or after t.
+func (tr Trace) search(t unit.UTC) int {
+	return sort.Search(len(tr), func(i int) bool { return tr[i].At >= t })
+}
+
+// joined reports whether a line joins sample i to the one before.
+func (tr Trace) joined(i int) bool {
+	return i > 0 && i < len(tr) && tr[i].At.Sub(tr[i-1].At) <= MaxGap
+}
+
+func (tr Trace) span() Span { return Span{tr[0].At, tr[len(tr)-1].At} }
+
+// At returns the frequency at t. Beyond the trace's ends their values hold.
+func (tr Trace) At(t unit.UTC) unit.Millihertz {
+	i := tr.search(t)
+	switch i {
+	case 0:
+		return tr[0].Frequency
+	case len(tr):
+		return tr[i-1].Frequency
+	}
+	a, b := tr[i-1], tr[i]
+	return a.Frequency + unit.Millihertz(int64(b.Frequency-a.Frequency)*int64(t-a.At)/int64(b.At-a.At))
+}
+
+// Around returns the samples that decide the frequency during s.
+func (tr Trace) Around(s Span) Trace {
+	from, to := tr.search(s.From), tr.search(s.To+1)
+	if tr.joined(from) && tr[from].At > s.From {
+		from--
+	}
+	if tr.joined(to) && tr[to-1].At < s.To {
+		to++
+	}
+	return tr[from:to]
+}
+
+// runs splits the trace at its holes.
+func (tr Trace) runs() []Trace {
+	var runs []Trace
+	for first, i := 0, 1; i <= len(tr); i++ {
+		if !tr.joined(i) {
+			runs, first = append(runs, tr[first:i]), i
+		}
+	}
+	return runs
+}
+
+// merged returns the samples of both. Where both have a time, tr's sample stands.
+func (tr Trace) merged(more Trace) Trace {
+	all := make(Trace, 0, len(tr)+len(more))
+	for len(tr) > 0 && len(more) > 0 {
+		switch {
+		case more[0].At < tr[0].At:
+			all, more = append(all, more[0]), more[1:]
+		case more[0].At == tr[0].At:
+			more = more[1:]
+		default:
+			all, tr = append(all, tr[0]), tr[1:]
+		}
+	}
+	return slices.Concat(all, tr, more)
+}
+
+// Sum is a checksum, by which a statement knows the trace that it was made from.
+func (tr Trace) Sum() uint32 { return crc32.ChecksumIEEE(tr.encode()) }
+
+// encode writes differences, which take two or three bytes a sample.
+func (tr Trace) encode() []byte {
+	var b []byte
+	var last Sample
+	for _, s := range tr {
+		b = wire.Int(wire.Uint(b, s.At-last.At), s.Frequency-last.Frequency)
+		last = s
+	}
+	return b
+}
+
+// MarshalText writes the trace compactly.
+func (tr Trace) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, tr.encode()), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (tr *Trace) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	const lastTime, highest = 1 << 47, 1 << 20
+	*tr = nil
+	r := wire.NewReader(b)
+	for last := (Sample{}); r.More(); {
+		s := Sample{last.At + unit.UTC(r.UpTo(lastTime)), last.Frequency + unit.Millihertz(r.Within(highest))}
+		if s.At <= last.At || s.At > lastTime || s.Frequency < 0 || s.Frequency > highest {
+			r.Fail()
+		}
+		*tr, last = append(*tr, s), s
+	}
+	return r.End()
+}
