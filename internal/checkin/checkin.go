@@ -35,9 +35,6 @@ type Request struct {
 	Frozen bool
 	// Quiet says that the device has read above plan.Release for plan.QuietAfter.
 	Quiet bool
-	// Routine says that this is a renewal with no news, which may wait a
-	// moment to share a disk write with others.
-	Routine bool
 
 	// Offer is what the device could hold for the sustain time, were it to
 	// start at the end of a new lease. A switched load offers all or nothing.

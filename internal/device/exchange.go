@@ -57,6 +57,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 	x := &d.exchange
 	synced := d.disk.synced == d.disk.changes
 	news := d.newsAt(now)
+	routine := now < news && !x.open && !x.pressing && !x.rearming && len(d.disk.Reports) == 0 && d.leased(now)
 	switch {
 	case !synced:
 		// Numbers, versions, keys and reports are all synced before they are sent.
@@ -68,7 +69,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 	}
 	if send != SendNothing {
 		var wait time.Duration
-		door, wait = d.route(send == SendNew && q.Routine)
+		door, wait = d.route(routine)
 		x.next = now.Add(wait)
 	}
 
@@ -124,7 +125,6 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 		AckOnly: x.confirm && !news && d.leased(now),
 		Frozen:  d.activated,
 		Quiet:   d.meter.highFor(now) >= plan.QuietAfter,
-		Routine: !(news || x.open || x.pressing || x.rearming || len(d.disk.Reports) > 0) && d.leased(now),
 		Offer:   d.Offer(now),
 		Version: d.plan.Version,
 		Curve:   d.held(now),
