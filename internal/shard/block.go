@@ -47,8 +47,8 @@ type ExtractWriter struct {
 }
 
 // NewExtractWriter starts the answer to q, from what [Shard.Members] returned.
-func NewExtractWriter(q Query, members []Member, through uint64) *ExtractWriter {
-	return &ExtractWriter{query: q, data: wire.List(wire.Uint(nil, through), members, appendMember)}
+func NewExtractWriter(q Query, members []Member) *ExtractWriter {
+	return &ExtractWriter{query: q, data: wire.List(wire.Uint(nil, q.Through), members, appendMember)}
 }
 
 // Add adds those of a block's reports that the query asks for.

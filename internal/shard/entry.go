@@ -70,6 +70,15 @@ func readCheckIn(r *wire.Reader) (checkin.DeviceID, checkin.Generation, []byte) 
 	return checkin.DeviceID(r.Fixed()), checkin.Generation(r.UpTo(math.MaxUint16)), r.Bytes()
 }
 
+// Bodies yields each request's device and body.
+func (b Batch) Bodies(yield func(checkin.DeviceID, []byte) bool) {
+	for r := wire.NewReader(b); r.More(); {
+		if id, _, body := readCheckIn(&r); r.Failed() || !yield(id, body) {
+			return
+		}
+	}
+}
+
 // Count returns the number of requests, or an error if b is not a batch.
 func (b Batch) Count() (n int, err error) {
 	r := wire.NewReader(b)

@@ -145,15 +145,10 @@ func (s *Shard) device(i int) Device {
 	}
 }
 
-// Members returns the members that a query asks for, and the index of the last
-// entry that it covers.
-func (s *Shard) Members(q Query) (members []Member, through uint64) {
-	through = s.index
-	if q.Through != 0 {
-		through = min(through, q.Through)
-	}
+// Members returns the members that a query asks for. Its Through must be set.
+func (s *Shard) Members(q Query) (members []Member) {
 	all := s.roster.members
-	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > through })]
+	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
 	switch i, ok := s.roster.positions[q.Device]; {
 	case q.NoMembers:
 	case q.Device == 0:
@@ -161,5 +156,5 @@ func (s *Shard) Members(q Query) (members []Member, through uint64) {
 	case ok && i < len(all):
 		members = []Member{all[i]}
 	}
-	return members, through
+	return members
 }

@@ -1,0 +1,231 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"prearm/internal/checkin"
+	"prearm/internal/replica"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+	"prearm/internal/wire"
+)
+
+// MaxPage bounds the devices in one call of Enroll or Members.
+const MaxPage = 10_000
+
+const (
+	methodCheckIn = "shard/checkin"
+	methodExtract = "shard/extract"
+)
+
+// CheckIn has a shard commit a batch, and returns its answers. An urgent batch
+// does not wait for others to share its entry.
+func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error) {
+	request := append(wire.Flags(make([]byte, 0, 1+len(batch)), urgent), batch...)
+	return k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, request)
+}
+
+func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte, err error) {
+	var j job
+	r := wire.NewReader(request)
+	if r.Flags(&j.urgent); r.Failed() {
+		return nil, wire.ErrMalformed
+	}
+	j.batch = request[1:]
+	if j.count, err = j.batch.Count(); err != nil {
+		return nil, err
+	}
+	if err := s.do(ctx, &j); err != nil {
+		return nil, err
+	}
+	return j.answers, nil
+}
+
+// Summary returns a shard's totals as of an entry stamped during the call, so
+// a leader that has been deposed cannot report a floor (promise 2).
+func (k *Keeper) Summary(ctx context.Context, id shard.ID) (shard.Summary, error) {
+	summary, err := summaryCall.ask(ctx, k, id, struct{}{})
+	if err == nil {
+		k.news.note(summary, k.cfg.Clock.Now())
+	}
+	return summary, err
+}
+
+// Enroll admits all of the applicants or, with [shard.ErrRefused], none.
+// Repeating it changes nothing.
+func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+	if len(applicants) > MaxPage {
+		return nil, fmt.Errorf("%w: %d devices at once; send at most %d", shard.ErrRefused, len(applicants), MaxPage)
+	}
+	return enrollCall.ask(ctx, k, id, applicants)
+}
+
+// Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
+func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
+	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
+	return err
+}
+
+// Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
+func (k *Keeper) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
+	return deviceCall.ask(ctx, k, id.Shard(), id)
+}
+
+// Members returns up to limit devices in order of enrolment, skipping the first after.
+func (k *Keeper) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
+	return membersCall.ask(ctx, k, id, page{After: after, Limit: min(limit, MaxPage)})
+}
+
+// Extract returns a shard's roster and saved reports. Unless the query says
+// otherwise, they include all that was saved before the call.
+func (k *Keeper) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	request, err := cbor.Marshal(q)
+	if err != nil {
+		return shard.Extract{}, err
+	}
+	reply, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExtract, request)
+	if err != nil {
+		return shard.Extract{}, err
+	}
+	return shard.DecodeExtract(reply)
+}
+
+func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+	var q shard.Query
+	if err := cbor.Unmarshal(request, &q); err != nil {
+		return nil, err
+	}
+	var barrier job
+	if err := s.do(ctx, &barrier); err != nil {
+		return nil, err
+	}
+	// A later entry may be applied already, but not yet archived.
+	if applied := barrier.result.summary.Index; q.Through == 0 || q.Through > applied {
+		q.Through = applied
+	}
+	var members []shard.Member
+	s.machine.read(func(state *shard.Shard) { members = state.Members(q) })
+	w := shard.NewExtractWriter(q, members)
+	err := s.machine.shelf.Scan(shard.Minute(q.From), shard.Minute(q.To), q.Through, w.Add)
+	return w.Bytes(), err
+}
+
+type page struct {
+	After uint64
+	Limit int
+}
+
+// The calls that are seldom made, and so can afford reflection.
+var (
+	summaryCall = call[struct{}, shard.Summary]{
+		method: "shard/summary",
+		answer: func(_ *shard.Shard, _ struct{}, r *result) (shard.Summary, error) { return r.summary, nil },
+	}
+	enrollCall = call[[]shard.Applicant, []shard.Member]{
+		method: "shard/enroll",
+		submit: func(j *job, applicants []shard.Applicant) { j.enroll = applicants },
+		answer: func(_ *shard.Shard, _ []shard.Applicant, r *result) ([]shard.Member, error) { return r.Enrolled, r.Err },
+	}
+	revokeCall = call[checkin.DeviceID, struct{}]{
+		method: "shard/revoke",
+		submit: func(j *job, id checkin.DeviceID) { j.revoke = id },
+		answer: func(_ *shard.Shard, _ checkin.DeviceID, r *result) (struct{}, error) { return struct{}{}, r.Err },
+	}
+	deviceCall = call[checkin.DeviceID, shard.Device]{
+		method: "shard/device",
+		answer: func(s *shard.Shard, id checkin.DeviceID, _ *result) (shard.Device, error) { return s.Device(id) },
+	}
+	membersCall = call[page, []shard.Device]{
+		method: "shard/members",
+		answer: func(s *shard.Shard, p page, _ *result) ([]shard.Device, error) {
+			return s.Devices(p.After, p.Limit), nil
+		},
+	}
+)
+
+func (k *Keeper) handleCalls() {
+	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
+		methodCheckIn:      serveCheckIn,
+		methodExtract:      serveExtract,
+		summaryCall.method: summaryCall.serve,
+		enrollCall.method:  enrollCall.serve,
+		revokeCall.method:  revokeCall.serve,
+		deviceCall.method:  deviceCall.serve,
+		membersCall.method: membersCall.serve,
+	} {
+		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
+			s := k.seat(shard.ID(id))
+			if s == nil {
+				return nil, replica.ErrNotLeader
+			}
+			return serve(ctx, s, request)
+		})
+	}
+}
+
+// A call puts a question to a shard's leader, which commits an entry and then answers.
+type call[Q, A any] struct {
+	method string
+	submit func(*job, Q) // nil if the question changes nothing
+	answer func(*shard.Shard, Q, *result) (A, error)
+}
+
+// A response carries a refusal so that errors.Is still knows it on the other side.
+type response[A any] struct {
+	Answer      A
+	Refusal     string
+	NotEnrolled bool
+}
+
+type refusal struct {
+	text string
+	kind error
+}
+
+func (r refusal) Error() string { return r.text }
+func (r refusal) Unwrap() error { return r.kind }
+
+func (c call[Q, A]) ask(ctx context.Context, k *Keeper, id shard.ID, question Q) (A, error) {
+	var r response[A]
+	body, err := cbor.Marshal(question)
+	if err == nil {
+		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), c.method, body)
+	}
+	if err == nil {
+		err = cbor.Unmarshal(body, &r)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("shard %d: %w", id, err)
+	case r.NotEnrolled:
+		err = shard.ErrNotEnrolled
+	case r.Refusal != "":
+		err = refusal{text: r.Refusal, kind: shard.ErrRefused}
+	}
+	return r.Answer, err
+}
+
+func (c call[Q, A]) serve(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+	var question Q
+	if err := cbor.Unmarshal(request, &question); err != nil {
+		return nil, err
+	}
+	var j job
+	if c.submit != nil {
+		c.submit(&j, question)
+	}
+	if err := s.do(ctx, &j); err != nil {
+		return nil, err
+	}
+	var r response[A]
+	var err error
+	s.machine.read(func(state *shard.Shard) { r.Answer, err = c.answer(state, question, j.result) })
+	if err != nil {
+		r.Refusal, r.NotEnrolled = err.Error(), errors.Is(err, shard.ErrNotEnrolled)
+	}
+	return cbor.Marshal(r)
+}

@@ -1,0 +1,175 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/ledger"
+	"prearm/internal/replica"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+const (
+	// maxJobs bounds a shard's queue. A door has one batch in it at a time.
+	maxJobs = 256
+	// fullEntry is the size, in bytes, at which an entry takes no more batches.
+	fullEntry = 512 << 10
+	// gather is how long an entry waits for the other doors' batches, which in
+	// calm are all sent on the same beat.
+	gather = 3 * time.Millisecond
+	// idle is the longest that a leader goes without an entry. Leases expire,
+	// and loans move, only as entries carry time into the log.
+	idle = 500 * time.Millisecond
+)
+
+// ErrBusy says that a shard's queue is full. Asking again later may work.
+var ErrBusy = errors.New("the shard is busy; try again")
+
+// A seat is this node's place in one shard's group. While it leads, it has one
+// entry in flight: whatever arrives meanwhile makes up the next, so entries
+// grow with the load and a storm costs few more disk syncs than calm does.
+type seat struct {
+	k       *Keeper
+	id      shard.ID
+	machine *machine
+	group   *replica.Group
+	jobs    chan *job
+	leave   context.CancelFunc
+	left    <-chan struct{}
+
+	traded unit.Instant // when an entry last carried the neighbours' word
+	batch  shard.Batch  // scratch
+}
+
+// A job is a caller's part of an entry. An empty one just waits for a commit,
+// which shows that this seat still leads.
+type job struct {
+	batch  shard.Batch
+	count  int
+	enroll []shard.Applicant
+	revoke checkin.DeviceID
+	urgent bool
+
+	answers shard.Answers
+	result  *result
+	done    chan struct{}
+}
+
+// closes reports whether the job needs the entry's one error to itself.
+func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 }
+
+// do waits until the job's entry is committed and applied.
+func (s *seat) do(ctx context.Context, j *job) error {
+	j.done = make(chan struct{})
+	select {
+	case s.jobs <- j:
+	default:
+		s.k.turnedAway.Add(1)
+		return ErrBusy
+	}
+	select {
+	case <-j.done:
+		return j.result.failed
+	case <-s.left:
+		return replica.ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *seat) run() {
+	timer := time.NewTimer(idle)
+	defer timer.Stop()
+	for {
+		var jobs []*job
+		select {
+		case j := <-s.jobs:
+			if !j.urgent {
+				time.Sleep(gather)
+			}
+			jobs = s.collect(j)
+		case <-timer.C:
+		case <-s.left:
+			return
+		}
+		r := s.commit(jobs)
+		answers := r.Answers
+		for _, j := range jobs {
+			j.result = r
+			j.answers, answers = answers.Cut(j.count)
+			close(j.done)
+		}
+		timer.Reset(idle)
+	}
+}
+
+func (s *seat) collect(first *job) []*job {
+	jobs, size := []*job{first}, len(first.batch)
+	for len(s.jobs) > 0 && size < fullEntry && !jobs[len(jobs)-1].closes() {
+		j := <-s.jobs
+		jobs, size = append(jobs, j), size+len(j.batch)
+	}
+	return jobs
+}
+
+func (s *seat) commit(jobs []*job) *result {
+	term, leading := s.group.Leading()
+	if !leading {
+		return &result{failed: replica.ErrNotLeader}
+	}
+	entry, count := s.entry(term), 0
+	if entry.Time == 0 {
+		return &result{failed: replica.ErrNotLeader} // it has not heard enough clocks yet
+	}
+	s.batch = s.batch[:0]
+	for _, j := range jobs {
+		s.batch, count = append(s.batch, j.batch...), count+j.count
+		entry.Enroll, entry.Revoke = j.enroll, j.revoke // only the last can have either
+	}
+	entry.CheckIns = s.batch
+
+	s.machine.leads.Store(term)
+	applied, err := s.group.Propose(entry.Append(make([]byte, 0, 256+len(s.batch)))).Wait()
+	if err != nil {
+		return &result{failed: err}
+	}
+	r := applied.(*result)
+	if errors.Is(r.Err, shard.ErrDeposed) {
+		return &result{failed: replica.ErrNotLeader}
+	}
+	if r.failed == nil {
+		s.k.entries.Add(1)
+		s.k.checkIns.Add(uint64(count))
+		s.k.news.note(r.summary, s.k.cfg.Clock.Now())
+	}
+	return r
+}
+
+// entry begins an entry with what the leader knows now.
+func (s *seat) entry(term uint64) shard.Entry {
+	cfg := &s.k.cfg
+	e := shard.Entry{Stamp: ledger.Stamp{Term: term}, Time: cfg.Mesh.Time()}
+	for _, node := range cfg.Topology().Seats(topology.GroupID(s.id)) {
+		if process, at, ok := cfg.Mesh.Heard(node); ok && node != cfg.Mesh.Self() {
+			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Process: process, At: at})
+		}
+	}
+	now := cfg.Clock.Now() // after the others' readings, which must not be later than it
+	e.Stamp.Leader = ledger.Reading{Process: cfg.Mesh.Incarnation(), At: now}
+	e.Quiet = s.k.watch.quiet(now)
+
+	orders := cfg.Orders(s.id)
+	s.machine.read(func(state *shard.Shard) {
+		if orders.Supersedes(state.Orders()) {
+			e.Orders = orders
+		}
+	})
+	if now.Sub(s.traded) >= newsEvery {
+		s.traded, e.Neighbours = now, s.k.news.neighbours(s.id, now)
+	}
+	return e
+}
