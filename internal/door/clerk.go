@@ -1,0 +1,138 @@
+package door
+
+import (
+	"net/netip"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/seal"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+// resend is how long devices are told to wait for a reply.
+const resend = time.Second
+
+// A caller is a request that has been opened, and the way back to its device.
+type caller struct {
+	sender seal.Sender
+	number checkin.Number
+	quiet  bool
+	iv     seal.IV
+
+	exchange seal.Exchange
+	addr     netip.AddrPort
+	// web, if set, takes the reply instead of the socket; nil if there is none.
+	web chan<- []byte
+}
+
+// answered is a caller with the body of its shard's reply.
+type answered struct {
+	*caller
+	body []byte
+}
+
+// A clerk opens requests and seals replies, one at a time, in its own memory.
+type clerk struct {
+	d       *Door
+	keyring *seal.Keyring
+	request checkin.Request
+	body    []byte
+	sealed  []byte
+	out     []udp.Packet
+}
+
+func (d *Door) newClerk() *clerk {
+	return &clerk{d: d, keyring: seal.NewKeyring(d.cfg.Secret)}
+}
+
+func (c *clerk) work() {
+	for {
+		select {
+		case replies := <-c.d.outbox:
+			generation := c.d.cfg.Generation()
+			for _, a := range replies {
+				c.reply(a.caller, a.body, generation)
+			}
+		case packets := <-c.d.inbox:
+			c.takePackets(packets)
+		case <-c.d.ctx.Done():
+			return
+		}
+		c.d.cfg.Conn.Send(c.out)
+		c.out = c.out[:0]
+	}
+}
+
+func (c *clerk) takePackets(packets []udp.Packet) {
+	var outcomes tally
+	now := c.d.cfg.Clock.Now()
+	for _, p := range packets {
+		exchange, sealed, err := seal.ParsePost(p.Data)
+		if err != nil {
+			outcomes[Malformed]++
+			continue
+		}
+		outcomes[c.take(caller{exchange: exchange, addr: p.Addr}, sealed, now)]++
+	}
+	c.d.counts.addAll(&outcomes)
+}
+
+// take opens one request, and forwards it or answers it as before.
+func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
+	envelope, err := seal.ParseRequest(sealed)
+	if err != nil {
+		return Malformed
+	}
+	key := c.keyring.Up(envelope.Sender)
+	body, err := envelope.Open(c.body[:0], &key)
+	if err != nil {
+		return Forged
+	}
+	if c.body = body; c.request.Decode(body) != nil {
+		return Malformed
+	}
+	from.sender, from.iv, from.number, from.quiet = envelope.Sender, envelope.IV, c.request.Number, c.request.Quiet
+
+	var before keptReply
+	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, len(c.request.Reports) > 0, now, &before)
+	if outcome == Repeated {
+		c.reply(&from, before.bytes(), c.d.cfg.Generation())
+	}
+	return outcome
+}
+
+// reply adds the door's own word to a shard's reply, and seals it.
+func (c *clerk) reply(to *caller, body []byte, generation checkin.Generation) {
+	var reply checkin.Reply
+	if reply.Decode(body) != nil {
+		to.turnAway()
+		return
+	}
+	reply.Resend = resend
+	if to.sender.Generation < generation {
+		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: generation})
+		reply.Rekey = &keys
+	}
+	key := c.keyring.Down(to.sender)
+	c.body = reply.Append(c.body[:0])
+	if to.web != nil {
+		to.web <- seal.AppendReply(nil, &key, to.iv, c.body)
+		return
+	}
+	c.sealed = seal.AppendReply(c.sealed[:0], &key, to.iv, c.body)
+
+	// Growing into the old capacity reuses that packet's memory.
+	if len(c.out) == cap(c.out) {
+		c.out = append(c.out, udp.Packet{})[:len(c.out)]
+	}
+	c.out = c.out[:len(c.out)+1]
+	p := &c.out[len(c.out)-1]
+	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, c.sealed), to.addr
+}
+
+func (to *caller) turnAway() {
+	if to.web != nil {
+		to.web <- nil
+	}
+}

@@ -1,0 +1,135 @@
+// Package door takes any device's packet, opens it, and forwards it in a batch
+// to its shard. Every node is a door, so the work on packets, which is most of
+// the cost, spreads evenly however uneven the regions are, and an election is
+// hidden from the devices.
+//
+//	socket ▶ inbox ▶ clerks (open, admit) ▶ a lane per shard ▶ leader
+//	socket ◀──────── clerks (seal) ◀────────────┘
+package door
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/clock"
+	"prearm/internal/seal"
+	"prearm/internal/shard"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+const (
+	// batchSize is how many packets are read, opened or sealed at a time.
+	batchSize = 128
+	// inboxBatches bounds the packets that are read but not yet opened. It takes
+	// a whole storm: the kernel's buffer is far smaller, and a packet dropped
+	// there costs its device a resend.
+	inboxBatches = 4096
+)
+
+// Shards is where a door sends what it has opened.
+type Shards interface {
+	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error)
+	// Vouch passes on how many new requests there were, and how many said Quiet.
+	Vouch(now unit.Instant, quiet, all int)
+	Time() unit.UTC
+}
+
+// Config is a Door's world.
+type Config struct {
+	// Conn is the door's to close.
+	Conn   udp.Conn
+	Secret seal.Secret
+	// Generation returns the generation of keys that devices should be using.
+	Generation func() checkin.Generation
+	Shards     Shards
+	Clock      clock.Clock
+}
+
+// A Door serves devices over UDP and, as an http.Handler, over HTTPS.
+type Door struct {
+	cfg    Config
+	counts counts
+	inbox  chan []udp.Packet
+	outbox chan []answered
+	lanes  sync.Map // shard.ID to *lane
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	mu    sync.Mutex // orders the start of a lane with Close
+	tasks sync.WaitGroup
+}
+
+// Open starts to serve.
+func Open(cfg Config) *Door {
+	d := &Door{cfg: cfg, inbox: make(chan []udp.Packet, inboxBatches), outbox: make(chan []answered, 2*maxBatch/batchSize)}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.tasks.Go(d.read)
+	for range min(runtime.GOMAXPROCS(0), 8) {
+		d.tasks.Go(d.newClerk().work)
+	}
+	return d
+}
+
+// Close stops serving. Requests in flight go unanswered, and will be resent.
+func (d *Door) Close() {
+	d.mu.Lock()
+	d.stop()
+	d.mu.Unlock()
+	_ = d.cfg.Conn.Close() // nothing is buffered that could be lost
+	d.tasks.Wait()
+}
+
+// read does nothing but empty the socket, so that it keeps up with a burst.
+func (d *Door) read() {
+	batch := udp.NewBatch(batchSize, seal.MaxDatagram)
+	for d.ctx.Err() == nil {
+		n, err := d.cfg.Conn.Receive(batch, time.Second)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if n == 0 {
+			continue
+		}
+		select {
+		case d.inbox <- compact(batch[:n]):
+		default:
+			d.counts.add(Overflow, n)
+		}
+	}
+}
+
+// compact copies packets into no more memory than they need.
+func compact(batch []udp.Packet) []udp.Packet {
+	size := 0
+	for _, p := range batch {
+		size += len(p.Data)
+	}
+	packets, memory := make([]udp.Packet, len(batch)), make([]byte, 0, size)
+	for i, p := range batch {
+		memory = append(memory, p.Data...)
+		packets[i] = udp.Packet{Data: memory[len(memory)-len(p.Data):], Addr: p.Addr}
+	}
+	return packets
+}
+
+// lane returns the lane to a shard. Only a packet under a true key gets this
+// far, so there are no more lanes than shards.
+func (d *Door) lane(id shard.ID) *lane {
+	if l, ok := d.lanes.Load(id); ok {
+		return l.(*lane)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	fresh := newLane(d, id)
+	l, known := d.lanes.LoadOrStore(id, fresh)
+	if !known && d.ctx.Err() == nil {
+		d.tasks.Go(fresh.run)
+	}
+	return l.(*lane)
+}

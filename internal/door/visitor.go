@@ -1,0 +1,119 @@
+package door
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+const (
+	// A device may forward a request every askEvery, and askBurst at once.
+	askEvery = 200 * time.Millisecond
+	askBurst = 16
+	// echo is how long after a reply a copy of its request, from the same
+	// address, is taken for chatter rather than for a sign of loss.
+	echo = time.Second
+	// replyLife is how long a reply is kept. By then its device has moved on.
+	replyLife = 2 * plan.RequestLife
+)
+
+// A visitor is what a door remembers of one device. It only saves work: the
+// shard makes every one of these checks again.
+type visitor struct {
+	// newest and generation come from the shard's answers alone, or a holder of
+	// stolen and replaced keys could lock the device out.
+	newest     checkin.Number
+	generation checkin.Generation
+	reply      keptReply // to newest; empty if another door carried that
+	answered   unit.Instant
+
+	inFlight checkin.Number
+	flying   bool
+	// lastAddr is where a reply last went, and lastSent when.
+	lastAddr uint32
+	lastSent unit.Instant
+	// credit is when the device will have its whole burst again.
+	credit unit.Instant
+}
+
+// A keptReply has room for any reply of a shard, and no pointer for the
+// garbage collector to follow.
+type keptReply struct {
+	size uint8
+	data [63]byte
+}
+
+func (k *keptReply) bytes() []byte { return k.data[:k.size] }
+
+// admit decides what becomes of a request. Replays are judged before the rate
+// limit, so that they cannot use up the true device's allowance.
+func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
+	switch {
+	case c.sender.Generation < v.generation:
+		return Refused
+	case c.number < v.newest:
+		return Replayed
+	case c.number == v.newest && v.reply.size > 0:
+		return v.repeat(c, now)
+	case v.flying && c.number == v.inFlight:
+		return Merged
+	case v.credit.Sub(now) >= askBurst*askEvery:
+		return Limited
+	}
+	v.credit = max(v.credit, now).Add(askEvery)
+	v.inFlight, v.flying = c.number, true
+	return forwarded
+}
+
+func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
+	addr := fingerprint(c.addr)
+	switch {
+	case now.Sub(v.answered) > replyLife:
+		return Replayed
+	case addr == v.lastAddr && now.Sub(v.lastSent) < echo && c.web == nil:
+		return Merged
+	}
+	v.lastAddr, v.lastSent = addr, now
+	return Repeated
+}
+
+// land notes that a forwarded request is no longer in flight.
+func (v *visitor) land(c *caller) { v.flying = v.flying && v.inFlight != c.number }
+
+// learn takes in the shard's answer to a forwarded request.
+func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
+	switch verdict {
+	case shard.Accepted, shard.Repeated:
+		if c.number >= v.newest && len(body) <= len(v.reply.data) {
+			v.newest, v.generation = c.number, max(v.generation, c.sender.Generation)
+			v.reply.size = uint8(copy(v.reply.data[:], body))
+			v.answered, v.lastAddr, v.lastSent = now, fingerprint(c.addr), now
+		}
+		return Answered
+	case shard.Stale:
+		var newest checkin.Reply
+		if newest.Decode(body) == nil && newest.Number > v.newest {
+			v.newest, v.reply.size = newest.Number, 0
+		}
+		v.credit = v.credit.Add(-askEvery)
+		return Replayed
+	case shard.OldKeys:
+		v.generation = max(v.generation, c.sender.Generation+1)
+		v.credit = v.credit.Add(-askEvery)
+		return Refused
+	case shard.Stranger:
+		return Refused
+	default:
+		return Malformed
+	}
+}
+
+func fingerprint(a netip.AddrPort) uint32 {
+	ip := a.Addr().As16()
+	return binary.BigEndian.Uint32(ip[12:]) ^ uint32(a.Port())<<16
+}
