@@ -18,7 +18,7 @@ const font = (scale = 1) => `${0.8125 * rem() * scale}px ${rootStyle().fontFamil
 export function plot({ title, lines, x, y, sync }) {
   const box = el("div.plot", { role: "img", "aria-label": title });
   const readings = [...lines, x].map(() => el("b"));
-  const key = el("div.key", lines.map((line, i) => el("span", swatch(line), line.label, readings[i])), readings.at(-1));
+  const key = el("div.key", lines.map((line, i) => line.label && el("span", swatch(line), line.label, readings[i])), readings.at(-1));
   let chart, columns = [[], ...lines.map(() => [])], marks = {};
 
   function read(u) {

@@ -1,0 +1,59 @@
+// What gets paid for, what was sold, and who changed what.
+import { get } from "./api.js";
+import { el, figures, panel, table } from "./dom.js";
+import { date, show } from "./feed.js";
+import { dateTime, duration, percent, powerScale, timeOfDay } from "./format.js";
+import { seconds } from "./watch.js";
+
+const HALF_HOUR = 1800;
+
+export function booksPage({ watch, follow }) {
+  const parts = [
+    ["Availability, last day", "v1/availability", (periods) => availability(periods, watch.now)],
+    ["Contract", "v1/contract", terms],
+    ["Audit log", "v1/audit", audit],
+  ].map(([title, path, draw]) => {
+    const [feed, body] = [follow(() => get(path), 10), el("div.scroll.stack")];
+    const node = panel("", title, "", body);
+    return { node, update: () => (date(node, feed), show(body, feed, draw)) };
+  });
+  return {
+    node: el("div.books", parts[0].node, el("div.stack", parts[1].node, parts[2].node)),
+    update: () => parts.forEach((part) => part.update()),
+  };
+}
+
+function availability(periods, now) {
+  if (periods.length === 0) return el("p.quiet", "None recorded yet.");
+  const power = powerScale(Math.max(...periods.map((period) => period.share_w)));
+  const row = ({ from, share_w, armed_mean_w, armed_lowest_w }) => {
+    const figures = seconds(from) + HALF_HOUR > now
+      ? ["running", "–", "–"].map((text) => el("span.quiet", text))
+      : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, percent(armed_mean_w, share_w))];
+    return [dateTime(from).slice(0, -3), power.text(share_w), ...figures];
+  };
+  return [
+    table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract"], periods.toReversed().map(row)),
+    el("p.note", "Time for which the floor was not recorded counts as zero."),
+  ];
+}
+
+function terms({ contract, changing }) {
+  const total = (shares) => Object.values({ ...contract.shares_w, ...shares }).reduce((sum, w) => sum + w, 0);
+  const power = powerScale(total());
+  return [
+    figures([
+      ["Standing", power.text(total()), power.unit], ["Product", contract.product], ["Lease", duration(contract.lease_s)],
+      ["Check-in", duration(contract.check_in_s)], ["Sustain", duration(contract.sustain_s)],
+    ]),
+    changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
+    contract.blocks && table(["Block from, UTC", "To", "Product", power.unit], contract.blocks.map((block) =>
+      [dateTime(block.from), timeOfDay(block.to), block.product ?? contract.product, power.text(total(block.shares_w))])),
+  ];
+}
+
+function audit(entries) {
+  if (entries.length === 0) return el("p.quiet", "No changes yet.");
+  return table(["Time, UTC", "<Who", "<What"], entries.toReversed().map((entry) =>
+    [dateTime(entry.time), entry.actor, el("td.words.wrapped", entry.action)]));
+}

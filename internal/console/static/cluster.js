@@ -1,0 +1,71 @@
+// The panels that say how the cluster is, and what to do about it.
+import { el, fill, panel } from "./dom.js";
+import { date, show } from "./feed.js";
+import { plural } from "./format.js";
+
+function margin(canLose) {
+  if (canLose < 0) return el("strong.alarm", { id: "margin" }, "No quorum");
+  if (canLose === 0) return el("strong.alarm", { id: "margin" }, "Can lose no node");
+  return el(`strong.${canLose === 1 ? "warning" : ""}`, { id: "margin" }, `Can lose ${plural(canLose, "node")}`);
+}
+
+function nodeState(node, groups) {
+  const seats = groups.flatMap((group) => group.seats).filter((seat) => seat.node === node.id);
+  const any = (state) => seats.some((seat) => seat.state === state);
+  if (!node.reachable) return ["down", "alarm"];
+  if (any("census")) return ["in census", "warning"];
+  if (any("catching_up")) return ["catching up", "warning"];
+  if (node.draining) return ["draining", "warning"];
+  return [`leads ${groups.filter((group) => group.leader === node.id).length}`, ""];
+}
+
+export function clusterPanel({ cluster }) {
+  const body = el("div.stack");
+  const node = panel(".cluster", "Cluster", "", body);
+
+  const draw = ({ can_lose, nodes, groups }) => [
+    margin(can_lose),
+    el("ul.nodes", nodes.map((node) => {
+      const [state, tone] = nodeState(node, groups);
+      // One mark for each group, so that a seat in trouble shows where it is.
+      const seats = groups.map((group) => {
+        const seat = group.seats.find((seat) => seat.node === node.id);
+        return el(`i.${seat?.state ?? "none"}`, { title: seat && `${group.region ?? "fleet"}: ${seat.state.replace("_", " ")}` });
+      });
+      return el(`li.${tone}`, { id: `node-${node.id}`, title: `${node.api} ${node.version ?? ""}` },
+        el("span", `node ${node.id}`), el("span.seats", seats), el("span", state));
+    })),
+  ];
+
+  function update() {
+    const groups = cluster.value?.groups;
+    date(node, cluster, groups && `${groups.filter((group) => group.leader).length} of ${groups.length} groups led`);
+    show(body, cluster, draw);
+  }
+  return { node, update };
+}
+
+const SEVERITIES = { critical: "alarm", warning: "warning", notice: "quiet" };
+const rank = (warning) => Object.keys(SEVERITIES).indexOf(warning.severity);
+
+// The API words each remedy for a terminal too, with commands in backticks.
+const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", part) : part));
+
+export function warningsPanel({ capacity, cluster }, own) {
+  const body = el("div.scroll", { id: "warnings", tabindex: 0 });
+  const node = panel(".warnings", "Needs attention", "", body);
+
+  function update() {
+    const all = [cluster, capacity].flatMap((feed) => feed.value?.warnings ?? []).concat(own());
+    all.sort((a, b) => rank(a) - rank(b));
+    date(node, capacity, all.length ? plural(all.length, "item") : "");
+    // Many regions with one trouble have one remedy, which is said once.
+    const kinds = [...new Set(all.map((warning) => warning.code))].map((code) => all.filter((warning) => warning.code === code));
+    const calm = capacity.old || cluster.old ? el("p.stale", "Not known.") : el("p.quiet", "Nothing.");
+    fill(body, all.length === 0 ? calm : el("ul", kinds.map(([first, ...rest]) =>
+      el(`li.${SEVERITIES[first.severity]}`,
+        el("p", first.message, rest.length > 0 && ` And ${rest.length} more like it.`),
+        el("p.remedy", withCode(first.remedy))))));
+  }
+  return { node, update };
+}

@@ -1,0 +1,192 @@
+// The list of events, and one event's response and statement.
+import { action } from "./action.js";
+import { download, get, post } from "./api.js";
+import { clock, hertz, thresholds } from "./axes.js";
+import { el, figures, fill, panel, table } from "./dom.js";
+import { date, show } from "./feed.js";
+import { count, dateTime, duration, fixed, percent, plural, powerScale, timeOfDay } from "./format.js";
+import { covering, plot } from "./plot.js";
+import { columns, seconds } from "./watch.js";
+
+const TONES = { running: "active", unsettled: "warning", provisional: "", closed: "quiet" };
+
+const link = (event, text) => el("a", { href: `#/events/${event.id}` }, text);
+const state = (event) => el(`span.${TONES[event.state]}`, event.state);
+const length = (event) => duration(seconds(event.end) - seconds(event.crossing));
+const peak = (statement) => powerScale(statement.share_w).full(statement.peak_w);
+const kWh = (joules) => fixed(joules / 3.6e6, 1);
+const missing = (n) => el(`span.${n ? "warning" : "quiet"}`, count(n));
+const pending = () => el("span.quiet", "–");
+
+function listPanel(spec, title, events, headings, row, most) {
+  const body = el("div.scroll");
+  const node = panel(spec, title, "", body);
+  function update() {
+    date(node, events, events.value?.length ? plural(events.value.length, "event") : "");
+    show(body, events, (all) => (all.length ? table(headings, all.slice(-most).reverse().map(row)) : el("p.quiet", "None yet.")));
+  }
+  return { node, update };
+}
+
+export function recentEventsPanel({ events }) {
+  return listPanel(".events", "Latest events", events, ["Crossing", "Nadir", "Peak", "State"], (event) =>
+    [link(event, dateTime(event.crossing).slice(5)), fixed(event.nadir_hz, 2), event.statement ? peak(event.statement) : pending(), state(event)], 5);
+}
+
+export function eventsPage({ watch }) {
+  const headings = ["Event", "<Crossing, UTC", "Lasted", "Nadir, Hz", "Peak", "Energy, kWh", "Records", "Missing", "Pay factor", "Revision", "State"];
+  return listPanel("", "Events", watch.events, headings, (event) => {
+    const s = event.statement;
+    const settled = s
+      ? [peak(s), kWh(s.energy_j), count(s.records), missing(s.missing), fixed(s.score.k, 2), s.revision]
+      : Array.from({ length: 6 }, pending);
+    return [link(event, `Event ${event.id}`), dateTime(event.crossing), length(event), fixed(event.nadir_hz, 3), ...settled, state(event)];
+  }, Infinity);
+}
+
+export function eventPage({ watch, user, follow, argument: id }) {
+  const path = `v1/events/${id}/statements`;
+  const event = () => watch.events.value?.find((event) => event.id === Number(id));
+  const revisions = follow(() => get(path), 3);
+  // A revision never changes, so its series is asked for once.
+  const series = follow((last) => {
+    const revision = event()?.statement?.revision;
+    return revision === last?.revision ? last : get(`${path}/${revision}/series`, 120);
+  }, 1);
+
+  const heading = el("div.stack");
+  const top = panel(".wide", "Event", "", heading);
+  const parts = [
+    responsePanels(watch, event, series), stormPanel(watch, event),
+    statementPanel(path, user, event, () => [watch.events, revisions].forEach((feed) => feed.refresh())), revisionsPanel(revisions),
+  ];
+  const node = el("div.event", top, el("div.stack", parts[0].node, parts[1].node), el("div.stack", parts[2].node, parts[3].node));
+
+  function update() {
+    date(top, watch.events);
+    show(heading, watch.events, () => (event() ? summary(event()) : el("p.stale", `There is no event ${id}.`)));
+    parts.forEach((part) => part.update());
+  }
+  return { node, update };
+}
+
+function summary(event) {
+  const s = event.statement;
+  const power = s && powerScale(s.share_w);
+  return el("div.title",
+    el("h1", `Event ${event.id}`, el("small", ` ${dateTime(event.crossing)} UTC`)),
+    figures([
+      ["State", event.state, "", TONES[event.state]],
+      ["Nadir", fixed(event.nadir_hz, 3), "Hz"],
+      ["Lasted", length(event)],
+      s && ["Peak response", power.text(s.peak_w), `of ${power.full(s.share_w)}`],
+      s && ["Energy", kWh(s.energy_j), "kWh"],
+      s && ["Worst error", percent(s.score.error)],
+      s && ["Pay factor", fixed(s.score.k, 2), "", s.score.k < 1 ? "warning" : ""],
+    ]));
+}
+
+// An event's plots share an axis: from a little before it, until its storm is over.
+const around = (event) => [seconds(event()?.start) - 3, seconds(event()?.end) + 15];
+const within = (points, [from, to]) => points.filter(({ at }) => at > from - 2 && at < to + 2);
+
+function responsePanels(watch, event, series) {
+  const x = clock(() => around(event));
+  let power = powerScale(0);
+  const frequency = plot({ title: "Frequency", lines: [{ label: "reference meter", tone: "bright" }], x, y: hertz, sync: "event" });
+  const response = plot({
+    title: "Delivered power against the contract's curve",
+    lines: [
+      { label: "scoring band", tone: "bar", dashed: true }, { tone: "bar", dashed: true },
+      { label: "owed", tone: "bright" }, { label: "delivered", tone: "active", filled: true },
+    ],
+    x,
+    y: { text: (v) => `${fixed(v, power.digits)} ${power.unit}`, range: covering(0, 1) },
+    sync: "event",
+  });
+  const lower = panel(".response", "Response", "", response.nodes);
+
+  function update() {
+    const s = series.value;
+    if (!s) {
+      // Until there is a statement, the meter's last minutes are all there is.
+      frequency.draw(columns(within(watch.meter.value ?? [], around(event)), (sample) => sample.hz), { levels: thresholds });
+      return date(lower, series, el("span.stale", series.error?.message ?? "not known until the devices have reported"));
+    }
+    power = powerScale(event().statement.share_w);
+    date(lower, series, `${power.unit}, from the reports in revision ${s.revision}`);
+    const times = s.hz.map((_, i) => seconds(s.from) + i * s.step_s);
+    frequency.draw([times, s.hz], { levels: thresholds });
+    response.draw([times, ...[s.upper_w, s.lower_w, s.owed_w, s.response_w].map((watts) => watts.map(power.of))]);
+  }
+  return { node: [panel("", "Frequency", "Hz", frequency.nodes), lower], update };
+}
+
+// The cluster keeps no time for the saving of a report, so the storm is drawn
+// from this console's own readings.
+function stormPanel(watch, event) {
+  const storm = plot({
+    title: "Reports saved and devices responding",
+    lines: [{ label: "responding", tone: "active" }, { label: "new plan not yet acknowledged", tone: "bar" }, { label: "reports saved", tone: "bright", filled: true }],
+    x: clock(() => around(event)),
+    y: { text: count, tick: (n) => (n < 1000 ? count(n) : `${n / 1000}k`), range: covering(0, 10) },
+    sync: "event",
+  });
+  const node = panel("", "Storm", "", storm.nodes);
+
+  function update() {
+    const readings = within(watch.readings, around(event)).filter(({ fleet }) => fleet.unknown_shards === 0);
+    const before = readings.findLast(({ at }) => at < seconds(event().crossing));
+    fill(node.querySelector("header > span"), before ? "devices, read once a second" : el("span.stale", "not known: this console was not open then"));
+    storm.draw(columns(before ? readings : [],
+      ({ fleet }) => fleet.devices.responding, ({ fleet }) => fleet.devices.pending, ({ fleet }) => fleet.reports - before.fleet.reports));
+  }
+  return { node, update };
+}
+
+function statementPanel(path, user, event, changed) {
+  const [body, outcome] = [el("div.stack"), el("p.alarm", { role: "alert" })];
+  const latest = () => event()?.statement;
+  const save = (id, label, file) => action(label, outcome, () =>
+    download(`${path}/${latest().revision}/${file}`, `event-${event().id}-r${latest().revision}-${file}`), { id });
+  const files = [save("csv", "Records, CSV", "records.csv"), save("parquet", "Parquet", "records.parquet"), save("series", "20 Hz series", "series.csv")];
+  const settle = action("Settle now", outcome, () => post(path).then(changed), { id: "settle" });
+  const close = action("Close", outcome, async () => {
+    const { revision, missing } = latest();
+    if (!confirm(`Close revision ${revision} for good, with ${plural(missing, "missing record")}? No later report will enter it.`)) return;
+    await post(`${path}/${revision}/close`).then(changed);
+  }, { id: "close" });
+  const node = panel(".statement", "Statement", "", body, el("div.buttons", files, settle, close), outcome);
+
+  function update() {
+    const s = latest();
+    const open = user.role !== "read" && ["unsettled", "provisional"].includes(event()?.state);
+    for (const button of files) button.hidden = !s;
+    [settle.hidden, close.hidden] = [!open, !open || !s];
+    fill(node.querySelector("header > span"), s && `revision ${s.revision}, ${s.closed ? "closed" : "provisional"}`);
+    fill(body, s ? totals(s) : el("p.quiet", "There is none yet."));
+  }
+  return { node, update };
+}
+
+function totals(s) {
+  const row = (name, t) => [name, count(t.records), count(t.delivered), count(t.no_share), count(t.fallback), missing(t.missing), kWh(t.energy_j)];
+  return [
+    s.lacking_shards.length > 0 && el("p.stale",
+      `Incomplete: shard ${s.lacking_shards.join(", ")} could not be heard, and its devices have no records here. Settle again once it is back.`),
+    el("div.scroll", { id: "totals" }, table(["", "Records", "Delivered", "No share", "Fallback", "Missing", "kWh"],
+      [row("all", s), ...s.regions.map((region) => row(el("span.quiet", region.name), region))])),
+    el("p.note", "Missing is not zero: no report from the device has been saved. A late one makes a new revision."),
+  ];
+}
+
+function revisionsPanel(revisions) {
+  const body = el("div.scroll");
+  const node = panel(".revisions", "Revisions", "", body);
+  function update() {
+    date(node, revisions);
+    show(body, revisions, (all) => table(["Revision", "Made", "Records", "Missing", "kWh", "State"], all.toReversed().map((s) =>
+      [s.revision, timeOfDay(s.made), count(s.records), missing(s.missing), kWh(s.energy_j), s.closed ? "closed" : "provisional"])));
+  }
+  return { node, update };
+}

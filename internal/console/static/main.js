@@ -1,0 +1,105 @@
+// Signs in, keeps the top bar, and shows the page that the address names.
+//
+// A page is a function from a context to {node, update}. Its update redraws it
+// from its feeds, and is called on any news and at least once a second, so a
+// figure turns old even when nothing arrives to say so.
+import { get, session } from "./api.js";
+import { booksPage } from "./books.js";
+import { demoControls } from "./demo.js";
+import { devicePage, devicesPage } from "./devices.js";
+import { el, fill } from "./dom.js";
+import { eventPage, eventsPage } from "./events.js";
+import { Feed } from "./feed.js";
+import { duration, timeOfDay } from "./format.js";
+import { overviewPage } from "./overview.js";
+import { verdict } from "./reserve.js";
+import { Watch } from "./watch.js";
+
+const byID = (id) => document.getElementById(id);
+
+const routes = [
+  [/^#\/events\/(\d+)$/, eventPage],
+  [/^#\/events$/, eventsPage],
+  [/^#\/devices\/([\w-]+)$/, devicePage],
+  [/^#\/devices(?:\?(.*))?$/, devicesPage],
+  [/^#\/books$/, booksPage],
+  [/^/, overviewPage],
+];
+
+async function signIn() {
+  try {
+    open(await get("v1/whoami", 5));
+  } catch (error) {
+    byID("refusal").textContent = error.message;
+    byID("login").hidden = false;
+    // A wall display finds its way back by itself after the node restarts.
+    if (error.status !== 401) retry = setTimeout(signIn, 2000);
+  }
+}
+
+function open(user) {
+  byID("login").hidden = true;
+  byID("console").hidden = false;
+  const watch = new Watch();
+  const demo = demoControls(byID("demo"));
+  let page, leaving;
+
+  function route() {
+    leaving?.abort();
+    const { signal } = (leaving = new AbortController());
+    const [pattern, make] = routes.find(([pattern]) => pattern.test(location.hash));
+    const follow = (ask, seconds) => new Feed(ask, seconds, signal);
+    page = make({ watch, user, follow, argument: location.hash.match(pattern)[1] });
+    document.querySelector("main").replaceChildren(page.node);
+    for (const link of document.querySelectorAll("nav a")) {
+      link.ariaCurrent = link.hash.split("/")[1] === (location.hash.split(/[/?]/)[1] ?? "") ? "page" : null;
+    }
+    update();
+  }
+
+  function update() {
+    updateTop(watch, user);
+    demo.update();
+    page.update();
+  }
+
+  addEventListener("hashchange", route);
+  addEventListener("news", update);
+  setInterval(update, 1000);
+  route();
+}
+
+function updateTop({ capacity, cluster, now }, user) {
+  const where = cluster.value ? `${cluster.value.name} · node ${cluster.value.node} · ` : "";
+  byID("whereabouts").textContent = `${where}${user.name}`;
+  fill(byID("clock"), timeOfDay(1000 * now), el("small", " UTC"));
+  document.title = `${verdict(capacity).word} · prearm`;
+
+  const lost = cluster.old && cluster.value !== undefined;
+  byID("banner").hidden = !lost;
+  if (!lost) return;
+  const others = cluster.value.nodes.filter((node) => node.id !== cluster.value.node);
+  fill(byID("banner"),
+    `This node has not answered for ${duration(cluster.age)}, so every figure below is old. Any other serves the same console: `,
+    others.slice(0, 5).map((node) => el("a", { href: `https://${node.api}/` }, `node ${node.id}`)));
+}
+
+let retry;
+
+byID("leave").addEventListener("click", session.end);
+byID("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  clearTimeout(retry);
+  session.begin(byID("token").value.trim());
+  signIn();
+});
+
+// A token in the address never reaches a server, and is taken out of the history at once.
+const given = new URLSearchParams(location.hash.slice(1)).get("token");
+if (given) {
+  session.begin(given);
+  history.replaceState(null, "", "#/");
+}
+await document.fonts.load("1rem Inter"); // plots are drawn in it
+if (session.held()) signIn();
+else byID("login").hidden = false;

@@ -1,0 +1,129 @@
+// The panels that answer "is the contract covered now?"
+import { el, figures, fill, panel, table } from "./dom.js";
+import { date, show } from "./feed.js";
+import { count, duration, percent, plural, powerScale, UNKNOWN } from "./format.js";
+
+// Below this part of its share, a reserve is short enough to cost money.
+const ENOUGH = 0.97;
+// A gauge runs to this part of the share: the ceiling, and the most that a region borrows.
+const FULL_SCALE = 1.3;
+
+// A reserve's figures leave out the shards that were not heard. If none was,
+// they are sums of nothing, and must not be shown as zeros.
+export const unheard = (reserve) => reserve.unknown_shards > 0 && reserve.devices.enrolled === 0;
+
+// judge gives a reserve a word and a tone. A floor is sure, so a reserve can be
+// covered, though never short, while some of it is unheard.
+function judge({ armed_w, share_w, lent_w, unknown_shards }) {
+  if (armed_w >= share_w) return { word: "Covered", tone: "" };
+  if (unknown_shards > 0) return { word: "Not known", tone: "stale" };
+  if (armed_w >= ENOUGH * share_w) return { word: "Just short", tone: "warning" };
+  return { word: "Short", tone: armed_w + lent_w >= ENOUGH * share_w ? "warning" : "alarm" };
+}
+
+// verdict judges the fleet, whose loans are to itself and so cover nothing.
+export function verdict(capacity) {
+  if (capacity.old) return { word: capacity.value || capacity.error ? "Not known" : "Asking", tone: "stale" };
+  return judge({ ...capacity.value.fleet, lent_w: 0 });
+}
+
+// gauge draws the floor solid and the ceiling behind it, against a mark at the share.
+function gauge(reserve, tone, fullScale = FULL_SCALE) {
+  const width = (w) => `${Math.min(100, (100 * w) / (reserve.share_w || 1) / fullScale).toFixed(1)}%`;
+  return el(`div.gauge.${tone}`, { "aria-hidden": "true" },
+    reserve.unknown_shards > 0 && el("i.unheard", { style: { width: width(reserve.share_w) } }),
+    el("i.ceiling", { style: { width: width(reserve.ceiling_w) } }),
+    el("i.floor", { style: { width: width(reserve.armed_w) } }),
+    el("i.share", { style: { width: width(reserve.share_w) } }));
+}
+
+// heard writes one of a reserve's sums: as it is, as a lower bound, or as unknown.
+function heard(reserve, text) {
+  if (reserve.unknown_shards === 0) return text;
+  return el("span.stale", unheard(reserve) ? UNKNOWN : `≥ ${text}`);
+}
+
+function lastKnown({ last_known, unknown_shards }, power) {
+  if (unknown_shards === 0) return null;
+  const last = last_known ? `; ${power.full(last_known.armed_w)} was armed there ${duration(last_known.age_s)} ago` : "";
+  return el("span.stale", `${plural(unknown_shards, "shard")} not heard${last}`);
+}
+
+export function verdictPanel({ capacity }) {
+  const body = el("div.stack");
+  const node = panel(".verdict", "Contract", "", body);
+
+  function draw({ fleet }) {
+    const { word, tone } = verdict(capacity);
+    const power = powerScale(fleet.share_w);
+    const { enrolled, armed, fallback } = fleet.devices;
+    return [
+      el("div.headline",
+        el(`strong.${tone}`, { id: "verdict" }, word),
+        el(`span.${tone}`, { id: "armed" }, heard(fleet, power.text(fleet.armed_w)), el("small", ` ${power.unit} armed`))),
+      gauge(fleet, tone, 1.1),
+      el("p.note", lastKnown(fleet, power) ?? `${percent(fleet.armed_w, fleet.share_w)} of the contract is surely armed`),
+      figures([
+        ["Contract", power.text(fleet.share_w), power.unit],
+        ["Ceiling", heard(fleet, power.text(fleet.ceiling_w)), power.unit],
+        ["On offer", heard(fleet, power.text(fleet.offered_w)), power.unit],
+        ["Devices armed", heard(fleet, count(armed)), fleet.unknown_shards ? "" : `of ${count(enrolled)}`],
+        ["On fallback", heard(fleet, count(fallback)), "", fallbackTone(fleet)],
+      ]),
+    ];
+  }
+
+  function update() {
+    const { product, change } = capacity.value ?? {};
+    date(node, capacity, change
+      ? el("span.warning", `changing: waiting for ${plural(change.waiting_for_shards.length, "shard")} to shrink`)
+      : product && `${product} product`);
+    show(body, capacity, draw);
+  }
+  return { node, update };
+}
+
+// A few homes are always offline; one in twenty is a pattern.
+const fallbackTone = ({ devices }) => (devices.fallback > devices.enrolled / 20 ? "warning" : "");
+
+export function regionsPanel({ capacity }) {
+  const body = el("div.scroll");
+  const loans = el("p.note");
+  const node = panel(".regions", "Regions", "", body, loans);
+
+  function row(region, power) {
+    const { tone } = judge(region);
+    const { enrolled, armed, fallback, pending, responding } = region.devices;
+    const devices = (n, tone = "") => el(`td.${n ? tone : "quiet"}`, heard(region, count(n)));
+    const loan = region.borrowed_w - region.lent_w;
+    return [
+      el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name),
+      gauge(region, tone),
+      el(`td.lead.${tone}`, heard(region, percent(region.armed_w, region.share_w))),
+      power.text(region.share_w),
+      heard(region, power.text(region.armed_w)),
+      heard(region, power.text(region.ceiling_w)),
+      el(`td.${loan ? "warning" : "quiet"}`, loan ? `${loan > 0 ? "+" : "−"}${power.text(Math.abs(loan))}` : "–"),
+      devices(enrolled), devices(armed), devices(fallback, fallbackTone(region)), devices(pending), devices(responding, "active"),
+    ];
+  }
+
+  function update() {
+    const power = powerScale(Math.max(...(capacity.value?.regions.map((r) => r.share_w) ?? [0])));
+    date(node, capacity, `power in ${power.unit}`);
+    show(body, capacity, ({ regions }) => table(
+      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", "Responding"],
+      regions.map((region) => row(region, power))));
+    fill(loans, capacity.value && describeLoans(capacity.value.loans, power));
+  }
+  return { node, update };
+}
+
+function describeLoans(loans, power) {
+  const lenders = [...new Set(loans.map((loan) => loan.lender))];
+  if (lenders.length === 0) return "No loans: no region covers for another.";
+  return lenders.map((lender) => {
+    const cover = loans.filter((loan) => loan.lender === lender);
+    return `${power.full(cover.reduce((sum, loan) => sum + loan.w, 0))} of ${lender}’s share is covered by ${cover.map((loan) => loan.borrower).join(", ")}. `;
+  });
+}
