@@ -10,6 +10,7 @@ func simCommand() *cobra.Command {
 	// Playing.
 
 	// Hosting devices.
+	sim.AddCommand(simHostCommand())
 
 	// Judging.
 

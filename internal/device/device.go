@@ -15,6 +15,7 @@
 package device
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -29,6 +30,9 @@ type Config struct {
 	Rating   unit.Watts
 	Fallback plan.Curve
 	Keys     checkin.Keys
+	// Lease and Sustain are the contract's, and serve until a plan says
+	// otherwise. Zero means two minutes and fifteen.
+	Lease, Sustain time.Duration
 	// Doors is how many addresses the shell has for the cluster; at least one.
 	Doors int
 	// Seed must differ between devices, or they would all restore at once.
@@ -51,12 +55,6 @@ type Equipment struct {
 
 // OffLimits, as Least or Lasting, says that the equipment must be left alone.
 const OffLimits = checkin.MaxWatts
-
-// The terms that a device assumes until a plan has told it better.
-const (
-	assumedLease   = 2 * time.Minute
-	assumedSustain = 15 * time.Minute
-)
 
 const never = unit.Instant(math.MaxInt64)
 
@@ -93,15 +91,14 @@ type Device struct {
 func Boot(config Config, state State, now unit.Instant) *Device {
 	d := &Device{
 		meter:     newMeter(now),
-		plan:      plan.Plan{Version: state.Version, Lease: assumedLease, Sustain: assumedSustain},
+		plan:      plan.Plan{Version: state.Version},
 		equipment: Equipment{Least: OffLimits, Lasting: OffLimits},
 		expires:   now,
 		settled:   now,
 		config:    config,
 	}
-	if state.Sustain > 0 {
-		d.plan.Sustain = state.Sustain
-	}
+	d.plan.Lease = cmp.Or(config.Lease, 2*time.Minute)
+	d.plan.Sustain = cmp.Or(state.Sustain, config.Sustain, 15*time.Minute)
 	state.Boot++
 	d.disk = disk{State: state, changes: 1}
 	d.random.Seed(config.Seed, uint64(state.Boot))
@@ -129,6 +126,10 @@ func (d *Device) Terms() (lease, sustain time.Duration) { return d.plan.Lease, d
 
 // Activated reports whether frequency has crossed plan.Trigger and not yet been released.
 func (d *Device) Activated() bool { return d.activated }
+
+// Answer returns the terms with which the device answers the activation that
+// is running, or answered the last one. Version zero is the fallback.
+func (d *Device) Answer() (plan.Version, plan.Curve) { return d.activation.version, d.activation.curve }
 
 // Response returns the terms of the response that is running or not yet
 // restored, if there is one. Version zero is the fallback.

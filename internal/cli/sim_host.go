@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // served only with --pprof
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/client"
+	"prearm/internal/clock"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/host"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/udp"
+)
+
+type simHostFlags struct {
+	index, count        int
+	scale               float64
+	profile, out, start string
+	pprof               string
+	doors               []string
+}
+
+func simHostCommand() *cobra.Command {
+	var f simHostFlags
+	cmd := &cobra.Command{
+		Use:   "host SCENARIO",
+		Short: "Play one slice of a scenario's devices against a running cluster",
+		Long: `Enrol one slice of a scenario's devices, boot them, print "booted", and play the
+scenario from its time zero until it ends. Leave time before zero for the whole
+fleet to be armed. The slice's history is left in OUT/history.`,
+		Example: "  prearm sim host storm.yaml --index 0 --of 4 --profile profile.json --out run --start 2027-01-04T12:00:00Z",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&f.index, "index", 0, "which slice to play, from 0")
+	flags.IntVar(&f.count, "of", 1, "how many slices there are")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply the scenario's devices by this")
+	flags.StringVar(&f.profile, "profile", "", "the operator's profile")
+	flags.StringSliceVar(&f.doors, "doors", nil, "the nodes' UDP addresses (default: those that enrolment names)")
+	flags.StringVar(&f.out, "out", "", "the folder for the history and the devices' disk")
+	flags.StringVar(&f.start, "start", "", `time zero in RFC 3339, or "-" to read it later from standard input`)
+	flags.StringVar(&f.pprof, "pprof", "", "serve profiles on this address")
+	for _, name := range []string{"profile", "out", "start"} {
+		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
+	}
+	return cmd
+}
+
+func (f *simHostFlags) run(cmd *cobra.Command, path string) error {
+	config, err := f.config(path)
+	if err != nil {
+		return err
+	}
+	if f.pprof != "" {
+		listener, err := net.Listen("tcp", f.pprof)
+		if err != nil {
+			return fmt.Errorf("--pprof: %w", err)
+		}
+		defer listener.Close()
+		go http.Serve(listener, nil) //nolint:errcheck // it ends when the listener closes
+	}
+	if err := os.MkdirAll(f.out, 0o755); err != nil {
+		return err
+	}
+	disk, err := os.Create(filepath.Join(f.out, fmt.Sprintf("host-%d.disk", f.index)))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(disk.Name())
+	defer disk.Close()
+	config.Disk = disk
+
+	h, err := host.Start(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "booted")
+	err = errors.Join(f.play(cmd, h), h.Close())
+	s := h.Stats()
+	fmt.Fprintf(cmd.ErrOrStderr(), "host %d: %d devices, %d with a plan, %d not re-armed; %d datagrams sent, %d received, %d shed; lag at most %v\n",
+		f.index, s.Devices, s.Planned, s.Rearming, s.Sent, s.Received, s.Shed, s.Lag.Round(time.Millisecond))
+	return err
+}
+
+func (f *simHostFlags) config(path string) (c host.Config, err error) {
+	if f.start != "-" {
+		if _, err := parseStart(f.start); err != nil {
+			return c, err
+		}
+	}
+	if !(f.scale > 0) {
+		return c, fmt.Errorf("--scale %v: want a number above 0", f.scale)
+	}
+	s, err := scenario.Load(path)
+	if err != nil {
+		return c, err
+	}
+	profile, err := client.LoadProfile(f.profile)
+	if err != nil {
+		return c, err
+	}
+	cluster, err := client.New(profile)
+	if err != nil {
+		return c, err
+	}
+	cluster.Prefer(f.index)
+	c = host.Config{
+		Scenario: s.Scaled(f.scale),
+		Index:    f.index,
+		Count:    f.count,
+		Enroller: cluster,
+		Clock:    clock.NewRuntime(),
+		Listen:   func() (udp.Conn, error) { return udp.Listen(":0") },
+		History:  history.Dir(filepath.Join(f.out, "history")),
+	}
+	if len(f.doors) > 0 {
+		c.Doors, err = host.Resolve(f.doors)
+	}
+	return c, err
+}
+
+func (f *simHostFlags) play(cmd *cobra.Command, h *host.Host) error {
+	start := make(chan string, 1)
+	if f.start == "-" {
+		go func() {
+			line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+			start <- strings.TrimSpace(line)
+		}()
+	} else {
+		start <- f.start
+	}
+	ended := make(chan struct{})
+	go func() {
+		h.Wait(cmd.Context())
+		close(ended)
+	}()
+
+	select {
+	case text := <-start:
+		zero, err := parseStart(text)
+		if err != nil {
+			return err
+		}
+		if late := time.Since(zero); late > time.Second {
+			fmt.Fprintf(cmd.ErrOrStderr(), "time zero was %v ago, so the scenario is joined part way\n", late.Round(time.Second))
+		}
+		h.SetZero(zero)
+		<-ended
+	case <-ended:
+	}
+	return nil
+}
+
+func parseStart(text string) (time.Time, error) {
+	zero, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return zero, fmt.Errorf("start time %q: want one such as 2027-01-04T12:00:00Z", text)
+	}
+	return zero, nil
+}

@@ -1,0 +1,29 @@
+package home
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"prearm/internal/unit"
+)
+
+// dice are one home's own, so that its life does not depend on who hosts it.
+type dice struct{ rand.PCG }
+
+func (d *dice) between(lo, hi float64) float64 {
+	return lo + (hi-lo)*float64(d.Uint64()>>11)/(1<<53)
+}
+
+func (d *dice) chance(p float64) bool { return d.between(0, 1) < p }
+
+// wait draws the time to an event that has no memory.
+func (d *dice) wait(mean float64) float64 { return -mean * math.Log1p(-d.between(0, 1)) }
+
+func (d *dice) duration(loMillis, hiMillis float64) time.Duration {
+	return time.Duration(d.between(loMillis, hiMillis) * float64(time.Millisecond))
+}
+
+func (d *dice) pick(choices ...unit.Watts) unit.Watts {
+	return choices[d.Uint64()%uint64(len(choices))]
+}

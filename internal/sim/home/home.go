@@ -1,0 +1,218 @@
+// Package home is the physics of simulated homes on a busy evening: a battery,
+// a water heater or a car charger, and an owner with limits and a life.
+package home
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/unit"
+)
+
+// An appliance is one kind of equipment. Its times are in seconds.
+type appliance interface {
+	// wants returns what it draws when left alone.
+	wants() unit.Watts
+	// run draws the given power for a time.
+	run(draw unit.Watts, seconds float64)
+	// surprise is the next thing that the household does to it. It returns the
+	// time until the one after.
+	surprise(*dice) float64
+	// least returns the lowest draw that it could keep to for hold, after first
+	// being left alone for wait, if there is no surprise.
+	least(wait, hold float64) unit.Watts
+	limits() history.Limits
+}
+
+const (
+	// At naturalDrift homes run at the pace of real ones. TestDrift holds the
+	// scenario's drift to its meaning.
+	naturalDrift = 0.125
+
+	// Owners opt out for half an hour at a time, 2% of the time.
+	meanOptedOut = 30 * 60.0
+	meanOptedIn  = 49 * meanOptedOut
+
+	// A new home lives this long before the run, so that the fleet starts steady.
+	burnInSteps, burnInStep = 40, 180.0
+)
+
+// A Home has one appliance. It moves only when Advance is called.
+type Home struct {
+	Kind   checkin.Kind
+	Rating unit.Watts
+
+	appliance appliance
+	at        history.Time
+	// pace is how fast life goes by, next to a real home's. A response always
+	// takes its toll in real time.
+	pace                 float64
+	toSurprise, toChoice float64
+	optedOut             bool
+
+	actuator actuator
+	baseline unit.Watts // what it drew when the response began
+	dice     dice
+}
+
+// New draws a home from the fleet.
+func New(fleet scenario.Fleet, seed uint64, now history.Time) Home {
+	h := Home{at: now, pace: math.Log1p(-min(fleet.Drift, 0.99)) / math.Log1p(-naturalDrift)}
+	d := &h.dice
+	d.Seed(seed, 0x686f6d65)
+	switch x := d.between(0, 1); {
+	case x < fleet.Mix.Battery:
+		h.Kind, h.Rating = checkin.Battery, d.pick(2500, 3000, 3680)
+		h.appliance = newBattery(d, h.Rating)
+		h.actuator.lag = d.duration(80, 220)
+		h.actuator.resume = h.actuator.lag
+	case x < fleet.Mix.Battery+fleet.Mix.WaterHeater:
+		h.Kind, h.Rating = checkin.WaterHeater, d.pick(2000, 3000, 3000)
+		h.appliance = newHeater(d, h.Rating)
+		h.actuator.lag = d.duration(40, 160)
+		h.actuator.resume = h.actuator.lag
+	default:
+		h.Kind, h.Rating = checkin.EVCharger, d.pick(3680, 7360, 7360)
+		h.appliance = newCharger(d, h.Rating)
+		h.actuator.lag = d.duration(100, 400)
+		h.actuator.resume = d.duration(1000, 3000) // the car has to agree
+	}
+	h.optedOut = d.chance(meanOptedOut / (meanOptedIn + meanOptedOut))
+	h.toChoice = h.nextChoice()
+	h.toSurprise = d.between(0, burnInSteps*burnInStep/2)
+	for range burnInSteps {
+		h.live(burnInStep, burnInStep)
+	}
+	return h
+}
+
+// Advance brings the home up to now. Steps of about a second are fine enough.
+func (h *Home) Advance(now history.Time) {
+	seconds := now.Sub(h.at).Seconds()
+	h.at = now
+	if h.actuator.applied > 0 {
+		h.live(seconds, seconds*h.pace)
+	} else {
+		h.live(seconds*h.pace, seconds*h.pace)
+	}
+	h.actuator.advance(now)
+}
+
+// live runs the appliance for one time, and the household for another.
+func (h *Home) live(appliance, household float64) {
+	h.appliance.run(h.draw(), appliance)
+	for h.toSurprise -= household; h.toSurprise < 0; {
+		h.toSurprise += h.appliance.surprise(&h.dice)
+	}
+	for h.toChoice -= household; h.toChoice < 0; {
+		h.optedOut = !h.optedOut
+		h.toChoice += h.nextChoice()
+	}
+}
+
+func (h *Home) nextChoice() float64 {
+	if h.optedOut {
+		return h.dice.wait(meanOptedOut)
+	}
+	return h.dice.wait(meanOptedIn)
+}
+
+// Ask tells the equipment to deliver w, or with zero hands it back. It obeys
+// after its delay, whatever the owner's limits: keeping those is the device's job.
+func (h *Home) Ask(now history.Time, w unit.Watts) {
+	h.baseline = h.currentBaseline()
+	h.actuator.ask(now, w)
+}
+
+// Obeys returns when the equipment will next follow a command, if one is on its way.
+func (h *Home) Obeys() (history.Time, bool) { return h.actuator.lands, h.actuator.moving }
+
+// Trip drops any response at once, as a power cut does.
+func (h *Home) Trip() { h.actuator = actuator{lag: h.actuator.lag, resume: h.actuator.resume} }
+
+func (h *Home) currentBaseline() unit.Watts {
+	if h.actuator.applied > 0 || h.actuator.moving {
+		return h.baseline
+	}
+	return h.appliance.wants()
+}
+
+func (h *Home) draw() unit.Watts {
+	switch {
+	case h.actuator.applied == 0:
+		return h.appliance.wants()
+	case h.Kind.Switched():
+		return 0
+	default:
+		return max(h.baseline-h.actuator.applied, -h.Rating)
+	}
+}
+
+func (h *Home) least(wait, hold time.Duration) unit.Watts {
+	if h.Limits() != 0 {
+		return device.OffLimits
+	}
+	return h.appliance.least(wait.Seconds()*h.pace, hold.Seconds())
+}
+
+// Equipment is what the home's own controller can tell its device.
+func (h *Home) Equipment(lease, sustain time.Duration) device.Equipment {
+	const reaction = 3 * time.Second // time enough to be handed back
+	return device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain)}
+}
+
+// Delivered is the true response, against the baseline.
+func (h *Home) Delivered() unit.Watts {
+	if h.actuator.applied == 0 {
+		return 0
+	}
+	return max(h.baseline-h.draw(), 0)
+}
+
+// Able is what the home would truly deliver from now, and hold for sustain
+// unless the household did something new.
+func (h *Home) Able(sustain time.Duration) unit.Watts {
+	return min(max(h.currentBaseline()-h.least(0, sustain), 0), h.Rating)
+}
+
+// Limits returns those of the owner's limits that forbid any response.
+func (h *Home) Limits() history.Limits {
+	if h.optedOut {
+		return h.appliance.limits() | history.OptOut
+	}
+	return h.appliance.limits()
+}
+
+// An actuator obeys each command after a delay. Of the commands given while
+// one is on its way, it keeps the last.
+type actuator struct {
+	lag, resume time.Duration
+
+	applied, coming, asked unit.Watts
+	lands, askedAt         history.Time
+	moving                 bool
+}
+
+func (a *actuator) ask(now history.Time, w unit.Watts) {
+	a.asked, a.askedAt = w, now
+	if a.moving && a.coming == 0 {
+		a.moving = false // a new response calls off the resuming
+	}
+	a.advance(now)
+}
+
+func (a *actuator) advance(now history.Time) {
+	if a.moving && now >= a.lands {
+		a.applied, a.moving = a.coming, false
+	}
+	if !a.moving && a.asked != a.applied {
+		a.coming, a.lands, a.moving = a.asked, a.askedAt.Add(a.lag), true
+		if a.asked == 0 {
+			a.lands = a.askedAt.Add(a.resume)
+		}
+	}
+}

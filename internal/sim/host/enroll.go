@@ -1,0 +1,117 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/sim/home"
+)
+
+// Name returns the name under which a region's n-th device is enrolled, from 0.
+func Name(region string, n int) string { return fmt.Sprintf("%s-%07d", region, n) }
+
+// A member is what a device keeps for life. All of it follows from the
+// scenario's seed and the device's place in the fleet, whoever hosts it.
+type member struct {
+	id       checkin.DeviceID
+	region   int
+	seed     uint64
+	driftPPM int
+	chatty   bool
+	config   device.Config
+	home     home.Home
+}
+
+// draw returns a number from 0 to 1 that is fixed for one device and purpose.
+func (m *member) draw(purpose uint64) float64 {
+	return float64(mix(m.seed, purpose)>>11) / (1 << 53)
+}
+
+// Purposes of draws. Each fault has one of its own, from firstFault up.
+const (
+	clockRate = iota
+	chattiness
+	firstFault
+)
+
+// mix is SplitMix64's output for the n-th step from seed.
+func mix(seed, n uint64) uint64 {
+	x := seed + (n+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// enroll makes the slice's homes and enrols their devices.
+func (h *Host) enroll(ctx context.Context) ([]*member, error) {
+	members, applicants := h.populate()
+	credentials, err := h.config.Enroller.Enroll(ctx, applicants, nil)
+	if err != nil {
+		return nil, fmt.Errorf("enrolling %d devices: %w", len(applicants), err)
+	}
+	if len(h.config.Doors) == 0 && len(credentials) > 0 {
+		if h.config.Doors, err = Resolve(credentials[0].Doors); err != nil {
+			return nil, err
+		}
+	}
+	for i, m := range members {
+		c := &credentials[i]
+		m.id = c.ID
+		m.config = device.Config{
+			Rating:   c.Rating,
+			Fallback: c.Fallback.Plan(),
+			Keys:     c.Keys(),
+			Lease:    h.config.Scenario.Contract.Lease,
+			Sustain:  h.config.Scenario.Contract.Sustain,
+			Doors:    len(h.config.Doors),
+			Seed:     m.seed,
+		}
+	}
+	// A device's place decides its lane and the phase of its readings, which
+	// should owe nothing to its region.
+	random := rand.New(rand.NewPCG(h.config.Scenario.Seed, uint64(h.config.Index)))
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members, nil
+}
+
+func (h *Host) populate() (members []*member, applicants []api.Applicant) {
+	s, place := h.config.Scenario, -1
+	for r, region := range s.Regions {
+		for n := range region.Devices {
+			if place++; place%h.config.Count != h.config.Index {
+				continue
+			}
+			m := &member{region: r, seed: mix(mix(s.Seed, 0), uint64(place))}
+			m.driftPPM = int((2*m.draw(clockRate) - 1) * s.Fleet.Clock.DriftPPM)
+			m.chatty = m.draw(chattiness) < s.Fleet.Chatty.Share
+			m.home = home.New(s.Fleet, m.seed, h.began)
+			members = append(members, m)
+			applicants = append(applicants, api.Applicant{
+				Name: Name(region.Name, n), Region: region.Name, Kind: m.home.Kind, Rating: m.home.Rating,
+			})
+		}
+	}
+	return members, applicants
+}
+
+// Resolve looks up doors given as host:port.
+func Resolve(doors []string) ([]netip.AddrPort, error) {
+	if len(doors) == 0 {
+		return nil, fmt.Errorf("no doors are known: name some, as host:port")
+	}
+	addrs := make([]netip.AddrPort, len(doors))
+	for i, door := range doors {
+		addr, err := net.ResolveUDPAddr("udp", door)
+		if err != nil {
+			return nil, fmt.Errorf("door %q: %w", door, err)
+		}
+		addrs[i] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
+	}
+	return addrs, nil
+}

@@ -1,0 +1,232 @@
+// Package host plays a slice of a scenario's devices against a real cluster.
+//
+// Every device runs package device with its own keys, clock, home, disk state
+// and packets. They are dealt into lanes: one goroutine and one socket for a
+// few thousand devices. Whenever a lane runs late, the history shows the
+// devices acting and hearing late, so a slow host can only spoil a result.
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/clock"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+// An Enroller enrols devices, as a client.Client does.
+type Enroller interface {
+	Enroll(ctx context.Context, devices []api.Applicant, progress func(done int)) ([]api.Credential, error)
+}
+
+// Config is a host's slice and its world.
+type Config struct {
+	Scenario *scenario.Scenario
+	// The host plays every Count-th device, starting from Index.
+	Index, Count int
+	Enroller     Enroller
+	// Doors, if empty, are those that enrolment names.
+	Doors []netip.AddrPort
+
+	Clock clock.Clock
+	// Listen opens a lane's socket.
+	Listen func() (udp.Conn, error)
+	// Disk is an empty file, which the caller closes after the host.
+	Disk Disk
+	// History may be nil, to record nothing.
+	History history.Folder
+	// Grain is the longest that a lane sleeps: 5 ms unless set. A coarser one
+	// makes virtual time cheaper, and the devices that much later.
+	Grain time.Duration
+}
+
+const (
+	// maxLane keeps a whole lane's replies within a socket buffer of 4 MB.
+	maxLane = 5000
+	// minLane keeps a small fleet from waking more goroutines than it needs.
+	minLane = 500
+)
+
+// A Host is a running slice of the fleet. Its methods are safe for concurrent use.
+type Host struct {
+	config  Config
+	lanes   []*lane
+	journal *journal
+
+	// One pair of readings ties the monotonic clock to true time.
+	began   history.Time
+	beganAt unit.Instant
+
+	world   atomic.Pointer[world]
+	writing sync.Mutex // over changes to world
+	zeroSet chan struct{}
+
+	stopped context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+}
+
+// A world is what has been decided since the host started. It is replaced, never changed.
+type world struct {
+	zero      history.Time // 0 until it is known
+	frequency scenario.Frequency
+	playedAt  history.Time // when that trace began, or 0 if none has
+	cut       []bool       // by region, apart from the scenario's faults
+}
+
+func (w *world) hertz(t history.Time) float64 {
+	if w.playedAt == 0 {
+		return scenario.NominalHz
+	}
+	return w.frequency.At(t.Sub(w.playedAt))
+}
+
+// Start enrols the slice and boots it. Frequency is nominal until SetZero.
+func Start(ctx context.Context, config Config) (*Host, error) {
+	if config.Index < 0 || config.Index >= config.Count {
+		return nil, fmt.Errorf("host %d of %d: count hosts from 0", config.Index, config.Count)
+	}
+	config.Grain = cmp.Or(config.Grain, 5*time.Millisecond)
+	h := &Host{
+		config:  config,
+		began:   history.At(config.Clock.Wall()),
+		beganAt: config.Clock.Now(),
+		zeroSet: make(chan struct{}),
+	}
+	h.stopped, h.stop = context.WithCancelCause(context.Background())
+	h.world.Store(&world{cut: make([]bool, len(config.Scenario.Regions))})
+
+	members, err := h.enroll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lanes := max(1, (len(members)+maxLane-1)/maxLane, min(len(members)/minLane, runtime.GOMAXPROCS(0)))
+	h.journal = newJournal(config.Disk, lanes)
+	for i := range lanes {
+		l, err := newLane(h, i, members[i*len(members)/lanes:(i+1)*len(members)/lanes])
+		if err != nil {
+			return nil, errors.Join(err, h.closeLanes())
+		}
+		h.lanes = append(h.lanes, l)
+	}
+	h.running.Go(func() { h.stop(h.journal.run(h.stopped)) })
+	for _, l := range h.lanes {
+		h.running.Go(func() { h.stop(l.run(h.stopped)) })
+	}
+	return h, nil
+}
+
+func (h *Host) now() history.Time { return h.began.Add(h.config.Clock.Now().Sub(h.beganAt)) }
+
+func (h *Host) change(edit func(*world)) {
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	w := *h.world.Load()
+	edit(&w)
+	h.world.Store(&w)
+}
+
+// SetZero fixes the scenario's time zero, which may lie ahead. Only the first call counts.
+func (h *Host) SetZero(t time.Time) {
+	h.change(func(w *world) {
+		if w.zero == 0 {
+			w.zero, w.playedAt, w.frequency = history.At(t), history.At(t), h.config.Scenario.Frequency
+			close(h.zeroSet)
+		}
+	})
+}
+
+// Play replaces the frequency with a trace that begins now.
+func (h *Host) Play(trace scenario.Frequency) {
+	h.change(func(w *world) { w.frequency, w.playedAt = trace, h.now() })
+}
+
+// Cut cuts a region's devices off from the cluster, or heals that cut.
+func (h *Host) Cut(region string, cut bool) {
+	if i := h.config.Scenario.Region(region); i >= 0 {
+		h.change(func(w *world) {
+			w.cut = slices.Clone(w.cut)
+			w.cut[i] = cut
+		})
+	}
+}
+
+// Wait returns once the scenario has been played, ctx has ended, or the host
+// has failed. Close says which.
+func (h *Host) Wait(ctx context.Context) {
+	var played <-chan time.Time
+	for zeroSet := h.zeroSet; ; zeroSet = nil {
+		select {
+		case <-zeroSet:
+			played = time.After(h.world.Load().zero.Add(h.config.Scenario.Duration).Sub(h.now()))
+			continue
+		case <-played:
+		case <-ctx.Done():
+		case <-h.stopped.Done():
+		}
+		return
+	}
+}
+
+// Close stops the devices and completes the history. Call it once.
+func (h *Host) Close() error {
+	h.stop(nil)
+	h.running.Wait()
+	err := h.closeLanes()
+	if failure := context.Cause(h.stopped); !errors.Is(failure, context.Canceled) {
+		return errors.Join(failure, err)
+	}
+	if err != nil || h.config.History == nil {
+		return err
+	}
+	return history.WriteHost(h.config.History, history.Host{Index: h.config.Index, Lanes: len(h.lanes), Lag: h.Stats().Lag})
+}
+
+func (h *Host) closeLanes() (err error) {
+	for _, l := range h.lanes {
+		err = errors.Join(err, l.close())
+	}
+	return err
+}
+
+// Stats is how a host's devices are doing.
+type Stats struct {
+	Devices int
+	// Planned devices have taken a plan since they last booted.
+	Planned, Activated, Rearming int
+	Delivered                    unit.Watts
+	// Sent and Received count datagrams, and Shed those lost because too many
+	// were on their way through the network model.
+	Sent, Received, Shed uint64
+	// Lag is the latest that any reading was taken, from time zero on.
+	Lag time.Duration
+}
+
+// Stats returns the totals of a moment ago.
+func (h *Host) Stats() (total Stats) {
+	for _, l := range h.lanes {
+		s := l.published()
+		total.Devices += s.Devices
+		total.Planned += s.Planned
+		total.Activated += s.Activated
+		total.Rearming += s.Rearming
+		total.Delivered += s.Delivered
+		total.Sent += s.Sent
+		total.Received += s.Received
+		total.Shed += s.Shed
+		total.Lag = max(total.Lag, s.Lag)
+	}
+	return total
+}

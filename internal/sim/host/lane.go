@@ -1,0 +1,229 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/seal"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+const (
+	// phases is how many moments of a sample period have devices reading at them.
+	phases    = 50
+	phaseStep = device.SamplePeriod / phases
+
+	// burst is how much of one kind of work a lane does between looks at the clock.
+	burst = 128
+
+	// bootSpread is the time over which the devices are first switched on.
+	bootSpread = 2 * time.Second
+
+	usualDatagram = 144
+)
+
+// A lane is one goroutine's devices. It needs no timers: every device is
+// visited twenty times a second anyway, to take its reading.
+type lane struct {
+	host   *Host
+	sites  []site
+	conn   udp.Conn
+	record *history.Lane
+	random *rand.Rand
+
+	// now is true time, as of the start of the present burst.
+	now     history.Time
+	world   *world
+	cut     []bool // by region
+	struck  []bool // by fault: whether its outage is in effect
+	phase   int
+	phaseAt history.Time
+
+	network  network
+	in, out  []udp.Packet
+	filling  *batch
+	flushing *batch
+	inFlight bool    // flushing is with the journal
+	synced   []write // of flushing, which the devices have yet to be told of
+
+	request      checkin.Request
+	reply        checkin.Reply
+	body, sealed []byte
+
+	stats   Stats
+	failure error
+
+	showing sync.Mutex
+	shown   Stats
+}
+
+func newLane(h *Host, index int, members []*member) (*lane, error) {
+	s := h.config.Scenario
+	l := &lane{
+		host:     h,
+		sites:    make([]site, len(members)),
+		random:   rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Index)), uint64(index))),
+		now:      h.now(),
+		cut:      make([]bool, len(s.Regions)),
+		struck:   make([]bool, len(s.Faults)),
+		in:       udp.NewBatch(burst, seal.MaxDatagram),
+		out:      udp.NewBatch(burst, seal.MaxDatagram)[:0],
+		filling:  newBatch(),
+		flushing: newBatch(),
+		stats:    Stats{Devices: len(members)},
+	}
+	l.shown = l.stats
+	l.network = newNetwork(s.Network, l.random, 16*len(members)*max(s.Fleet.Chatty.Factor, 1))
+
+	folder := h.config.History
+	if folder == nil {
+		folder = nowhere{}
+	}
+	var err error
+	if l.record, err = history.NewLane(folder, h.config.Index, index); err != nil {
+		return nil, err
+	}
+	if l.conn, err = h.config.Listen(); err != nil {
+		return nil, errors.Join(err, l.record.Close(l.now))
+	}
+
+	packets := udp.NewBatch(len(members), usualDatagram)
+	for i, m := range members {
+		l.sites[i] = site{member: m, index: i, packet: packets[i].Data}
+		l.introduce(&l.sites[i])
+	}
+	return l, nil
+}
+
+func (l *lane) close() error { return errors.Join(l.record.Close(l.now), l.conn.Close()) }
+
+func (l *lane) run(ctx context.Context) error {
+	l.phaseAt = l.host.now()
+	var idle time.Duration
+	for ctx.Err() == nil && l.failure == nil {
+		n, err := l.conn.Receive(l.in, idle)
+		if err != nil {
+			return err
+		}
+		l.now = l.host.now()
+		l.strike()
+		l.read()
+		for _, p := range l.in[:n] {
+			l.arrive(p)
+		}
+		landed := l.land()
+		l.confirmWrites()
+		l.flush()
+
+		idle = l.host.config.Grain
+		if n == burst || landed == burst || len(l.synced) > 0 {
+			idle = 0
+			runtime.Gosched() // there may be more lanes than cores
+		}
+	}
+	return l.failure
+}
+
+// read takes every reading that has fallen due. None is ever skipped.
+func (l *lane) read() {
+	noise := l.host.config.Scenario.Fleet.NoiseHz * 1000
+	for ; l.phaseAt <= l.now; l.phase, l.phaseAt = (l.phase+1)%phases, l.phaseAt.Add(phaseStep) {
+		sites := l.sites[l.phase*len(l.sites)/phases : (l.phase+1)*len(l.sites)/phases]
+		if len(sites) == 0 {
+			continue
+		}
+		if zero := l.world.zero; zero != 0 && l.phaseAt >= zero {
+			l.stats.Lag = max(l.stats.Lag, l.now.Sub(l.phaseAt))
+		}
+		truth := l.world.hertz(l.phaseAt)*1000 + 0.5
+		for i := range sites {
+			l.sample(&sites[i], l.phaseAt, unit.Millihertz(truth+noise*l.random.NormFloat64()))
+		}
+	}
+}
+
+// strike brings the cuts and outages up to date.
+func (l *lane) strike() {
+	l.world = l.host.world.Load()
+	copy(l.cut, l.world.cut)
+	if l.world.zero == 0 {
+		return
+	}
+	s := l.host.config.Scenario
+	for i := range s.Faults {
+		f := &s.Faults[i]
+		since := l.now.Sub(l.world.zero)
+		switch {
+		case f.Do == scenario.CutRegion && f.Active(since):
+			l.cut[s.Region(f.Region)] = true
+		case f.Do == scenario.RebootDevices && !l.struck[i] && since >= f.At:
+			l.struck[i] = true
+			l.outage(f, firstFault+uint64(i))
+		}
+	}
+}
+
+func (l *lane) outage(f *scenario.Fault, purpose uint64) {
+	region, back := l.host.config.Scenario.Region(f.Region), l.world.zero.Add(f.Until())
+	for i := range l.sites {
+		if s := &l.sites[i]; (region < 0 || s.region == region) && s.draw(purpose) < f.Share {
+			l.switchOff(s, back)
+		}
+	}
+}
+
+// confirmWrites tells a burst of devices that their writes are on disk.
+func (l *lane) confirmWrites() {
+	if l.inFlight {
+		select {
+		case <-l.flushing.done:
+			l.inFlight, l.synced = false, l.flushing.writes
+		default:
+		}
+	}
+	n := min(len(l.synced), burst)
+	for _, w := range l.synced[:n] {
+		if s := &l.sites[w.site]; s.lives == w.lives {
+			s.stored = extent{l.flushing.offset + w.place.offset, w.place.size}
+			s.device.Synced(s.clock(l.now), w.mark)
+			l.serve(s)
+		}
+	}
+	l.synced = l.synced[n:]
+}
+
+// flush hands on what the last burst left for the socket, the disk and Stats.
+func (l *lane) flush() {
+	l.sendQueued()
+	if !l.inFlight && len(l.synced) == 0 && len(l.filling.writes) > 0 {
+		l.filling, l.flushing, l.inFlight = l.flushing, l.filling, true
+		l.filling.data, l.filling.writes = l.filling.data[:0], l.filling.writes[:0]
+		l.host.journal.queue <- l.flushing
+	}
+	l.showing.Lock()
+	defer l.showing.Unlock()
+	l.shown = l.stats
+}
+
+func (l *lane) published() Stats {
+	l.showing.Lock()
+	defer l.showing.Unlock()
+	return l.shown
+}
+
+// nowhere is the folder of a host that keeps no history.
+type nowhere struct{ history.Folder }
+
+func (nowhere) Create(string) (io.WriteCloser, error) { return nowhere{}, nil }
+func (nowhere) Write(p []byte) (int, error)           { return len(p), nil }
+func (nowhere) Close() error                          { return nil }

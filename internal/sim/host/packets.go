@@ -1,0 +1,135 @@
+package host
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"prearm/internal/seal"
+	"prearm/internal/udp"
+)
+
+// tokenSize is that of a CoAP token, which holds the device's place in its lane.
+const tokenSize = 4
+
+// seal turns the lane's request into the site's open one.
+func (l *lane) seal(s *site) {
+	l.record.Sent(l.now, s.index, &l.request)
+	keys := s.device.Keys()
+	l.body = l.request.Append(l.body[:0])
+	l.sealed, s.iv = seal.AppendRequest(l.sealed[:0], seal.Sender{Device: s.id, Generation: keys.Generation}, &keys.Up, l.body)
+
+	s.messageID++
+	x := seal.Exchange{MessageID: s.messageID, TokenSize: tokenSize}
+	binary.BigEndian.PutUint32(x.Token[:], uint32(s.index))
+	s.packet = seal.AppendPost(s.packet[:0], x, l.sealed)
+}
+
+// transmit puts the site's open request on the network.
+func (l *lane) transmit(s *site, door int) {
+	s.door = door
+	times := 1
+	if s.chatty {
+		times = l.host.config.Scenario.Fleet.Chatty.Factor
+	}
+	for range times {
+		for range l.network.copies() {
+			way := l.network.oneWay()
+			f := flight{lands: l.now.Add(way), way: way, data: s.packet, site: int32(s.index), door: int16(door)}
+			if way > 0 && !l.cut[s.region] {
+				l.launch(f)
+			} else {
+				l.depart(f)
+			}
+		}
+	}
+}
+
+// arrive puts a datagram from the socket on the network to its device.
+func (l *lane) arrive(p udp.Packet) {
+	l.stats.Received++
+	x, sealed, err := seal.ParseAck(p.Data)
+	i := int(binary.BigEndian.Uint32(x.Token[:]))
+	if err != nil || x.TokenSize != tokenSize || i >= len(l.sites) || x.MessageID != l.sites[i].messageID {
+		return // the device has forgotten how to open it
+	}
+	s := &l.sites[i]
+	door := slices.Index(l.host.config.Doors, p.Addr)
+	if door < 0 {
+		door = s.door // a node with several addresses may answer from another
+	}
+	for range l.network.copies() {
+		f := flight{lands: l.now.Add(s.wayBack), data: sealed, site: int32(i), door: int16(door), inbound: true}
+		if s.wayBack > 0 {
+			l.launch(f)
+		} else {
+			l.deliver(f)
+		}
+	}
+}
+
+func (l *lane) launch(f flight) {
+	if !l.network.launch(f) {
+		l.stats.Shed++
+	}
+}
+
+// land takes a burst of datagrams off the network, and returns how many.
+func (l *lane) land() int {
+	for n := range burst {
+		f, ok := l.network.land(l.now)
+		switch {
+		case !ok:
+			return n
+		case f.inbound:
+			l.deliver(f)
+		default:
+			l.depart(f)
+		}
+	}
+	return burst
+}
+
+// depart queues a datagram for the socket.
+func (l *lane) depart(f flight) {
+	s := &l.sites[f.site]
+	if l.cut[s.region] {
+		return
+	}
+	s.wayBack = f.way
+	if len(l.out) == cap(l.out) {
+		l.sendQueued()
+	}
+	l.out = l.out[:len(l.out)+1]
+	p := &l.out[len(l.out)-1]
+	p.Data, p.Addr = append(p.Data[:0], f.data...), l.host.config.Doors[f.door]
+}
+
+func (l *lane) sendQueued() {
+	if len(l.out) > 0 {
+		l.conn.Send(l.out)
+		l.stats.Sent += uint64(len(l.out))
+		l.out = l.out[:0]
+	}
+}
+
+// deliver hands a sealed reply to its device.
+func (l *lane) deliver(f flight) {
+	s := &l.sites[f.site]
+	if s.booted == 0 || l.cut[s.region] {
+		return
+	}
+	body, err := seal.OpenReply(l.body[:0], &s.device.Keys().Down, s.iv, f.data)
+	if err != nil || l.reply.Decode(body) != nil {
+		return
+	}
+	l.body = body
+	l.record.Got(l.now, s.index, &l.reply)
+
+	before, _ := s.device.Plan()
+	s.device.Receive(s.clock(l.now), int(f.door), &l.reply)
+	if held, _ := s.device.Plan(); held.Version != before.Version {
+		l.record.Holds(l.now, s.index, held.Version, held.Curve)
+		count(&l.stats.Planned, &s.told.planned, true)
+	}
+	l.serve(s)
+}

@@ -1,0 +1,194 @@
+package host
+
+import (
+	"time"
+
+	"prearm/internal/device"
+	"prearm/internal/plan"
+	"prearm/internal/seal"
+	"prearm/internal/sim/history"
+	"prearm/internal/unit"
+)
+
+// physicsStep is how often a home is advanced while nothing is asked of it.
+const physicsStep = time.Second
+
+// A site is one device in its home.
+type site struct {
+	// A calm reading touches only these and the head of the device.
+	// wake is when the home is next advanced or, without power, switched on.
+	wake    history.Time
+	booted  history.Time // 0 without power
+	seen    history.Time // the last time that the device was told
+	rate    float64      // of its clock
+	device  device.Device
+	*member // the rest is touched about once a second
+
+	index  int
+	lives  int // how often it has lost power
+	stored extent
+	told   told
+
+	// The open request, and the way of its latest copy.
+	packet    []byte
+	iv        seal.IV
+	messageID uint16
+	door      int
+	wayBack   time.Duration
+}
+
+// told is what the history and Stats were last told of a site.
+type told struct {
+	planned, activated, rearming bool
+	version                      plan.Version
+	curve                        plan.Curve
+	asked, delivered, able       unit.Watts
+	limits                       history.Limits
+}
+
+// clock returns the device's own reading of a true time. It never goes back.
+func (s *site) clock(t history.Time) unit.Instant {
+	s.seen = max(s.seen, t)
+	return unit.Instant(float64(s.seen-s.booted) * s.rate)
+}
+
+func (l *lane) introduce(s *site) {
+	s.rate = 1 + float64(s.driftPPM)/1e6
+	s.wake = l.now.Add(time.Duration(l.random.Int64N(int64(bootSpread))))
+	l.record.Device(l.now, s.index, history.Device{
+		ID: s.id, Region: s.region, Kind: s.home.Kind, Rating: s.home.Rating,
+		Fallback: s.config.Fallback, DriftPPM: s.driftPPM, Chatty: s.chatty,
+	})
+	l.record.Off(l.now, s.index)
+}
+
+func (l *lane) switchOn(s *site) {
+	state, err := l.host.journal.read(s.stored)
+	if err != nil {
+		l.failure = err
+		return
+	}
+	s.booted = l.now
+	s.device = *device.Boot(s.config, state, s.clock(l.now))
+	l.record.On(l.now, s.index)
+	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
+	l.advance(s)
+	// Homes that got their power back together should not stay in step.
+	s.wake = l.now.Add(time.Duration(l.random.Int64N(int64(physicsStep))))
+	l.serve(s)
+}
+
+func (l *lane) switchOff(s *site, until history.Time) {
+	if s.booted == 0 {
+		s.wake = max(s.wake, until)
+		return
+	}
+	l.record.Off(l.now, s.index)
+	s.home.Advance(l.now)
+	s.home.Trip()
+	count(&l.stats.Planned, &s.told.planned, false)
+	count(&l.stats.Activated, &s.told.activated, false)
+	count(&l.stats.Rearming, &s.told.rearming, false)
+	l.stats.Delivered -= s.told.delivered
+	s.told, s.booted, s.wake = told{}, 0, until
+	s.lives++
+}
+
+// sample gives a device the reading that was due at the given time. What it
+// concludes is dated then, and what it does is dated now, which may be later.
+func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
+	if s.booted == 0 {
+		if s.wake <= l.now {
+			l.switchOn(s)
+		}
+		return
+	}
+	at := s.clock(due)
+	s.device.Sample(at, reading)
+	if s.device.Due() > at && s.wake > l.now {
+		return
+	}
+	l.noteActivation(s)
+	if s.wake <= l.now {
+		l.advance(s)
+	}
+	l.serve(s)
+}
+
+// advance moves the home on, and shows the device its equipment.
+func (l *lane) advance(s *site) {
+	s.home.Advance(l.now)
+	s.wake = l.now.Add(physicsStep)
+	s.awaitActuator()
+	s.device.Observe(s.clock(l.now), s.home.Equipment(s.device.Terms()))
+	l.noteActivation(s)
+
+	if limits := s.home.Limits(); limits != s.told.limits {
+		s.told.limits = limits
+		l.record.Limited(l.now, s.index, limits)
+	}
+	able := s.home.Able(l.host.config.Scenario.Contract.Sustain)
+	if change := max(able-s.told.able, s.told.able-able); change >= s.home.Rating.Percent(1) || change > 0 && able == 0 {
+		s.told.able = able
+		l.record.Able(l.now, s.index, able)
+	}
+	if delivered := s.home.Delivered(); delivered != s.told.delivered {
+		l.stats.Delivered += delivered - s.told.delivered
+		s.told.delivered = delivered
+		l.record.Power(l.now, s.index, s.told.asked, delivered)
+	}
+}
+
+func (s *site) awaitActuator() {
+	if at, moving := s.home.Obeys(); moving {
+		s.wake = min(s.wake, at)
+	}
+}
+
+// serve does whatever the device now asks of its shell.
+func (l *lane) serve(s *site) {
+	send, door := s.device.Tick(s.clock(l.now), &l.request)
+	l.noteActivation(s)
+	if asked := s.device.Setpoint(); asked != s.told.asked {
+		s.told.asked = asked
+		s.home.Ask(l.now, asked)
+		s.awaitActuator()
+		l.record.Power(l.now, s.index, asked, s.told.delivered)
+	}
+	if send == device.SendNew {
+		l.seal(s)
+	}
+	if send != device.SendNothing {
+		l.transmit(s, door)
+	}
+	if state, mark, ok := s.device.Unsynced(); ok {
+		b, start := l.filling, len(l.filling.data)
+		b.data = state.Append(b.data)
+		b.writes = append(b.writes, write{s.index, s.lives, mark, extent{int64(start), int64(len(b.data) - start)}})
+	}
+	count(&l.stats.Rearming, &s.told.rearming, s.device.Rearming())
+}
+
+func (l *lane) noteActivation(s *site) {
+	activated := s.device.Activated()
+	version, curve := s.device.Answer()
+	switch {
+	case activated && (!s.told.activated || version != s.told.version || curve != s.told.curve):
+		s.told.version, s.told.curve = version, curve
+		l.record.Began(s.seen, s.index, version, curve)
+	case !activated && s.told.activated:
+		l.record.Ended(s.seen, s.index)
+	}
+	count(&l.stats.Activated, &s.told.activated, activated)
+}
+
+// count keeps total equal to the number of flags that are set.
+func count(total *int, flag *bool, set bool) {
+	switch {
+	case set && !*flag:
+		*total++
+	case !set && *flag:
+		*total--
+	}
+	*flag = set
+}
