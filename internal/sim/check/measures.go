@@ -1,0 +1,186 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file measures what is asked of the reserve but is not a promise.
+
+// over returns one of the regions' sums for the whole fleet.
+func (f *fleet) over(at time.Duration, pick func(*regionTotals) sum) (watts float64) {
+	for i := range f.totals.regions {
+		watts += float64(pick(&f.totals.regions[i])[min(f.totals.tick(at), f.totals.ticks-1)])
+	}
+	return watts
+}
+
+func delivered(r *regionTotals) sum   { return r.delivered }
+func deliverable(r *regionTotals) sum { return r.deliverable }
+
+// sold returns the part of the armed power that the product owes at a frequency.
+func (w *world) sold(hz float64) float64 {
+	if !w.Droop {
+		return float64(count(hz < triggerHz))
+	}
+	return min(max((triggerHz-hz)/(triggerHz-fullHz), 0), 1)
+}
+
+func (f *fleet) dips() []Dip {
+	dips, crossings := []Dip{}, f.trace.below(triggerHz)
+	for i, event := range f.events {
+		first := slices.IndexFunc(crossings, event.meets)
+		if first < 0 || crossings[first].from >= f.Duration {
+			continue
+		}
+		dip, s := f.findings.dips[i], span{crossings[first].from, min(event.to, f.Duration)}
+		nadir, _ := f.trace.extremes(s.from, s.to)
+		reported := f.lastReported(s.from)
+		dip.AtS, dip.NadirHz, dip.ReportedMW = round(s.from.Seconds()), round(nadir), reported/1e6
+		for t := s.from; t < s.to; t += 5 * tickEvery {
+			watts := f.over(t, delivered)
+			dip.PeakMW = max(dip.PeakMW, watts/1e6)
+			low, high := f.trace.extremes(t-actWithin, t)
+			// Near the top of the line, a few watts would be a large part of what is owed.
+			if owing := f.sold(high); owing >= 0.25 && high < triggerHz-f.margin && reported > 0 {
+				if got := part(watts, reported*owing); dip.Delivery == nil || got < *dip.Delivery {
+					dip.Delivery = &got
+				}
+			}
+			if f.Droop && high < triggerHz && reported > 0 {
+				got := watts / reported
+				if miss := round(max(f.sold(high)-got, got-f.sold(low), 0)); dip.TrackingError == nil || miss > *dip.TrackingError {
+					dip.TrackingError = &miss
+				}
+			}
+		}
+		dips = append(dips, dip)
+	}
+	return dips
+}
+
+// lastReported returns the fleet's capacity in the last whole answer before t,
+// or failing that in the last answer.
+func (f *fleet) lastReported(t time.Duration) float64 {
+	last := -1.0
+	for _, call := range slices.Backward(f.answers(span{t - f.Lease, t})) {
+		if call.to > t {
+			continue
+		}
+		watts, partial := 0.0, false
+		for _, said := range call.regions {
+			watts, partial = watts+float64(said.Armed), partial || said.Partial
+		}
+		if !partial {
+			return watts
+		}
+		if last < 0 {
+			last = watts
+		}
+	}
+	return max(last, 0)
+}
+
+// restoreRate looks at every 10 s that begins with the frequency back above the trigger.
+func (f *fleet) restoreRate() (fastest float64) {
+	const window = 10 * time.Second
+	for t := time.Duration(0); t+window < f.Duration; t += 10 * tickEvery {
+		if f.trace.at(t) >= triggerHz {
+			fastest = max(fastest, (f.over(t, delivered)-f.over(t+window, delivered))/window.Seconds())
+		}
+	}
+	return part(fastest, f.contract)
+}
+
+func (f *fleet) recoveries() []Recovery {
+	recoveries, cuts := []Recovery{}, 0
+	for _, fault := range f.Faults {
+		s := f.lasting(fault)
+		r := Recovery{Do: fault.Do, AtS: round(s.from.Seconds()), Region: fault.Region}
+		if fault.Do == "cut_region" {
+			r.Cut = f.cutRecovery(cuts)
+			s.from = s.to
+			cuts++
+		}
+		r.ReportedMS = f.reportedAgain(fault, s.from)
+		recoveries = append(recoveries, r)
+	}
+	return recoveries
+}
+
+// reportedAgain waits for a good answer after the last poor one of the first
+// ten seconds, because an answer may still be good just after a fault.
+func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
+	back := forever
+	for _, call := range f.answers(span{from, forever}) {
+		if back < forever && call.from > from+10*time.Second {
+			break
+		}
+		good := true
+		for i, region := range f.Regions {
+			concerned := (fault.Region == "" || fault.Region == region.Name) && !f.cutOff(i, call.from, 0)
+			if concerned && float64(call.regions[i].Armed) < enough*float64(region.Share)-f.findings.regions[i].rating {
+				good = false
+			}
+		}
+		if back = min(back, call.to); !good {
+			back = forever
+		}
+	}
+	if back == forever {
+		return Never
+	}
+	return millis(back - from)
+}
+
+func (f *fleet) cutRecovery(i int) *CutRecovery {
+	c, found := f.cuts[i], f.findings.cuts[i]
+	r := &CutRecovery{PlanMS: spread(found.plan), SavedMS: spread(found.saved)}
+	for _, call := range f.answers(c.span) {
+		if call.to < c.to && call.regions[c.region].Armed > 0 {
+			r.ZeroMS = millis(call.from - c.from)
+		}
+	}
+	dips := f.trace.activations(0)
+	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickEvery {
+		if r.FleetEnd = part(f.over(t, deliverable), f.contract); t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
+			r.FleetMin = r.FleetEnd
+		}
+	}
+	return r
+}
+
+func (f *fleet) series() Series {
+	step := max((f.Duration / 2000).Truncate(tickEvery), 5*tickEvery)
+	s := Series{StepS: step.Seconds(), Regions: make([]PowerSeries, len(f.Regions))}
+	latest, next := make([]history.Capacity, len(f.Regions)), 0
+	for t := time.Duration(0); f.totals.tick(t) < f.totals.ticks; t += step {
+		for ; next < len(f.calls) && f.calls[next].to <= t; next++ {
+			latest = f.calls[next].regions
+		}
+		tick := f.totals.tick(t)
+		var all [5]int64
+		for i, r := range f.totals.regions {
+			own := [5]int64{int64(latest[i].Armed), int64(latest[i].Borrowed), r.deliverable[tick], 0, r.delivered[tick]}
+			for _, level := range r.inForce {
+				own[3] += level[tick]
+			}
+			s.Regions[i].add(own)
+			for j := range all {
+				all[j] += own[j]
+			}
+		}
+		s.Fleet.add(all)
+		s.Hz, s.Waiting = append(s.Hz, round(f.trace.at(t))), append(s.Waiting, float64(f.totals.waiting[tick]))
+	}
+	return s
+}
+
+// add appends one sample of watts to each series, in the order of the fields.
+func (p *PowerSeries) add(watts [5]int64) {
+	for i, series := range [...]*[]float64{&p.Reported, &p.Borrowed, &p.Deliverable, &p.InForce, &p.Delivered} {
+		*series = append(*series, float64(watts[i])/1e6)
+	}
+}

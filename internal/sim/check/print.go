@@ -1,0 +1,70 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+type namedTally struct {
+	name string
+	*Tally
+}
+
+func (p *Promises) named() []namedTally {
+	return []namedTally{
+		{"act", &p.Act}, {"lease", &p.Lease}, {"capacity", &p.Capacity}, {"version", &p.Version},
+		{"saved", &p.Saved}, {"settlement", &p.Settlement}, {"overshoot", &p.Overshoot}, {"owner", &p.Owner},
+	}
+}
+
+// Broken returns the names of the promises that were broken.
+func (s *Summary) Broken() (names []string) {
+	for _, p := range s.Promises.named() {
+		if p.Broken > 0 {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// Kept reports whether every promise was kept.
+func (s *Summary) Kept() bool { return len(s.Broken()) == 0 }
+
+// Print writes the summary for people to read.
+func (s *Summary) Print(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	line := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
+	line("%s: %d devices, %d events, %d records (%d missing), %d devices lapsed", s.Name, s.Devices, s.Events, s.Records, s.MissingRecords, s.LapsedDevices)
+	line("\npromise\tchecked\tbroken")
+	for _, p := range s.Promises.named() {
+		line("%s\t%d\t%d", p.name, p.Checked, p.Broken)
+	}
+	line("\nregion\tMW\tleast deliverable\tleast reported\treported at end\tmost in force")
+	for _, r := range s.Regions {
+		line("%s\t%.4g\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%", r.Name, r.MW, 100*r.DeliverableMin, 100*r.ReportedMin, 100*r.ReportedEnd, 100*r.InForceMax)
+	}
+	line("\ntime\tp50\tp99\tp99.9\tmost")
+	times := func(name string, t Spread) { line("%s\t%v\t%v\t%v\t%v", name, t.P50, t.P99, t.P999, t.Max) }
+	times("to act", s.ActMS)
+	for _, storm := range s.Storms {
+		times(fmt.Sprintf("the wait at %.1f s (%d devices, %d unfinished)", storm.AtS, storm.Devices, storm.Unfinished), storm.WaitMS)
+		times("  to saved", storm.SavedMS)
+	}
+	line("")
+	for _, p := range s.Promises.named() {
+		for _, example := range p.Examples {
+			line("%s: %s", p.name, example)
+		}
+	}
+	switch {
+	case !s.Kept():
+		line("Broken: %s.", strings.Join(s.Broken(), ", "))
+	case !s.Counts:
+		line("Every promise was kept, but a region's deliverable power fell under 97%%, so the waits do not count.")
+	default:
+		line("Every promise was kept.")
+	}
+	table.Flush()
+}

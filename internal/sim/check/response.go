@@ -1,0 +1,266 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file replays responses, and judges promise 1 (a device acts in time, on
+// a valid plan or else its fallback) and promise 7 (the owner comes first).
+
+func (d *device) began(r *history.Record) {
+	now := &d.now
+	d.checkLease(r)
+	if now.active {
+		now.settled = now.from
+	} else {
+		d.activations = append(d.activations, activation{span: span{now.from, forever}, version: r.Version, curve: r.Curve})
+		now.active, now.activation = true, len(d.activations)-1
+		d.countActivation(r)
+	}
+	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
+		now.carried, now.carriedFallback = now.follows, now.fallback
+	}
+	now.follows, now.fallback = r.Curve, r.Version == 0
+}
+
+func (d *device) countActivation(r *history.Record) {
+	at := d.now.from
+	if low, _ := d.trace.extremes(at-actWithin, at); low > triggerHz+d.margin {
+		d.findings.falseTrips++
+	}
+	if i := slices.IndexFunc(d.events, func(e span) bool { return span{e.from, e.to + actWithin}.has(at) }); i >= 0 {
+		d.findings.dips[i].OnPlan += count(r.Version != 0)
+		d.findings.dips[i].OnFallback += count(r.Version == 0)
+	}
+}
+
+func (d *device) checkLease(r *history.Record) {
+	at, promise := d.now.from, &d.findings.Lease
+	promise.Checked++
+	// The device reads the crossing a little after it happens, and either moment will do.
+	crossed := at
+	if i := d.storm(at); i >= 0 {
+		crossed = max(at-actWithin, d.storms[i].from)
+	}
+	if r.Version == 0 {
+		// A device ends its lease early, by its margin and its clock's own error.
+		doubt := d.Lease/1000 + 100*time.Millisecond
+		if r.Curve != d.life.Fallback {
+			d.breaks(promise, at, "fell back to %+v, but its published fallback is %+v", r.Curve, d.life.Fallback)
+		} else if d.now.leased && d.held.held.from < crossed && at < d.held.expiry-doubt {
+			d.breaks(promise, at, "used its fallback, though version %d was valid until %s", d.held.version, seconds(d.held.expiry))
+		}
+		return
+	}
+	switch g := d.grant(r.Version); {
+	case g == nil || g.curve != r.Curve:
+		d.breaks(promise, at, "acted on version %d of %d W, which it was not granted", r.Version, r.Curve.Watts)
+	case g.expiry <= crossed:
+		d.breaks(promise, at, "acted on version %d, whose lease had ended at %s", r.Version, seconds(g.expiry))
+	case g.held.to == 0 || g.held.to < crossed:
+		d.breaks(promise, at, "acted on version %d, which it did not hold", r.Version)
+	}
+}
+
+// storm returns the storm that an activation running at t belongs to, or -1.
+func (w *world) storm(t time.Duration) int {
+	return sort.Search(len(w.storms), func(i int) bool { return w.storms[i].from > t }) - 1
+}
+
+func (d *device) ended() {
+	now := &d.now
+	if !now.active {
+		return
+	}
+	a := &d.activations[now.activation]
+	d.expected++
+	a.to, a.report, now.active = now.from, d.expected, false
+	// A filter delays what the device sees, so only the middle of the dwell is sure.
+	if low, _ := d.trace.extremes(a.to-releaseDwell*9/10, a.to-releaseDwell/2); low < releaseHz-d.margin && a.to-a.from < d.Sustain {
+		d.breaks(&d.findings.Act, a.to, "ended its activation within a second of %.3f Hz", low)
+	}
+	d.restored()
+}
+
+func (d *device) power(r *history.Record) {
+	now := &d.now
+	if r.Asked > now.asked {
+		if limit := max(now.follows.Watts, now.carried.Watts); !now.active {
+			d.breaks(&d.findings.Lease, now.from, "asked for %d W outside any activation", r.Asked)
+		} else if r.Asked > limit {
+			d.breaks(&d.findings.Lease, now.from, "asked for %d W on a curve of %d W", r.Asked, limit)
+		} else if a := &d.activations[now.activation]; now.asked == 0 && d.life.Switched {
+			a.switches++
+			d.findings.switchesMax = max(d.findings.switchesMax, a.switches)
+		}
+	}
+	now.asked, now.delivered = r.Asked, r.Watts
+	d.restored()
+}
+
+// restored lets go of the curves of responses that are over.
+func (d *device) restored() {
+	now := &d.now
+	if now.asked <= now.follows.Watts {
+		now.carried = history.Curve{}
+	}
+	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].from >= d.Sustain) {
+		now.follows = history.Curve{}
+	}
+}
+
+// during returns the moments that overlap a span.
+func (d *device) during(s span) []moment {
+	rest := d.moments[sort.Search(len(d.moments), func(i int) bool { return d.moments[i].to > s.from }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].from >= s.to })]
+}
+
+// checkActs holds the device to the true frequency, whatever it says it read.
+func (d *device) checkActs() {
+	for _, dip := range d.demands[0] {
+		judged, able, from := false, int32(0), -1
+		for _, m := range d.during(span{dip.crossed, dip.to}) {
+			// What it could not deliver at some point, it need not take up again.
+			if m.activation != from || !m.active {
+				able, from = m.able, m.activation
+			}
+			if able = min(able, m.able); m.limits != 0 {
+				able = 0
+			}
+			owing := span{max(m.from, dip.from, m.settled+actWithin), min(m.to, dip.to)}
+			if !m.on || owing.from >= owing.to {
+				continue
+			}
+			judged = true
+			if !d.acting(&m, owing, able) {
+				break
+			}
+		}
+		d.findings.Act.Checked += count(judged)
+	}
+	for _, a := range d.activations {
+		d.measureAct(a)
+	}
+}
+
+// acting reports whether the device gave what it owed throughout a span.
+func (d *device) acting(m *moment, owing span, able int32) bool {
+	if !m.active {
+		d.breaks(&d.findings.Act, owing.from, "had not begun to act, at %.3f Hz", d.trace.at(owing.from))
+		return false
+	}
+	owing.to = min(owing.to, d.activations[m.activation].from+d.Sustain-actWithin)
+	delivered := m.delivered + d.slack(m.follows)
+	if delivered >= min(able, m.follows.Watts) {
+		return true
+	}
+	level := sort.Search(deepest, func(level int) bool { return owed(m.follows, level) > delivered })
+	for _, demand := range d.demands[level] {
+		if demand.meets(owing) {
+			d.breaks(&d.findings.Act, max(owing.from, demand.from), "delivered %d W, but owed %d W for crossing %.2f Hz at %s",
+				m.delivered, min(able, owed(m.follows, level)), thresholdHz(level), seconds(demand.crossed))
+			return false
+		}
+	}
+	return true
+}
+
+// slack is how far a lane's record of power and ability may lag the truth.
+func (d *device) slack(c history.Curve) int32 {
+	if c.Line {
+		return int32(d.life.Rating/100) + c.Watts/50
+	}
+	return int32(d.life.Rating / 100)
+}
+
+// measureAct times a response from the true crossing of its threshold to full
+// power. A line has no threshold, so it is timed at half of the dip's depth.
+func (d *device) measureAct(a activation) {
+	level := int(a.curve.Level)
+	if a.curve.Line {
+		low, _ := d.trace.extremes(a.from, a.to)
+		level = min(max(int((triggerHz-low)*100), 0), deepest) / 2
+	}
+	i := slices.IndexFunc(d.demands[level], func(m demand) bool { return m.meets(a.span) })
+	if i < 0 || a.curve.Watts == 0 {
+		return
+	}
+	demand := d.demands[level][i]
+	for j, m := range d.during(span{demand.crossed, demand.to}) {
+		full := min(owed(a.curve, level), m.able) - int32(d.life.Rating/100)
+		switch {
+		case full <= 0 || !m.on || m.limits != 0:
+			return
+		case m.delivered < full:
+		case j > 0:
+			d.findings.acts = append(d.findings.acts, millis(m.from-demand.crossed))
+			return
+		default: // it was still off from an earlier dip, or noise had tripped it
+			return
+		}
+	}
+}
+
+// checkOwner judges each time that a limit bound, and each activation's end.
+func (d *device) checkOwner() {
+	promise := &d.findings.Owner
+	bound, broken := forever, false
+	for _, m := range d.moments {
+		if m.limits == 0 {
+			bound, broken = forever, false
+			continue
+		}
+		if bound == forever {
+			bound = m.from
+			promise.Checked++
+		}
+		if m.delivered > 0 && m.to > bound+actWithin && !broken {
+			broken = true
+			d.breaks(promise, max(m.from, bound+actWithin), "delivered %d W, though %s had forbidden it since %s", m.delivered, limitName(m.limits), seconds(bound))
+		}
+	}
+	for i, a := range d.activations {
+		promise.Checked++
+		d.checkHandBack(i, a)
+	}
+}
+
+func (d *device) checkHandBack(i int, a activation) {
+	released := a.to
+	if s := d.storm(a.from); s >= 0 && d.storms[s].has(a.from) {
+		if released = d.storms[s].to; min(a.to, d.until) > released+actWithin {
+			d.breaks(&d.findings.Owner, released+actWithin, "was still activated a second after the release")
+			return
+		}
+	}
+	ends, started := min(a.to, released), false
+	for _, m := range d.during(span{a.from, forever}) {
+		if m.activation != i {
+			return
+		}
+		if m.asked != 0 && !started {
+			ends, started = min(ends, m.from+d.Sustain), true
+		}
+		if due := ends + restoreWithin + actWithin; m.asked != 0 && m.to > due {
+			d.breaks(&d.findings.Owner, max(m.from, due), "had not been handed back, though its response ended at %s", seconds(ends))
+			return
+		}
+	}
+}
+
+func limitName(limits history.Limits) string {
+	switch {
+	case limits&history.OptOut != 0:
+		return "the owner's opt-out"
+	case limits&history.Departure != 0:
+		return "the departure time"
+	case limits&history.MinTemperature != 0:
+		return "the minimum temperature"
+	default:
+		return "the reserve charge"
+	}
+}

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// The terms of the promises, restated from the documents on purpose: were they
+// imported, a wrong constant would pass its own check.
+const (
+	triggerHz = 49.8
+	releaseHz = 49.85
+	fullHz    = 49.5
+	deepest   = 30 // the last level of a curve; they are 10 mHz apart
+
+	actWithin     = time.Second
+	releaseDwell  = time.Second
+	restoreWithin = 45 * time.Second
+	eventGap      = 5 * time.Second
+	afterCut      = 30 * time.Second
+
+	ceiling   = 1.05
+	enough    = 0.97
+	diskCount = 3
+)
+
+// Readings are noisy, so no device can be held to the true frequency exactly.
+// Past sureSigmas, 99.997% of its readings agree with the truth. Past
+// neverSigmas, one in a billion does not.
+const (
+	sureSigmas  = 4
+	neverSigmas = 6
+)
+
+// forever is later than any run ends, with room to add to it.
+const forever = time.Duration(math.MaxInt64 / 4)
+
+// thresholdHz returns the frequency at which a level begins.
+func thresholdHz(level int) float64 { return triggerHz - 0.01*float64(level) }
+
+// depth returns the part of the droop line that is owed at a level. The first
+// level is one millihertz under the trigger.
+func depth(level int) float64 { return max(float64(level), 0.1) / deepest }
+
+// owed returns what a curve asks for at a level.
+func owed(c history.Curve, level int) int32 {
+	switch {
+	case c.Line:
+		return int32(float64(c.Watts) * depth(level))
+	case level >= int(c.Level):
+		return c.Watts
+	default:
+		return 0
+	}
+}
+
+// targetWait returns the p99 wait that the run's kind is allowed.
+func targetWait(run *history.Run) time.Duration {
+	wait := time.Second
+	if run.RTT > 0 {
+		wait = 3 * time.Second
+		if len(run.Nodes) >= 15 {
+			wait = 4 * time.Second
+		}
+	}
+	for _, f := range run.Faults {
+		if f.Do == "kill" {
+			return wait + time.Second
+		}
+	}
+	return wait
+}

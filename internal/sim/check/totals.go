@@ -1,0 +1,176 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// tickEvery is how often sums over the fleet are sampled. Each sample is exact.
+const tickEvery = 10 * time.Millisecond
+
+// A sum is a quantity at each tick, or at each call. While devices are being
+// judged, from many goroutines, it holds the changes; accumulate turns them
+// into values.
+type sum []int64
+
+func (s sum) add(i int, change int64) {
+	if i < len(s) && change != 0 {
+		atomic.AddInt64(&s[i], change)
+	}
+}
+
+func (s sum) accumulate() {
+	for i := 1; i < len(s); i++ {
+		s[i] += s[i-1]
+	}
+}
+
+type totals struct {
+	start   time.Duration // of the first tick; at most zero
+	ticks   int
+	waiting sum
+	regions []regionTotals
+}
+
+type regionTotals struct {
+	deliverable, delivered sum
+	// inForce is what each judged level adds to the one above it.
+	inForce []sum
+	// acknowledged is by call: each device's share at its largest during the call.
+	acknowledged sum
+}
+
+// judgedLevels returns the levels at which plans in force are summed. Under the
+// static product the limit is the same at all, so the deepest decides.
+func (w *world) judgedLevels() (first, n int) {
+	if w.Droop {
+		return 0, deepest + 1
+	}
+	return deepest, 1
+}
+
+func newTotals(w *world) *totals {
+	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickEvery), regions: make([]regionTotals, len(w.Regions))}
+	t.ticks = t.tick(w.Duration)
+	t.waiting = make(sum, t.ticks)
+	_, levels := w.judgedLevels()
+	for i := range t.regions {
+		r := &t.regions[i]
+		r.deliverable, r.delivered, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
+		for range levels {
+			r.inForce = append(r.inForce, make(sum, t.ticks))
+		}
+	}
+	return t
+}
+
+// tick returns the first tick at or after a time.
+func (t *totals) tick(at time.Duration) int { return int(max(at-t.start+tickEvery-1, 0) / tickEvery) }
+
+func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(tick)*tickEvery }
+
+func (t *totals) accumulate() {
+	t.waiting.accumulate()
+	for _, r := range t.regions {
+		for _, s := range append([]sum{r.deliverable, r.delivered, r.acknowledged}, r.inForce...) {
+			s.accumulate()
+		}
+	}
+}
+
+// inForce returns the curves of the plans that are valid or being responded under.
+func (m *moment) inForce() (curves [3]history.Curve) {
+	curves[0] = m.plan
+	if !m.fallback {
+		curves[1] = m.follows
+	}
+	if !m.carriedFallback {
+		curves[2] = m.carried
+	}
+	return curves
+}
+
+func most(curves [3]history.Curve, level int) int64 {
+	return int64(max(owed(curves[0], level), owed(curves[1], level), owed(curves[2], level)))
+}
+
+// addPower adds the device to its region's sums over time.
+func (d *device) addPower() {
+	region := &d.totals.regions[d.life.Region]
+	first, levels := d.judgedLevels()
+	// The static product is owed in full just under the trigger.
+	owedAt := deepest * count(d.Droop)
+	var deliverable, delivered int32
+	var curves [3]history.Curve
+	for i := range d.moments {
+		m := &d.moments[i]
+		tick := d.totals.tick(m.from - d.host.Offset)
+		could := min(owed(m.plan, owedAt), m.able) * int32(count(m.limits == 0))
+		region.deliverable.add(tick, int64(could-deliverable))
+		// Delivery is compared with the frequency, which the host played by its own clock.
+		region.delivered.add(d.totals.tick(m.from), int64(m.delivered-delivered))
+		deliverable, delivered = could, m.delivered
+		if next := m.inForce(); next != curves {
+			var above int64
+			for j := range levels {
+				change := most(next, first+j) - most(curves, first+j)
+				region.inForce[j].add(tick, change-above)
+				above = change
+			}
+			curves = next
+		}
+	}
+}
+
+type shareChange struct {
+	at    time.Duration
+	watts int32
+}
+
+// addAcknowledged adds, for each call, the largest share that the device had
+// acknowledged and unexpired at any time during it.
+func (d *device) addAcknowledged() {
+	var last int32
+	for i := range d.moments {
+		if m := &d.moments[i]; m.acked != last {
+			d.shares, last = append(d.shares, shareChange{m.from - d.host.Offset, m.acked}), m.acked
+		}
+	}
+	if d.now.acked != last {
+		d.shares = append(d.shares, shareChange{d.until - d.host.Offset, d.now.acked})
+	}
+	if d.now.acked > 0 {
+		d.shares = append(d.shares, shareChange{d.acked.expiry - d.host.Offset, 0})
+	}
+	total, doubt := d.totals.regions[d.life.Region].acknowledged, d.host.Uncertainty
+	last = 0
+	for i, change := range d.shares {
+		// Calls that start later see the new share from their start.
+		later := sort.Search(len(d.calls), func(c int) bool { return d.calls[c].from-doubt >= change.at })
+		total.add(later, int64(change.watts-last))
+		// Those under way see it if it is their largest yet.
+		for c := later - 1; c >= 0 && change.watts > last && d.calls[c].from+d.longestCall+doubt >= change.at; c-- {
+			if d.calls[c].to+doubt < change.at {
+				continue
+			}
+			if rise := change.watts - largestSince(d.shares[:i], d.calls[c].from-doubt); rise > 0 {
+				total.add(c, int64(rise))
+				total.add(c+1, -int64(rise))
+			}
+		}
+		last = change.watts
+	}
+}
+
+func largestSince(shares []shareChange, t time.Duration) (largest int32) {
+	for _, change := range slices.Backward(shares) {
+		if largest = max(largest, change.watts); change.at <= t {
+			break
+		}
+	}
+	return largest
+}

@@ -1,0 +1,127 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// A span is a stretch of time since the run's zero, with from and without to.
+type span struct{ from, to time.Duration }
+
+func (s span) has(t time.Duration) bool { return s.from <= t && t < s.to }
+
+func (s span) meets(o span) bool { return max(s.from, o.from) < min(s.to, o.to) }
+
+func anyHas(spans []span, t time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.has(t) })
+}
+
+// A trace is the true frequency. Before time zero it is 50 Hz.
+type trace []history.Point
+
+func newTrace(points []history.Point) trace {
+	if len(points) == 0 {
+		return trace{{Hz: 50}}
+	}
+	return append(trace{{Hz: 50}, {Hz: points[0].Hz}}, points...)
+}
+
+func (f trace) after(t time.Duration) int {
+	return sort.Search(len(f), func(i int) bool { return f[i].At > t })
+}
+
+func (f trace) at(t time.Duration) float64 {
+	i := f.after(t)
+	if i == 0 || i == len(f) {
+		return f[max(i-1, 0)].Hz
+	}
+	a, b := f[i-1], f[i]
+	return a.Hz + (b.Hz-a.Hz)*float64(t-a.At)/float64(b.At-a.At)
+}
+
+// extremes returns the lowest and the highest frequency between two times.
+func (f trace) extremes(from, to time.Duration) (low, high float64) {
+	a, b := f.at(from), f.at(to)
+	low, high = min(a, b), max(a, b)
+	for i := f.after(from); i < len(f) && f[i].At < to; i++ {
+		low, high = min(low, f[i].Hz), max(high, f[i].Hz)
+	}
+	return low, high
+}
+
+// below returns the stays under a frequency, in order.
+func (f trace) below(hz float64) (stays []span) {
+	for i := 1; i < len(f); i++ {
+		a, b := f[i-1], f[i]
+		if (a.Hz < hz) == (b.Hz < hz) {
+			continue
+		}
+		t := a.At + time.Duration(float64(b.At-a.At)*(hz-a.Hz)/(b.Hz-a.Hz))
+		if b.Hz < hz {
+			stays = append(stays, span{t, forever})
+		} else if len(stays) > 0 {
+			stays[len(stays)-1].to = t
+		}
+	}
+	return stays
+}
+
+// events returns the stays under the release level that touch the given
+// frequency, with those that are close together merged.
+func (f trace) events(touch float64) []span {
+	stays := slices.DeleteFunc(f.below(releaseHz), func(s span) bool {
+		low, _ := f.extremes(s.from, s.to)
+		return low > touch
+	})
+	return merged(stays, eventGap)
+}
+
+// activations returns when a device that read the truth would be activated,
+// were both of its levels higher by margin.
+func (f trace) activations(margin float64) (spans []span) {
+	crossings := f.below(triggerHz + margin)
+	for _, stay := range merged(f.below(releaseHz+margin), releaseDwell) {
+		if i := slices.IndexFunc(crossings, stay.meets); i >= 0 {
+			spans = append(spans, span{crossings[i].from, stay.to + releaseDwell})
+		}
+	}
+	return spans
+}
+
+func merged(spans []span, gap time.Duration) (out []span) {
+	for _, s := range spans {
+		if n := len(out); n > 0 && s.from-out[n-1].to < gap {
+			out[n-1].to = s.to
+		} else {
+			out = append(out, s)
+		}
+	}
+	return out
+}
+
+// A demand is a time during which a level's power is owed beyond doubt.
+type demand struct {
+	span
+	crossed time.Duration // when the true frequency passed the level
+}
+
+// demands returns when promise 1 binds at a level: from a second after the
+// true crossing, while the frequency is so far under that noise is no excuse.
+// If it sinks slowly, a device has half a second from when it is that far.
+func (f trace) demands(level int, noise float64) (demands []demand) {
+	stays := f.below(thresholdHz(level))
+	// Thresholds are whole millihertz, and readings are rounded to them.
+	for _, sure := range f.below(thresholdHz(level) - 0.002 - sureSigmas*noise) {
+		i := slices.IndexFunc(stays, sure.meets)
+		if i < 0 {
+			continue
+		}
+		if due := max(stays[i].from+actWithin, sure.from+actWithin/2); due < sure.to {
+			demands = append(demands, demand{span{due, sure.to}, stays[i].from})
+		}
+	}
+	return demands
+}

@@ -1,0 +1,160 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// A wait is one device's re-arming after one activation.
+type wait struct {
+	from        time.Duration
+	done, saved Millis
+	region      int32
+	chatty      bool
+}
+
+func (d *device) measureWaits() {
+	seen := -1
+	for _, a := range d.activations {
+		s := d.storm(a.from)
+		if s < 0 || !d.storms[s].has(a.from) {
+			continue
+		}
+		d.missedStorms(seen+1, s)
+		seen = s
+		// A device that is slow to see its release, or a host that is, has
+		// started waiting all the same.
+		from := min(a.to, d.storms[s].to)
+		if from >= d.until || a.report == 0 && a.to < forever {
+			continue // the history ended first, or the power did
+		}
+		saved, recorded := d.rearmed(a)
+		d.addWait(s, from, saved, max(saved, recorded))
+	}
+	d.missedStorms(seen+1, len(d.storms))
+}
+
+// missedStorms counts as waiting for ever a device that had power throughout a
+// clear dip, and never noticed it.
+func (d *device) missedStorms(from, to int) {
+	for s := from; s < to; s++ {
+		storm := d.storms[s]
+		clearDip := slices.ContainsFunc(d.demands[0], func(m demand) bool { return m.meets(storm) })
+		excused := slices.ContainsFunc(d.during(storm), func(m moment) bool { return !m.on || m.active })
+		if clearDip && !excused && storm.to < d.until {
+			d.addWait(s, storm.to, forever, forever)
+		}
+	}
+}
+
+func (d *device) addWait(storm int, from, saved, done time.Duration) {
+	d.findings.storms[storm] = append(d.findings.storms[storm],
+		wait{from, millis(done - from), millis(saved - from), int32(d.life.Region), d.life.Chatty})
+	d.totals.waiting.add(d.totals.tick(from), 1)
+	d.totals.waiting.add(d.totals.tick(done), -1)
+}
+
+// rearmed returns when the device was told that an activation's report is
+// saved, and when that its acknowledgement of a fresh plan is recorded.
+func (d *device) rearmed(a activation) (saved, recorded time.Duration) {
+	saved, recorded = forever, forever
+	for _, t := range d.told {
+		if t.at < a.to {
+			continue
+		}
+		if t.saved >= a.report {
+			saved = min(saved, t.at)
+		}
+		if g := d.grant(t.recorded); g != nil && g.asked >= a.to {
+			recorded = min(recorded, t.at)
+		}
+		if max(saved, recorded) < forever {
+			break
+		}
+	}
+	return saved, recorded
+}
+
+// measureCuts times the device's recovery from the healing of each cut.
+func (d *device) measureCuts() {
+	for i, c := range d.cuts {
+		after := d.during(span{c.to, forever})
+		if c.region != d.life.Region || len(after) == 0 || !after[0].on {
+			continue
+		}
+		leased, saved, late := forever, c.to, uint64(0)
+		if j := slices.IndexFunc(after, func(m moment) bool { return m.leased }); j >= 0 {
+			leased = max(after[j].from, c.to)
+		}
+		for _, a := range d.activations {
+			if a.to <= c.to {
+				late = max(late, a.report)
+			}
+		}
+		if j := slices.IndexFunc(d.told, func(t telling) bool { return t.saved >= late }); j >= 0 && late > 0 {
+			saved = max(d.told[j].at, c.to)
+		} else if late > 0 {
+			saved = forever
+		}
+		found := &d.findings.cuts[i]
+		found.plan, found.saved = append(found.plan, millis(leased-c.to)), append(found.saved, millis(saved-c.to))
+	}
+}
+
+// measureDuty leaves out homes that could serve for less than half of the run.
+func (d *device) measureDuty() {
+	var held, able float64
+	var could time.Duration
+	for _, m := range d.during(span{0, d.Duration}) {
+		if length := min(m.to, d.Duration) - max(m.from, 0); m.leased && m.able > 0 {
+			could += length
+			held += float64(min(m.plan.Watts, m.able)) * float64(length)
+			able += float64(m.able) * float64(length)
+		}
+	}
+	if could > d.Duration/2 {
+		duty := &d.findings.duty[count(d.life.Switched)]
+		*duty = append(*duty, held/able)
+	}
+}
+
+// rank returns the least value that the given thousandths of a sorted list do not exceed.
+func rank[T any](sorted []T, thousandths int) (value T) {
+	if len(sorted) == 0 {
+		return value
+	}
+	return sorted[max((len(sorted)*thousandths+999)/1000-1, 0)]
+}
+
+// spread sorts its argument.
+func spread(times []Millis) Spread {
+	slices.Sort(times)
+	return Spread{rank(times, 500), rank(times, 990), rank(times, 999), rank(times, 1000)}
+}
+
+func (f *fleet) storm(waits []wait) Storm {
+	storm, first := Storm{Devices: len(waits)}, forever
+	done, saved := make([]Millis, len(waits)), make([]Millis, len(waits))
+	groups := make([][]Millis, len(f.Regions)+2)
+	for i, w := range waits {
+		first, done[i], saved[i] = min(first, w.from), w.done, w.saved
+		storm.Unfinished += count(w.done >= Never)
+		for _, g := range [...]int{int(w.region), len(f.Regions) + count(w.chatty)} {
+			groups[g] = append(groups[g], w.done)
+		}
+	}
+	storm.AtS, storm.WaitMS, storm.SavedMS = round(first.Seconds()), spread(done), spread(saved)
+	for i := range 1001 {
+		storm.Quantiles = append(storm.Quantiles, rank(done, i))
+	}
+	var names []string
+	for _, region := range f.Regions {
+		names = append(names, region.Name)
+	}
+	for i, name := range append(names, "quiet", "chatty") {
+		if len(groups[i]) > 0 {
+			storm.Groups = append(storm.Groups, Group{name, len(groups[i]), spread(groups[i])})
+		}
+	}
+	return storm
+}

@@ -1,0 +1,156 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// A world is all of a history but its lanes, with what follows from it. It is
+// not changed once read. Its times count from the run's zero.
+type world struct {
+	history.Run
+	hosts []history.Host
+	books history.Settlement
+	disks [][]history.ReportID // each sorted
+
+	contract float64 // watts
+	trace    trace
+	margin   float64 // hertz by which no reading is ever wrong
+	demands  [deepest + 1][]demand
+	events   []span
+	// storms are the widest activations that noise could explain.
+	storms []span
+
+	calls       []call // those that were answered, by their start
+	longestCall time.Duration
+	cuts        []cut
+}
+
+// A call is an answer from the API, by region.
+type call struct {
+	span
+	node    int
+	regions []history.Capacity
+}
+
+// A cut is a time for which a region reached no node.
+type cut struct {
+	span
+	region int
+}
+
+func readWorld(folder history.Folder) (*world, error) {
+	var w world
+	var calls []history.Call
+	var errs [5]error
+	w.Run, errs[0] = history.ReadRun(folder)
+	w.hosts, errs[1] = history.ReadHosts(folder)
+	w.books, errs[2] = history.ReadSettlement(folder)
+	w.disks, errs[3] = history.ReadDisks(folder)
+	calls, errs[4] = history.ReadCalls(folder)
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, err
+	}
+	if w.Duration <= 0 || len(w.Regions) == 0 {
+		return nil, errors.New("run.json gives no duration or no regions")
+	}
+	if err := errors.Join(w.takeCalls(calls), w.takeCuts()); err != nil {
+		return nil, err
+	}
+	w.sortBooks()
+	for _, r := range w.Regions {
+		w.contract += float64(r.Share)
+	}
+	w.trace, w.margin = newTrace(w.Frequency), 0.001+neverSigmas*w.NoiseHz
+	w.events, w.storms = w.trace.events(triggerHz), w.trace.activations(w.margin)
+	for level := range w.demands {
+		w.demands[level] = w.trace.demands(level, w.NoiseHz)
+	}
+	return &w, nil
+}
+
+func (w *world) region(name string) (int, error) {
+	i := slices.IndexFunc(w.Regions, func(r history.Region) bool { return r.Name == name })
+	if i < 0 {
+		return 0, fmt.Errorf("region %q is not in run.json", name)
+	}
+	return i, nil
+}
+
+func (w *world) takeCalls(calls []history.Call) error {
+	for _, c := range calls {
+		if len(c.Regions) == 0 {
+			continue
+		}
+		answer := call{span{c.Start.Sub(w.Zero), c.End.Sub(w.Zero)}, c.Node, make([]history.Capacity, len(w.Regions))}
+		for i := range answer.regions {
+			answer.regions[i].Partial = true
+		}
+		for _, capacity := range c.Regions {
+			i, err := w.region(capacity.Region)
+			if err != nil {
+				return fmt.Errorf("calls.json: %w", err)
+			}
+			answer.regions[i] = capacity
+		}
+		w.calls = append(w.calls, answer)
+		w.longestCall = max(w.longestCall, answer.to-answer.from)
+	}
+	if len(w.calls) == 0 {
+		return errors.New("calls.json holds no answer, so reported capacity cannot be judged")
+	}
+	slices.SortStableFunc(w.calls, func(a, b call) int { return cmp.Compare(a.from, b.from) })
+	return nil
+}
+
+func (w *world) takeCuts() error {
+	for _, f := range w.Faults {
+		if f.Do == "cut_region" {
+			i, err := w.region(f.Region)
+			if err != nil {
+				return fmt.Errorf("a cut: %w", err)
+			}
+			w.cuts = append(w.cuts, cut{w.lasting(f), i})
+		}
+	}
+	return nil
+}
+
+func (w *world) lasting(f history.Fault) span {
+	if f.Until == 0 {
+		return span{f.From.Sub(w.Zero), forever}
+	}
+	return span{f.From.Sub(w.Zero), f.Until.Sub(w.Zero)}
+}
+
+// cutOff reports whether a region is cut, or was a short while ago.
+func (w *world) cutOff(region int, t, while time.Duration) bool {
+	return slices.ContainsFunc(w.cuts, func(c cut) bool { return c.region == region && span{c.from, c.to + while}.has(t) })
+}
+
+func compareReports(a, b history.ReportID) int {
+	if a.Device != b.Device {
+		return cmp.Compare(a.Device, b.Device)
+	}
+	return cmp.Compare(a.Number, b.Number)
+}
+
+func (w *world) sortBooks() {
+	var sorting sync.WaitGroup
+	for _, disk := range w.disks {
+		sorting.Go(func() { slices.SortFunc(disk, compareReports) })
+	}
+	for _, event := range w.books.Events {
+		sorting.Go(func() {
+			slices.SortFunc(event.Rows, func(a, b history.Row) int { return cmp.Compare(a.Device, b.Device) })
+		})
+	}
+	slices.SortFunc(w.books.Unmatched, compareReports)
+	sorting.Wait()
+}
