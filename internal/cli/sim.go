@@ -13,6 +13,7 @@ func simCommand() *cobra.Command {
 	sim.AddCommand(simHostCommand())
 
 	// Judging.
+	sim.AddCommand(simCheckCommand())
 
 	return sim
 }
