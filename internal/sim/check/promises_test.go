@@ -1,0 +1,222 @@
+package check
+
+import (
+	"go/build"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/sim/history"
+	"prearm/internal/unit"
+)
+
+// A doctoring changes the faultless story, mostly its first home. It must break
+// just the named promise, with an example that says so, or none at all.
+type doctoring struct {
+	name, promise, says string
+	doctor              func(s *story, h *home)
+}
+
+func onFallback(s *story, h *home) {
+	report := activationReport
+	report.Version = 0
+	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(11.3, 67)
+	h.facts["report"] = sent(19.26, 3, 10, report)
+	s.books.Events[0].Rows[0].Outcome = history.Fallback
+}
+
+func raise(s *story, homes int, c plan.Curve) {
+	for _, h := range s.homes[:homes] {
+		h.rearm(c)
+	}
+}
+
+func droop(s *story) {
+	s.run.Droop = true
+	line := plan.Curve{Watts: 1000, Shape: plan.Line}
+	for _, h := range s.homes {
+		h.arm(line, 120)
+		h.rearm(line)
+		h.facts["full"] = power(11.3, 667)
+	}
+}
+
+var doctorings = []doctoring{
+	{"nothing is changed", "", "", func(*story, *home) {}},
+
+	{"full power just in time", "", "", func(_ *story, h *home) { h.move("full", 11.999) }},
+	{"full power just late", "act", "owed 1000 W", func(_ *story, h *home) { h.move("full", 12.001) }},
+	{"half power", "act", "delivered 500 W", func(_ *story, h *home) { h.facts["full"] = power(11.3, 500) }},
+	{"half power is all it has", "", "", func(_ *story, h *home) { h.facts["full"], h.facts["weak"] = power(11.3, 500), able(5, 500) }},
+	{"gives up in mid-dip", "act", "at 15.000 s", func(_ *story, h *home) { h.move("restored", 15) }},
+	{"sleeps through the dip", "act", "had not begun", func(s *story, h *home) {
+		h.forget(11, 80)
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+	}},
+	{"releases without the dwell", "act", "ended its activation", func(_ *story, h *home) { h.move("ended", 18.4) }},
+	{"a step that the dip never reaches", "", "", func(_ *story, h *home) {
+		h.arm(plan.Curve{Watts: 1000, Level: 21}, 120)
+		delete(h.facts, "full")
+	}},
+	{"ignores a step that it does reach", "act", "49.65 Hz", func(_ *story, h *home) {
+		h.arm(plan.Curve{Watts: 1000, Level: 15}, 120)
+		delete(h.facts, "full")
+	}},
+	{"follows the droop line", "", "", func(s *story, _ *home) { droop(s) }},
+	{"falls short of the droop line", "act", "delivered 400 W", func(s *story, h *home) { droop(s); h.facts["full"] = power(11.3, 400) }},
+
+	{"the lease ends in mid-response", "", "", func(_ *story, h *home) { h.arm(kilowatt, 18) }},
+	{"acts on an expired plan", "lease", "lease had ended at 10.000 s", func(_ *story, h *home) { h.arm(kilowatt, 15) }},
+	{"falls back after its lease", "", "", func(s *story, h *home) { h.arm(kilowatt, 15); onFallback(s, h) }},
+	{"falls back with a valid plan", "lease", "used its fallback", onFallback},
+	{"invents a fallback", "lease", "published fallback", func(s *story, h *home) {
+		h.arm(kilowatt, 15)
+		onFallback(s, h)
+		h.Fallback.Watts = 50
+	}},
+	{"a plan survives a reboot", "lease", "did not hold", func(_ *story, h *home) {
+		h.facts["off"], h.facts["on"] = fact{2, (*history.Lane).Off}, fact{3, (*history.Lane).On}
+	}},
+	{"holds what it was not granted", "lease", "not granted", func(_ *story, h *home) { h.facts["extra"] = holds(30, 21, kilowatt) }},
+	{"gives more than its plan", "lease", "asked for 2000 W", func(_ *story, h *home) { h.facts["full"] = power(11.3, 2000) }},
+	{"responds in calm", "lease", "outside any activation", func(_ *story, h *home) { h.facts["a"], h.facts["b"] = power(2, 900), power(3, 0) }},
+
+	{"reports all that is acknowledged", "", "", func(s *story, _ *home) { s.answer(5, 5.1, 100_000) }},
+	{"reports a watt more", "capacity", "came to 100000 W", func(s *story, _ *home) { s.answer(5, 5.1, 100_001) }},
+	{"reports before the acknowledgement", "capacity", "came to 0 W", func(s *story, _ *home) { s.answer(-4.85, -4.81, 1) }},
+	{"the acknowledgement falls in the call", "", "", func(s *story, _ *home) { s.answer(-4.85, -4.79, 100_000) }},
+	{"or within the clocks' doubt", "", "", func(s *story, _ *home) {
+		s.answer(-4.85, -4.81, 100_000)
+		s.host.Uncertainty = 20 * time.Millisecond
+	}},
+	{"reports an expired plan", "capacity", "came to 99000 W", func(s *story, h *home) { h.arm(kilowatt, 18); s.answer(13.001, 13.1, 100_000) }},
+	{"reports a plan whose home lost power", "", "", func(s *story, h *home) {
+		h.facts["off"] = fact{30, (*history.Lane).Off}
+		s.answer(40, 40.1, 100_000)
+	}},
+	{"reports the share before a cut in it", "capacity", "came to 99500 W", func(s *story, h *home) {
+		h.rearm(plan.Curve{Watts: 500})
+		s.answer(19.4, 19.5, 100_000)
+		s.answer(19.47, 19.5, 100_000)
+	}},
+
+	{"a grant goes back", "version", "the later request 5 version 15", func(_ *story, h *home) {
+		h.facts["a"], h.facts["b"] = sent(30, 5, 20), got(30.1, granting(5, 15, kilowatt, 120))
+	}},
+	{"one request gets two grants", "version", "and also version 21", func(_ *story, h *home) { h.facts["a"] = got(30, granting(3, 21, kilowatt, 120)) }},
+	{"an old reply arrives late", "", "", func(_ *story, h *home) { h.facts["a"] = got(30, granting(1, 10, kilowatt, 120)) }},
+	{"and is taken", "version", "took version 10", func(_ *story, h *home) { h.facts["a"] = holds(30, 10, kilowatt) }},
+	{"an acknowledgement goes back", "version", "after version 20", func(_ *story, h *home) { h.facts["a"] = sent(30, 5, 10) }},
+	{"records what was not acknowledged", "version", "is recorded", func(_ *story, h *home) { delete(h.facts, "fresh ack"); h.facts["a"] = sent(19.5, 4, 10) }},
+
+	{"saved on two disks", "saved", "2 disks", func(s *story, _ *home) { s.disks[0] = s.disks[0][1:] }},
+	{"twice on one disk is not two", "saved", "2 disks", func(s *story, _ *home) {
+		s.disks[1], s.disks[0] = append(s.disks[1], s.disks[0][0]), s.disks[0][1:]
+	}},
+	{"saved before it was sent", "saved", "has sent only 1", func(_ *story, h *home) { h.facts["a"] = got(30, checkin.Reply{Number: 4, Saved: 2}) }},
+	{"a report's number is used again", "saved", "different report", func(_ *story, h *home) {
+		h.facts["a"] = sent(30, 5, 20, checkin.Report{Number: 1, Version: 20})
+	}},
+
+	{"no record", "settlement", "0 records", func(s *story, _ *home) { s.books.Events[0].Rows = s.books.Events[0].Rows[1:] }},
+	{"two records", "settlement", "2 records", func(s *story, _ *home) {
+		s.books.Events[0].Rows = append(s.books.Events[0].Rows, s.books.Events[0].Rows[0])
+	}},
+	{"a stranger's record", "settlement", "do not exist", func(s *story, _ *home) {
+		s.books.Events[0].Rows = append(s.books.Events[0].Rows, history.Row{Device: 999})
+	}},
+	{"a saved report is missing", "settlement", "says missing", func(s *story, _ *home) { s.books.Events[0].Rows[0] = history.Row{Device: 1} }},
+	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
+	{"its energy is counted twice", "settlement", "16000 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy *= 2 }},
+	{"the wrong outcome", "settlement", "as no_share", func(s *story, _ *home) { s.books.Events[0].Rows[0].Outcome = history.NoShare }},
+	{"the event is not settled", "settlement", "0 statements", func(s *story, _ *home) {
+		s.books.Events, s.books.Unmatched = nil, s.disks[0]
+	}},
+	{"an event is invented", "settlement", "no event", func(s *story, _ *home) {
+		event := history.Event{Start: utc(40), End: utc(45)}
+		for _, h := range s.homes {
+			event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID)})
+		}
+		s.books.Events = append(s.books.Events, event)
+	}},
+
+	{"105% in force", "", "", func(s *story, _ *home) { raise(s, 5, plan.Curve{Watts: 2000}) }},
+	{"106% in force", "overshoot", "the fleet came to 106000 W", func(s *story, _ *home) { raise(s, 6, plan.Curve{Watts: 2000}) }},
+	{"a share is reused before its load is restored", "overshoot", "at 19.460 s", func(s *story, _ *home) {
+		raise(s, 20, plan.Curve{Watts: 2000})
+		for _, h := range s.homes[80:] {
+			h.rearm(plan.Curve{})
+		}
+	}},
+	{"a region is over without a loan", "overshoot", "in north", func(s *story, _ *home) {
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
+		raise(s, 20, plan.Curve{Watts: 2000})
+	}},
+	{"and with one", "", "", func(s *story, _ *home) {
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
+		raise(s, 20, plan.Curve{Watts: 2000})
+		for _, call := range s.calls[20:] {
+			call.Regions[0].Borrowed = 20 * unit.Kilowatt
+		}
+	}},
+	{"the staircase is too steep for the line", "overshoot", "at 49.78 Hz", func(s *story, _ *home) {
+		droop(s)
+		raise(s, 10, plan.Curve{Watts: 1000, Level: 2})
+	}},
+
+	{"stops for the owner", "", "", func(_ *story, h *home) { h.facts["a"] = limited(14, history.ReserveCharge); h.move("restored", 14.5) }},
+	{"overrides the owner", "owner", "opt-out", func(_ *story, h *home) { h.facts["a"] = limited(14, history.OptOut) }},
+	{"is never handed back", "owner", "handed back", func(_ *story, h *home) { delete(h.facts, "restored") }},
+	{"outlasts the sustain time", "owner", "handed back", func(s *story, h *home) { s.run.Sustain = 3 * time.Second; h.move("restored", 62) }},
+	{"never sees the release", "owner", "still activated", func(_ *story, h *home) { delete(h.facts, "ended") }},
+}
+
+func TestDoctoredHistories(t *testing.T) {
+	for _, d := range doctorings {
+		t.Run(d.name, func(t *testing.T) {
+			s := faultless()
+			d.doctor(s, s.homes[0])
+			summary := s.judge(t)
+			var printed strings.Builder
+			summary.Print(&printed)
+			if got := strings.Join(summary.Broken(), " "); got != d.promise || !strings.Contains(printed.String(), d.says) {
+				t.Errorf("broken: %q, want %q with %q\n%s", got, d.promise, d.says, &printed)
+			}
+		})
+	}
+}
+
+func TestAnIncompleteHistoryIsNotJudged(t *testing.T) {
+	for want, doctor := range map[string]func(*story){
+		"40 of north's 100": func(s *story) { s.host.Lanes = 1 },
+		"lane-0000-002":     func(s *story) { s.host.Lanes = 3 },
+		"no answer":         func(s *story) { s.calls = nil },
+		"region 7":          func(s *story) { s.homes[0].Region = 7 },
+	} {
+		s := faultless()
+		doctor(s)
+		if _, err := Judge(s.write(t)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestTheCheckerSharesNoLogic(t *testing.T) {
+	for dir, allowed := range map[string][]string{
+		".":          {"sim/history"},
+		"../history": {"checkin", "plan", "unit"}, // for their types
+	} {
+		pkg, err := build.ImportDir(dir, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range pkg.Imports {
+			if name, ours := strings.CutPrefix(path, "prearm/internal/"); ours && !slices.Contains(allowed, name) {
+				t.Errorf("%s imports %s: a mistake there could then pass its own check", pkg.Name, path)
+			}
+		}
+	}
+}
