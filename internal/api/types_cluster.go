@@ -25,6 +25,7 @@ type Cluster struct {
 // A Node is one coordinator.
 type Node struct {
 	ID        int    `json:"id"`
+	Name      string `json:"name"`
 	API       string `json:"api"`
 	Door      string `json:"door"`
 	Reachable bool   `json:"reachable"`
@@ -54,6 +55,7 @@ type Seat struct {
 	Node       int    `json:"node"`
 	State      string `json:"state" enum:"leader,follower,catching_up,census,unknown"`
 	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
+	Waiting    string `json:"waiting,omitempty" doc:"Why it has not caught up."`
 	WaitingFor []int  `json:"waiting_for,omitempty" doc:"Nodes that must answer before this seat may take part."`
 }
 
@@ -89,7 +91,7 @@ type ContractStatus struct {
 type Token struct {
 	Name    string    `json:"name"`
 	Role    string    `json:"role" enum:"read,operate,administer"`
-	Created time.Time `json:"created,omitzero" required:"false"`
+	Created time.Time `json:"created,omitzero"`
 	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made."`
 }
 

@@ -94,8 +94,8 @@ type Device struct {
 	State      string             `json:"state" enum:"new,armed,standby,responding,fallback,revoked" doc:"A device on standby holds a plan with no share."`
 	Fallback   Curve              `json:"fallback"`
 	Enrolled   time.Time          `json:"enrolled"`
-	Revoked    time.Time          `json:"revoked,omitzero" required:"false"`
-	Heard      time.Time          `json:"heard,omitzero" required:"false"`
+	Revoked    time.Time          `json:"revoked,omitzero"`
+	Heard      time.Time          `json:"heard,omitzero"`
 	Generation checkin.Generation `json:"key_generation"`
 
 	Offer     unit.Watts           `json:"offer_w"`
@@ -129,7 +129,7 @@ type Activation struct {
 	Stray    string               `json:"stray,omitempty" enum:"undated,no_event,late" doc:"Why it is in no statement. A late one came after its statement was closed."`
 	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
 	Curve    Curve                `json:"curve"`
-	Crossing time.Time            `json:"crossing,omitzero" required:"false"`
+	Crossing time.Time            `json:"crossing,omitzero"`
 	Baseline unit.Watts           `json:"baseline_w"`
 	ToFull   Seconds              `json:"to_full_s"`
 	Duration Seconds              `json:"duration_s"`

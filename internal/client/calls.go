@@ -120,7 +120,7 @@ func (c *Client) Frequency(ctx context.Context) (api.Trace, error) {
 
 // Events returns every event, oldest first.
 func (c *Client) Events(ctx context.Context) ([]api.Event, error) {
-	return fetch[[]api.Event](ctx, c, get("/v1/events"))
+	return fetch[[]api.Event](ctx, c, get("/v1/events?limit=0"))
 }
 
 // Settle makes a new revision of an event's statement if more has been saved

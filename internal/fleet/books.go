@@ -50,8 +50,8 @@ func (b *Books) sell(r Rollout) {
 	b.Sales = append(b.Sales, settlement.Sale{From: r.Since, Product: r.Due.Product, Share: r.Due.Total()})
 }
 
-// Sale returns the contract that was due at t: none, before the cluster began.
-func (b *Books) Sale(t unit.UTC) settlement.Sale {
+// sale returns the contract that was due at t: none, before the cluster began.
+func (b *Books) sale(t unit.UTC) settlement.Sale {
 	if i := sort.Search(len(b.Sales), func(i int) bool { return b.Sales[i].From > t }); i > 0 {
 		return b.Sales[i-1]
 	}
@@ -72,8 +72,8 @@ func (b *Books) measure(samples settlement.Trace) string {
 	}
 }
 
-// Event returns an event, or the reason that there is none.
-func (b *Books) Event(id settlement.EventID) (*settlement.Event, *Refusal) {
+// event returns an event, or the reason that there is none.
+func (b *Books) event(id settlement.EventID) (*settlement.Event, *Refusal) {
 	if e := b.Meter.Event(id); e != nil {
 		return e, nil
 	}
@@ -84,7 +84,7 @@ func (b *Books) Event(id settlement.EventID) (*settlement.Event, *Refusal) {
 }
 
 func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
-	event, refusal := b.Event(r.Event.ID)
+	event, refusal := b.event(r.Event.ID)
 	if refusal != nil {
 		return "", refusal
 	}
@@ -109,7 +109,7 @@ func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 }
 
 func (b *Books) close(c Close) (string, *Refusal) {
-	event, refusal := b.Event(c.Event)
+	event, refusal := b.event(c.Event)
 	if refusal != nil {
 		return "", refusal
 	}
@@ -144,12 +144,4 @@ func (b *Books) account(halfHours []HalfHour) {
 
 func (b *Books) findHalfHour(from unit.UTC) (int, bool) {
 	return slices.BinarySearchFunc(b.HalfHours, from, func(h HalfHour, t unit.UTC) int { return cmp.Compare(h.From, t) })
-}
-
-// HalfHour returns the period that starts at the given time: zeros, if nobody accounted for it.
-func (b *Books) HalfHour(from unit.UTC) HalfHour {
-	if i, found := b.findHalfHour(from); found {
-		return b.HalfHours[i]
-	}
-	return HalfHour{From: from}
 }

@@ -29,6 +29,7 @@ type Shard struct {
 	ledger   ledger.Ledger
 	loans    loans
 	reports  uint64
+	standing Standing
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
 
@@ -58,12 +59,14 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	if e.Stamp.Term != term {
 		return Outcome{Err: ErrDeposed}
 	}
+	before := s.time
 	s.index, s.time = index, max(s.time, e.Time)
 	s.ledger.Advance(e.Stamp)
 	if e.Quiet {
 		s.ledger.Quiet(QuietAge)
 	}
 	s.obey(e.Orders)
+	s.standing.stand(before, s.time, s.ledger.Floor.Total, s.orders.Terms.Lease)
 	if s.learning() && s.ledger.Over(s.unknownUntil) {
 		s.unknownUntil = 0
 	}
@@ -139,6 +142,6 @@ func (s *Shard) Summary() Summary {
 		Loans: slices.Clone(s.loans.accounts), Appetite: s.appetite(),
 		Enrolled: len(s.roster.members) - s.roster.revoked,
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
-		Reports: s.reports,
+		Reports: s.reports, Standing: s.standing,
 	}
 }

@@ -112,6 +112,8 @@ type Summary struct {
 	Pending    int // sent new terms that they have not yet acknowledged
 	Responding int // last said that an activation is running
 	Reports    uint64
+
+	Standing Standing
 }
 
 // A Loan is the running account of budget between two shards. Its totals only

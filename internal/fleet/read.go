@@ -1,0 +1,69 @@
+package fleet
+
+import (
+	"sort"
+
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+// A Case is what the books hold on one event. Like all that is read from the
+// books, it points into them.
+type Case struct {
+	Event     settlement.Event
+	Revisions []settlement.Revision
+	Trace     settlement.Trace
+	Sale      settlement.Sale // at the crossing
+}
+
+// Case returns all that the books hold on an event.
+func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
+	e, refusal := b.event(id)
+	if refusal != nil {
+		return Case{}, refusal
+	}
+	return Case{Event: *e, Revisions: b.Statements[id], Trace: b.Meter.Trace.Around(e.Shown()), Sale: b.sale(e.Crossing)}, nil
+}
+
+// Latest returns the newest events, or with a limit of zero all of them, in
+// order of time. Each has its last revision, and no trace.
+func (b *Books) Latest(limit int) []Case {
+	events := b.Meter.Events
+	if limit > 0 {
+		events = events[max(len(events)-limit, 0):]
+	}
+	cases := make([]Case, len(events))
+	for i, e := range events {
+		revisions := b.Statements[e.ID]
+		cases[i] = Case{Event: e, Revisions: revisions[max(len(revisions)-1, 0):]}
+	}
+	return cases
+}
+
+// Frequency returns the meter's recent samples after t.
+func (b *Books) Frequency(t unit.UTC) settlement.Trace { return b.Meter.Latest(t) }
+
+// A Period is a half hour, beside the contract at its start.
+type Period struct {
+	HalfHour
+	Share unit.Watts
+}
+
+// Periods returns every half hour that meets a span, accounted for or not.
+func (b *Books) Periods(span settlement.Span) []Period {
+	var periods []Period
+	for from := shard.PeriodOf(span.From); from <= span.To; from = from.Add(shard.Period) {
+		period := Period{HalfHour{From: from}, b.sale(from).Share}
+		if i, found := b.findHalfHour(from); found {
+			period.HalfHour = b.HalfHours[i]
+		}
+		periods = append(periods, period)
+	}
+	return periods
+}
+
+// AuditAfter returns the changes with a higher number.
+func (b *Books) AuditAfter(number uint64) []AuditEntry {
+	return b.Audit[sort.Search(len(b.Audit), func(i int) bool { return b.Audit[i].Number > number }):]
+}

@@ -1,0 +1,109 @@
+package steward
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+	"prearm/internal/settlement"
+	"prearm/internal/unit"
+)
+
+// A question is put to the books, where the leader holds them.
+type question[Q, A any] struct {
+	method string
+	read   func(*fleet.Books, Q) (A, *fleet.Refusal)
+}
+
+type answer[A any] struct {
+	Value   A
+	Refusal *fleet.Refusal `json:",omitempty"`
+}
+
+var (
+	caseQuestion      = question[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
+	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
+	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
+	auditQuestion     = question[uint64, []fleet.AuditEntry]{"fleet.audit", sure((*fleet.Books).AuditAfter)}
+	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
+)
+
+func sure[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {
+	return func(b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q), nil }
+}
+
+func (s *Steward) handleQuestions() {
+	caseQuestion.handle(s)
+	eventsQuestion.handle(s)
+	periodsQuestion.handle(s)
+	auditQuestion.handle(s)
+	frequencyQuestion.handle(s)
+}
+
+func (q question[Q, A]) handle(s *Steward) {
+	s.cfg.Host.HandleLeader(q.method, func(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
+		var asked Q
+		if err := json.Unmarshal(req, &asked); err != nil {
+			return nil, err
+		}
+		group := s.leading()
+		if group == nil {
+			return nil, replica.ErrNotLeader
+		}
+		// A deposed leader does not know that it is, until it fails to commit.
+		if _, err := group.Propose(nil).Wait(); err != nil {
+			return nil, fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.state.Charter == nil {
+			return nil, replica.ErrNotLeader
+		}
+		value, refusal := q.read(&s.state.Books, asked)
+		return json.Marshal(answer[A]{value, refusal})
+	})
+}
+
+func (q question[Q, A]) ask(ctx context.Context, s *Steward, asked Q) (A, error) {
+	var a answer[A]
+	err := s.ask(ctx, q.method, asked, &a)
+	if a.Refusal != nil {
+		err = a.Refusal
+	}
+	return a.Value, err
+}
+
+// Case returns all that the books hold on an event.
+func (s *Steward) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
+	return caseQuestion.ask(ctx, s, id)
+}
+
+// Events is [fleet.Books.Latest].
+func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
+	return eventsQuestion.ask(ctx, s, limit)
+}
+
+// Periods returns the half hours that meet a span.
+func (s *Steward) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
+	return periodsQuestion.ask(ctx, s, span)
+}
+
+// Audit returns the changes numbered above after.
+func (s *Steward) Audit(ctx context.Context, after uint64) ([]fleet.AuditEntry, error) {
+	return auditQuestion.ask(ctx, s, after)
+}
+
+// Frequency returns the meter's recent samples after t. They carry their times,
+// so a node with a seat answers from its own copy, and needs no quorum.
+func (s *Steward) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
+	s.mu.Lock()
+	seated, samples := s.seated, slices.Clone(s.state.Frequency(t))
+	s.mu.Unlock()
+	if seated {
+		return samples, nil
+	}
+	return frequencyQuestion.ask(ctx, s, t)
+}
