@@ -10,6 +10,10 @@ import { columns, seconds } from "./watch.js";
 
 const TONES = { running: "active", unsettled: "warning", provisional: "", closed: "quiet" };
 
+// How many seconds a draft is shown before it is made again.
+const DRAFT_LIFE = 10;
+
+const revision = (statement) => statement.revision || "draft";
 const link = (event, text) => el("a", { href: `#/events/${event.id}` }, text);
 const state = (event) => el(`span.${TONES[event.state]}`, event.state);
 const length = (event) => duration(seconds(event.end) - seconds(event.crossing));
@@ -46,12 +50,15 @@ export function eventsPage({ watch }) {
 
 export function eventPage({ watch, user, follow, argument: id }) {
   const path = `v1/events/${id}/statements`;
-  const event = () => watch.events.value?.find((event) => event.id === Number(id));
+  const listed = () => watch.events.value?.find((event) => event.id === Number(id));
+  // A draft reads every report, so none is asked for while the storm may be running.
+  const draft = follow((last) => (listed()?.state === "unsettled" ? redraft(path, last) : undefined), 1);
+  const event = () => listed() && { statement: draft.value?.statement, ...listed() };
   const revisions = follow(() => get(path), 3);
-  // A revision never changes, so its series is asked for once.
   const series = follow((last) => {
-    const revision = event()?.statement?.revision;
-    return revision === last?.revision ? last : get(`${path}/${revision}/series`, 120);
+    const statement = event()?.statement;
+    if (statement?.made === last?.made) return last;
+    return statement && get(`${path}/${revision(statement)}/series`, 120).then((series) => ({ ...series, made: statement.made }));
   }, 1);
 
   const heading = el("div.stack");
@@ -68,6 +75,11 @@ export function eventPage({ watch, user, follow, argument: id }) {
     parts.forEach((part) => part.update());
   }
   return { node, update };
+}
+
+async function redraft(path, last) {
+  if (Date.now() - last?.at < 1000 * DRAFT_LIFE) return last;
+  return { statement: await get(`${path}/draft`, 120), at: Date.now() };
 }
 
 function summary(event) {
@@ -108,13 +120,13 @@ function responsePanels(watch, event, series) {
 
   function update() {
     const s = series.value;
-    if (!s) {
+    if (!s || !event()?.statement) {
       // Until there is a statement, the meter's last minutes are all there is.
       frequency.draw(columns(within(watch.meter.value ?? [], around(event)), (sample) => sample.hz), { levels: thresholds });
-      return date(lower, series, el("span.stale", series.error?.message ?? "not known until the devices have reported"));
+      return date(lower, watch.events, el("span.stale", series.error?.message ?? "not known until the devices have reported"));
     }
     power = powerScale(event().statement.share_w);
-    date(lower, series, `${power.unit}, from the reports in revision ${s.revision}`);
+    date(lower, watch.events, `${power.unit}, from the reports in ${s.revision ? `revision ${s.revision}` : "the draft"}`);
     const times = s.hz.map((_, i) => seconds(s.from) + i * s.step_s);
     frequency.draw([times, s.hz], { levels: thresholds });
     response.draw([times, ...[s.upper_w, s.lower_w, s.owed_w, s.response_w].map((watts) => watts.map(power.of))]);
@@ -148,7 +160,7 @@ function statementPanel(path, user, event, changed) {
   const [body, outcome] = [el("div.stack"), el("p.alarm", { role: "alert" })];
   const latest = () => event()?.statement;
   const save = (id, label, file) => action(label, outcome, () =>
-    download(`${path}/${latest().revision}/${file}`, `event-${event().id}-r${latest().revision}-${file}`), { id });
+    download(`${path}/${revision(latest())}/${file}`, `event-${event().id}-${revision(latest())}-${file}`), { id });
   const files = [save("csv", "Records, CSV", "records.csv"), save("parquet", "Parquet", "records.parquet"), save("series", "20 Hz series", "series.csv")];
   const settle = action("Settle now", outcome, () => post(path).then(changed), { id: "settle" });
   const close = action("Close", outcome, async () => {
@@ -162,11 +174,16 @@ function statementPanel(path, user, event, changed) {
     const s = latest();
     const open = user.role !== "read" && ["unsettled", "provisional"].includes(event()?.state);
     for (const button of files) button.hidden = !s;
-    [settle.hidden, close.hidden] = [!open, !open || !s];
-    fill(node.querySelector("header > span"), s && `revision ${s.revision}, ${s.closed ? "closed" : "provisional"}`);
+    [settle.hidden, close.hidden] = [!open, !open || !s?.revision];
+    fill(node.querySelector("header > span"), s && standing(s));
     fill(body, s ? totals(s) : el("p.quiet", "There is none yet."));
   }
   return { node, update };
+}
+
+function standing(s) {
+  if (!s.revision) return el("span.warning", `a draft as of ${timeOfDay(s.made)}, which is not kept`);
+  return `revision ${s.revision}, ${s.closed ? "closed" : "provisional"}`;
 }
 
 function totals(s) {
@@ -185,7 +202,7 @@ function revisionsPanel(revisions) {
   const node = panel(".revisions", "Revisions", "", body);
   function update() {
     date(node, revisions);
-    show(body, revisions, (all) => table(["Revision", "Made", "Records", "Missing", "kWh", "State"], all.toReversed().map((s) =>
+    show(body, revisions, (all) => all.length === 0 ? el("p.quiet", "None yet.") : table(["Revision", "Made", "Records", "Missing", "kWh", "State"], all.toReversed().map((s) =>
       [s.revision, timeOfDay(s.made), count(s.records), missing(s.missing), kWh(s.energy_j), s.closed ? "closed" : "provisional"])));
   }
   return { node, update };

@@ -37,7 +37,7 @@ export class Watch {
 
 async function extendTrace(trace = []) {
   const last = trace.at(-1);
-  const { samples } = await get(last ? `v1/frequency?after=${encodeURIComponent(last.t)}` : "v1/frequency", 5);
+  const { samples } = await get(last ? `v1/frequency?since=${encodeURIComponent(last.t)}` : "v1/frequency", 5);
   const fresh = samples.map((s) => ({ ...s, at: seconds(s.t) })).filter((s) => !last || s.at > last.at);
   const all = trace.concat(fresh);
   return all.filter((s) => s.at > all.at(-1).at - WINDOW);
