@@ -43,6 +43,7 @@ type Credential struct {
 	Lease      Seconds            `json:"lease_s"`
 	Sustain    Seconds            `json:"sustain_s"`
 	Doors      []string           `json:"doors" doc:"UDP addresses of some nodes."`
+	HTTPS      []string           `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
 }
 
 // Keys returns the device's keys.
