@@ -85,7 +85,7 @@ func (t *totals) accumulate() {
 // inForce returns the curves of the plans that are valid or being responded under.
 func (m *moment) inForce() (curves [3]history.Curve) {
 	curves[0] = m.plan
-	if !m.fallback {
+	if !m.fallback && m.asked > 0 {
 		curves[1] = m.follows
 	}
 	if !m.carriedFallback {
