@@ -32,7 +32,7 @@ func (s *Sum) Profile() (p [plan.Deepest + 1]unit.Watts) {
 	var steps unit.Watts
 	for level := range p {
 		steps += s.Steps[level]
-		p[level] = steps + s.Line*unit.Watts(level)/deepest
+		p[level] = steps + plan.Curve{Watts: s.Line, Shape: plan.Line}.At(plan.Level(level).Frequency())
 	}
 	return p
 }

@@ -1,0 +1,340 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/contract"
+	"prearm/internal/ledger"
+	"prearm/internal/plan"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+const tick = 100 * time.Millisecond
+
+var static = contract.Terms{Lease: 120 * time.Second, CheckIn: 20 * time.Second, Sustain: 15 * time.Minute, Fallback: 10}
+
+// A world is some regions of one shard each, with homes that keep to the
+// protocol in the plainest way. After every tick it holds each ledger against
+// what the homes truly have.
+type world struct {
+	t       testing.TB
+	dice    *rand.Rand
+	now     time.Duration
+	regions []*region
+	// delay and loss are of each packet; drift is the chance a tick that an offer changes.
+	delay       time.Duration
+	loss, drift float64
+	quiet       bool
+	post        []packet
+}
+
+type region struct {
+	*shard.Shard
+	id     shard.ID
+	orders shard.Orders
+	homes  []*home
+	cut    bool
+	inbox  []packet
+	// shrinking excuses a ceiling that is over new, smaller orders until it has settled.
+	shrinking bool
+
+	index, term uint64
+	leader      int
+	// clocks are the five nodes', each with its own start and rate.
+	clocks [5]nodeClock
+	// leaderless is when the election under way will end.
+	leaderless time.Duration
+}
+
+type nodeClock struct {
+	process uint64
+	offset  time.Duration
+	ppm     int64
+}
+
+func (c nodeClock) read(now time.Duration) ledger.Reading {
+	return ledger.Reading{Process: c.process, At: unit.Instant(c.offset + now + now/1_000_000*time.Duration(c.ppm))}
+}
+
+type home struct {
+	shard.Member
+	offer          unit.Watts
+	plan           plan.Plan
+	acked          plan.Version
+	expires        time.Duration
+	sequence       uint32
+	open           []byte
+	opened, next   time.Duration
+	confirm        bool
+	armed, offered float64
+}
+
+type packet struct {
+	at   time.Duration
+	to   *region // nil for a reply
+	home *home
+	body []byte
+}
+
+func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *world {
+	w := &world{t: t, dice: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, quiet: true}
+	for n, size := range sizes {
+		id := shard.ID(n + 1)
+		r := &region{Shard: shard.New(id), id: id, term: 1}
+		r.orders = shard.Orders{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Devices: size}
+		for i := range r.clocks {
+			r.clocks[i] = w.newClock()
+		}
+		applicants := make([]shard.Applicant, size)
+		for i := range applicants {
+			kind, name := []checkin.Kind{0, 0, 1, 1, 2}[i%5], fmt.Sprint("home-", i)
+			applicants[i] = shard.Applicant{ID: shard.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
+		}
+		for _, m := range w.commit(r, shard.Entry{Enroll: applicants}).Enrolled {
+			h := &home{Member: m, next: w.now + w.upTo(time.Second)}
+			w.redraw(h)
+			r.homes = append(r.homes, h)
+		}
+		w.regions = append(w.regions, r)
+	}
+	return w
+}
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.dice.Int64N(int64(d) + 1)) }
+
+func (w *world) newClock() nodeClock {
+	return nodeClock{process: w.dice.Uint64(), offset: w.upTo(1000 * time.Hour), ppm: w.dice.Int64N(2*plan.DriftPPM) - plan.DriftPPM}
+}
+
+func (w *world) redraw(h *home) {
+	switch h.offer = 0; {
+	case !h.Kind.Switched():
+		h.offer = unit.Watts(w.dice.IntN(4000))
+	case w.dice.IntN(4) == 0:
+		h.offer = h.Rating
+	}
+}
+
+// failover leaves a region without a leader for a while. A successor that has
+// just restarted has no bound on how long that was.
+func (w *world) failover(r *region, gap time.Duration, restarted bool) {
+	r.term, r.leader, r.leaderless = r.term+1, w.dice.IntN(5), w.now+gap
+	if restarted {
+		r.clocks[r.leader] = w.newClock()
+	}
+}
+
+// commit applies an entry as a replica would get it: through its bytes.
+func (w *world) commit(r *region, e shard.Entry) shard.Outcome {
+	e.Stamp = ledger.Stamp{Term: r.term, Leader: r.clocks[r.leader].read(w.now)}
+	for _, c := range r.clocks {
+		e.Stamp.Heard = append(e.Stamp.Heard, c.read(w.now-w.upTo(200*time.Millisecond)))
+	}
+	e.Time, e.Quiet, e.Orders = unit.UTC(1_800_000_000_000).Add(w.now), w.quiet, r.orders
+	decoded, err := shard.DecodeEntry(e.Append(nil))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	r.index++
+	return r.Apply(r.index, r.term, &decoded, true)
+}
+
+func (w *world) run(d time.Duration, each ...func()) {
+	w.t.Helper()
+	for end := w.now + d; w.now < end; {
+		w.now += tick
+		for _, r := range w.regions {
+			for _, h := range r.homes {
+				w.live(r, h)
+			}
+		}
+		w.deliver()
+		for _, r := range w.regions {
+			if w.now >= r.leaderless {
+				w.serve(r)
+				w.audit(r)
+			}
+		}
+		w.auditFleet()
+		for _, f := range each {
+			f()
+		}
+	}
+}
+
+func (h *home) curve(now time.Duration) plan.Curve {
+	if now >= h.expires {
+		return plan.Curve{}
+	}
+	return h.plan.Curve
+}
+
+func (w *world) live(r *region, h *home) {
+	h.armed, h.offered = h.armed+float64(h.curve(w.now).Watts), h.offered+float64(h.offer)
+	if w.drift > 0 && w.dice.Float64() < w.drift {
+		if w.redraw(h); h.offer < h.curve(w.now).Watts {
+			h.open, h.confirm, h.next = nil, false, w.now
+		}
+	}
+	if w.now < h.next {
+		return
+	}
+	if h.open == nil || w.now-h.opened >= plan.RequestLife {
+		h.sequence++
+		q := checkin.Request{
+			Number: checkin.NewNumber(1, h.sequence), AckOnly: h.confirm && w.now < h.expires, Offer: h.offer,
+			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.expires - w.now,
+		}
+		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
+	}
+	if h.next = w.now + time.Second + w.upTo(time.Second); !r.cut {
+		w.send(packet{to: r, home: h, body: h.open})
+	}
+}
+
+func (w *world) send(p packet) {
+	if w.dice.Float64() >= w.loss {
+		p.at = w.now + w.upTo(w.upTo(w.delay))
+		w.post = append(w.post, p)
+	}
+}
+
+func (w *world) deliver() {
+	w.post = slices.DeleteFunc(w.post, func(p packet) bool {
+		switch {
+		case p.at > w.now:
+			return false
+		case p.to != nil:
+			p.to.inbox = append(p.to.inbox, p)
+		default:
+			w.receive(p.home, p.body)
+		}
+		return true
+	})
+}
+
+func (w *world) receive(h *home, body []byte) {
+	var a checkin.Reply
+	if err := a.Decode(body); err != nil {
+		w.t.Fatal(err)
+	}
+	if h.open == nil || a.Number != checkin.NewNumber(1, h.sequence) {
+		return
+	}
+	h.open, h.next = nil, w.now+a.Next
+	if a.Plan.Version == 0 {
+		return
+	}
+	if a.Plan.Version <= h.plan.Version {
+		w.t.Fatalf("%s holds version %d and was sent %d", h.Name, h.plan.Version, a.Plan.Version)
+	}
+	h.plan, h.expires = a.Plan, h.opened+a.Plan.Lease-plan.Drift(a.Plan.Lease)
+	if h.confirm = a.Confirm; h.confirm {
+		h.next = w.now
+	}
+}
+
+func (w *world) serve(r *region) {
+	var e shard.Entry
+	for _, p := range r.inbox {
+		e.CheckIns = e.CheckIns.Append(p.home.ID, 0, p.body)
+	}
+	for _, other := range w.regions {
+		if other != r && w.now%(5*tick) == 0 && w.dice.Float64() >= w.loss {
+			summary := other.Summary()
+			e.Neighbours = append(e.Neighbours, summary.NewsFor(r.id))
+		}
+	}
+	answers := w.commit(r, e).Answers
+	for _, p := range r.inbox {
+		verdict, body, rest := answers.Next()
+		if answers = rest; verdict <= shard.Repeated && !r.cut {
+			w.send(packet{home: p.home, body: body})
+		}
+	}
+	r.inbox = nil
+}
+
+// inForce sums the plans that are valid now, at one frequency.
+func (w *world) inForce(r *region, f unit.Millihertz) (sum unit.Watts) {
+	for _, h := range r.homes {
+		sum += h.curve(w.now).At(f)
+	}
+	return sum
+}
+
+// deliverable is the percentage of the region's share that a dip would get now.
+func (w *world) deliverable(r *region) float64 {
+	var sum unit.Watts
+	for _, h := range r.homes {
+		sum += min(h.curve(w.now).Watts, h.offer)
+	}
+	return 100 * float64(sum) / float64(r.orders.Share)
+}
+
+func (w *world) audit(r *region) {
+	w.t.Helper()
+	s := r.Summary()
+	r.shrinking = r.shrinking && !s.Settled
+	level := plan.Deepest
+	if w.dice.IntN(2) == 0 {
+		level = plan.Level(w.dice.IntN(int(plan.Deepest)))
+	}
+	// The ledger rounds the droop line once, and the homes each round their own.
+	truth, rounding := w.inForce(r, level.Frequency()), unit.Watts(len(r.homes))
+	if level == plan.Deepest {
+		rounding = 0
+	}
+	if s.Floor[level] > truth+rounding || truth > s.Ceiling[level]+rounding && !s.Learning {
+		w.t.Fatalf("%v, region %d, level %d: floor %d, in force %d, ceiling %d", w.now, r.id, level, s.Floor[level], truth, s.Ceiling[level])
+	}
+	limit := plan.Curve{Watts: (r.orders.Share - s.Lent + s.Borrowed).Percent(contract.CeilingPercent)}
+	if r.orders.Terms.Product == contract.Droop {
+		limit.Shape = plan.Line
+	}
+	if most := limit.At(level.Frequency()); truth > most+rounding && !r.shrinking {
+		w.t.Fatalf("%v, region %d, level %d: %d W in force, over the limit of %d W", w.now, r.id, level, truth, most)
+	}
+}
+
+func (w *world) auditFleet() {
+	var inForce, sold unit.Watts
+	for _, r := range w.regions {
+		if r.shrinking {
+			return
+		}
+		inForce, sold = inForce+w.inForce(r, plan.Full), sold+r.orders.Share
+	}
+	if inForce > sold.Percent(contract.CeilingPercent) {
+		w.t.Fatalf("%v: %d W in force against a contract of %d W", w.now, inForce, sold)
+	}
+}
+
+// reorder gives a region new orders, which its plans may take a while to fit.
+func (w *world) reorder(r *region, change func(*shard.Orders)) {
+	change(&r.orders)
+	r.orders.Revision++
+	r.shrinking = true
+}
+
+// until runs until done, and returns how long that took.
+func (w *world) until(what string, limit time.Duration, done func() bool) time.Duration {
+	w.t.Helper()
+	start := w.now
+	for !done() {
+		if w.run(tick); w.now-start > limit {
+			w.t.Fatalf("%s: not within %v", what, limit)
+		}
+	}
+	return w.now - start
+}
+
+func (r *region) floor() float64 {
+	return 100 * float64(r.Summary().Floor[plan.Deepest]) / float64(r.orders.Share)
+}
