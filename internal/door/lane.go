@@ -135,7 +135,8 @@ func (l *lane) next(due bool) (b *batch, urgent, more bool) {
 	defer l.mu.Unlock()
 	urgent = now < l.stormUntil
 	if len(l.waiting) > 0 && (due || urgent || now.Sub(l.waiting[0].begun) >= beat) {
-		b, l.waiting = l.waiting[0], slices.Delete(l.waiting, 0, 1)
+		b = l.waiting[0]
+		l.waiting = slices.Delete(l.waiting, 0, 1)
 	}
 	return b, urgent, len(l.waiting) > 0
 }

@@ -1,0 +1,296 @@
+package door_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/clock"
+	"prearm/internal/contract"
+	"prearm/internal/door"
+	"prearm/internal/ledger"
+	"prearm/internal/seal"
+	"prearm/internal/shard"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+var (
+	secret = seal.Secret{1}
+	home   = shard.Place("home", []shard.ID{1})
+	there  = netip.MustParseAddrPort("192.0.2.1:1000")
+	other  = netip.MustParseAddrPort("192.0.2.2:1000")
+)
+
+// A porch is a door between a socket and a shard that are both the test's.
+type porch struct {
+	*door.Door
+	t       *testing.T
+	in, out chan udp.Packet
+	closed  chan struct{}
+
+	mu         sync.Mutex
+	shard      *shard.Shard
+	entries    uint64
+	down       bool
+	generation checkin.Generation
+}
+
+func withPorch(t *testing.T, test func(*porch)) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
+		p.apply(shard.Entry{
+			Orders: shard.Orders{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
+			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000}},
+		})
+		p.Door = door.Open(door.Config{Conn: socket{p}, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Generation: func() checkin.Generation {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.generation
+		}})
+		defer p.Close()
+		test(p)
+	})
+}
+
+func (p *porch) with(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *porch) apply(e shard.Entry) shard.Outcome {
+	p.entries++
+	e.Stamp, e.Time = ledger.Stamp{Term: 1}, p.Time()
+	return p.shard.Apply(p.entries, 1, &e, true)
+}
+
+func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch, _ bool) (shard.Answers, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.down {
+		return nil, errors.New("no leader")
+	}
+	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
+}
+
+func (p *porch) Vouch(unit.Instant, int, int) {}
+func (p *porch) Time() unit.UTC               { return unit.FromTime(time.Now()) }
+
+type socket struct{ *porch }
+
+func (s socket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
+func (s socket) Close() error              { close(s.closed); return nil }
+
+func (s socket) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
+	if len(s.in) == 0 && wait == 0 {
+		return 0, nil
+	}
+	select {
+	case p := <-s.in:
+		batch[0] = udp.Packet{Data: append(batch[0].Data[:0], p.Data...), Addr: p.Addr}
+		return 1, nil
+	case <-s.closed:
+		return 0, net.ErrClosed
+	}
+}
+
+func (s socket) Send(batch []udp.Packet) {
+	for _, p := range batch {
+		s.out <- udp.Packet{Data: bytes.Clone(p.Data), Addr: p.Addr}
+	}
+}
+
+type request struct {
+	sealed []byte
+	iv     seal.IV
+	keys   checkin.Keys
+}
+
+func sealed(id checkin.DeviceID, g checkin.Generation, q checkin.Request) request {
+	from := seal.Sender{Device: id, Generation: g}
+	r := request{keys: seal.NewKeyring(secret).Keys(from)}
+	r.sealed, r.iv = seal.AppendRequest(nil, from, &r.keys.Up, q.Append(nil))
+	return r
+}
+
+func (p *porch) send(r request, from netip.AddrPort) {
+	p.in <- udp.Packet{Data: seal.AppendPost(nil, seal.Exchange{MessageID: 7}, r.sealed), Addr: from}
+}
+
+func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
+	p.t.Helper()
+	body, err := seal.OpenReply(nil, &r.keys.Down, r.iv, sealed)
+	if err = errors.Join(err, a.Decode(body)); err != nil {
+		p.t.Fatal(err)
+	}
+	return a
+}
+
+// expect lets a calm beat pass, and checks the number of replies to r.
+func (p *porch) expect(r request, n int) (last checkin.Reply) {
+	p.t.Helper()
+	time.Sleep(150 * time.Millisecond)
+	synctest.Wait()
+	if len(p.out) != n {
+		p.t.Fatalf("%d replies, want %d; the door counts %v", len(p.out), n, p.Stats())
+	}
+	for range n {
+		x, sealed, err := seal.ParseAck((<-p.out).Data)
+		if err != nil || x.MessageID != 7 {
+			p.t.Fatalf("exchange %+v, %v", x, err)
+		}
+		last = p.open(r, sealed)
+	}
+	return last
+}
+
+func (p *porch) counted(o door.Outcome, want uint64) {
+	p.t.Helper()
+	if got := p.Stats()[o]; got != want {
+		p.t.Errorf("%d packets %v, want %d", got, o, want)
+	}
+}
+
+func TestCopiesCostTheShardNothing(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		r := sealed(home, 0, checkin.Request{Number: 1, Offer: 900})
+		for range 20 {
+			p.send(r, there)
+		}
+		first := p.expect(r, 1)
+		p.send(r, there)
+		p.expect(r, 0)
+		p.counted(door.Merged, 20)
+
+		// Whoever raced the device with a copy has not taken its reply away.
+		p.send(r, other)
+		if again := p.expect(r, 1); again != first || first.Plan.Curve.Watts != 900 {
+			t.Errorf("got %+v, then %+v", first, again)
+		}
+		time.Sleep(time.Minute)
+		p.send(r, there)
+		p.expect(r, 0)
+		p.counted(door.Replayed, 1)
+		p.with(func() {
+			if p.entries != 2 {
+				t.Errorf("%d entries after the enrolment, want 1", p.entries-1)
+			}
+		})
+	})
+}
+
+func TestBadPacketsAreDroppedAndCounted(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		good := sealed(home, 0, checkin.Request{Number: 9})
+		forged := request{sealed: bytes.Clone(good.sealed)}
+		forged.sealed[len(forged.sealed)-1] ^= 1
+		p.in <- udp.Packet{Data: []byte("hello")}
+		p.send(request{sealed: []byte("hello")}, there)
+		p.send(forged, there)
+		p.send(sealed(home+1, 0, checkin.Request{Number: 1}), there)
+		p.send(good, there)
+		p.expect(good, 1)
+		p.counted(door.Malformed, 2)
+		p.counted(door.Forged, 1)
+		p.counted(door.Refused, 1)
+	})
+}
+
+func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		// Another door has carried the device this far.
+		p.with(func() {
+			p.apply(shard.Entry{CheckIns: shard.Batch{}.Append(home, 0, (&checkin.Request{Number: 100}).Append(nil))})
+		})
+		for range 2 {
+			for n := range checkin.Number(50) {
+				p.send(sealed(home, 0, checkin.Request{Number: n}), other)
+			}
+			p.expect(request{}, 0)
+		}
+		r := sealed(home, 0, checkin.Request{Number: 101})
+		p.send(r, there)
+		p.expect(r, 1)
+	})
+}
+
+func TestAChattyDeviceIsLimited(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		for n := range checkin.Number(50) {
+			p.send(sealed(home, 0, checkin.Request{Number: n + 1}), there)
+			synctest.Wait()
+		}
+		time.Sleep(time.Second)
+		p.counted(door.Limited, 34)
+	})
+}
+
+func TestAResendIsServedAfterAnOutage(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		r := sealed(home, 0, checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}})
+		p.with(func() { p.down = true })
+		p.send(r, there)
+		p.expect(r, 0)
+		p.counted(door.Unheard, 1)
+		p.with(func() { p.down = false })
+		p.send(r, there)
+		if a := p.expect(r, 1); a.Saved != 1 {
+			t.Errorf("got %+v", a)
+		}
+	})
+}
+
+func TestReplacedKeysGainNothing(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		p.with(func() { p.generation = 1 })
+		r := sealed(home, 0, checkin.Request{Number: 1})
+		p.send(r, there)
+		rekey := p.expect(r, 1).Rekey
+		r = sealed(home, 1, checkin.Request{Number: 2})
+		if rekey == nil || *rekey != r.keys {
+			t.Fatalf("new keys: %v", rekey)
+		}
+		p.send(r, there)
+		p.expect(r, 1)
+
+		// A thief can neither fetch the new keys nor run the numbers out.
+		p.send(sealed(home, 0, checkin.Request{Number: 2}), other)
+		p.send(sealed(home, 0, checkin.Request{Number: 1 << 60}), other)
+		p.expect(r, 0)
+		r = sealed(home, 1, checkin.Request{Number: 3})
+		p.send(r, there)
+		p.expect(r, 1)
+	})
+}
+
+func TestTheSameBytesGoOverHTTP(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		post := func(body []byte) *httptest.ResponseRecorder {
+			w := httptest.NewRecorder()
+			p.ServeHTTP(w, httptest.NewRequestWithContext(p.t.Context(), http.MethodPost, "/c", bytes.NewReader(body)))
+			return w
+		}
+		r := sealed(home, 0, checkin.Request{Number: 1, Offer: 900})
+		for range 2 {
+			if a := p.open(r, post(r.sealed).Body.Bytes()); a.Plan.Version != 1 {
+				t.Errorf("got %+v", a)
+			}
+		}
+		if code := post([]byte("hello")).Code; code != http.StatusBadRequest {
+			t.Errorf("garbage got status %d", code)
+		}
+		if code := post(sealed(home+1, 0, checkin.Request{}).sealed).Code; code != http.StatusServiceUnavailable {
+			t.Errorf("a stranger got status %d", code)
+		}
+	})
+}
