@@ -67,6 +67,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 		// The whole timer is an upper bound on what is left, and needs no clock.
 		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
 	}
+	r.holding = r.holding && s.Held
 	if r.Thermometer != nil {
 		var probe struct {
 			Celsius *float64 `json:"tC"`

@@ -82,7 +82,7 @@ func discover(link registers) (*layout, error) {
 			return nil, err
 		}
 		exponent := int(int16(r[0]))
-		if exponent < -10 || exponent > 10 {
+		if exponent < -10 || exponent > 6 {
 			return nil, fmt.Errorf("the inverter does not implement the scale factor at offset %d of model %d", sf.offset, sf.model)
 		}
 		*sf.into = math.Pow10(exponent)
