@@ -47,6 +47,7 @@ func rootCommand() *cobra.Command {
 	// Running the reserve.
 
 	// Devices.
+	root.AddCommand(agentCommand())
 
 	// Simulation.
 	root.AddCommand(simCommand())

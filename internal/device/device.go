@@ -140,6 +140,9 @@ func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {
 	return d.response.version, d.response.curve, true
 }
 
+// HandBack returns the latest that the running response will hold the equipment.
+func (d *Device) HandBack() unit.Instant { return d.response.ends }
+
 // Rearming reports whether the device is in the wait: released, but not yet
 // told that its reports are saved and a fresh plan is recorded.
 func (d *Device) Rearming() bool { return d.exchange.rearming }

@@ -139,7 +139,9 @@ func (r *Ring) place(size int) extent {
 	}
 }
 
-func recordSize(value []byte) int { return (headerSize + len(value) + pageSize - 1) / pageSize * pageSize }
+func recordSize(value []byte) int {
+	return (headerSize + len(value) + pageSize - 1) / pageSize * pageSize
+}
 
 func encode(sequence uint64, value []byte) []byte {
 	record := make([]byte, recordSize(value))

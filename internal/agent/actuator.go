@@ -1,0 +1,139 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"prearm/internal/driver"
+	"prearm/internal/unit"
+)
+
+// How equipment is held and watched. See journal/revert-timers.md.
+const (
+	// revertAfter is the timer in every command: how long a dead agent keeps the equipment.
+	revertAfter = 10 * time.Second
+	renewEvery  = 3 * time.Second
+
+	// followTime is how long equipment has to show a command. It is read every
+	// closePoll meanwhile, since the report's time to full power comes from that.
+	followTime = 1500 * time.Millisecond
+	closePoll  = 50 * time.Millisecond
+	idlePoll   = time.Second
+
+	// patience is how long equipment may take over one request before it counts as silent.
+	patience = time.Second
+)
+
+// Reasons to leave equipment alone though it answers.
+var (
+	errForeign    = errors.New("something else is controlling the equipment")
+	errOverridden = errors.New("the equipment was taken back during the response")
+	errNoTimer    = errors.New("the equipment took a command without its revert timer: run prearm agent probe")
+)
+
+// A command is what the device wants of the equipment. The zero command leaves it alone.
+type command struct {
+	hold bool
+	draw unit.Watts
+}
+
+// An observation is one look at the equipment.
+type observation struct {
+	driver.State
+	silence error // State is not known
+	refusal error // State is known, and the equipment is not ours to command
+}
+
+// An actuator is the only goroutine that talks to the equipment. It renews a
+// hold only on being told again, so a device that hangs lets go like a dead one.
+type actuator struct {
+	equipment Equipment
+	commands  chan command // the newest only
+
+	sent     command // what the equipment may be following
+	failure  error   // of the last command, which is then sent again
+	accepted time.Time
+	changed  time.Time // when sent last changed
+	switched time.Time // when sent.hold last changed
+	refusal  error
+}
+
+func (a *actuator) run(ctx context.Context, observe func(observation)) {
+	defer a.follow(context.WithoutCancel(ctx), command{})
+	poll := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case c := <-a.commands:
+			if changed := c != a.sent; a.follow(ctx, c) && changed {
+				poll.Reset(0)
+			}
+		case <-poll.C:
+			observe(a.look(ctx))
+			poll.Reset(idlePoll)
+			if time.Since(a.changed) < followTime {
+				poll.Reset(closePoll)
+			}
+		}
+	}
+}
+
+// follow reports whether it had anything to send.
+func (a *actuator) follow(ctx context.Context, c command) bool {
+	if a.refusal != nil {
+		c = command{}
+	}
+	now := time.Now()
+	if c == a.sent && a.failure == nil && (!c.hold || now.Sub(a.accepted) < renewEvery) {
+		return false
+	}
+	if c != a.sent {
+		a.changed = now
+	}
+	if c.hold != a.sent.hold {
+		a.switched = now
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if a.sent = c; c.hold {
+		a.failure = a.equipment.Hold(ctx, c.draw, revertAfter)
+	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertAfter {
+		a.failure = nil // the timer has done it
+	}
+	if a.failure == nil {
+		a.accepted = now
+	}
+	return true
+}
+
+func (a *actuator) look(ctx context.Context) observation {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	state, err := a.equipment.Read(ctx)
+	if err != nil || a.failure != nil {
+		return observation{silence: errors.Join(err, a.failure)}
+	}
+	switch {
+	case errors.Is(a.refusal, errNoTimer), time.Since(a.switched) < followTime:
+	case a.sent.hold && !state.Held:
+		a.refusal = errOverridden
+	case a.sent.hold && (state.RevertIn == 0 || state.RevertIn > 2*revertAfter):
+		a.refusal = errNoTimer
+	case !a.sent.hold && state.Held:
+		a.refusal = errForeign
+	default:
+		a.refusal = nil
+	}
+	return observation{State: state, refusal: a.refusal}
+}
+
+// replace leaves v in a channel of one that has a single sender, in place of anything older.
+func replace[T any](c chan T, v T) {
+	select {
+	case <-c:
+	default:
+	}
+	c <- v
+}

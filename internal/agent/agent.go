@@ -1,0 +1,292 @@
+// Package agent is the shell that runs one device against real equipment.
+//
+// One goroutine owns the device and never blocks. The sensor, the equipment,
+// the disk and each send have a goroutine of their own, so any of them may hang
+// without delaying a response.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/clock"
+	"prearm/internal/device"
+	"prearm/internal/driver"
+	"prearm/internal/unit"
+)
+
+const (
+	// promised is the time from a crossing to full power (promise 1).
+	promised = time.Second
+	// filterReadings is how many readings the device's median needs to follow a step.
+	filterReadings = 3
+
+	// silenceLimit is how long a response goes on with equipment that does not
+	// answer. The offer is withdrawn at the first silence.
+	silenceLimit = 3 * time.Second
+
+	// A running activation is written down after firstCheckpoint, and then at
+	// gaps that double up to the last.
+	firstCheckpoint = time.Second
+	lastCheckpoint  = 8 * time.Second
+	rewriteAfter    = time.Second
+
+	// longestSleep bounds how late a silent sensor is noticed.
+	longestSleep = 100 * time.Millisecond
+)
+
+var errSlowSensor = errors.New("the frequency readings are late")
+
+// A world is all that an agent touches.
+type world struct {
+	clock      clock.Clock
+	log        *slog.Logger
+	sensor     Sensor
+	equipment  Equipment
+	udp, https carrier
+	save       func(state []byte) error
+	saveOptOut func(out bool) error
+}
+
+// A setup is what an agent knows when it starts.
+type setup struct {
+	credential api.Credential
+	limits     Limits
+	state      device.State
+	optedOut   bool
+	// actuation is the probe's time from a decision to full power.
+	actuation time.Duration
+}
+
+type write struct {
+	state []byte
+	mark  device.Mark
+}
+
+type agent struct {
+	world
+	setup
+	// events are run on the device's goroutine. Each sender waits its turn, so nothing queues.
+	events   chan func(now unit.Instant)
+	writes   chan write // the newest only
+	commands chan command
+	courier  courier
+	// lines wait for a log that may block. One that finds no room is counted in the next.
+	lines    chan func()
+	unlogged int
+
+	device  *device.Device
+	request checkin.Request
+	mark    device.Mark
+	wanted  command
+	repeat  bool // the actuator is to be told again, which is what renews a hold
+
+	readings    [filterReadings]unit.Instant // when the last few came, oldest first
+	seen        observation
+	answered    unit.Instant // when the equipment last did
+	heard       time.Time    // when the cluster last answered
+	crossed     unit.Instant // zero outside an activation
+	checkpoint  unit.Instant
+	sensorFault error
+	sensorLate  bool
+	diskFault   error
+	limited     string // which of the owner's limits leaves nothing to offer
+	logged      summary
+}
+
+func newAgent(w world, s setup) *agent {
+	a := &agent{
+		world: w, setup: s,
+		events: make(chan func(unit.Instant)), writes: make(chan write, 1), commands: make(chan command, 1),
+		lines: make(chan func(), 16),
+		seen:  observation{silence: errors.New("the equipment has not been read yet")},
+	}
+	a.courier = courier{udp: w.udp, https: w.https, deliver: func(ctx context.Context, d delivery) {
+		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
+	}}
+	if s.state.Sustain == 0 {
+		s.state.Sustain = s.credential.Sustain.Duration()
+	}
+	a.device = device.Boot(device.Config{
+		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(), Keys: s.credential.Keys(),
+		Doors: len(s.credential.Doors), Seed: rand.Uint64(),
+	}, s.state, w.clock.Now())
+	return a
+}
+
+// run returns once ctx has ended, the equipment has been handed back and the state is written.
+func (a *agent) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		driver.Watch(ctx, a.sensor.Frequency, func(f unit.Millihertz, err error) {
+			a.post(ctx, func(now unit.Instant) { a.sample(now, f, err) })
+		})
+	})
+	workers.Go(func() {
+		(&actuator{equipment: a.equipment, commands: a.commands}).run(ctx, func(o observation) {
+			a.post(ctx, func(now unit.Instant) { a.observe(now, o) })
+		})
+	})
+	workers.Go(func() { a.keepWriting(ctx) })
+	workers.Go(func() {
+		for line := range a.lines {
+			line()
+		}
+	})
+
+	wake := time.NewTimer(0)
+	for ctx.Err() == nil {
+		select {
+		case event := <-a.events:
+			event(a.clock.Now())
+		case <-wake.C:
+		case <-ctx.Done():
+		}
+		now := a.clock.Now()
+		a.step(ctx, now)
+		wake.Reset(min(a.device.Due(), now.Add(longestSleep)).Sub(now))
+	}
+	if a.device.Activated() {
+		a.write(a.clock.Now())
+	}
+	close(a.writes)
+	close(a.lines)
+	a.courier.drop()
+	a.courier.running.Wait()
+	workers.Wait()
+}
+
+// post reports whether the device's goroutine has taken the event.
+func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
+	select {
+	case a.events <- event:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// step does what the device asks for after any event: the equipment first.
+func (a *agent) step(ctx context.Context, now unit.Instant) {
+	if late := now.Sub(a.readings[0]) > promised-a.actuation; late != a.sensorLate {
+		a.sensorLate = late
+		a.weigh(now)
+	}
+	send, door := a.device.Tick(now, &a.request)
+	var wanted command
+	if w := a.device.Setpoint(); w > 0 {
+		wanted = command{hold: true, draw: a.device.Baseline() - w}
+	}
+	if wanted != a.wanted || a.repeat {
+		a.wanted, a.repeat = wanted, false
+		replace(a.commands, wanted)
+	}
+	if send == device.SendNew {
+		a.courier.open(ctx, a.credential.ID, a.device.Keys(), &a.request)
+	}
+	if send != device.SendNothing {
+		a.courier.send(door, send == device.SendNew && a.onlyRenews())
+	}
+	a.persist(now)
+	a.logChange(now)
+}
+
+// onlyRenews reports whether the open request has no news that a second's delay would spoil.
+func (a *agent) onlyRenews() bool {
+	q := &a.request
+	return !q.AckOnly && !a.device.Rearming() && q.Left > 0 && q.Offer >= q.Curve.Watts
+}
+
+func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
+	if a.sensorFault = err; err == nil {
+		copy(a.readings[:], a.readings[1:])
+		a.readings[filterReadings-1] = now
+		a.device.Sample(now, f)
+	}
+}
+
+func (a *agent) observe(now unit.Instant, o observation) {
+	if o.silence == nil {
+		a.answered = now
+	} else {
+		// The limits go by the last state known, but only what is read counts as delivered.
+		o.State, o.refusal = a.seen.State, a.seen.refusal
+		o.Draw = a.device.Baseline()
+	}
+	a.seen = o
+	a.weigh(now)
+	a.repeat = true
+}
+
+// weigh tells the device what the equipment is doing, and what may be asked of it.
+func (a *agent) weigh(now unit.Instant) {
+	o := outlook{kind: a.credential.Kind, rating: a.credential.Rating, baseline: a.device.Baseline(), wall: a.clock.Wall()}
+	o.lease, o.sustain = a.device.Terms()
+	var e device.Equipment
+	e, a.limited = a.limits.room(a.seen.State, o)
+	if a.seen.silence != nil || a.sensorLate {
+		e.Lasting = device.OffLimits
+	}
+	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceLimit {
+		e.Least = device.OffLimits
+	}
+	a.device.Observe(now, e)
+}
+
+func (a *agent) receive(now unit.Instant, d delivery) {
+	if a.device.Receive(now, d.door, &d.Reply) {
+		a.courier.answered(d)
+		a.heard = a.clock.Wall()
+	}
+}
+
+func (a *agent) persist(now unit.Instant) {
+	switch {
+	case !a.device.Activated():
+		a.crossed = 0
+	case a.crossed == 0:
+		a.crossed, a.checkpoint = now, now.Add(firstCheckpoint)
+	}
+	_, mark, changed := a.device.Unsynced()
+	if changed {
+		a.mark = mark
+	}
+	if changed || a.crossed != 0 && now >= a.checkpoint {
+		a.checkpoint = now.Add(min(max(now.Sub(a.crossed), firstCheckpoint), lastCheckpoint))
+		a.write(now)
+	}
+}
+
+func (a *agent) write(now unit.Instant) {
+	state := a.device.Checkpoint(now)
+	replace(a.writes, write{state.Append(nil), a.mark})
+}
+
+// keepWriting writes the newest state, again and again if the disk fails.
+func (a *agent) keepWriting(ctx context.Context) {
+	var again <-chan time.Time
+	for w := (write{}); ; {
+		select {
+		case next, open := <-a.writes:
+			if w = next; !open {
+				return
+			}
+		case <-again:
+		}
+		mark, err := w.mark, a.save(w.state)
+		if again = nil; err != nil {
+			again = time.After(rewriteAfter)
+		}
+		a.post(ctx, func(now unit.Instant) {
+			if a.diskFault = err; err == nil {
+				a.device.Synced(now, mark)
+			}
+		})
+	}
+}

@@ -1,0 +1,180 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/driver"
+	"prearm/internal/driver/lines"
+	"prearm/internal/driver/modbus"
+	"prearm/internal/driver/ocpp"
+	"prearm/internal/driver/shelly"
+	"prearm/internal/driver/sunspec"
+	"prearm/internal/unit"
+)
+
+// A Sensor gives the grid's frequency.
+type Sensor interface {
+	// Frequency waits for the next reading.
+	Frequency(context.Context) (unit.Millihertz, error)
+	io.Closer
+}
+
+// Equipment is a battery or a load.
+type Equipment interface {
+	Read(context.Context) (driver.State, error)
+	// Hold asks for a draw, which the equipment itself gives up after revert.
+	Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error
+	Release(context.Context) error
+	io.Closer
+}
+
+// Config is an agent's YAML file. Its paths are relative to that file.
+type Config struct {
+	// Credential is a device's, from prearm device enroll. A reference meter
+	// has a Profile instead, with a token that may post its trace.
+	Credential string `yaml:"credential"`
+	Profile    string `yaml:"profile"`
+	// State is a folder that the agent may write.
+	State string `yaml:"state"`
+
+	Hardware `yaml:",inline"`
+	Owner    Limits     `yaml:"owner"`
+	Page     PageConfig `yaml:"page"`
+}
+
+// Hardware is all that a probe vouches for.
+type Hardware struct {
+	// Exactly one of these is set.
+	Battery *modbus.Address `yaml:"battery"`
+	Heater  *shelly.Config  `yaml:"water_heater"`
+	Charger *ocpp.Config    `yaml:"ev_charger"`
+
+	// With neither of these, a battery's inverter is the sensor.
+	Frequency struct {
+		Modbus *modbus.MeterConfig `yaml:"modbus"`
+		Lines  *lines.Config       `yaml:"lines"`
+	} `yaml:"frequency"`
+}
+
+// LoadConfig reads an agent's file.
+func LoadConfig(path string) (Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("%w; docs/agent.md shows the agent's file", err)
+	}
+	c, err := parseConfig(text)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	paths := []*string{&c.Credential, &c.Profile, &c.State}
+	if c.Frequency.Lines != nil {
+		paths = append(paths, &c.Frequency.Lines.Path)
+	}
+	for _, p := range paths {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	return c, nil
+}
+
+func parseConfig(text []byte) (Config, error) {
+	var c Config
+	if err := yaml.UnmarshalWithOptions(text, &c, yaml.Strict()); err != nil {
+		return c, err
+	}
+	switch {
+	case c.State == "":
+		return c, errors.New("no state: name a folder that survives a reboot")
+	case c.Frequency.Modbus != nil && c.Frequency.Lines != nil:
+		return c, errors.New("frequency has both modbus and lines: keep one")
+	case c.Frequency.Modbus == nil && c.Frequency.Lines == nil && c.Battery == nil:
+		return c, errors.New("no frequency: give modbus or lines, since only an inverter has a sensor of its own")
+	case c.Owner.MinCelsius != nil && (c.Heater == nil || c.Heater.Thermometer == nil):
+		return c, errors.New("owner.min_celsius needs water_heater.thermometer, or it could not be kept")
+	case c.Owner.ReservePercent != 0 && c.Battery == nil, c.Owner.Departure != "" && c.Charger == nil:
+		return c, errors.New("owner has a limit for other equipment: reserve_percent is a battery's, and departure an ev_charger's")
+	}
+	return c, errors.Join(c.Owner.check(), c.Page.check())
+}
+
+func (h Hardware) kind() (checkin.Kind, error) {
+	switch battery, heater, charger := h.Battery != nil, h.Heater != nil, h.Charger != nil; {
+	case battery && !heater && !charger:
+		return checkin.Battery, nil
+	case heater && !battery && !charger:
+		return checkin.WaterHeater, nil
+	case charger && !battery && !heater:
+		return checkin.EVCharger, nil
+	}
+	return 0, errors.New("give exactly one of battery, water_heater and ev_charger; run an agent for each")
+}
+
+func (c Config) loadCredential() (api.Credential, error) {
+	var credential api.Credential
+	kind, err := c.kind()
+	if err != nil {
+		return credential, err
+	}
+	text, err := os.ReadFile(c.Credential)
+	if err != nil {
+		return credential, fmt.Errorf("credential: %w; prearm device enroll makes one", err)
+	}
+	switch err := json.Unmarshal(text, &credential); {
+	case err != nil:
+		return credential, fmt.Errorf("%s is not one device's credential: %w", c.Credential, err)
+	case credential.ID == 0 || credential.Rating <= 0 || len(credential.Doors) == 0:
+		return credential, fmt.Errorf("%s lacks an id, a rating or doors: use the file from prearm device enroll", c.Credential)
+	case credential.Kind != kind:
+		return credential, fmt.Errorf("%s is for a %v, and this agent has a %v: enrol it as one", c.Credential, credential.Kind, kind)
+	}
+	return credential, nil
+}
+
+// OpenSensor returns the sensor alone, for a reference meter.
+func (h Hardware) OpenSensor() (s Sensor, err error) {
+	switch {
+	case h.Frequency.Modbus != nil:
+		s, err = modbus.NewMeter(*h.Frequency.Modbus)
+	case h.Frequency.Lines != nil:
+		s, err = lines.New(*h.Frequency.Lines)
+	default:
+		s, err = sunspec.New(*h.Battery)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("frequency: %w", err)
+	}
+	return s, nil
+}
+
+func (h Hardware) open(kind checkin.Kind) (s Sensor, e Equipment, err error) {
+	switch kind {
+	case checkin.Battery:
+		e, err = sunspec.New(*h.Battery)
+	case checkin.WaterHeater:
+		e, err = shelly.New(*h.Heater)
+	case checkin.EVCharger:
+		e, err = ocpp.Listen(*h.Charger)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%v: %w", kind, err)
+	}
+	if own, ok := e.(Sensor); ok && h.Frequency.Modbus == nil && h.Frequency.Lines == nil {
+		return own, e, nil
+	}
+	if s, err = h.OpenSensor(); err != nil {
+		return nil, nil, errors.Join(err, e.Close())
+	}
+	return s, e, nil
+}

@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/flash"
+)
+
+// A folder is the agent's state on disk. The opt-out and the probe's result
+// have files of their own, which a card that has turned read-only still shows.
+type folder string
+
+const (
+	optOutFile = "opted-out"
+	probeFile  = "probe.json"
+)
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+// openState locks and reads the device's state.
+func (f folder) openState(id checkin.DeviceID, wall time.Time) (*flash.Ring, device.State, error) {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return nil, device.State{}, err
+	}
+	ring, value, err := flash.Open(f.path(id.String() + ".state"))
+	if errors.Is(err, flash.ErrInUse) {
+		return nil, device.State{}, fmt.Errorf("%w: stop the agent that is running", err)
+	} else if err != nil {
+		return nil, device.State{}, err
+	}
+	if value == nil {
+		return ring, blankState(wall), nil
+	}
+	var state device.State
+	if err := state.Decode(value); err != nil {
+		return nil, device.State{}, errors.Join(fmt.Errorf("the state in %s is from a later version of prearm: %w", f, err), ring.Close())
+	}
+	return ring, state, nil
+}
+
+// blankState starts its counts at the minutes since 2025. The cluster drops
+// numbers that it has seen, so a new card counting from 1 would be shut out.
+func blankState(wall time.Time) device.State {
+	minutes := max(wall.Sub(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)), 0) / time.Minute
+	return device.State{Boot: uint32(minutes), Filed: checkin.ReportNumber(minutes)}
+}
+
+// optedOut errs on the owner's side if the disk cannot say.
+func (f folder) optedOut() bool {
+	_, err := os.Stat(f.path(optOutFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// setOptedOut makes or removes an empty file, which needs no free block.
+func (f folder) setOptedOut(out bool) error {
+	if out {
+		return f.write(optOutFile, nil)
+	}
+	if err := os.Remove(f.path(optOutFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.sync()
+}
+
+func (f folder) write(name string, content []byte) error {
+	draft, err := os.Create(f.path(name + ".new"))
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(content)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), f.path(name)); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+func (f folder) sync() error {
+	dir, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

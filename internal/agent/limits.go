@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/driver"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+const (
+	// overrun is the longest that equipment could stay held after the reading
+	// which should have ended it: the agent dies, and the revert timer runs out.
+	overrun = revertAfter + 2*idlePoll
+
+	// coolingMargin is what we allow a tank to lose during a lease and a response.
+	coolingMargin = 5.0 // °C
+)
+
+// Limits are the owner's, and beat any plan (promise 7).
+type Limits struct {
+	// ReservePercent of a battery's capacity is never used.
+	ReservePercent int `yaml:"reserve_percent" json:"reserve_percent,omitempty"`
+	// MinCelsius is the temperature at which a water heater is handed back.
+	MinCelsius *float64 `yaml:"min_celsius" json:"min_celsius,omitempty"`
+	// A car must have taken NeedKWh by Departure, a local time such as "07:30".
+	Departure string  `yaml:"departure" json:"departure,omitempty"`
+	NeedKWh   float64 `yaml:"need_kwh" json:"need_kwh,omitempty"`
+}
+
+const departureLayout = "15:04"
+
+func (l Limits) check() error {
+	_, err := time.Parse(departureLayout, l.Departure)
+	switch {
+	case l.ReservePercent < 0 || l.ReservePercent > 100:
+		return fmt.Errorf("owner.reserve_percent %d: use 0 to 100", l.ReservePercent)
+	case l.Departure != "" && err != nil:
+		return fmt.Errorf("owner.departure %q: use a time of day, such as \"07:30\"", l.Departure)
+	case (l.Departure != "") != (l.NeedKWh > 0):
+		return errors.New("owner.departure and owner.need_kwh go together: give both or neither")
+	}
+	return nil
+}
+
+// An outlook is what the limits are weighed against, beside the equipment's state.
+type outlook struct {
+	kind           checkin.Kind
+	rating         unit.Watts
+	baseline       unit.Watts
+	lease, sustain time.Duration
+	wall           time.Time
+}
+
+// room returns how far the equipment may be moved and, if it has nothing to offer, why.
+func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string) {
+	e = device.Equipment{Draw: s.Draw, Least: device.OffLimits, Lasting: device.OffLimits}
+	var now, lasting bool
+	switch o.kind {
+	case checkin.Battery:
+		usable := s.Stored - s.Capacity*unit.Joules(l.ReservePercent)/100 - energy(o.rating, overrun)
+		if usable <= 0 {
+			return e, "the battery is at its reserve"
+		}
+		atLeaseEnd := max(usable-energy(max(-o.baseline, 0), o.lease), 0)
+		e.Least, e.Lasting = -o.rating, -min(o.rating, unit.Watts(float64(atLeaseEnd)/max(o.sustain, time.Second).Seconds()))
+		return e, ""
+	case checkin.WaterHeater:
+		above := func(margin float64) bool {
+			return l.MinCelsius == nil || s.Celsius != nil && *s.Celsius > *l.MinCelsius+margin
+		}
+		now, lasting, why = above(0), above(coolingMargin), "the water is not well above its minimum temperature"
+	case checkin.EVCharger:
+		spare := func(pause time.Duration) bool {
+			need := unit.Joules(l.NeedKWh*1000)*driver.WattHour - s.Charged
+			return need <= 0 || energy(o.baseline, l.untilDeparture(o.wall)-pause) >= need
+		}
+		now, lasting, why = spare(overrun), spare(o.sustain+plan.RestoreWindow+overrun), "the car needs its time to charge before it leaves"
+	}
+	if now {
+		e.Least = 0
+	}
+	if lasting {
+		e.Lasting, why = 0, ""
+	}
+	if o.baseline <= 0 {
+		why = "the load is not drawing power"
+	}
+	return e, why
+}
+
+func (l Limits) untilDeparture(now time.Time) time.Duration {
+	at, _ := time.Parse(departureLayout, l.Departure) // checked when it was loaded
+	next := time.Date(now.Year(), now.Month(), now.Day(), at.Hour(), at.Minute(), 0, 0, now.Location())
+	if next.Before(now) {
+		next = next.AddDate(0, 0, 1)
+	}
+	return next.Sub(now)
+}
+
+func energy(w unit.Watts, d time.Duration) unit.Joules { return unit.Joules(float64(w) * d.Seconds()) }

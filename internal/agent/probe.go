@@ -1,0 +1,189 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/internal/api"
+	"prearm/internal/driver"
+	"prearm/internal/unit"
+)
+
+const (
+	// coarsest is the gap between two levels of a plan.
+	coarsest unit.Millihertz = 10
+
+	// The sensor is watched for at least leastWatch, and up to longestWatch if
+	// it has not yet changed enoughChanges times.
+	leastWatch    = 4 * time.Second
+	longestWatch  = time.Minute
+	enoughChanges = 10
+)
+
+// Findings are what a probe measured, and its verdict.
+type Findings struct {
+	// Hardware is a hash of the settings that were tried.
+	Hardware string `json:"hardware"`
+
+	// Rate is readings a second. Refresh is the time between two new values, which
+	// is longer if the sensor repeats itself. Resolution is its smallest step.
+	Rate       float64         `json:"readings_per_s"`
+	Refresh    api.Seconds     `json:"refresh_s"`
+	Resolution unit.Millihertz `json:"resolution_mhz"`
+
+	// Asked is the response that was tried, and Delivered the most that was read back.
+	Asked     unit.Watts  `json:"asked_w"`
+	Delivered unit.Watts  `json:"delivered_w"`
+	ToFull    api.Seconds `json:"to_full_s"`
+	// SlowestRead is how long a command may have to wait its turn.
+	SlowestRead api.Seconds `json:"slowest_read_s"`
+	// Reverted is when the equipment let go by itself, from the last command.
+	Reverted api.Seconds `json:"reverted_s"`
+
+	// Refusals are the reasons why the equipment cannot keep the promise.
+	Refusals []string `json:"refusals"`
+}
+
+func (f *Findings) actuation() time.Duration { return (f.SlowestRead + f.ToFull).Duration() }
+
+// Response returns the longest time from a crossing to full power.
+func (f *Findings) Response() time.Duration {
+	return filterReadings*f.Refresh.Duration() + f.actuation()
+}
+
+func (f *Findings) refuse(format string, args ...any) {
+	f.Refusals = append(f.Refusals, fmt.Sprintf(format, args...))
+}
+
+// Probe tries the sensor, and holds the equipment at full response for some
+// 5 s. The findings are kept for Run. An error says that nothing was found out.
+func Probe(ctx context.Context, c Config) (Findings, error) {
+	credential, err := c.loadCredential()
+	if err != nil {
+		return Findings{}, err
+	}
+	dir := folder(c.State)
+	lock, _, err := dir.openState(credential.ID, time.Now())
+	if err != nil {
+		return Findings{}, err
+	}
+	defer lock.Close()
+	if dir.optedOut() {
+		return Findings{}, fmt.Errorf("the owner has opted out, and a probe moves the equipment: ask them to opt in, or to remove %s", dir.path(optOutFile))
+	}
+	sensor, equipment, err := c.open(credential.Kind)
+	if err != nil {
+		return Findings{}, err
+	}
+	f, err := probe(ctx, sensor, equipment, credential.Applicant, c.Owner)
+	if err := errors.Join(err, sensor.Close(), equipment.Close()); err != nil {
+		return Findings{}, err
+	}
+	f.Hardware = c.fingerprint(credential.Rating)
+	text, err := json.MarshalIndent(f, "", "  ")
+	return f, errors.Join(err, dir.write(probeFile, text))
+}
+
+func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api.Applicant, limits Limits) (Findings, error) {
+	// Both at once, as in service, since they may share a bus.
+	f := Findings{Refusals: []string{}}
+	var readings []reading
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() (err error) {
+		readings, err = watch(ctx, sensor)
+		return err
+	})
+	both.Go(func() error { return (&trial{equipment: equipment, Findings: &f}).run(ctx, enrolled, limits) })
+	if err := both.Wait(); err != nil {
+		return f, err
+	}
+	f.judgeSensor(readings)
+	if len(f.Refusals) == 0 && f.Response() > promised {
+		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment; the limit is %v",
+			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), promised)
+	}
+	return f, nil
+}
+
+func (h Hardware) fingerprint(rating unit.Watts) string {
+	text, _ := json.Marshal([]any{h, rating}) // a value that JSON cannot hold never passes a probe
+	return fmt.Sprintf("%.8x", sha256.Sum256(text))
+}
+
+func (f folder) passedProbe(hardware string) (*Findings, error) {
+	var found Findings
+	text, err := os.ReadFile(f.path(probeFile))
+	switch {
+	case err != nil || json.Unmarshal(text, &found) != nil:
+		return nil, fmt.Errorf("%s has no probe of this equipment: run prearm agent probe first", f)
+	case found.Hardware != hardware:
+		return nil, errors.New("the sensor, the equipment or its rating has changed since the probe: run prearm agent probe again")
+	case len(found.Refusals) > 0:
+		return nil, fmt.Errorf("the probe refused this equipment: %s", strings.Join(found.Refusals, "; "))
+	}
+	return &found, nil
+}
+
+type reading struct {
+	at time.Time
+	f  unit.Millihertz
+}
+
+func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
+	ctx, stop := context.WithTimeout(ctx, longestWatch)
+	defer stop()
+	var readings []reading
+	var failure error
+	start, changes := time.Now(), 0
+	driver.Watch(ctx, sensor.Frequency, func(f unit.Millihertz, err error) {
+		if failure = err; err == nil {
+			if n := len(readings); n > 0 && readings[n-1].f != f {
+				changes++
+			}
+			readings = append(readings, reading{time.Now(), f})
+		}
+		if time.Since(start) >= leastWatch && (changes >= enoughChanges || len(readings) == 0) {
+			stop()
+		}
+	})
+	if len(readings) < 2 {
+		return nil, errors.Join(errors.New("the sensor gives no readings"), failure)
+	}
+	return readings, nil
+}
+
+// judgeSensor goes by the changes in the readings, since a meter that is asked
+// twenty times a second may measure once. It takes the second shortest gap
+// between changes: a quiet grid makes long ones, and one late reading a short one.
+func (f *Findings) judgeSensor(readings []reading) {
+	period := readings[len(readings)-1].at.Sub(readings[0].at) / time.Duration(len(readings)-1)
+	f.Rate = float64(time.Second) / float64(max(period, 1))
+	shortest, second := longestWatch, longestWatch
+	var changed time.Time
+	for i, r := range readings[1:] {
+		step := max(r.f-readings[i].f, readings[i].f-r.f)
+		if step == 0 {
+			continue
+		}
+		if f.Resolution == 0 || step < f.Resolution {
+			f.Resolution = step
+		}
+		gap := r.at.Sub(changed)
+		shortest, second, changed = min(shortest, gap), min(second, max(shortest, gap)), r.at
+	}
+	f.Refresh = api.InSeconds(max(second, period).Round(time.Millisecond))
+	switch {
+	case f.Resolution > coarsest:
+		f.refuse("too coarse: the sensor moves in steps of %d mHz, and plans are %d mHz apart", f.Resolution, coarsest)
+	case second == longestWatch:
+		f.refuse("too coarse, or stuck: the sensor hardly moved from %v in %v", readings[0].f, longestWatch)
+	}
+}

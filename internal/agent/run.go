@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"prearm/internal/clock"
+	"prearm/internal/flash"
+)
+
+// Run runs a device until ctx ends. Only a mistake in its files stops it from
+// starting; a missing network, sensor or disk does not.
+func Run(ctx context.Context, c Config, log *slog.Logger) error {
+	credential, err := c.loadCredential()
+	if err != nil {
+		return err
+	}
+	dir := folder(c.State)
+	probed, err := dir.passedProbe(c.fingerprint(credential.Rating))
+	if err != nil {
+		return err
+	}
+	w := world{clock: clock.System{}, log: log, udp: overUDP(credential.Doors), https: overHTTPS(credential.HTTPS), saveOptOut: dir.setOptedOut}
+	ring, state, err := dir.openState(credential.ID, w.clock.Wall())
+	switch {
+	case errors.Is(err, flash.ErrInUse):
+		return err
+	case err != nil:
+		// A device that is never synced says nothing, and keeps to its fallback.
+		fault := fmt.Errorf("%w; mend that and restart the agent", err)
+		w.save = func([]byte) error { return fault }
+	default:
+		defer ring.Close()
+		w.save = ring.Save
+	}
+
+	listener, err := net.Listen("tcp", cmp.Or(c.Page.Listen, defaultListen))
+	if err != nil {
+		return fmt.Errorf("page: %w; stop what uses that port, or set page.listen", err)
+	}
+	defer listener.Close()
+	if w.sensor, w.equipment, err = c.open(credential.Kind); err != nil {
+		return err
+	}
+	a := newAgent(w, setup{credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(), actuation: probed.actuation()})
+	server := &http.Server{Handler: newPage(a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	go server.Serve(listener) //nolint:errcheck // it returns only on Close
+	log.Info("started", "device", credential.Name, "page", "http://"+listener.Addr().String())
+	a.run(ctx)
+	return errors.Join(server.Close(), w.sensor.Close(), w.equipment.Close())
+}

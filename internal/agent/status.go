@@ -1,0 +1,138 @@
+package agent
+
+import (
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// A Mode is what a device is doing, in a word.
+type Mode string
+
+// The modes.
+const (
+	Responding Mode = "responding" // the equipment is being held
+	Armed      Mode = "armed"      // it holds a plan with a share
+	Standby    Mode = "standby"    // it holds a plan with none
+	Fallback   Mode = "fallback"   // it holds no valid plan
+	OptedOut   Mode = "opted_out"
+)
+
+// Status is what the owner is shown.
+type Status struct {
+	Name string           `json:"name"`
+	ID   checkin.DeviceID `json:"id"`
+	Kind checkin.Kind     `json:"kind"`
+
+	Mode Mode `json:"mode"`
+	// Share is the most that may be asked for in this mode, and Until the latest
+	// that the mode lasts unless it is renewed.
+	Share unit.Watts `json:"share_w"`
+	Until time.Time  `json:"until,omitzero"`
+	// Threshold is where a response would begin.
+	Threshold float64      `json:"threshold_hz,omitempty"`
+	Version   plan.Version `json:"plan_version"`
+
+	Offer      unit.Watts `json:"offer_w"`
+	Draw       unit.Watts `json:"draw_w"`
+	Delivering unit.Watts `json:"delivering_w"`
+	Hz         float64    `json:"hz,omitempty"`
+	Limits     Limits     `json:"limits"`
+	// Notes say what is wrong, or why nothing is offered.
+	Notes []string `json:"notes"`
+
+	Heard   time.Time `json:"cluster_heard,omitzero"`
+	HTTPS   bool      `json:"over_https"`
+	Unsaved int       `json:"reports_unsaved"`
+	Dropped uint64    `json:"reports_dropped"`
+}
+
+func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.Instant) {
+	held, expires := a.device.Plan()
+	_, followed, _ := a.device.Response()
+	switch {
+	case a.optedOut:
+		return OptedOut, plan.Curve{}, 0
+	case a.device.Setpoint() > 0:
+		return Responding, followed, a.device.HandBack()
+	case now >= expires:
+		return Fallback, a.credential.Fallback.Plan(), 0
+	case held.Curve.Watts == 0:
+		return Standby, plan.Curve{}, expires
+	default:
+		return Armed, held.Curve, expires
+	}
+}
+
+func (a *agent) status(now unit.Instant) Status {
+	mode, curve, ends := a.mode(now)
+	held, _ := a.device.Plan()
+	s := Status{
+		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind,
+		Mode: mode, Share: curve.Watts, Version: held.Version,
+		Offer: a.device.Offer(now), Draw: a.seen.Draw, Limits: a.limits, Notes: a.notes(),
+		Heard: a.heard, HTTPS: a.courier.blocked,
+	}
+	s.Unsaved, s.Dropped = a.device.Backlog()
+	if ends != 0 {
+		s.Until = a.clock.Wall().Add(ends.Sub(now))
+	}
+	if curve.Watts > 0 {
+		s.Threshold = curve.Threshold().Hz()
+	}
+	if mode == Responding {
+		s.Delivering = max(a.device.Baseline()-a.seen.Draw, 0)
+	}
+	if !a.sensorLate {
+		s.Hz = a.device.Frequency().Hz()
+	}
+	return s
+}
+
+func (a *agent) notes() []string {
+	notes := []string{}
+	note := func(about string, err error) {
+		if err != nil {
+			notes = append(notes, about+err.Error())
+		}
+	}
+	if a.sensorLate {
+		note("", errSlowSensor)
+		note("sensor: ", a.sensorFault)
+	}
+	note("equipment: ", a.seen.silence)
+	note("", a.seen.refusal)
+	note("disk, without which no plan can be taken: ", a.diskFault)
+	if a.limited != "" && a.seen.silence == nil {
+		notes = append(notes, a.limited)
+	}
+	return notes
+}
+
+// A summary holds what is worth a line of log when it changes. Renewals are
+// not: a log on the same card would wear it more than the state does.
+type summary struct {
+	mode                         Mode
+	late, silent, unsynced, http bool
+	refusal                      error
+}
+
+func (a *agent) logChange(now unit.Instant) {
+	mode, curve, _ := a.mode(now)
+	s := summary{mode, a.sensorLate, a.seen.silence != nil, a.diskFault != nil, a.courier.blocked, a.seen.refusal}
+	if s != a.logged {
+		a.logged = s
+		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}
+		if a.unlogged > 0 {
+			facts = append(facts, "lines_lost", a.unlogged)
+		}
+		select {
+		case a.lines <- func() { a.log.Info(string(mode), facts...) }:
+			a.unlogged = 0
+		default:
+			a.unlogged++
+		}
+	}
+}

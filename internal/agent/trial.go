@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/device"
+	"prearm/internal/driver"
+	"prearm/internal/unit"
+)
+
+const (
+	// The trial holds for trialRevert, renews after trialRenewal, and then
+	// falls silent. A timer that the renewal restarted runs out at their sum.
+	trialRevert  = 3 * time.Second
+	trialRenewal = 2 * time.Second
+	// trialGrace allows for a car that is slow to resume.
+	trialGrace = 20 * time.Second
+	// dialWait allows for a charger's reconnection timer.
+	dialWait = time.Minute
+)
+
+// A trial is one response, made on purpose.
+type trial struct {
+	*Findings
+	equipment Equipment
+	baseline  unit.Watts
+	start     time.Time
+}
+
+func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) (err error) {
+	state, err := t.firstState(ctx)
+	if err != nil {
+		return err
+	}
+	room, why := limits.room(state, outlook{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
+	t.baseline, t.Asked = state.Draw, min(state.Draw-room.Least, enrolled.Rating)
+	switch {
+	case state.Held:
+		return fmt.Errorf("%w: stop it, and probe again", errForeign)
+	case room.Least == device.OffLimits:
+		return fmt.Errorf("%s: probe again later", why)
+	case t.Asked < enrolled.Rating/4:
+		return fmt.Errorf("the equipment draws %d W, which leaves too little to measure: probe again while it is charging or heating", state.Draw)
+	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		defer cancel()
+		err = errors.Join(err, t.equipment.Release(ctx))
+	}()
+	if err := t.rise(ctx); err != nil || len(t.Refusals) > 0 {
+		return err
+	}
+	return t.abandon(ctx)
+}
+
+func (t *trial) firstState(ctx context.Context) (driver.State, error) {
+	for start := time.Now(); ; {
+		state, err := t.read(ctx)
+		if err == nil || ctx.Err() != nil || time.Since(start) > dialWait {
+			t.SlowestRead = 0 // that one had to connect
+			return state, err
+		}
+	}
+}
+
+// rise measures the time to full power.
+func (t *trial) rise(ctx context.Context) error {
+	t.start = time.Now()
+	if err := t.hold(ctx); err != nil {
+		return err
+	}
+	var state driver.State
+	for time.Since(t.start) < trialRenewal {
+		var err error
+		if state, err = t.read(ctx); err != nil {
+			return err
+		}
+		t.Delivered = max(t.Delivered, t.baseline-state.Draw)
+		if t.ToFull == 0 && t.Delivered >= t.Asked.Percent(90) {
+			t.ToFull = api.InSeconds(time.Since(t.start).Round(time.Millisecond))
+		}
+	}
+	switch {
+	case t.ToFull == 0:
+		t.refuse("too slow or too weak: %v after the command it gave %d W of %d W", trialRenewal, t.Delivered, t.Asked)
+	case state.RevertIn == 0:
+		t.refuse("no revert timer is shown, so a dead agent might never hand the equipment back")
+	}
+	return nil
+}
+
+// abandon renews the hold once, and then does what a dead agent would.
+func (t *trial) abandon(ctx context.Context) error {
+	renewed := time.Now()
+	if err := t.hold(ctx); err != nil {
+		return err
+	}
+	for time.Since(renewed) < trialRevert+trialGrace {
+		state, err := t.read(ctx)
+		if err != nil {
+			return err
+		}
+		if after := time.Since(renewed); t.baseline-state.Draw < t.Asked/2 {
+			if t.Reverted = api.InSeconds(after.Round(time.Millisecond)); after < trialRevert-trialRenewal/2 {
+				t.refuse("a new command does not restart the revert timer, so a response would be cut short")
+			}
+			return nil
+		}
+	}
+	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back", trialRevert, trialRevert+trialGrace)
+	return nil
+}
+
+func (t *trial) hold(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, trialRenewal)
+	defer cancel()
+	return t.equipment.Hold(ctx, t.baseline-t.Asked, trialRevert)
+}
+
+func (t *trial) read(ctx context.Context) (driver.State, error) {
+	time.Sleep(closePoll)
+	if err := ctx.Err(); err != nil {
+		return driver.State{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, trialRenewal)
+	defer cancel()
+	start := time.Now()
+	state, err := t.equipment.Read(ctx)
+	t.SlowestRead = max(t.SlowestRead, api.InSeconds(time.Since(start).Round(time.Millisecond)))
+	return state, err
+}

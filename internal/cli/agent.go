@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/agent"
+	"prearm/internal/client"
+	"prearm/internal/reference"
+)
+
+func agentCommand() *cobra.Command {
+	var asReference bool
+	cmd := &cobra.Command{
+		Use:   "agent FILE",
+		Short: "Run one device in a home, against real equipment",
+		Long: "Run one device in a home, against real equipment. FILE is the YAML file of docs/agent.md.\n" +
+			"The equipment must first have passed prearm agent probe.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			config, err := agent.LoadConfig(args[0])
+			if err != nil {
+				return err
+			}
+			// The work is tiny, and idle processors spin at every reading.
+			runtime.GOMAXPROCS(1)
+			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			if asReference {
+				return runReferenceMeter(cmd.Context(), config, log)
+			}
+			return agent.Run(cmd.Context(), config, log)
+		},
+	}
+	cmd.Flags().BoolVar(&asReference, "reference", false, "be the reference meter, whose trace defines events")
+	cmd.AddCommand(probeCommand())
+	return cmd
+}
+
+func runReferenceMeter(ctx context.Context, config agent.Config, log *slog.Logger) error {
+	if config.Profile == "" {
+		return errors.New("no profile in the agent's file: a reference meter needs one, with a token that may post its trace")
+	}
+	profile, err := client.LoadProfile(config.Profile)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(profile)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	sensor, err := config.OpenSensor()
+	if err != nil {
+		return err
+	}
+	meter := reference.Meter{Read: sensor.Frequency, Post: cluster.PostMeter, State: config.State, Log: log}
+	return errors.Join(meter.Run(ctx), sensor.Close())
+}
+
+func probeCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "probe FILE",
+		Short: "Try the equipment, and accept or refuse it",
+		Long: "Measure the sensor, hold the equipment at full response for about 5 s, and check that its own timer lets go.\n" +
+			"A heater or charger must be drawing power. Exit status: 0 accepted, 1 refused, 2 could not tell.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			config, err := agent.LoadConfig(args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "probing: about 5 s, or up to a minute if the equipment is away or the sensor hardly moves")
+			found, err := agent.Probe(cmd.Context(), config)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(found)
+			} else {
+				err = printFindings(cmd.OutOrStdout(), found)
+			}
+			if err == nil && len(found.Refusals) > 0 {
+				return broken(errors.New("refused for this product: " + strings.Join(found.Refusals, "; ")))
+			}
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the findings as JSON")
+	return cmd
+}
+
+func printFindings(out io.Writer, f agent.Findings) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "sensor\t%.0f readings a second, a new value every %v, steps of %d mHz\n", f.Rate, f.Refresh.Duration(), f.Resolution)
+	if f.ToFull > 0 {
+		fmt.Fprintf(w, "equipment\t%d W of %d W, after %v\n", f.Delivered, f.Asked, f.ToFull.Duration())
+	}
+	if f.Reverted > 0 {
+		fmt.Fprintf(w, "revert timer\tlet go by itself after %v\n", f.Reverted.Duration())
+	}
+	if len(f.Refusals) == 0 {
+		fmt.Fprintf(w, "accepted\tfull power within %v of a crossing\n", f.Response())
+	}
+	return w.Flush()
+}
