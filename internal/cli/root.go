@@ -43,6 +43,7 @@ func rootCommand() *cobra.Command {
 	})
 
 	// Running a cluster.
+	root.AddCommand(initCommand(), nodeCommand())
 
 	// Running the reserve.
 

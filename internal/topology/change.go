@@ -81,6 +81,7 @@ func (t Topology) Take(steps ...Step) (Topology, error) {
 			return t, fmt.Errorf("seat %d of %v cannot go from node %d to node %d", s.Seat, s.Group, s.From, s.To)
 		}
 		next = next.withHolder(s.Group, s.Seat, s.To)
+		next.Taken++
 	}
 	return next, nil
 }

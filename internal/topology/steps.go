@@ -47,6 +47,15 @@ func (t Topology) Steps(survey Survey) []Step {
 	return steps
 }
 
+// AtRest reports whether every seat is where it should be.
+func (t Topology) AtRest() bool {
+	perfect := make(Survey)
+	for _, n := range t.Members() {
+		perfect[n.ID] = t.Held(n.ID)
+	}
+	return len(t.Steps(perfect)) == 0
+}
+
 type mover struct {
 	survey Survey
 	active []NodeID

@@ -80,6 +80,9 @@ type Topology struct {
 	Nodes   []Node   `json:"nodes"` // node n is at n-1; the removed stay
 	Regions []Region `json:"regions"`
 	Groups  []Seats  `json:"groups"` // group g is at g
+	// Taken counts the steps so far. So no topology comes round again, and a
+	// step worked out from an old one can be told.
+	Taken int `json:"taken"`
 }
 
 // New lays out a cluster. It ignores the regions' Shards, and numbers its own.

@@ -91,8 +91,8 @@ func TestANewClusterIsEvenAndStill(t *testing.T) {
 		for shards := 1; shards <= 60; shards++ {
 			top := cluster(nodes, shards)
 			checkEven(t, top)
-			if steps := top.Steps(healthy(top)); len(steps) > 0 {
-				t.Fatalf("%d nodes and %d shards would move at once: %v", nodes, shards, steps)
+			if !top.AtRest() {
+				t.Fatalf("%d nodes and %d shards would move at once", nodes, shards)
 			}
 		}
 	}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/node"
+	"prearm/internal/topology"
+)
+
+const exampleCluster = `name: home
+nodes:          # five or more; mesh is for nodes, door for devices, api for operators
+  - {name: a, mesh: "10.0.0.1:7001", door: "10.0.0.1:5683", api: "10.0.0.1:8443"}
+  - {name: b, mesh: "10.0.0.2:7001", door: "10.0.0.2:5683", api: "10.0.0.2:8443"}
+  - {name: c, mesh: "10.0.0.3:7001", door: "10.0.0.3:5683", api: "10.0.0.3:8443"}
+  - {name: d, mesh: "10.0.0.4:7001", door: "10.0.0.4:5683", api: "10.0.0.4:8443"}
+  - {name: e, mesh: "10.0.0.5:7001", door: "10.0.0.5:5683", api: "10.0.0.5:8443"}
+regions:        # fixed for good; devices is how many you expect, mw the share
+  - {name: north, devices: 96000, mw: 72}
+  - {name: coast, devices: 4000, mw: 3}
+contract:       # these are the defaults
+  {product: static, lease: 120s, check_in: 20s, sustain: 15m, fallback_percent: 10}
+`
+
+func initCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "init CLUSTER.yaml --out DIR",
+		Short: "Make the folders of a new cluster",
+		Long: `Make the folders of a new cluster: one to copy to each node's machine, and one
+for the operator. All of them hold secrets. The cluster file looks like this:
+
+` + exampleCluster,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			spec, err := node.LoadSpec(args[0])
+			if err != nil {
+				return err
+			}
+			if err := node.Init(spec, out); err != nil {
+				return err
+			}
+			printFolders(cmd.OutOrStdout(), out, spec.Nodes)
+			return nil
+		},
+	}
+	outFlag(cmd, &out)
+	return cmd
+}
+
+func outFlag(cmd *cobra.Command, out *string) {
+	cmd.Flags().StringVar(out, "out", "", "the `DIR` to make the folders in")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+}
+
+func printFolders(w io.Writer, dir string, sites []topology.Site) {
+	fmt.Fprintln(w, "Copy each node's folder to its machine, and start them all:")
+	for _, site := range sites {
+		printStart(w, dir, site.Name)
+	}
+	fmt.Fprintf(w, "Other commands reach the cluster with --profile %s\n", node.ProfilePath(dir))
+	fmt.Fprintf(w, "Keep %s safe: without it you can neither add a node nor restore a backup.\n", node.AuthorityPath(dir))
+}
+
+func printStart(w io.Writer, dir, name string) {
+	fmt.Fprintf(w, "  prearm node --identity %s --data %s\n", node.IdentityPath(dir, name), node.DataPath(dir, name))
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/clock"
+	"prearm/internal/mesh"
+	"prearm/internal/node"
+)
+
+type nodeFlags struct {
+	identity, data    string
+	bind              string
+	routes            map[string]string
+	pprof, wallOffset string
+	json, verbose     bool
+}
+
+func nodeCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:   "node --identity FILE --data DIR",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, until it is interrupted.
+
+A node whose data folder is missing or empty fills it from its peers. If its disk
+fails, or it is removed from the cluster, the node says so and exits with status 1.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.identity, "identity", "", "the node's identity `FILE`")
+	flags.StringVar(&f.data, "data", "", "the node's data folder, `DIR`")
+	flags.StringVar(&f.bind, "bind", "", "listen on this `HOST`, such as 0.0.0.0, and not the one in the node's addresses")
+	flags.StringToStringVar(&f.routes, "route", nil, "dial a peer at another address: `NAME=HOST:PORT`")
+	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles, to anyone, at `HOST:PORT`")
+	flags.BoolVar(&f.json, "json", false, "write the log as JSON")
+	flags.BoolVarP(&f.verbose, "verbose", "v", false, "log more")
+	flags.StringVar(&f.wallOffset, "wall-offset-file", "", "add the duration in this file to the wall clock")
+	cobra.CheckErr(flags.MarkHidden("wall-offset-file"))
+	cobra.CheckErr(cmd.MarkFlagRequired("identity"))
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	return cmd
+}
+
+func (f nodeFlags) run(cmd *cobra.Command) error {
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	world := node.RealWorld()
+	identity, err := node.LoadIdentity(world.FS, f.identity)
+	if err != nil {
+		return err
+	}
+	if f.wallOffset != "" {
+		world.Clock = followOffset(ctx, f.wallOffset)
+	}
+	if f.pprof != "" {
+		if err := serveProfiles(ctx, f.pprof); err != nil {
+			return err
+		}
+	}
+	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, World: world, Log: f.logger(cmd)})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		n.Close()
+		return nil
+	case <-n.Failed():
+		// No Close: it could wait for ever on a stalled disk, and a node can die at any moment.
+		return broken(n.Err())
+	}
+}
+
+func (f nodeFlags) logger(cmd *cobra.Command) *slog.Logger {
+	options := &slog.HandlerOptions{Level: slog.LevelInfo}
+	if f.verbose {
+		options.Level = slog.LevelDebug
+	}
+	if f.json {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+}
+
+func serveProfiles(ctx context.Context, addr string) error {
+	listener, err := mesh.ListenTCP(addr)
+	if err != nil {
+		return fmt.Errorf("--pprof: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }()
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	return nil
+}
+
+// An offsetClock is the simulator's one seam into a node: setting the real
+// clock would move every node on the machine.
+type offsetClock struct {
+	clock.System
+	offset atomic.Int64
+}
+
+func (c *offsetClock) Wall() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
+
+func followOffset(ctx context.Context, path string) *offsetClock {
+	c := new(offsetClock)
+	read := func() {
+		text, _ := os.ReadFile(path) // no file, or half of one, leaves the clock as it is
+		if offset, err := time.ParseDuration(strings.TrimSpace(string(text))); err == nil {
+			c.offset.Store(int64(offset))
+		}
+	}
+	read()
+	go func() {
+		for ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+			read()
+		}
+	}()
+	return c
+}

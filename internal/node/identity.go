@@ -1,0 +1,132 @@
+package node
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/mesh"
+	"prearm/internal/seal"
+	"prearm/internal/topology"
+)
+
+// operatorFolder lies beside the nodes' folders, so no node may have its name.
+const operatorFolder = "operator"
+
+// IdentityPath is where Init, given dir, writes a node's identity.
+func IdentityPath(dir, name string) string { return filepath.Join(dir, name, "identity.json") }
+
+// DataPath is where Init, given dir, seeds a node's data folder.
+func DataPath(dir, name string) string { return filepath.Join(dir, name, "data") }
+
+// ProfilePath is where Init, given dir, writes the operator's profile.
+func ProfilePath(dir string) string { return filepath.Join(dir, operatorFolder, "profile.json") }
+
+// AuthorityPath is where Init, given dir, writes the authority.
+func AuthorityPath(dir string) string { return filepath.Join(dir, operatorFolder, "authority.json") }
+
+// A secret is the fleet secret, written in hex.
+type secret seal.Secret
+
+func (s secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+func (s *secret) UnmarshalText(text []byte) error {
+	b, err := hex.DecodeString(string(text))
+	if err != nil || len(b) != len(s) {
+		return errors.New("the fleet secret is not 64 hex digits")
+	}
+	*s = secret(b)
+	return nil
+}
+
+// An Identity is all that a node needs besides its data folder, which it can
+// lose. It never changes, and it is secret.
+type Identity struct {
+	Credentials mesh.Credentials `json:"credentials"`
+	Secret      secret           `json:"fleet_secret"`
+	// Topology is the cluster as it was when this node joined. It gives the
+	// node's own addresses, and where to look for peers after a loss of data.
+	Topology topology.Topology `json:"topology"`
+}
+
+// LoadIdentity reads an identity file.
+func LoadIdentity(disk vfs.FS, path string) (Identity, error) {
+	var id Identity
+	err := readJSON(disk, path, &id)
+	if err == nil {
+		_, _, err = id.holder()
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("reading the node's identity: %w; use the identity.json that prearm wrote for this node", err)
+	}
+	return id, nil
+}
+
+func (id Identity) holder() (cluster string, self topology.Node, err error) {
+	cluster, number, err := id.Credentials.Holder()
+	if err != nil {
+		return "", self, err
+	}
+	self, ok := id.Topology.Node(number)
+	if !ok || id.Secret == (secret{}) {
+		return "", self, errors.New("it lacks the fleet secret or the node's addresses")
+	}
+	return cluster, self, nil
+}
+
+// An Authority makes identities. It is needed to add a node and to restore a
+// backup, and at no other time, so it can be kept off line.
+type Authority struct {
+	// Cluster changes with each restore, which shuts out the nodes from before.
+	Cluster string         `json:"cluster"`
+	Root    mesh.Authority `json:"root"`
+	Secret  secret         `json:"fleet_secret"`
+}
+
+func newAuthority() (Authority, error) {
+	root, err := mesh.NewAuthority()
+	a := Authority{Cluster: newClusterID(), Root: root}
+	rand.Read(a.Secret[:])
+	return a, err
+}
+
+func newClusterID() string {
+	var id [8]byte
+	rand.Read(id[:])
+	return hex.EncodeToString(id[:])
+}
+
+// LoadAuthority reads an authority file.
+func LoadAuthority(disk vfs.FS, path string) (Authority, error) {
+	var a Authority
+	err := readJSON(disk, path, &a)
+	if err == nil {
+		_, err = a.Root.Issue(a.Cluster, 1)
+	}
+	if err != nil {
+		return Authority{}, fmt.Errorf("reading the cluster's authority: %w; use the authority.json that prearm init wrote", err)
+	}
+	return a, nil
+}
+
+// WriteIdentity makes a node's folder under dir, with its identity in it.
+func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, n topology.Node) error {
+	host, _, err := net.SplitHostPort(n.API)
+	if err != nil {
+		return err
+	}
+	credentials, err := a.Root.Issue(a.Cluster, n.ID, host)
+	if err != nil {
+		return err
+	}
+	path := IdentityPath(dir, n.Name)
+	if err := makeDir(disk, disk.PathDir(path)); err != nil {
+		return err
+	}
+	return writeSecret(disk, path, Identity{Credentials: credentials, Secret: a.Secret, Topology: t})
+}

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/client"
+	"prearm/internal/fleet"
+	"prearm/internal/topology"
+)
+
+// Init makes a new cluster under dir: a folder for each node, and one for the
+// operator. Only the data folders that it seeds can form the cluster; empty ones
+// never do, or three lost disks would quietly start it again with no history.
+func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
+
+// InitOn is Init on the given file system.
+func InitOn(disk vfs.FS, spec Spec, dir string) error {
+	token := fleet.NewSecret()
+	charter, err := spec.charter(token, time.Now())
+	if err != nil {
+		return err
+	}
+	authority, err := newAuthority()
+	if err != nil {
+		return err
+	}
+	return founding{disk, dir, authority, charter, token}.write(func(f *folder, groups []topology.GroupID) error {
+		for _, g := range groups {
+			if err := f.storage().Seed(g); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// A founding is the folders that a cluster starts from.
+type founding struct {
+	disk      vfs.FS
+	dir       string
+	authority Authority
+	charter   *fleet.Charter
+	token     string
+}
+
+// A seeder puts the start of each of a node's groups into its data folder.
+type seeder func(*folder, []topology.GroupID) error
+
+// write leaves either all of the folders or none.
+func (f founding) write(seed seeder) error {
+	names := []string{operatorFolder}
+	for _, n := range f.charter.Topology.Nodes {
+		if n.Name == operatorFolder {
+			return fmt.Errorf("a node cannot be named %q, as the operator's folder is: choose another name", n.Name)
+		}
+		names = append(names, n.Name)
+	}
+	if err := CheckAbsent(f.disk, f.dir, names...); err != nil {
+		return err
+	}
+	errs := make([]error, len(f.charter.Topology.Nodes))
+	err := f.writeOperator()
+	if err == nil {
+		var nodes sync.WaitGroup
+		for i, n := range f.charter.Topology.Nodes {
+			nodes.Go(func() { errs[i] = f.writeNode(n, seed) })
+		}
+		nodes.Wait()
+		err = cmp.Or(errs...)
+	}
+	if err != nil {
+		for _, name := range names {
+			err = errors.Join(err, f.disk.RemoveAll(filepath.Join(f.dir, name)))
+		}
+	}
+	return err
+}
+
+// CheckAbsent returns an error if dir already has a folder with one of the names.
+func CheckAbsent(disk vfs.FS, dir string, names ...string) error {
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if _, err := disk.Stat(path); err == nil {
+			return fmt.Errorf("%s already exists, and may hold a cluster's only keys: write to another folder", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f founding) writeOperator() error {
+	profile := client.Profile{Cluster: f.charter.Name, CA: f.authority.Root.Certificate, Token: f.token}
+	for _, n := range f.charter.Topology.Nodes {
+		profile.Nodes = append(profile.Nodes, n.API)
+	}
+	if err := makeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
+		return err
+	}
+	if err := writeSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {
+		return err
+	}
+	return writeSecret(f.disk, ProfilePath(f.dir), profile)
+}
+
+func (f founding) writeNode(n topology.Node, seed seeder) error {
+	if err := f.authority.WriteIdentity(f.disk, f.dir, f.charter.Topology, n); err != nil {
+		return err
+	}
+	data, err := openFolder(f.disk, DataPath(f.dir, n.Name), ownerOf(f.authority.Cluster, n))
+	if err != nil {
+		return err
+	}
+	if err = seed(data, f.charter.Topology.Held(n.ID)); err == nil {
+		err = data.saveCharter(f.charter)
+	}
+	return errors.Join(err, data.close())
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/archive"
+	"prearm/internal/checkin"
+	"prearm/internal/keeper"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+)
+
+// Inspect visits every report on a stopped node's disk, in its logs or in its
+// archive. One that is in both is visited twice.
+func Inspect(disk vfs.FS, dir string, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
+	f := &folder{disk: disk, dir: dir}
+	charter, err := f.loadCharter()
+	if charter == nil || err != nil {
+		return err // a node with no charter has taken no seat
+	}
+	if err := f.takeLock(); err != nil {
+		return err
+	}
+	err = f.withArchive(func(history *archive.Archive) error {
+		for _, id := range charter.Topology.Shards() {
+			if err := f.inspect(history, topology.GroupID(id), visit); err != nil {
+				return fmt.Errorf("shard %d in %s: %w", id, dir, err)
+			}
+		}
+		return nil
+	})
+	return errors.Join(err, f.close())
+}
+
+func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
+	each := func(device checkin.DeviceID, report *checkin.Report) { visit(device, report.Number) }
+	return errors.Join(
+		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
+		f.storage().Entries(g, func(_ uint64, entry []byte) error { return keeper.ReportsIn(entry, visit) }),
+	)
+}

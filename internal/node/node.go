@@ -1,0 +1,247 @@
+// Package node puts one coordinator together: a door, seats in some of the Raft
+// groups, and the API. It also makes the folders that a cluster starts from,
+// afresh or from a backup.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/archive"
+	"prearm/internal/checkin"
+	"prearm/internal/clock"
+	"prearm/internal/door"
+	"prearm/internal/fleet"
+	"prearm/internal/keeper"
+	"prearm/internal/mesh"
+	"prearm/internal/replica"
+	"prearm/internal/seal"
+	"prearm/internal/shard"
+	"prearm/internal/steward"
+	"prearm/internal/topology"
+	"prearm/internal/udp"
+)
+
+// A World is all that a node touches, so that a test can run it in memory.
+type World struct {
+	Clock     clock.Clock
+	FS        vfs.FS
+	Listen    func(addr string) (net.Listener, error)
+	Dial      func(ctx context.Context, addr string) (net.Conn, error)
+	ListenUDP func(addr string) (udp.Conn, error)
+}
+
+// RealWorld is this machine.
+func RealWorld() World {
+	return World{Clock: clock.System{}, FS: vfs.Default, Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.Listen}
+}
+
+// Config is what a node starts from.
+type Config struct {
+	Identity Identity
+	// Data is the data folder. If it is missing or empty, peers fill it.
+	Data string
+	// Bind, unless empty, is the host to listen on, whatever the node's addresses say.
+	Bind string
+	// Routes gives other addresses at which to dial peers, by their names.
+	Routes map[string]string
+	World  World
+	Log    *slog.Logger
+}
+
+// A Node is one running coordinator.
+type Node struct {
+	cfg     Config
+	cluster string
+	self    topology.Node
+	log     *slog.Logger
+
+	folder  *folder
+	mesh    *mesh.Mesh
+	archive *archive.Archive
+	host    *replica.Host
+	keeper  *keeper.Keeper
+	steward *steward.Steward
+	door    *door.Door
+
+	// charter is the newest on disk, and seated the newest whose seats are held.
+	charter, seated  atomic.Pointer[fleet.Charter]
+	adopting         chan struct{} // a lock that may be held across a sync
+	toSeat, toSpread chan struct{}
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	fault   context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	closers []func() // run last first
+	closing sync.Once
+}
+
+// Start starts a node, and does not wait for its peers.
+func Start(cfg Config) (*Node, error) {
+	cluster, self, err := cfg.Identity.holder()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
+		adopting: make(chan struct{}, 1), toSeat: make(chan struct{}, 1), toSpread: make(chan struct{}, 1),
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.fault, n.fail = context.WithCancelCause(context.Background())
+	if err := n.start(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	n.log.Info("started", "id", self.ID, "cluster", cluster, "mesh", self.Mesh, "door", self.Door, "api", self.API)
+	return n, nil
+}
+
+func (n *Node) start() (err error) {
+	if n.folder, err = openFolder(n.cfg.World.FS, n.cfg.Data, ownerOf(n.cluster, n.self)); err != nil {
+		return err
+	}
+	n.onClose(func() { _ = n.folder.close() })
+	ports, err := n.listen()
+	if err != nil {
+		return err
+	}
+	if err := n.openDisk(); err != nil {
+		return n.explainDisk(err)
+	}
+	n.mesh, err = mesh.New(mesh.Config{
+		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
+		Clock: n.cfg.World.Clock, Log: n.log, Removed: n.removed,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.mesh.Close)
+	n.assemble(ports.door)
+	n.dialPeers()
+	n.mesh.Start()
+	n.toSeat <- struct{}{}
+	n.tasks.Go(n.followCharter)
+	n.tasks.Go(n.spreadCharter)
+	n.tasks.Go(n.moveSeats)
+	n.onClose(n.tasks.Wait)
+	return n.serveAPI(ports.api)
+}
+
+type ports struct {
+	mesh, api net.Listener
+	door      udp.Conn
+}
+
+func (n *Node) listen() (p ports, err error) {
+	bound := func(addr string) string {
+		if _, port, err := net.SplitHostPort(addr); err == nil && n.cfg.Bind != "" {
+			return net.JoinHostPort(n.cfg.Bind, port)
+		}
+		return addr
+	}
+	if p.mesh, err = n.cfg.World.Listen(bound(n.self.Mesh)); err != nil {
+		return p, fmt.Errorf("the mesh address: %w", err)
+	}
+	n.onClose(func() { _ = p.mesh.Close() })
+	if p.api, err = n.cfg.World.Listen(bound(n.self.API)); err != nil {
+		return p, fmt.Errorf("the api address: %w", err)
+	}
+	n.onClose(func() { _ = p.api.Close() })
+	if p.door, err = n.cfg.World.ListenUDP(bound(n.self.Door)); err != nil {
+		return p, fmt.Errorf("the door address: %w", err)
+	}
+	n.onClose(func() { _ = p.door.Close() })
+	return p, nil
+}
+
+func (n *Node) openDisk() error {
+	c, err := n.folder.loadCharter()
+	if err != nil {
+		return err
+	}
+	if c == nil {
+		n.log.Info("the data folder is empty, and will be filled from peers")
+		c = &fleet.Charter{Topology: n.cfg.Identity.Topology}
+	}
+	n.charter.Store(c)
+	n.seated.Store(new(fleet.Charter))
+	if n.archive, err = archive.Open(n.folder.disk, n.folder.path(archiveDir), n.diskFault); err != nil {
+		return err
+	}
+	n.onClose(func() { _ = n.archive.Close() }) // what it has not synced is in the logs
+	return nil
+}
+
+// assemble builds the parts, each on those before it.
+func (n *Node) assemble(socket udp.Conn) {
+	n.host = replica.NewHost(replica.Config{
+		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
+		Topology: n.topology, Log: n.log, Fatal: n.diskFault,
+	})
+	n.onClose(n.host.Shutdown)
+	n.keeper = keeper.New(keeper.Config{
+		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology,
+		Orders: func(id shard.ID) shard.Orders { return n.Charter().Orders(id) }, Fatal: n.diskFault,
+	})
+	n.onClose(n.keeper.Close)
+	n.steward = steward.New(steward.Config{
+		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
+	})
+	n.onClose(n.steward.Close)
+	n.door = door.Open(door.Config{
+		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
+		Generation: func() checkin.Generation { return n.Charter().Generation },
+	})
+	n.onClose(n.door.Close)
+	n.mesh.Handle(methodCharter, n.hearCharter)
+	n.mesh.Handle(methodSurvey, n.answerSurvey)
+	n.mesh.Handle(methodDecide, n.hearDecision)
+}
+
+func (n *Node) onClose(f func()) { n.closers = append(n.closers, f) }
+
+// Close stops the node, and every goroutine that it started.
+func (n *Node) Close() {
+	n.closing.Do(func() {
+		n.stop()
+		for _, f := range slices.Backward(n.closers) {
+			f()
+		}
+	})
+}
+
+// Failed is closed when the node can be of no more use, and should be stopped.
+func (n *Node) Failed() <-chan struct{} { return n.fault.Done() }
+
+// Err says why the node failed, or is nil.
+func (n *Node) Err() error { return context.Cause(n.fault) }
+
+func (n *Node) diskFault(err error) {
+	if n.ctx.Err() == nil {
+		n.fail(n.explainDisk(err))
+	}
+}
+
+func (n *Node) explainDisk(err error) error {
+	remedy := "check the disk; if the folder is damaged, empty it and start the node again, and its peers will fill it"
+	// Not every library between the disk and here wraps its errors.
+	if strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		remedy = "the disk is full: make room, and start the node again"
+	}
+	return fmt.Errorf("node %s cannot use its data folder %s: %w; %s", n.self.Name, n.cfg.Data, err, remedy)
+}
+
+func (n *Node) removed(mesh.NodeID) {
+	n.fail(fmt.Errorf("node %s has been removed from its cluster: delete its identity and data; to use the machine again, see prearm cluster add", n.self.Name))
+}

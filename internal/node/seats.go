@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/internal/fleet"
+	"prearm/internal/shard"
+	"prearm/internal/steward"
+	"prearm/internal/topology"
+)
+
+// followCharter holds the seats that the charter gives this node, and no others.
+func (n *Node) followCharter() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.toSeat:
+		}
+		if err := n.takeSeats(n.Charter()); err != nil {
+			n.diskFault(err)
+			return
+		}
+	}
+}
+
+func (n *Node) takeSeats(c *fleet.Charter) error {
+	if c.Version == 0 {
+		return nil
+	}
+	before := n.seated.Load()
+	for i, seats := range c.Topology.Groups {
+		g := topology.GroupID(i)
+		had, has := slices.Index(seatsIn(before, g), n.self.ID), slices.Index(seats[:], n.self.ID)
+		var err error
+		// At the start, drop what a crash may have left of a seat that has moved.
+		if had >= 0 && had != has || before.Version == 0 && has < 0 {
+			err = n.dropSeat(g)
+		}
+		if err == nil && has >= 0 && had != has {
+			err = n.openSeat(g)
+		}
+		if err != nil {
+			return fmt.Errorf("%v: %w", g, err)
+		}
+	}
+	n.seated.Store(c)
+	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
+		n.removed(n.self.ID)
+	}
+	return nil
+}
+
+func seatsIn(c *fleet.Charter, g topology.GroupID) []topology.NodeID {
+	seats := c.Topology.Seats(g)
+	return seats[:]
+}
+
+func (n *Node) openSeat(g topology.GroupID) error {
+	if g == topology.Fleet {
+		return n.steward.Open()
+	}
+	return n.keeper.Open(shard.ID(g))
+}
+
+func (n *Node) dropSeat(g topology.GroupID) error {
+	if g == topology.Fleet {
+		n.steward.Release()
+	} else {
+		n.keeper.Release(shard.ID(g))
+	}
+	// The log goes first: history without a log is harmless, and the reverse is not.
+	if err := n.host.Drop(g); err != nil {
+		return err
+	}
+	return n.archive.Shelf(g).Cut(0)
+}
+
+const (
+	moveEvery  = 500 * time.Millisecond
+	moveWithin = 5 * time.Second
+)
+
+// moveSeats takes the topology's next steps, while this node leads the fleet
+// group. It remembers nothing, so the next leader carries on where it stops.
+func (n *Node) moveSeats() {
+	ticker := time.NewTicker(moveEvery)
+	defer ticker.Stop()
+	var atRest *fleet.Charter
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		c := n.Charter()
+		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
+			continue
+		}
+		if c.Topology.AtRest() {
+			atRest = c
+		} else if err := n.step(c); err != nil && n.ctx.Err() == nil {
+			n.log.Warn("could not move seats, and will try again", "why", err)
+		}
+	}
+}
+
+func (n *Node) step(c *fleet.Charter) error {
+	ctx, cancel := context.WithTimeout(n.ctx, moveWithin)
+	defer cancel()
+	survey := make(topology.Survey)
+	for id, r := range n.survey(ctx) {
+		if r.Version < c.Version {
+			continue
+		}
+		survey[id] = nil
+		for _, seat := range r.Seats {
+			if seat.CaughtUp {
+				survey[id] = append(survey[id], seat.Group)
+			}
+		}
+	}
+	steps := c.Topology.Steps(survey)
+	next, err := c.Topology.Take(steps...)
+	if err != nil || len(steps) == 0 {
+		return err
+	}
+	why := describe(c.Topology, steps)
+	n.log.Info("moving seats", "steps", why)
+	return n.steward.Do(ctx, steward.Itself, fleet.Command{Reshape: &fleet.Reshape{From: c.Topology, To: next, Why: why}})
+}
+
+func describe(t topology.Topology, steps []topology.Step) string {
+	var words []string
+	for _, s := range steps {
+		if to, ok := t.Node(s.To); ok {
+			words = append(words, fmt.Sprintf("gave seat %d of %v to %s", s.Seat, s.Group, to.Name))
+		} else {
+			from, _ := t.Node(s.From)
+			words = append(words, fmt.Sprintf("took seat %d of %v from %s", s.Seat, s.Group, from.Name))
+		}
+	}
+	return strings.Join(words, ", ")
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"prearm/internal/console"
+)
+
+const (
+	headersWithin = 10 * time.Second
+	idleAfter     = 2 * time.Minute
+	// drainWithin is how long a stopping node waits for handlers, whose contexts have ended.
+	drainWithin = time.Second
+)
+
+func (n *Node) serveAPI(listener net.Listener) error {
+	pair, err := n.cfg.Identity.Credentials.KeyPair()
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           n.routes(),
+		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}},
+		BaseContext:       func(net.Listener) context.Context { return n.ctx },
+		ReadHeaderTimeout: headersWithin,
+		IdleTimeout:       idleAfter,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+	n.tasks.Go(func() {
+		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			n.fail(err)
+		}
+	})
+	n.onClose(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
+		defer cancel()
+		if server.Shutdown(ctx) != nil {
+			_ = server.Close()
+		}
+	})
+	return nil
+}
+
+func (n *Node) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/c", n.door)
+	mux.Handle("/", console.Handler())
+	return mux
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"prearm/internal/contract"
+	"prearm/internal/fleet"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+// A Spec describes a cluster that is to be made.
+type Spec struct {
+	Name     string          `yaml:"name"` // "prearm", if empty
+	Nodes    []topology.Site `yaml:"nodes"`
+	Regions  []RegionSpec    `yaml:"regions"`
+	Contract ContractSpec    `yaml:"contract"`
+}
+
+// A RegionSpec is a region, the devices expected in it, and its share.
+type RegionSpec struct {
+	Name    string  `yaml:"name"`
+	Devices int     `yaml:"devices"`
+	MW      float64 `yaml:"mw"`
+}
+
+// A ContractSpec is the first contract's terms. Each has a default.
+type ContractSpec struct {
+	Product  contract.Product `yaml:"product"`
+	Lease    time.Duration    `yaml:"lease"`
+	CheckIn  time.Duration    `yaml:"check_in"`
+	Sustain  time.Duration    `yaml:"sustain"`
+	Fallback *int             `yaml:"fallback_percent"`
+}
+
+const (
+	defaultLease   = 2 * time.Minute
+	defaultSustain = 15 * time.Minute
+)
+
+// LoadSpec reads a cluster file.
+func LoadSpec(path string) (Spec, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Spec{}, fmt.Errorf("reading the cluster file: %w", err)
+	}
+	s, err := parseSpec(text)
+	if err != nil {
+		return Spec{}, fmt.Errorf("%s: %s; prearm init --help shows a whole file", path, yaml.FormatError(err, false, false))
+	}
+	return s, nil
+}
+
+func parseSpec(text []byte) (s Spec, err error) {
+	err = yaml.UnmarshalWithOptions(text, &s, yaml.DisallowUnknownField())
+	return s, err
+}
+
+func (c ContractSpec) terms() contract.Terms {
+	t := contract.NewTerms(c.Product, cmp.Or(c.Lease, defaultLease), cmp.Or(c.Sustain, defaultSustain))
+	t.CheckIn = cmp.Or(c.CheckIn, t.CheckIn)
+	if c.Fallback != nil {
+		t.Fallback = *c.Fallback
+	}
+	return t
+}
+
+func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
+	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts)}
+	var regions []topology.Region
+	for _, r := range s.Regions {
+		if !(r.MW >= 0 && r.MW < math.MaxInt32) {
+			return nil, fmt.Errorf("region %q cannot have %v MW: give its share of the contract", r.Name, r.MW)
+		}
+		regions = append(regions, topology.Region{Name: r.Name, Devices: r.Devices})
+		sold.Shares[r.Name] = unit.FromMW(r.MW)
+	}
+	t, err := topology.New(s.Nodes, regions)
+	if err != nil {
+		return nil, err
+	}
+	return fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
+}

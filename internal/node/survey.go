@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"prearm/internal/mesh"
+	"prearm/internal/replica"
+)
+
+const (
+	methodSurvey = "node.survey"
+	methodDecide = "node.decide"
+
+	// askWithin is how long one slow node may hold up a question to all.
+	askWithin = time.Second
+)
+
+// A report is what one node says of itself.
+type report struct {
+	// Version is that of the charter whose seats it holds.
+	Version uint64
+	Seats   []replica.Status
+}
+
+func (n *Node) reachable() []mesh.NodeID {
+	var ids []mesh.NodeID
+	for _, peer := range n.topology().Nodes {
+		if n.mesh.Reachable(peer.ID) {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
+// ask sends a request, as JSON, to several nodes, and returns the replies that came.
+func (n *Node) ask(ctx context.Context, nodes []mesh.NodeID, method string, request any) map[mesh.NodeID][]byte {
+	text, err := json.Marshal(request)
+	if err != nil {
+		panic(err) // every request is plain data
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	replies := make(map[mesh.NodeID][]byte)
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, id := range nodes {
+		calls.Go(func() {
+			if reply, err := n.mesh.Call(ctx, id, method, text); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[id] = reply
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+// survey returns the report of every node within reach, this one too.
+func (n *Node) survey(ctx context.Context) map[mesh.NodeID]report {
+	reports := make(map[mesh.NodeID]report)
+	for id, reply := range n.ask(ctx, n.reachable(), methodSurvey, nil) {
+		var r report
+		if json.Unmarshal(reply, &r) == nil {
+			reports[id] = r
+		}
+	}
+	return reports
+}
+
+func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
+	return json.Marshal(report{Version: n.seated.Load().Version, Seats: n.host.Status()})
+}
+
+func (n *Node) hearDecision(_ context.Context, _ mesh.NodeID, request []byte) ([]byte, error) {
+	var d replica.Decision
+	if err := json.Unmarshal(request, &d); err != nil {
+		return nil, err
+	}
+	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
+	n.host.Decide(d)
+	return nil, nil
+}
