@@ -1,44 +1,149 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"prearm/internal/archive"
 )
 
-type Host struct{}
-type Group struct{}
-type Future struct{}
+var errClosed = errors.New("the node is stopping")
 
-func NewHost(cfg Config) *Host { return &Host{} }
+// A Host holds one node's seats.
+type Host struct {
+	Config
+	self   NodeID
+	limits limits
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	work     sync.WaitGroup
+	beats    atomic.Uint64
+	fatal    sync.Once
+	shelving chan struct{} // held to take in a piece of history, by one seat at a time
+
+	mu     sync.Mutex
+	groups map[GroupID]*Group
+	peers  map[NodeID]*peer
+	routes map[GroupID]*route
+}
+
+// NewHost starts a host with no seats, which can already find leaders.
+func NewHost(cfg Config) *Host { return newHost(cfg, defaultLimits) }
+
+func newHost(cfg Config, l limits) *Host {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	h := &Host{
+		Config: cfg, self: cfg.Mesh.Self(), limits: l, shelving: make(chan struct{}, 1),
+		groups: map[GroupID]*Group{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{},
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.Mesh.Handle(methodBeat, h.serveBeat)
+	h.Mesh.OnReset(h.nudge)
+	h.serve(methodAppend, (*Group).serveAppend)
+	h.serve(methodVote, (*Group).serveVote)
+	h.serve(methodInstall, (*Group).serveInstall)
+	h.serve(methodHistory, (*Group).serveHistory)
+	h.serve(methodStanding, (*Group).serveStanding)
+	h.HandleLeader(methodBackupState, h.serveBackupState)
+	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
+	h.work.Go(h.pulse)
+	h.work.Go(h.compact)
+	return h
+}
+
+// Open takes up this node's seat in a group, with an empty machine. It returns
+// once the disk has been read; the census and catching up go on behind it. The
+// shelf is where the machine puts its history, or nil if it keeps none. Calls of
+// Open, Close and Drop for one group must not overlap.
 func (h *Host) Open(id GroupID, m Machine, shelf *archive.Shelf) (*Group, error) {
-	return nil, errors.ErrUnsupported
+	seats := h.Topology().Seats(id)
+	seat := slices.Index(seats[:], h.self)
+	if seat < 0 {
+		return nil, fmt.Errorf("%v: %w", id, errNoSeat)
+	}
+	if h.Group(id) != nil {
+		return nil, fmt.Errorf("%v is open already", id)
+	}
+	g, err := openGroup(h, id, seat, m, shelf)
+	if err != nil {
+		return nil, err
+	}
+	h.mu.Lock()
+	stopping := h.ctx.Err() != nil
+	if !stopping {
+		h.groups[id] = g
+	}
+	h.mu.Unlock()
+	if stopping {
+		g.close()
+		return nil, errClosed
+	}
+	return g, nil
 }
-func (h *Host) Close(id GroupID)                 {}
-func (h *Host) Drop(id GroupID) error            { return nil }
-func (h *Host) Shutdown()                        {}
-func (h *Host) Group(id GroupID) *Group          { return nil }
-func (h *Host) Status() []Status                 { return nil }
-func (h *Host) Decide(d Decision)                {}
-func (h *Host) Leader(id GroupID) (NodeID, bool) { return 0, false }
-func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id GroupID, req []byte) ([]byte, error)) {
+
+// Group returns this node's seat in a group, or nil.
+func (h *Host) Group(id GroupID) *Group {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.groups[id]
 }
-func (h *Host) AskLeader(ctx context.Context, id GroupID, method string, req []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+
+func (h *Host) open() []*Group {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.groups))
 }
-func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
-	return errors.ErrUnsupported
+
+// Status describes this node's seats, in the order of their groups.
+func (h *Host) Status() (all []Status) {
+	for _, g := range h.open() {
+		all = append(all, g.Status())
+	}
+	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Group, b.Group) })
+	return all
 }
-func (g *Group) Leading() (term uint64, ok bool) { return 0, false }
-func (g *Group) Propose(entry []byte) Future     { return Future{} }
-func (g *Group) Status() Status                  { return Status{} }
-func (f Future) Wait() (any, error)              { return nil, errors.ErrUnsupported }
-func (s Storage) Seed(id GroupID) error          { return errors.ErrUnsupported }
-func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, amend func(snapshot []byte) ([]byte, error)) error {
-	return errors.ErrUnsupported
+
+// Close gives up a seat, if it is open. Its machine is not called afterwards.
+func (h *Host) Close(id GroupID) {
+	h.mu.Lock()
+	g := h.groups[id]
+	delete(h.groups, id)
+	h.mu.Unlock()
+	if g != nil {
+		g.close()
+	}
 }
-func (s Storage) Entries(id GroupID, visit func(index uint64, entry []byte) error) error {
-	return errors.ErrUnsupported
+
+// Drop closes a seat that has moved away and deletes its files. The caller
+// empties its shelf afterwards, never before.
+func (h *Host) Drop(id GroupID) error {
+	h.Close(id)
+	f := h.Storage.folder(id)
+	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	// In one step, because half a folder would not open.
+	dropped := f.dir + ".dropped"
+	if err := errors.Join(f.fs.RemoveAll(dropped), f.fs.Rename(f.dir, dropped)); err != nil {
+		return err
+	}
+	return errors.Join(f.parent().sync(), f.fs.RemoveAll(dropped))
+}
+
+// Shutdown closes every seat and stops the host.
+func (h *Host) Shutdown() {
+	h.stop()
+	for _, g := range h.open() {
+		h.Close(g.id)
+	}
+	h.work.Wait()
 }

@@ -43,6 +43,8 @@ type Mesh interface {
 	Self() NodeID
 	Handle(method string, handler func(ctx context.Context, from NodeID, req []byte) ([]byte, error))
 	Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error)
+	// OnReset calls f when a node hangs up, as a killed one does.
+	OnReset(f func(NodeID))
 }
 
 // Storage is the folder that holds a node's logs, votes and snapshots.
@@ -87,6 +89,7 @@ type Status struct {
 	Last     uint64 `json:"last"`     // the index at the end of the log
 	Applied  uint64 `json:"applied"`  // the last index given to the machine
 	Snapshot uint64 `json:"snapshot"` // the index of the snapshot on disk
+	Refused  uint64 `json:"refused"`  // proposals turned away with ErrBusy
 	// CaughtUp says that the seat has a leader, and holds all that was
 	// committed before it started, history included.
 	CaughtUp bool `json:"caught_up"`

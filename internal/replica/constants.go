@@ -1,0 +1,46 @@
+package replica
+
+import "time"
+
+// The census. These two are the only times on which safety rests.
+const (
+	// voteLife is how long a vote, or an answer to a census, may be counted.
+	voteLife = time.Second
+	// quietStart outlasts whatever this seat said before it crashed, even if
+	// the clocks' rates differ by a tenth.
+	quietStart = voteLife * 11 / 10
+)
+
+// Failure detection. Silences are counted in beats of the node's own ticker,
+// so that a node that was itself paused or starved blames nobody on waking.
+const (
+	beat       = 100 * time.Millisecond
+	lostAfter  = 5   // beats without an answer from a node
+	slowAfter  = 15  // beats in one write, after which a leader steps aside
+	stuckAfter = 200 // beats in one write, after which the node stops
+
+	// patience is how long a seat waits for a better one to stand for election.
+	patience = 3 * beat
+	// raftTimeout runs the library's own elections, which are only a backstop.
+	// It sends each follower a heartbeat five to ten times in this time.
+	raftTimeout = 2 * time.Second
+	// commitNews is how long an idle leader may take to announce a commit.
+	commitNews  = 200 * time.Millisecond
+	callTimeout = 10 * time.Second
+)
+
+// Bounds.
+const (
+	maxPending = 4096    // proposals; more are refused and counted
+	maxAppend  = 2 << 20 // bytes of entries in one message, beyond the first
+	maxCached  = 2 << 20 // bytes of the newest entries kept in memory
+)
+
+// limits says when logs are cut. Tests shrink it.
+type limits struct {
+	logBytes, logEntries uint64 // since the last snapshot, before another is due
+	trailing             uint64 // entries kept for followers that lag
+	segment, piece       int    // bytes in one file of log, and in one message of history
+}
+
+var defaultLimits = limits{logBytes: 8 << 20, logEntries: 8192, trailing: 1024, segment: 8 << 20, piece: 1 << 20}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"prearm/internal/topology"
+)
+
+// The library has one timeout, which sets both how often leaders send
+// heartbeats and how soon they are replaced. We leave it long, and start
+// elections ourselves: when the node's beats say that the leader is gone, a seat
+// canvasses the others, and the best placed stands at once. The canvass does
+// the work of a pre-vote. Safety rests on none of this.
+
+// seek works for an election for as long as the seat hears no leader.
+func (g *Group) seek() {
+	began := time.Now()
+	for pause := beat / 10; g.adrift(); pause = min(pause*3/2, beat) {
+		if g.store.last().before(g.floors.Load().last) {
+			// The log that set the floor may since have been lost, or given up.
+			if f := g.count(); f != nil {
+				g.floors.Store(&floors{g.floors.Load().term, f.last})
+			}
+		}
+		r := g.callRoll(2*beat, func(roll) bool { return false })
+		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && g.raft.Load().State() == raft.Follower {
+			_, _ = g.deliver(g.ctx, &raft.TimeoutNowRequest{RPCHeader: header(g.seat)}, nil)
+		}
+		if !sleep(g.ctx, pause) {
+			return
+		}
+	}
+}
+
+func (g *Group) adrift() bool {
+	_, led := g.host.Leader(g.id)
+	return !led
+}
+
+// shouldStand reports whether a majority has lost the leader and the asker is
+// the best of them. While patient, it also yields to a better seat that has yet
+// to notice, so that two do not split the vote.
+func (r roll) shouldStand(group GroupID, patient bool) bool {
+	own := r.answers[r.self]
+	backers := 0
+	for seat, a := range r.answers {
+		if a == nil {
+			continue
+		}
+		if a.leading || a.admitted && a.term > own.term {
+			return false
+		}
+		ready := a.admitted && a.adrift
+		if ready {
+			backers++
+		}
+		better := own.last.before(a.last) || a.last == own.last && rank(group, own.seats, seat) < rank(group, own.seats, r.self)
+		if better && a.fit && (ready || patient) {
+			return false
+		}
+	}
+	return own.fit && backers > tolerated
+}
+
+// rank orders seats whose logs are equal. Groups differ in their first choice,
+// which spreads leaders over the nodes, and in their second, which spreads a
+// lost node's share.
+func rank(group GroupID, seats topology.Seats, seat int) int {
+	const n = topology.Voters
+	sorted := seats
+	slices.Sort(sorted[:])
+	place := slices.Index(sorted[:], seats[seat])
+	return (place + n - int(group)%n) * (1 + int(group)/n%(n-1)) % n
+}

@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/raft"
+	wal "github.com/hashicorp/raft-wal"
+
+	"prearm/internal/wire"
+)
+
+// A position is a place in a group's log. Of two logs, the one that ends at
+// the greater position is the more up to date.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
+}
+
+func later(p, q position) position {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+// A logStore is raft-wal with a checksum on each entry and the newest in memory.
+type logStore struct {
+	wal     *wal.WAL
+	guard   guard
+	writing chan struct{} // held for a write: snapshots cut the log while it grows
+
+	mu          sync.Mutex
+	first       uint64     // zero if the log is empty
+	end         position   // likewise
+	recent      []raft.Log // ends at end
+	recentBytes int
+}
+
+var _ raft.LogStore = (*logStore)(nil)
+
+func (l *logStore) FirstIndex() (uint64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.first, nil
+}
+
+func (l *logStore) LastIndex() (uint64, error) { return l.last().index, nil }
+
+func (l *logStore) last() position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end
+}
+
+func (l *logStore) has(index uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return index != 0 && l.first <= index && index <= l.end.index
+}
+
+func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
+	if l.recall(index, entry) {
+		return nil
+	}
+	if !l.has(index) {
+		return raft.ErrLogNotFound
+	}
+	err := l.read(index, entry)
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, raft.ErrLogNotFound) || !l.has(index) {
+		return raft.ErrLogNotFound // cut meanwhile
+	}
+	// The library would panic on an error. The seat is silenced instead, so
+	// this blank is never sent or applied.
+	l.guard.fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
+	*entry = raft.Log{Index: index, Type: raft.LogNoop}
+	return nil
+}
+
+func (l *logStore) recall(index uint64, entry *raft.Log) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index > l.end.index || l.end.index-index >= uint64(len(l.recent)) {
+		return false
+	}
+	*entry = l.recent[len(l.recent)-1-int(l.end.index-index)]
+	return true
+}
+
+// read takes an entry from disk. raft-wal checks only its last batch, and only
+// at start, and its decoder can panic on damaged bytes.
+func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = errCorrupt
+		}
+	}()
+	if err := l.wal.GetLog(index, entry); err != nil {
+		return err
+	}
+	if entry.Index != index || !bytes.Equal(entry.Extensions, entrySum(entry)) {
+		return errCorrupt
+	}
+	entry.Extensions = nil
+	return nil
+}
+
+func entrySum(e *raft.Log) []byte {
+	head := append(wire.Fixed(wire.Fixed(nil, e.Index), e.Term), byte(e.Type))
+	return binary.BigEndian.AppendUint32(nil, checksum(head, e.Data))
+}
+
+func (l *logStore) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
+
+func (l *logStore) StoreLogs(entries []*raft.Log) error {
+	summed := make([]*raft.Log, len(entries))
+	for i, e := range entries {
+		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entrySum(e)}
+	}
+	return l.write("writing the log", func() error {
+		if err := l.wal.StoreLogs(summed); err != nil {
+			return err
+		}
+		l.remember(entries)
+		return nil
+	})
+}
+
+func (l *logStore) remember(entries []*raft.Log) {
+	const overhead = 1 << 10 // so that small entries do not stay for ever
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		l.first, l.end = cmp.Or(l.first, e.Index), position{e.Term, e.Index}
+		l.recent = append(l.recent, raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data})
+		l.recentBytes += len(e.Data) + overhead
+	}
+	for l.recentBytes > maxCached && len(l.recent) > len(entries) {
+		l.recentBytes -= len(l.recent[0].Data) + overhead
+		l.recent[0], l.recent = raft.Log{}, l.recent[1:]
+	}
+}
+
+// DeleteRange cuts entries from the start or the end of the log.
+func (l *logStore) DeleteRange(from, to uint64) error {
+	return l.write("cutting the log", func() error {
+		l.mu.Lock()
+		l.recent, l.recentBytes = nil, 0
+		if from <= l.first && l.first <= to && to < l.end.index {
+			l.first = to + 1 // before the files go, for readers
+		}
+		l.mu.Unlock()
+		if err := l.wal.DeleteRange(from, to); err != nil {
+			return err
+		}
+		return l.measure()
+	})
+}
+
+// measure finds the log's ends on disk.
+func (l *logStore) measure() error {
+	first, errFirst := l.wal.FirstIndex()
+	last, errLast := l.wal.LastIndex()
+	if err := errors.Join(errFirst, errLast); err != nil {
+		return err
+	}
+	var end raft.Log
+	if first == 0 || last < first {
+		first = 0
+	} else if err := l.read(last, &end); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.first, l.end = first, position{end.Term, end.Index}
+	return nil
+}
+
+func (l *logStore) write(what string, f func() error) error {
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+	return l.guard.urgent(what, f)
+}
+
+// holds reports whether the log has the very entry at p.
+func (l *logStore) holds(p position) bool {
+	var entry raft.Log
+	return l.GetLog(p.index, &entry) == nil && entry.Term == p.term
+}
+
+// salvage drops the entries that cannot be trusted, at start, and returns how
+// many came after the snapshot. Without them the disk is merely old.
+func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
+	first, errFirst := l.wal.FirstIndex()
+	last, errLast := l.wal.LastIndex()
+	if err := errors.Join(errFirst, errLast); err != nil {
+		return 0, err
+	}
+	if first == 0 || last < first {
+		return 0, nil
+	}
+	// Entries before the snapshot's own are only for followers. Checking them
+	// would slow every start, so they go.
+	if first < snapshot.index {
+		if err := l.wal.DeleteRange(first, snapshot.index-1); err != nil {
+			return 0, err
+		}
+		first = snapshot.index
+	}
+	sound := first
+	for entry := (raft.Log{}); first <= snapshot.index+1 && sound <= last; sound++ {
+		if l.read(sound, &entry) != nil || entry.Term < snapshot.term || sound == snapshot.index && entry.Term != snapshot.term {
+			break
+		}
+	}
+	if sound <= last {
+		lost = last + 1 - max(sound, snapshot.index+1)
+		if err := l.wal.DeleteRange(sound, last); err != nil {
+			return 0, err
+		}
+	}
+	return lost, l.measure()
+}

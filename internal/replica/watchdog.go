@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// writes are a seat's uses of the disk that have not returned yet.
+type writes struct {
+	mu   sync.Mutex
+	open []*write
+	slow atomic.Bool // an urgent one is overdue
+}
+
+type write struct {
+	what   string
+	began  uint64 // in beats
+	urgent bool
+}
+
+func (g *Group) urgent(what string, f func() error) error  { return g.watch(what, true, f) }
+func (g *Group) patient(what string, f func() error) error { return g.watch(what, false, f) }
+
+func (g *Group) watch(what string, urgent bool, f func() error) error {
+	if g.ctx.Err() != nil {
+		return context.Cause(g.ctx)
+	}
+	w := &write{what, g.host.beats.Load(), urgent}
+	g.writes.mu.Lock()
+	g.writes.open = append(g.writes.open, w)
+	g.writes.mu.Unlock()
+
+	err := f()
+
+	g.writes.mu.Lock()
+	g.writes.open = slices.DeleteFunc(g.writes.open, func(other *write) bool { return other == w })
+	g.writes.mu.Unlock()
+	if err != nil {
+		g.fail(fmt.Errorf("%s: %w", what, err))
+	}
+	return err
+}
+
+// checkDisk runs at every beat.
+func (g *Group) checkDisk() {
+	g.writes.mu.Lock()
+	open := slices.Clone(g.writes.open)
+	g.writes.mu.Unlock()
+	slow, now := false, g.host.beats.Load()
+	for _, w := range open {
+		slow = slow || w.urgent && now-w.began >= slowAfter
+		if now-w.began >= stuckAfter {
+			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, stuckAfter*beat))
+		}
+	}
+	if g.writes.slow.Swap(slow) != slow && slow {
+		g.log.Warn("the disk is slow; this seat will not lead until it answers")
+	}
+}
+
+func (g *Group) slow() bool { return g.writes.slow.Load() }
+
+// fail silences the seat before it returns, and has the node stop. A write that
+// failed is never tried again: the kernel may have dropped the pages for good.
+func (g *Group) fail(err error) {
+	if g.ctx.Err() != nil {
+		return
+	}
+	err = g.host.Storage.folder(g.id).explain(err)
+	g.silence(err)
+	g.abdicate()
+	g.host.fatal.Do(func() { go g.host.Fatal(err) })
+}
