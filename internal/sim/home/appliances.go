@@ -148,15 +148,6 @@ type charger struct {
 	need, deadline float64
 }
 
-func newCharger(d *dice, power unit.Watts) *charger {
-	c := &charger{power: power}
-	if d.chance(0.6) {
-		c.surprise(d)
-		c.run(power, d.between(0, hour))
-	}
-	return c
-}
-
 func (c *charger) wants() unit.Watts {
 	if c.plugged && c.need > 0 {
 		return c.power
@@ -173,7 +164,7 @@ func (c *charger) run(draw unit.Watts, seconds float64) {
 
 func (c *charger) surprise(d *dice) float64 {
 	if c.plugged = !c.plugged; !c.plugged {
-		return d.wait(1.5 * hour)
+		return d.wait(0.6 * hour)
 	}
 	c.need = d.between(3, 15) * kilowattHour / float64(c.power)
 	c.deadline = c.need + max(d.between(-0.2, 3.5), 0)*hour // a few are in a hurry

@@ -31,14 +31,12 @@ type appliance interface {
 const (
 	// At naturalDrift homes run at the pace of real ones. TestDrift holds the
 	// scenario's drift to its meaning.
-	naturalDrift = 0.125
+	naturalDrift = 0.069
 
 	// Owners opt out for half an hour at a time, 2% of the time.
 	meanOptedOut = 30 * 60.0
 	meanOptedIn  = 49 * meanOptedOut
 
-	// A new home lives this long before the run, so that the fleet starts steady.
-	burnInSteps, burnInStep = 40, 180.0
 )
 
 // A Home has one appliance. It moves only when Advance is called.
@@ -77,15 +75,16 @@ func New(fleet scenario.Fleet, seed uint64, now history.Time) Home {
 		h.actuator.resume = h.actuator.lag
 	default:
 		h.Kind, h.Rating = checkin.EVCharger, d.pick(3680, 7360, 7360)
-		h.appliance = newCharger(d, h.Rating)
+		h.appliance = &charger{power: h.Rating}
 		h.actuator.lag = d.duration(100, 400)
 		h.actuator.resume = d.duration(1000, 3000) // the car has to agree
 	}
 	h.optedOut = d.chance(meanOptedOut / (meanOptedIn + meanOptedOut))
 	h.toChoice = h.nextChoice()
-	h.toSurprise = d.between(0, burnInSteps*burnInStep/2)
-	for range burnInSteps {
-		h.live(burnInStep, burnInStep)
+	h.toSurprise = d.between(0, 3*hour)
+	// Eight hours go by first, in ever finer steps, so that the fleet starts steady.
+	for step := 20 * minute; step > 2*minute; step *= 0.965 {
+		h.live(step, step)
 	}
 	return h
 }
