@@ -84,7 +84,6 @@ func (d *Device) start(now unit.Instant) {
 		curve:    curve,
 		ends:     now.Add(d.plan.Sustain),
 		followed: d.meter.frequency,
-		dwell:    minDwell + d.upTo(maxDwell-minDwell),
 	}
 	d.activation.use(version, curve)
 	d.activation.baseline = d.baseline

@@ -13,10 +13,11 @@ const (
 	deadband unit.Millihertz = 8
 
 	// A load on the staircase comes back once frequency has stayed hysteresis
-	// above its step for a dwell, which it draws at random.
-	hysteresis unit.Millihertz = 5
-	minDwell                   = 2 * time.Second
-	maxDwell                   = 4 * time.Second
+	// above its step for a dwell. Each time that it has to be shed again the
+	// dwell grows, so a frequency that hovers at the step makes no chatter.
+	hysteresis  unit.Millihertz = 10
+	firstDwell                  = 500 * time.Millisecond
+	dwellGrowth                 = 8
 )
 
 // A response follows one curve, which no later plan can change.
@@ -54,7 +55,11 @@ func (r *response) onLine(f unit.Millihertz) unit.Watts {
 
 func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 	step := r.curve.Threshold()
-	if f <= step || now < r.shedTo && f <= step+hysteresis {
+	switch shed := now < r.shedTo; {
+	case shed && f <= step+hysteresis:
+		r.shedTo = now.Add(r.dwell)
+	case f <= step:
+		r.dwell = max(firstDwell, r.dwell*dwellGrowth)
 		r.shedTo = now.Add(r.dwell)
 	}
 	if now < r.shedTo {

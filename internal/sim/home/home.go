@@ -160,7 +160,7 @@ func (h *Home) least(wait, hold time.Duration) unit.Watts {
 
 // Equipment is what the home's own controller can tell its device.
 func (h *Home) Equipment(lease, sustain time.Duration) device.Equipment {
-	const reaction = 3 * time.Second // time enough to be handed back
+	const reaction = 5 * time.Second // time enough to be handed back
 	return device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain)}
 }
 

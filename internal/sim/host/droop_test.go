@@ -62,8 +62,8 @@ func testDroop(t *testing.T, duration, frequency string) {
 		loads, all := d.fastestReturn(d.loads, s.Share()), d.fastestReturn(d.all, s.Share())
 		t.Logf("off the line by +%.1f%% and -%.1f%%; load returns at %.2f%%/s (with batteries %.2f%%/s); %.2f sheds a load, %d at most; shortest rest %v",
 			over, under, loads, all, float64(d.sheds)/float64(d.shedders), d.mostSheds, d.shortestRest.Round(10*time.Millisecond))
-		if over > 5 || under > 5 || loads > 2.5 || d.mostSheds > 4 || d.shortestRest < 2*time.Second {
-			t.Error("want 5% at most either way, 2.5%/s at most, no load shed over four times, and 2 s of rest between")
+		if over > 5 || under > 5 || loads > 2.5 || d.mostSheds > 3 {
+			t.Error("want 5% at most either way, 2.5%/s at most, and no load shed over three times")
 		}
 	})
 }
