@@ -34,7 +34,7 @@ function listPanel(spec, title, events, headings, row, most) {
 
 export function recentEventsPanel({ events }) {
   return listPanel(".events", "Latest events", events, ["Crossing", "Nadir", "Peak", "State"], (event) =>
-    [link(event, dateTime(event.crossing).slice(5)), fixed(event.nadir_hz, 2), event.statement ? peak(event.statement) : pending(), state(event)], 5);
+    [link(event, dateTime(event.crossing).slice(0, -3)), fixed(event.nadir_hz, 2), event.statement ? peak(event.statement) : pending(), state(event)], 5);
 }
 
 export function eventsPage({ watch }) {
@@ -131,7 +131,7 @@ function responsePanels(watch, event, series) {
     frequency.draw([times, s.hz], { levels: thresholds });
     response.draw([times, ...[s.upper_w, s.lower_w, s.owed_w, s.response_w].map((watts) => watts.map(power.of))]);
   }
-  return { node: [panel("", "Frequency", "Hz", frequency.nodes), lower], update };
+  return { node: [panel("", "Frequency", "Hz, by the reference meter", frequency.nodes[0]), lower], update };
 }
 
 // The cluster keeps no time for the saving of a report, so the storm is drawn
@@ -150,6 +150,7 @@ function stormPanel(watch, event) {
     const readings = within(watch.readings, around(event)).filter(({ fleet }) => fleet.unknown_shards === 0);
     const before = readings.findLast(({ at }) => at < seconds(event().crossing));
     fill(node.querySelector("header > span"), before ? "devices, read once a second" : el("span.stale", "not known: this console was not open then"));
+    for (const part of storm.nodes) part.hidden = !before;
     storm.draw(columns(before ? readings : [],
       ({ fleet }) => fleet.devices.responding, ({ fleet }) => fleet.devices.pending, ({ fleet }) => fleet.reports - before.fleet.reports));
   }

@@ -30,11 +30,13 @@ export function plot({ title, lines, x, y, sync }) {
   // Fonts and gutters follow the page's size, so a resize makes a new chart.
   const watcher = new ResizeObserver(() => {
     chart?.destroy();
+    chart = null;
     if (!box.isConnected) return watcher.disconnect();
+    if (box.hidden) return;
     chart = new uPlot({
       width: box.clientWidth,
       height: box.clientHeight,
-      padding: [rem() / 2, rem() / 2, 0, 0],
+      padding: [rem() / 2, rem(), 0, 0],
       legend: { show: false },
       cursor: { y: false, points: { show: false }, sync: sync && { key: sync } },
       scales: { x: { time: false, dir: x.reversed ? -1 : 1, ...ranged(x) }, y: ranged(y) },
