@@ -48,6 +48,8 @@ type Cluster struct {
 // A Blow is one fault as it really struck one node.
 type Blow struct {
 	Fault scenario.Fault
+	// Index is the fault's place in the scenario's list.
+	Index int
 	Node  int
 	At    time.Time
 	// Undone says that At is when the fault ended.
@@ -165,7 +167,7 @@ func (p *Player) apply(i int, nodes []int, undo bool) {
 	for _, n := range nodes {
 		v := p.victims[n]
 		v.then(func() error {
-			p.cluster.Report(Blow{Fault: f, Node: n, At: time.Now(), Undone: undo})
+			p.cluster.Report(Blow{Fault: f, Index: i, Node: n, At: time.Now(), Undone: undo})
 			if undo {
 				return v.undo(f)
 			}

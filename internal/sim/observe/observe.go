@@ -1,0 +1,139 @@
+// Package observe plays the operator's part in a scenario, through the API
+// alone: it waits until the fleet is armed, is the reference meter, keeps asking
+// for the capacity, and fetches the settlement. So it serves a cluster of
+// processes, of machines or of goroutines in virtual time alike.
+package observe
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/internal/client"
+	"prearm/internal/contract"
+	"prearm/internal/sim/fault"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+)
+
+// An Observer watches one run.
+type Observer struct {
+	scenario *scenario.Scenario
+	client   *client.Client
+	meter    *Meter
+	log      *log.Logger
+	epoch    time.Time
+
+	mu      sync.Mutex
+	zero    time.Time // zero until Begin
+	calls   []history.Call
+	faults  []history.Fault
+	struck  map[int]int    // a scenario's fault to its place in faults
+	leaders map[string]int // by region
+}
+
+// New returns an observer that tells its progress to chatter.
+func New(s *scenario.Scenario, c *client.Client, chatter io.Writer) *Observer {
+	o := &Observer{
+		scenario: s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(),
+		struck: map[int]int{}, leaders: map[string]int{},
+	}
+	o.meter = NewMeter(c, o.frequency)
+	return o
+}
+
+// Stamp dates t by the monotonic clock, so that no step of the machine's wall
+// clock can reorder the history.
+func (o *Observer) Stamp(t time.Time) history.Time { return history.At(o.epoch).Add(t.Sub(o.epoch)) }
+
+// Begin fixes time zero.
+func (o *Observer) Begin(zero time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.zero = zero
+}
+
+// Watch is the meter and asks for the capacity until ctx ends.
+func (o *Observer) Watch(ctx context.Context) {
+	var all sync.WaitGroup
+	all.Go(func() { o.meter.Run(ctx) })
+	all.Go(func() { o.poll(ctx, o.askCapacity) })
+	if slices.ContainsFunc(o.scenario.Faults, namesLeader) {
+		all.Go(func() { o.poll(ctx, o.askLeaders) })
+	}
+	all.Wait()
+}
+
+func (o *Observer) frequency(t time.Time) float64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.zero.IsZero() {
+		return scenario.NominalHz
+	}
+	return o.scenario.Frequency.At(t.Sub(o.zero))
+}
+
+// Note records a fault as it really struck.
+func (o *Observer) Note(b fault.Blow) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	i, known := o.struck[b.Index]
+	if !known {
+		i, o.struck[b.Index] = len(o.faults), len(o.faults)
+		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At)})
+	}
+	if f := &o.faults[i]; b.Undone {
+		f.Until = max(f.Until, o.Stamp(b.At))
+		o.log.Printf("%7.2f s  node %d: end of %s", b.At.Sub(o.zero).Seconds(), b.Node, f.Do)
+	} else {
+		f.Nodes = append(f.Nodes, b.Node)
+		slices.Sort(f.Nodes)
+		o.log.Printf("%7.2f s  node %d: %s", b.At.Sub(o.zero).Seconds(), b.Node, f.Do)
+	}
+}
+
+// Write writes what the world did and what the API answered, once Watch has
+// returned. Nodes is what each node used, if that is known.
+func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
+	s := o.scenario
+	run := history.Run{
+		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
+		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
+		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Nodes: nodes,
+	}
+	for _, r := range s.Regions {
+		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share()})
+	}
+	if s.Frequency.At(0) != scenario.NominalHz {
+		run.Frequency = []history.Point{{At: -1, Hz: scenario.NominalHz}, {At: 0, Hz: s.Frequency.At(0)}}
+	}
+	for _, p := range s.Frequency.Points {
+		run.Frequency = append(run.Frequency, history.Point(p))
+	}
+	for _, f := range s.Faults {
+		if f.Do.OnNodes() {
+			continue
+		}
+		played := history.Fault{Do: string(f.Do), From: run.Zero.Add(f.At), Region: f.Region}
+		if f.Until() <= s.Duration {
+			played.Until = run.Zero.Add(f.Until())
+		}
+		run.Faults = append(run.Faults, played)
+	}
+	slices.SortStableFunc(run.Faults, func(a, b history.Fault) int { return int(a.From - b.From) })
+	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls))
+}
+
+// pause reports false if ctx ends before d has passed.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

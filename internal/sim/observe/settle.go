@@ -1,0 +1,114 @@
+package observe
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+	"prearm/internal/sim/history"
+	"prearm/internal/unit"
+)
+
+// ErrPartial comes with a settlement that admits to lacking a shard.
+var ErrPartial = errors.New("the settlement lacks a shard")
+
+// Settle returns the final settlement, once Watch has returned. It keeps asking
+// for a whole one until its patience has run out.
+func (o *Observer) Settle(ctx context.Context, patience time.Duration) (history.Settlement, error) {
+	for deadline := time.Now().Add(patience); ; {
+		s, err := o.settle(ctx)
+		if err == nil || time.Now().After(deadline) || !pause(ctx, time.Second) {
+			return s, err
+		}
+	}
+}
+
+func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
+	var s history.Settlement
+	if err := o.meter.flush(ctx, o.zero.Add(o.scenario.Duration)); err != nil {
+		return s, fmt.Errorf("post the last of the meter's trace: %w", err)
+	}
+	events, err := o.client.Events(ctx)
+	if err != nil {
+		return s, fmt.Errorf("list the events: %w", err)
+	}
+	partial := false
+	for _, event := range events {
+		if event.End.Before(o.epoch) {
+			continue // of an earlier run on the same cluster
+		}
+		settled, err := o.statement(ctx, event)
+		if err != nil {
+			return s, fmt.Errorf("settle event %d: %w", event.ID, err)
+		}
+		s.Events, partial = append(s.Events, settled), partial || settled.Partial
+	}
+	strays, err := o.client.Strays(ctx, o.epoch.Add(-time.Hour), time.Now().Add(time.Hour))
+	if err != nil {
+		return s, fmt.Errorf("list the activations that fit no event: %w", err)
+	}
+	for _, a := range strays.Activations {
+		s.Unmatched = append(s.Unmatched, history.ReportID{Device: uint64(a.Device), Number: uint64(a.Number)})
+	}
+	if partial || len(strays.Lacking) > 0 {
+		return s, ErrPartial
+	}
+	return s, nil
+}
+
+func (o *Observer) statement(ctx context.Context, event api.Event) (history.Event, error) {
+	settled := history.Event{Start: unit.FromTime(event.Start)}
+	if event.State != "running" {
+		settled.End = unit.FromTime(event.End)
+	}
+	statement, err := o.client.Settle(ctx, event.ID)
+	if err != nil {
+		return settled, err
+	}
+	settled.Partial = len(statement.Lacking) > 0
+	records, w := io.Pipe()
+	defer records.Close()
+	go func() { w.CloseWithError(o.client.Export(ctx, event.ID, statement.Revision, client.RecordsCSV, w)) }()
+	settled.Rows, err = readRecords(records)
+	return settled, err
+}
+
+// readRecords reads a statement's CSV, which is what the buyer is sent.
+func readRecords(r io.Reader) ([]history.Row, error) {
+	reader := csv.NewReader(r)
+	reader.ReuseRecord = true
+	header, err := reader.Read()
+	if err != nil {
+		return nil, err
+	}
+	var column [4]int
+	for i, name := range []string{"device", "status", "activations", "energy_j"} {
+		if column[i] = slices.Index(header, name); column[i] < 0 {
+			return nil, fmt.Errorf("the records have no column %q", name)
+		}
+	}
+	var rows []history.Row
+	for {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
+		}
+		device, err1 := strconv.ParseUint(fields[column[0]], 16, 64)
+		outcome, err2 := history.ParseOutcome(fields[column[1]])
+		activations, err3 := strconv.Atoi(fields[column[2]])
+		energy, err4 := strconv.ParseInt(fields[column[3]], 10, 64)
+		if err := errors.Join(err1, err2, err3, err4); err != nil {
+			return nil, fmt.Errorf("record %d: %w", len(rows)+1, err)
+		}
+		rows = append(rows, history.Row{Device: device, Outcome: outcome, Activations: activations, Energy: unit.Joules(energy)})
+	}
+}
