@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(agentCommand())
 
 	// Simulation.
-	root.AddCommand(simCommand())
+	root.AddCommand(demoCommand(), simCommand())
 
 	return root
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -41,6 +42,7 @@ type Process struct {
 	Stdin io.WriteCloser
 
 	cmd  *exec.Cmd
+	log  string
 	done chan struct{}
 	err  error // set before done is closed
 
@@ -56,7 +58,7 @@ func Start(c Command) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
-	p := &Process{cmd: exec.Command(c.Path, c.Args...), done: make(chan struct{})}
+	p := &Process{cmd: exec.Command(c.Path, c.Args...), log: c.Log, done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, tiedToParent()
 	if p.Stdin, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
@@ -88,6 +90,20 @@ func (p *Process) Done() <-chan struct{} { return p.done }
 func (p *Process) Wait() error {
 	<-p.done
 	return p.err
+}
+
+// Epitaph says how the process ended, and what it said last or panicked with.
+func (p *Process) Epitaph() string {
+	<-p.done
+	log, _ := os.ReadFile(p.log) // without one there is still the status
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	last := lines[len(lines)-1]
+	for _, line := range lines {
+		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+			last = line
+		}
+	}
+	return fmt.Sprintf("%v, after %q in %s", p.cmd.ProcessState, last, p.log)
 }
 
 // signal fails only if the process has already ended, which Wait reports.

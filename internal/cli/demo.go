@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/mattn/go-isatty"
+	"github.com/spf13/cobra"
+
+	"prearm/internal/demo"
+)
+
+// leastDemo gives the smallest region enough homes to choose from.
+const leastDemo = 1000
+
+func demoCommand() *cobra.Command {
+	var (
+		opts demo.Options
+		port int
+		stay bool
+	)
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Show the whole system on this machine",
+		Long: `Start five nodes and a fleet of simulated homes, trip a generator, and tell what
+happens. On a terminal it then stays up, for you to break things from the
+console, until Ctrl-C. Otherwise it ends by itself.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if opts.Devices < leastDemo {
+				return fmt.Errorf("--devices %d: nine regions need at least %d", opts.Devices, leastDemo)
+			}
+			if opts.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			if opts.Console, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err != nil {
+				return fmt.Errorf("%w: choose another --port", err)
+			}
+			opts.Out = cmd.OutOrStdout()
+			file, isFile := opts.Out.(*os.File)
+			opts.Script, opts.Stay = !stay, stay || isFile && isatty.IsTerminal(file.Fd())
+			return demo.Run(cmd.Context(), opts)
+		},
+	}
+	cmd.Flags().IntVar(&opts.Devices, "devices", demo.SuitableFleet(), "the size of the fleet; 240000 is the whole contract")
+	cmd.Flags().IntVar(&port, "port", 0, "the console's port on this machine (default: any that is free)")
+	cmd.Flags().BoolVar(&stay, "stay", false, "trip nothing, and stay up until interrupted")
+	return cmd
+}

@@ -1,0 +1,143 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"prearm/internal/sim/proc"
+)
+
+const stopGrace = 15 * time.Second
+
+// A Node is one coordinator through all of its lives. It is a fault.Node.
+type Node struct {
+	// Pprof is where it serves profiles, if it was asked to.
+	Pprof string
+
+	name, data, offsetFile string
+	command                proc.Command
+
+	mu sync.Mutex
+	// lives has every process that the node has been. The last is current,
+	// unless it was ended on purpose.
+	lives   []*proc.Process
+	current *proc.Process
+	crashed error
+}
+
+// Data returns the node's data folder.
+func (n *Node) Data() string { return n.data }
+
+// Start starts the node on whatever its folder holds.
+func (n *Node) Start() error {
+	p, err := proc.Start(n.command)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lives, n.current = append(n.lives, p), p
+	return nil
+}
+
+// process returns the running process, or nil. With last, its end is expected.
+func (n *Node) process(last bool) *proc.Process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := n.current
+	if p == nil {
+		return nil
+	}
+	select {
+	case <-p.Done():
+		n.crashed = errors.Join(n.crashed, fmt.Errorf("%s ended by itself: %s", n.name, p.Epitaph()))
+		p, n.current = nil, nil
+	default:
+	}
+	if last {
+		n.current = nil
+	}
+	return p
+}
+
+// Up reports whether the node's process exists.
+func (n *Node) Up() bool { return n.process(false) != nil }
+
+func (n *Node) crashes() error {
+	n.process(false)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.crashed
+}
+
+// Kill sends SIGKILL.
+func (n *Node) Kill() {
+	if p := n.process(true); p != nil {
+		p.Kill()
+	}
+}
+
+func (n *Node) stop() error {
+	if p := n.process(true); p != nil && p.Stop(stopGrace) != nil {
+		return fmt.Errorf("%s did not stop cleanly: %s", n.name, p.Epitaph())
+	}
+	return nil
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() {
+	if p := n.process(false); p != nil {
+		p.Pause()
+	}
+}
+
+// Resume sends SIGCONT.
+func (n *Node) Resume() {
+	if p := n.process(false); p != nil {
+		p.Resume()
+	}
+}
+
+// SetClock writes the file from which the node reads how far off its wall
+// clock is: the one seam that a fault has inside a node.
+func (n *Node) SetClock(ahead time.Duration) error {
+	if err := os.WriteFile(n.offsetFile+".new", []byte(ahead.String()), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(n.offsetFile+".new", n.offsetFile)
+}
+
+func (n *Node) copyPath(label int) string { return fmt.Sprintf("%s.before-fault-%d", n.data, label) }
+
+// CopyDisk keeps a copy of the data folder.
+func (n *Node) CopyDisk(label int) error { return copyFolder(n.copyPath(label), n.data) }
+
+// RestoreDisk puts a copy in the data folder's place.
+func (n *Node) RestoreDisk(label int) error {
+	if err := os.RemoveAll(n.data); err != nil {
+		return err
+	}
+	return os.Rename(n.copyPath(label), n.data)
+}
+
+// WipeDisk empties the data folder.
+func (n *Node) WipeDisk() error {
+	if err := os.RemoveAll(n.data); err != nil {
+		return err
+	}
+	return os.Mkdir(n.data, 0o700)
+}
+
+// Usage returns what the node has used in all its lives.
+func (n *Node) Usage() proc.Usage {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var total proc.Usage
+	for _, p := range n.lives {
+		total = total.Plus(p.Usage())
+	}
+	return total
+}

@@ -1,0 +1,172 @@
+// Package rig is a cluster of real node processes on this machine, with the
+// handles that faults need: signals, folders and proxies.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"prearm/internal/client"
+	"prearm/internal/node"
+	"prearm/internal/sim/link"
+	"prearm/internal/sim/proc"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/topology"
+)
+
+// A Config says what to build, and where.
+type Config struct {
+	Scenario *scenario.Scenario
+	// Program is the prearm binary.
+	Program string
+	// Dir gets the cluster's folders, and Logs a file for each node.
+	Dir, Logs string
+	// Cores, unless nil, has each node's own cores.
+	Cores [][]int
+	// Profiling gives each node a listener for profiles.
+	Profiling bool
+}
+
+// A Cluster is nodes that are numbered from 0, as in a scenario.
+type Cluster struct {
+	Nodes   []*Node
+	Profile client.Profile
+	// ProfilePath is the file that holds Profile.
+	ProfilePath string
+	Ports       proc.Ports
+
+	gates     [][]link.Gate // by sender and receiver
+	links     sync.WaitGroup
+	stopLinks context.CancelFunc
+}
+
+// Spec returns what init needs to found the scenario's cluster at the sites.
+func Spec(s *scenario.Scenario, sites []topology.Site) node.Spec {
+	spec := node.Spec{
+		Nodes:    sites,
+		Contract: node.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain},
+	}
+	for _, r := range s.Regions {
+		spec.Regions = append(spec.Regions, node.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})
+	}
+	return spec
+}
+
+// NodeName returns the name of a scenario's n-th node.
+func NodeName(n int) string { return fmt.Sprintf("node-%d", n) }
+
+// New founds a cluster, and starts none of its nodes.
+func New(cfg Config) (*Cluster, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Cluster{ProfilePath: node.ProfilePath(cfg.Dir), stopLinks: cancel}
+	if err := c.found(ctx, cfg); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
+	sites := make([]topology.Site, cfg.Scenario.Cluster.Nodes)
+	for i := range sites {
+		name := NodeName(i)
+		n := &Node{name: name, data: node.DataPath(cfg.Dir, name), offsetFile: filepath.Join(cfg.Dir, name+".clock")}
+		sites[i].Name = name
+		for _, addr := range []*string{&sites[i].Mesh, &sites[i].Door, &sites[i].API, &n.Pprof} {
+			if *addr, err = c.Ports.Next(); err != nil {
+				return err
+			}
+		}
+		n.command = proc.Command{
+			Path: cfg.Program, Log: filepath.Join(cfg.Logs, name+".log"),
+			Args: []string{"node", "--identity", node.IdentityPath(cfg.Dir, name), "--data", n.data},
+		}
+		if cfg.Cores != nil {
+			n.command.Cores = cfg.Cores[i]
+		}
+		if cfg.Profiling {
+			n.command.Args = append(n.command.Args, "--pprof", n.Pprof)
+		}
+		if uses(cfg.Scenario, scenario.Clock) {
+			n.command.Args = append(n.command.Args, "--wall-offset-file", n.offsetFile)
+		}
+		c.Nodes = append(c.Nodes, n)
+	}
+	if err := node.Init(Spec(cfg.Scenario, sites), cfg.Dir); err != nil {
+		return err
+	}
+	if c.Profile, err = client.LoadProfile(c.ProfilePath); err != nil {
+		return err
+	}
+	// Proxies cost time, so only a run that needs them pays.
+	if uses(cfg.Scenario, scenario.Isolate) {
+		return c.interpose(ctx, sites)
+	}
+	return nil
+}
+
+func uses(s *scenario.Scenario, do scenario.Action) bool {
+	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == do })
+}
+
+// interpose routes each node's calls to each other through a link of their own.
+func (c *Cluster) interpose(ctx context.Context, sites []topology.Site) error {
+	for range sites {
+		c.gates = append(c.gates, make([]link.Gate, len(sites)))
+	}
+	for from, n := range c.Nodes {
+		for to, site := range sites {
+			if from == to {
+				continue
+			}
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return err
+			}
+			c.links.Go(func() { link.Serve(ctx, listener, site.Mesh, &c.gates[from][to], &c.gates[to][from]) })
+			n.command.Args = append(n.command.Args, "--route", site.Name+"="+listener.Addr().String())
+		}
+	}
+	return nil
+}
+
+// Sever says whether what one node sends to another is lost. The scenario must
+// have an isolate fault.
+func (c *Cluster) Sever(from, to int, lost bool) { c.gates[from][to].Shut(lost) }
+
+// Start starts every node.
+func (c *Cluster) Start() error {
+	for _, n := range c.Nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Crashes returns an error for each time that a node has ended by itself.
+func (c *Cluster) Crashes() error {
+	var errs []error
+	for _, n := range c.Nodes {
+		errs = append(errs, n.crashes())
+	}
+	return errors.Join(errs...)
+}
+
+// Close stops whatever still runs, and says if a node did not stop cleanly.
+func (c *Cluster) Close() error {
+	errs := make([]error, len(c.Nodes))
+	var all sync.WaitGroup
+	for i, n := range c.Nodes {
+		all.Go(func() { errs[i] = n.stop() })
+	}
+	all.Wait()
+	c.stopLinks()
+	c.links.Wait()
+	c.Ports.Close()
+	return errors.Join(errs...)
+}
