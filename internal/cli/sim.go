@@ -8,6 +8,7 @@ func simCommand() *cobra.Command {
 		Short: "Play scenarios against a real cluster, and judge what happened",
 	}
 	// Playing.
+	sim.AddCommand(simRunCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(), simDiskCommand())
 
 	// Hosting devices.
 	sim.AddCommand(simHostCommand())

@@ -1,0 +1,218 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/client"
+	"prearm/internal/clock"
+	"prearm/internal/node"
+	"prearm/internal/sim/gather"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/host"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/run"
+	"prearm/internal/topology"
+	"prearm/internal/udp"
+)
+
+// These commands play one scenario on many machines. docs/simulator.md has the procedure.
+
+func mustGive(cmd *cobra.Command, flags ...string) *cobra.Command {
+	for _, name := range flags {
+		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
+	}
+	return cmd
+}
+
+func simInitCommand() *cobra.Command {
+	var (
+		f        scenarioFlags
+		machines []string
+		port     int
+		out      string
+	)
+	cmd := &cobra.Command{
+		Use:   "init SCENARIO",
+		Short: "Found a scenario's cluster for separate machines",
+		Long: `Do what prearm init does, with the scenario's regions and contract. Node N is
+called node-N, and listens on three ports from PORT + 3N: mesh, door and API.`,
+		Example: "  prearm sim init scenarios/storm.yaml --machines a,b,c,d,e --out cluster",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := f.load(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			if len(machines) != s.Cluster.Nodes {
+				return fmt.Errorf("the scenario has %d nodes and --machines names %d: give one for each", s.Cluster.Nodes, len(machines))
+			}
+			sites := make([]topology.Site, len(machines))
+			for n, machine := range machines {
+				addr := func(i int) string { return net.JoinHostPort(machine, strconv.Itoa(port+3*n+i)) }
+				sites[n] = topology.Site{Name: rig.NodeName(n), Mesh: addr(0), Door: addr(1), API: addr(2)}
+			}
+			return node.Init(rig.Spec(s, sites), out)
+		},
+	}
+	f.add(cmd.Flags())
+	cmd.Flags().StringSliceVar(&machines, "machines", nil, "each node's host name or address")
+	cmd.Flags().IntVar(&port, "port", 7400, "the first port")
+	cmd.Flags().StringVar(&out, "out", "", "the folder for the nodes' folders and the operator's profile")
+	return mustGive(cmd, "machines", "out")
+}
+
+func simObserveCommand() *cobra.Command {
+	var (
+		f               scenarioFlags
+		r               run.Remote
+		profile, listen string
+		quotaGB         int64
+	)
+	cmd := &cobra.Command{
+		Use:   "observe SCENARIO",
+		Short: "Conduct a scenario on a running cluster, for hosts on other machines",
+		Long: `Wait for the hosts (prearm sim join) to arm the fleet, choose time zero, be the
+reference meter, poll the capacity, gather the histories and judge them. Faults
+that strike nodes are announced, for you to apply. Exits as sim run does.`,
+		Example: "  prearm sim observe scenarios/storm.yaml --profile profile.json --hosts 990 --listen :7390 --out run",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := f.load(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			if r.Hosts < 1 || r.Hosts > min(10_000, s.Devices()) {
+				return fmt.Errorf("--hosts %d: give 1 to %d", r.Hosts, min(10_000, s.Devices()))
+			}
+			if r.Profile, err = client.LoadProfile(profile); err != nil {
+				return err
+			}
+			if r.Listener, err = net.Listen("tcp", listen); err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			defer r.Listener.Close()
+			r.Quota, r.Chatter = quotaGB*1e9, cmd.ErrOrStderr()
+			if err := run.Observe(cmd.Context(), s, r); err != nil {
+				return err
+			}
+			return judgeRun(cmd, r.Out, false)
+		},
+	}
+	flags := cmd.Flags()
+	f.add(flags)
+	flags.StringVar(&profile, "profile", "", "the operator's profile")
+	flags.StringVar(&listen, "listen", ":7390", "where the hosts join")
+	flags.StringVar((*string)(&r.Out), "out", "", "the folder for the results")
+	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")
+	flags.DurationVar(&r.Notice, "notice", 5*time.Second, "the time from being armed until time zero")
+	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
+	flags.BoolVar(&r.Disks, "disks", true, "wait for prearm sim disk from every node")
+	return mustGive(cmd, "profile", "out")
+}
+
+// memberFlags are those of a machine that reports to an observer.
+type memberFlags struct {
+	observer, profilePath string
+	index                 int
+}
+
+func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, client.Profile, *gather.Member, string) error) *cobra.Command {
+	cmd.Args = cobra.NoArgs
+	cmd.Flags().StringVar(&f.observer, "observer", "", "the address that prearm sim observe listens on")
+	cmd.Flags().StringVar(&f.profilePath, "profile", "", "the operator's profile")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		profile, err := client.LoadProfile(f.profilePath)
+		if err != nil {
+			return err
+		}
+		member, err := gather.Join(cmd.Context(), f.observer, profile.Token, clock.NewRuntime())
+		if err != nil {
+			return err
+		}
+		defer member.Close()
+		scratch, err := os.MkdirTemp("", "prearm-host-")
+		if err != nil {
+			return err
+		}
+		if err := work(cmd, profile, member, scratch); err != nil {
+			return fmt.Errorf("%w (what was recorded is in %s)", err, scratch)
+		}
+		return os.RemoveAll(scratch)
+	}
+	return mustGive(cmd, "observer", "profile")
+}
+
+func simJoinCommand() *cobra.Command {
+	var f memberFlags
+	cmd := &cobra.Command{
+		Use:   "join",
+		Short: "Be one host of an observer's run",
+		Long: `Learn the scenario, the time and time zero from the observer, play one slice of
+the devices, and send it their history.`,
+		Example: "  prearm sim join --observer watcher:7390 --profile profile.json --index 17",
+	}
+	cmd.Flags().IntVar(&f.index, "index", 0, "which slice to play, from 0")
+	return mustGive(f.command(cmd, f.join), "index")
+}
+
+func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *gather.Member, scratch string) error {
+	ctx, dir := cmd.Context(), history.Dir(scratch)
+	cluster, err := client.New(profile)
+	if err != nil {
+		return err
+	}
+	cluster.Prefer(f.index)
+	disk, err := os.Create(filepath.Join(scratch, "devices.disk"))
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+	h, err := host.Start(ctx, host.Config{
+		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member,
+		Listen: func() (udp.Conn, error) { return udp.Listen(":0") }, Disk: disk, History: dir,
+	})
+	cluster.Close()
+	if err != nil {
+		return err
+	}
+	zero, err := member.AwaitZero(ctx)
+	if err == nil {
+		h.SetZero(zero)
+		h.Wait(ctx)
+	}
+	if err := errors.Join(err, h.Close(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := member.RecordOffset(ctx, dir, f.index); err != nil {
+		return err
+	}
+	return member.SendHost(ctx, dir, f.index)
+}
+
+func simDiskCommand() *cobra.Command {
+	var (
+		f    memberFlags
+		data string
+	)
+	cmd := &cobra.Command{
+		Use:     "disk",
+		Short:   "Tell an observer which reports a stopped node holds",
+		Example: "  prearm sim disk --observer watcher:7390 --profile profile.json --node 3 --data node-3/data",
+	}
+	cmd.Flags().IntVar(&f.index, "node", 0, "the node's number, from 0")
+	cmd.Flags().StringVar(&data, "data", "", "its data folder")
+	return mustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *gather.Member, scratch string) error {
+		if err := run.RecordDisk(history.Dir(scratch), f.index, data); err != nil {
+			return err
+		}
+		return member.SendDisk(cmd.Context(), history.Dir(scratch), f.index)
+	}), "node", "data")
+}

@@ -1,0 +1,131 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"sync"
+	"time"
+
+	"prearm/internal/client"
+	"prearm/internal/sim/fault"
+	"prearm/internal/sim/gather"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/observe"
+	"prearm/internal/sim/scenario"
+)
+
+// gatherPatience is how long other machines may take to come up, and to send
+// their histories.
+const gatherPatience = 10 * time.Minute
+
+// Remote says how to conduct a run whose nodes and hosts others start.
+type Remote struct {
+	Profile client.Profile
+	Out     Folder
+	// Listener is where the hosts join.
+	Listener net.Listener
+	Hosts    int
+	// Notice is the time from being armed until time zero.
+	Notice time.Duration
+	// Quota bounds the bytes of history that are taken in.
+	Quota int64
+	// Disks asks to wait for what the stopped nodes' disks hold.
+	Disks   bool
+	Chatter io.Writer
+}
+
+// Observe conducts the scenario on a cluster that is already there, and
+// gathers the history. It can strike no node: it says when to, and which.
+func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
+	api, err := client.New(r.Profile)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	if err := r.Out.Begin(s); err != nil {
+		return err
+	}
+	observer, chatter := observe.New(s, api, r.Chatter), log.New(r.Chatter, "", 0)
+	if err := observer.AwaitCluster(ctx, gatherPatience); err != nil {
+		return err
+	}
+	collector, err := gather.Collect(r.Listener, gather.CollectorConfig{
+		Scenario: s, Hosts: r.Hosts, Secret: r.Profile.Token, Dir: r.Out.History(), Quota: r.Quota,
+		Now: func() history.Time { return observer.Stamp(time.Now()) },
+	})
+	if err != nil {
+		return err
+	}
+	defer collector.Close()
+	chatter.Printf("%s: the cluster has formed; waiting for %d hosts on %s", s.Name, r.Hosts, r.Listener.Addr())
+
+	err = watch(ctx, s, observer, func() time.Time {
+		zero := time.Now().Add(r.Notice)
+		collector.Begin(observer.Stamp(zero))
+		chatter.Printf("time zero is %s", zero.UTC().Format(time.RFC3339Nano))
+		return zero
+	})
+	if err != nil {
+		return err
+	}
+	return r.collect(ctx, observer, collector, chatter)
+}
+
+func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer, announce func() time.Time) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	target := fault.Cluster{Leader: observer.Leader, Sever: func(int, int, bool) {}, Report: observer.Note}
+	for range s.Cluster.Nodes {
+		target.Nodes = append(target.Nodes, outOfReach{})
+	}
+	player, err := fault.NewPlayer(s, target)
+	if err != nil {
+		return err
+	}
+	background.Go(func() { observer.Watch(ctx) })
+	if err := observer.AwaitArmed(ctx); err != nil {
+		return err
+	}
+	zero := announce()
+	observer.Begin(zero)
+	if err := player.Play(ctx, zero); err != nil {
+		return err
+	}
+	sleepUntil(ctx, zero.Add(s.Duration))
+	return ctx.Err()
+}
+
+func (r Remote) collect(ctx context.Context, observer *observe.Observer, collector *gather.Collector, chatter *log.Logger) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*gatherPatience)
+	defer cancel()
+	chatter.Print("the run is over; waiting for the hosts' histories")
+	if err := errors.Join(observer.Write(r.Out.History(), nil), collector.AwaitHosts(ctx)); err != nil {
+		return err
+	}
+	settlement, err := observer.Settle(ctx, settlePatience)
+	if err != nil && !errors.Is(err, observe.ErrPartial) {
+		return err
+	}
+	if err := history.WriteSettlement(r.Out.History(), settlement); err != nil || !r.Disks {
+		return err
+	}
+	chatter.Print("settled; now stop the nodes, and run prearm sim disk on each")
+	return collector.AwaitDisks(ctx)
+}
+
+// outOfReach is a node on another machine, whose faults are the operator's to apply.
+type outOfReach struct{}
+
+func (outOfReach) Kill()                        {}
+func (outOfReach) Start() error                 { return nil }
+func (outOfReach) Pause()                       {}
+func (outOfReach) Resume()                      {}
+func (outOfReach) SetClock(time.Duration) error { return nil }
+func (outOfReach) CopyDisk(int) error           { return nil }
+func (outOfReach) RestoreDisk(int) error        { return nil }
+func (outOfReach) WipeDisk() error              { return nil }

@@ -1,0 +1,225 @@
+// Package run conducts a scenario on this machine: it starts node and host
+// processes, plays the faults, gathers the history and has it judged.
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"sync"
+	"time"
+
+	"prearm/internal/client"
+	"prearm/internal/sim/fault"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/observe"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/scenario"
+)
+
+const (
+	// notice is how long the hosts are given to learn of time zero.
+	notice = time.Second
+
+	formPatience   = 2 * time.Minute
+	settlePatience = 2 * time.Minute
+	// standingPatience is how long settlement may take before the faults that
+	// the scenario never undid are blamed.
+	standingPatience = 5 * time.Second
+)
+
+// Options say how to play a scenario.
+type Options struct {
+	// Program is the prearm binary.
+	Program string
+	Out     Folder
+	// NodeCores, unless zero, confines each node to that many cores of its own.
+	NodeCores int
+	// Hosts is how many processes play the devices; zero suits the fleet.
+	Hosts int
+	// Profile asks for profiles of every process over the first storm.
+	Profile bool
+	Chatter io.Writer
+}
+
+// A Result is what a run has to tell beside its history.
+type Result struct {
+	Cost Cost
+	// Mishap is a node that crashed or would not stop. The history is whole.
+	Mishap error
+}
+
+type conductor struct {
+	Options
+	scenario *scenario.Scenario
+	log      *log.Logger
+
+	hostCores []int
+	cluster   *rig.Cluster
+	hosts     hosts
+	observer  *observe.Observer
+	player    *fault.Player
+	usage     usage
+}
+
+// Play plays the scenario and writes its history. No process is left when it returns.
+func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, error) {
+	c := &conductor{Options: opts, scenario: s, log: log.New(opts.Chatter, "", 0)}
+	if err := c.build(); err != nil {
+		return Result{}, err
+	}
+	err := c.conduct(ctx)
+	c.hosts.kill()
+	mishap := errors.Join(c.cluster.Close(), c.cluster.Crashes())
+	if err != nil {
+		return Result{}, errors.Join(err, mishap)
+	}
+	cost := c.usage.cost(s)
+	return Result{Cost: cost, Mishap: mishap}, errors.Join(c.record(), c.Out.writeJSON(costFile, cost))
+}
+
+func (c *conductor) build() error {
+	nodeCores, hostCores, err := shareCores(c.scenario.Cluster.Nodes, c.NodeCores)
+	if err != nil {
+		return err
+	}
+	if err := c.Out.Begin(c.scenario); err != nil {
+		return err
+	}
+	c.hostCores = hostCores
+	c.cluster, err = rig.New(rig.Config{
+		Scenario: c.scenario, Program: c.Program, Dir: c.Out.path(clusterDir), Logs: c.Out.path(logsDir),
+		Cores: nodeCores, Profiling: c.Profile,
+	})
+	return err
+}
+
+func (c *conductor) conduct(ctx context.Context) error {
+	api, err := client.New(c.cluster.Profile)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	c.observer = observe.New(c.scenario, api, c.Chatter)
+	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, Report: c.observer.Note}
+	for _, n := range c.cluster.Nodes {
+		target.Nodes = append(target.Nodes, n)
+	}
+	if c.player, err = fault.NewPlayer(c.scenario, target); err != nil {
+		return err
+	}
+	if err := c.play(ctx); err != nil {
+		return err
+	}
+	if err := c.hosts.wait(ctx); err != nil {
+		return err
+	}
+	return c.settle(ctx)
+}
+
+// play returns at the end of the scenario's time.
+func (c *conductor) play(ctx context.Context) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+
+	c.log.Printf("%s: %d devices, %d nodes, %v", c.scenario.Name, c.scenario.Devices(), len(c.cluster.Nodes), c.scenario.Duration)
+	if err := c.arm(ctx, &background, fail); err != nil {
+		return err
+	}
+	zero := time.Now().Add(notice + c.player.Lead())
+	c.observer.Begin(zero)
+	if err := c.hosts.begin(zero); err != nil {
+		return err
+	}
+	background.Go(func() { c.usage.sample(ctx, zero, c.cluster.Nodes, c.hosts) })
+	if c.Profile {
+		background.Go(func() { c.profile(ctx, zero) })
+	}
+	err := c.player.Play(ctx, zero)
+	if err == nil {
+		sleepUntil(ctx, zero.Add(c.scenario.Duration))
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// arm starts everything, and returns when the fleet is armed and steady.
+func (c *conductor) arm(ctx context.Context, background *sync.WaitGroup, fail context.CancelCauseFunc) error {
+	if err := c.cluster.Start(); err != nil {
+		return err
+	}
+	arming, armed := context.WithCancel(ctx)
+	defer armed()
+	background.Go(func() {
+		for sleepUntil(arming, time.Now().Add(sampleEvery)) {
+			if c.cluster.Crashes() != nil {
+				fail(errors.New("the cluster did not stay up"))
+			}
+		}
+	})
+	if err := c.observer.AwaitCluster(ctx, formPatience); err != nil {
+		return err
+	}
+	background.Go(func() { c.observer.Watch(ctx) })
+	if err := c.startHosts(); err != nil {
+		return err
+	}
+	for _, h := range c.hosts {
+		background.Go(func() { h.guard(ctx, fail) })
+	}
+	return c.observer.AwaitArmed(ctx)
+}
+
+func (c *conductor) settle(ctx context.Context) error {
+	patience := settlePatience
+	if c.player.Standing() {
+		patience = standingPatience
+	}
+	settlement, err := c.observer.Settle(ctx, patience)
+	if err != nil && ctx.Err() == nil && c.player.Standing() {
+		c.log.Printf("the run is over; undoing its faults to get the settlement (%v)", err)
+		if err := c.player.Heal(); err != nil {
+			return err
+		}
+		settlement, err = c.observer.Settle(ctx, settlePatience)
+	}
+	// One that stays partial is for the checker to judge.
+	if err != nil && !errors.Is(err, observe.ErrPartial) {
+		return err
+	}
+	return history.WriteSettlement(c.Out.History(), settlement)
+}
+
+// record writes what can be known only once the nodes have stopped.
+func (c *conductor) record() error {
+	used := make([]history.Node, len(c.cluster.Nodes))
+	errs := make([]error, len(c.cluster.Nodes))
+	var all sync.WaitGroup
+	for i, n := range c.cluster.Nodes {
+		u := n.Usage()
+		used[i] = history.Node{CPUSeconds: u.CPU.Seconds(), PeakRSSMB: megabytes(u.PeakRSS)}
+		all.Go(func() {
+			if err := RecordDisk(c.Out.History(), i, n.Data()); err != nil {
+				errs[i] = fmt.Errorf("read node %d's disk: %w", i, err)
+			}
+		})
+	}
+	all.Wait()
+	return errors.Join(errors.Join(errs...), c.observer.Write(c.Out.History(), used), c.Out.write(usageFile, c.usage.writeCSV))
+}
+
+// sleepUntil reports false if ctx ends first.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(time.Until(t)):
+		return true
+	}
+}

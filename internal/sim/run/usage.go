@@ -1,0 +1,145 @@
+package run
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/sim/proc"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/scenario"
+)
+
+const (
+	sampleEvery = 100 * time.Millisecond
+	// stormWindow is how long after a release the nodes' work is put down to the storm.
+	stormWindow = 5 * time.Second
+	// stormLead is how early a noisy reading may release a device.
+	stormLead = 300 * time.Millisecond
+)
+
+// usage is what the processes had used, ten times a second from time zero.
+type usage struct{ samples []sample }
+
+type sample struct {
+	at           time.Duration
+	nodes, hosts []proc.Usage
+}
+
+func (u *usage) sample(ctx context.Context, zero time.Time, nodes []*rig.Node, hosts hosts) {
+	for next := zero; sleepUntil(ctx, next); next = next.Add(sampleEvery) {
+		s := sample{at: time.Since(zero)}
+		for _, n := range nodes {
+			s.nodes = append(s.nodes, n.Usage())
+		}
+		for _, h := range hosts {
+			s.hosts = append(s.hosts, h.Usage())
+		}
+		u.samples = append(u.samples, s)
+	}
+}
+
+func megabytes(n int64) float64 { return math.Round(float64(n)/1e5) / 10 }
+
+func (u *usage) writeCSV(w io.Writer) error {
+	out := bufio.NewWriter(w)
+	fmt.Fprintln(out, "time_s,process,cpu_s,peak_rss_mb,written_mb")
+	for _, s := range u.samples {
+		rows := func(kind string, all []proc.Usage) {
+			for i, used := range all {
+				fmt.Fprintf(out, "%.2f,%s-%d,%.2f,%.1f,%.1f\n", s.at.Seconds(), kind, i, used.CPU.Seconds(), megabytes(used.PeakRSS), megabytes(used.Written))
+			}
+		}
+		rows("node", s.nodes)
+		rows("host", s.hosts)
+	}
+	return out.Flush()
+}
+
+// A Cost is what the nodes used, all together. It includes answering the
+// observer, who asks for the capacity five times a second.
+type Cost struct {
+	// Calm is from time zero until the first dip or fault.
+	CalmSeconds   float64 `json:"calm_s"`
+	CalmCores     float64 `json:"calm_cores"`
+	CalmWrittenMB float64 `json:"calm_written_mb_per_s"`
+	// The storm is the five seconds after the first release. Calm work goes on
+	// in it, and is not taken off.
+	StormMicros    float64 `json:"storm_cpu_us_per_device"`
+	StormWrittenMB float64 `json:"storm_written_mb"`
+	// Busiest is the most CPU that one node used in the storm, over the median.
+	Busiest   float64 `json:"storm_busiest_over_median"`
+	PeakRSSMB float64 `json:"peak_rss_mb"`
+}
+
+// A span is what the nodes used between two samples.
+type span struct {
+	length  time.Duration
+	cpus    []time.Duration // in order of size
+	cpu     time.Duration
+	written int64
+}
+
+func (u *usage) between(from, to time.Duration) span {
+	at := func(t time.Duration) sample {
+		return u.samples[sort.Search(len(u.samples)-1, func(i int) bool { return u.samples[i].at >= t })]
+	}
+	first, last := at(from), at(to)
+	s := span{length: last.at - first.at}
+	for i, used := range last.nodes {
+		s.cpus = append(s.cpus, used.CPU-first.nodes[i].CPU)
+		s.cpu += s.cpus[i]
+		s.written += used.Written - first.nodes[i].Written
+	}
+	slices.Sort(s.cpus)
+	return s
+}
+
+// firstRelease reports false if the scenario has no storm.
+func firstRelease(s *scenario.Scenario) (time.Duration, bool) {
+	dips := s.Dips()
+	if len(dips) == 0 || dips[0].Release == scenario.Never {
+		return 0, false
+	}
+	return dips[0].Release, true
+}
+
+// cost sums the samples up. What the run could not show is zero.
+func (u *usage) cost(s *scenario.Scenario) Cost {
+	var c Cost
+	if len(u.samples) == 0 {
+		return c
+	}
+	for _, used := range u.samples[len(u.samples)-1].nodes {
+		c.PeakRSSMB = max(c.PeakRSSMB, megabytes(used.PeakRSS))
+	}
+	calmUntil := s.Duration
+	for _, dip := range s.Dips() {
+		calmUntil = min(calmUntil, dip.Crossing-stormLead)
+	}
+	for _, f := range s.Faults {
+		calmUntil = min(calmUntil, f.At-sampleEvery)
+	}
+	if calm := u.between(0, calmUntil); calm.length > 0 {
+		c.CalmSeconds = calm.length.Seconds()
+		c.CalmCores, c.CalmWrittenMB = calm.cpu.Seconds()/c.CalmSeconds, megabytes(calm.written)/c.CalmSeconds
+	}
+	if release, ok := firstRelease(s); ok {
+		storm := u.between(release-stormLead, release+stormWindow)
+		c.StormMicros, c.StormWrittenMB = float64(storm.cpu.Microseconds())/float64(s.Devices()), megabytes(storm.written)
+		if median := storm.cpus[len(storm.cpus)/2]; median > 0 {
+			c.Busiest = float64(slices.Max(storm.cpus)) / float64(median)
+		}
+	}
+	return c
+}
+
+func (c Cost) String() string {
+	return fmt.Sprintf("nodes: calm %.2f cores, %.1f MB/s written; storm %.0f µs a device, busiest %.2f× the median; peak %.0f MB",
+		c.CalmCores, c.CalmWrittenMB, c.StormMicros, c.Busiest, c.PeakRSSMB)
+}
