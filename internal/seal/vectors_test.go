@@ -1,0 +1,95 @@
+package seal_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/seal"
+)
+
+// vectors reads the block in docs/protocol.md. It was computed with other
+// people's libraries, so it shares nothing with the code that it checks.
+func vectors(t *testing.T) map[string][]byte {
+	page, err := os.ReadFile("../../docs/protocol.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, block, _ := strings.Cut(string(page), "```vectors")
+	block, _, _ = strings.Cut(block, "```")
+	found, name := map[string][]byte{}, ""
+	for word := range strings.FieldsSeq(block) {
+		if b, err := hex.DecodeString(word); err == nil {
+			found[name] = append(found[name], b...)
+		} else {
+			name = word
+		}
+	}
+	return found
+}
+
+func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
+	const ms = time.Millisecond
+	v := vectors(t)
+	same := func(what string, got, want any, err error) {
+		t.Helper()
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: error %v\n got %x\nwant %x", what, err, got, want)
+		}
+	}
+
+	sender := seal.Sender{Device: 0x0003a1b2c3d4e5f6, Generation: 1}
+	keyring := seal.NewKeyring(seal.Secret(v["secret"]))
+	keys, next := keyring.Keys(sender), keyring.Keys(seal.Sender{Device: sender.Device, Generation: 2})
+	same("keys", [][]byte{keys.Up[:], keys.Down[:], next.Up[:], next.Down[:]}, [][]byte{v["up"], v["down"], v["next_up"], v["next_down"]}, nil)
+
+	step := plan.Curve{Watts: 1500}
+	request := checkin.Request{
+		Number: checkin.NewNumber(7, 300), Offer: 4200, Version: 41, Curve: step, Left: 95_000 * ms, Holding: step,
+		Reports: []checkin.Report{{
+			Number: 3, Crossing: 1_767_225_600_000, Version: 41, Curve: step, Baseline: -250,
+			ToFull: 300 * ms, Duration: 20_000 * ms, Energy: 29_700,
+			Power: []checkin.Breakpoint{{After: 100 * ms}, {After: 300 * ms, Watts: 1500}, {After: 20_000 * ms, Watts: 1500}},
+		}},
+	}
+	reply := checkin.Reply{
+		Number: request.Number, Confirm: true, Recorded: 41, Saved: 3, Time: 1_767_225_620_150, Next: 20_000 * ms, Resend: 1000 * ms,
+		Plan:  plan.Plan{Version: 42, Curve: plan.Curve{Watts: 1800, Shape: plan.Line}, Lease: 120_000 * ms, Sustain: 900_000 * ms},
+		Rekey: &next,
+	}
+	same("request", request.Append(nil), v["request"], nil)
+	same("reply", reply.Append(nil), v["reply"], nil)
+
+	envelope, err := seal.ParseRequest(v["sealed_request"])
+	same("sender", envelope.Sender, sender, err)
+	body, err := envelope.Open(nil, &keys.Up)
+	same("opened request", body, v["request"], err)
+	body, err = seal.OpenReply(nil, &keys.Down, envelope.IV, v["sealed_reply"])
+	same("opened reply", body, v["reply"], err)
+
+	// Our IVs are random, so only what comes before one can be compared.
+	if ours := seal.AppendReply(nil, &keys.Down, envelope.IV, v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
+		t.Errorf("a sealed reply begins %.9x", ours)
+	}
+
+	exchange := seal.Exchange{MessageID: 0x1234, TokenSize: 2, Token: [8]byte{0xaa, 0xbb}}
+	same("post", seal.AppendPost(nil, exchange, v["sealed_request"]), append(v["post_header"], v["sealed_request"]...), nil)
+	same("ack", seal.AppendAck(nil, exchange, v["sealed_reply"]), append(v["ack_header"], v["sealed_reply"]...), nil)
+}
+
+func TestTheProtocolDocumentStatesTheConstants(t *testing.T) {
+	stated := []any{1232, 1100, 8, 64, 500, 50 * time.Second, 45 * time.Second, 10 * time.Second, time.Second}
+	actual := []any{
+		seal.MaxDatagram, checkin.MaxBody, checkin.MaxReports, checkin.MaxBreakpoints, plan.DriftPPM,
+		plan.QuietAfter, plan.RestoreWindow, plan.RequestLife, plan.ReleaseDwell,
+	}
+	if !reflect.DeepEqual(stated, actual) {
+		t.Errorf("docs/protocol.md says %v, and the code %v: change the document, the example and this test", stated, actual)
+	}
+}
