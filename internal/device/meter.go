@@ -56,7 +56,7 @@ func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleA
 // expire notes that the readings have stopped, if they have.
 func (m *meter) expire(now unit.Instant) {
 	if now >= m.staleAt {
-		*m = newMeter(m.staleAt.Add(-StaleAfter))
+		m.doubted, m.staleAt = m.staleAt.Add(-StaleAfter), never
 	}
 }
 

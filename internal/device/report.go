@@ -27,6 +27,11 @@ type activation struct {
 
 func (a *activation) use(version plan.Version, curve plan.Curve) { a.version, a.curve = version, curve }
 
+// age stops short of the most that a report can say, in case a meter sticks low.
+func (a *activation) age(now unit.Instant) time.Duration {
+	return min(now.Sub(a.crossed), 30*24*time.Hour)
+}
+
 // measure records what the equipment delivers while asked for setpoint.
 func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
 	if a.answered && a.toFull == 0 && delivered > 0 && setpoint > 0 && delivered >= setpoint.Percent(90) {
@@ -39,7 +44,7 @@ func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
 
 // turn records a point from which delivery may change.
 func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
-	p := checkin.Breakpoint{After: now.Sub(a.crossed), Watts: delivered}
+	p := checkin.Breakpoint{After: a.age(now), Watts: delivered}
 	if n := len(a.power.points); n > 0 {
 		last := a.power.points[n-1]
 		a.energy += float64(last.Watts+p.Watts) / 2 * (p.After - last.After).Seconds()
@@ -53,7 +58,7 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 		Curve:    a.curve,
 		Baseline: a.baseline,
 		ToFull:   a.toFull,
-		Duration: now.Sub(a.crossed),
+		Duration: a.age(now),
 		Energy:   unit.Joules(math.Round(a.energy)),
 		Power:    a.power.points,
 	}

@@ -3,6 +3,7 @@ package device
 import (
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
@@ -27,6 +28,8 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 // Observe takes the state of the equipment. Call it every second or so, and
 // as soon as the draw has followed a new setpoint: reports are made from it.
 func (d *Device) Observe(now unit.Instant, e Equipment) {
+	// A report that the cluster could not decode would block all later ones.
+	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	d.equipment = e
 	if !d.disturbed(now) {
 		d.baseline = e.Draw
@@ -43,8 +46,11 @@ func (d *Device) act(now unit.Instant) {
 	switch {
 	case !d.activated && d.meter.frequency < plan.Trigger:
 		d.activate(now)
-	case d.activated && (d.meter.highFor(now) >= plan.ReleaseDwell || now >= d.meter.blindAt()):
+	case d.activated && d.meter.highFor(now) >= plan.ReleaseDwell:
 		d.release(now)
+	case d.activated && now >= d.meter.blindAt():
+		d.release(now)
+		d.meter = newMeter(now)
 	}
 	if d.activated && !d.activation.answered {
 		d.start(now)
@@ -102,10 +108,8 @@ func (d *Device) follow(now unit.Instant) {
 		d.handBack(now)
 	case d.response.released:
 		d.set(now, min(d.setpoint, allowed))
-	case d.meter.live(now):
-		d.set(now, min(d.response.owed(now, d.meter.frequency), allowed))
 	default:
-		d.set(now, min(d.setpoint, allowed))
+		d.set(now, min(d.response.owed(now, d.meter.frequency), allowed))
 	}
 }
 

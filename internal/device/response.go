@@ -15,9 +15,9 @@ const (
 	// A load on the staircase comes back once frequency has stayed hysteresis
 	// above its step for a dwell. Each time that it has to be shed again the
 	// dwell grows, so a frequency that hovers at the step makes no chatter.
-	hysteresis  unit.Millihertz = 10
-	firstDwell                  = 500 * time.Millisecond
-	dwellGrowth                 = 8
+	hysteresis  unit.Millihertz = 7
+	firstDwell                  = 300 * time.Millisecond
+	dwellGrowth                 = 12
 )
 
 // A response follows one curve, which no later plan can change.

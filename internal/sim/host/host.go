@@ -50,6 +50,9 @@ type Config struct {
 	// Grain is the longest that a lane sleeps: 5 ms unless set. A coarser one
 	// makes virtual time cheaper, and the devices that much later.
 	Grain time.Duration
+	// Lanes, if zero, suits the slice and the machine. With one lane a run in
+	// virtual time is repeatable.
+	Lanes int
 }
 
 const (
@@ -112,7 +115,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	lanes := max(1, (len(members)+maxLane-1)/maxLane, min(len(members)/minLane, runtime.GOMAXPROCS(0)))
+	lanes := cmp.Or(config.Lanes, max(1, (len(members)+maxLane-1)/maxLane, min(len(members)/minLane, runtime.GOMAXPROCS(0))))
 	h.journal = newJournal(config.Disk, lanes)
 	for i := range lanes {
 		l, err := newLane(h, i, members[i*len(members)/lanes:(i+1)*len(members)/lanes])

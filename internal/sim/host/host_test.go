@@ -45,7 +45,7 @@ func start(t *testing.T, s *scenario.Scenario) *run {
 	r := &run{t: t, cluster: newCluster(s), zero: time.Now().Add(warmUp)}
 	var err error
 	r.Host, err = Start(t.Context(), Config{
-		Scenario: s, Count: 1, Enroller: r.cluster, Clock: r.cluster.clock,
+		Scenario: s, Count: 1, Lanes: 1, Enroller: r.cluster, Clock: r.cluster.clock,
 		Listen: r.cluster.listen, Disk: &r.disk, History: &r.folder,
 	})
 	if err != nil {
