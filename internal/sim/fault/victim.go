@@ -55,6 +55,7 @@ func (v *victim) strike(f scenario.Fault, label int) error {
 	case scenario.Clock:
 		v.ahead += f.By
 		return v.node.SetClock(v.ahead)
+	default: // an isolation lies between nodes
 	}
 	return nil
 }
@@ -84,6 +85,7 @@ func (v *victim) undo(f scenario.Fault) error {
 	case scenario.Clock:
 		v.ahead -= f.By
 		return v.node.SetClock(v.ahead)
+	default: // an isolation lies between nodes
 	}
 	return nil
 }

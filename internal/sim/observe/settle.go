@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -105,7 +106,7 @@ func readRecords(r io.Reader) ([]history.Row, error) {
 		device, err1 := strconv.ParseUint(fields[column[0]], 16, 64)
 		outcome, err2 := history.ParseOutcome(fields[column[1]])
 		activations, err3 := strconv.Atoi(fields[column[2]])
-		energy, err4 := strconv.ParseInt(fields[column[3]], 10, 64)
+		energy, err4 := strconv.ParseInt(cmp.Or(fields[column[3]], "0"), 10, 64) // empty if missing
 		if err := errors.Join(err1, err2, err3, err4); err != nil {
 			return nil, fmt.Errorf("record %d: %w", len(rows)+1, err)
 		}
