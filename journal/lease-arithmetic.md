@@ -1,0 +1,61 @@
+# Lease arithmetic: two sums, and a clock with two hands
+
+**Problem.** The cluster never knows which plan a device holds, only which it might. It must still report a capacity
+that is surely there (promise 2) and never let too much be in force (promise 5), through lost and late packets, and
+through failovers whose length nobody measured.
+
+## Two sums
+
+In [`experiments/rollout`](../experiments/rollout), a planner that believed what it had sent put between 91 and 109% of
+a 2,000-device region's share in force, and between 58 and 141% of a 117-device one's. With a ledger neither passed 105%.
+
+- The **floor** takes the *least* of the plan acknowledged and the plan sent, until the *earliest* it could expire.
+- The **ceiling** takes the *most* of those and of a response still running, until the *latest*.
+
+Two plans a device are enough, because a device takes only the reply to its newest request.
+
+The earliest expiry is *when the plan was first sent, plus the time left that the acknowledgement states*. The obvious
+rule, arrival plus time left, is wrong by however long the acknowledgement took; the spike's checker caught it as a
+planted bug. The price is that a plan acknowledged by the next renewal, 20 s on, leaves the floor 20 s before it truly
+expires. When that would be too soon (short leases), the reply asks for an acknowledgement at once.
+
+The design counts an unacknowledged grant with a shorter lease as zero. We cap the floor's deadline at *when the held
+plan was sent, plus the new lease* instead, which is as safe and leaves no hole when a contract shortens the lease.
+
+## Time across a failover
+
+Deadlines are replicated state, so they cannot be in any one node's clock.
+
+| option | |
+|---|---|
+| Wall clocks | A jump lengthens a lease. Ruled out by the design. |
+| One log clock that stops during an election | Safe for the ceiling. It lengthens every lease in the floor by the outage, as etcd's elections once did. |
+| Empty the floor at each failover | Safe and simple. Reported capacity stays low until each device has come back, up to 25 s, against a target of 2 s. |
+| Exchange clock bounds by round trips | Works, but is a second protocol, with state outside the log. |
+| **Two hands, and witnesses in the log** | Chosen. |
+
+The ledger's clock has a *fast* hand, which never moves less than true time, and a *slow* hand, which never moves more.
+The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
+heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
+that reading, which bounds the gap with no assumption about delay. The fast hand moves by that bound, and the slow hand
+not at all. A leader that has restarted since has no witness, so the fast hand leaps a whole lease: the third option,
+as the special case. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
+
+**A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then
+append it. The slow hand would count the time between twice. So a stamp names its term, and an entry that reaches the
+log in another term changes nothing.
+
+## Expiry without timers
+
+A heap or a wheel costs memory and work at each of 12,000 renewals a second. The ledger keeps only the earliest
+deadline, and passes over all accounts when that is reached, at most four times a second. In calm that is about once a
+minute. A lease leaves the floor up to 250 ms early, and the ceiling up to 250 ms late.
+
+## When does a silent device leave the ceiling?
+
+Its lease is over, but a response that began in time may run on for 15 minutes. Waiting that out would leave a cut-off
+region uncovered for most of a 20-minute partition. The design offers the reference meter, but its trace is dated in
+cluster time, which must play no part in leases, and it is one box. So devices vouch: a request says *quiet* if its
+meter has read above the release level for longer than any load stays off. When most new requests at a door say so, the
+leader marks its entries, and accounts that expired over 20 s earlier leave. This assumes one synchronous grid, and
+that most packets arrive within a few seconds; without such word the ledger waits out the sustain time.

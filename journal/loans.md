@@ -1,0 +1,27 @@
+# Loans are running totals between two shards
+
+**Problem.** When a region is cut off, or short of charge, others should cover for it and then hand the budget back,
+without the fleet ever passing 105%. Shards commit separately, and any message between them may be lost, late or repeated.
+
+| option | |
+|---|---|
+| The fleet group lends out what shards say they cannot fill | Three logs take part in each loan, and none can be made or ended while the fleet group is away. |
+| Loans with a lease | A timer spans two shards, and must outlast every plan granted under it, and every response. |
+| **Three totals that only rise** | Chosen. |
+
+A pair of shards has an account: *lent* and *recalled*, which only the lender raises, and *returned*, which only the
+borrower does. Leaders pass their committed summaries to every node twice a second, and a shard takes the larger of each
+total that it hears. There is nothing to acknowledge or to retry. A lender hears late of a return and a borrower hears
+late of a loan, so the budgets never add up to more than the contract.
+
+- A lender gives no more than its share, less its ceiling, less the fallbacks of its devices that may have no plan.
+- A borrower returns watts as its ceiling shrinks, not all at the end, so the lender refills while it drains.
+- Two lenders can both fill one borrower's appetite. It returns at once what is over 25% of its share.
+- A gap must last 3 s, and none is lent during an event or in a new shard's first lease. Without that last rule the
+  first region to arm would borrow from all the slower ones.
+
+In `TestOthersCoverARegionThatIsCutOff` the neighbours are at their limit 17 s after the region's floor empties, and
+the region has its whole share back 11 s after it heals. Most of both is waiting for devices' next check-ins.
+
+**Left alone.** The hole between the floor emptying and the cover arriving is real. It is the time in which the
+cut-off devices *may* still hold plans, and filling it would break promise 5.

@@ -1,0 +1,41 @@
+# The planner decides one device at a time
+
+**Problem.** Offers drift (15% of what is armed is stranded in 10 minutes), and after an event many change at once. The
+plans must stay between 97 and 105% of the share, while old and new versions overlap.
+
+## Options
+
+From [`experiments/rollout`](../experiments/rollout), as a percentage of the share. Duty is the part of its available
+energy that a home had armed, from the 10th to the 90th percentile.
+
+| rule | deliverable, 72,000 devices | at 2,000 | duty | back at 97% after batteries fall 60% |
+|---|---|---|---|---|
+| plan once, then renew | 78.9 to 102.0 | 75.8 to 102.0 | 0 to 100 | never |
+| solve the whole region every 60 s | 98.0 to 102.0 | 91.1 to 109.1 | 35 to 65 | 46 s |
+| whoever checks in fills the gap | 100.9 to 101.0 | 100.0 to 101.5 | 0 to 100 | 1.1 s |
+| **the same, and even duty when there is no gap** | 101.0 to 101.7 | 100.3 to 105.0 | 43 to 56 | 1.0 s |
+
+**Chosen:** the last. It needs only running totals, so it runs inside the log's state machine, and every replica makes
+the same decision. Ours held a 2,000-device region at 100.2% or more through 10 minutes of drift over a lossy network,
+with batteries' duty from 44 to 52% (`TestTheReserveHoldsThroughDrift`).
+
+## What we changed from the spike
+
+- **A surplus rule.** The deadband (15% of an offer) is wider than a cut of a fifth in the budget, so by the spike's rule
+  batteries would never hand a loan back. Over 103%, each device comes down to its even part with no deadband. In the
+  shard's tests a shrink settles in 13 s or less.
+- **Recall is bounded.** The spike told *every* device with spare power to come back in 1 s while there was a gap, which
+  is a second storm, and an endless one when the ceiling is what blocks. Ours recalls twice the gap's watts.
+- **After a storm, the next check-in is spread over the whole period.** With the usual ±25% nobody would come for 15 s,
+  and a gap that opened then could not be filled.
+- **No cut by choice while a device's load is still off.** Its old share stays in the ceiling, so a cut would lower the
+  floor and free nothing.
+- **The rota is 10 minutes,** not 20, so that a ten-minute run gives every switched load a turn.
+
+## The droop staircase
+
+A switched load gets one of 30 thresholds, 10 mHz apart, and the ledger keeps its sums at each. We considered a budget
+for each level, but in a small region a level's budget is less than one heater. Taking the earliest level that keeps the
+staircase under its line fails too, on paper: the line grows as loads join, so early levels are never filled. A load
+takes the *emptiest* level that keeps the staircase under the line of the switched loads' expected part. In a
+4,000-device region the sum is then never more than 1% over the droop line or 3.5% under it, at any millihertz.
