@@ -76,13 +76,14 @@ type LastKnown struct {
 
 // A ShardReading is what one shard added to a Capacity.
 type ShardReading struct {
-	ID      checkin.ShardID `json:"id"`
-	Region  string          `json:"region"`
-	Heard   bool            `json:"heard"`
-	Ordered unit.Watts      `json:"ordered_w"`
-	Armed   unit.Watts      `json:"armed_w"`
-	Ceiling unit.Watts      `json:"ceiling_w"`
-	Devices Headcount       `json:"devices"`
+	ID       checkin.ShardID `json:"id"`
+	Region   string          `json:"region"`
+	Heard    bool            `json:"heard"`
+	Learning bool            `json:"learning,omitempty" doc:"Restored from a backup, and waiting for forgotten plans to expire."`
+	Ordered  unit.Watts      `json:"ordered_w"`
+	Armed    unit.Watts      `json:"armed_w"`
+	Ceiling  unit.Watts      `json:"ceiling_w"`
+	Devices  Headcount       `json:"devices"`
 
 	LastKnown *LastKnown `json:"last_known,omitempty"`
 }

@@ -64,6 +64,13 @@ func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.App
 	return enrollCall.ask(ctx, k, id, applicants)
 }
 
+// Vet is Enroll without the effect. It lets an enrolment that spans shards be
+// refused before any has changed.
+func (k *Keeper) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error {
+	_, err := vetCall.ask(ctx, k, id, applicants)
+	return err
+}
+
 // Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
 func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
@@ -130,6 +137,12 @@ var (
 		submit: func(j *job, applicants []shard.Applicant) { j.enroll = applicants },
 		answer: func(_ *shard.Shard, _ []shard.Applicant, r *result) ([]shard.Member, error) { return r.Enrolled, r.Err },
 	}
+	vetCall = call[[]shard.Applicant, struct{}]{
+		method: "shard/vet",
+		answer: func(s *shard.Shard, applicants []shard.Applicant, _ *result) (struct{}, error) {
+			return struct{}{}, s.Vet(applicants)
+		},
+	}
 	revokeCall = call[checkin.DeviceID, struct{}]{
 		method: "shard/revoke",
 		submit: func(j *job, id checkin.DeviceID) { j.revoke = id },
@@ -153,6 +166,7 @@ func (k *Keeper) handleCalls() {
 		methodExtract:      serveExtract,
 		summaryCall.method: summaryCall.serve,
 		enrollCall.method:  enrollCall.serve,
+		vetCall.method:     vetCall.serve,
 		revokeCall.method:  revokeCall.serve,
 		deviceCall.method:  deviceCall.serve,
 		membersCall.method: membersCall.serve,

@@ -32,8 +32,8 @@ type roster struct {
 // enroll admits all of the applicants or none. One that is already a member on
 // the same terms stays as it is, so that an enrolment can be repeated.
 func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
-	if err := s.vet(applicants); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	if err := s.Vet(applicants); err != nil {
+		return nil, err
 	}
 	r := &s.roster
 	members := make([]Member, len(applicants))
@@ -58,6 +58,14 @@ func (r *roster) add(m Member) {
 	} else {
 		r.revoked++
 	}
+}
+
+// Vet returns the [ErrRefused] that enrolling the applicants would meet, if any.
+func (s *Shard) Vet(applicants []Applicant) error {
+	if err := s.vet(applicants); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return nil
 }
 
 func (s *Shard) vet(applicants []Applicant) error {

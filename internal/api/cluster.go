@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+)
+
+const majority = topology.Voters/2 + 1
+
+func (s *Server) clusterRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
+		func(ctx context.Context, _ *struct{}) (*body[Cluster], error) { return reply(s.cluster(ctx), nil) })
+
+	// Load balancers and init systems hold no token, and these tell them next to nothing.
+	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if !s.ready(r.Context()) {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+}
+
+// ready reports whether every seat of this node has a leader and has caught up,
+// which is when a rolling upgrade may go on to the next node.
+func (s *Server) ready(ctx context.Context) bool {
+	charter := s.cfg.Charter()
+	if charter == nil || s.cfg.Time() == 0 {
+		return false
+	}
+	for _, g := range s.cluster(ctx).Groups {
+		if slices.ContainsFunc(g.Seats, func(seat Seat) bool { return seat.Node == int(s.cfg.Self) && !seat.counts() }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) cluster(ctx context.Context) Cluster {
+	ctx, cancel := context.WithTimeout(ctx, hearing)
+	defer cancel()
+	reports := s.cfg.Survey(ctx)
+	charter := s.cfg.Charter()
+	c := Cluster{
+		Name: charter.Name, Time: s.now().Time(), Node: int(s.cfg.Self),
+		Epoch: charter.Epoch, Generation: charter.Generation, CanLose: topology.Voters - majority,
+	}
+	for _, n := range charter.Topology.Members() {
+		report, reachable := reports[n.ID]
+		c.Nodes = append(c.Nodes, Node{
+			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door,
+			Reachable: reachable, Draining: n.State == topology.Draining, Version: report.Version,
+		})
+	}
+	for id := range charter.Topology.Groups {
+		g := describeGroup(charter.Topology, topology.GroupID(id), reports)
+		c.Groups = append(c.Groups, g)
+		c.CanLose = min(c.CanLose, g.caughtUp()-majority)
+	}
+	c.Warnings = clusterWarnings(&c)
+	return c
+}
+
+func describeGroup(t topology.Topology, id topology.GroupID, reports map[topology.NodeID]NodeReport) Group {
+	region, _ := t.RegionOf(shard.ID(id))
+	g := Group{ID: int(id), Region: region.Name}
+	var term uint64
+	for _, holder := range t.Seats(id) {
+		seat := Seat{Node: int(holder), State: SeatUnknown}
+		held := reports[holder].Seats
+		if i := slices.IndexFunc(held, func(s replica.Status) bool { return s.Group == id }); i >= 0 {
+			status := held[i]
+			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting
+			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
+			// A deposed leader may not know it yet.
+			if status.Phase == replica.Leader && status.Term >= term {
+				g.Leader, term = new(int(holder)), status.Term
+			}
+		}
+		g.Seats = append(g.Seats, seat)
+	}
+	return g
+}
+
+func seatState(s replica.Status) string {
+	switch {
+	case s.Phase == replica.Stopped:
+		return SeatUnknown
+	case s.Phase == replica.Census:
+		return SeatInCensus
+	case s.Phase == replica.Leader:
+		return SeatLeading
+	case s.CaughtUp:
+		return SeatFollowing
+	}
+	return SeatCatchingUp
+}
+
+func (s Seat) counts() bool { return s.State == SeatLeading || s.State == SeatFollowing }
+
+func (g Group) caughtUp() (n int) {
+	for _, seat := range g.Seats {
+		if seat.counts() {
+			n++
+		}
+	}
+	return n
+}

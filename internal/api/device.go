@@ -1,0 +1,188 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/fleet"
+	"prearm/internal/plan"
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+)
+
+const enrolmentTimeout = 30 * time.Second
+
+func (s *Server) deviceRoutes() {
+	serve(s, route{
+		role: fleet.Operate, pattern: "POST /v1/devices", id: "enroll-devices", summary: "Enrol devices, or fetch their credentials again",
+		timeout: enrolmentTimeout, gate: s.enrolments,
+	}, s.enroll)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices", id: "list-devices", summary: "List devices, or find one by name"}, s.listDevices)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices/{id}", id: "get-device", summary: "See a device's plan and lease"},
+		func(ctx context.Context, in *devicePath) (*body[Device], error) { return reply(s.device(ctx, in.ID)) })
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/devices/{id}/activations", id: "list-activations", summary: "List a device's saved reports",
+		timeout: longTimeout, gate: s.exports,
+	}, s.activations)
+}
+
+type devicePath struct {
+	ID checkin.DeviceID `path:"id"`
+}
+
+func (s *Server) device(ctx context.Context, id checkin.DeviceID) (Device, error) {
+	region, ok := s.cfg.Charter().Topology.RegionOf(id.Shard())
+	if !ok {
+		return Device{}, shard.ErrNotEnrolled
+	}
+	d, err := s.cfg.Shards.Device(ctx, id)
+	return deviceOf(d, region.Name), err
+}
+
+func deviceOf(d shard.Device, region string) Device {
+	return Device{
+		ID: d.ID, Applicant: Applicant{Name: d.Name, Region: region, Kind: d.Kind, Rating: d.Rating},
+		State: stateOf(&d), Fallback: curveOf(d.Fallback), Generation: d.Generation,
+		Enrolled: timeOf(d.Enrolled), Revoked: timeOf(d.Revoked), Heard: timeOf(d.Heard),
+		Offer: d.Offer, Held: planOf(d.Held), Sent: planOf(d.Sent), LeaseLeft: InSeconds(d.Left.Truncate(time.Millisecond)),
+		Armed: d.Floor, Ceiling: d.Ceiling, Saved: d.Saved,
+	}
+}
+
+func stateOf(d *shard.Device) string {
+	switch {
+	case d.Revoked != 0:
+		return "revoked"
+	case d.Heard == 0:
+		return "new"
+	case d.Left <= 0:
+		return "fallback"
+	case d.Responding:
+		return "responding"
+	case d.Held.Curve.Watts > 0:
+		return "armed"
+	}
+	return "standby"
+}
+
+func planOf(p plan.Plan) *Plan {
+	if p.Version == 0 {
+		return nil
+	}
+	return &Plan{Version: p.Version, Curve: curveOf(p.Curve), Lease: InSeconds(p.Lease), Sustain: InSeconds(p.Sustain)}
+}
+
+type deviceQuery struct {
+	Region string `query:"region"`
+	Name   string `query:"name" doc:"The whole name."`
+	After  string `query:"after" doc:"The last page's next."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+}
+
+const cursorFormat = "%d-%d" // a shard, and a position in its roster
+
+func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[DevicePage], error) {
+	charter := s.cfg.Charter()
+	regions := charter.Topology.Regions
+	if in.Region != "" {
+		region, ok := charter.Topology.Region(in.Region)
+		if !ok {
+			return nil, invalid("unknown region %q: use one of %v", in.Region, charter.Regions())
+		}
+		regions = []topology.Region{region}
+	}
+	if in.Name != "" {
+		return reply(s.findDevice(ctx, in.Name, regions))
+	}
+	var first shard.ID
+	var position uint64
+	if _, err := fmt.Sscanf(in.After, cursorFormat, &first, &position); err != nil && in.After != "" {
+		return nil, invalid("after %q: pass the last page's next", in.After)
+	}
+	page := DevicePage{Devices: []Device{}}
+	for _, region := range regions {
+		for _, id := range region.Shards {
+			if id < first {
+				continue
+			} else if id > first {
+				position = 0
+			}
+			devices, err := s.cfg.Shards.Members(ctx, id, position, in.Limit-len(page.Devices))
+			if err != nil {
+				return nil, err
+			}
+			page.Devices = append(page.Devices, each(devices, func(d shard.Device) Device { return deviceOf(d, region.Name) })...)
+			if len(page.Devices) == in.Limit {
+				page.Next = fmt.Sprintf(cursorFormat, id, position+uint64(len(devices)))
+				return reply(page, nil)
+			}
+		}
+	}
+	return reply(page, nil)
+}
+
+// findDevice needs no index: in each region, a name gives the id.
+func (s *Server) findDevice(ctx context.Context, name string, regions []topology.Region) (DevicePage, error) {
+	page := DevicePage{Devices: []Device{}}
+	for _, region := range regions {
+		d, err := s.device(ctx, shard.Place(name, region.Shards))
+		if err != nil && !errors.Is(err, shard.ErrNotEnrolled) {
+			return page, err
+		}
+		if err == nil && d.Name == name {
+			page.Devices = append(page.Devices, d)
+		}
+	}
+	return page, nil
+}
+
+func (s *Server) revokeDevice(ctx context.Context, in *devicePath) (*struct{}, error) {
+	d, err := s.device(ctx, in.ID)
+	if err != nil || !d.Revoked.IsZero() {
+		return nil, err
+	}
+	if err := s.do(ctx, fleet.Command{Note: fmt.Sprintf("revoked device %q (%v)", d.Name, d.ID)}); err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Shards.Revoke(ctx, in.ID)
+}
+
+type activationsQuery struct {
+	ID checkin.DeviceID `path:"id"`
+	Period
+}
+
+func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[]Activation], error) {
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	span, err := in.span(s.now(), 30*day)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.device(brief, in.ID); err != nil {
+		return nil, err
+	}
+	cases, err := s.cfg.Fleet.Events(brief, 0)
+	if err != nil {
+		return nil, err
+	}
+	reports, err := s.reports(ctx, in.ID.Shard(), in.ID, span)
+	activations := each(reports, func(f shard.Filed) Activation { return activationOf(&f, cases) })
+	return reply(activations, err)
+}
+
+// reports returns what a shard has saved of a span, and all that is undated.
+func (s *Server) reports(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span) ([]shard.Filed, error) {
+	undated, err := s.extract(ctx, id, shard.Query{Device: only, NoMembers: true})
+	if err != nil {
+		return nil, err
+	}
+	dated, err := s.extract(ctx, id, shard.Query{From: span.From, To: span.To, Device: only, NoMembers: true})
+	return slices.Concat(undated.Reports, dated.Reports), err
+}

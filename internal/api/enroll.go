@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/internal/checkin"
+	"prearm/internal/fleet"
+	"prearm/internal/seal"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+)
+
+const (
+	// maxFaults is enough to show what kind of thing is wrong with a file.
+	maxFaults = 20
+	// doorsPerDevice leaves a device a way in for as long as any group has a majority.
+	doorsPerDevice = topology.Voters
+)
+
+// A name goes into CSV files, so it may not start as a spreadsheet's formula does.
+var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
+
+// CheckApplicants returns the first faults of a list, for a fleet with the given regions.
+func CheckApplicants(applicants []Applicant, regions []string) []Fault {
+	var faults []Fault
+	seen := make(map[[2]string]bool, len(applicants))
+	for i, a := range applicants {
+		fault := func(format string, args ...any) {
+			faults = append(faults, DeviceFault(i, fmt.Sprintf(format, args...)))
+		}
+		switch key := [2]string{a.Region, a.Name}; {
+		case !validDeviceName.MatchString(a.Name):
+			fault("name %q: use 1 to 64 letters, digits and _ . : / @ -, starting with a letter or digit", a.Name)
+		case !slices.Contains(regions, a.Region):
+			fault("unknown region %q: use one of %v", a.Region, regions)
+		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
+			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
+		case seen[key]:
+			fault("%q is listed twice in %s: give each device its own name", a.Name, a.Region)
+		default:
+			seen[key] = true
+		}
+		if len(faults) == maxFaults {
+			break
+		}
+	}
+	return faults
+}
+
+func details(faults []Fault) []error {
+	return each(faults, func(f Fault) error { return &huma.ErrorDetail{Location: f.Location, Message: f.Message} })
+}
+
+// An intake is the applicants of one shard, and their places in the request.
+type intake struct {
+	applicants []shard.Applicant
+	rows       []int
+}
+
+func (s *Server) enroll(ctx context.Context, in *body[Applications]) (*body[Enrolment], error) {
+	applicants, charter := in.Body.Devices, s.cfg.Charter()
+	if len(applicants) == 0 || len(applicants) > MaxEnrolment {
+		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), MaxEnrolment)
+	}
+	if faults := CheckApplicants(applicants, charter.Regions()); len(faults) > 0 {
+		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
+	}
+	intakes := sortIntoShards(applicants, charter.Topology)
+	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
+		return own.explain(s.cfg.Shards.Vet(ctx, id, own.applicants))
+	}); err != nil {
+		return nil, err
+	}
+	// Keys leave the cluster only once the audit log says who asked.
+	note := fmt.Sprintf("enrolled %d devices, from %q to %q", len(applicants), applicants[0].Name, applicants[len(applicants)-1].Name)
+	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+		return nil, err
+	}
+	credentials := make([]Credential, len(applicants))
+	err := inParallel(intakes, func(id shard.ID, own *intake) error {
+		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
+		issuer := newIssuer(charter, s.cfg.Secret)
+		for i := range members {
+			credentials[own.rows[i]] = issuer.credential(applicants[own.rows[i]], &members[i])
+		}
+		return own.explain(err)
+	})
+	return reply(Enrolment{Devices: credentials}, err)
+}
+
+func sortIntoShards(applicants []Applicant, t topology.Topology) map[shard.ID]*intake {
+	intakes := make(map[shard.ID]*intake)
+	for row, a := range applicants {
+		region, _ := t.Region(a.Region)
+		id := shard.Place(a.Name, region.Shards)
+		own := intakes[id.Shard()]
+		if own == nil {
+			own = &intake{}
+			intakes[id.Shard()] = own
+		}
+		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating})
+		own.rows = append(own.rows, row)
+	}
+	return intakes
+}
+
+func inParallel(intakes map[shard.ID]*intake, do func(shard.ID, *intake) error) error {
+	var group errgroup.Group
+	for id, own := range intakes {
+		group.Go(func() error { return do(id, own) })
+	}
+	return group.Wait()
+}
+
+// explain turns a shard's refusal, which starts with a name, into a fault of that row.
+func (own *intake) explain(err error) error {
+	if !errors.Is(err, shard.ErrRefused) {
+		return err
+	}
+	_, reason, _ := strings.Cut(err.Error(), shard.ErrRefused.Error()+": ")
+	i := slices.IndexFunc(own.applicants, func(a shard.Applicant) bool { return strings.HasPrefix(reason, strconv.Quote(a.Name)) })
+	if i < 0 {
+		return huma.Error409Conflict(err.Error())
+	}
+	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]Fault{DeviceFault(own.rows[i], reason)})...)
+}
+
+// An issuer makes credentials. It is not safe for concurrent use.
+type issuer struct {
+	charter *fleet.Charter
+	keyring *seal.Keyring
+	doors   []string // twice over, so that any device's are a slice of it
+}
+
+func newIssuer(charter *fleet.Charter, secret seal.Secret) issuer {
+	var doors []string
+	for _, n := range charter.Topology.Nodes {
+		if n.State == topology.Active {
+			doors = append(doors, n.Door)
+		}
+	}
+	return issuer{charter, seal.NewKeyring(secret), slices.Repeat(doors, 2)}
+}
+
+func (i issuer) credential(a Applicant, m *shard.Member) Credential {
+	keys := i.keyring.Keys(seal.Sender{Device: m.ID, Generation: i.charter.Generation})
+	nodes := len(i.doors) / 2
+	first := int(uint64(m.ID) % uint64(nodes))
+	terms := i.charter.Rollout.Ordered.Terms
+	return Credential{
+		ID: m.ID, Applicant: a, Generation: keys.Generation, Up: keys.Up, Down: keys.Down, Fallback: curveOf(m.Fallback),
+		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: i.doors[first : first+min(nodes, doorsPerDevice)],
+	}
+}

@@ -1,0 +1,222 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"sort"
+	"time"
+
+	"prearm/internal/fleet"
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+const (
+	day = 24 * time.Hour
+	// longestPeriod bounds the work of one request.
+	longestPeriod = 366 * day
+	// meterLead is how far a meter's clock may be ahead of the cluster's.
+	meterLead = time.Minute
+	// A meter that reads outside these is broken, or not reading hertz.
+	leastHz, mostHz = 40, 60
+)
+
+func (s *Server) eventRoutes() {
+	serve(s, route{role: fleet.Operate, pattern: "POST /v1/meter", id: "post-meter", summary: "Add to the reference meter's trace, in any order"}, s.postMeter)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/frequency", id: "get-frequency", summary: "Get the last ten minutes of the trace"}, s.frequency)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/events", id: "list-events", summary: "List events, oldest first"}, s.events)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/events/{event}", id: "get-event", summary: "See an event"},
+		func(ctx context.Context, in *EventPath) (*body[Event], error) {
+			c, err := s.caseOf(ctx, in.Event)
+			return reply(s.eventOf(c), err)
+		})
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/strays", id: "list-strays", summary: "List saved activations that are in no statement",
+		timeout: longTimeout, gate: s.exports,
+	}, s.strays)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/availability", id: "list-half-hours", summary: "List what was armed in each half hour"}, s.availability)
+}
+
+func (s *Server) postMeter(ctx context.Context, in *body[Trace]) (*struct{}, error) {
+	samples := in.Body.Samples
+	if len(samples) == 0 || len(samples) > MaxSamples {
+		return nil, invalid("%d samples: send 1 to %d at a time", len(samples), MaxSamples)
+	}
+	if i, err := CheckSamples(samples, s.now().Time()); err != nil {
+		return nil, invalid("sample %d: %v", i+1, err)
+	}
+	trace := each(samples, func(s Sample) settlement.Sample {
+		return settlement.Sample{At: unit.FromTime(s.Time), Frequency: unit.FromHz(s.Hz)}
+	})
+	return nil, s.do(ctx, fleet.Command{Measure: trace})
+}
+
+// CheckSamples returns the first sample that a meter's trace cannot hold, and why.
+func CheckSamples(samples []Sample, now time.Time) (int, error) {
+	var last unit.UTC
+	for i, sample := range samples {
+		at := unit.FromTime(sample.Time)
+		switch {
+		case !(sample.Hz >= leastHz && sample.Hz <= mostHz):
+			return i, fmt.Errorf("%g Hz is no grid's frequency: give %d to %d Hz, or leave the sample out", sample.Hz, leastHz, mostHz)
+		case sample.Time.Year() < 2000:
+			return i, fmt.Errorf("%v is too long ago: give the time in UTC", at)
+		case at <= last:
+			return i, fmt.Errorf("%v is not after the sample before: sort the samples, at least 1 ms apart", at)
+		case sample.Time.After(now.Add(meterLead)):
+			return i, fmt.Errorf("%v is in the future: set the meter's clock", at)
+		}
+		last = at
+	}
+	return 0, nil
+}
+
+type frequencyQuery struct {
+	After time.Time `query:"after" doc:"Leave out the samples up to this time."`
+}
+
+func (s *Server) frequency(ctx context.Context, in *frequencyQuery) (*body[Trace], error) {
+	trace, err := s.cfg.Fleet.Frequency(ctx, unit.FromTime(in.After))
+	return reply(Trace{each(trace, func(s settlement.Sample) Sample { return Sample{s.At.Time(), s.Frequency.Hz()} })}, err)
+}
+
+type eventsQuery struct {
+	Limit int `query:"limit" default:"100" minimum:"0" doc:"How many of the newest; 0 for all."`
+}
+
+func (s *Server) events(ctx context.Context, in *eventsQuery) (*body[[]Event], error) {
+	cases, err := s.cfg.Fleet.Events(ctx, in.Limit)
+	return reply(each(cases, s.eventOf), err)
+}
+
+// EventPath names an event in a route.
+type EventPath struct {
+	Event settlement.EventID `path:"event"`
+}
+
+func (s *Server) caseOf(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	return s.cfg.Fleet.Case(ctx, id)
+}
+
+func (s *Server) eventOf(c fleet.Case) Event {
+	e := c.Event
+	event := Event{ID: uint64(e.ID), Start: e.Start.Time(), Crossing: e.Crossing.Time(), End: e.End.Time(), Nadir: e.Nadir.Hz()}
+	if n := len(c.Revisions); n > 0 {
+		event.Statement = new(s.statementOf(&c, c.Revisions[n-1]))
+	}
+	switch {
+	case e.Closed:
+		event.State = "closed"
+	case !e.Over:
+		event.State = "running"
+	case event.Statement != nil:
+		event.State = "provisional"
+	default:
+		event.State = "unsettled"
+	}
+	return event
+}
+
+// A Period bounds a query in time.
+type Period struct {
+	From time.Time `query:"from" doc:"Unless given, a day before to; for one device, 30 days."`
+	To   time.Time `query:"to" doc:"Now, unless given."`
+}
+
+func (p Period) span(now unit.UTC, usual time.Duration) (settlement.Span, error) {
+	span := settlement.Span{From: unit.FromTime(p.From), To: unit.FromTime(p.To)}
+	if p.To.IsZero() {
+		span.To = now
+	}
+	if p.From.IsZero() {
+		span.From = span.To.Add(-usual)
+	}
+	if span.From <= 0 || span.From > span.To || span.From.Add(longestPeriod) < span.To {
+		return span, invalid("from %v to %v: ask for a period of at most a year, with from before to", span.From, span.To)
+	}
+	return span, nil
+}
+
+func (s *Server) availability(ctx context.Context, in *Period) (*body[[]HalfHour], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	periods, err := s.cfg.Fleet.Periods(ctx, span)
+	return reply(each(periods, func(p fleet.Period) HalfHour {
+		return HalfHour{From: p.From.Time(), Share: p.Share, Mean: p.Mean, Lowest: p.Lowest}
+	}), err)
+}
+
+type straysQuery struct {
+	Period
+	Limit int `query:"limit" default:"10000" minimum:"0" maximum:"250000"`
+}
+
+func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[Strays], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	cases, err := s.cfg.Fleet.Events(brief, 0)
+	if err != nil {
+		return nil, err
+	}
+	strays := Strays{Activations: []Activation{}, Lacking: []shard.ID{}}
+	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if !r.heard || s.findStrays(ctx, r.Shard, span, cases, in.Limit, &strays) != nil {
+			strays.Lacking = append(strays.Lacking, r.Shard)
+		}
+	}
+	return reply(strays, ctx.Err())
+}
+
+// findStrays reads a day at a time, since a year of reports would not fit in memory.
+func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, cases []fleet.Case, limit int, strays *Strays) error {
+	queries := []shard.Query{{NoMembers: true}} // the undated
+	for from := span.From; from <= span.To; from = from.Add(day) + 1 {
+		queries = append(queries, shard.Query{From: from, To: min(from.Add(day), span.To), NoMembers: true})
+	}
+	for _, q := range queries {
+		x, err := s.extract(ctx, id, q)
+		if err != nil {
+			return err
+		}
+		for i := range x.Reports {
+			if a := activationOf(&x.Reports[i], cases); a.Stray != "" {
+				if strays.Total++; len(strays.Activations) < limit {
+					strays.Activations = append(strays.Activations, a)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func activationOf(f *shard.Filed, cases []fleet.Case) Activation {
+	r := &f.Report
+	a := Activation{
+		Device: f.Device, Number: r.Number, Version: r.Version, Curve: curveOf(r.Curve), Crossing: timeOf(r.Crossing),
+		Baseline: r.Baseline, ToFull: InSeconds(r.ToFull), Duration: InSeconds(r.Duration), Energy: r.Energy,
+	}
+	i := sort.Search(len(cases), func(i int) bool { return cases[i].Event.Window.To >= r.Crossing })
+	switch {
+	case r.Crossing == 0:
+		a.Stray = "undated"
+	case i == len(cases) || !cases[i].Event.Window.Holds(r.Crossing):
+		a.Stray = "no_event"
+	default:
+		c := &cases[i]
+		if a.Event = uint64(c.Event.ID); c.Event.Closed {
+			if cut, _ := c.Revisions[len(c.Revisions)-1].Cut(f.Device.Shard()); f.Index > cut.Through {
+				a.Stray = "late"
+			}
+		}
+	}
+	return a
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/internal/fleet"
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+)
+
+const (
+	// readAhead bounds a statement's memory: this many shards' records at a time.
+	readAhead      = 3
+	extractTimeout = 30 * time.Second
+
+	// A draft is shared for a while, so that open consoles do not each read every report.
+	keepDraft = 5 * time.Second
+	keepChart = 10 * time.Minute
+)
+
+func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	ctx, cancel := context.WithTimeout(ctx, extractTimeout)
+	defer cancel()
+	x, err := s.cfg.Shards.Extract(ctx, id, q)
+	if err != nil {
+		return x, fmt.Errorf("reading the reports of shard %d: %w", id, err)
+	}
+	return x, nil
+}
+
+// A portion is one shard's records of an event, or the reason that there are none.
+type portion struct {
+	cut     settlement.Cut
+	records []settlement.Record
+	err     error
+}
+
+// gather visits each shard's portion, in order. A cut through zero is made now.
+func (s *Server) gather(ctx context.Context, e settlement.Event, cuts []settlement.Cut, visit func(portion) error) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var coming []chan portion
+	for len(cuts) > 0 || len(coming) > 0 {
+		for ; len(cuts) > 0 && len(coming) < readAhead; cuts = cuts[1:] {
+			cut, arrival := cuts[0], make(chan portion, 1)
+			coming = append(coming, arrival)
+			fetching.Go(func() {
+				x, err := s.extract(ctx, cut.Shard, shard.Query{From: e.Window.From, To: e.Window.To, Through: cut.Through})
+				records := settlement.Fold(e, x)
+				arrival <- portion{settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records)}, records, err}
+			})
+		}
+		if err := visit(<-coming[0]); err != nil {
+			return err
+		}
+		coming = coming[1:]
+	}
+	return nil
+}
+
+// replay visits the portions that a revision was made from, or fails.
+func (s *Server) replay(ctx context.Context, r *settlement.Revision, visit func(portion) error) error {
+	return s.gather(ctx, r.Event, r.Cuts, func(p portion) error {
+		if p.err != nil {
+			return p.err
+		}
+		if cut, _ := r.Cut(p.cut.Shard); cut != p.cut {
+			return fmt.Errorf("shard %d no longer holds the reports that revision %d was made from, as after a restore from an older backup", cut.Shard, r.Number)
+		}
+		return visit(p)
+	})
+}
+
+// drawn is a revision with its chart.
+type drawn struct {
+	revision settlement.Revision
+	chart    *settlement.Chart
+}
+
+// draft settles an event as things stand, without the shards that cannot be heard.
+func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
+	r := settlement.Revision{Made: s.now(), Event: c.Event, Trace: c.Trace.Sum(), Sale: c.Sale}
+	var cuts []settlement.Cut
+	for _, reading := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if reading.heard {
+			cuts = append(cuts, settlement.Cut{Shard: reading.Shard})
+		} else {
+			r.Lacking = append(r.Lacking, reading.Shard)
+		}
+	}
+	series := settlement.NewSeries(c.Event)
+	err := s.gather(ctx, c.Event, cuts, func(p portion) error {
+		if p.err != nil {
+			r.Lacking = append(r.Lacking, p.cut.Shard)
+			return ctx.Err()
+		}
+		r.Cuts = append(r.Cuts, p.cut)
+		series.Add(p.records)
+		return nil
+	})
+	slices.Sort(r.Lacking)
+	chart := series.Chart(c.Trace, c.Sale)
+	r.Score, r.Peak = chart.Score(c.Event), slices.Max(chart.Response)
+	return drawn{r, chart}, err
+}
+
+type chartKey struct {
+	event    settlement.EventID
+	revision int
+	trace    uint32
+}
+
+// drawn returns a revision's chart, or with revision zero, a recent draft.
+func (s *Server) drawn(ctx context.Context, c *fleet.Case, r settlement.Revision) (drawn, error) {
+	key, keep := chartKey{event: c.Event.ID}, keepDraft
+	if r.Number != 0 {
+		key, keep = chartKey{c.Event.ID, r.Number, c.Trace.Sum()}, keepChart
+	}
+	return s.charts.get(ctx, key, keep, func(ctx context.Context) (drawn, error) {
+		if err := s.exports.enter(ctx); err != nil {
+			return drawn{}, err
+		}
+		defer s.exports.leave()
+		if r.Number == 0 {
+			return s.draft(ctx, c)
+		}
+		series := settlement.NewSeries(r.Event)
+		err := s.replay(ctx, &r, func(p portion) error {
+			series.Add(p.records)
+			return nil
+		})
+		return drawn{r, series.Chart(c.Trace, r.Sale)}, err
+	})
+}

@@ -1,0 +1,131 @@
+// Package api is the operator's HTTP API, which every node serves. The console
+// and the command line use nothing else. docs/openapi.json describes it.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"prearm/internal/checkin"
+	"prearm/internal/door"
+	"prearm/internal/fleet"
+	"prearm/internal/keeper"
+	"prearm/internal/replica"
+	"prearm/internal/seal"
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+// Shards reaches every shard's leader. A *keeper.Keeper does.
+type Shards interface {
+	Summary(ctx context.Context, id shard.ID) (shard.Summary, error)
+	LastKnown(id shard.ID) (shard.Summary, bool)
+	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error
+	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)
+	Revoke(ctx context.Context, id checkin.DeviceID) error
+	Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error)
+	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
+	Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error)
+	Stats() keeper.Stats
+}
+
+// Fleet reaches the fleet group's leader. A *steward.Steward does.
+type Fleet interface {
+	Do(ctx context.Context, actor string, c fleet.Command) error
+	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
+	Events(ctx context.Context, limit int) ([]fleet.Case, error)
+	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
+	Audit(ctx context.Context, after uint64) ([]fleet.AuditEntry, error)
+	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
+}
+
+// A NodeReport is what one node says of itself.
+type NodeReport struct {
+	Version string
+	Seats   []replica.Status
+}
+
+// Config is the node that a Server speaks for.
+type Config struct {
+	Self   topology.NodeID
+	Secret seal.Secret
+	Shards Shards
+	Fleet  Fleet
+
+	// Charter returns the newest that the node holds, or nil.
+	Charter func() *fleet.Charter
+	// Time is the cluster's, or zero while that is unknown.
+	Time func() unit.UTC
+	// Survey asks every node, this one too, and returns the answers that have
+	// come when ctx ends.
+	Survey func(ctx context.Context) map[topology.NodeID]NodeReport
+	// Door returns the counts of this node's packets.
+	Door func() door.Stats
+	Log  *slog.Logger
+}
+
+// A Server serves /v1, /metrics, /healthz and /readyz. It starts no goroutine
+// that outlives a request, and leaves TLS to its caller.
+type Server struct {
+	cfg      Config
+	mux      *http.ServeMux
+	api      huma.API
+	registry *prometheus.Registry
+
+	// Heavy work is bounded, so that operators cannot slow a storm.
+	exports, enrolments, streams *gate
+
+	ticks  memo[int64, Capacity]
+	charts memo[chartKey, drawn]
+}
+
+// New returns a server with all of its routes.
+func New(cfg Config) *Server {
+	s := &Server{
+		cfg: cfg, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
+		exports:    newGate("exports", 2, 32),
+		enrolments: newGate("enrolments", 8, 2048),
+		streams:    newGate("streams", 256, 0),
+	}
+	s.api = humago.New(s.mux, humaConfig())
+	s.capacityRoutes()
+	s.clusterRoutes()
+	s.contractRoutes()
+	s.deviceRoutes()
+	s.eventRoutes()
+	s.statementRoutes()
+	s.accessRoutes()
+	s.metricsRoutes()
+	return s
+}
+
+func humaConfig() huma.Config {
+	config := huma.DefaultConfig("prearm", "1")
+	config.Info.Description = "Watch a fast frequency reserve, settle its events, and keep its cluster running."
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{bearer: {Type: "http", Scheme: "bearer"}}
+	// The library's own routes would need no token, and its docs page loads from elsewhere.
+	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
+	return config
+}
+
+// Handle serves other things, such as the console, on the same port.
+func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+// Metrics takes the node's own collectors.
+func (s *Server) Metrics() prometheus.Registerer { return s.registry }
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// OpenAPI returns the API's description.
+func (s *Server) OpenAPI() ([]byte, error) {
+	text, err := json.MarshalIndent(s.api.OpenAPI(), "", "  ")
+	return append(text, '\n'), err
+}
