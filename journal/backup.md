@@ -1,0 +1,33 @@
+# Backup and restore
+
+**The problem.** Five voters survive two lost disks. They do not survive a lost site, or an operator's mistake on every machine, and
+the history is what the fleet is paid by. But a restore takes the cluster back in time while 240,000 devices stay in the present:
+they hold plans, versions, request numbers and keys that the backup never saw.
+
+**Taking one.** Options, weighed by argument:
+
+- *Copy a stopped node's folder.* With more than five nodes none holds every group, and the copy of a follower may be behind.
+- *Stop all groups at one cut.* It would stall check-ins, to buy a consistency that only two things need.
+- *Each group at its own moment,* through any node, while the cluster runs. We do this, and treat those two things apart. A statement
+  names a position in each shard's log, so the fleet group is copied first and the shards reach at least that far. A loan is in
+  two shards' books, so a restore forgets all loans.
+
+The file is a plain zip: a member for each group, then a manifest with the charter. Zip streams, checksums each member, cannot be
+opened if cut short, and lets five nodes' folders be seeded from one member without unpacking. `prearm backup` reads the file back
+before giving it its name. It holds no key, but it does hold every home's name and reports.
+
+**Restoring** makes a *new* cluster, as `init` does, on the same machines or others. We never restore into running nodes: to the
+census that would be five old disks, the one thing that it cannot see.
+
+| what the devices have moved past | what a restore does |
+|---|---|
+| Keys | They derive from the fleet secret, which comes from the operator's authority file. The manifest has its fingerprint, so the wrong file is refused and does not lock the fleet out. |
+| Plan versions | A grant is always above the version that the request says the device holds. |
+| Plans in force that the ledger never saw | The charter's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
+| A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |
+
+**What is lost** is whatever happened after the backup. Devices drop a report once it is saved, so those are gone. A device
+enrolled since must be enrolled again, and gets the same id and keys. Revocations of devices and tokens must be made again;
+only the `admin` token is replaced for you.
+
+**What we cannot check** is that the old cluster is dead. If both ran, and devices could reach both, each would hand out the whole contract.
