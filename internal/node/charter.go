@@ -51,18 +51,23 @@ func (f *folder) loadCharter() (*fleet.Charter, error) {
 	return c, json.Unmarshal(saved.Charter, c)
 }
 
-// Charter returns the newest charter on this node's disk. A node that has lost
-// its disk has one of version zero, with only a topology, until a peer is heard.
-func (n *Node) Charter() *fleet.Charter { return n.charter.Load() }
+// Charter returns the newest charter on this node's disk: nil, if the node has
+// lost its disk and has yet to hear from a peer.
+func (n *Node) Charter() *fleet.Charter {
+	if c := n.charter.Load(); c.Version > 0 {
+		return c
+	}
+	return nil
+}
 
-func (n *Node) topology() topology.Topology { return n.Charter().Topology }
+func (n *Node) topology() topology.Topology { return n.charter.Load().Topology }
 
 // adopt keeps a committed charter, if it is newer. It syncs the charter before
 // anything acts on it, so a seat that was fenced stays so after a crash.
 func (n *Node) adopt(c *fleet.Charter) {
 	n.adopting <- struct{}{}
 	defer func() { <-n.adopting }()
-	if !c.Newer(n.Charter()) {
+	if !c.Newer(n.charter.Load()) {
 		return
 	}
 	if err := n.folder.saveCharter(c); err != nil {
@@ -115,7 +120,7 @@ func (n *Node) spreadCharter() {
 		case <-n.toSpread:
 		case <-ticker.C:
 		}
-		c := n.Charter()
+		c := n.charter.Load()
 		due := make(map[mesh.NodeID]delivery)
 		for _, peer := range n.reachable() {
 			if incarnation, _, _ := n.mesh.Heard(peer); peer != n.self.ID && delivered[peer] != (delivery{c, incarnation}) {

@@ -74,6 +74,7 @@ type Node struct {
 	door    *door.Door
 
 	// charter is the newest on disk, and seated the newest whose seats are held.
+	// With an empty disk, charter has version zero and the identity's topology.
 	charter, seated  atomic.Pointer[fleet.Charter]
 	adopting         chan struct{} // a lock that may be held across a sync
 	toSeat, toSpread chan struct{}
@@ -192,7 +193,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.onClose(n.host.Shutdown)
 	n.keeper = keeper.New(keeper.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology,
-		Orders: func(id shard.ID) shard.Orders { return n.Charter().Orders(id) }, Fatal: n.diskFault,
+		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) }, Fatal: n.diskFault,
 	})
 	n.onClose(n.keeper.Close)
 	n.steward = steward.New(steward.Config{
@@ -201,7 +202,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.onClose(n.steward.Close)
 	n.door = door.Open(door.Config{
 		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
-		Generation: func() checkin.Generation { return n.Charter().Generation },
+		Generation: func() checkin.Generation { return n.charter.Load().Generation },
 	})
 	n.onClose(n.door.Close)
 	n.mesh.Handle(methodCharter, n.hearCharter)

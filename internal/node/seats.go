@@ -21,7 +21,7 @@ func (n *Node) followCharter() {
 			return
 		case <-n.toSeat:
 		}
-		if err := n.takeSeats(n.Charter()); err != nil {
+		if err := n.takeSeats(n.charter.Load()); err != nil {
 			n.diskFault(err)
 			return
 		}
@@ -97,7 +97,7 @@ func (n *Node) moveSeats() {
 			return
 		case <-ticker.C:
 		}
-		c := n.Charter()
+		c := n.charter.Load()
 		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
 			continue
 		}
@@ -113,8 +113,8 @@ func (n *Node) step(c *fleet.Charter) error {
 	ctx, cancel := context.WithTimeout(n.ctx, moveWithin)
 	defer cancel()
 	survey := make(topology.Survey)
-	for id, r := range n.survey(ctx) {
-		if r.Version < c.Version {
+	for id, r := range n.reports(ctx) {
+		if r.Seated < c.Version {
 			continue
 		}
 		survey[id] = nil

@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"time"
 
+	"prearm/internal/api"
 	"prearm/internal/console"
+	"prearm/internal/seal"
 )
 
 const (
@@ -49,8 +51,11 @@ func (n *Node) serveAPI(listener net.Listener) error {
 }
 
 func (n *Node) routes() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/c", n.door)
-	mux.Handle("/", console.Handler())
-	return mux
+	server := api.New(api.Config{
+		Self: n.self.ID, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Fleet: n.steward,
+		Charter: n.Charter, Time: n.mesh.Time, Survey: n.survey, Door: n.door.Stats, Log: n.log,
+	})
+	server.Handle("/c", n.door)
+	server.Handle("/", console.Handler())
+	return server
 }

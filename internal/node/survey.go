@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"runtime/debug"
 	"sync"
 	"time"
 
+	"prearm/internal/api"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
 )
@@ -20,9 +22,9 @@ const (
 
 // A report is what one node says of itself.
 type report struct {
-	// Version is that of the charter whose seats it holds.
-	Version uint64
-	Seats   []replica.Status
+	api.NodeReport
+	// Seated is the version of the charter whose seats it holds.
+	Seated uint64
 }
 
 func (n *Node) reachable() []mesh.NodeID {
@@ -59,8 +61,16 @@ func (n *Node) ask(ctx context.Context, nodes []mesh.NodeID, method string, requ
 	return replies
 }
 
-// survey returns the report of every node within reach, this one too.
-func (n *Node) survey(ctx context.Context) map[mesh.NodeID]report {
+func (n *Node) survey(ctx context.Context) map[mesh.NodeID]api.NodeReport {
+	survey := make(map[mesh.NodeID]api.NodeReport)
+	for id, r := range n.reports(ctx) {
+		survey[id] = r.NodeReport
+	}
+	return survey
+}
+
+// reports returns the report of every node within reach, this one too.
+func (n *Node) reports(ctx context.Context) map[mesh.NodeID]report {
 	reports := make(map[mesh.NodeID]report)
 	for id, reply := range n.ask(ctx, n.reachable(), methodSurvey, nil) {
 		var r report
@@ -72,8 +82,17 @@ func (n *Node) survey(ctx context.Context) map[mesh.NodeID]report {
 }
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
-	return json.Marshal(report{Version: n.seated.Load().Version, Seats: n.host.Status()})
+	seated := n.seated.Load().Version // first, so that no seat reported is from before it
+	return json.Marshal(report{api.NodeReport{Version: Version(), Seats: n.host.Status()}, seated})
 }
+
+// Version returns the program's version, as the Go toolchain stamped it.
+var Version = sync.OnceValue(func() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return "unknown"
+})
 
 func (n *Node) hearDecision(_ context.Context, _ mesh.NodeID, request []byte) ([]byte, error) {
 	var d replica.Decision
