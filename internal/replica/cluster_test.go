@@ -20,6 +20,7 @@ import (
 	"prearm/internal/archive"
 	"prearm/internal/clock"
 	"prearm/internal/topology"
+	"prearm/internal/unit"
 	"prearm/internal/wire"
 )
 
@@ -29,6 +30,8 @@ var (
 	everyone = []NodeID{1, 2, 3, 4, 5}
 	// tiny makes a few dozen entries enough to fill segments and cut logs.
 	tiny = limits{logBytes: 1 << 20, logEntries: 12, trailing: 4, segment: 1 << 10, piece: 128}
+	// roomy takes no snapshots within a test.
+	roomy = limitsFor(defaultSnapshotEvery)
 )
 
 func among(id NodeID, ids ...NodeID) bool { return slices.Contains(ids, id) }
@@ -64,12 +67,21 @@ type cluster struct {
 type process struct {
 	*Host
 	port    *port
+	clock   *sleeper
 	disk    *vfs.MemFS
 	archive *archive.Archive
 	fault   atomic.Pointer[func(errorfs.Op) error]
 	fatal   chan error
 	owed    map[uint64]string // saved before it started
 }
+
+// A sleeper is the clock of a machine that can be suspended, which timers miss.
+type sleeper struct {
+	clock.Runtime
+	slept atomic.Int64
+}
+
+func (s *sleeper) Now() unit.Instant { return s.Runtime.Now() + unit.Instant(s.slept.Load()) }
 
 func inCluster(t *testing.T, l limits, test func(*cluster)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -124,7 +136,7 @@ func (c *cluster) start(ids ...NodeID) {
 }
 
 func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error) {
-	p := &process{port: c.net.newPort(id), disk: c.disks[id], fatal: make(chan error, 2), owed: c.promised()}
+	p := &process{clock: &sleeper{Runtime: clock.NewRuntime()}, port: c.net.newPort(id), disk: c.disks[id], fatal: make(chan error, 2), owed: c.promised()}
 	fs := errorfs.Wrap(p.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := p.fault.Load(); fault != nil {
 			return (*fault)(op)
@@ -135,7 +147,7 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 	if p.archive, err = archive.Open(fs, "history", fatal); err != nil {
 		return err
 	}
-	p.Host = newHost(Config{Mesh: p.port, Storage: Storage{fs, "raft"}, Clock: clock.NewRuntime(), Topology: layout, Fatal: fatal}, c.limits)
+	p.Host = newHost(Config{Mesh: p.port, Storage: Storage{fs, "raft"}, Clock: p.clock, Topology: layout, Fatal: fatal}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
 		index, err := p.Group(id).Propose(entry).Wait()
 		if err != nil {

@@ -36,11 +36,15 @@ const (
 	maxCached  = 2 << 20 // bytes of the newest entries kept in memory
 )
 
-// limits says when logs are cut. Tests shrink it.
+// limits says when logs are cut.
 type limits struct {
 	logBytes, logEntries uint64 // since the last snapshot, before another is due
 	trailing             uint64 // entries kept for followers that lag
 	segment, piece       int    // bytes in one file of log, and in one message of history
 }
 
-var defaultLimits = limits{logBytes: 8 << 20, logEntries: 8192, trailing: 1024, segment: 8 << 20, piece: 1 << 20}
+const defaultSnapshotEvery = 8192
+
+func limitsFor(entries uint64) limits {
+	return limits{logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, piece: int(entries) << 7}
+}

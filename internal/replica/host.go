@@ -37,7 +37,9 @@ type Host struct {
 }
 
 // NewHost starts a host with no seats, which can already find leaders.
-func NewHost(cfg Config) *Host { return newHost(cfg, defaultLimits) }
+func NewHost(cfg Config) *Host {
+	return newHost(cfg, limitsFor(cmp.Or(cfg.SnapshotEvery, defaultSnapshotEvery)))
+}
 
 func newHost(cfg Config, l limits) *Host {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))

@@ -64,6 +64,10 @@ type Config struct {
 	// Fatal is called once, on a goroutine of its own, if the disk fails,
 	// stalls or is found corrupt. By then the seat has fallen silent.
 	Fatal func(error)
+	// SnapshotEvery is about how many entries pass between snapshots, or zero
+	// for the default. The sizes of files and messages shrink in step, so that
+	// a short simulation meets every case.
+	SnapshotEvery uint64
 }
 
 // A Phase is what a seat is doing.

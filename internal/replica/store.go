@@ -114,7 +114,7 @@ func (s Storage) Seed(id GroupID) error {
 
 func (s Storage) fill(id GroupID, shelf *archive.Shelf, write func(*store) error) error {
 	f := s.folder(id)
-	st, err := openStore(f, shelf, unguarded{}, defaultLimits)
+	st, err := openStore(f, shelf, unguarded{}, limitsFor(defaultSnapshotEvery))
 	if err != nil {
 		return f.explain(err)
 	}
@@ -131,7 +131,7 @@ func (s Storage) Entries(id GroupID, visit func(index uint64, entry []byte) erro
 	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	st, err := openStore(f, nil, unguarded{}, defaultLimits)
+	st, err := openStore(f, nil, unguarded{}, limitsFor(defaultSnapshotEvery))
 	if err != nil {
 		return f.explain(err)
 	}
