@@ -169,6 +169,10 @@ var doctorings = []doctoring{
 
 	{"stops for the owner", "", "", func(_ *story, h *home) { h.facts["a"] = limited(14, history.ReserveCharge); h.move("restored", 14.5) }},
 	{"overrides the owner", "owner", "opt-out", func(_ *story, h *home) { h.facts["a"] = limited(14, history.OptOut) }},
+	{"lets go, but the equipment does not", "owner", "delivered 1000 W", func(_ *story, h *home) {
+		h.facts["a"] = limited(14, history.Departure)
+		h.facts["b"] = fact{14.5, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
+	}},
 	{"is never handed back", "owner", "handed back", func(_ *story, h *home) { delete(h.facts, "restored") }},
 	{"outlasts the sustain time", "owner", "handed back", func(s *story, h *home) { s.run.Sustain = 3 * time.Second; h.move("restored", 62) }},
 	{"never sees the release", "owner", "still activated", func(_ *story, h *home) { delete(h.facts, "ended") }},

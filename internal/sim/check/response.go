@@ -218,9 +218,10 @@ func (d *device) checkOwner() {
 			bound = m.from
 			promise.Checked++
 		}
-		if m.delivered > 0 && m.to > bound+actWithin && !broken {
+		if !broken && (m.asked > 0 && m.to > bound+actWithin || m.delivered > 0 && m.to > bound+resumeWithin) {
 			broken = true
-			d.breaks(promise, max(m.from, bound+actWithin), "delivered %d W, though %s had forbidden it since %s", m.delivered, limitName(m.limits), seconds(bound))
+			d.breaks(promise, max(m.from, bound+actWithin), "asked for %d W and delivered %d W, though %s had forbidden it since %s",
+				m.asked, m.delivered, limitName(m.limits), seconds(bound))
 		}
 	}
 	for i, a := range d.activations {

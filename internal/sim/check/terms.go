@@ -18,6 +18,7 @@ const (
 	actWithin     = time.Second
 	releaseDwell  = time.Second
 	restoreWithin = 45 * time.Second
+	resumeWithin  = 5 * time.Second // once handed back, a car takes seconds to agree to charge
 	eventGap      = 5 * time.Second
 	afterCut      = 30 * time.Second
 
