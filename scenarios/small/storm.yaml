@@ -1,0 +1,15 @@
+# A small storm over home connections.
+name: storm
+seed: 30
+duration: 20s
+contract: {product: static, lease: 120s, sustain: 15m}
+regions:
+  - {name: north, devices: 2400, mw: 1.8}
+  - {name: south, devices: 1200, mw: 0.9}
+  - {name: islands, devices: 400, mw: 0.3}
+fleet:
+  chatty: {share: 0.01, factor: 20}
+  clock: {skew: 1m, drift_ppm: 100}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
+frequency:
+  points: [[0s, 50.0], [2s, 50.0], [3s, 49.6], [6s, 49.6], [6.4s, 50.0]]
