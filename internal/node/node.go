@@ -56,6 +56,8 @@ type Config struct {
 	Routes map[string]string
 	World  World
 	Log    *slog.Logger
+	// SnapshotEvery is as in [replica.Config].
+	SnapshotEvery uint64
 }
 
 // A Node is one running coordinator.
@@ -188,7 +190,7 @@ func (n *Node) openDisk() error {
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = replica.NewHost(replica.Config{
 		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
-		Topology: n.topology, Log: n.log, Fatal: n.diskFault,
+		Topology: n.topology, Log: n.log, Fatal: n.diskFault, SnapshotEvery: n.cfg.SnapshotEvery,
 	})
 	n.onClose(n.host.Shutdown)
 	n.keeper = keeper.New(keeper.Config{

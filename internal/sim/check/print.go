@@ -14,8 +14,14 @@ type namedTally struct {
 
 func (p *Promises) named() []namedTally {
 	return []namedTally{
-		{"act", &p.Act}, {"lease", &p.Lease}, {"capacity", &p.Capacity}, {"version", &p.Version},
-		{"saved", &p.Saved}, {"settlement", &p.Settlement}, {"overshoot", &p.Overshoot}, {"owner", &p.Owner},
+		{"act", &p.Act},
+		{"lease", &p.Lease},
+		{"capacity", &p.Capacity},
+		{"version", &p.Version},
+		{"saved", &p.Saved},
+		{"settlement", &p.Settlement},
+		{"overshoot", &p.Overshoot},
+		{"owner", &p.Owner},
 	}
 }
 

@@ -161,6 +161,7 @@ func (d *device) advance(t time.Duration) {
 
 func (d *device) apply(r *history.Record) {
 	switch r.Kind {
+	case history.Introduced: // is in the life itself
 	case history.Sent:
 		d.sent(r)
 	case history.Reported:

@@ -1,0 +1,152 @@
+package virtual
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/checkin"
+	"prearm/internal/client"
+	"prearm/internal/mesh/meshtest"
+	"prearm/internal/node"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/topology"
+)
+
+const (
+	folder = "/cluster"
+	// snapshotEvery is so few entries that a node which was away for some
+	// seconds needs a snapshot, and the history that goes with it.
+	snapshotEvery = 64
+)
+
+// A death is what becomes of a killed node's machine.
+type death struct {
+	silent       bool // its connections are not closed
+	unsyncedKept int  // the percentage of unsynced blocks and names that survive
+}
+
+var (
+	crash     = death{silent: false, unsyncedKept: 100}
+	powerLoss = death{silent: true, unsyncedKept: 0}
+	tornWrite = death{silent: true, unsyncedKept: 50}
+)
+
+// A cluster is shipped nodes, on a network and disks in memory.
+type cluster struct {
+	seed     uint64
+	death    death
+	chatter  io.Writer
+	tcp      *meshtest.Network
+	udp      datagrams
+	machines []*machine
+	client   *client.Client
+
+	lives           sync.WaitGroup
+	snapshots, torn atomic.Int64
+
+	mu      sync.Mutex
+	mishaps error
+}
+
+func newCluster(s *scenario.Scenario, how death, chatter io.Writer) (*cluster, error) {
+	c := &cluster{seed: s.Seed, death: how, chatter: chatter, tcp: meshtest.NewNetwork()}
+	c.tcp.SetDelay(time.Duration(1+s.Seed%8) * 500 * time.Microsecond)
+	sites := make([]topology.Site, s.Cluster.Nodes)
+	for i := range sites {
+		at := func(port int) string { return fmt.Sprintf("127.0.1.%d:%d", i+1, port) }
+		sites[i] = topology.Site{Name: rig.NodeName(i), Mesh: at(1), Door: at(2), API: at(3)}
+	}
+	disk := vfs.NewCrashableMem()
+	if err := node.InitOn(disk, rig.Spec(s, sites), folder); err != nil {
+		return nil, err
+	}
+	for i, site := range sites {
+		m := &machine{cluster: c, id: topology.NodeID(i + 1), name: site.Name, copies: map[int]*vfs.MemFS{}}
+		m.random, m.disk = rand.New(rand.NewPCG(s.Seed, uint64(i))), m.image(disk, 0)
+		var err error
+		if m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name)); err != nil {
+			return nil, err
+		}
+		c.machines = append(c.machines, m)
+	}
+	return c, c.connect(disk)
+}
+
+func (c *cluster) connect(disk vfs.FS) error {
+	file, err := disk.Open(node.ProfilePath(folder))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var profile client.Profile
+	if err := json.NewDecoder(file).Decode(&profile); err != nil {
+		return err
+	}
+	c.client, err = client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		return c.tcp.Host(topology.Nobody).Dial(ctx, addr)
+	})
+	return err
+}
+
+func (c *cluster) logger() *slog.Logger {
+	if c.chatter == io.Discard {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(c.chatter, nil))
+}
+
+func (c *cluster) mishap(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mishaps = errors.Join(c.mishaps, err)
+}
+
+func (c *cluster) sever(from, to int, lost bool) {
+	if lost {
+		c.tcp.Cut(c.machines[from].id, c.machines[to].id)
+	} else {
+		c.tcp.Mend(c.machines[from].id, c.machines[to].id)
+	}
+}
+
+// blackout cuts every machine's power at once, so that only what was synced
+// is left for the checker to find.
+func (c *cluster) blackout() {
+	for _, m := range c.machines {
+		if l := m.life; l != nil {
+			l.die(powerLoss)
+			m.disk, m.life = l.left, nil
+		}
+	}
+	c.tcp.Heal()
+	c.lives.Wait()
+	c.client.Close()
+}
+
+func (c *cluster) recordDisks(into history.Folder) error {
+	for i, m := range c.machines {
+		var held []history.ReportID
+		err := node.Inspect(m.disk, node.DataPath(folder, m.name), func(device checkin.DeviceID, number checkin.ReportNumber) {
+			held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
+		})
+		if err := errors.Join(err, history.WriteDisk(into, i, held)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package virtual
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"prearm/internal/udp"
+)
+
+// socketBuffer is how many datagrams wait at a socket; more are lost.
+const socketBuffer = 4096
+
+// datagrams is a network for UDP that loses and delays nothing: the host's own
+// model of the network does that.
+type datagrams struct {
+	sockets sync.Map // netip.AddrPort to *socket
+}
+
+type socket struct {
+	net    *datagrams
+	addr   netip.AddrPort
+	inbox  chan udp.Packet
+	closed chan struct{}
+	close  sync.Once
+	// running returns once the socket's process is not paused. It may be nil.
+	running func()
+}
+
+func (d *datagrams) listen(addr netip.AddrPort, running func()) *socket {
+	s := &socket{net: d, addr: addr, inbox: make(chan udp.Packet, socketBuffer), closed: make(chan struct{}), running: running}
+	d.sockets.Store(addr, s)
+	return s
+}
+
+func (s *socket) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
+	var first udp.Packet
+	select {
+	case first = <-s.inbox:
+	case <-s.closed:
+		return 0, net.ErrClosed
+	case <-time.After(wait):
+		return 0, nil
+	}
+	if s.running != nil {
+		s.running()
+	}
+	for n, p := 0, first; ; p = <-s.inbox {
+		batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr}
+		if n++; n == len(batch) || len(s.inbox) == 0 {
+			return n, nil
+		}
+	}
+}
+
+func (s *socket) Send(batch []udp.Packet) {
+	if s.running != nil {
+		s.running()
+	}
+	for _, p := range batch {
+		from, _ := s.net.sockets.Load(s.addr)
+		if to, ok := s.net.sockets.Load(p.Addr); ok && from == s {
+			select {
+			case to.(*socket).inbox <- udp.Packet{Data: bytes.Clone(p.Data), Addr: s.addr}:
+			default:
+			}
+		}
+	}
+}
+
+func (s *socket) LocalAddr() netip.AddrPort { return s.addr }
+
+func (s *socket) Close() error {
+	s.close.Do(func() {
+		s.net.sockets.CompareAndDelete(s.addr, s)
+		close(s.closed)
+	})
+	return nil
+}

@@ -1,0 +1,235 @@
+package virtual
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"prearm/internal/node"
+	"prearm/internal/topology"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+// A machine is one node's disk, clock and cables. It is a fault.Node.
+type machine struct {
+	*cluster
+	id       topology.NodeID
+	name     string
+	identity node.Identity
+	random   *rand.Rand
+
+	disk   *vfs.MemFS
+	copies map[int]*vfs.MemFS
+	ahead  atomic.Int64 // of the wall clock
+	life   *life        // nil while it is down
+}
+
+// A life is one run of the node's process. Goroutines cannot be killed, so
+// death takes a copy of the disk and cuts every cable in one step. Nothing that
+// the process does afterwards can be seen.
+type life struct {
+	*machine
+	node *node.Node
+	disk *vfs.MemFS
+	born time.Time
+	rate float64 // of its monotonic clock
+
+	// fuse, if positive, counts the syncs until the one that the process dies in.
+	fuse atomic.Int32
+	dead chan struct{}
+
+	mu     sync.Mutex
+	cables []interface{ Close() error }
+	left   *vfs.MemFS    // the disk as of its death
+	awake  chan struct{} // nil unless it is paused
+}
+
+func (m *machine) Start() (err error) {
+	l := &life{machine: m, disk: m.disk, born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6, dead: make(chan struct{})}
+	m.tcp.Resume(m.id)
+	l.node, err = node.Start(node.Config{
+		Identity: m.identity, Data: node.DataPath(folder, m.name),
+		World: node.World{Clock: l, FS: errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
+		Log:   m.logger(), SnapshotEvery: snapshotEvery,
+	})
+	if err != nil {
+		return err
+	}
+	m.life = l
+	m.lives.Go(func() {
+		select {
+		case <-l.dead:
+		case <-l.node.Failed():
+			if l.alive() {
+				m.mishap(fmt.Errorf("%s stopped itself: %w", m.name, l.node.Err()))
+			}
+		}
+		l.node.Close()
+	})
+	return nil
+}
+
+// Kill strikes just before one of the next few syncs. Writes take no virtual
+// time, so at any other moment little would be unsynced.
+func (m *machine) Kill() {
+	l := m.life
+	if l == nil {
+		return
+	}
+	l.fuse.Store(1 + m.random.Int32N(3))
+	select {
+	case <-l.dead:
+		m.torn.Add(1)
+	case <-time.After(40 * time.Millisecond):
+		l.die(l.death)
+	}
+	m.disk, m.life = l.left, nil
+}
+
+func (l *life) burn(op errorfs.Op) error {
+	if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && l.fuse.Load() > 0 && l.fuse.Add(-1) == 0 {
+		l.die(l.death)
+	}
+	if op.Kind == errorfs.OpRename && strings.Contains(op.Path, "snapshot") {
+		l.snapshots.Add(1)
+	}
+	return nil
+}
+
+func (l *life) die(how death) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.left != nil {
+		return
+	}
+	if how.silent {
+		l.tcp.Pause(l.id) // a machine without power does not hang up
+	} else {
+		l.tcp.Resume(l.id)
+	}
+	for _, cable := range l.cables {
+		_ = cable.Close() // most have been closed already
+	}
+	l.left = l.image(l.disk, how.unsyncedKept)
+	l.wake()
+	close(l.dead)
+}
+
+func (m *machine) image(disk *vfs.MemFS, unsyncedKept int) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedKept, RNG: rand.New(rand.NewPCG(m.seed, uint64(time.Now().UnixNano())))})
+}
+
+func (l *life) alive() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.left == nil
+}
+
+// Pause holds up all that the node sends and receives. Its timers run on, as no
+// goroutine can be frozen: only real processes are tested with those stopped too.
+func (m *machine) Pause() {
+	m.tcp.Pause(m.id)
+	m.life.mu.Lock()
+	defer m.life.mu.Unlock()
+	m.life.awake = make(chan struct{})
+}
+
+func (m *machine) Resume() {
+	m.tcp.Resume(m.id)
+	m.life.mu.Lock()
+	defer m.life.mu.Unlock()
+	m.life.wake()
+}
+
+func (l *life) wake() {
+	if l.awake != nil {
+		close(l.awake)
+		l.awake = nil
+	}
+}
+
+func (l *life) running() {
+	l.mu.Lock()
+	awake := l.awake
+	l.mu.Unlock()
+	if awake != nil {
+		<-awake
+	}
+}
+
+func (m *machine) SetClock(ahead time.Duration) error {
+	m.ahead.Store(int64(ahead))
+	return nil
+}
+
+func (m *machine) CopyDisk(label int) error {
+	m.copies[label] = m.image(m.disk, 100)
+	return nil
+}
+
+func (m *machine) RestoreDisk(label int) error {
+	m.disk = m.copies[label]
+	return nil
+}
+
+func (m *machine) WipeDisk() error {
+	m.disk = vfs.NewCrashableMem()
+	return nil
+}
+
+// Now starts again at every boot, and each machine's is far from the others'.
+func (l *life) Now() unit.Instant {
+	return unit.Instant(float64(time.Since(l.born)) * l.rate).Add(time.Duration(l.id) * time.Hour)
+}
+
+func (l *life) Wall() time.Time { return time.Now().Add(time.Duration(l.ahead.Load())) }
+
+// plug keeps a cable for death to cut.
+func plug[T interface{ Close() error }](l *life, cable T, err error) (T, error) {
+	if err != nil {
+		return cable, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.left != nil {
+		var none T
+		return none, errors.Join(net.ErrClosed, cable.Close())
+	}
+	l.cables = append(l.cables, cable)
+	return cable, nil
+}
+
+func (l *life) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := l.tcp.Host(l.id).Dial(ctx, addr)
+	return plug(l, conn, err)
+}
+
+func (l *life) listen(addr string) (net.Listener, error) {
+	inner, err := l.tcp.Host(l.id).Listen(addr)
+	return plug[net.Listener](l, listener{inner, l}, err)
+}
+
+func (l *life) listenUDP(addr string) (udp.Conn, error) {
+	return plug[udp.Conn](l, l.udp.listen(netip.MustParseAddrPort(addr), l.running), nil)
+}
+
+type listener struct {
+	net.Listener
+	life *life
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return plug(l.life, conn, err)
+}

@@ -1,0 +1,163 @@
+package virtual
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/clock"
+	"prearm/internal/sim/check"
+	"prearm/internal/sim/fault"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/host"
+	"prearm/internal/sim/observe"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/udp"
+)
+
+// patience is how long a cluster with no fault may take to form or to settle.
+const patience = 20 * time.Second
+
+// An outcome is the checker's verdict, and what only the harness could see.
+type outcome struct {
+	*check.Summary
+	// snapshots were written to disks, and torn nodes died with a write unsynced.
+	snapshots, torn int64
+	story           string // the faults as they struck
+}
+
+// play plays a scenario to its end. With PREARM_KEEP set to a folder, the
+// history and the nodes' logs are left there for prearm sim check.
+func play(t *testing.T, s *scenario.Scenario, how death) (o outcome) {
+	t.Helper()
+	var record history.Folder = new(history.Memory)
+	logs, story := io.Discard, new(strings.Builder)
+	if keep := os.Getenv("PREARM_KEEP"); keep != "" {
+		dir := filepath.Join(keep, s.Name)
+		must(t, os.MkdirAll(dir, 0o755), s.Save(filepath.Join(dir, "scenario.yaml")))
+		file, err := os.Create(filepath.Join(dir, "nodes.log"))
+		must(t, err)
+		defer file.Close()
+		record, logs = history.Dir(filepath.Join(dir, "history")), file
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c, err := newCluster(s, how, logs)
+		must(t, err)
+		err = conduct(t.Context(), s, c, record, story)
+		c.blackout()
+		time.Sleep(time.Minute) // for the timers of closed connections
+		if err := errors.Join(err, c.mishaps); err != nil {
+			t.Fatalf("%v\n%s", err, story)
+		}
+		must(t, c.recordDisks(record))
+		o.snapshots, o.torn = c.snapshots.Load(), c.torn.Load()
+	})
+	summary, err := check.Judge(record)
+	must(t, err)
+	o.Summary, o.story = summary, story.String()
+	return o
+}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder, story io.Writer) error {
+	observer := observe.New(s, c.client, story)
+	target := fault.Cluster{Leader: observer.Leader, Sever: c.sever, Report: observer.Note}
+	for _, m := range c.machines {
+		target.Nodes = append(target.Nodes, m)
+	}
+	player, err := fault.NewPlayer(s, target)
+	for _, m := range c.machines {
+		err = errors.Join(err, m.Start())
+	}
+	if err := errors.Join(err, observer.AwaitCluster(ctx, patience)); err != nil {
+		return err
+	}
+	devices, err := startDevices(ctx, s, c, record)
+	if err != nil {
+		return err
+	}
+
+	var watching sync.WaitGroup
+	watch, stop := context.WithCancel(ctx)
+	watching.Go(func() { observer.Watch(watch) })
+	if err = observer.AwaitArmed(ctx); err == nil {
+		zero := time.Now().Add(player.Lead())
+		observer.Begin(zero)
+		devices.SetZero(zero)
+		err = player.Play(ctx, zero)
+		devices.Wait(ctx)
+	}
+	stop()
+	watching.Wait()
+	if err := errors.Join(err, devices.Close(), player.Heal()); err != nil {
+		return err
+	}
+
+	if err := observer.AwaitCluster(ctx, patience); err != nil {
+		return fmt.Errorf("after the faults: %w", err)
+	}
+	settlement, err := observer.Settle(ctx, patience)
+	return errors.Join(err, history.WriteSettlement(record, settlement), observer.Write(record, make([]history.Node, len(c.machines))))
+}
+
+func startDevices(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder) (*host.Host, error) {
+	flash, err := vfs.NewMem().OpenReadWrite("flash", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	port := uint16(0)
+	return host.Start(ctx, host.Config{
+		Scenario: s, Count: 1, Enroller: c.client, Clock: clock.NewRuntime(), Disk: flash, History: record, Grain: 20 * time.Millisecond,
+		Listen: func() (udp.Conn, error) {
+			port++
+			return c.udp.listen(netip.AddrPortFrom(netip.MustParseAddr("127.0.2.1"), port), nil), nil
+		},
+	})
+}
+
+// demand fails the test, showing the whole run, unless ok.
+func (o outcome) demand(t *testing.T, ok bool, format string, args ...any) {
+	t.Helper()
+	if ok {
+		return
+	}
+	if !t.Failed() {
+		var text strings.Builder
+		o.Print(&text)
+		t.Logf("\n%s\n%s", o.story, &text)
+	}
+	t.Errorf(format, args...)
+}
+
+// demandRecovery demands that every promise was kept, and that no trace of any
+// fault is left at the end.
+func (o outcome) demandRecovery(t *testing.T) {
+	t.Helper()
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+	o.demand(t, o.UnleasedAtEnd == 0, "not recovered: %d devices hold no plan", o.UnleasedAtEnd)
+	o.demand(t, o.UnsavedAtEnd == 0, "not recovered: %d devices have unsaved reports", o.UnsavedAtEnd)
+	for _, storm := range o.Storms {
+		o.demand(t, storm.Unfinished == 0, "not recovered: %d devices still wait since %v s", storm.Unfinished, storm.AtS)
+	}
+	for _, r := range o.Regions {
+		o.demand(t, min(r.ReportedEnd, r.DeliverableEnd) >= 0.97-r.DeviceRating,
+			"not recovered: %s is reported at %v of its share, and could deliver %v", r.Name, r.ReportedEnd, r.DeliverableEnd)
+	}
+}

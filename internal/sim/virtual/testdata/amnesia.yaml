@@ -1,0 +1,15 @@
+# Three nodes save the storm. Two of them lose their disks, while the third is away and the two that missed it are back.
+name: amnesia
+duration: 60s
+contract: {product: static, lease: 24s}
+regions:
+  - {name: north, devices: 300, mw: 0.21}
+  - {name: south, devices: 300, mw: 0.18}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.05}
+frequency:
+  points: [[0s, 50.0], [3s, 50.0], [4s, 49.6], [8s, 49.6], [8.4s, 50.0]]
+faults:
+  - {at: 1s, do: isolate, node: [3, 4], for: 15s}
+  - {at: 15s, do: kill, node: 0, for: 15s}
+  - {at: 15s, do: wipe, node: 1, for: 1s}
+  - {at: 15s, do: rollback, node: 2, age: 14s, for: 1s}
