@@ -55,10 +55,11 @@ type NodeReport struct {
 
 // Config is the node that a Server speaks for.
 type Config struct {
-	Self   topology.NodeID
-	Secret seal.Secret
-	Shards Shards
-	Fleet  Fleet
+	Self    topology.NodeID
+	Secret  seal.Secret
+	Shards  Shards
+	Fleet   Fleet
+	Keeping Keeping
 
 	// Charter returns the newest that the node holds, or nil.
 	Charter func() *fleet.Charter
@@ -98,6 +99,7 @@ func New(cfg Config) *Server {
 	s.api = humago.New(s.mux, humaConfig())
 	s.capacityRoutes()
 	s.clusterRoutes()
+	s.nodeRoutes()
 	s.contractRoutes()
 	s.deviceRoutes()
 	s.eventRoutes()

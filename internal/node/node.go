@@ -224,6 +224,9 @@ func (n *Node) Close() {
 	})
 }
 
+// Cluster returns the id that the nodes' certificates carry.
+func (n *Node) Cluster() string { return n.cluster }
+
 // Failed is closed when the node can be of no more use, and should be stopped.
 func (n *Node) Failed() <-chan struct{} { return n.fault.Done() }
 

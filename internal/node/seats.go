@@ -44,7 +44,8 @@ func (n *Node) takeSeats(c *fleet.Charter) error {
 		if err == nil && has >= 0 && had != has {
 			err = n.openSeat(g)
 		}
-		if err != nil {
+		// A seat cannot be opened once a newer charter has taken it away.
+		if err != nil && (has < 0 || n.topology().Seats(g).Has(n.self.ID)) {
 			return fmt.Errorf("%v: %w", g, err)
 		}
 	}

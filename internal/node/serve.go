@@ -52,9 +52,10 @@ func (n *Node) serveAPI(listener net.Listener) error {
 
 func (n *Node) routes() http.Handler {
 	server := api.New(api.Config{
-		Self: n.self.ID, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Fleet: n.steward,
+		Self: n.self.ID, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Fleet: n.steward, Keeping: n,
 		Charter: n.Charter, Time: n.mesh.Time, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 	})
+	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.door)
 	server.Handle("/", console.Handler())
 	return server

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,6 +95,12 @@ var Version = sync.OnceValue(func() string {
 	}
 	return "unknown"
 })
+
+// Decide gives an operator's decision to every node within reach, and returns
+// those that heard it.
+func (n *Node) Decide(ctx context.Context, d replica.Decision) []mesh.NodeID {
+	return slices.Sorted(maps.Keys(n.ask(ctx, n.reachable(), methodDecide, d)))
+}
 
 func (n *Node) hearDecision(_ context.Context, _ mesh.NodeID, request []byte) ([]byte, error) {
 	var d replica.Decision

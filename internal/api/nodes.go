@@ -1,0 +1,188 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+	"prearm/internal/topology"
+)
+
+// Keeping is what the upkeep of a cluster needs of the node that is asked.
+type Keeping interface {
+	// Cluster returns the id that the nodes' certificates carry.
+	Cluster() string
+	// Decide tells every node within reach, and returns those that heard.
+	Decide(ctx context.Context, d replica.Decision) []topology.NodeID
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// A Newcomer is a node that is to join the cluster.
+type Newcomer struct {
+	topology.Site
+	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
+	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good."`
+}
+
+// An Admission is what a new node's identity is made from.
+type Admission struct {
+	Node     topology.NodeID   `json:"node"`
+	Topology topology.Topology `json:"topology"`
+}
+
+// A Decision is the operator's word to the seats that are waiting in a census.
+type Decision struct {
+	Stopped    []string `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
+	AcceptLoss bool     `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
+}
+
+// Told lists the nodes that heard a Decision.
+type Told struct {
+	Nodes []string `json:"nodes"`
+}
+
+type nodePath struct {
+	Name string `path:"name"`
+}
+
+const zipMedia = "application/zip"
+
+func (s *Server) nodeRoutes() {
+	admin := func(pattern, id, summary string) route {
+		return route{role: fleet.Administer, pattern: pattern, id: id, summary: summary}
+	}
+	serve(s, admin("POST /v1/nodes", "add-node", "Add a node, or replace a dead one"), s.addNode)
+	serve(s, admin("POST /v1/nodes/{name}/drain", "drain-node", "Begin to move a node's seats to the others"), s.drainNode)
+	serve(s, admin("DELETE /v1/nodes/{name}", "remove-node", "Shut out a node that has been drained"), s.removeNode)
+	serve(s, admin("POST /v1/decisions", "decide", "Tell waiting seats to go on; needs no quorum"), s.decide)
+	backup := admin("GET /v1/backup", "get-backup", "Download a backup")
+	backup.timeout, backup.gate, backup.media = -1, s.exports, zipMedia
+	serve(s, backup, s.backup)
+}
+
+func conflict(format string, args ...any) error {
+	return huma.Error409Conflict(fmt.Sprintf(format, args...))
+}
+
+// reshape commits a change, and works it out again if seats moved meanwhile.
+func (s *Server) reshape(ctx context.Context, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
+	for {
+		from := s.cfg.Charter().Topology
+		to, err := change(from)
+		if err != nil {
+			return from, conflict("%v", err)
+		}
+		err = s.do(ctx, fleet.Command{Reshape: &fleet.Reshape{From: from, To: to, Why: why}})
+		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+			return to, err
+		}
+	}
+}
+
+// refuseRunning catches the operator who is wrong about a node being dead.
+func (s *Server) refuseRunning(ctx context.Context, remedy string, names ...string) error {
+	for _, n := range s.cluster(ctx).Nodes {
+		if n.Reachable && slices.Contains(names, n.Name) {
+			return conflict("node %q is running: %s", n.Name, remedy)
+		}
+	}
+	return nil
+}
+
+func (s *Server) addNode(ctx context.Context, in *body[Newcomer]) (*body[Admission], error) {
+	n, t := in.Body, s.cfg.Charter().Topology
+	if id := s.cfg.Keeping.Cluster(); n.Cluster != id {
+		return nil, conflict("the authority is of cluster %s, and this is %s: use the authority.json from this cluster's init or latest restore", n.Cluster, id)
+	}
+	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead one is replaced", n.Name, n.Replaces); err != nil {
+		return nil, err
+	}
+	// An operator whose first try lost its answer, or the identity, may ask again.
+	if added, err := t.Named(n.Name); err == nil && added.Site == n.Site && n.Replaces == "" {
+		return reply(Admission{added.ID, t}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
+	}
+	var err error
+	if n.Replaces == "" {
+		t, err = s.reshape(ctx, fmt.Sprintf("added node %q", n.Name),
+			func(t topology.Topology) (topology.Topology, error) { return t.Add(n.Site) })
+	} else {
+		t, err = s.reshape(ctx, fmt.Sprintf("replaced node %q with %q", n.Replaces, n.Name),
+			func(t topology.Topology) (topology.Topology, error) { return t.Replace(n.Replaces, n.Site) })
+	}
+	return reply(Admission{topology.NodeID(len(t.Nodes)), t}, err)
+}
+
+func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error) {
+	_, err := s.reshape(ctx, fmt.Sprintf("began to drain node %q", in.Name),
+		func(t topology.Topology) (topology.Topology, error) { return t.Drain(in.Name) })
+	return nil, err
+}
+
+func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error) {
+	// A node that is asked to remove itself may stop before it answers, and the next is asked.
+	t := s.cfg.Charter().Topology
+	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
+		return nil, nil
+	}
+	_, err := s.reshape(ctx, fmt.Sprintf("removed node %q", in.Name),
+		func(t topology.Topology) (topology.Topology, error) { return t.Remove(in.Name) })
+	return nil, err
+}
+
+func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], error) {
+	t, d := s.cfg.Charter().Topology, replica.Decision{AcceptLoss: in.Body.AcceptLoss}
+	for _, name := range in.Body.Stopped {
+		n, err := t.Named(name)
+		if err != nil {
+			return nil, invalid("%v", err)
+		}
+		d.Stopped = append(d.Stopped, n.ID)
+	}
+	if len(d.Stopped) == 0 && !d.AcceptLoss {
+		return nil, invalid("that decides nothing: name the nodes that are stopped, or accept the loss")
+	}
+	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
+		return nil, err
+	}
+	told := Told{each(s.cfg.Keeping.Decide(ctx, d), func(id topology.NodeID) string {
+		n, _ := t.Node(id)
+		return n.Name
+	})}
+	// The audit log needs the very quorum that the decision is to bring back.
+	note := fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss)
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout/2)
+	defer cancel()
+	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+		s.cfg.Log.Warn("a decision is missing from the audit log", "actor", caller(ctx).Name, "decision", note, "error", err)
+	}
+	return reply(told, nil)
+}
+
+func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+	for _, g := range s.cluster(ctx).Groups {
+		if g.Leader == nil {
+			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(g.ID))
+		}
+	}
+	noting, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	if err := s.do(noting, fleet.Command{Note: "began a backup"}); err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(h huma.Context) {
+		_, w := humago.Unwrap(h)
+		w.Header().Set("Content-Type", zipMedia)
+		if err := s.cfg.Keeping.Backup(ctx, &downloader{w: w}); err != nil {
+			s.cfg.Log.Warn("a backup broke off", "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}}, nil
+}

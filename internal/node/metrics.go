@@ -1,0 +1,44 @@
+package node
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"prearm/internal/unit"
+)
+
+func (n *Node) metrics() []prometheus.Collector {
+	gauge := func(name, help string, read func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "prearm", Name: name, Help: help}, read)
+	}
+	counter := func(name, help string, read func() uint64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "prearm", Name: name, Help: help},
+			func() float64 { return float64(read()) })
+	}
+	return []prometheus.Collector{
+		gauge("disk_free_bytes", "Room left for the data folder.", n.diskFree),
+		gauge("clock_offset_seconds", "How far this node's wall clock is ahead of cluster time.", n.clockOffset),
+		counter("mesh_refused_connections_total", "Connections to the mesh port from strangers and removed nodes.",
+			func() uint64 { return n.mesh.Stats().Refused }),
+		counter("mesh_refused_calls_total", "Calls between nodes that found too many in flight.",
+			func() uint64 { return n.mesh.Stats().Busy }),
+		counter("mesh_resets_total", "Connections that a peer ended.", func() uint64 { return n.mesh.Stats().Resets }),
+	}
+}
+
+func (n *Node) diskFree() float64 {
+	usage, err := n.folder.disk.GetDiskUsage(n.folder.dir)
+	if err != nil {
+		return math.NaN()
+	}
+	return float64(usage.AvailBytes)
+}
+
+func (n *Node) clockOffset() float64 {
+	now := n.mesh.Time()
+	if now == 0 {
+		return math.NaN()
+	}
+	return unit.FromTime(n.cfg.World.Clock.Wall()).Sub(now).Seconds()
+}
