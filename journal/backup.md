@@ -27,7 +27,7 @@ census that would be five old disks, the one thing that it cannot see.
 | A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |
 
 **What is lost** is whatever happened after the backup. Devices drop a report once it is saved, so those are gone. A device
-enrolled since must be enrolled again, and gets the same id and keys. Revocations of devices and tokens must be made again;
-only the `admin` token is replaced for you.
+enrolled since must be enrolled again, and gets the same id and keys. Revocations of devices and tokens must be made again.
+The new profile has a token of its own, in case the operator's is newer than the backup.
 
 **What we cannot check** is that the old cluster is dead. If both ran, and devices could reach both, each would hand out the whole contract.

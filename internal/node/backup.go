@@ -144,9 +144,9 @@ func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site
 	}
 	authority.Cluster = newClusterID()
 	token, charter := fleet.NewSecret(), b.Charter.Restored(t)
-	charter.Tokens = append(
-		slices.DeleteFunc(slices.Clone(charter.Tokens), func(t fleet.Token) bool { return t.Name == fleet.FirstToken }),
-		fleet.NewToken(fleet.FirstToken, fleet.Administer, token, unit.FromTime(time.Now())))
+	// The operator's own token may be newer than the backup.
+	name := fmt.Sprint("restore-", charter.Epoch)
+	charter.Tokens = append(slices.Clip(charter.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
 	return founding{disk, dir, authority, charter, token}.write(b.seed)
 }
 
