@@ -1,0 +1,304 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/clock"
+	"prearm/internal/device"
+	"prearm/internal/driver"
+	"prearm/internal/plan"
+	"prearm/internal/seal"
+	"prearm/internal/unit"
+)
+
+const (
+	rating   unit.Watts = 5000
+	share    unit.Watts = 3000
+	fallback unit.Watts = 400
+	lease               = 2 * time.Minute
+)
+
+var errBroken = errors.New("broken")
+
+// facts are a home and its cluster, as a test sets and finds them.
+type facts struct {
+	hz          unit.Millihertz
+	step        unit.Millihertz // of the sensor
+	poll        time.Duration   // between readings
+	refresh     time.Duration   // between new values
+	sensorDead  bool
+	sensorStuck bool
+
+	lag, revertTimes time.Duration // revertTimes multiplies the timer
+	most             unit.Watts
+	hidesTimer       bool
+	keepsTimer       bool // a renewal does not restart it
+	mute             bool
+	stored           unit.Joules
+	setpoint         unit.Watts
+	from, until      time.Time // of the hold
+	commands         int
+
+	diskDead bool
+	diskHung chan struct{}
+	disk     []byte
+	writes   int
+	optedOut bool
+
+	noUDP, noHTTPS bool
+	posts          int
+	last           checkin.Request
+	version        plan.Version
+	reports        []checkin.Report
+}
+
+// A home is the whole world of an agent, for use inside a synctest bubble.
+type home struct {
+	t  *testing.T
+	mu sync.Mutex
+	facts
+	agent *agent
+	stop  func()
+	dead  bool // the agent has been killed, and nothing that it does has effect
+}
+
+func newHome(t *testing.T) *home {
+	return &home{t: t, facts: facts{
+		hz: plan.Nominal, step: 1, poll: driver.PollEvery, refresh: driver.PollEvery,
+		lag: 80 * time.Millisecond, revertTimes: 1, most: rating, stored: 8000 * driver.WattHour,
+	}}
+}
+
+// armedHome starts an agent and waits until it has acknowledged a share.
+func armedHome(t *testing.T) *home {
+	h := newHome(t)
+	h.start()
+	h.pass(10 * time.Second)
+	if h.status().Mode != Armed || h.now().last.Curve.Watts != share {
+		t.Fatalf("not armed: %+v", h.status())
+	}
+	return h
+}
+
+func (h *home) set(change func(*facts)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change(&h.facts)
+}
+
+func (h *home) now() (f facts) {
+	h.set(func(live *facts) { f = *live })
+	return f
+}
+
+func (h *home) pass(d time.Duration) { time.Sleep(d) }
+
+// grid holds a frequency for a while.
+func (h *home) grid(hz unit.Millihertz, d time.Duration) {
+	h.set(func(f *facts) { f.hz = hz })
+	h.pass(d)
+}
+
+func (f facts) delivering() unit.Watts {
+	if now := time.Now(); now.Before(f.until) && now.Sub(f.from) >= f.lag {
+		return min(f.setpoint, f.most)
+	}
+	return 0
+}
+
+func (h *home) wantDelivering(w unit.Watts, when string) {
+	h.t.Helper()
+	if got := h.now().delivering(); got != w {
+		h.t.Errorf("%s it delivers %d W, want %d; status %+v", when, got, w, h.status())
+	}
+}
+
+func (h *home) status() Status {
+	if h.dead {
+		return Status{}
+	}
+	s, _ := h.agent.ask(h.t.Context(), func(unit.Instant) {})
+	return s
+}
+
+var enrolled = api.Credential{
+	ID: 1<<48 | 7, Applicant: api.Applicant{Name: "garage", Kind: checkin.Battery, Rating: rating},
+	Up: api.Key{1}, Down: api.Key{2}, Fallback: api.Curve{Watts: fallback, Shape: "line"}, Sustain: 900, Doors: []string{"a", "b"},
+}
+
+func (h *home) start() {
+	var state device.State
+	if f := h.now(); f.disk != nil {
+		if err := state.Decode(f.disk); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	h.set(func(*facts) { h.dead = false })
+	a := newAgent(world{
+		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h,
+		udp: h.carrier(false), https: h.carrier(true), save: h.save,
+		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
+	}, setup{credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: 200 * time.Millisecond})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { a.run(ctx) })
+	h.agent, h.stop = a, func() { cancel(); running.Wait() }
+	h.t.Cleanup(h.stop)
+}
+
+func (h *home) kill() {
+	h.set(func(*facts) { h.dead = true })
+	h.stop()
+}
+
+// act is something that the agent does, which fails if do returns false.
+func (h *home) act(do func(*facts) bool) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.dead || !do(&h.facts) {
+		return errBroken
+	}
+	return nil
+}
+
+func (h *home) Close() error { return nil }
+
+func (h *home) Frequency(context.Context) (hz unit.Millihertz, err error) {
+	h.pass(h.now().poll)
+	err = h.act(func(f *facts) bool {
+		hz = f.hz
+		if !f.sensorStuck {
+			hz += f.step * unit.Millihertz(time.Now().UnixNano()/int64(f.refresh)%2)
+		}
+		return !f.sensorDead
+	})
+	return hz, err
+}
+
+func (h *home) Read(ctx context.Context) (s driver.State, err error) {
+	if h.now().mute {
+		<-ctx.Done()
+		return s, ctx.Err()
+	}
+	err = h.act(func(f *facts) bool {
+		left := max(time.Until(f.until), 0)
+		s = driver.State{Draw: -f.delivering(), Held: left > 0, Stored: f.stored, Capacity: 10_000 * driver.WattHour}
+		if !f.hidesTimer {
+			s.RevertIn = left
+		}
+		return true
+	})
+	return s, err
+}
+
+func (h *home) Hold(_ context.Context, draw unit.Watts, revert time.Duration) error {
+	return h.act(func(f *facts) bool {
+		if f.mute {
+			return false
+		}
+		now := time.Now()
+		fresh := !now.Before(f.until)
+		if fresh {
+			f.from = now
+		}
+		if fresh || !f.keepsTimer {
+			f.until = now.Add(revert * f.revertTimes)
+		}
+		f.setpoint = -draw
+		f.commands++
+		return true
+	})
+}
+
+func (h *home) Release(context.Context) error {
+	return h.act(func(f *facts) bool {
+		if f.commands++; !f.mute {
+			f.until = time.Time{}
+		}
+		return !f.mute
+	})
+}
+
+func (h *home) save(state []byte) error {
+	if hung := h.now().diskHung; hung != nil {
+		<-hung
+	}
+	h.pass(30 * time.Millisecond)
+	return h.act(func(f *facts) bool {
+		if !f.diskDead {
+			f.disk = state
+			f.writes++
+		}
+		return !f.diskDead
+	})
+}
+
+// carrier leads to a cluster that grants the same share to any offer that covers it.
+func (h *home) carrier(https bool) carrier {
+	return func(_ context.Context, _ int, sealed []byte, accept func([]byte) bool) {
+		keys := enrolled.Keys()
+		envelope, _ := seal.ParseRequest(sealed)
+		body, _ := envelope.Open(nil, &keys.Up)
+		var q checkin.Request
+		if err := q.Decode(body); err != nil {
+			h.t.Error(err)
+		}
+		var reply checkin.Reply
+		err := h.act(func(f *facts) bool {
+			h.checkSynced(&q)
+			if https {
+				f.posts++
+			}
+			if https && f.noHTTPS || !https && f.noUDP {
+				return false
+			}
+			reply = f.serve(q)
+			return true
+		})
+		if h.pass(20 * time.Millisecond); err == nil {
+			if accept([]byte("noise")) {
+				h.t.Error("noise was taken for a reply")
+			}
+			accept(seal.AppendReply(nil, &keys.Down, envelope.IV, reply.Append(nil)))
+		}
+	}
+}
+
+// checkSynced holds every request of every test to this: were the power cut
+// as it left, the disk would bear out all that it says.
+func (h *home) checkSynced(q *checkin.Request) {
+	var disk device.State
+	if err := disk.Decode(h.disk); err != nil || uint32(q.Number>>32) > disk.Boot || q.Version > disk.Version || q.Version < h.last.Version {
+		h.t.Errorf("sent %+v after version %d, while the disk holds %+v", q, h.last.Version, disk)
+	}
+	if n := len(q.Reports); n > 0 && q.Reports[n-1].Number > disk.Filed {
+		h.t.Errorf("sent report %d before it was synced", q.Reports[n-1].Number)
+	}
+}
+
+func (f *facts) serve(q checkin.Request) checkin.Reply {
+	f.last = q
+	reply := checkin.Reply{Number: q.Number, Recorded: q.Version, Time: unit.FromTime(time.Now()), Next: lease / 6}
+	for _, r := range q.Reports {
+		if n := len(f.reports); n == 0 || r.Number > f.reports[n-1].Number {
+			f.reports = append(f.reports, r)
+		}
+		reply.Saved = r.Number
+	}
+	if !q.AckOnly {
+		f.version++
+		reply.Plan = plan.Plan{Version: f.version, Curve: q.Curve, Lease: lease, Sustain: 15 * time.Minute}
+		if !q.Frozen {
+			reply.Plan.Curve = plan.Curve{}.WithWatts(min(q.Offer/share, 1) * share)
+		}
+		reply.Confirm = reply.Plan.Curve != q.Curve
+	}
+	return reply
+}

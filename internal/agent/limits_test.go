@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/device"
+	"prearm/internal/driver"
+	"prearm/internal/unit"
+)
+
+func TestTheOwnersLimits(t *testing.T) {
+	const off, kWh = device.OffLimits, 1000 * driver.WattHour
+	limits := Limits{ReservePercent: 20, MinCelsius: new(45.0), Departure: "07:30", NeedKWh: 14}
+	battery := func(stored unit.Joules, draw unit.Watts) driver.State {
+		return driver.State{Stored: stored + energy(rating, overrun), Capacity: 10 * kWh, Draw: draw}
+	}
+	for _, c := range []struct {
+		name           string
+		kind           checkin.Kind
+		state          driver.State
+		clock          string
+		least, lasting unit.Watts
+	}{
+		{"a full battery", checkin.Battery, battery(9*kWh, 0), "", -5000, -5000},
+		{"half a kWh over the reserve lasts 15 min at 2 kW", checkin.Battery, battery(2*kWh+kWh/2, 0), "", -5000, -2000},
+		{"less what the house takes during the lease", checkin.Battery, battery(2*kWh+kWh/2, -3000), "", -5000, -1600},
+		{"at the reserve even charging is left alone", checkin.Battery, battery(2*kWh, 2000), "", off, off},
+		{"hot water", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(55.0)}, "", 0, 0},
+		{"warm water may stay off, but is not offered", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(47.0)}, "", 0, off},
+		{"cool water", checkin.WaterHeater, driver.State{Draw: 3000, Celsius: new(45.0)}, "", off, off},
+		{"a thermometer that has failed", checkin.WaterHeater, driver.State{Draw: 3000}, "", off, off},
+		{"a car with all night", checkin.EVCharger, driver.State{Draw: 7000}, "22:00", 0, 0},
+		{"a car with 10 min to spare", checkin.EVCharger, driver.State{Draw: 7000}, "05:20", 0, off},
+		{"a car with none", checkin.EVCharger, driver.State{Draw: 7000}, "05:30", off, off},
+		{"a car that has what it needs", checkin.EVCharger, driver.State{Draw: 7000, Charged: 14 * kWh}, "07:25", 0, 0},
+	} {
+		wall, _ := time.Parse(departureLayout, c.clock)
+		e, _ := limits.room(c.state, outlook{kind: c.kind, rating: rating, baseline: c.state.Draw, lease: lease, sustain: 15 * time.Minute, wall: wall})
+		if e.Least != c.least || e.Lasting != c.lasting {
+			t.Errorf("%s: %+v, want %d and %d", c.name, e, c.least, c.lasting)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/driver"
+)
+
+func TestAProbe(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		home   func(*facts)
+		reason string
+	}{
+		{"accepts sound equipment", func(*facts) {}, ""},
+		{"accepts a 10 Hz sensor with 10 mHz steps", func(f *facts) { f.refresh, f.step = 100*ms, 10 }, ""},
+		{"refuses a meter that answers at 20 Hz and measures at 1", func(f *facts) { f.refresh = time.Second }, "of which 3s is 3 new readings"},
+		{"refuses steps of 0.1 Hz", func(f *facts) { f.step = 100 }, "steps of 100 mHz"},
+		{"refuses a sensor that never moves", func(f *facts) { f.sensorStuck = true }, "hardly moved"},
+		{"refuses equipment that takes 0.9 s", func(f *facts) { f.lag = 900 * ms }, "too slow: 1.05s"},
+		{"refuses a car that takes 5 s", func(f *facts) { f.lag = 5 * time.Second }, "gave 0 W of 5000 W"},
+		{"refuses half the rating", func(f *facts) { f.most = rating / 2 }, "gave 2500 W of 5000 W"},
+		{"refuses a timer that is not shown", func(f *facts) { f.hidesTimer = true }, "no revert timer"},
+		{"refuses a timer that does not run out", func(f *facts) { f.revertTimes = 1000 }, "had not run out"},
+		{"refuses a timer that cannot be renewed", func(f *facts) { f.keepsTimer = true }, "does not restart"},
+	} {
+		inBubble(t, c.name, func(t *testing.T) {
+			h := newHome(t)
+			h.set(c.home)
+			found, err := probe(t.Context(), h, h, enrolled.Applicant, Limits{})
+			if got := strings.Join(found.Refusals, "; "); err != nil || !strings.Contains(got, c.reason) || (got == "") != (c.reason == "") {
+				t.Errorf("found %+v, error %v", found, err)
+			}
+			if h.now().delivering() != 0 {
+				t.Error("the equipment was not handed back")
+			}
+		})
+	}
+	inBubble(t, "keeps to the owner's limits", func(t *testing.T) {
+		h := newHome(t)
+		h.stored = 1000 * driver.WattHour
+		_, err := probe(t.Context(), h, h, enrolled.Applicant, Limits{ReservePercent: 20})
+		if err == nil || !strings.Contains(err.Error(), "reserve") || h.now().commands > 0 {
+			t.Errorf("%d commands, error %v", h.now().commands, err)
+		}
+	})
+}
