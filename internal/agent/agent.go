@@ -87,7 +87,7 @@ type agent struct {
 	wanted  command
 	repeat  bool // the actuator is to be told again, which is what renews a hold
 
-	readings    [filterReadings]unit.Instant // when the last few came, oldest first
+	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
 	answered    unit.Instant // when the equipment last did
 	heard       time.Time    // when the cluster last answered
@@ -174,7 +174,7 @@ func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
 
 // step does what the device asks for after any event: the equipment first.
 func (a *agent) step(ctx context.Context, now unit.Instant) {
-	if late := now.Sub(a.readings[0]) > promised-a.actuation; late != a.sensorLate {
+	if late := a.filterTime(now) > promised-a.actuation; late != a.sensorLate {
 		a.sensorLate = late
 		a.weigh(now)
 	}
@@ -197,6 +197,11 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 	a.logChange(now)
 }
 
+// filterTime is how long the last few readings took, or the next is making them take.
+func (a *agent) filterTime(now unit.Instant) time.Duration {
+	return max(a.readings[filterReadings].Sub(a.readings[0]), now.Sub(a.readings[1]))
+}
+
 // onlyRenews reports whether the open request has no news that a second's delay would spoil.
 func (a *agent) onlyRenews() bool {
 	q := &a.request
@@ -206,7 +211,7 @@ func (a *agent) onlyRenews() bool {
 func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
 	if a.sensorFault = err; err == nil {
 		copy(a.readings[:], a.readings[1:])
-		a.readings[filterReadings-1] = now
+		a.readings[filterReadings] = now
 		a.device.Sample(now, f)
 	}
 }
