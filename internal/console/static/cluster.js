@@ -30,10 +30,10 @@ export function clusterPanel({ cluster }) {
       // One mark for each group, so that a seat in trouble shows where it is.
       const seats = groups.map((group) => {
         const seat = group.seats.find((seat) => seat.node === node.id);
-        return el(`i.${seat?.state ?? "none"}`, { title: seat && `${group.region ?? "fleet"}: ${seat.state.replace("_", " ")}` });
+        return el(`i.${seat?.state ?? "none"}`, { title: seat && `${group.region ?? "fleet"}: ${seat.waiting ?? seat.state.replace("_", " ")}` });
       });
       return el(`li.${tone}`, { id: `node-${node.id}`, title: `${node.api} ${node.version ?? ""}` },
-        el("span", `node ${node.id}`), el("span.seats", seats), el("span", state));
+        el("span", node.name), el("span.seats", seats), el("span", state));
     })),
   ];
 
@@ -47,9 +47,6 @@ export function clusterPanel({ cluster }) {
 
 const SEVERITIES = { critical: "alarm", warning: "warning", notice: "quiet" };
 const rank = (warning) => Object.keys(SEVERITIES).indexOf(warning.severity);
-
-// The API words each remedy for a terminal too, with commands in backticks.
-const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", part) : part));
 
 export function warningsPanel({ capacity, cluster }, own) {
   const body = el("div.scroll", { id: "warnings", tabindex: 0 });
@@ -65,7 +62,7 @@ export function warningsPanel({ capacity, cluster }, own) {
     fill(body, all.length === 0 ? calm : el("ul", kinds.map(([first, ...rest]) =>
       el(`li.${SEVERITIES[first.severity]}`,
         el("p", first.message, rest.length > 0 && ` And ${rest.length} more like it.`),
-        el("p.remedy", withCode(first.remedy))))));
+        el("p.remedy", first.remedy)))));
   }
   return { node, update };
 }

@@ -30,6 +30,8 @@ export function panel(spec, title, aside, ...body) {
   return el(`section.panel${spec}`, el("header", el("h2", title), el("span", aside)), ...body);
 }
 
+export const corner = (panel) => panel.querySelector("header > span");
+
 // figures lays out rows of [label, value, unit, tone].
 export function figures(rows) {
   return el("dl.figures", rows.filter(present).map(([label, value, unit, tone]) =>

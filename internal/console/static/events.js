@@ -2,7 +2,7 @@
 import { action } from "./action.js";
 import { download, get, post } from "./api.js";
 import { clock, hertz, thresholds } from "./axes.js";
-import { el, figures, fill, panel, table } from "./dom.js";
+import { corner, el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, dateTime, duration, fixed, percent, plural, powerScale, timeOfDay } from "./format.js";
 import { covering, plot } from "./plot.js";
@@ -22,38 +22,38 @@ const kWh = (joules) => fixed(joules / 3.6e6, 1);
 const missing = (n) => el(`span.${n ? "warning" : "quiet"}`, count(n));
 const pending = () => el("span.quiet", "–");
 
-function listPanel(spec, title, events, headings, row, most) {
+function listPanel(spec, title, events, headings, row) {
   const body = el("div.scroll");
   const node = panel(spec, title, "", body);
   function update() {
-    date(node, events, events.value?.length ? plural(events.value.length, "event") : "");
-    show(body, events, (all) => (all.length ? table(headings, all.slice(-most).reverse().map(row)) : el("p.quiet", "None yet.")));
+    date(node, events);
+    show(body, events, (all) => (all.length ? table(headings, all.toReversed().map(row)) : el("p.quiet", "None yet.")));
   }
   return { node, update };
 }
 
 export function recentEventsPanel({ events }) {
   return listPanel(".events", "Latest events", events, ["Crossing", "Nadir", "Peak", "State"], (event) =>
-    [link(event, dateTime(event.crossing).slice(0, -3)), fixed(event.nadir_hz, 2), event.statement ? peak(event.statement) : pending(), state(event)], 5);
+    [link(event, dateTime(event.crossing).slice(0, -3)), fixed(event.nadir_hz, 2), event.statement ? peak(event.statement) : pending(), state(event)]);
 }
 
-export function eventsPage({ watch }) {
+export function eventsPage({ follow }) {
   const headings = ["Event", "<Crossing, UTC", "Lasted", "Nadir, Hz", "Peak", "Energy, kWh", "Records", "Missing", "Pay factor", "Revision", "State"];
-  return listPanel("", "Events", watch.events, headings, (event) => {
+  return listPanel("", "Events", follow(() => get("v1/events?limit=0"), 10), headings, (event) => {
     const s = event.statement;
     const settled = s
       ? [peak(s), kWh(s.energy_j), count(s.records), missing(s.missing), fixed(s.score.k, 2), s.revision]
       : Array.from({ length: 6 }, pending);
     return [link(event, `Event ${event.id}`), dateTime(event.crossing), length(event), fixed(event.nadir_hz, 3), ...settled, state(event)];
-  }, Infinity);
+  });
 }
 
 export function eventPage({ watch, user, follow, argument: id }) {
   const path = `v1/events/${id}/statements`;
-  const listed = () => watch.events.value?.find((event) => event.id === Number(id));
+  const known = follow(() => get(`v1/events/${id}`, 10), 1);
   // A draft reads every report, so none is asked for while the storm may be running.
-  const draft = follow((last) => (listed()?.state === "unsettled" ? redraft(path, last) : undefined), 1);
-  const event = () => listed() && { statement: draft.value?.statement, ...listed() };
+  const draft = follow((last) => (known.value?.state === "unsettled" ? redraft(path, last) : undefined), 1);
+  const event = () => known.value && { statement: draft.value?.statement, ...known.value };
   const revisions = follow(() => get(path), 3);
   const series = follow((last) => {
     const statement = event()?.statement;
@@ -65,13 +65,14 @@ export function eventPage({ watch, user, follow, argument: id }) {
   const top = panel(".wide", "Event", "", heading);
   const parts = [
     responsePanels(watch, event, series), stormPanel(watch, event),
-    statementPanel(path, user, event, () => [watch.events, revisions].forEach((feed) => feed.refresh())), revisionsPanel(revisions),
+    statementPanel(path, user, event, () => [known, revisions].forEach((feed) => feed.refresh())), revisionsPanel(revisions),
   ];
   const node = el("div.event", top, el("div.stack", parts[0].node, parts[1].node), el("div.stack", parts[2].node, parts[3].node));
 
   function update() {
-    date(top, watch.events);
-    show(heading, watch.events, () => (event() ? summary(event()) : el("p.stale", `There is no event ${id}.`)));
+    date(top, known);
+    show(heading, known, () => summary(event()));
+    node.classList.toggle("old", known.old && known.value !== undefined);
     parts.forEach((part) => part.update());
   }
   return { node, update };
@@ -123,10 +124,10 @@ function responsePanels(watch, event, series) {
     if (!s || !event()?.statement) {
       // Until there is a statement, the meter's last minutes are all there is.
       frequency.draw(columns(within(watch.meter.value ?? [], around(event)), (sample) => sample.hz), { levels: thresholds });
-      return date(lower, watch.events, el("span.stale", series.error?.message ?? "not known until the devices have reported"));
+      return fill(corner(lower), el("span.stale", series.error?.message ?? "not known until the devices have reported"));
     }
     power = powerScale(event().statement.share_w);
-    date(lower, watch.events, `${power.unit}, from the reports in ${s.revision ? `revision ${s.revision}` : "the draft"}`);
+    fill(corner(lower), `${power.unit}, from the reports in ${s.revision ? `revision ${s.revision}` : "the draft"}`);
     const times = s.hz.map((_, i) => seconds(s.from) + i * s.step_s);
     frequency.draw([times, s.hz], { levels: thresholds });
     response.draw([times, ...[s.upper_w, s.lower_w, s.owed_w, s.response_w].map((watts) => watts.map(power.of))]);
@@ -149,7 +150,7 @@ function stormPanel(watch, event) {
   function update() {
     const readings = within(watch.readings, around(event)).filter(({ fleet }) => fleet.unknown_shards === 0);
     const before = readings.findLast(({ at }) => at < seconds(event().crossing));
-    fill(node.querySelector("header > span"), before ? "devices, read once a second" : el("span.stale", "not known: this console was not open then"));
+    fill(corner(node), before ? "devices, read once a second" : el("span.stale", "not known: this console was not open then"));
     for (const part of storm.nodes) part.hidden = !before;
     storm.draw(columns(before ? readings : [],
       ({ fleet }) => fleet.devices.responding, ({ fleet }) => fleet.devices.pending, ({ fleet }) => fleet.reports - before.fleet.reports));
@@ -176,7 +177,7 @@ function statementPanel(path, user, event, changed) {
     const open = user.role !== "read" && ["unsettled", "provisional"].includes(event()?.state);
     for (const button of files) button.hidden = !s;
     [settle.hidden, close.hidden] = [!open, !open || !s?.revision];
-    fill(node.querySelector("header > span"), s && standing(s));
+    fill(corner(node), s && standing(s));
     fill(body, s ? totals(s) : el("p.quiet", "There is none yet."));
   }
   return { node, update };

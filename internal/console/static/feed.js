@@ -1,6 +1,6 @@
 // A Feed asks one question again and again, and knows how old its answer is.
 import { session } from "./api.js";
-import { el, fill } from "./dom.js";
+import { corner, el, fill } from "./dom.js";
 import { duration } from "./format.js";
 
 // An answer is old once it is this many seconds overdue.
@@ -54,7 +54,7 @@ export class Feed {
 export function date(panel, feed, aside = "") {
   const old = feed.old && feed.value !== undefined;
   panel.classList.toggle("old", old);
-  fill(panel.querySelector("header > span"), old ? el("span.stale", `as of ${duration(feed.age)} ago`) : aside);
+  fill(corner(panel), old ? el("span.stale", `as of ${duration(feed.age)} ago`) : aside);
 }
 
 // show fills node with what draw makes of the feed's value, or says why it has none.

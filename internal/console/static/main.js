@@ -70,7 +70,7 @@ function open(user) {
 }
 
 function updateTop({ capacity, cluster, now }, user) {
-  const where = cluster.value ? `${cluster.value.name} · node ${cluster.value.node} · ` : "";
+  const where = cluster.value ? `${cluster.value.name} · ${cluster.value.nodes.find((node) => node.id === cluster.value.node)?.name} · ` : "";
   byID("whereabouts").textContent = `${where}${user.name}`;
   fill(byID("clock"), timeOfDay(1000 * now), el("small", " UTC"));
   document.title = `${verdict(capacity).word} · prearm`;
@@ -81,7 +81,7 @@ function updateTop({ capacity, cluster, now }, user) {
   const others = cluster.value.nodes.filter((node) => node.id !== cluster.value.node);
   fill(byID("banner"),
     `This node has not answered for ${duration(cluster.age)}, so every figure below is old. Any other serves the same console: `,
-    others.slice(0, 5).map((node) => el("a", { href: `https://${node.api}/` }, `node ${node.id}`)));
+    others.slice(0, 5).map((node) => el("a", { href: `https://${node.api}/` }, node.name)));
 }
 
 let retry;

@@ -33,7 +33,7 @@ function meterWarnings(watch) {
     code: "meter_silent",
     severity: "warning",
     message: "The reference meter is silent, so no event is being recorded.",
-    remedy: "Devices still respond on their own readings. Restore the feed, and fill the gap with `prearm meter import`.",
+    remedy: "Devices still respond on their own readings. Restore the feed, and fill the gap with prearm meter import.",
   }];
 }
 

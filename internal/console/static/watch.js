@@ -18,7 +18,7 @@ export class Watch {
   capacity = new Feed(async () => this.#remember(await get("v1/capacity", 5)), 1);
   cluster = new Feed(() => get("v1/cluster", 5), 1);
   meter = new Feed(extendTrace, 1);
-  events = new Feed(() => get("v1/events", 10), 2);
+  events = new Feed(() => get("v1/events?limit=5", 10), 2);
 
   // now is the cluster's time in seconds, so that a wrong clock on the wall
   // display misplaces nothing.
@@ -37,7 +37,7 @@ export class Watch {
 
 async function extendTrace(trace = []) {
   const last = trace.at(-1);
-  const { samples } = await get(last ? `v1/frequency?since=${encodeURIComponent(last.t)}` : "v1/frequency", 5);
+  const { samples } = await get(last ? `v1/frequency?after=${encodeURIComponent(last.t)}` : "v1/frequency", 5);
   const fresh = samples.map((s) => ({ ...s, at: seconds(s.t) })).filter((s) => !last || s.at > last.at);
   const all = trace.concat(fresh);
   return all.filter((s) => s.at > all.at(-1).at - WINDOW);
