@@ -34,6 +34,9 @@ func (d *device) sent(r *history.Record) {
 
 func (d *device) reported(r *history.Record) {
 	sent := report{r.Report, r.Version, r.Crossing != 0, int64(r.Energy)}
+	if r.Report > d.expected && d.doubtful >= 0 {
+		d.activations[d.doubtful].report, d.doubtful = r.Report, -1
+	}
 	if r.Report > d.lastReport() {
 		d.reports, d.expected = append(d.reports, sent), max(d.expected, r.Report)
 		return

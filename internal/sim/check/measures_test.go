@@ -58,6 +58,19 @@ func TestTheWait(t *testing.T) {
 	}
 }
 
+func TestAReportMayBeLostOnlyWithThePowerAtItsRelease(t *testing.T) {
+	for off, unfinished := range map[float64]int{19.255: 0, 21: 1} {
+		s := faultless()
+		h := s.homes[0]
+		h.forget(19.251, 80)
+		h.facts["off"], h.facts["on"] = fact{off, (*history.Lane).Off}, fact{22, (*history.Lane).On}
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+		summary := s.judge(t)
+		expect(t, "unfinished", summary.Storms[0].Unfinished, unfinished)
+		expect(t, "unsaved", summary.UnsavedAtEnd, unfinished)
+	}
+}
+
 func TestOnlyTheNamedTimesExcuseLowPower(t *testing.T) {
 	cut := history.Fault{Do: "cut_region", Region: "north", From: at(30), Until: at(35)}
 	for name, c := range map[string]struct {

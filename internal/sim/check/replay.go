@@ -31,6 +31,7 @@ type device struct {
 	held, acked grant
 	saved       uint64
 	expected    uint64 // the number of the newest report, sent or not
+	doubtful    int    // an activation whose report may have been lost with the power, or -1
 	lapsed      bool
 }
 
@@ -113,7 +114,7 @@ func (d *device) replay(life *history.Life) {
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],
 		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0],
-		now: moment{span: span{from: from}, on: true, settled: from, activation: -1},
+		now: moment{span: span{from: from}, on: true, settled: from, activation: -1}, doubtful: -1,
 	}
 	for i := range life.Records {
 		r := &life.Records[i]
@@ -191,11 +192,16 @@ func (d *device) off() {
 	now := &d.now
 	if now.active {
 		d.activations[now.activation].to = now.from
+	} else if now.activation >= 0 {
+		// Power may fail before a report reaches the device's own disk. Then its
+		// number is used again, unless it turns up after the boot.
+		if a := &d.activations[now.activation]; a.report > d.lastReport() && now.from < a.to+syncWithin {
+			a.report, d.doubtful = 0, now.activation
+			d.expected--
+		}
 	}
 	d.drop()
 	*now = moment{span: now.span, limits: now.limits, able: now.able, acked: now.acked, activation: now.activation}
-	// A report that was never sent may not have reached the disk.
-	d.expected = d.lastReport()
 }
 
 // drop notes that the held plan is held no more.

@@ -18,7 +18,8 @@ const (
 	actWithin     = time.Second
 	releaseDwell  = time.Second
 	restoreWithin = 45 * time.Second
-	resumeWithin  = 5 * time.Second // once handed back, a car takes seconds to agree to charge
+	resumeWithin  = 5 * time.Second        // once handed back, a car takes seconds to agree to charge
+	syncWithin    = 250 * time.Millisecond // for a device to get a report onto its own disk
 	eventGap      = 5 * time.Second
 	afterCut      = 30 * time.Second
 
