@@ -66,7 +66,12 @@ type intake struct {
 	rows       []int
 }
 
-func (s *Server) enroll(ctx context.Context, in *body[Applications]) (*body[Enrolment], error) {
+type enrolmentRequest struct {
+	DryRun bool `query:"dry_run" doc:"Refuse what would be refused, and enrol nothing."`
+	Body   Applications
+}
+
+func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolment], error) {
 	applicants, charter := in.Body.Devices, s.cfg.Charter()
 	if len(applicants) == 0 || len(applicants) > MaxEnrolment {
 		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), MaxEnrolment)
@@ -79,6 +84,9 @@ func (s *Server) enroll(ctx context.Context, in *body[Applications]) (*body[Enro
 		return own.explain(s.cfg.Shards.Vet(ctx, id, own.applicants))
 	}); err != nil {
 		return nil, err
+	}
+	if in.DryRun {
+		return reply(Enrolment{Devices: []Credential{}}, nil)
 	}
 	// Keys leave the cluster only once the audit log says who asked.
 	note := fmt.Sprintf("enrolled %d devices, from %q to %q", len(applicants), applicants[0].Name, applicants[len(applicants)-1].Name)
@@ -138,26 +146,28 @@ func (own *intake) explain(err error) error {
 type issuer struct {
 	charter *fleet.Charter
 	keyring *seal.Keyring
-	doors   []string // twice over, so that any device's are a slice of it
+	// The nodes' addresses twice over, so that any device's are a slice of them.
+	doors, https []string
 }
 
 func newIssuer(charter *fleet.Charter, secret seal.Secret) issuer {
-	var doors []string
+	var doors, https []string
 	for _, n := range charter.Topology.Nodes {
 		if n.State == topology.Active {
-			doors = append(doors, n.Door)
+			doors, https = append(doors, n.Door), append(https, n.API)
 		}
 	}
-	return issuer{charter, seal.NewKeyring(secret), slices.Repeat(doors, 2)}
+	return issuer{charter, seal.NewKeyring(secret), slices.Repeat(doors, 2), slices.Repeat(https, 2)}
 }
 
 func (i issuer) credential(a Applicant, m *shard.Member) Credential {
 	keys := i.keyring.Keys(seal.Sender{Device: m.ID, Generation: i.charter.Generation})
 	nodes := len(i.doors) / 2
 	first := int(uint64(m.ID) % uint64(nodes))
+	end := first + min(nodes, doorsPerDevice)
 	terms := i.charter.Rollout.Ordered.Terms
 	return Credential{
 		ID: m.ID, Applicant: a, Generation: keys.Generation, Up: keys.Up, Down: keys.Down, Fallback: curveOf(m.Fallback),
-		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: i.doors[first : first+min(nodes, doorsPerDevice)],
+		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: i.doors[first:end], HTTPS: i.https[first:end],
 	}
 }

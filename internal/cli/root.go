@@ -46,6 +46,8 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(initCommand(), nodeCommand())
 
 	// Running the reserve.
+	root.AddCommand(statusCommand(), contractCommand(), meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
+	root.AddCommand(deviceCommand(), tokenCommand(), keysCommand(), auditCommand())
 
 	// Devices.
 	root.AddCommand(agentCommand())

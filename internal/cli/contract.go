@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/contract"
+	"prearm/internal/unit"
+)
+
+// A contractFile is a contract as people write it, in megawatts and durations.
+type contractFile struct {
+	Product  contract.Product   `yaml:"product"`
+	Lease    time.Duration      `yaml:"lease"`
+	CheckIn  time.Duration      `yaml:"check_in,omitempty"`
+	Sustain  time.Duration      `yaml:"sustain"`
+	Fallback *int               `yaml:"fallback_percent,omitempty"`
+	Shares   map[string]float64 `yaml:"shares_mw"`
+	Blocks   []blockFile        `yaml:"blocks,omitempty"`
+}
+
+type blockFile struct {
+	From    time.Time          `yaml:"from"`
+	To      time.Time          `yaml:"to"`
+	Product *contract.Product  `yaml:"product,omitempty"`
+	Shares  map[string]float64 `yaml:"shares_mw"`
+}
+
+func convertShares[A, B any](shares map[string]A, convert func(A) B) map[string]B {
+	converted := make(map[string]B, len(shares))
+	for region, share := range shares {
+		converted[region] = convert(share)
+	}
+	return converted
+}
+
+func fileOfContract(c api.Contract) contractFile {
+	f := contractFile{
+		Product: c.Product, Lease: c.Lease.Duration(), CheckIn: c.CheckIn.Duration(), Sustain: c.Sustain.Duration(),
+		Fallback: c.Fallback, Shares: convertShares(c.Shares, unit.Watts.MW),
+	}
+	for _, b := range c.Blocks {
+		f.Blocks = append(f.Blocks, blockFile{b.From, b.To, b.Product, convertShares(b.Shares, unit.Watts.MW)})
+	}
+	return f
+}
+
+func parseContract(text []byte) (api.Contract, error) {
+	var f contractFile
+	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
+		return api.Contract{}, err
+	}
+	watts := func(mw float64) unit.Watts {
+		if !(math.Abs(mw) <= 2*contract.MaxShare.MW()) {
+			return 2 * contract.MaxShare // to be refused, where converting it would give anything at all
+		}
+		return unit.FromMW(mw)
+	}
+	c := api.Contract{
+		Product: f.Product, Lease: api.InSeconds(f.Lease), CheckIn: api.InSeconds(f.CheckIn), Sustain: api.InSeconds(f.Sustain),
+		Fallback: f.Fallback, Shares: convertShares(f.Shares, watts),
+	}
+	for _, b := range f.Blocks {
+		c.Blocks = append(c.Blocks, api.Block{From: b.From, To: b.To, Product: b.Product, Shares: convertShares(b.Shares, watts)})
+	}
+	return c, nil
+}
+
+func contractCommand() *cobra.Command {
+	show := remote(&cobra.Command{Use: "show", Short: "Print the contract, in the form that contract set reads"}, func(s session, _ []string) error {
+		status, err := s.Contract(s.ctx)
+		if err != nil {
+			return err
+		}
+		text, err := yaml.Marshal(fileOfContract(status.Contract))
+		if err != nil {
+			return err
+		}
+		return s.show(status, func(t table) {
+			if status.Changing {
+				t.line("# Not yet in force: shares are shrinking first.")
+			}
+			fmt.Fprintf(t, "%s", text)
+		})
+	})
+	return commandGroup("contract", "See and change what has been sold", show, contractSetCommand())
+}
+
+const exampleContract = `product: static          # or droop
+lease: 2m
+sustain: 15m
+shares_mw: {north: 72, coast: 3}
+blocks:                  # optional: periods with other shares, or the other product
+  - {from: 2030-01-01T23:00:00Z, to: 2030-01-02T03:00:00Z, shares_mw: {north: 50}}
+`
+
+func contractSetCommand() *cobra.Command {
+	var wait bool
+	cmd := remote(&cobra.Command{
+		Use:   "set CONTRACT.yaml",
+		Short: "Replace the contract and its delivery blocks",
+		Long:  "Replace the contract and its delivery blocks. Shares shrink first, and grow once\nevery shard has shrunk. Terms that cannot be safe are refused.\n\n" + exampleContract,
+		Args:  cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		text, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		c, err := parseContract(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		status, err := s.SetContract(s.ctx, c)
+		if err == nil && wait {
+			status, err = s.awaitContract(status)
+		}
+		if err != nil {
+			return err
+		}
+		return s.show(status, func(t table) {
+			if status.Changing {
+				t.line("the change has begun; follow it with prearm status")
+			} else {
+				t.line("every shard has been ordered to fill the contract")
+			}
+		})
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "return only when every shard has shrunk, and shares may grow")
+	return cmd
+}
+
+func (s session) awaitContract(status api.ContractStatus) (api.ContractStatus, error) {
+	waiting, revision := s.progress("waiting for shards %v to shrink"), status.Revision
+	for status.Changing || status.Revision < revision { // another node may not have heard yet
+		capacity, err := s.Capacity(s.ctx)
+		if err != nil {
+			return status, err
+		}
+		if capacity.Change != nil {
+			waiting(capacity.Change.Waiting)
+		}
+		time.Sleep(500 * time.Millisecond)
+		if status, err = s.Contract(s.ctx); err != nil {
+			return status, err
+		}
+	}
+	return status, nil
+}

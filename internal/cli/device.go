@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/client"
+	"prearm/internal/unit"
+)
+
+func deviceCommand() *cobra.Command {
+	return commandGroup("device", "Enrol, inspect and revoke devices", enrollCommand(), deviceShowCommand(), deviceRevokeCommand())
+}
+
+// enrolmentRound bounds the credentials that are held in memory.
+const enrolmentRound = 10 * api.MaxEnrolment
+
+func enrollCommand() *cobra.Command {
+	var out string
+	cmd := remote(&cobra.Command{
+		Use:   "enroll DEVICES.csv --out FILE",
+		Short: "Enrol devices, and write their credentials",
+		Long: `Enrol devices, and write their credentials: one line of JSON each, in the same
+order. A line on its own is the credential file of prearm agent. Enrolling again
+gives the same credentials, so after a failure just repeat the command.
+
+name,region,kind,rating_w
+home-1,north,battery,5000
+home-2,coast,water_heater,3000
+home-3,north,ev_charger,7400`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		applicants, sheet, err := s.readApplicants(args[0])
+		if err != nil {
+			return err
+		}
+		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, sheet, w) }); err != nil {
+			return err
+		}
+		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
+			t.line("enrolled %d devices; their credentials, which are secret, are in %s", len(applicants), out)
+		})
+	})
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
+	status, err := c.Contract(ctx)
+	return slices.Sorted(maps.Keys(status.Contract.Shares)), err
+}
+
+var applicantColumns = []string{"name", "region", "kind", "rating_w"}
+
+func parseApplicant(cells []string) (api.Applicant, error) {
+	a := api.Applicant{Name: cells[0], Region: cells[1]}
+	rating, err := strconv.ParseInt(cells[3], 10, 64)
+	if err != nil {
+		return a, fmt.Errorf("rating_w %q: give whole watts", cells[3])
+	}
+	a.Rating = unit.Watts(rating)
+	return a, a.Kind.UnmarshalText([]byte(cells[2]))
+}
+
+func (s session) readApplicants(path string) ([]api.Applicant, *sheet, error) {
+	var applicants []api.Applicant
+	sheet, err := readSheet(path, applicantColumns, func(cells []string) error {
+		a, err := parseApplicant(cells)
+		if err == nil {
+			applicants = append(applicants, a)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	regions, err := regionNames(s.ctx, s.Client)
+	if err != nil {
+		return nil, nil, err
+	}
+	sheet.blameDevices(api.CheckApplicants(applicants, regions), 0)
+	return applicants, sheet, sheet.verdict("nothing was enrolled")
+}
+
+// blameDevices takes faults that count rows from first.
+func (s *sheet) blameDevices(faults []api.Fault, first int) {
+	for _, fault := range faults {
+		if row, ok := fault.Device(); ok {
+			s.blame(s.lines[first+row], fault.Message)
+		}
+	}
+}
+
+func (s session) enroll(applicants []api.Applicant, sheet *sheet, w io.Writer) error {
+	explain := func(err error, first int, consequence string) error {
+		if problem, ok := errors.AsType[*api.Problem](err); ok {
+			sheet.blameDevices(problem.Errors, first)
+		}
+		return cmp.Or(sheet.verdict(consequence), err)
+	}
+	// One request is vetted as a whole anyway.
+	if len(applicants) > api.MaxEnrolment {
+		checked := s.progress("checked %d of %d")
+		if err := s.Vet(s.ctx, applicants, func(done int) { checked(done, len(applicants)) }); err != nil {
+			return explain(err, 0, "nothing was enrolled")
+		}
+	}
+	buffer := bufio.NewWriter(w)
+	encoder, enrolled := json.NewEncoder(buffer), s.progress("enrolled %d of %d")
+	for first := 0; first < len(applicants); first += enrolmentRound {
+		round := applicants[first:min(first+enrolmentRound, len(applicants))]
+		credentials, err := s.Enroll(s.ctx, round, func(done int) { enrolled(first+done, len(applicants)) })
+		if err != nil {
+			return explain(err, first, "enrolment stopped")
+		}
+		for i := range credentials {
+			if err := encoder.Encode(&credentials[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return buffer.Flush()
+}
+
+// onDevice makes a command whose argument is a device's name or id.
+func onDevice(cmd *cobra.Command, run func(session, api.Device) error) *cobra.Command {
+	var region string
+	cmd.Args = cobra.ExactArgs(1)
+	remote(cmd, func(s session, args []string) error {
+		device, err := s.findDevice(args[0], region)
+		if err != nil {
+			return err
+		}
+		return run(s, device)
+	})
+	cmd.Flags().StringVar(&region, "region", "", "look for the name only in this region")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("region", suggest(func(ctx context.Context, c *client.Client) []string {
+		names, _ := regionNames(ctx, c) // no answer, no suggestions
+		return names
+	})))
+	return cmd
+}
+
+func (s session) findDevice(name, region string) (api.Device, error) {
+	var id checkin.DeviceID
+	if id.UnmarshalText([]byte(name)) == nil {
+		device, err := s.Device(s.ctx, id)
+		if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Status != http.StatusNotFound {
+			return device, err
+		}
+	}
+	page, err := s.Devices(s.ctx, client.DeviceFilter{Name: name, Region: region})
+	switch {
+	case err != nil:
+		return api.Device{}, err
+	case len(page.Devices) == 0:
+		return api.Device{}, fmt.Errorf("no device has the name or id %q: give it as it was enrolled", name)
+	case len(page.Devices) > 1:
+		return api.Device{}, fmt.Errorf("%d regions have a device named %q: choose one with --region", len(page.Devices), name)
+	}
+	return page.Devices[0], nil
+}
+
+func deviceShowCommand() *cobra.Command {
+	return onDevice(&cobra.Command{Use: "show NAME|ID", Short: "Show a device's plan, lease and last 30 days of activations"}, func(s session, d api.Device) error {
+		activations, err := s.Activations(s.ctx, d.ID)
+		if err != nil {
+			return err
+		}
+		return s.show(map[string]any{"device": d, "activations": activations}, func(t table) {
+			t.row("device", fmt.Sprintf("%s (%v), a %v of %d W in %s", d.Name, d.ID, d.Kind, d.Rating, d.Region))
+			t.row("state", d.State)
+			t.row("last heard", fmt.Sprintf("%s, offering %d W", when(d.Heard), d.Offer))
+			if d.Held != nil {
+				t.row("plan held", fmt.Sprintf("version %d: %v, surely valid for %.0f s more", d.Held.Version, d.Held.Curve.Plan(), d.LeaseLeft))
+			}
+			if d.Sent != nil && (d.Held == nil || d.Sent.Version != d.Held.Version) {
+				t.row("plan sent", fmt.Sprintf("version %d: %v", d.Sent.Version, d.Sent.Curve.Plan()))
+			}
+			t.row("fallback", d.Fallback.Plan())
+			if len(activations) > 0 {
+				t.line("")
+				printActivations(t, activations)
+			}
+		})
+	})
+}
+
+func printActivations(t table, activations []api.Activation) {
+	t.row("DEVICE", "REPORT", "CROSSING", "EVENT", "PLAN", "SECONDS", "ENERGY J")
+	for _, a := range activations {
+		plan := a.Curve.Plan().String()
+		if a.Version == 0 {
+			plan = "fallback: " + plan
+		}
+		t.row(a.Device, a.Number, when(a.Crossing), cmp.Or(a.Stray, fmt.Sprint(a.Event)), plan, fmt.Sprintf("%.1f", a.Duration), a.Energy)
+	}
+}
+
+func deviceRevokeCommand() *cobra.Command {
+	return onDevice(&cobra.Command{Use: "revoke NAME|ID", Short: "Shut a device out for good"}, func(s session, d api.Device) error {
+		if err := s.Revoke(s.ctx, d.ID); err != nil {
+			return err
+		}
+		return s.show(map[string]any{"revoked": d.ID}, func(t table) {
+			t.line("revoked %s (%v); the plan that it holds runs out within one lease", d.Name, d.ID)
+		})
+	})
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+)
+
+func meterCommand() *cobra.Command {
+	var start timeFlag
+	cmd := remote(&cobra.Command{
+		Use:   "import TRACE.csv",
+		Short: "Add a recording to the reference meter's trace",
+		Long: `Add a recording to the reference meter's trace, and list the events in it.
+Recordings may come in any order, and more than once. The columns are t (RFC 3339)
+and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		samples, err := readSamples(args[0], start.Time)
+		if err != nil {
+			return err
+		}
+		done, posted := 0, s.progress("posted %d of %d samples")
+		for chunk := range slices.Chunk(samples, api.MaxSamples) {
+			if err := s.PostMeter(s.ctx, chunk); err != nil {
+				return err
+			}
+			done += len(chunk)
+			posted(done, len(samples))
+		}
+		events, err := s.Events(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.showEvents(slices.DeleteFunc(events, func(e api.Event) bool {
+			return e.End.Before(samples[0].Time) || e.Start.After(samples[len(samples)-1].Time)
+		}))
+	})
+	cmd.Flags().Var(&start, "start", "when the recording's seconds count from")
+	return commandGroup("meter", "Feed the reference meter's trace, from which events come", cmd)
+}
+
+func parseSample(cells []string, start time.Time) (sample api.Sample, err error) {
+	if sample.Hz, err = strconv.ParseFloat(cells[1], 64); err != nil {
+		return sample, fmt.Errorf("hz %q: give a number", cells[1])
+	}
+	if start.IsZero() {
+		if sample.Time, err = time.Parse(time.RFC3339Nano, cells[0]); err != nil {
+			return sample, fmt.Errorf("t %q: write it as 2027-01-04T12:00:00.050Z", cells[0])
+		}
+		return sample, nil
+	}
+	seconds, err := strconv.ParseFloat(cells[0], 64)
+	if err != nil || !(math.Abs(seconds) < 1e9) {
+		return sample, fmt.Errorf("seconds %q: give a number", cells[0])
+	}
+	sample.Time = start.Add(api.Seconds(seconds).Duration())
+	return sample, nil
+}
+
+func readSamples(path string, start time.Time) ([]api.Sample, error) {
+	columns, hint := []string{"t", "hz"}, "; or for a column of seconds, give --start"
+	if !start.IsZero() {
+		columns[0], hint = "seconds", ""
+	}
+	var samples []api.Sample
+	sheet, err := readSheet(path, columns, func(cells []string) error {
+		sample, err := parseSample(cells, start)
+		if err == nil {
+			samples = append(samples, sample)
+		}
+		return err
+	})
+	if sheet == nil {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w%s", err, hint)
+	}
+	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
+		sheet.blame(sheet.lines[i], err.Error())
+	}
+	return samples, sheet.verdict("nothing was imported")
+}
+
+func eventsCommand() *cobra.Command {
+	return remote(&cobra.Command{Use: "events", Short: "List frequency events and their statements"}, func(s session, _ []string) error {
+		events, err := s.Events(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.showEvents(events)
+	})
+}
+
+func (s session) showEvents(events []api.Event) error {
+	return s.show(events, func(t table) {
+		t.row("EVENT", "CROSSING", "SECONDS", "NADIR HZ", "STATE", "REVISION", "RECORDS", "MISSING")
+		for _, e := range events {
+			cells := []any{e.ID, when(e.Crossing), fmt.Sprintf("%.1f", e.End.Sub(e.Crossing).Seconds()), fmt.Sprintf("%.3f", e.Nadir), e.State}
+			if st := e.Statement; st != nil {
+				t.row(append(cells, st.Revision, st.Records, st.Missing)...)
+			} else {
+				t.row(append(cells, "-", "-", "-")...)
+			}
+		}
+	})
+}
+
+// overPeriod makes a command that takes --from and --to.
+func overPeriod(cmd *cobra.Command, run func(s session, from, to time.Time) error) *cobra.Command {
+	var from, to timeFlag
+	cmd.Flags().Var(&from, "from", "the start of the period (default a day before its end)")
+	cmd.Flags().Var(&to, "to", "the end of the period (default now)")
+	return remote(cmd, func(s session, _ []string) error { return run(s, from.Time, to.Time) })
+}
+
+func straysCommand() *cobra.Command {
+	return overPeriod(&cobra.Command{Use: "strays", Short: "List saved activations that are undated, fit no event, or came after closing"}, func(s session, from, to time.Time) error {
+		strays, err := s.Strays(s.ctx, from, to)
+		if err != nil {
+			return err
+		}
+		return s.show(strays, func(t table) {
+			printActivations(t, strays.Activations)
+			if more := strays.Total - len(strays.Activations); more > 0 {
+				t.line("and %d more; if the meter missed an event, import its trace", more)
+			}
+			if len(strays.Lacking) > 0 {
+				t.line("INCOMPLETE: shards %v could not be heard", strays.Lacking)
+			}
+		})
+	})
+}
+
+func availabilityCommand() *cobra.Command {
+	return overPeriod(&cobra.Command{Use: "availability", Short: "List the megawatts that were surely armed in each half hour"}, func(s session, from, to time.Time) error {
+		halfHours, err := s.Availability(s.ctx, from, to)
+		if err != nil {
+			return err
+		}
+		return s.show(halfHours, func(t table) {
+			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED")
+			for _, h := range halfHours {
+				t.row(when(h.From), megawatts(h.Share), megawatts(h.Mean), megawatts(h.Lowest))
+			}
+		})
+	})
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/client"
+)
+
+// A session is one command's connection to a cluster, and its output.
+type session struct {
+	*client.Client
+	ctx      context.Context
+	out, err io.Writer
+	json     bool
+}
+
+// remote makes cmd a command that works on a running cluster.
+func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	flags.String("profile", "", "the operator's profile `FILE` (default $PREARM_PROFILE; $PREARM_TOKEN replaces its token)")
+	flags.String("via", "", "ask only the node whose API is at `HOST:PORT`")
+	asJSON := flags.Bool("json", false, "print the result as JSON")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
+	}
+	return cmd
+}
+
+func connect(cmd *cobra.Command) (*client.Client, error) {
+	path := cmp.Or(cmd.Flag("profile").Value.String(), os.Getenv("PREARM_PROFILE"))
+	if path == "" {
+		return nil, errors.New("no profile: give --profile or set PREARM_PROFILE to the operator/profile.json that prearm init wrote")
+	}
+	profile, err := client.LoadProfile(path)
+	if err != nil {
+		return nil, err
+	}
+	profile.Token = cmp.Or(os.Getenv("PREARM_TOKEN"), profile.Token)
+	if via := cmd.Flag("via").Value.String(); via != "" {
+		profile.Nodes = []string{via}
+	}
+	return client.New(profile)
+}
+
+// suggest completes an argument or a flag from what the cluster says.
+func suggest(list func(ctx context.Context, c *client.Client) []string) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+		c, err := connect(cmd)
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
+		defer cancel()
+		return list(ctx, c), cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// show prints a result: as JSON if that was asked for, or else as plain lays it out.
+func (s session) show(result any, plain func(t table)) error {
+	if s.json {
+		encoder := json.NewEncoder(s.out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(result)
+	}
+	t := table{tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)}
+	plain(t)
+	return t.Flush()
+}
+
+// A table lines up the cells of rows that follow one another.
+type table struct{ *tabwriter.Writer }
+
+func (t table) row(cells ...any) {
+	text := make([]string, len(cells))
+	for i, cell := range cells {
+		text[i] = fmt.Sprint(cell)
+	}
+	fmt.Fprintln(t, strings.Join(text, "\t"))
+}
+
+func (t table) line(format string, args ...any) { fmt.Fprintf(t, format+"\n", args...) }
+
+func when(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.UTC().Format(time.RFC3339)
+}
+
+// progress returns a function to call with how far long work has come. It
+// speaks at most once a second, and so not at all if the work is quick.
+func (s session) progress(format string) func(args ...any) {
+	last := time.Now()
+	return func(args ...any) {
+		if time.Since(last) >= time.Second {
+			last = time.Now()
+			fmt.Fprintf(s.err, format+"\n", args...)
+		}
+	}
+}
+
+// writeWhole makes a file appear only once all of it is written, for its owner's eyes only.
+func writeWhole(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// timeFlag reads a time in RFC 3339, or a date.
+type timeFlag struct{ time.Time }
+
+func (f *timeFlag) Set(text string) (err error) {
+	if f.Time, err = time.Parse(time.DateOnly, text); err != nil {
+		f.Time, err = time.Parse(time.RFC3339Nano, text)
+	}
+	if err != nil {
+		return errors.New("write it as 2027-01-04 or 2027-01-04T12:00:00Z")
+	}
+	return nil
+}
+
+func (*timeFlag) Type() string { return "TIME" }
+
+func (f *timeFlag) String() string {
+	if f.IsZero() {
+		return ""
+	}
+	return when(f.Time)
+}

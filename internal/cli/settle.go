@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+)
+
+type settleFlags struct {
+	revision             int
+	close                bool
+	csv, parquet, series string
+}
+
+func settleCommand() *cobra.Command {
+	var f settleFlags
+	cmd := remote(&cobra.Command{
+		Use:   "settle [EVENT]",
+		Short: "Make and export an event's statement",
+		Long: `Make and export the statement of an event, or of the latest. If reports have been
+saved since the last revision, this makes a new one. A statement is provisional
+until it is closed. The exit status is 1 if it lacks a shard.`,
+		Example: "  prearm settle 7 --csv event-7.csv\n  prearm settle 7 --revision 2 --close",
+		Args:    cobra.MaximumNArgs(1),
+		ValidArgsFunction: suggest(func(ctx context.Context, c *client.Client) (ids []string) {
+			events, _ := c.Events(ctx) // no answer, no suggestions
+			for _, e := range events {
+				ids = append(ids, fmt.Sprintf("%d\t%s, %s", e.ID, when(e.Crossing), e.State))
+			}
+			return ids
+		}),
+	}, f.run)
+	flags := cmd.Flags()
+	flags.IntVar(&f.revision, "revision", 0, "use this revision, and make none")
+	flags.BoolVar(&f.close, "close", false, "make the statement final")
+	flags.StringVar(&f.csv, "csv", "", "write one record for each device to `FILE`")
+	flags.StringVar(&f.parquet, "parquet", "", "write the same records as Parquet to `FILE`")
+	flags.StringVar(&f.series, "series", "", "write the fleet's power at 20 Hz to `FILE`")
+	return cmd
+}
+
+func (f *settleFlags) run(s session, args []string) error {
+	event, err := s.chooseEvent(args)
+	if err != nil {
+		return err
+	}
+	statement, err := f.statement(s, event)
+	if err != nil {
+		return err
+	}
+	for file, path := range map[client.File]string{client.RecordsCSV: f.csv, client.RecordsParquet: f.parquet, client.SeriesCSV: f.series} {
+		if path == "" {
+			continue
+		}
+		if err := writeWhole(path, func(w io.Writer) error {
+			return s.Export(s.ctx, event, statement.Revision, file, &byteCounter{w: w, tell: s.progress("wrote %d MB of " + string(file))})
+		}); err != nil {
+			return fmt.Errorf("exporting %s: %w", path, err)
+		}
+	}
+	if f.close {
+		if statement, err = s.CloseStatement(s.ctx, event, statement.Revision); err != nil {
+			return err
+		}
+	}
+	if err := s.show(statement, func(t table) { printStatement(t, statement) }); err != nil {
+		return err
+	}
+	if len(statement.Lacking) > 0 {
+		return broken(fmt.Errorf("the statement lacks shards %v: settle again when they can be heard", statement.Lacking))
+	}
+	return nil
+}
+
+func (s session) chooseEvent(args []string) (uint64, error) {
+	if len(args) == 1 {
+		event, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return 0, fmt.Errorf("event %q: give its number, from prearm events", args[0])
+		}
+		return event, nil
+	}
+	events, err := s.Events(s.ctx)
+	if err != nil {
+		return 0, err
+	}
+	if len(events) == 0 {
+		return 0, errors.New("there are no events: they come from the reference meter, or from prearm meter import")
+	}
+	return events[len(events)-1].ID, nil
+}
+
+func (f *settleFlags) statement(s session, event uint64) (api.Statement, error) {
+	if f.revision == 0 {
+		fmt.Fprintf(s.err, "reading the reports of event %d\n", event)
+		return s.Settle(s.ctx, event)
+	}
+	statements, err := s.Statements(s.ctx, event)
+	if err != nil {
+		return api.Statement{}, err
+	}
+	if f.revision < 0 || f.revision > len(statements) {
+		return api.Statement{}, fmt.Errorf("event %d has %d revisions: leave out --revision to make one", event, len(statements))
+	}
+	return statements[f.revision-1], nil
+}
+
+func printStatement(t table, st api.Statement) {
+	state := "provisional"
+	if st.Closed {
+		state = "closed"
+	}
+	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
+	t.line("peak %s MW against %s MW (%v); worst error %.1f%%, pay factor %.2f\n",
+		megawatts(st.Peak), megawatts(st.Share), st.Product, 100*st.Score.Error, st.Score.K)
+	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "MISSING", "KWH")
+	const joulesPerKWh = 3.6e6
+	for _, r := range append(st.Regions, api.RegionTotals{Name: "all", Totals: st.Totals}) {
+		t.row(r.Name, r.Records, r.Delivered, r.NoShare, r.Fallback, r.Missing, fmt.Sprintf("%.2f", float64(r.Energy)/joulesPerKWh))
+	}
+}
+
+type byteCounter struct {
+	w     io.Writer
+	tell  func(...any)
+	bytes int64
+}
+
+func (c *byteCounter) Write(p []byte) (int, error) {
+	c.bytes += int64(len(p))
+	c.tell(c.bytes / 1e6)
+	return c.w.Write(p)
+}

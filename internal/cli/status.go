@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/internal/api"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+type clusterStatus struct {
+	Cluster  api.Cluster  `json:"cluster"`
+	Capacity api.Capacity `json:"capacity"`
+}
+
+func statusCommand() *cobra.Command {
+	var check bool
+	cmd := remote(&cobra.Command{
+		Use:   "status",
+		Short: "Show the reserve, the nodes, and what needs doing",
+		Long:  "Show the reserve, the nodes, and what needs doing. Any one node can answer, with or without a quorum.",
+	}, func(s session, _ []string) error {
+		var status clusterStatus
+		var calls errgroup.Group
+		calls.Go(func() (err error) { status.Cluster, err = s.Cluster(s.ctx); return err })
+		calls.Go(func() (err error) { status.Capacity, err = s.Capacity(s.ctx); return err })
+		if err := calls.Wait(); err != nil {
+			return err
+		}
+		if err := s.show(status, status.print); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(status.warnings(), func(w api.Warning) bool { return w.Severity != api.Notice }); check && i >= 0 {
+			return broken(fmt.Errorf("not healthy: %s", status.warnings()[i].Code))
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&check, "check", false, "exit with status 1 if there is anything worse than a notice")
+	return cmd
+}
+
+func (s clusterStatus) warnings() []api.Warning {
+	return slices.Concat(s.Cluster.Warnings, s.Capacity.Warnings)
+}
+
+func (s clusterStatus) print(t table) {
+	c, fleet := s.Cluster, s.Capacity.Fleet
+	spare := fmt.Sprintf("can lose %d more nodes", c.CanLose)
+	if c.CanLose < 0 {
+		spare = "NO QUORUM in some groups"
+	}
+	t.line("%s at %s, as node %s sees it", c.Name, when(c.Time), s.nodeName(c.Node))
+	t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
+
+	t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
+	for _, r := range s.Capacity.Regions {
+		printReserve(t, r.Name, r.Reserve)
+	}
+	printReserve(t, "all", fleet)
+
+	t.line("")
+	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS")
+	for _, n := range c.Nodes {
+		s.printNode(t, n)
+	}
+	if waits := s.waits(); len(waits) > 0 {
+		t.line("\n%s", strings.Join(waits, "\n"))
+	}
+	s.printWarnings(t)
+}
+
+func megawatts(w unit.Watts) string { return fmt.Sprintf("%.3f", w.MW()) }
+
+func printReserve(t table, name string, r api.Reserve) {
+	share := megawatts(r.Share)
+	if r.ShareLimit != r.Share {
+		share = megawatts(r.ShareLimit) + " -> " + share
+	}
+	if r.Unknown == 0 {
+		t.row(name, share, megawatts(r.Armed), megawatts(r.Ceiling), megawatts(r.Lent), megawatts(r.Borrowed),
+			r.Devices.Enrolled, r.Devices.Fallback, r.Devices.Pending)
+		return
+	}
+	note := fmt.Sprintf("%d shards unheard", r.Unknown)
+	if old := r.LastKnown; old != nil {
+		note += fmt.Sprintf("; %s MW armed %.0f s ago", megawatts(old.Armed), old.Age)
+	}
+	t.row(name, share, megawatts(r.Armed)+"+?", "?", megawatts(r.Lent), megawatts(r.Borrowed), "?", "?", "? ("+note+")")
+}
+
+func (s clusterStatus) printNode(t table, n api.Node) {
+	var seats, caughtUp, leads int
+	for _, g := range s.Cluster.Groups {
+		for _, seat := range g.Seats {
+			if seat.Node != n.ID {
+				continue
+			}
+			if seats++; seat.State == api.SeatLeading || seat.State == api.SeatFollowing {
+				caughtUp++
+			}
+		}
+		if g.Leader != nil && *g.Leader == n.ID {
+			leads++
+		}
+	}
+	switch {
+	case !n.Reachable:
+		t.row(n.Name, n.API, "unreachable", seats, "?", "?")
+	case n.Draining:
+		t.row(n.Name, n.API, "draining", seats, caughtUp, leads)
+	default:
+		t.row(n.Name, n.API, "up", seats, caughtUp, leads)
+	}
+}
+
+func (s clusterStatus) nodeName(id int) string {
+	if i := slices.IndexFunc(s.Cluster.Nodes, func(n api.Node) bool { return n.ID == id }); i >= 0 {
+		return s.Cluster.Nodes[i].Name
+	}
+	return fmt.Sprint("#", id)
+}
+
+// waits says who waits for whom: one line for all of a node's seats that wait alike.
+func (s clusterStatus) waits() []string {
+	groups := map[string][]string{}
+	for _, g := range s.Cluster.Groups {
+		for _, seat := range g.Seats {
+			if seat.Waiting == "" {
+				continue
+			}
+			line := s.nodeName(seat.Node) + " waits"
+			for i, id := range seat.WaitingFor {
+				line += []string{" for ", ", "}[min(i, 1)] + s.nodeName(id)
+			}
+			line += ": " + seat.Waiting
+			groups[line] = append(groups[line], topology.GroupID(g.ID).String())
+		}
+	}
+	lines := slices.Sorted(maps.Keys(groups))
+	for i, line := range lines {
+		names := groups[line]
+		if len(names) > 3 {
+			names = append(names[:2], fmt.Sprintf("%d more", len(names)-2))
+		}
+		lines[i] = fmt.Sprintf("%s (%s)", line, strings.Join(names, ", "))
+	}
+	return lines
+}
+
+// printWarnings gives a remedy once for all the warnings that share it.
+func (s clusterStatus) printWarnings(t table) {
+	for left := s.warnings(); len(left) > 0; {
+		remedy := left[0].Remedy
+		t.line("")
+		left = slices.DeleteFunc(left, func(w api.Warning) bool {
+			if w.Remedy == remedy {
+				t.line("%s: %s [%s]", w.Severity, w.Message, w.Code)
+			}
+			return w.Remedy == remedy
+		})
+		t.line("  To do: %s", remedy)
+	}
+}
