@@ -113,6 +113,7 @@ func New(cfg Config) *Server {
 func humaConfig() huma.Config {
 	config := huma.DefaultConfig("prearm", "1")
 	config.Info.Description = "Watch a fast frequency reserve, settle its events, and keep its cluster running."
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{bearer: {Type: "http", Scheme: "bearer"}}
 	// The library's own routes would need no token, and its docs page loads from elsewhere.
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
