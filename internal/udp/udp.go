@@ -2,6 +2,8 @@
 package udp
 
 import (
+	"fmt"
+	"net"
 	"net/netip"
 	"time"
 )
@@ -22,6 +24,21 @@ type Conn interface {
 	Send(batch []Packet)
 	LocalAddr() netip.AddrPort
 	Close() error
+}
+
+// bufferBytes is asked of the kernel for each socket; net.core.rmem_max caps it.
+const bufferBytes = 16 << 20
+
+// Listen opens a socket on addr, such as "0.0.0.0:5683" or "127.0.0.1:0".
+func Listen(addr string) (Conn, error) {
+	listener, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
+	}
+	c := listener.(*net.UDPConn)
+	// Where these are refused the buffers are small, and a burst costs resends.
+	_, _ = c.SetReadBuffer(bufferBytes), c.SetWriteBuffer(bufferBytes)
+	return adopt(c)
 }
 
 // NewBatch returns n packets, each with room for size bytes.
