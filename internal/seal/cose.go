@@ -6,8 +6,11 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"prearm/internal/wire"
 )
 
 // Why a packet is dropped.
@@ -19,9 +22,16 @@ var (
 // An IV is a message's random nonce. A request's also binds the reply to it.
 type IV [12]byte
 
+// The fixed parts of a message, in CBOR.
 const (
-	tagEncrypt0 = 0xd0           // CBOR tag 16
-	algA256GCM  = "\xa1\x01\x03" // the protected header {alg: A256GCM}
+	tagEncrypt0 = "\xd0"         // tag 16
+	algA256GCM  = "\xa1\x01\x03" // the protected header, {alg: A256GCM}
+
+	requestHead = tagEncrypt0 + "\x83\x43" + algA256GCM + "\xa2\x04\x4a" // 16([protected, {kid:
+	replyHead   = tagEncrypt0 + "\x83\x43" + algA256GCM + "\xa1"         // 16([protected, {
+	ivHead      = "\x05\x4c"                                             // iv:
+
+	tagSize = 16
 )
 
 type encrypt0 struct {
@@ -44,64 +54,103 @@ type Envelope struct {
 // AppendRequest seals body as a request, appends it to b, and returns the IV
 // that will open the reply.
 func AppendRequest(b []byte, from Sender, up *[32]byte, body []byte) ([]byte, IV) {
-	return appendSealed(b, up, from.appendKID(nil), body, nil)
+	return appendSealed(from.appendKID(append(b, requestHead...)), up, body, nil)
 }
 
 // AppendReply seals body as the reply to the request with the given IV.
 func AppendReply(b []byte, down *[32]byte, request IV, body []byte) []byte {
-	b, _ = appendSealed(b, down, nil, body, request[:])
+	b, _ = appendSealed(append(b, replyHead...), down, body, request[:])
 	return b
 }
 
 // ParseRequest finds out who claims to have sent a request.
-func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, kidSize) }
+func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, requestHead, kidSize) }
 
 // Open appends the body of a request to b.
 func (e *Envelope) Open(b []byte, up *[32]byte) ([]byte, error) { return e.open(b, up, nil) }
 
 // OpenReply appends to b the body of the reply to the request with the given IV.
 func OpenReply(b []byte, down *[32]byte, request IV, sealed []byte) ([]byte, error) {
-	e, err := parse(sealed, 0)
+	e, err := parse(sealed, replyHead, 0)
 	if err != nil {
 		return nil, err
 	}
 	return e.open(b, down, request[:])
 }
 
-func appendSealed(b []byte, key *[32]byte, kid, body, external []byte) ([]byte, IV) {
-	var iv IV
-	rand.Read(iv[:])
-	m := encrypt0{Protected: []byte(algA256GCM)}
-	m.Header.KID, m.Header.IV = kid, iv[:]
-	m.Ciphertext = newGCM(key).Seal(nil, iv[:], body, encStructure(external))
-	return append(append(b, tagEncrypt0), must(cbor.Marshal(&m))...), iv
-}
-
-func parse(sealed []byte, wantKID int) (Envelope, error) {
-	var m encrypt0
-	err := cbor.Unmarshal(bytes.TrimPrefix(sealed, []byte{tagEncrypt0}), &m)
-	if err != nil || string(m.Protected) != algA256GCM || len(m.Header.IV) != len(IV{}) || len(m.Header.KID) != wantKID {
-		return Envelope{}, ErrMalformed
-	}
-	e := Envelope{IV: IV(m.Header.IV), ciphertext: m.Ciphertext}
-	if wantKID > 0 {
-		e.Sender = senderOf(m.Header.KID)
-	}
-	return e, nil
+func appendSealed(b []byte, key *[32]byte, body, external []byte) ([]byte, IV) {
+	b = append(append(b, ivHead...), make([]byte, len(IV{}))...)
+	iv := b[len(b)-len(IV{}):]
+	rand.Read(iv)
+	b = appendLength(b, len(body)+tagSize)
+	b, aad := lend(b, len(body)+tagSize, external)
+	return newGCM(key).Seal(b, iv, body, aad), IV(iv)
 }
 
 func (e *Envelope) open(b []byte, key *[32]byte, external []byte) ([]byte, error) {
-	b, err := newGCM(key).Open(b, e.IV[:], e.ciphertext, encStructure(external))
+	b, aad := lend(b, len(e.ciphertext), external)
+	b, err := newGCM(key).Open(b, append(aad[len(aad):], e.IV[:]...), e.ciphertext, aad)
 	if err != nil {
 		return nil, ErrForged
 	}
 	return b, nil
 }
 
-// encStructure is ["Encrypt0", protected, external], for under 24 external bytes.
-func encStructure(external []byte) []byte {
-	b := append(make([]byte, 0, 32), "\x83\x68Encrypt0\x43"+algA256GCM...)
-	return append(append(b, 0x40|byte(len(external))), external...)
+// lend makes room for n more bytes in b and, to spare an allocation, writes the
+// associated data beyond them: ["Encrypt0", protected, external].
+func lend(b []byte, n int, external []byte) (grown, aad []byte) {
+	b = slices.Grow(b, n+64)
+	aad = append(b[len(b)+n:len(b)+n], "\x83\x68Encrypt0\x43"+algA256GCM...)
+	return b, append(appendLength(aad, len(external)), external...)
+}
+
+// appendLength appends the head of a CBOR byte string.
+func appendLength(b []byte, n int) []byte {
+	switch {
+	case n < 24:
+		return append(b, 0x40|byte(n))
+	case n < 256:
+		return append(b, 0x58, byte(n))
+	default:
+		return append(b, 0x59, byte(n>>8), byte(n))
+	}
+}
+
+func parse(sealed []byte, head string, kidSize int) (Envelope, error) {
+	m, ok := cutPlain(sealed, head, kidSize)
+	if !ok {
+		if m, ok = decode(sealed); !ok || len(m.Header.KID) != kidSize {
+			return Envelope{}, ErrMalformed
+		}
+	}
+	e := Envelope{IV: IV(m.Header.IV), ciphertext: m.Ciphertext}
+	if kidSize > 0 {
+		e.Sender = senderOf(m.Header.KID)
+	}
+	return e, nil
+}
+
+// cutPlain takes apart a message laid out as ours are, in the shortest CBOR.
+func cutPlain(sealed []byte, head string, kidSize int) (m encrypt0, ok bool) {
+	r := wire.NewReader(sealed)
+	ok = string(r.Take(len(head))) == head
+	m.Header.KID = r.Take(kidSize)
+	ok = ok && string(r.Take(len(ivHead))) == ivHead
+	m.Header.IV = r.Take(len(IV{}))
+	rest := sealed[min(len(sealed), len(head)+kidSize+len(ivHead)+len(IV{})):]
+	for size := 1; ok && size <= min(3, len(rest)); size++ {
+		if bytes.Equal(rest[:size], appendLength(make([]byte, 0, 3), len(rest)-size)) {
+			m.Ciphertext = rest[size:]
+			return m, true
+		}
+	}
+	return m, false
+}
+
+// decode takes apart a message in any other valid layout.
+func decode(sealed []byte) (m encrypt0, ok bool) {
+	err := cbor.Unmarshal(bytes.TrimPrefix(sealed, []byte(tagEncrypt0)), &m)
+	return m, err == nil && string(m.Protected) == algA256GCM && len(m.Header.IV) == len(IV{})
 }
 
 func newGCM(key *[32]byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key[:])))) }
