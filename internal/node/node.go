@@ -42,7 +42,7 @@ type World struct {
 
 // RealWorld is this machine.
 func RealWorld() World {
-	return World{Clock: clock.System{}, FS: vfs.Default, Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.Listen}
+	return World{Clock: clock.System{}, FS: vfs.Default, Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide}
 }
 
 // Config is what a node starts from.

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 
@@ -9,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -23,11 +25,14 @@ const maxCall = 128
 // for every datagram whether or not anyone was waiting for it, and let only one
 // goroutine send at a time. journal/calm.md has the measurements.
 type socket struct {
-	fd     int
+	fds    []unix.PollFd // all on one port
 	local  netip.AddrPort
-	in     call
 	closed atomic.Bool
-	inUse  sync.RWMutex // keeps the descriptor from being reused under a call
+	inUse  sync.RWMutex  // keeps the descriptors from being reused under a call
+	sends  atomic.Uint32 // spreads senders over the sockets
+
+	in   call
+	turn int // the next to be read
 }
 
 // A call is the arguments of recvmmsg or sendmmsg.
@@ -42,29 +47,67 @@ type call struct {
 
 var calls = sync.Pool{New: func() any { return new(call) }}
 
-// adopt takes over c's descriptor, and closes c.
-func adopt(c *net.UDPConn) (Conn, error) {
+// adopt takes over first's descriptor, and binds more to its port. The first was
+// bound without SO_REUSEPORT, so a port that another process has is still refused.
+func adopt(first *net.UDPConn, sockets int) (Conn, error) {
+	s := &socket{local: first.LocalAddr().(*net.UDPAddr).AddrPort()}
+	err := s.take(first)
+	if err == nil && sockets > 1 {
+		err = sharePort(uintptr(s.fds[0].Fd))
+	}
+	sharing := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return control(raw, sharePort) }}
+	for err == nil && len(s.fds) < sockets {
+		var next net.PacketConn
+		if next, err = sharing.ListenPacket(context.Background(), "udp", s.local.String()); err == nil {
+			err = s.take(next.(*net.UDPConn))
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *socket) take(c *net.UDPConn) error {
 	defer c.Close()
+	enlarge(c)
 	raw, err := c.SyscallConn()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &socket{local: c.LocalAddr().(*net.UDPAddr).AddrPort()}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, errors.Join(err, dupErr)
+	return control(raw, func(fd uintptr) error {
+		own, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil {
+			s.fds = append(s.fds, unix.PollFd{Fd: int32(own), Events: unix.POLLIN})
+		}
+		return err
+	})
+}
+
+func control(raw syscall.RawConn, f func(fd uintptr) error) (err error) {
+	failed := raw.Control(func(fd uintptr) { err = f(fd) })
+	return errors.Join(failed, err)
+}
+
+func sharePort(fd uintptr) error {
+	return unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 }
 
 func (s *socket) LocalAddr() netip.AddrPort { return s.local }
 
-func (s *socket) Close() error {
+func (s *socket) Close() (err error) {
 	if s.closed.Swap(true) {
 		return net.ErrClosed
 	}
-	_ = unix.Shutdown(s.fd, unix.SHUT_RDWR) // wakes a poll, though it reports ENOTCONN
+	for i := range s.fds {
+		_ = unix.Shutdown(int(s.fds[i].Fd), unix.SHUT_RDWR) // wakes a poll, though it reports ENOTCONN
+	}
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
-	return unix.Close(s.fd)
+	for i := range s.fds {
+		err = errors.Join(err, unix.Close(int(s.fds[i].Fd)))
+	}
+	return err
 }
 
 func (s *socket) Receive(batch []Packet, wait time.Duration) (int, error) {
@@ -73,22 +116,31 @@ func (s *socket) Receive(batch []Packet, wait time.Duration) (int, error) {
 	if s.closed.Load() {
 		return 0, net.ErrClosed
 	}
+	n, err := s.drain(batch)
+	if n == 0 && err == nil && wait > 0 {
+		poll(s.fds, wait)
+		return s.drain(batch)
+	}
+	return n, err
+}
+
+// drain reads the sockets in turn until the batch is full or each was empty.
+func (s *socket) drain(batch []Packet) (total int, err error) {
 	batch = batch[:min(len(batch), maxCall)]
 	for i, p := range batch {
 		s.in.set(i, p.Data[:cap(p.Data)], unix.SizeofSockaddrInet6)
 	}
-	n, errno := s.in.do(unix.SYS_RECVMMSG, s.fd, len(batch))
-	if errno == unix.EAGAIN && wait > 0 {
-		s.poll(unix.POLLIN, wait)
-		n, errno = s.in.do(unix.SYS_RECVMMSG, s.fd, len(batch))
+	for left := len(s.fds); left > 0 && total < len(batch); left-- {
+		s.turn = (s.turn + 1) % len(s.fds)
+		n, errno := s.in.do(unix.SYS_RECVMMSG, s.fds[s.turn].Fd, total, len(batch))
+		if total += n; errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
+			err = os.NewSyscallError("recvmmsg", errno)
+		}
 	}
-	if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
-		return 0, os.NewSyscallError("recvmmsg", errno)
-	}
-	for i := range batch[:n] {
+	for i := range batch[:total] {
 		batch[i] = Packet{Data: batch[i].Data[:s.in.headers[i].size], Addr: addrOf(&s.in.addrs[i])}
 	}
-	return n, nil
+	return total, err
 }
 
 func (s *socket) Send(batch []Packet) {
@@ -96,24 +148,24 @@ func (s *socket) Send(batch []Packet) {
 	defer s.inUse.RUnlock()
 	c := calls.Get().(*call)
 	defer calls.Put(c)
+	fd := s.fds[s.sends.Add(1)%uint32(len(s.fds))].Fd
 	for len(batch) > 0 && !s.closed.Load() {
 		size := min(len(batch), maxCall)
 		for i, p := range batch[:size] {
 			c.set(i, p.Data, putAddr(&c.addrs[i], p.Addr))
 		}
-		n, errno := c.do(unix.SYS_SENDMMSG, s.fd, size)
-		switch {
+		switch n, errno := c.do(unix.SYS_SENDMMSG, fd, 0, size); {
 		case errno == unix.EAGAIN:
-			s.poll(unix.POLLOUT, time.Second)
+			poll([]unix.PollFd{{Fd: fd, Events: unix.POLLOUT}}, time.Second)
 		case errno != unix.EINTR:
 			batch = batch[max(n, 1):]
 		}
 	}
 }
 
-func (s *socket) poll(event int16, wait time.Duration) {
+func poll(fds []unix.PollFd, wait time.Duration) {
 	timeout := unix.NsecToTimespec(int64(wait))
-	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(s.fd), Events: event}}, &timeout, nil) // the call that follows tells
+	_, _ = unix.Ppoll(fds, &timeout, nil) // the call that follows tells
 }
 
 func (c *call) set(i int, data []byte, addrSize uint32) {
@@ -122,8 +174,8 @@ func (c *call) set(i int, data []byte, addrSize uint32) {
 	c.headers[i].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&c.addrs[i])), Namelen: addrSize, Iov: &c.data[i], Iovlen: 1}
 }
 
-func (c *call) do(trap uintptr, fd, n int) (int, unix.Errno) {
-	done, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(&c.headers)), uintptr(n), unix.MSG_DONTWAIT, 0, 0)
+func (c *call) do(trap uintptr, fd int32, from, to int) (int, unix.Errno) {
+	done, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(&c.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -13,7 +13,10 @@ import (
 // A socket moves one datagram a call, which will do for a demonstration.
 type socket struct{ *net.UDPConn }
 
-func adopt(c *net.UDPConn) (Conn, error) { return socket{c}, nil }
+func adopt(c *net.UDPConn, _ int) (Conn, error) {
+	enlarge(c)
+	return socket{c}, nil
+}
 
 func (s socket) LocalAddr() netip.AddrPort { return s.UDPConn.LocalAddr().(*net.UDPAddr).AddrPort() }
 

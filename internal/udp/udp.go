@@ -29,17 +29,26 @@ type Conn interface {
 // bufferBytes is asked of the kernel for each socket; net.core.rmem_max caps it.
 const bufferBytes = 16 << 20
 
-// Listen opens a socket on addr, such as "0.0.0.0:5683" or "127.0.0.1:0".
-func Listen(addr string) (Conn, error) {
+// wide is how many sockets share a server's port.
+const wide = 16
+
+// Listen opens a socket on addr, such as "127.0.0.1:0".
+func Listen(addr string) (Conn, error) { return listen(addr, 1) }
+
+// ListenWide is Listen for a server that many send to at once. Where it can, it
+// puts several sockets behind the port, since each brings a buffer of its own.
+func ListenWide(addr string) (Conn, error) { return listen(addr, wide) }
+
+func listen(addr string, sockets int) (Conn, error) {
 	listener, err := net.ListenPacket("udp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
 	}
-	c := listener.(*net.UDPConn)
-	// Where these are refused the buffers are small, and a burst costs resends.
-	_, _ = c.SetReadBuffer(bufferBytes), c.SetWriteBuffer(bufferBytes)
-	return adopt(c)
+	return adopt(listener.(*net.UDPConn), sockets)
 }
+
+// enlarge asks for large buffers. If that is refused, a burst costs resends.
+func enlarge(c *net.UDPConn) { _, _ = c.SetReadBuffer(bufferBytes), c.SetWriteBuffer(bufferBytes) }
 
 // NewBatch returns n packets, each with room for size bytes.
 func NewBatch(n, size int) []Packet {

@@ -13,7 +13,7 @@ import (
 
 func listen(t *testing.T, addr string) udp.Conn {
 	t.Helper()
-	c, err := udp.Listen(addr)
+	c, err := udp.ListenWide(addr)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func TestCloseEndsAWait(t *testing.T) {
 
 func TestATakenPortIsNamed(t *testing.T) {
 	addr := listen(t, "127.0.0.1:0").LocalAddr().String()
-	if _, err := udp.Listen(addr); err == nil || !strings.Contains(err.Error(), addr) {
+	if _, err := udp.ListenWide(addr); err == nil || !strings.Contains(err.Error(), addr) {
 		t.Errorf("got %v", err)
 	}
 }
