@@ -2,6 +2,7 @@ package door
 
 import (
 	"net/netip"
+	"runtime"
 	"time"
 
 	"prearm/internal/checkin"
@@ -61,6 +62,7 @@ func (c *clerk) work() {
 		}
 		c.d.cfg.Conn.Send(c.out)
 		c.out = c.out[:0]
+		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 	// a whole storm: the kernel's buffer is far smaller, and a packet dropped
 	// there costs its device a resend.
 	inboxBatches = 4096
+	// nap is how long an emptied socket is left to fill. Waking for each packet
+	// would cost more than all else that is done with it.
+	nap = 5 * time.Millisecond
 )
 
 // Shards is where a door sends what it has opened.
@@ -100,6 +103,9 @@ func (d *Door) read() {
 		case d.inbox <- compact(batch[:n]):
 		default:
 			d.counts.add(Overflow, n)
+		}
+		if n < batchSize {
+			time.Sleep(nap)
 		}
 	}
 }
