@@ -115,7 +115,8 @@ func LoadAuthority(disk vfs.FS, path string) (Authority, error) {
 }
 
 // WriteIdentity makes a node's folder under dir, with its identity in it.
-func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, n topology.Node) error {
+func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, id topology.NodeID) error {
+	n, _ := t.Node(id)
 	host, _, err := net.SplitHostPort(n.API)
 	if err != nil {
 		return err

@@ -112,7 +112,7 @@ func (f founding) writeOperator() error {
 }
 
 func (f founding) writeNode(n topology.Node, seed seeder) error {
-	if err := f.authority.WriteIdentity(f.disk, f.dir, f.charter.Topology, n); err != nil {
+	if err := f.authority.WriteIdentity(f.disk, f.dir, f.charter.Topology, n.ID); err != nil {
 		return err
 	}
 	data, err := openFolder(f.disk, DataPath(f.dir, n.Name), ownerOf(f.authority.Cluster, n))

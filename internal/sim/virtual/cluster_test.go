@@ -46,13 +46,14 @@ var (
 
 // A cluster is shipped nodes, on a network and disks in memory.
 type cluster struct {
-	seed     uint64
-	death    death
-	chatter  io.Writer
-	tcp      *meshtest.Network
-	udp      datagrams
-	machines []*machine
-	client   *client.Client
+	seed      uint64
+	death     death
+	chatter   io.Writer
+	tcp       *meshtest.Network
+	udp       datagrams
+	machines  []*machine
+	client    *client.Client
+	authority node.Authority
 
 	lives           sync.WaitGroup
 	snapshots, torn atomic.Int64
@@ -66,23 +67,35 @@ func newCluster(s *scenario.Scenario, how death, chatter io.Writer) (*cluster, e
 	c.tcp.SetDelay(time.Duration(1+s.Seed%8) * 500 * time.Microsecond)
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
-		at := func(port int) string { return fmt.Sprintf("127.0.1.%d:%d", i+1, port) }
-		sites[i] = topology.Site{Name: rig.NodeName(i), Mesh: at(1), Door: at(2), API: at(3)}
+		sites[i] = site(i)
 	}
 	disk := vfs.NewCrashableMem()
 	if err := node.InitOn(disk, rig.Spec(s, sites), folder); err != nil {
 		return nil, err
 	}
-	for i, site := range sites {
-		m := &machine{cluster: c, id: topology.NodeID(i + 1), name: site.Name, copies: map[int]*vfs.MemFS{}}
-		m.random, m.disk = rand.New(rand.NewPCG(s.Seed, uint64(i))), m.image(disk, 0)
-		var err error
-		if m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name)); err != nil {
+	for i := range sites {
+		m, err := c.newMachine(i, disk)
+		if err != nil {
 			return nil, err
 		}
 		c.machines = append(c.machines, m)
 	}
-	return c, c.connect(disk)
+	var err error
+	c.authority, err = node.LoadAuthority(disk, node.AuthorityPath(folder))
+	return c, errors.Join(err, c.connect(disk))
+}
+
+func site(i int) topology.Site {
+	at := func(port int) string { return fmt.Sprintf("127.0.1.%d:%d", i+1, port) }
+	return topology.Site{Name: rig.NodeName(i), Mesh: at(1), Door: at(2), API: at(3)}
+}
+
+// newMachine returns the i-th machine, with a copy of the disk that has its folder.
+func (c *cluster) newMachine(i int, disk *vfs.MemFS) (m *machine, err error) {
+	m = &machine{cluster: c, id: topology.NodeID(i + 1), name: site(i).Name, copies: map[int]*vfs.MemFS{}}
+	m.random, m.disk = rand.New(rand.NewPCG(c.seed, uint64(i))), m.image(disk, 0)
+	m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name))
+	return m, err
 }
 
 func (c *cluster) connect(disk vfs.FS) error {

@@ -33,6 +33,8 @@ type machine struct {
 	copies map[int]*vfs.MemFS
 	ahead  atomic.Int64 // of the wall clock
 	life   *life        // nil while it is down
+	// removed says that the operator has shut it out, so it ought to stop itself.
+	removed atomic.Bool
 }
 
 // A life is one run of the node's process. Goroutines cannot be killed, so
@@ -71,7 +73,7 @@ func (m *machine) Start() (err error) {
 		select {
 		case <-l.dead:
 		case <-l.node.Failed():
-			if l.alive() {
+			if l.alive() && !m.removed.Load() {
 				m.mishap(fmt.Errorf("%s stopped itself: %w", m.name, l.node.Err()))
 			}
 		}

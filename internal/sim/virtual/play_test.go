@@ -39,7 +39,7 @@ type outcome struct {
 
 // play plays a scenario to its end. With PREARM_KEEP set to a folder, the
 // history and the nodes' logs are left there for prearm sim check.
-func play(t *testing.T, s *scenario.Scenario, how death) (o outcome) {
+func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o outcome) {
 	t.Helper()
 	var record history.Folder = new(history.Memory)
 	logs, story := io.Discard, new(strings.Builder)
@@ -54,7 +54,7 @@ func play(t *testing.T, s *scenario.Scenario, how death) (o outcome) {
 	synctest.Test(t, func(t *testing.T) {
 		c, err := newCluster(s, how, logs)
 		must(t, err)
-		err = conduct(t.Context(), s, c, record, story)
+		err = conduct(t.Context(), s, c, record, story, chores)
 		c.blackout()
 		time.Sleep(time.Minute) // for the timers of closed connections
 		if err := errors.Join(err, c.mishaps); err != nil {
@@ -76,7 +76,7 @@ func must(t *testing.T, errs ...error) {
 	}
 }
 
-func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder, story io.Writer) error {
+func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder, story io.Writer, chores []chore) error {
 	observer := observe.New(s, c.client, story)
 	target := fault.Cluster{Leader: observer.Leader, Sever: c.sever, Report: observer.Note}
 	for _, m := range c.machines {
@@ -101,8 +101,10 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		zero := time.Now().Add(player.Lead())
 		observer.Begin(zero)
 		devices.SetZero(zero)
+		finish := c.operate(ctx, zero, chores)
 		err = player.Play(ctx, zero)
 		devices.Wait(ctx)
+		err = errors.Join(err, finish())
 	}
 	stop()
 	watching.Wait()

@@ -1,0 +1,324 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/api"
+	"prearm/internal/node"
+	"prearm/internal/sim/chaos"
+	"prearm/internal/sim/scenario"
+)
+
+// An operator changes a cluster through its API while a scenario is played.
+type operator struct {
+	*cluster
+	ctx    context.Context
+	zero   time.Time
+	joined []*machine
+	backup bytes.Buffer
+}
+
+// A chore is one thing that an operator does.
+type chore func(*operator) error
+
+// operate does the chores in order. What it returns waits for the last.
+func (c *cluster) operate(ctx context.Context, zero time.Time, chores []chore) (finish func() error) {
+	o, done := &operator{cluster: c, ctx: ctx, zero: zero}, make(chan error, 1)
+	go func() {
+		defer close(done)
+		for i, do := range chores {
+			if err := do(o); err != nil {
+				done <- fmt.Errorf("chore %d, at %v: %w", i+1, time.Since(zero), err)
+				return
+			}
+		}
+	}()
+	return func() error {
+		err := <-done
+		c.machines = append(c.machines, o.joined...)
+		return err
+	}
+}
+
+// insist repeats a step until it works.
+func (o *operator) insist(within time.Duration, step func() error) error {
+	for deadline := time.Now().Add(within); ; time.Sleep(200 * time.Millisecond) {
+		if err := step(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// outlast is longer than any drawn fault.
+const outlast = 5 * time.Minute
+
+func at(when time.Duration) chore {
+	return func(o *operator) error {
+		if late := time.Since(o.zero.Add(when)); late > 0 && when > 0 {
+			return fmt.Errorf("the chores before it took %v too long", late)
+		}
+		time.Sleep(time.Until(o.zero.Add(when)))
+		return nil
+	}
+}
+
+// add starts the i-th machine as a new node, in place of another if one is named.
+func add(i int, replaces string) chore {
+	return func(o *operator) error {
+		var admission api.Admission
+		err := o.insist(outlast, func() (err error) {
+			admission, err = o.client.AddNode(o.ctx, api.Newcomer{Site: site(i), Cluster: o.authority.Cluster, Replaces: replaces})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		disk := vfs.NewCrashableMem()
+		if err := o.authority.WriteIdentity(disk, folder, admission.Topology, admission.Node); err != nil {
+			return err
+		}
+		m, err := o.newMachine(i, disk)
+		if err != nil {
+			return err
+		}
+		o.joined = append(o.joined, m)
+		return m.Start()
+	}
+}
+
+// spread waits until the seats are even among the given machines, and all have caught up.
+func spread(within time.Duration, machines ...int) chore {
+	return func(o *operator) error {
+		return o.insist(within, func() error {
+			cluster, err := o.client.Cluster(o.ctx)
+			if err != nil {
+				return err
+			}
+			held := make([]int, len(machines))
+			for _, g := range cluster.Groups {
+				for _, seat := range g.Seats {
+					i := slices.Index(machines, seat.Node-1)
+					if i < 0 || seat.State != api.SeatLeading && seat.State != api.SeatFollowing {
+						return fmt.Errorf("group %d has the seat %+v", g.ID, seat)
+					}
+					held[i]++
+				}
+			}
+			if slices.Max(held)-slices.Min(held) > 1 {
+				return fmt.Errorf("the nodes hold %v seats", held)
+			}
+			return nil
+		})
+	}
+}
+
+func drain(i int) chore {
+	return func(o *operator) error {
+		return o.insist(outlast, func() error { return o.client.DrainNode(o.ctx, site(i).Name) })
+	}
+}
+
+func remove(i int) chore {
+	return func(o *operator) error {
+		o.machines[i].removed.Store(true)
+		return o.client.RemoveNode(o.ctx, site(i).Name)
+	}
+}
+
+// stopsItself demands that a machine's node has given up, for the given reason.
+func stopsItself(i int, why string) chore {
+	return func(o *operator) error {
+		return o.insist(3*time.Second, func() error {
+			if err := o.machines[i].life.node.Err(); err == nil || !strings.Contains(err.Error(), why) {
+				return fmt.Errorf("machine %d's failure is %w", i, err)
+			}
+			return nil
+		})
+	}
+}
+
+func on(do func(*machine) error, machines ...int) chore {
+	return func(o *operator) (err error) {
+		for _, i := range machines {
+			err = errors.Join(err, do(o.machines[i]))
+		}
+		return err
+	}
+}
+
+func start(m *machine) error { return m.Start() }
+
+func kill(m *machine) error {
+	m.Kill()
+	return nil
+}
+
+// destroy leaves nothing of a machine for the checker to count.
+func destroy(m *machine) error {
+	m.Kill()
+	return m.WipeDisk()
+}
+
+// upkeep is a fleet on short leases, with dips that end at about 5 s and 25 s.
+func upkeep(name string) *scenario.Scenario {
+	s := scenario.Default()
+	s.Name, s.Duration, s.Contract.Lease = name, 45*time.Second, 12*time.Second
+	s.Regions = []scenario.Region{{Name: "north", Devices: 120, MW: 0.07}, {Name: "south", Devices: 80, MW: 0.04}}
+	for _, from := range []time.Duration{time.Second, 21 * time.Second} {
+		for i, hz := range []float64{50, 49.6, 49.6, 50} {
+			s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: from + time.Duration(i)*time.Second, Hz: hz})
+		}
+	}
+	return &s
+}
+
+// demandHistory demands recovery, and a record of every device in both dips.
+func (o outcome) demandHistory(t *testing.T) {
+	t.Helper()
+	o.demandRecovery(t)
+	o.demand(t, o.Events == 2 && o.Records == 2*o.Devices && o.MissingRecords == 0 && o.Promises.Saved.Checked >= o.Records,
+		"%d events have %d records, %d missing, from %d saved reports", o.Events, o.Records, o.MissingRecords, o.Promises.Saved.Checked)
+}
+
+func (o outcome) demandNoLapse(t *testing.T) {
+	t.Helper()
+	o.demandHistory(t)
+	o.demand(t, o.LapsedDevices == 0, "%d devices' leases ran out", o.LapsedDevices)
+	o.demand(t, o.Counts, "a region's deliverable power fell short")
+}
+
+// Every seat moves, so the first dip's reports reach the end only by being copied.
+func TestAClusterMovesToNewMachinesUnnoticed(t *testing.T) {
+	t.Parallel()
+	play(t, upkeep("move"), crash,
+		at(6*time.Second), add(5, ""), add(6, ""), add(7, ""), add(8, ""), add(9, ""),
+		spread(12*time.Second, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9),
+		at(22*time.Second), drain(0), drain(1), drain(2), drain(3), drain(4),
+		spread(12*time.Second, 5, 6, 7, 8, 9),
+		remove(0), stopsItself(0, "removed"),
+		at(40*time.Second),
+	).demandNoLapse(t)
+}
+
+func TestTwoDeadMachinesAreReplacedInAStorm(t *testing.T) {
+	t.Parallel()
+	play(t, upkeep("replace"), powerLoss,
+		at(15*time.Second), on(destroy, 1, 3),
+		at(22*time.Second), add(5, site(1).Name), add(6, site(3).Name),
+		spread(8*time.Second, 0, 2, 4, 5, 6),
+		on(destroy, 0, 2), at(34*time.Second), add(7, site(0).Name), add(8, site(2).Name),
+		spread(8*time.Second, 4, 5, 6, 7, 8),
+	).demandNoLapse(t)
+}
+
+func TestANodeThatWasOnlyPausedIsShutOutOnceReplaced(t *testing.T) {
+	t.Parallel()
+	pause := func(m *machine) error { m.removed.Store(true); m.Pause(); return nil }
+	resume := func(m *machine) error { m.Resume(); return nil }
+	play(t, upkeep("zombie"), crash,
+		at(10*time.Second), on(pause, 2), add(5, site(2).Name), spread(8*time.Second, 0, 1, 3, 4, 5),
+		at(24*time.Second), on(resume, 2), stopsItself(2, "removed"),
+	).demandNoLapse(t)
+}
+
+// waitsFor demands that the cluster has stopped, and says for which machine.
+func waitsFor(i int) chore {
+	return func(o *operator) error {
+		cluster, err := o.client.Cluster(o.ctx)
+		for _, g := range cluster.Groups {
+			for _, seat := range g.Seats {
+				if seat.Node != i+1 && (seat.State != api.SeatInCensus || !slices.Equal(seat.WaitingFor, []int{i + 1}) || seat.Waiting == "") {
+					return fmt.Errorf("group %d has the seat %+v", g.ID, seat)
+				}
+			}
+		}
+		return err
+	}
+}
+
+func TestAfterABlackoutTheOperatorGivesUpADeadMachine(t *testing.T) {
+	t.Parallel()
+	decide := func(o *operator) error {
+		if _, err := o.client.Decide(o.ctx, api.Decision{Stopped: []string{site(1).Name}}); err == nil {
+			return errors.New("a running node was declared stopped")
+		}
+		_, err := o.client.Decide(o.ctx, api.Decision{Stopped: []string{site(4).Name}})
+		return err
+	}
+	play(t, upkeep("decide"), powerLoss,
+		at(8*time.Second), on(kill, 0, 1, 2, 3), on(destroy, 4), on(start, 0, 1, 2, 3),
+		at(14*time.Second), waitsFor(4), decide, add(5, site(4).Name), spread(8*time.Second, 0, 1, 2, 3, 5),
+	).demandHistory(t)
+}
+
+func backUp(o *operator) error { return o.client.Backup(o.ctx, &o.backup) }
+
+func rotateKeys(o *operator) error {
+	_, err := o.client.RotateKeys(o.ctx)
+	return err
+}
+
+// restore puts the backup on the disks of every machine.
+func restore(o *operator) error {
+	backup, err := node.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()))
+	if err != nil {
+		return err
+	}
+	disk := vfs.NewCrashableMem()
+	if err := backup.Restore(disk, o.authority, nil, folder); err != nil {
+		return err
+	}
+	for _, m := range o.machines {
+		m.disk = m.image(disk, 0)
+		if m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Between the backup and the disaster, every device gets newer plans and newer keys.
+func TestARestoreTakesNoDeviceBackAndLocksNoneOut(t *testing.T) {
+	t.Parallel()
+	s := upkeep("restore")
+	s.Duration = time.Minute
+	play(t, s, powerLoss,
+		at(8*time.Second), backUp, rotateKeys,
+		at(17*time.Second), on(destroy, 0, 1, 2, 3, 4), restore, on(start, 0, 1, 2, 3, 4),
+	).demandHistory(t)
+}
+
+// A seat on the move counts as one damaged disk, so these faults damage none.
+func TestSeatsMoveThroughFaults(t *testing.T) {
+	last := uint64(1)
+	if os.Getenv("PREARM_LONG") != "" {
+		last = 100
+	}
+	for seed := uint64(1); seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := chaos.Draw(upkeep("moves"), seed)
+			first := s.Duration
+			for i, f := range s.Faults {
+				if f.Do == scenario.Wipe || f.Do == scenario.Rollback {
+					s.Faults[i].Do, s.Faults[i].Age = scenario.Kill, 0
+				}
+				first = min(first, f.At)
+			}
+			play(t, s, []death{crash, powerLoss, tornWrite}[seed%3],
+				at(max(first-time.Duration(seed%4)*time.Second, 0)), add(5, ""), add(6, ""), drain(0), drain(1),
+				spread(outlast, 2, 3, 4, 5, 6),
+			).demandRecovery(t)
+		})
+	}
+}
