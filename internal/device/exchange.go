@@ -92,7 +92,7 @@ func (d *Device) newsAt(now unit.Instant) unit.Instant {
 	x := &d.exchange
 	held, offer := d.held(now), d.Offer(now)
 	switch {
-	case short(offer, held.Watts) && !short(x.offer, held.Watts):
+	case short(offer, min(held.Watts, x.offer)):
 		return now // the floor counts watts that are not there
 	case d.holding().Watts == 0 && !covers(held, x.holding):
 		return now // the ceiling keeps room that is no longer needed
