@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"regexp"
 
@@ -10,6 +11,9 @@ import (
 )
 
 var validTokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}$`)
+
+// NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
+func NewSecret() string { return "prearm_" + rand.Text() }
 
 func (s *Server) accessRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/whoami", id: "get-whoami", summary: "See the caller's own token"},
@@ -44,7 +48,7 @@ func (s *Server) createToken(ctx context.Context, in *body[Token]) (*body[Token]
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-	secret := fleet.NewSecret()
+	secret := NewSecret()
 	token := fleet.NewToken(name, role, secret, s.now())
 	made := tokenOf(token)
 	made.Secret = secret

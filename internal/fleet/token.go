@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -48,9 +47,6 @@ type Token struct {
 	Hash    []byte
 	Created unit.UTC
 }
-
-// NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
-func NewSecret() string { return "prearm_" + rand.Text() }
 
 // NewToken returns the token that the given secret presents.
 func NewToken(name string, role Role, secret string, now unit.UTC) Token {

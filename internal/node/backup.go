@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/api"
 	"prearm/internal/archive"
 	"prearm/internal/fleet"
 	"prearm/internal/topology"
@@ -143,7 +144,7 @@ func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site
 		return err
 	}
 	authority.Cluster = newClusterID()
-	token, charter := fleet.NewSecret(), b.Charter.Restored(t)
+	token, charter := api.NewSecret(), b.Charter.Restored(t)
 	// The operator's own token may be newer than the backup.
 	name := fmt.Sprint("restore-", charter.Epoch)
 	charter.Tokens = append(slices.Clip(charter.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))

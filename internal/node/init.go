@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/api"
 	"prearm/internal/client"
 	"prearm/internal/fleet"
 	"prearm/internal/topology"
@@ -23,7 +24,7 @@ func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
 
 // InitOn is Init on the given file system.
 func InitOn(disk vfs.FS, spec Spec, dir string) error {
-	token := fleet.NewSecret()
+	token := api.NewSecret()
 	charter, err := spec.charter(token, time.Now())
 	if err != nil {
 		return err
