@@ -157,7 +157,8 @@ function receive(reply) {
   clearTimeout(timer);
   open.answered = true;
   resend = reply.resend || resend;
-  if (reply.time) clusterOffset = reply.time - Math.round((open.sent + now()) / 2);
+  const prompt = now() - open.sent < 1000;
+  if (reply.time && (prompt || clusterOffset === undefined)) clusterOffset = reply.time - Math.round((open.sent + now()) / 2);
   if (reply.keys?.generation > disk.keys.generation) disk.keys = reply.keys; // (9)
   const before = disk.reports.length;
   disk.reports = disk.reports.filter((report) => report.number > reply.saved || undated.has(report));
