@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -60,6 +59,7 @@ type setup struct {
 	limits     Limits
 	state      device.State
 	optedOut   bool
+	seed       uint64
 	// actuation is the probe's time from a decision to full power.
 	actuation time.Duration
 }
@@ -115,7 +115,7 @@ func newAgent(w world, s setup) *agent {
 	}
 	a.device = device.Boot(device.Config{
 		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(), Keys: s.credential.Keys(),
-		Doors: len(s.credential.Doors), Seed: rand.Uint64(),
+		Doors: len(s.credential.Doors), Seed: s.seed,
 	}, s.state, w.clock.Now())
 	return a
 }

@@ -63,22 +63,24 @@ func TestADip(t *testing.T) {
 		h.grid(calm, 2*time.Second)
 		h.wantReport(1000, 11*time.Second, time.Second)
 	})
-	inBubble(t, "with no network since boot gets the fallback, and a date later", func(t *testing.T) {
-		h := newHome(t)
-		h.noUDP, h.noHTTPS = true, true
-		h.start()
-		h.pass(time.Second)
-		crossed := time.Now()
-		h.grid(dip, 10*time.Second)
-		h.wantDelivering(fallback, "with no plan")
-		h.grid(calm, time.Hour)
-		h.set(func(f *facts) { f.noUDP = false })
-		h.pass(15 * time.Second)
-		h.wantReport(fallback, 10*time.Second, time.Second)
-		if r := h.now().reports[0]; !r.OnFallback() || r.Crossing.Time().Sub(crossed).Abs() > 200*ms {
-			t.Errorf("crossed at %v, reported %+v", crossed, r)
-		}
-	})
+	for seconds := range 20 { // so that the network returns at every stage of a request's life
+		inBubble(t, "with no network since boot gets the fallback, and a date later", func(t *testing.T) {
+			h := newHome(t)
+			h.noUDP, h.noHTTPS = true, true
+			h.start()
+			h.pass(time.Second)
+			crossed := time.Now()
+			h.grid(dip, 10*time.Second)
+			h.wantDelivering(fallback, "with no plan")
+			h.grid(calm, time.Minute+time.Duration(seconds)*time.Second)
+			h.set(func(f *facts) { f.noUDP = false })
+			h.pass(15 * time.Second)
+			h.wantReport(fallback, 10*time.Second, time.Second)
+			if r := h.now().reports[0]; !r.OnFallback() || r.Crossing.Time().Sub(crossed).Abs() > 200*ms {
+				t.Errorf("crossed at %v, reported %+v", crossed, r)
+			}
+		})
+	}
 }
 
 func TestAnAgentThatEnds(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -48,7 +49,10 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if w.sensor, w.equipment, err = c.open(credential.Kind); err != nil {
 		return err
 	}
-	a := newAgent(w, setup{credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(), actuation: probed.actuation()})
+	a := newAgent(w, setup{
+		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
+		seed: rand.Uint64(), actuation: probed.actuation(),
+	})
 	server := &http.Server{Handler: newPage(a, c.Page.Password), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	go server.Serve(listener) //nolint:errcheck // it returns only on Close
 	log.Info("started", "device", credential.Name, "page", "http://"+listener.Addr().String())
