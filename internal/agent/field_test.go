@@ -92,17 +92,17 @@ func TestFieldOneDipInTwelveHomes(t *testing.T) {
 
 	records := f.settle(len(homes))
 	for _, h := range homes {
-		outcome, held := "delivered", dipLasts
+		outcome, column, held := "delivered", "energy_j", dipLasts
 		switch h.fate {
 		case isolated:
-			outcome, held = "fallback", dipLasts-2*time.Second
+			outcome, column = "fallback", "fallback_energy_j"
 		case killed:
 			held = killAfter - 2*time.Second // as of its last checkpoint
 		default:
 		}
 		record := records[h.name()]
-		joules, _ := strconv.ParseFloat(record["energy_j"], 64)
-		if seconds := joules / float64(h.owed); record["outcome"] != outcome || seconds < held.Seconds()-0.5 || seconds > dipLasts.Seconds()+1.5 {
+		joules, _ := strconv.ParseFloat(record[column], 64)
+		if seconds := joules / float64(h.owed); record["status"] != outcome || seconds < held.Seconds()-0.5 || seconds > dipLasts.Seconds()+1.5 {
 			t.Errorf("%s: want %s, with %d W for %v; settled as %v", h.name(), outcome, h.owed, held, record)
 		}
 	}

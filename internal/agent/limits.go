@@ -87,7 +87,7 @@ func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string)
 	if lasting {
 		e.Lasting, why = 0, ""
 	}
-	if o.baseline <= 0 {
+	if max(o.baseline, s.Draw) <= 0 {
 		why = "the load is not drawing power"
 	}
 	return e, why

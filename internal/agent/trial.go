@@ -32,7 +32,7 @@ type trial struct {
 }
 
 func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) (err error) {
-	state, err := t.firstState(ctx)
+	state, err := t.firstState(ctx, enrolled)
 	if err != nil {
 		return err
 	}
@@ -57,10 +57,13 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	return t.abandon(ctx)
 }
 
-func (t *trial) firstState(ctx context.Context) (driver.State, error) {
+// firstState waits for the equipment to answer, and for a load to draw power:
+// a charger may not start a session before it has dialled in.
+func (t *trial) firstState(ctx context.Context, enrolled api.Applicant) (driver.State, error) {
 	for start := time.Now(); ; {
 		state, err := t.read(ctx)
-		if err == nil || ctx.Err() != nil || time.Since(start) > dialWait {
+		idle := enrolled.Kind.Switched() && state.Draw < enrolled.Rating/4
+		if err == nil && !idle || ctx.Err() != nil || time.Since(start) > dialWait {
 			t.SlowestRead = 0 // that one had to connect
 			return state, err
 		}

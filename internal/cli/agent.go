@@ -79,7 +79,7 @@ func probeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintln(cmd.ErrOrStderr(), "probing: about 5 s, or up to a minute if the equipment is away or the sensor hardly moves")
+			fmt.Fprintln(cmd.ErrOrStderr(), "probing: about 5 s, or up to a minute if the equipment is away or idle, or the sensor hardly moves")
 			found, err := agent.Probe(cmd.Context(), config)
 			if err != nil {
 				return err

@@ -5,6 +5,7 @@ is the frequency as a float. Lines on stdin, "name value", change the world.
 Lines on stdout give the port, then every change of the power drawn.
 """
 import asyncio
+import logging
 import random
 import struct
 import sys
@@ -12,6 +13,8 @@ import time
 
 from pymodbus.datastore import ModbusSequentialDataBlock, ModbusServerContext, ModbusSlaveContext
 from pymodbus.server.async_io import ModbusTcpServer
+
+logging.getLogger("pymodbus.server").setLevel(logging.CRITICAL)  # it calls every hang-up an error
 
 world = {"hz": 50.0, "hz_step": 0.001, "refresh": 0.02, "lag": 0.05, "charge": 0.8, "own_export": 0, "timer": 1}
 CAPACITY_WH, MOST_W = 13500, 5000
