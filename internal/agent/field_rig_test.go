@@ -10,9 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -74,7 +73,7 @@ func newField(t *testing.T, homes []*home) *field {
 	f := &field{t: t, dir: t.TempDir()}
 	f.hz.Store(50_000)
 	s := &scenario.Scenario{}
-	s.Cluster.Nodes = 5
+	s.Cluster.Nodes, s.Contract.Lease = 5, time.Minute
 	var applicants []api.Applicant
 	for i, h := range homes {
 		h.field = f
@@ -278,26 +277,25 @@ func (h *home) awaitArmed() {
 	h.eventually(h.name()+" to be armed", func() (any, bool) {
 		if h.is(isolated) {
 			s := h.status()
-			return s, s.Mode == agent.Fallback && s.Offer > 0 && s.Share > 0
+			h.owed = h.credential.Fallback.Watts
+			return s, s.Mode == agent.Fallback && s.Offer > 0 && h.owed > 0
 		}
-		d, err := h.client.Device(h.t.Context(), h.credential.ID)
-		return []any{d, err}, d.Armed >= shares[h.kind]
+		page, err := h.client.Devices(h.t.Context(), client.DeviceFilter{Name: h.name(), Region: h.credential.Region})
+		if len(page.Devices) == 1 {
+			h.owed = page.Devices[0].Armed
+		}
+		return []any{page, err}, h.owed >= shares[h.kind]
 	})
 }
 
 // awaitResponse returns when the equipment came to deliver all that the cluster counts on.
 func (h *home) awaitResponse() time.Time {
-	d, err := h.client.Device(h.t.Context(), h.credential.ID)
-	h.must(err)
-	if h.owed = d.Armed; h.is(isolated) {
-		h.owed = h.credential.Fallback.Watts
-	}
 	if !h.is(javaScript) {
 		return h.load.Await(h.baseline-h.owed-slack, h.baseline-h.owed+slack, 5*time.Second)
 	}
 	h.eventually("the example's setpoint", func() (any, bool) {
 		text, _ := os.ReadFile(h.path(h.name() + ".out"))
-		return string(text), regexp.MustCompile(`setpoint ` + strconv.Itoa(int(h.owed)) + `\n`).Match(text)
+		return string(text), strings.Contains(string(text), fmt.Sprintln("setpoint", h.owed))
 	})
 	return time.Now()
 }
