@@ -102,7 +102,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err = d.run(ctx, dir); ctx.Err() != nil {
 		err = nil
 	}
-	return errors.Join(err, d.cluster.Close(), d.cluster.Crashes())
+	return errors.Join(err, d.cluster.Close())
 }
 
 func (d *demo) run(ctx context.Context, dir string) (err error) {
@@ -112,10 +112,7 @@ func (d *demo) run(ctx context.Context, dir string) (err error) {
 	defer d.client.Close()
 	observer := observe.New(d.scenario, d.client, io.Discard)
 	d.say("Starting %d nodes.", len(d.cluster.Nodes))
-	if err := d.cluster.Start(); err != nil {
-		return err
-	}
-	if err := observer.AwaitCluster(ctx, time.Minute); err != nil {
+	if err := d.cluster.Start(ctx, observer.AwaitCluster); err != nil {
 		return err
 	}
 

@@ -17,7 +17,7 @@ const (
 	// contract is not filled, when some hold none, and when some are not enrolled.
 	shortPatience      = 8 * time.Second
 	unleasedPatience   = 30 * time.Second
-	unenrolledPatience = 2 * time.Minute
+	unenrolledPatience = 5 * time.Minute
 
 	tellEvery = 5 * time.Second
 )

@@ -123,6 +123,9 @@ func (p *Process) Stop(grace time.Duration) error {
 	p.Resume()
 	select {
 	case <-p.done:
+		if status, ok := p.cmd.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signal() == syscall.SIGTERM {
+			return nil // it was too young to have a handler
+		}
 		return p.err
 	case <-time.After(grace):
 		p.Kill()

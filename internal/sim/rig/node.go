@@ -22,7 +22,7 @@ type Node struct {
 
 	mu sync.Mutex
 	// lives has every process that the node has been. The last is current,
-	// unless it was ended on purpose.
+	// until it is known to have ended.
 	lives   []*proc.Process
 	current *proc.Process
 	crashed error
@@ -66,13 +66,6 @@ func (n *Node) process(last bool) *proc.Process {
 // Up reports whether the node's process exists.
 func (n *Node) Up() bool { return n.process(false) != nil }
 
-func (n *Node) crashes() error {
-	n.process(false)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.crashed
-}
-
 // Kill sends SIGKILL.
 func (n *Node) Kill() {
 	if p := n.process(true); p != nil {
@@ -84,7 +77,9 @@ func (n *Node) stop() error {
 	if p := n.process(true); p != nil && p.Stop(stopGrace) != nil {
 		return fmt.Errorf("%s did not stop cleanly: %s", n.name, p.Epitaph())
 	}
-	return nil
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.crashed
 }
 
 // Pause sends SIGSTOP.

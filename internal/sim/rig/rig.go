@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"prearm/internal/client"
 	"prearm/internal/node"
@@ -138,26 +139,27 @@ func (c *Cluster) interpose(ctx context.Context, sites []topology.Site) error {
 // have an isolate fault.
 func (c *Cluster) Sever(from, to int, lost bool) { c.gates[from][to].Shut(lost) }
 
-// Start starts every node.
-func (c *Cluster) Start() error {
+// Start starts every node and waits for formed, but not if a node ends first.
+func (c *Cluster) Start(ctx context.Context, formed func(ctx context.Context, patience time.Duration) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	for _, n := range c.Nodes {
 		if err := n.Start(); err != nil {
 			return err
 		}
+		go func(first *proc.Process) {
+			select {
+			case <-first.Done():
+				cancel(errors.New("a node would not start"))
+			case <-ctx.Done():
+			}
+		}(n.lives[0])
 	}
-	return nil
+	return formed(ctx, 2*time.Minute)
 }
 
-// Crashes returns an error for each time that a node has ended by itself.
-func (c *Cluster) Crashes() error {
-	var errs []error
-	for _, n := range c.Nodes {
-		errs = append(errs, n.crashes())
-	}
-	return errors.Join(errs...)
-}
-
-// Close stops whatever still runs, and says if a node did not stop cleanly.
+// Close stops whatever still runs. It says if any node ever ended by itself,
+// or did not stop cleanly now.
 func (c *Cluster) Close() error {
 	errs := make([]error, len(c.Nodes))
 	var all sync.WaitGroup

@@ -19,7 +19,7 @@ import (
 
 // gatherPatience is how long other machines may take to come up, and to send
 // their histories.
-const gatherPatience = 10 * time.Minute
+const gatherPatience = 20 * time.Minute
 
 // Remote says how to conduct a run whose nodes and hosts others start.
 type Remote struct {
@@ -101,7 +101,7 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 }
 
 func (r Remote) collect(ctx context.Context, observer *observe.Observer, collector *gather.Collector, chatter *log.Logger) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*gatherPatience)
+	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
 	chatter.Print("the run is over; waiting for the hosts' histories")
 	if err := errors.Join(observer.Write(r.Out.History(), nil), collector.AwaitHosts(ctx)); err != nil {

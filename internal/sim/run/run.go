@@ -23,7 +23,6 @@ const (
 	// notice is how long the hosts are given to learn of time zero.
 	notice = time.Second
 
-	formPatience   = 2 * time.Minute
 	settlePatience = 2 * time.Minute
 	// standingPatience is how long settlement may take before the faults that
 	// the scenario never undid are blamed.
@@ -72,7 +71,7 @@ func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, erro
 	}
 	err := c.conduct(ctx)
 	c.hosts.kill()
-	mishap := errors.Join(c.cluster.Close(), c.cluster.Crashes())
+	mishap := c.cluster.Close()
 	if err != nil {
 		return Result{}, errors.Join(err, mishap)
 	}
@@ -151,19 +150,7 @@ func (c *conductor) play(ctx context.Context) error {
 
 // arm starts everything, and returns when the fleet is armed and steady.
 func (c *conductor) arm(ctx context.Context, background *sync.WaitGroup, fail context.CancelCauseFunc) error {
-	if err := c.cluster.Start(); err != nil {
-		return err
-	}
-	arming, armed := context.WithCancel(ctx)
-	defer armed()
-	background.Go(func() {
-		for sleepUntil(arming, time.Now().Add(sampleEvery)) {
-			if c.cluster.Crashes() != nil {
-				fail(errors.New("the cluster did not stay up"))
-			}
-		}
-	})
-	if err := c.observer.AwaitCluster(ctx, formPatience); err != nil {
+	if err := c.cluster.Start(ctx, c.observer.AwaitCluster); err != nil {
 		return err
 	}
 	background.Go(func() { c.observer.Watch(ctx) })
