@@ -51,7 +51,7 @@ type courier struct {
 // open seals a request in place of the one before.
 func (c *courier) open(ctx context.Context, id checkin.DeviceID, keys *checkin.Keys, q *checkin.Request) {
 	c.drop()
-	c.sealed, c.iv = seal.AppendRequest(nil, seal.Sender{Device: id, Generation: keys.Generation}, &keys.Up, q.Append(nil))
+	c.sealed, c.iv = seal.AppendRequest(nil, seal.Sender{Device: id, Generation: keys.Generation}, seal.Expand(keys.Up), q.Append(nil))
 	c.down = keys.Down
 	c.ctx, c.cancel = context.WithTimeout(ctx, 2*plan.RequestLife)
 }
@@ -70,7 +70,7 @@ func (c *courier) carry(by carrier, d delivery) {
 	ctx, sealed, iv, down := c.ctx, c.sealed, c.iv, c.down
 	c.running.Go(func() {
 		by(ctx, d.door, sealed, func(reply []byte) bool {
-			body, err := seal.OpenReply(nil, &down, iv, reply)
+			body, err := seal.OpenReply(nil, seal.Expand(down), iv, reply)
 			if err != nil || d.Decode(body) != nil {
 				return false
 			}

@@ -245,7 +245,7 @@ func (h *home) carrier(https bool) carrier {
 	return func(_ context.Context, _ int, sealed []byte, accept func([]byte) bool) {
 		keys := enrolled.Keys()
 		envelope, _ := seal.ParseRequest(sealed)
-		body, _ := envelope.Open(nil, &keys.Up)
+		body, _ := envelope.Open(nil, seal.Expand(keys.Up))
 		var q checkin.Request
 		if err := q.Decode(body); err != nil {
 			h.t.Error(err)
@@ -266,7 +266,7 @@ func (h *home) carrier(https bool) carrier {
 			if accept([]byte("noise")) {
 				h.t.Error("noise was taken for a reply")
 			}
-			accept(seal.AppendReply(nil, &keys.Down, envelope.IV, reply.Append(nil)))
+			accept(seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, reply.Append(nil)))
 		}
 	}
 }

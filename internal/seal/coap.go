@@ -2,6 +2,7 @@ package seal
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/plgd-dev/go-coap/v3/message"
 	"github.com/plgd-dev/go-coap/v3/message/codes"
@@ -14,6 +15,8 @@ const MaxDatagram = 1232
 const path = "c"
 
 var postOptions = message.Options{{ID: message.URIPath, Value: []byte(path)}}
+
+var scratch = sync.Pool{New: func() any { return new([8]message.Option) }}
 
 // An Exchange is what CoAP matches a response to its request by. It is not
 // authenticated: it only says which device should try to open the reply.
@@ -51,7 +54,9 @@ func appendCoAP(b []byte, x Exchange, m message.Message) []byte {
 }
 
 func parseCoAP(packet []byte, kind message.Type, code codes.Code, wantPath string) (Exchange, []byte, error) {
-	m := message.Message{Options: make(message.Options, 0, 8)}
+	options := scratch.Get().(*[8]message.Option)
+	defer scratch.Put(options)
+	m := message.Message{Options: options[:0]}
 	if _, err := coder.DefaultCoder.Decode(packet, &m); err != nil || m.Type != kind || m.Code != code {
 		return Exchange{}, nil, ErrMalformed
 	}

@@ -19,6 +19,12 @@ var (
 	ErrForged    = errors.New("the seal does not match the device's key")
 )
 
+// A Key is ready for use. Making one costs as much as sealing a message does.
+type Key struct{ gcm cipher.AEAD }
+
+// Expand makes a key ready.
+func Expand(key [32]byte) Key { return Key{must(cipher.NewGCM(must(aes.NewCipher(key[:]))))} }
+
 // An IV is a message's random nonce. A request's also binds the reply to it.
 type IV [12]byte
 
@@ -53,12 +59,12 @@ type Envelope struct {
 
 // AppendRequest seals body as a request, appends it to b, and returns the IV
 // that will open the reply.
-func AppendRequest(b []byte, from Sender, up *[32]byte, body []byte) ([]byte, IV) {
+func AppendRequest(b []byte, from Sender, up Key, body []byte) ([]byte, IV) {
 	return appendSealed(from.appendKID(append(b, requestHead...)), up, body, nil)
 }
 
 // AppendReply seals body as the reply to the request with the given IV.
-func AppendReply(b []byte, down *[32]byte, request IV, body []byte) []byte {
+func AppendReply(b []byte, down Key, request IV, body []byte) []byte {
 	b, _ = appendSealed(append(b, replyHead...), down, body, request[:])
 	return b
 }
@@ -67,10 +73,10 @@ func AppendReply(b []byte, down *[32]byte, request IV, body []byte) []byte {
 func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, requestHead, kidSize) }
 
 // Open appends the body of a request to b.
-func (e *Envelope) Open(b []byte, up *[32]byte) ([]byte, error) { return e.open(b, up, nil) }
+func (e *Envelope) Open(b []byte, up Key) ([]byte, error) { return e.open(b, up, nil) }
 
 // OpenReply appends to b the body of the reply to the request with the given IV.
-func OpenReply(b []byte, down *[32]byte, request IV, sealed []byte) ([]byte, error) {
+func OpenReply(b []byte, down Key, request IV, sealed []byte) ([]byte, error) {
 	e, err := parse(sealed, replyHead, 0)
 	if err != nil {
 		return nil, err
@@ -78,18 +84,18 @@ func OpenReply(b []byte, down *[32]byte, request IV, sealed []byte) ([]byte, err
 	return e.open(b, down, request[:])
 }
 
-func appendSealed(b []byte, key *[32]byte, body, external []byte) ([]byte, IV) {
+func appendSealed(b []byte, key Key, body, external []byte) ([]byte, IV) {
 	b = append(append(b, ivHead...), make([]byte, len(IV{}))...)
 	iv := b[len(b)-len(IV{}):]
 	rand.Read(iv)
 	b = appendLength(b, len(body)+tagSize)
 	b, aad := lend(b, len(body)+tagSize, external)
-	return newGCM(key).Seal(b, iv, body, aad), IV(iv)
+	return key.gcm.Seal(b, iv, body, aad), IV(iv)
 }
 
-func (e *Envelope) open(b []byte, key *[32]byte, external []byte) ([]byte, error) {
+func (e *Envelope) open(b []byte, key Key, external []byte) ([]byte, error) {
 	b, aad := lend(b, len(e.ciphertext), external)
-	b, err := newGCM(key).Open(b, append(aad[len(aad):], e.IV[:]...), e.ciphertext, aad)
+	b, err := key.gcm.Open(b, append(aad[len(aad):], e.IV[:]...), e.ciphertext, aad)
 	if err != nil {
 		return nil, ErrForged
 	}
@@ -152,8 +158,6 @@ func decode(sealed []byte) (m encrypt0, ok bool) {
 	err := cbor.Unmarshal(bytes.TrimPrefix(sealed, []byte(tagEncrypt0)), &m)
 	return m, err == nil && string(m.Protected) == algA256GCM && len(m.Header.IV) == len(IV{})
 }
-
-func newGCM(key *[32]byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key[:])))) }
 
 // must is for calls that fail only on arguments which our types rule out.
 func must[T any](v T, err error) T {

@@ -36,16 +36,16 @@ func serve(ring *seal.Keyring, packet []byte, memory *[3][]byte) (reply []byte, 
 		return nil, err
 	}
 	up, down := ring.Up(e.Sender), ring.Down(e.Sender)
-	if memory[0], err = e.Open(memory[0][:0], &up); err != nil {
+	if memory[0], err = e.Open(memory[0][:0], seal.Expand(up)); err != nil {
 		return nil, err
 	}
-	memory[1] = seal.AppendReply(memory[1][:0], &down, e.IV, memory[0])
+	memory[1] = seal.AppendReply(memory[1][:0], seal.Expand(down), e.IV, memory[0])
 	memory[2] = seal.AppendAck(memory[2][:0], x, memory[1])
 	return memory[2], nil
 }
 
 func TestAReplyOpensOnlyForItsRequest(t *testing.T) {
-	sealed, iv := seal.AppendRequest(nil, sender, &keys.Up, body)
+	sealed, iv := seal.AppendRequest(nil, sender, seal.Expand(keys.Up), body)
 	packet, err := serve(seal.NewKeyring(secret), seal.AppendPost(nil, exchange, sealed), new([3][]byte))
 	if err != nil {
 		t.Fatal(err)
@@ -54,33 +54,33 @@ func TestAReplyOpensOnlyForItsRequest(t *testing.T) {
 	if err != nil || x != exchange {
 		t.Fatalf("exchange %+v, %v", x, err)
 	}
-	if got, err := seal.OpenReply(nil, &keys.Down, iv, reply); err != nil || !bytes.Equal(got, body) {
+	if got, err := seal.OpenReply(nil, seal.Expand(keys.Down), iv, reply); err != nil || !bytes.Equal(got, body) {
 		t.Errorf("got %q, %v", got, err)
 	}
-	_, later := seal.AppendRequest(nil, sender, &keys.Up, body)
-	if _, err := seal.OpenReply(nil, &keys.Down, later, reply); !errors.Is(err, seal.ErrForged) {
+	_, later := seal.AppendRequest(nil, sender, seal.Expand(keys.Up), body)
+	if _, err := seal.OpenReply(nil, seal.Expand(keys.Down), later, reply); !errors.Is(err, seal.ErrForged) {
 		t.Errorf("opening it for a later request: %v", err)
 	}
 }
 
 func TestADeviceCannotSpeakForAnother(t *testing.T) {
-	sealed, _ := seal.AppendRequest(nil, seal.Sender{Device: sender.Device + 1, Generation: sender.Generation}, &keys.Up, body)
+	sealed, _ := seal.AppendRequest(nil, seal.Sender{Device: sender.Device + 1, Generation: sender.Generation}, seal.Expand(keys.Up), body)
 	if _, err := serve(seal.NewKeyring(secret), seal.AppendPost(nil, exchange, sealed), new([3][]byte)); !errors.Is(err, seal.ErrForged) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func FuzzPacket(f *testing.F) {
-	sealed, iv := seal.AppendRequest(nil, sender, &keys.Up, body)
+	sealed, iv := seal.AppendRequest(nil, sender, seal.Expand(keys.Up), body)
 	f.Add(seal.AppendPost(nil, exchange, sealed))
-	f.Add(seal.AppendAck(nil, exchange, seal.AppendReply(nil, &keys.Down, iv, body)))
+	f.Add(seal.AppendAck(nil, exchange, seal.AppendReply(nil, seal.Expand(keys.Down), iv, body)))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var memory [3][]byte
 		if _, err := serve(seal.NewKeyring(secret), packet, &memory); err == nil && !bytes.Equal(memory[0], body) {
 			t.Errorf("a door believed %q", memory[0])
 		}
 		if _, reply, err := seal.ParseAck(packet); err == nil {
-			if got, err := seal.OpenReply(nil, &keys.Down, iv, reply); err == nil && !bytes.Equal(got, body) {
+			if got, err := seal.OpenReply(nil, seal.Expand(keys.Down), iv, reply); err == nil && !bytes.Equal(got, body) {
 				t.Errorf("a device believed %q", got)
 			}
 		}
@@ -89,7 +89,7 @@ func FuzzPacket(f *testing.F) {
 
 // BenchmarkDoor is a door's work on the bytes of one exchange.
 func BenchmarkDoor(b *testing.B) {
-	sealed, _ := seal.AppendRequest(nil, sender, &keys.Up, body)
+	sealed, _ := seal.AppendRequest(nil, sender, seal.Expand(keys.Up), body)
 	ring, packet, memory := seal.NewKeyring(secret), seal.AppendPost(nil, exchange, sealed), new([3][]byte)
 	b.ReportAllocs()
 	for b.Loop() {

@@ -68,13 +68,13 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 
 	envelope, err := seal.ParseRequest(v["sealed_request"])
 	same("sender", envelope.Sender, sender, err)
-	body, err := envelope.Open(nil, &keys.Up)
+	body, err := envelope.Open(nil, seal.Expand(keys.Up))
 	same("opened request", body, v["request"], err)
-	body, err = seal.OpenReply(nil, &keys.Down, envelope.IV, v["sealed_reply"])
+	body, err = seal.OpenReply(nil, seal.Expand(keys.Down), envelope.IV, v["sealed_reply"])
 	same("opened reply", body, v["reply"], err)
 
 	// Our IVs are random, so only what comes before one can be compared.
-	if ours := seal.AppendReply(nil, &keys.Down, envelope.IV, v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
+	if ours := seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
 		t.Errorf("a sealed reply begins %.9x", ours)
 	}
 

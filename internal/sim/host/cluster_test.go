@@ -84,7 +84,7 @@ func (c *cluster) answer(p udp.Packet) []byte {
 	envelope, err := seal.ParseRequest(sealed)
 	must(err)
 	keys := c.keyring.Keys(envelope.Sender)
-	body, err := envelope.Open(nil, &keys.Up)
+	body, err := envelope.Open(nil, seal.Expand(keys.Up))
 	must(err)
 	must(new(checkin.Request).Decode(body))
 
@@ -96,7 +96,7 @@ func (c *cluster) answer(p udp.Packet) []byte {
 	if verdict == shard.Stale {
 		return nil
 	}
-	return seal.AppendAck(nil, x, seal.AppendReply(nil, &keys.Down, envelope.IV, reply))
+	return seal.AppendAck(nil, x, seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, reply))
 }
 
 func (c *cluster) summary() shard.Summary {

@@ -15,8 +15,11 @@ const tokenSize = 4
 func (l *lane) seal(s *site) {
 	l.record.Sent(l.now, s.index, &l.request)
 	keys := s.device.Keys()
+	if s.up == (seal.Key{}) || s.generation != keys.Generation {
+		s.up, s.down, s.generation = seal.Expand(keys.Up), seal.Expand(keys.Down), keys.Generation
+	}
 	l.body = l.request.Append(l.body[:0])
-	l.sealed, s.iv = seal.AppendRequest(l.sealed[:0], seal.Sender{Device: s.id, Generation: keys.Generation}, &keys.Up, l.body)
+	l.sealed, s.iv = seal.AppendRequest(l.sealed[:0], seal.Sender{Device: s.id, Generation: keys.Generation}, s.up, l.body)
 
 	s.messageID++
 	x := seal.Exchange{MessageID: s.messageID, TokenSize: tokenSize}
@@ -115,10 +118,10 @@ func (l *lane) sendQueued() {
 // deliver hands a sealed reply to its device.
 func (l *lane) deliver(f flight) {
 	s := &l.sites[f.site]
-	if s.booted == 0 || l.cut[s.region] {
+	if s.booted == 0 || l.cut[s.region] || s.down == (seal.Key{}) {
 		return
 	}
-	body, err := seal.OpenReply(l.body[:0], &s.device.Keys().Down, s.iv, f.data)
+	body, err := seal.OpenReply(l.body[:0], s.down, s.iv, f.data)
 	if err != nil || l.reply.Decode(body) != nil {
 		return
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/device"
 	"prearm/internal/plan"
 	"prearm/internal/seal"
@@ -30,11 +31,13 @@ type site struct {
 	told   told
 
 	// The open request, and the way of its latest copy.
-	packet    []byte
-	iv        seal.IV
-	messageID uint16
-	door      int
-	wayBack   time.Duration
+	packet     []byte
+	up, down   seal.Key
+	generation checkin.Generation // of those keys
+	iv         seal.IV
+	messageID  uint16
+	door       int
+	wayBack    time.Duration
 }
 
 // told is what the history and Stats were last told of a site.
