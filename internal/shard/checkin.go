@@ -9,6 +9,7 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/planner"
 	"prearm/internal/unit"
+	"prearm/internal/wire"
 )
 
 // recallAfter is when a device whose spare power is wanted comes back.
@@ -27,22 +28,69 @@ type contact struct {
 	confirm    bool
 }
 
-// checkIn serves one request, and returns the device's position.
-func (s *Shard) checkIn(id checkin.DeviceID, g checkin.Generation, body []byte, b planner.Budget, saved *Block) (int, Verdict) {
-	i, enrolled := s.roster.positions[id]
-	if !enrolled || s.contacts[i].rating == 0 {
-		return i, Stranger
+// An arrival is one request of a batch.
+type arrival struct {
+	id         checkin.DeviceID
+	generation checkin.Generation
+	body       []byte
+	position   int // in the roster, if enrolled
+	enrolled   bool
+}
+
+func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
+	if answer {
+		out.Answers = make(Answers, 0, 2*len(batch))
+	}
+	budget, r := s.budget(), wire.NewReader(batch)
+	var room [32]arrival
+	for r.More() {
+		for _, a := range s.fetch(&r, room[:0]) {
+			verdict := s.checkIn(&a, budget, &out.Saved)
+			if answer {
+				reply := s.reply(a.position, verdict)
+				out.Answers = out.Answers.Append(verdict, &reply)
+			}
+		}
+	}
+}
+
+// fetch reads the next few requests, and touches what serving them will need.
+// A device's state is never in the cache when it checks in; this way the waits
+// for memory overlap.
+func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
+	for r.More() && len(arrivals) < cap(arrivals) {
+		id, generation, body := readCheckIn(r)
+		arrivals = append(arrivals, arrival{id: id, generation: generation, body: body})
+	}
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.position, a.enrolled = s.roster.positions[a.id]
+	}
+	for i := range arrivals {
+		if a := &arrivals[i]; a.enrolled {
+			c, account := &s.contacts[a.position], s.ledger.Account(a.position)
+			s.fetched += uint64(c.number) + uint64(c.generation) + uint64(account.Fallback) + uint64(account.Sent.Version) + uint64(account.Holding.Watts)
+		}
+	}
+	return arrivals
+}
+
+// checkIn serves one request.
+func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
+	id, g, i := from.id, from.generation, from.position
+	if !from.enrolled || s.contacts[i].rating == 0 {
+		return Stranger
 	}
 	c, q := &s.contacts[i], &s.request
 	switch {
-	case q.Decode(body) != nil:
-		return i, Malformed
+	case q.Decode(from.body) != nil:
+		return Malformed
 	case g < c.generation:
-		return i, OldKeys
+		return OldKeys
 	case q.Number < c.number:
-		return i, Stale
+		return Stale
 	case q.Number == c.number && c.heard != 0:
-		return i, Repeated
+		return Repeated
 	}
 	c.number, c.generation, c.heard, c.version = q.Number, g, s.time, max(c.version, q.Version)
 
@@ -56,13 +104,13 @@ func (s *Shard) checkIn(id checkin.DeviceID, g checkin.Generation, body []byte, 
 	believe(q, c.rating)
 	if q.AckOnly {
 		s.ledger.CheckIn(i, q, nil)
-		return i, Accepted
+		return Accepted
 	}
 	s.ledger.CheckIn(i, q, func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
 		return s.grant(id, c, a, others, b)
 	})
 	s.appoint(id, c, s.ledger.Account(i), len(q.Reports) > 0)
-	return i, Accepted
+	return Accepted
 }
 
 // believe limits what a device says to what its equipment could do, which

@@ -9,7 +9,6 @@ import (
 	"prearm/internal/ledger"
 	"prearm/internal/planner"
 	"prearm/internal/unit"
-	"prearm/internal/wire"
 )
 
 // ErrDeposed is the outcome of an entry that was stamped in one term and
@@ -33,7 +32,9 @@ type Shard struct {
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
 
-	request checkin.Request // scratch
+	// Scratch.
+	request checkin.Request
+	fetched uint64
 }
 
 // New returns a shard to which nothing has been applied.
@@ -81,21 +82,6 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	}
 	s.checkIns(e.CheckIns, answer, &out)
 	return out
-}
-
-func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
-	if answer {
-		out.Answers = make(Answers, 0, len(batch))
-	}
-	budget := s.budget()
-	for r := wire.NewReader(batch); r.More(); {
-		id, generation, body := readCheckIn(&r)
-		i, verdict := s.checkIn(id, generation, body, budget, &out.Saved)
-		if answer {
-			reply := s.reply(i, verdict)
-			out.Answers = out.Answers.Append(verdict, &reply)
-		}
-	}
 }
 
 // Orders returns the orders that the shard keeps to.
