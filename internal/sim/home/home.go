@@ -36,7 +36,6 @@ const (
 	// Owners opt out for half an hour at a time, 2% of the time.
 	meanOptedOut = 30 * 60.0
 	meanOptedIn  = 49 * meanOptedOut
-
 )
 
 // A Home has one appliance. It moves only when Advance is called.

@@ -69,7 +69,8 @@ type Cost struct {
 	CalmCores     float64 `json:"calm_cores"`
 	CalmWrittenMB float64 `json:"calm_written_mb_per_s"`
 	// The storm is the five seconds after the first release. Calm work goes on
-	// in it, and is not taken off.
+	// in it: StormMicros includes that, and StormNetMicros has it taken off.
+	StormNetMicros float64 `json:"storm_net_cpu_us_per_device"`
 	StormMicros    float64 `json:"storm_cpu_us_per_device"`
 	StormWrittenMB float64 `json:"storm_written_mb"`
 	// Busiest is the most CPU that one node used in the storm, over the median.
@@ -132,6 +133,7 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 	if release, ok := firstRelease(s); ok {
 		storm := u.between(release-stormLead, release+stormWindow)
 		c.StormMicros, c.StormWrittenMB = float64(storm.cpu.Microseconds())/float64(s.Devices()), megabytes(storm.written)
+		c.StormNetMicros = c.StormMicros - c.CalmCores*float64(storm.length.Microseconds())/float64(s.Devices())
 		if median := storm.cpus[len(storm.cpus)/2]; median > 0 {
 			c.Busiest = float64(slices.Max(storm.cpus)) / float64(median)
 		}
@@ -140,6 +142,6 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 }
 
 func (c Cost) String() string {
-	return fmt.Sprintf("nodes: calm %.2f cores, %.1f MB/s written; storm %.0f µs a device, busiest %.2f× the median; peak %.0f MB",
-		c.CalmCores, c.CalmWrittenMB, c.StormMicros, c.Busiest, c.PeakRSSMB)
+	return fmt.Sprintf("nodes: calm %.2f cores, %.1f MB/s written; storm %.0f µs a device (%.0f over calm), busiest %.2f× the median; peak %.0f MB",
+		c.CalmCores, c.CalmWrittenMB, c.StormMicros, c.StormNetMicros, c.Busiest, c.PeakRSSMB)
 }
