@@ -22,7 +22,7 @@ import (
 )
 
 // hearing is how long a reading of capacity waits for a shard.
-const hearing = 400 * time.Millisecond
+const hearing = shard.Beat + 400*time.Millisecond
 
 func (s *Server) capacityRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/capacity", id: "get-capacity", summary: "Read the reserve now"},

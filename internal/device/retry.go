@@ -46,6 +46,9 @@ func (d *Device) route(routine bool) (door int, wait time.Duration) {
 			r.home = d.intn(doors)
 		}
 		r.detour = d.intn(max(doors-1, 1))
+		if routine { // nothing hangs on a renewal, and in calm a door takes its time
+			return r.home, max(r.first, firstResend)
+		}
 		return r.home, r.first
 	}
 

@@ -87,7 +87,7 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 		return Malformed
 	}
 	key := c.keyring.Up(envelope.Sender)
-	body, err := envelope.Open(c.body[:0], &key)
+	body, err := envelope.Open(c.body[:0], seal.Expand(key))
 	if err != nil {
 		return Forged
 	}
@@ -119,10 +119,10 @@ func (c *clerk) reply(to *caller, body []byte, generation checkin.Generation) {
 	key := c.keyring.Down(to.sender)
 	c.body = reply.Append(c.body[:0])
 	if to.web != nil {
-		to.web <- seal.AppendReply(nil, &key, to.iv, c.body)
+		to.web <- seal.AppendReply(nil, seal.Expand(key), to.iv, c.body)
 		return
 	}
-	c.sealed = seal.AppendReply(c.sealed[:0], &key, to.iv, c.body)
+	c.sealed = seal.AppendReply(c.sealed[:0], seal.Expand(key), to.iv, c.body)
 
 	// Growing into the old capacity reuses that packet's memory.
 	if len(c.out) == cap(c.out) {

@@ -13,6 +13,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"prearm/internal/checkin"
@@ -30,9 +31,10 @@ const (
 	// a whole storm: the kernel's buffer is far smaller, and a packet dropped
 	// there costs its device a resend.
 	inboxBatches = 4096
-	// nap is how long an emptied socket is left to fill. Waking for each packet
+	// An emptied socket is left to fill for a while. Waking for each packet
 	// would cost more than all else that is done with it.
-	nap = 5 * time.Millisecond
+	calmNap  = 25 * time.Millisecond
+	stormNap = 2 * time.Millisecond
 )
 
 // Shards is where a door sends what it has opened.
@@ -61,6 +63,8 @@ type Door struct {
 	inbox  chan []udp.Packet
 	outbox chan []answered
 	lanes  sync.Map // shard.ID to *lane
+	// stormUntil is that of the lane that saw a storm last.
+	stormUntil atomic.Int64
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -104,8 +108,12 @@ func (d *Door) read() {
 		default:
 			d.counts.add(Overflow, n)
 		}
-		if n < batchSize {
-			time.Sleep(nap)
+		switch {
+		case n == batchSize:
+		case d.cfg.Clock.Now() < unit.Instant(d.stormUntil.Load()):
+			time.Sleep(stormNap)
+		default:
+			time.Sleep(calmNap)
 		}
 	}
 }

@@ -91,17 +91,16 @@ type socket struct{ *porch }
 func (s socket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
 func (s socket) Close() error              { close(s.closed); return nil }
 
-func (s socket) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
-	if len(s.in) == 0 && wait == 0 {
-		return 0, nil
+func (s socket) Receive(batch []udp.Packet, _ time.Duration) (n int, err error) {
+	for ; n == 0 || len(s.in) > 0; n++ {
+		select {
+		case p := <-s.in:
+			batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr}
+		case <-s.closed:
+			return 0, net.ErrClosed
+		}
 	}
-	select {
-	case p := <-s.in:
-		batch[0] = udp.Packet{Data: append(batch[0].Data[:0], p.Data...), Addr: p.Addr}
-		return 1, nil
-	case <-s.closed:
-		return 0, net.ErrClosed
-	}
+	return n, nil
 }
 
 func (s socket) Send(batch []udp.Packet) {
@@ -119,7 +118,7 @@ type request struct {
 func sealed(id checkin.DeviceID, g checkin.Generation, q checkin.Request) request {
 	from := seal.Sender{Device: id, Generation: g}
 	r := request{keys: seal.NewKeyring(secret).Keys(from)}
-	r.sealed, r.iv = seal.AppendRequest(nil, from, &r.keys.Up, q.Append(nil))
+	r.sealed, r.iv = seal.AppendRequest(nil, from, seal.Expand(r.keys.Up), q.Append(nil))
 	return r
 }
 
@@ -129,7 +128,7 @@ func (p *porch) send(r request, from netip.AddrPort) {
 
 func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
 	p.t.Helper()
-	body, err := seal.OpenReply(nil, &r.keys.Down, r.iv, sealed)
+	body, err := seal.OpenReply(nil, seal.Expand(r.keys.Down), r.iv, sealed)
 	if err = errors.Join(err, a.Decode(body)); err != nil {
 		p.t.Fatal(err)
 	}
@@ -139,7 +138,7 @@ func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
 // expect lets a calm beat pass, and checks the number of replies to r.
 func (p *porch) expect(r request, n int) (last checkin.Reply) {
 	p.t.Helper()
-	time.Sleep(150 * time.Millisecond)
+	time.Sleep(shard.Beat + 40*time.Millisecond)
 	synctest.Wait()
 	if len(p.out) != n {
 		p.t.Fatalf("%d replies, want %d; the door counts %v", len(p.out), n, p.Stats())
@@ -228,7 +227,6 @@ func TestAChattyDeviceIsLimited(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		for n := range checkin.Number(50) {
 			p.send(sealed(home, 0, checkin.Request{Number: n + 1}), there)
-			synctest.Wait()
 		}
 		time.Sleep(time.Second)
 		p.counted(door.Limited, 34)

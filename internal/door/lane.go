@@ -18,12 +18,10 @@ const (
 	// every device of a shard; what comes beyond it is dropped.
 	maxBatches = 2 * shard.Size / maxBatch
 
-	// In calm a lane forwards on the beat, as every door's lanes do, so that a
-	// shard has one entry to sync for all of them.
-	beat = 100 * time.Millisecond
-	// A report, or a crowd of requests within one beat, is the sign of a storm.
-	// For stormFor after it the lane forwards as fast as the shard answers.
-	crowd    = 256
+	// In calm a lane forwards on the shard's beat. A report, or a crowd of
+	// requests within one beat, is the sign of a storm: for stormFor after it the
+	// lane forwards as fast as the shard answers.
+	crowd    = 512
 	stormFor = 2 * time.Second
 
 	// patience is how long a request may wait for its shard's answer.
@@ -79,8 +77,9 @@ func (l *lane) offer(c *caller, body []byte, reporting bool, now unit.Instant, b
 	b.callers, b.positions = append(b.callers, *c), append(b.positions, i)
 
 	calm := now >= l.stormUntil
-	if reporting || len(b.callers) >= crowd {
+	if (reporting || len(b.callers) >= crowd) && now.Add(stormFor) > l.stormUntil {
 		l.stormUntil = now.Add(stormFor)
+		l.d.stormUntil.Store(int64(l.stormUntil))
 	}
 	if len(b.callers) == 1 || calm && now < l.stormUntil {
 		select {
@@ -118,7 +117,7 @@ func (l *lane) run() {
 			b, urgent, more := l.next(due)
 			if b == nil {
 				if more && onBeat == nil {
-					onBeat = time.After(beat - l.d.cfg.Shards.Time().Sub(0)%beat)
+					onBeat = time.After(shard.UntilBeat(l.d.cfg.Shards.Time()))
 				}
 				break
 			}
@@ -134,7 +133,7 @@ func (l *lane) next(due bool) (b *batch, urgent, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	urgent = now < l.stormUntil
-	if len(l.waiting) > 0 && (due || urgent || now.Sub(l.waiting[0].begun) >= beat) {
+	if len(l.waiting) > 0 && (due || urgent || now.Sub(l.waiting[0].begun) >= shard.Beat) {
 		b = l.waiting[0]
 		l.waiting = slices.Delete(l.waiting, 0, 1)
 	}

@@ -130,6 +130,7 @@ type page struct {
 var (
 	summaryCall = call[struct{}, shard.Summary]{
 		method: "shard/summary",
+		submit: func(j *job, _ struct{}) { j.patient = true },
 		answer: func(_ *shard.Shard, _ struct{}, r *result) (shard.Summary, error) { return r.summary, nil },
 	}
 	enrollCall = call[[]shard.Applicant, []shard.Member]{
@@ -184,7 +185,7 @@ func (k *Keeper) handleCalls() {
 // A call puts a question to a shard's leader, which commits an entry and then answers.
 type call[Q, A any] struct {
 	method string
-	submit func(*job, Q) // nil if the question changes nothing
+	submit func(*job, Q) // nil if any entry will do
 	answer func(*shard.Shard, Q, *result) (A, error)
 }
 

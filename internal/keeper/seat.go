@@ -52,7 +52,8 @@ type job struct {
 	count  int
 	enroll []shard.Applicant
 	revoke checkin.DeviceID
-	urgent bool
+	// An urgent job waits for no other, and a patient one for the next beat.
+	urgent, patient bool
 
 	answers shard.Answers
 	result  *result
@@ -88,10 +89,7 @@ func (s *seat) run() {
 		var jobs []*job
 		select {
 		case j := <-s.jobs:
-			if !j.urgent {
-				time.Sleep(gather)
-			}
-			jobs = s.collect(j)
+			jobs = s.collect(s.await(j))
 		case <-timer.C:
 		case <-s.left:
 			return
@@ -107,8 +105,30 @@ func (s *seat) run() {
 	}
 }
 
-func (s *seat) collect(first *job) []*job {
-	jobs, size := []*job{first}, len(first.batch)
+// await holds a job that is in no hurry until others can join it.
+func (s *seat) await(first *job) []*job {
+	jobs := []*job{first}
+	if first.patient {
+		beat := time.NewTimer(shard.UntilBeat(s.k.Time()))
+		defer beat.Stop()
+		for due := false; !due && jobs[len(jobs)-1].patient; {
+			select {
+			case j := <-s.jobs:
+				jobs = append(jobs, j)
+			case <-beat.C:
+				due = true
+			}
+		}
+	}
+	if !jobs[len(jobs)-1].urgent {
+		time.Sleep(gather)
+	}
+	return jobs
+}
+
+// collect adds the jobs that are waiting, as far as one entry can take them.
+func (s *seat) collect(jobs []*job) []*job {
+	size := len(jobs[len(jobs)-1].batch)
 	for len(s.jobs) > 0 && size < fullEntry && !jobs[len(jobs)-1].closes() {
 		j := <-s.jobs
 		jobs, size = append(jobs, j), size+len(j.batch)

@@ -18,6 +18,13 @@ const format = 1
 // can be resent for its whole life, then be delayed, then wait to be counted.
 const QuietAge = 20 * time.Second
 
+// Beat is how often a calm shard commits. Everyone who asks something of it
+// waits for the same moments of cluster time, so that one entry serves them all.
+const Beat = 200 * time.Millisecond
+
+// UntilBeat returns the time from now to the next beat.
+func UntilBeat(now unit.UTC) time.Duration { return Beat - now.Sub(0)%Beat }
+
 // An Entry is one record of a shard's log: all that its leader knew and was
 // asked at one moment. Every part but the stamp may be empty.
 type Entry struct {

@@ -106,7 +106,9 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 	return w
 }
 
-func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.dice.Int64N(int64(d) + 1)) }
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.dice.Int64N(int64(d) + 1))
+}
 
 func (w *world) newClock() nodeClock {
 	return nodeClock{process: w.dice.Uint64(), offset: w.upTo(1000 * time.Hour), ppm: w.dice.Int64N(2*plan.DriftPPM) - plan.DriftPPM}
