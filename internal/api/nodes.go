@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type Keeping interface {
 type Newcomer struct {
 	topology.Site
 	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
-	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good."`
+	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own."`
 }
 
 // An Admission is what a new node's identity is made from.
@@ -104,6 +105,9 @@ func (s *Server) addNode(ctx context.Context, in *body[Newcomer]) (*body[Admissi
 	}
 	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead one is replaced", n.Name, n.Replaces); err != nil {
 		return nil, err
+	}
+	if dead, err := t.Named(n.Replaces); err == nil {
+		n.Mesh, n.Door, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Door, dead.Door), cmp.Or(n.API, dead.API)
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
 	if added, err := t.Named(n.Name); err == nil && added.Site == n.Site && n.Replaces == "" {

@@ -46,8 +46,12 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	return cmd
 }
 
+func profilePath(cmd *cobra.Command) string {
+	return cmp.Or(cmd.Flag("profile").Value.String(), os.Getenv("PREARM_PROFILE"))
+}
+
 func connect(cmd *cobra.Command) (*client.Client, error) {
-	path := cmp.Or(cmd.Flag("profile").Value.String(), os.Getenv("PREARM_PROFILE"))
+	path := profilePath(cmd)
 	if path == "" {
 		return nil, errors.New("no profile: give --profile or set PREARM_PROFILE to the operator/profile.json that prearm init wrote")
 	}

@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 	})
 
 	// Running a cluster.
-	root.AddCommand(initCommand(), nodeCommand())
+	root.AddCommand(initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand())
 
 	// Running the reserve.
 	root.AddCommand(statusCommand(), contractCommand(), meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())

@@ -125,19 +125,22 @@ func (b *Backup) read(name string, use func(io.Reader) error) error {
 	return nil
 }
 
+// Sites returns the nodes that the cluster had.
+func (b *Backup) Sites() (sites []topology.Site) {
+	for _, n := range b.Charter.Topology.Members() {
+		sites = append(sites, n.Site)
+	}
+	return sites
+}
+
 // Restore makes a new cluster under dir, as Init does, that starts from the
-// backup. With no sites, it has the nodes that the old one had.
+// backup. Its nodes need not be those of the old one, nor as many.
 //
 // It keeps the fleet secret and the root of trust, so the devices need no
 // change. It has a new cluster id, so no node of the old cluster can join it.
 func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site, dir string) error {
 	if authority.Secret.fingerprint() != b.Fleet {
 		return errors.New("the authority is another fleet's, and would lock every device out: use the authority.json of the cluster that was backed up")
-	}
-	if len(sites) == 0 {
-		for _, n := range b.Charter.Topology.Members() {
-			sites = append(sites, n.Site)
-		}
 	}
 	t, err := topology.New(sites, b.Charter.Topology.Regions)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,8 +34,8 @@ type machine struct {
 	copies map[int]*vfs.MemFS
 	ahead  atomic.Int64 // of the wall clock
 	life   *life        // nil while it is down
-	// removed says that the operator has shut it out, so it ought to stop itself.
-	removed atomic.Bool
+	// doomed says that it ought to stop itself.
+	doomed atomic.Bool
 }
 
 // A life is one run of the node's process. Goroutines cannot be killed, so
@@ -49,6 +50,7 @@ type life struct {
 
 	// fuse, if positive, counts the syncs until the one that the process dies in.
 	fuse atomic.Int32
+	full atomic.Bool // its disk takes no more
 	dead chan struct{}
 
 	mu     sync.Mutex
@@ -73,7 +75,7 @@ func (m *machine) Start() (err error) {
 		select {
 		case <-l.dead:
 		case <-l.node.Failed():
-			if l.alive() && !m.removed.Load() {
+			if l.alive() && !m.doomed.Load() {
 				m.mishap(fmt.Errorf("%s stopped itself: %w", m.name, l.node.Err()))
 			}
 		}
@@ -100,6 +102,9 @@ func (m *machine) Kill() {
 }
 
 func (l *life) burn(op errorfs.Op) error {
+	if l.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+		return syscall.ENOSPC
+	}
 	if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && l.fuse.Load() > 0 && l.fuse.Add(-1) == 0 {
 		l.die(l.death)
 	}

@@ -130,7 +130,7 @@ func drain(i int) chore {
 
 func remove(i int) chore {
 	return func(o *operator) error {
-		o.machines[i].removed.Store(true)
+		o.machines[i].doomed.Store(true)
 		return o.client.RemoveNode(o.ctx, site(i).Name)
 	}
 }
@@ -223,12 +223,24 @@ func TestTwoDeadMachinesAreReplacedInAStorm(t *testing.T) {
 
 func TestANodeThatWasOnlyPausedIsShutOutOnceReplaced(t *testing.T) {
 	t.Parallel()
-	pause := func(m *machine) error { m.removed.Store(true); m.Pause(); return nil }
+	pause := func(m *machine) error { m.doomed.Store(true); m.Pause(); return nil }
 	resume := func(m *machine) error { m.Resume(); return nil }
 	play(t, upkeep("zombie"), crash,
 		at(10*time.Second), on(pause, 2), add(5, site(2).Name), spread(8*time.Second, 0, 1, 3, 4, 5),
 		at(24*time.Second), on(resume, 2), stopsItself(2, "removed"),
 	).demandNoLapse(t)
+}
+
+// With three disks full the other two must say "saved" to nobody, or the reports
+// of the second dip would be lost with them.
+func TestFullDisksStopTheirNodesAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	fill := func(m *machine) error { m.doomed.Store(true); m.life.full.Store(true); return nil }
+	const why = "the disk is full"
+	play(t, upkeep("full"), powerLoss,
+		at(24500*time.Millisecond), on(fill, 0, 1, 2), stopsItself(0, why), stopsItself(1, why), stopsItself(2, why),
+		at(30*time.Second), on(kill, 0, 1, 2), on(destroy, 3, 4), on(start, 0, 1, 2, 3, 4),
+	).demandHistory(t)
 }
 
 // waitsFor demands that the cluster has stopped, and says for which machine.
@@ -275,7 +287,7 @@ func restore(o *operator) error {
 		return err
 	}
 	disk := vfs.NewCrashableMem()
-	if err := backup.Restore(disk, o.authority, nil, folder); err != nil {
+	if err := backup.Restore(disk, o.authority, backup.Sites(), folder); err != nil {
 		return err
 	}
 	for _, m := range o.machines {

@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+	"prearm/internal/node"
+	"prearm/internal/topology"
+)
+
+func clusterCommand() *cobra.Command {
+	return commandGroup("cluster", "Add, drain, remove and replace nodes",
+		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand())
+}
+
+// joining is what the commands that bring in a node have in common.
+type joining struct {
+	api.Newcomer
+	cmd            *cobra.Command
+	authority, out string
+}
+
+func newJoining(cmd *cobra.Command) *joining {
+	j, flags := &joining{cmd: cmd}, cmd.Flags()
+	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
+	flags.StringVar(&j.Door, "door", "", "the `HOST:PORT` at which devices reach it, over UDP")
+	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
+	flags.StringVar(&j.authority, "authority", "", "the cluster's authority `FILE` (default: beside the profile)")
+	outFlag(cmd, &j.out)
+	return j
+}
+
+func addCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME --mesh HOST:PORT --door HOST:PORT --api HOST:PORT --out DIR",
+		Short: "Add a node, and write its folder",
+		Long:  "Add a node, and write its folder. Once it is started, seats move to it a few at a time.",
+		Args:  cobra.ExactArgs(1),
+	}
+	j := newJoining(cmd)
+	return remote(cmd, func(s session, args []string) error {
+		j.Name = args[0]
+		return j.join(s)
+	})
+}
+
+func replaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NAME --out DIR",
+		Short: "Shut out a dead machine for good, and write the folder of its successor",
+		Long: `Shut out a dead machine for good, and write the folder of its successor, which has
+the same name and addresses unless others are given.
+
+A node that has lost only its data needs none of this: start it with an empty folder.`,
+		Args: cobra.ExactArgs(1),
+	}
+	j := newJoining(cmd)
+	cmd.Flags().StringVar(&j.Name, "name", "", "the new node's `NAME`")
+	return remote(cmd, func(s session, args []string) error {
+		j.Replaces, j.Name = args[0], cmp.Or(j.Name, args[0])
+		return j.join(s)
+	})
+}
+
+func (j *joining) join(s session) error {
+	beside := filepath.Join(filepath.Dir(profilePath(j.cmd)), filepath.Base(node.AuthorityPath("")))
+	authority, err := node.LoadAuthority(vfs.Default, cmp.Or(j.authority, beside))
+	if err != nil {
+		return err
+	}
+	if err := node.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
+		return err
+	}
+	j.Cluster = authority.Cluster
+	admission, err := s.AddNode(s.ctx, j.Newcomer)
+	if err != nil {
+		return err
+	}
+	if err := authority.WriteIdentity(vfs.Default, j.out, admission.Topology, admission.Node); err != nil {
+		return fmt.Errorf("the node was added, but its identity could not be written: %w; ask for it again with prearm cluster add", err)
+	}
+	added, _ := admission.Topology.Node(admission.Node)
+	editProfile(j.cmd, func(nodes []string) []string {
+		for _, n := range admission.Topology.Nodes {
+			if n.State == topology.Removed && n.Name == j.Replaces || n == added {
+				nodes = without(nodes, n.API)
+			}
+		}
+		return append(nodes, added.API)
+	})
+	return s.show(added, func(t table) {
+		t.line("%s is node %d. Copy its folder to its machine, and start it:", added.Name, added.ID)
+		printStart(t, j.out, added.Name)
+	})
+}
+
+func without(list []string, item string) []string {
+	return slices.DeleteFunc(list, func(s string) bool { return s == item })
+}
+
+// editProfile keeps the profile's addresses in step with the cluster. The change
+// to the cluster has been made, so failing at this is only worth a warning.
+func editProfile(cmd *cobra.Command, edit func(nodes []string) []string) {
+	profile, err := client.LoadProfile(profilePath(cmd))
+	if err == nil {
+		profile.Nodes = edit(profile.Nodes)
+		err = profile.Save(profilePath(cmd))
+	}
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The profile's list of nodes is out of date: %v\n", err)
+	}
+}
+
+func drainCommand() *cobra.Command {
+	return remote(&cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a node's seats to the other nodes",
+		Long:  "Move a node's seats to the other nodes, and wait until that is done. It goes on if you stop waiting.",
+		Args:  cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		if err := s.DrainNode(s.ctx, args[0]); err != nil {
+			return err
+		}
+		tell := s.progress("%s still holds %d seats; %d others are moving, or out of reach")
+		for {
+			cluster, err := s.Cluster(s.ctx)
+			if err != nil {
+				return err
+			}
+			n := nodeNamed(cluster, args[0])
+			held, unsettled := seatsLeft(cluster, n.ID)
+			if held+unsettled == 0 {
+				return s.show(n, func(t table) {
+					t.line("%s holds no seats. Shut it out with: prearm cluster remove %[1]s", args[0])
+				})
+			}
+			tell(args[0], held, unsettled)
+			time.Sleep(250 * time.Millisecond)
+		}
+	})
+}
+
+func nodeNamed(c api.Cluster, name string) api.Node {
+	if i := slices.IndexFunc(c.Nodes, func(n api.Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i]
+	}
+	return api.Node{ID: -1, Name: name}
+}
+
+func seatsLeft(c api.Cluster, id int) (held, unsettled int) {
+	for _, g := range c.Groups {
+		for _, seat := range g.Seats {
+			if seat.Node == id {
+				held++
+			} else if seat.State != api.SeatLeading && seat.State != api.SeatFollowing {
+				unsettled++
+			}
+		}
+	}
+	return held, unsettled
+}
+
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Shut out a drained node for good",
+		Long: `Shut out a drained node for good. It stops, and so does its door: devices that
+were given that address go on to their other ones.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return remote(cmd, func(s session, args []string) error {
+		cluster, err := s.Cluster(s.ctx)
+		if err != nil {
+			return err
+		}
+		if err := s.RemoveNode(s.ctx, args[0]); err != nil {
+			return err
+		}
+		n := nodeNamed(cluster, args[0])
+		editProfile(cmd, func(nodes []string) []string { return without(nodes, n.API) })
+		return s.show(n, func(t table) {
+			t.line("%s is removed. Its identity file holds the fleet secret: destroy it.", args[0])
+		})
+	})
+}
+
+func decideCommand() *cobra.Command {
+	var d api.Decision
+	cmd := &cobra.Command{
+		Use:   "decide --stopped NAME",
+		Short: "Tell nodes that are waiting for another to go on without it",
+		Long: `Tell nodes that are waiting for another to go on without it.
+
+After a restart that no leader outlived, such as a loss of power, nodes wait until
+all five disks of a group have answered: the missing one might hold the only copy
+of something saved. prearm status says who waits for whom. If a node will not be
+back soon, make sure that it is off, and not merely paused or cut off, and name it.
+
+Nothing saved is lost while the stopped nodes and the old or empty disks number two
+at most. Beyond that the nodes still wait, unless you add --accept-loss; the stopped
+nodes must then come back with empty data folders, if at all.`,
+	}
+	cmd.Flags().StringSliceVar(&d.Stopped, "stopped", nil, "the `NAME` of a node that is certainly not running; may be repeated")
+	cmd.Flags().BoolVar(&d.AcceptLoss, "accept-loss", false, "go on from the best disk left, even if saved reports are lost")
+	return remote(cmd, func(s session, _ []string) error {
+		told, err := s.Decide(s.ctx, d)
+		if err != nil {
+			return err
+		}
+		return s.show(told, func(t table) {
+			t.line("Told %s. See prearm status for whether anything still waits.", strings.Join(told.Nodes, ", "))
+		})
+	})
+}
