@@ -1,0 +1,357 @@
+package node
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/clock"
+	"prearm/internal/mesh/meshtest"
+	"prearm/internal/replica"
+	"prearm/internal/topology"
+	"prearm/internal/udp"
+)
+
+// These tests have no devices. Those in sim/virtual do.
+
+func spec() Spec {
+	s := Spec{Regions: []RegionSpec{{Name: "north", Devices: 10, MW: 0.01}}}
+	for _, name := range strings.Fields("a b c d e f") {
+		s.Nodes = append(s.Nodes, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+	}
+	return s
+}
+
+// A quietSocket never gets a packet.
+type quietSocket struct {
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (s *quietSocket) Receive([]udp.Packet, time.Duration) (int, error) {
+	<-s.closed
+	return 0, net.ErrClosed
+}
+func (*quietSocket) Send([]udp.Packet)         {}
+func (*quietSocket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
+func (s *quietSocket) Close() error {
+	s.once.Do(func() { close(s.closed) })
+	return nil
+}
+
+// A bench has the folders of a cluster in /first, and of another in /second.
+type bench struct {
+	*testing.T
+	disk *vfs.MemFS
+	net  *meshtest.Network
+}
+
+func onBench(t *testing.T, test func(b bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bench{t, vfs.NewMem(), meshtest.NewNetwork()}
+		b.must(InitOn(b.disk, spec(), "/first"))
+		b.must(InitOn(b.disk, spec(), "/second"))
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the timers of closed connections
+		test(b)
+	})
+}
+
+func (b bench) must(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b bench) try(identity, data string) (*Node, error) {
+	id, err := LoadIdentity(b.disk, identity)
+	if err != nil {
+		return nil, err
+	}
+	_, self, _ := id.holder()
+	host := b.net.Host(self.ID)
+	n, err := Start(Config{Identity: id, Data: data, Log: slog.New(slog.DiscardHandler), World: World{
+		Clock: clock.NewRuntime(), FS: b.disk, Listen: host.Listen, Dial: host.Dial,
+		ListenUDP: func(string) (udp.Conn, error) { return &quietSocket{closed: make(chan struct{})}, nil },
+	}})
+	if err == nil {
+		b.Cleanup(n.Close)
+	}
+	return n, err
+}
+
+// start starts the named nodes of the cluster in dir, and gives them time to form it.
+func (b bench) start(dir, names string) (nodes []*Node) {
+	b.Helper()
+	for _, name := range strings.Fields(names) {
+		n, err := b.try(IdentityPath(dir, name), DataPath(dir, name))
+		b.must(err)
+		nodes = append(nodes, n)
+	}
+	time.Sleep(5 * time.Second)
+	return nodes
+}
+
+func (b bench) read(path string) string {
+	file, err := b.disk.Open(path)
+	b.must(err)
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	b.must(err)
+	return string(text)
+}
+
+func (b bench) edit(path, old, with string) {
+	text := b.read(path)
+	file, err := b.disk.Create(path, vfs.WriteCategoryUnspecified)
+	b.must(err)
+	_, err = file.Write([]byte(strings.Replace(text, old, with, 1)))
+	b.must(err)
+	b.must(file.Close())
+}
+
+func caughtUp(nodes ...*Node) (seats int) {
+	for _, n := range nodes {
+		seats += len(slices.DeleteFunc(n.host.Status(), func(s replica.Status) bool { return !s.CaughtUp }))
+	}
+	return seats
+}
+
+func says(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("want an error with %q, got: %v", want, err)
+	}
+}
+
+func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
+	onBench(t, func(b bench) {
+		b.start("/first", "a")
+		_, err := b.net.Host(0).Listen("b:3")
+		b.must(err)
+		b.edit(IdentityPath("/first", "d"), `"fleet_secret"`, `"fleet_secert"`)
+		b.edit("/first/e/data/charter.json", `"Version": 1`, `"Version": 9`)
+		b.edit("/first/f/data/owner.json", `"format": 1`, `"format": 2`)
+		for _, mistake := range []struct{ node, data, want string }{
+			{"a", "/first/a/data", "is in use"},
+			{"b", "/first/b/data", "the api address: listen b:3: address already in use"},
+			{"c", "/first/b/data", "belongs to node 2 (b), not node 3 (c)"},
+			{"c", "/second/c/data", "belongs to another cluster"},
+			{"c", "/first/c", "is no data folder"},
+			{"d", "/first/d/data", `unknown field "fleet_secert"`},
+			{"e", "/first/e/data", "fails its checksum"},
+			{"f", "/first/f/data", "has format 2"},
+			{"g", "/first/g/data", "use the identity.json that prearm wrote"},
+		} {
+			synctest.Wait()
+			before := b.disk.String()
+			_, err := b.try(IdentityPath("/first", mistake.node), mistake.data)
+			if says(b.T, err, mistake.want); b.disk.String() != before {
+				b.Errorf("%q changed the disk", mistake.want)
+			}
+		}
+		b.start("/first", "c") // so no failed start has kept a port or a lock
+	})
+}
+
+func TestEmptyFoldersNeverFormACluster(t *testing.T) {
+	onBench(t, func(b bench) {
+		for _, site := range spec().Nodes {
+			b.must(b.disk.RemoveAll(DataPath("/first", site.Name)))
+		}
+		nodes := b.start("/first", "a b c d e f")
+		time.Sleep(time.Minute)
+		if seats := caughtUp(nodes...); seats > 0 || nodes[0].Charter() != nil {
+			b.Errorf("%d seats are at work, under %+v", seats, nodes[0].Charter())
+		}
+	})
+}
+
+func TestAWipedNodeGetsTheCharterWithoutAQuorum(t *testing.T) {
+	onBench(t, func(b bench) {
+		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
+		wiped := b.start("/first", "f a")[0]
+		wiped.Close()
+		if again := b.start("/first", "f")[0]; wiped.Charter() == nil || len(again.Charter().Tokens) != 1 {
+			b.Errorf("it has %+v", wiped.Charter())
+		}
+	})
+}
+
+func TestANodeOfAnotherClusterTakesNoPart(t *testing.T) {
+	onBench(t, func(b bench) {
+		ours := b.start("/first", "a b c d e f")
+		ours[0].Close()
+		stranger := b.start("/second", "a")[0]
+		if got := caughtUp(ours[1:]...); got != 8 || caughtUp(stranger) > 0 || ours[1].mesh.Reachable(1) || stranger.mesh.Time() != 0 {
+			b.Errorf("%d of our seats are at work, and %d of the stranger's", got, caughtUp(stranger))
+		}
+	})
+}
+
+func TestInitKeepsSecretsAndOverwritesNothing(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	if err := Init(spec(), dir); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{IdentityPath(dir, "a"), DataPath(dir, "a"), ProfilePath(dir), AuthorityPath(dir)} {
+		if info, err := os.Stat(path); err != nil || info.Mode()&0o077 != 0 {
+			t.Errorf("%s: %v, %v", path, info.Mode(), err)
+		}
+	}
+	before, _ := os.ReadFile(AuthorityPath(dir))
+	says(t, Init(spec(), dir), "already exists")
+	if after, _ := os.ReadFile(AuthorityPath(dir)); !bytes.Equal(before, after) {
+		t.Error("the authority has changed")
+	}
+}
+
+func clusterFile(rest string) string {
+	var text strings.Builder
+	text.WriteString("nodes:\n")
+	for _, s := range spec().Nodes {
+		fmt.Fprintf(&text, "  - {name: %s, mesh: %q, door: %q, api: %q}\n", s.Name, s.Mesh, s.Door, s.API)
+	}
+	return text.String() + rest
+}
+
+const north = "regions: [{name: north, devices: 10, mw: 1}]\n"
+
+func TestABadClusterFileIsNamedAndMakesNothing(t *testing.T) {
+	for text, want := range map[string]string{
+		clusterFile(north + "contract: {leese: 1m}"):                        `[9:12] unknown field "leese"`,
+		clusterFile(north + "contract: {lease: 1s}"):                        "a lease of 1s",
+		clusterFile(north + "contract: {product: dynamic}"):                 "use static or droop",
+		clusterFile("regions: [{name: north, devices: 10, mw: -1}]"):        "cannot have -1 MW",
+		strings.Replace(clusterFile(north), "name: a", "name: operator", 1): "choose another name",
+		north: "0 nodes are too few",
+	} {
+		path, disk := filepath.Join(t.TempDir(), "cluster.yaml"), vfs.NewMem()
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s, err := LoadSpec(path)
+		if err == nil {
+			err = InitOn(disk, s, "/new")
+		}
+		says(t, err, want)
+		if made, _ := disk.List("/"); len(made) > 0 {
+			t.Errorf("%q left %v", want, made)
+		}
+	}
+}
+
+func takeBackup(t *testing.T, then func(b bench, nodes []*Node, file []byte)) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		var file bytes.Buffer
+		b.must(nodes[5].Backup(b.Context(), &file)) // f has no seat in the fleet group
+		then(b, nodes, file.Bytes())
+	})
+}
+
+func openBytes(file []byte) (*Backup, error) {
+	return OpenBackup(bytes.NewReader(file), int64(len(file)))
+}
+
+func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
+	takeBackup(t, func(b bench, old []*Node, file []byte) {
+		backup, err := openBytes(file)
+		b.must(err)
+		wrong, err := LoadAuthority(b.disk, AuthorityPath("/second"))
+		b.must(err)
+		says(b.T, backup.Restore(b.disk, wrong, backup.Sites(), "/third"), "another fleet's")
+
+		right, err := LoadAuthority(b.disk, AuthorityPath("/first"))
+		b.must(err)
+		b.must(backup.Restore(b.disk, right, backup.Sites()[:5], "/third"))
+		for _, n := range old[:5] {
+			n.Close()
+		}
+		nodes := b.start("/third", "a b c d e")
+		if c := nodes[0].Charter(); caughtUp(nodes...) != 10 || c.Epoch != 2 || len(c.Topology.Nodes) != 5 {
+			b.Errorf("%d seats are at work, under %+v", caughtUp(nodes...), c)
+		}
+		if _, _, heard := nodes[0].mesh.Heard(6); heard || old[5].Charter().Epoch != 1 {
+			b.Error("a node of the old cluster is in touch with the new")
+		}
+	})
+}
+
+func TestADamagedBackupIsRefused(t *testing.T) {
+	takeBackup(t, func(b bench, _ []*Node, file []byte) {
+		members, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
+		b.must(err)
+		for _, member := range members.File {
+			at, err := member.DataOffset()
+			b.must(err)
+			for i := range int64(member.CompressedSize64) {
+				damaged := bytes.Clone(file)
+				damaged[at+i] ^= 0x10
+				if _, err := openBytes(damaged); err == nil {
+					b.Fatalf("byte %d of %s can change unnoticed", i, member.Name)
+				}
+			}
+		}
+		for size := range file {
+			if _, err := openBytes(file[:size]); err == nil {
+				b.Fatalf("the first %d of %d bytes pass for a backup", size, len(file))
+			}
+		}
+	})
+}
+
+func FuzzClusterFile(f *testing.F) {
+	f.Add([]byte(clusterFile(north + "contract: {product: droop, lease: 1m, fallback_percent: 0}")))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s, err := parseSpec(text)
+		if err != nil {
+			return
+		}
+		if c, err := s.charter("token", time.Now()); err == nil && !c.Topology.AtRest() {
+			t.Errorf("seats would move at once in %+v", c.Topology)
+		}
+	})
+}
+
+// FuzzManifest zips its input itself, or no change would get past the checksums.
+func FuzzManifest(f *testing.F) {
+	authority, _ := newAuthority()
+	authority.Secret = secret{1}
+	charter, _ := spec().charter("token", time.Now())
+	seed, _ := json.Marshal(Manifest{Format: folderFormat, Fleet: authority.Secret.fingerprint(), Charter: charter})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		var file bytes.Buffer
+		out := zip.NewWriter(&file)
+		for _, name := range []string{"fleet", "shard-1", manifestName} {
+			member, _ := out.CreateHeader(&zip.FileHeader{Name: name})
+			member.Write(manifest)
+		}
+		out.Close()
+		backup, err := openBytes(file.Bytes())
+		if err != nil {
+			return
+		}
+		disk := vfs.NewMem()
+		err = backup.Restore(disk, authority, backup.Sites(), "/new")
+		if made, _ := disk.List("/new"); err == nil || len(made) > 0 {
+			t.Errorf("a backup whose groups are garbage left %v: %v", made, err)
+		}
+	})
+}
