@@ -229,7 +229,10 @@ func TestAChattyDeviceIsLimited(t *testing.T) {
 			p.send(sealed(home, 0, checkin.Request{Number: n + 1}), there)
 		}
 		time.Sleep(time.Second)
-		p.counted(door.Limited, 34)
+		// A burst of 16, and perhaps one more for the moment that the door napped.
+		if limited := p.Stats()[door.Limited]; limited != 33 && limited != 34 {
+			t.Errorf("%d packets limited", limited)
+		}
 	})
 }
 
