@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,7 +40,7 @@ type Archive struct {
 func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	a := &Archive{dir: dir, fatal: fatal}
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 shieldedFS{fs, a},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          8 << 20,
 		MemTableSize:       16 << 20,
@@ -52,9 +53,19 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	}
 	// Reports are packed already.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Blocks go into files of their own, which compactions do not rewrite.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
+		}
+	}
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, a.explain(err)
+	}
+	if err := a.failure(); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	a.db = db
 	return a, nil
@@ -85,7 +96,7 @@ func (a *Archive) use(f func(*pebble.DB) error) error {
 	if err := f(a.db); err != nil {
 		return a.fail(err)
 	}
-	return a.failure() // Pebble reports a failed commit only to its logger
+	return a.failure() // see shieldedFS
 }
 
 func (a *Archive) enter() error {

@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble panics, beyond recovery, when its write-ahead log cannot be written. So
+// it is not told: the archive breaks instead, which fails the call in progress
+// and every later one, and the log on disk ends there as at a power cut.
+type shieldedFS struct {
+	vfs.FS
+	archive *Archive
+}
+
+func (fs shieldedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.shield(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs shieldedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.shield(name, func() (vfs.File, error) { return fs.FS.ReuseForWrite(old, name, category) })
+}
+
+// OpenDir is shielded because each new log's directory entry is synced.
+func (fs shieldedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return shieldedFile{dir, fs.archive}, nil
+}
+
+// Remove keeps a file whose replacement Pebble may wrongly think is durable.
+func (fs shieldedFS) Remove(name string) error {
+	if err := fs.archive.failure(); err != nil {
+		return err
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs shieldedFS) shield(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".log") {
+		return open()
+	}
+	f := shieldedFile{vfs.NewMemFile(nil), fs.archive}
+	f.try(func() error {
+		file, err := open()
+		if err == nil {
+			f.File = file
+		}
+		return err
+	})
+	return f, nil
+}
+
+type shieldedFile struct {
+	vfs.File
+	archive *Archive
+}
+
+func (f shieldedFile) try(write func() error) {
+	if f.archive.failure() != nil {
+		return
+	}
+	if err := write(); err != nil {
+		_ = f.archive.fail(err)
+	}
+}
+
+func (f shieldedFile) Write(p []byte) (int, error) {
+	f.try(func() error { _, err := f.File.Write(p); return err })
+	return len(p), nil
+}
+
+func (f shieldedFile) Sync() error     { f.try(f.File.Sync); return nil }
+func (f shieldedFile) SyncData() error { f.try(f.File.SyncData); return nil }
