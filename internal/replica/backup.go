@@ -115,6 +115,11 @@ func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, ame
 }
 
 func (s *store) restoreHistory(backup io.Reader, through uint64) error {
+	if s.shelf != nil {
+		if err := s.shelf.Cut(0); err != nil { // what a failed attempt left
+			return err
+		}
+	}
 	for after := uint64(0); after < through; {
 		frame, err := readFrame(backup)
 		if err != nil {

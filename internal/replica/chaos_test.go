@@ -19,6 +19,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 			t.Parallel()
 			inCluster(t, tiny, func(c *cluster) {
 				s := &saboteur{cluster: c, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), damaged: map[NodeID]bool{}, old: map[NodeID]*vfs.MemFS{}}
+				c.net.jitter.Store(int64(seed%4) * int64(40*time.Millisecond))
 				c.settle()
 				for _, id := range everyone {
 					s.old[id] = c.image(id)

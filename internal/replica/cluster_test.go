@@ -240,8 +240,8 @@ type chain struct {
 func (m *chain) Apply(index, _ uint64, entry []byte) any {
 	m.digest = m.digest*1099511628211 + index + uint64(checksum(entry))
 	_ = m.archive.Shelf(group).Put(index, entry, []int64{int64(index / 10)}) // a failure goes to Fatal
-	m.cluster.mu.Lock()
-	defer m.cluster.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if first, ok := m.digests[index]; !ok && m.port.alive.Err() == nil {
 		m.digests[index] = m.digest
 	} else if ok && first != m.digest {

@@ -71,17 +71,21 @@ func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
 	if !l.has(index) {
 		return raft.ErrLogNotFound
 	}
-	err := l.read(index, entry)
-	if err == nil {
+	if l.read(index, entry) == nil {
 		return nil
 	}
-	if errors.Is(err, raft.ErrLogNotFound) || !l.has(index) {
-		return raft.ErrLogNotFound // cut meanwhile
+	// It may have been cut meanwhile. Look again, with no write under way.
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+	if !l.has(index) {
+		return raft.ErrLogNotFound
 	}
-	// The library would panic on an error. The seat is silenced instead, so
-	// this blank is never sent or applied.
-	l.guard.fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
-	*entry = raft.Log{Index: index, Type: raft.LogNoop}
+	if err := l.read(index, entry); err != nil {
+		// The library would panic on an error. The seat is silenced instead, so
+		// this blank is never sent or applied.
+		l.guard.fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
+		*entry = raft.Log{Index: index, Type: raft.LogNoop}
+	}
 	return nil
 }
 
@@ -152,12 +156,6 @@ func (l *logStore) remember(entries []*raft.Log) {
 // DeleteRange cuts entries from the start or the end of the log.
 func (l *logStore) DeleteRange(from, to uint64) error {
 	return l.write("cutting the log", func() error {
-		l.mu.Lock()
-		l.recent, l.recentBytes = nil, 0
-		if from <= l.first && l.first <= to && to < l.end.index {
-			l.first = to + 1 // before the files go, for readers
-		}
-		l.mu.Unlock()
 		if err := l.wal.DeleteRange(from, to); err != nil {
 			return err
 		}
@@ -167,21 +165,29 @@ func (l *logStore) DeleteRange(from, to uint64) error {
 
 // measure finds the log's ends on disk.
 func (l *logStore) measure() error {
-	first, errFirst := l.wal.FirstIndex()
-	last, errLast := l.wal.LastIndex()
-	if err := errors.Join(errFirst, errLast); err != nil {
-		return err
-	}
 	var end raft.Log
-	if first == 0 || last < first {
-		first = 0
-	} else if err := l.read(last, &end); err != nil {
+	first, last, err := l.span()
+	if err == nil && last > 0 {
+		err = l.read(last, &end)
+	}
+	if err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.first, l.end = first, position{end.Term, end.Index}
+	l.recent, l.recentBytes = nil, 0
 	return nil
+}
+
+// span returns zeros if the log is empty.
+func (l *logStore) span() (first, last uint64, err error) {
+	first, errFirst := l.wal.FirstIndex()
+	last, errLast := l.wal.LastIndex()
+	if first == 0 || last < first {
+		first, last = 0, 0
+	}
+	return first, last, errors.Join(errFirst, errLast)
 }
 
 func (l *logStore) write(what string, f func() error) error {
@@ -199,13 +205,9 @@ func (l *logStore) holds(p position) bool {
 // salvage drops the entries that cannot be trusted, at start, and returns how
 // many came after the snapshot. Without them the disk is merely old.
 func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
-	first, errFirst := l.wal.FirstIndex()
-	last, errLast := l.wal.LastIndex()
-	if err := errors.Join(errFirst, errLast); err != nil {
+	first, last, err := l.span()
+	if err != nil || last == 0 {
 		return 0, err
-	}
-	if first == 0 || last < first {
-		return 0, nil
 	}
 	// Entries before the snapshot's own are only for followers. Checking them
 	// would slow every start, so they go.
@@ -216,10 +218,8 @@ func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
 		first = snapshot.index
 	}
 	sound := first
-	for entry := (raft.Log{}); first <= snapshot.index+1 && sound <= last; sound++ {
-		if l.read(sound, &entry) != nil || entry.Term < snapshot.term || sound == snapshot.index && entry.Term != snapshot.term {
-			break
-		}
+	for first <= snapshot.index+1 && sound <= last && l.follows(sound, snapshot) {
+		sound++
 	}
 	if sound <= last {
 		lost = last + 1 - max(sound, snapshot.index+1)
@@ -228,4 +228,13 @@ func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
 		}
 	}
 	return lost, l.measure()
+}
+
+// follows reports whether an entry is intact, and not of a log that the snapshot overruled.
+func (l *logStore) follows(index uint64, snapshot position) bool {
+	var entry raft.Log
+	if l.read(index, &entry) != nil {
+		return false
+	}
+	return entry.Term == snapshot.term || entry.Term > snapshot.term && index > snapshot.index
 }

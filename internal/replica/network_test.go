@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +26,8 @@ type message struct {
 type network struct {
 	ctx   context.Context
 	calls sync.WaitGroup
+	// jitter is the most that is added to a message's half millisecond.
+	jitter atomic.Int64
 
 	mu      sync.Mutex
 	ports   map[NodeID]*port
@@ -51,7 +56,7 @@ func (n *network) carry(m message) bool {
 		held, changed := n.held, n.changed
 		n.mu.Unlock()
 		if held == nil || !held(m) {
-			return sleep(n.ctx, 500*time.Microsecond)
+			return sleep(n.ctx, 500*time.Microsecond+time.Duration(float64(n.jitter.Load())*math.Pow(rand.Float64(), 4)))
 		}
 		select {
 		case <-changed:

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/topology"
+)
+
+// The times are virtual: a message takes 0.5 to 10 ms, and the disk none.
+func TestALostLeaderIsSoonReplaced(t *testing.T) {
+	faults := []struct {
+		name   string
+		within time.Duration
+		strike func(*cluster, NodeID)
+	}{
+		{"killed", 200 * time.Millisecond, func(c *cluster, id NodeID) { c.kill(id) }},
+		{"cut off", 700 * time.Millisecond, func(c *cluster, id NodeID) { c.net.split(id) }},
+		{"deaf", 700 * time.Millisecond, func(c *cluster, id NodeID) { c.net.hold(func(m message) bool { return m.to == id }) }},
+		{"mute", 700 * time.Millisecond, func(c *cluster, id NodeID) { c.net.hold(func(m message) bool { return m.from == id }) }},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			inCluster(t, roomy, func(c *cluster) {
+				c.net.jitter.Store(int64(10 * time.Millisecond))
+				var took []time.Duration
+				for range long(8, 200) {
+					leader, followers := c.settle()
+					stop := c.load(10)
+					time.Sleep(rand.N(time.Second))
+					began := time.Now()
+					fault.strike(c, leader)
+					c.save(followers[0], time.Minute)
+					took = append(took, time.Since(began))
+					stop()
+					c.kill(leader) // so that the nodes' beats fall out of step
+					time.Sleep(rand.N(beat))
+					c.recover()
+				}
+				slices.Sort(took)
+				t.Logf("to the next commit: median %v, p99 %v, worst %v", took[len(took)/2], took[len(took)*99/100], slices.Max(took))
+				if slices.Max(took) > fault.within {
+					t.Errorf("that is over %v", fault.within)
+				}
+			})
+		})
+	}
+}
+
+func TestAReturningNodeLeavesTheLeaderAlone(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.net.split(f[0], f[1])
+		c.mustSave(leader, 3)
+		time.Sleep(20 * time.Second)
+		c.recover()
+		c.kill(f[2])
+		c.recover()
+		// Two of the four cannot hear it, which is not a majority.
+		c.net.hold(func(m message) bool { return m.from == leader && among(m.to, f[0], f[1]) })
+		time.Sleep(20 * time.Second)
+		c.recover()
+		if s := c.status(leader); s.Phase != Leader || s.Term != term {
+			t.Errorf("node %d should still lead in term %d:%s", leader, term, c)
+		}
+	})
+}
+
+func TestALongAbsenceDoesNotSlowTheReturn(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		for range 3 {
+			c.kill(f[0])
+			c.mustSave(leader, 3)
+			time.Sleep(30*time.Second + rand.N(10*time.Second))
+			c.start(f[0])
+			c.await("it to catch up", quietStart+5*beat, func() bool { return c.status(f[0]).CaughtUp })
+		}
+	})
+}
+
+func TestANodeWithNoSeatFindsTheLeader(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.start(6)
+		c.mustSave(6, 1)
+		leader, _ := c.settle()
+		c.net.split(leader)
+		if !c.save(6, 700*time.Millisecond) {
+			t.Error("it stayed with a leader that was cut off")
+		}
+	})
+}
+
+func TestAHandlersErrorComesBackOnce(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		_, f := c.settle()
+		_, err := c.node(f[0]).AskLeader(c.t.Context(), group, methodBackupHistory, nil)
+		if _, ok := errors.AsType[Refusal](err); !ok {
+			t.Errorf("got %v, want a refusal", err)
+		}
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.node(f[0]).AskLeader(ctx, 9, "save", nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("asking a group that has no leader gave %v", err)
+		}
+	})
+}
+
+func TestProposalsAreBoundedAndNeverHang(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, _ := c.settle()
+		c.net.split(leader)
+		g := c.node(leader).Group(group)
+		var waiting []Future
+		for range maxPending {
+			waiting = append(waiting, g.Propose([]byte("x")))
+		}
+		if _, err := g.Propose([]byte("x")).Wait(); !errors.Is(err, ErrBusy) || g.Status().Refused != 1 {
+			t.Errorf("one too many gave %v, and %d were counted", err, g.Status().Refused)
+		}
+		c.node(leader).Close(group)
+		for _, f := range append(waiting, g.Propose(nil)) {
+			if _, err := f.Wait(); !errors.Is(err, ErrNotLeader) {
+				t.Fatalf("got %v, want %v", err, ErrNotLeader)
+			}
+		}
+	})
+}
+
+func TestLeadersAreSpread(t *testing.T) {
+	led := map[[2]NodeID]int{} // by first and second choice
+	for id := range GroupID(20) {
+		seats := topology.Seats(slices.Concat(everyone[id%5:], everyone[:id%5]))
+		var order [topology.Voters]NodeID
+		for seat, node := range seats {
+			order[rank(id, seats, seat)] = node
+		}
+		led[[2]NodeID(order[:2])]++
+	}
+	if len(led) != 20 {
+		t.Errorf("twenty groups should make each choice of two nodes once: %v", led)
+	}
+}
