@@ -80,6 +80,7 @@ func describeGroup(t topology.Topology, id topology.GroupID, reports map[topolog
 			status := held[i]
 			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting
 			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
+			slices.Sort(seat.WaitingFor)
 			// A deposed leader may not know it yet.
 			if status.Phase == replica.Leader && status.Term >= term {
 				g.Leader, term = new(int(holder)), status.Term

@@ -24,7 +24,7 @@ func (s *Server) deviceRoutes() {
 	}, s.enroll)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices", id: "list-devices", summary: "List devices, or find one by name"}, s.listDevices)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices/{id}", id: "get-device", summary: "See a device's plan and lease"},
-		func(ctx context.Context, in *devicePath) (*body[Device], error) { return reply(s.device(ctx, in.ID)) })
+		func(ctx context.Context, in *DevicePath) (*body[Device], error) { return reply(s.device(ctx, in.id())) })
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
 	serve(s, route{
 		role: fleet.Read, pattern: "GET /v1/devices/{id}/activations", id: "list-activations", summary: "List a device's saved reports",
@@ -32,8 +32,14 @@ func (s *Server) deviceRoutes() {
 	}, s.activations)
 }
 
-type devicePath struct {
-	ID checkin.DeviceID `path:"id"`
+// DevicePath names a device in a route.
+type DevicePath struct {
+	ID string `path:"id" pattern:"^[0-9a-fA-F]{16}$"`
+}
+
+func (p DevicePath) id() (id checkin.DeviceID) {
+	_ = id.UnmarshalText([]byte(p.ID)) // the pattern has been checked
+	return id
 }
 
 func (s *Server) device(ctx context.Context, id checkin.DeviceID) (Device, error) {
@@ -142,19 +148,19 @@ func (s *Server) findDevice(ctx context.Context, name string, regions []topology
 	return page, nil
 }
 
-func (s *Server) revokeDevice(ctx context.Context, in *devicePath) (*struct{}, error) {
-	d, err := s.device(ctx, in.ID)
+func (s *Server) revokeDevice(ctx context.Context, in *DevicePath) (*struct{}, error) {
+	d, err := s.device(ctx, in.id())
 	if err != nil || !d.Revoked.IsZero() {
 		return nil, err
 	}
 	if err := s.do(ctx, fleet.Command{Note: fmt.Sprintf("revoked device %q (%v)", d.Name, d.ID)}); err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Shards.Revoke(ctx, in.ID)
+	return nil, s.cfg.Shards.Revoke(ctx, in.id())
 }
 
 type activationsQuery struct {
-	ID checkin.DeviceID `path:"id"`
+	DevicePath
 	Period
 }
 
@@ -165,14 +171,14 @@ func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.device(brief, in.ID); err != nil {
+	if _, err := s.device(brief, in.id()); err != nil {
 		return nil, err
 	}
 	cases, err := s.cfg.Fleet.Events(brief, 0)
 	if err != nil {
 		return nil, err
 	}
-	reports, err := s.reports(ctx, in.ID.Shard(), in.ID, span)
+	reports, err := s.reports(ctx, in.id().Shard(), in.id(), span)
 	activations := each(reports, func(f shard.Filed) Activation { return activationOf(&f, cases) })
 	return reply(activations, err)
 }

@@ -52,7 +52,7 @@ const (
 
 // A Seat is one of a group's five places.
 type Seat struct {
-	Node       int    `json:"node"`
+	Node       int    `json:"node" doc:"Zero while the seat is vacant."`
 	State      string `json:"state" enum:"leader,follower,catching_up,census,unknown"`
 	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
 	Waiting    string `json:"waiting,omitempty" doc:"Why it has not caught up."`

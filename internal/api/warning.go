@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"prearm/internal/topology"
 )
 
 const (
@@ -87,21 +89,20 @@ func clusterWarnings(c *Cluster) []Warning {
 			versions[n.Version] = true
 			continue
 		}
-		w.add("node_unreachable", Degraded, "", "Start it or mend its network. If the machine is gone for good, replace the node.",
+		w.add("node_unreachable", Degraded, "", "Start it or mend its network. If the machine is gone for good, use prearm cluster replace.",
 			"Node %s does not answer.", n.Name)
 	}
 	var leaderless, behind []int
 	for _, g := range c.Groups {
 		if g.Leader == nil {
 			leaderless = append(leaderless, g.ID)
-		}
-		if slices.ContainsFunc(g.Seats, func(s Seat) bool { return s.State == SeatInCensus || s.State == SeatCatchingUp }) {
+		} else if slices.ContainsFunc(g.Seats, func(s Seat) bool { return s.State == SeatInCensus || s.State == SeatCatchingUp }) {
 			behind = append(behind, g.ID)
 		}
 	}
 	switch {
 	case len(leaderless) > 0:
-		w.add("no_leader", Critical, "", "Start the nodes that are down, and those that prearm status says are waited for.",
+		w.add("no_leader", Critical, "", "Start the nodes that are down, and those that prearm status says are waited for. If one cannot start, see prearm cluster decide.",
 			"Groups %v have no leader that this node can reach. They grant no plans and save no reports.", leaderless)
 	case c.CanLose <= 0:
 		w.add("no_spare_node", Critical, "", "Bring a node back before stopping another.", "Losing one more node would stop a group.")
@@ -109,6 +110,11 @@ func clusterWarnings(c *Cluster) []Warning {
 	if len(behind) > 0 {
 		w.add("catching_up", Notice, "", "Stop no other node until it is over. If it lasts, prearm status says who waits for whom.",
 			"Groups %v have a seat that has not caught up.", behind)
+	}
+	if slices.ContainsFunc(c.Groups, func(g Group) bool {
+		return slices.ContainsFunc(g.Seats, func(s Seat) bool { return s.Node == int(topology.Nobody) })
+	}) {
+		w.add("seats_moving", Notice, "", "Nothing, unless it lasts: then a new node is waiting to be started.", "Seats are moving between nodes.")
 	}
 	if len(versions) > 1 {
 		w.add("mixed_versions", Notice, "", "Finish the upgrade, one node at a time.", "The nodes run %d different versions.", len(versions))

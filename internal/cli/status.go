@@ -51,7 +51,7 @@ func (s clusterStatus) warnings() []api.Warning {
 
 func (s clusterStatus) print(t table) {
 	c, fleet := s.Cluster, s.Capacity.Fleet
-	spare := fmt.Sprintf("can lose %d more nodes", c.CanLose)
+	spare := fmt.Sprintf("nodes to spare: %d", c.CanLose)
 	if c.CanLose < 0 {
 		spare = "NO QUORUM in some groups"
 	}
@@ -87,7 +87,7 @@ func printReserve(t table, name string, r api.Reserve) {
 			r.Devices.Enrolled, r.Devices.Fallback, r.Devices.Pending)
 		return
 	}
-	note := fmt.Sprintf("%d shards unheard", r.Unknown)
+	note := fmt.Sprintf("unheard shards: %d", r.Unknown)
 	if old := r.LastKnown; old != nil {
 		note += fmt.Sprintf("; %s MW armed %.0f s ago", megawatts(old.Armed), old.Age)
 	}

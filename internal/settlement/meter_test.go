@@ -210,9 +210,11 @@ func TestMeasuredTraces(t *testing.T) {
 		rows, _ := csv.NewReader(file).ReadAll()
 		file.Close()
 		var values []float64
-		for _, cell := range slices.Concat(rows[1:]...) {
-			value, _ := strconv.ParseFloat(cell, 64)
-			values = append(values, value)
+		for _, row := range rows[1:] {
+			seconds, _ := strconv.ParseFloat(row[0], 64)
+			if hz, _ := strconv.ParseFloat(row[1], 64); hz > 0 { // one recording has gaps
+				values = append(values, seconds, hz)
+			}
 		}
 		events := metered(corners(values...)).Events
 		if len(events) != 1 || events[0].Crossing.Sub(at(want.crossing)).Abs() > time.Second || events[0].Nadir != want.nadir || events[0].Over != want.over {
