@@ -113,6 +113,9 @@ func (d *device) holds(r *history.Record) {
 		d.breaks(&d.findings.Lease, at, "still holds version %d after losing power", r.Version)
 	case r.Version > d.held.version:
 		d.drop()
+		if d.now.active && !d.now.started && !d.now.leased {
+			d.now.settled = at
+		}
 		g.held = span{at, forever}
 		d.held, d.now.leased, d.now.plan = *g, at < g.expiry, history.Curve{}
 		if d.now.leased {

@@ -190,10 +190,14 @@ func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 		DeliverableMin: part(least, share), DeliverableEnd: part(end, share),
 	}
 	for j, call := range f.answers(span{0, f.Duration}) {
-		r.ReportedEnd = part(float64(call.regions[i].Armed), share)
+		reported := part(float64(call.regions[i].Armed), share)
 		r.BorrowedMax = max(r.BorrowedMax, part(float64(call.regions[i].Borrowed), share))
-		if j == 0 || r.ReportedEnd < r.ReportedMin {
-			r.ReportedMin = r.ReportedEnd
+		if j == 0 || reported < r.ReportedMin {
+			r.ReportedMin = reported
+		}
+		// A cluster that has fallen silent reports nothing.
+		if call.from > f.Duration-5*time.Second {
+			r.ReportedEnd = reported
 		}
 	}
 	return r, kept

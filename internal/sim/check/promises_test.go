@@ -69,6 +69,19 @@ var doctorings = []doctoring{
 	{"falls short of the droop line", "act", "delivered 400 W", func(s *story, h *home) { droop(s); h.facts["full"] = power(11.3, 400) }},
 
 	{"the lease ends in mid-response", "", "", func(_ *story, h *home) { h.arm(kilowatt, 18) }},
+	{"the lease ends above its step", "", "", func(_ *story, h *home) {
+		h.Fallback = plan.Curve{}
+		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
+		delete(h.facts, "full")
+	}},
+	{"and it ignores its fallback", "act", "owed 23 W", func(_ *story, h *home) {
+		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
+		delete(h.facts, "full")
+	}},
+	{"and it uses the plan", "lease", "reached its threshold after", func(_ *story, h *home) {
+		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
+		h.move("full", 11.9)
+	}},
 	{"acts on an expired plan", "lease", "lease had ended at 10.000 s", func(_ *story, h *home) { h.arm(kilowatt, 15) }},
 	{"falls back after its lease", "", "", func(s *story, h *home) { h.arm(kilowatt, 15); onFallback(s, h) }},
 	{"falls back with a valid plan", "lease", "used its fallback", onFallback},

@@ -72,8 +72,9 @@ type activation struct {
 type moment struct {
 	span
 	on, leased, active bool
+	started            bool // it has responded in this activation, so its lease no longer matters
 	limits             history.Limits
-	// settled is when it last got power, or turned to another curve in mid-event.
+	// settled is when it last got power, or got other terms in mid-event.
 	settled time.Duration
 	// follows is the activation's curve, until load is restored. carried is an
 	// earlier activation's, while the device still gives more than follows asks.

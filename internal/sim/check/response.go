@@ -18,7 +18,7 @@ func (d *device) began(r *history.Record) {
 		now.settled = now.from
 	} else {
 		d.activations = append(d.activations, activation{span: span{now.from, forever}, version: r.Version, curve: r.Curve})
-		now.active, now.activation = true, len(d.activations)-1
+		now.active, now.started, now.activation = true, false, len(d.activations)-1
 		d.countActivation(r)
 	}
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
@@ -98,6 +98,12 @@ func (d *device) power(r *history.Record) {
 			d.findings.switchesMax = max(d.findings.switchesMax, a.switches)
 		}
 	}
+	if r.Asked > now.asked && now.active && !now.started {
+		// A step deep in the staircase may be reached long after 49.8 Hz was.
+		if now.started = true; !now.fallback && d.held.expiry < now.from-actWithin/2 && d.activations[now.activation].from < d.held.expiry {
+			d.breaks(&d.findings.Lease, now.from, "reached its threshold after its lease had ended at %s, and used the plan", seconds(d.held.expiry))
+		}
+	}
 	now.asked, now.delivered = r.Asked, r.Watts
 	d.restored()
 }
@@ -154,15 +160,19 @@ func (d *device) acting(m *moment, owing span, able int32) bool {
 		return false
 	}
 	owing.to = min(owing.to, d.activations[m.activation].from+d.Sustain-actWithin)
-	delivered := m.delivered + d.slack(m.follows)
-	if delivered >= min(able, m.follows.Watts) {
+	curve := m.follows
+	if !m.started && !m.leased {
+		curve = d.life.Fallback
+	}
+	delivered := m.delivered + d.slack(curve)
+	if delivered >= min(able, curve.Watts) {
 		return true
 	}
-	level := sort.Search(deepest, func(level int) bool { return owed(m.follows, level) > delivered })
+	level := sort.Search(deepest, func(level int) bool { return owed(curve, level) > delivered })
 	for _, demand := range d.demands[level] {
 		if demand.meets(owing) {
 			d.breaks(&d.findings.Act, max(owing.from, demand.from), "delivered %d W, but owed %d W for crossing %.2f Hz at %s",
-				m.delivered, min(able, owed(m.follows, level)), thresholdHz(level), seconds(demand.crossed))
+				m.delivered, min(able, owed(curve, level)), thresholdHz(level), seconds(demand.crossed))
 			return false
 		}
 	}

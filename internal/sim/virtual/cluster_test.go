@@ -151,15 +151,13 @@ func (c *cluster) blackout() {
 	c.client.Close()
 }
 
-func (c *cluster) recordDisks(into history.Folder) error {
+func (c *cluster) recordDisks(into history.Folder) (errs error) {
 	for i, m := range c.machines {
 		var held []history.ReportID
 		err := node.Inspect(m.disk, node.DataPath(folder, m.name), func(device checkin.DeviceID, number checkin.ReportNumber) {
 			held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
 		})
-		if err := errors.Join(err, history.WriteDisk(into, i, held)); err != nil {
-			return err
-		}
+		errs = errors.Join(errs, err, history.WriteDisk(into, i, held))
 	}
-	return nil
+	return errs
 }

@@ -3,7 +3,6 @@ package virtual
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/netip"
 	"os"
@@ -51,21 +50,22 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o out
 		defer file.Close()
 		record, logs = history.Dir(filepath.Join(dir, "history")), file
 	}
+	var mishaps error
 	synctest.Test(t, func(t *testing.T) {
 		c, err := newCluster(s, how, logs)
 		must(t, err)
 		err = conduct(t.Context(), s, c, record, story, chores)
 		c.blackout()
 		time.Sleep(time.Minute) // for the timers of closed connections
-		if err := errors.Join(err, c.mishaps); err != nil {
-			t.Fatalf("%v\n%s", err, story)
-		}
-		must(t, c.recordDisks(record))
+		mishaps = errors.Join(err, c.mishaps, c.recordDisks(record))
 		o.snapshots, o.torn = c.snapshots.Load(), c.torn.Load()
 	})
 	summary, err := check.Judge(record)
-	must(t, err)
+	if err != nil {
+		t.Fatalf("%v\n%s", errors.Join(mishaps, err), story)
+	}
 	o.Summary, o.story = summary, story.String()
+	o.demand(t, mishaps == nil, "%v", mishaps)
 	return o
 }
 
@@ -112,11 +112,10 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		return err
 	}
 
-	if err := observer.AwaitCluster(ctx, patience); err != nil {
-		return fmt.Errorf("after the faults: %w", err)
-	}
+	// A cluster that has not recovered is still judged: that may say why.
+	unformed := observer.AwaitCluster(ctx, patience)
 	settlement, err := observer.Settle(ctx, patience)
-	return errors.Join(err, history.WriteSettlement(record, settlement), observer.Write(record, make([]history.Node, len(c.machines))))
+	return errors.Join(unformed, err, history.WriteSettlement(record, settlement), observer.Write(record, make([]history.Node, len(c.machines))))
 }
 
 func startDevices(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder) (*host.Host, error) {

@@ -9,5 +9,6 @@ network: {rtt: 600ms, rtt_p99: 6s, loss: 0.1, duplicate: 0.3}
 frequency:
   points: [[0s, 50.0], [3s, 50.0], [4s, 49.6], [8s, 49.6], [8.4s, 50.0]]
 faults:
+  - {at: 6s, do: reboot_devices, share: 0.1, for: 5s}
   - {at: 9.5s, do: reboot_devices, share: 0.3, for: 1s}
   - {at: 20s, do: cut_region, region: south, for: 15s}

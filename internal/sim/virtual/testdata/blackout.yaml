@@ -1,6 +1,6 @@
-# All five nodes lose power at the peak of the storm, and again once they have cut their logs.
+# All five nodes lose power at the peak of the storm, and for longer than a lease once they have cut their logs.
 name: blackout
-duration: 70s
+duration: 80s
 contract: {product: static, lease: 24s}
 regions:
   - {name: north, devices: 300, mw: 0.21}
@@ -10,4 +10,4 @@ frequency:
   points: [[0s, 50.0], [3s, 50.0], [4s, 49.6], [8s, 49.6], [8.4s, 50.0]]
 faults:
   - {at: 9.6s, do: kill, node: all, for: 2s}
-  - {at: 45s, do: kill, node: all, for: 2s}
+  - {at: 30s, do: kill, node: all, for: 26s}
