@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/api"
 	"prearm/internal/clock"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/fault"
@@ -27,6 +29,9 @@ import (
 
 // patience is how long a cluster with no fault may take to form or to settle.
 const patience = 20 * time.Second
+
+// brief begins the name of a scenario that may end once the fleet has recovered.
+const brief = "brief"
 
 // An outcome is the checker's verdict, and what only the harness could see.
 type outcome struct {
@@ -103,7 +108,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		devices.SetZero(zero)
 		finish := c.operate(ctx, zero, chores)
 		err = player.Play(ctx, zero)
-		devices.Wait(ctx)
+		awaitEnd(ctx, s, c, devices, zero)
 		err = errors.Join(err, finish())
 	}
 	stop()
@@ -116,6 +121,36 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	unformed := observer.AwaitCluster(ctx, patience)
 	settlement, err := observer.Settle(ctx, patience)
 	return errors.Join(unformed, err, history.WriteSettlement(record, settlement), observer.Write(record, make([]history.Node, len(c.machines))))
+}
+
+// awaitEnd returns when the scenario has been played. A brief one ends as soon
+// as its last fault and dip are over and the fleet has looked whole for three
+// seconds; the checker then says whether it was.
+func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *host.Host, zero time.Time) {
+	if !strings.HasPrefix(s.Name, brief) {
+		devices.Wait(ctx)
+		return
+	}
+	var last time.Duration
+	for _, dip := range s.Dips() {
+		last = max(last, dip.Release+3*time.Second)
+	}
+	for _, f := range s.Faults {
+		last = max(last, f.Until())
+	}
+	time.Sleep(time.Until(zero.Add(last)))
+	for whole := 0; time.Since(zero) < s.Duration-time.Second; time.Sleep(time.Second) {
+		capacity, err := c.client.Capacity(ctx)
+		short := slices.ContainsFunc(capacity.Regions, func(r api.Region) bool { return r.Armed < r.Share || r.Lent > 0 })
+		if whole++; err != nil || short || capacity.Fleet.Devices.Leased < s.Devices() || devices.Stats().Rearming > 0 || devices.Stats().Planned < s.Devices() {
+			whole = 0
+		}
+		if whole > 3 {
+			s.Duration = min(s.Duration, time.Since(zero))
+			break
+		}
+	}
+	time.Sleep(time.Until(zero.Add(s.Duration)))
 }
 
 func startDevices(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder) (*host.Host, error) {

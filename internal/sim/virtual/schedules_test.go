@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"prearm/internal/sim/chaos"
@@ -35,7 +36,12 @@ func seeds(t *testing.T) (seeds []uint64) {
 // schedule draws faults as prearm sim run --chaos does, for a smaller fleet.
 func schedule(seed uint64) (*scenario.Scenario, death) {
 	s := chaos.Small(seed)
-	s.Name = "virtual"
+	// Calm costs as much to play as trouble does. One seed in four waits out all
+	// of it, as does any that has failed.
+	s.Name = brief
+	if seed%4 == 0 || slices.Contains(onceFailed, seed) {
+		s.Name = "whole"
+	}
 	s.Regions = []scenario.Region{{Name: "north", Devices: 200, MW: 0.14}, {Name: "south", Devices: 120, MW: 0.07}}
 	return chaos.Draw(s, seed), []death{crash, powerLoss, powerLoss, tornWrite}[seed/8%4]
 }

@@ -12,4 +12,4 @@ faults:
   - {at: 1s, do: isolate, node: [3, 4], for: 15s}
   - {at: 15s, do: wipe, node: [1, 2], for: 1s}
   - {at: 15s, do: kill, node: 0, for: 1s}
-  - {at: 17.1s, do: kill, node: 0, for: 13s}
+  - {at: 17.16s, do: kill, node: 0, for: 13s}
