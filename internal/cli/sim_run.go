@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/check"
+	"prearm/internal/sim/observe"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
 )
@@ -76,6 +78,7 @@ the scenario could not be run or a node crashed.`,
 	flags.StringVar((*string)(&f.Out), "out", "", "the folder for the results (default: a new temporary one)")
 	flags.IntVar(&f.NodeCores, "node-cores", 0, "confine each node to this many cores of its own, and the hosts to the rest")
 	flags.IntVar(&f.Hosts, "hosts", 0, "how many processes play the devices (default: one for each 60,000)")
+	flags.DurationVar(&f.Poll, "poll", observe.DefaultPoll, "how often to ask for the capacity, which costs the nodes some work")
 	flags.Uint64Var(&f.chaos, "chaos", 0, "draw the faults from this seed, and expect recovery")
 	flags.BoolVar(&f.recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	flags.BoolVar(&f.Profile, "cpu-profile", false, "save CPU and heap profiles of every process over the first storm")
@@ -88,6 +91,8 @@ func (f *simRunFlags) scenario(cmd *cobra.Command, args []string) (s *scenario.S
 	switch {
 	case f.NodeCores < 0 || f.Hosts < 0:
 		return nil, errors.New("--node-cores and --hosts cannot be negative")
+	case f.Poll < 10*time.Millisecond:
+		return nil, fmt.Errorf("--poll %v: give 10ms or more", f.Poll)
 	case len(args) == 1:
 		s, err = scenario.Load(args[0])
 	case drawn:

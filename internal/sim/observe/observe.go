@@ -22,6 +22,9 @@ import (
 
 // An Observer watches one run.
 type Observer struct {
+	// PollEvery is the time between questions about capacity.
+	PollEvery time.Duration
+
 	scenario *scenario.Scenario
 	client   *client.Client
 	meter    *Meter
@@ -39,7 +42,8 @@ type Observer struct {
 // New returns an observer that tells its progress to chatter.
 func New(s *scenario.Scenario, c *client.Client, chatter io.Writer) *Observer {
 	o := &Observer{
-		scenario: s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(),
+		PollEvery: DefaultPoll,
+		scenario:  s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(),
 		struck: map[int]int{}, leaders: map[string]int{},
 	}
 	o.meter = NewMeter(c, o.frequency)
@@ -61,9 +65,9 @@ func (o *Observer) Begin(zero time.Time) {
 func (o *Observer) Watch(ctx context.Context) {
 	var all sync.WaitGroup
 	all.Go(func() { o.meter.Run(ctx) })
-	all.Go(func() { o.poll(ctx, o.askCapacity) })
+	all.Go(func() { o.poll(ctx, o.PollEvery, o.askCapacity) })
 	if slices.ContainsFunc(o.scenario.Faults, namesLeader) {
-		all.Go(func() { o.poll(ctx, o.askLeaders) })
+		all.Go(func() { o.poll(ctx, pollEvery, o.askLeaders) })
 	}
 	all.Wait()
 }

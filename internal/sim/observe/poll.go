@@ -14,6 +14,9 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
+// DefaultPoll sees what the reported capacity does in a failover.
+const DefaultPoll = 200 * time.Millisecond
+
 const (
 	pollEvery = 200 * time.Millisecond
 	// pollPatience bounds a call, and so the calls that are open at once. It is
@@ -22,10 +25,10 @@ const (
 )
 
 // poll asks each node in turn, never waiting for the last one's answer.
-func (o *Observer) poll(ctx context.Context, ask func(ctx context.Context, node int)) {
+func (o *Observer) poll(ctx context.Context, every time.Duration, ask func(ctx context.Context, node int)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for turn := 0; pause(ctx, pollEvery); turn++ {
+	for turn := 0; pause(ctx, every); turn++ {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, pollPatience)
 			defer cancel()

@@ -38,6 +38,8 @@ type Options struct {
 	NodeCores int
 	// Hosts is how many processes play the devices; zero suits the fleet.
 	Hosts int
+	// Poll is the time between questions about capacity.
+	Poll time.Duration
 	// Profile asks for profiles of every process over the first storm.
 	Profile bool
 	Chatter io.Writer
@@ -102,6 +104,7 @@ func (c *conductor) conduct(ctx context.Context) error {
 	}
 	defer api.Close()
 	c.observer = observe.New(c.scenario, api, c.Chatter)
+	c.observer.PollEvery = c.Poll
 	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, Report: c.observer.Note}
 	for _, n := range c.cluster.Nodes {
 		target.Nodes = append(target.Nodes, n)
