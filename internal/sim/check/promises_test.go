@@ -78,7 +78,11 @@ var doctorings = []doctoring{
 		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
 		delete(h.facts, "full")
 	}},
-	{"and it uses the plan", "lease", "reached its threshold after", func(_ *story, h *home) {
+	{"a lease with no share ends in mid-dip", "", "", func(s *story, h *home) {
+		h.arm(plan.Curve{}, 19)
+		h.facts["turns"], h.facts["full"] = began(14.05, 0, fallback), power(14.3, 67)
+	}},
+	{"uses a plan that ended above its step", "lease", "reached its threshold after", func(_ *story, h *home) {
 		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
 		h.move("full", 11.9)
 	}},

@@ -153,6 +153,9 @@ func (d *device) advance(t time.Duration) {
 		}
 		if now.leased && d.held.expiry <= now.from {
 			now.leased, now.plan = false, history.Curve{}
+			if now.active && !now.started {
+				now.settled = now.from // only now does its fallback come to be owed
+			}
 			d.lapsed = d.lapsed || now.from >= 0 && !d.cutOff(d.life.Region, now.from, afterCut)
 		}
 		if d.acked.expiry <= now.from {
