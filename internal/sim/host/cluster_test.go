@@ -20,6 +20,8 @@ import (
 	"prearm/internal/unit"
 )
 
+var secret = seal.Secret{1}
+
 // A cluster is one real shard behind five doors, with no log and no delay.
 type cluster struct {
 	mutex   sync.Mutex
@@ -37,7 +39,7 @@ func newCluster(s *scenario.Scenario) *cluster {
 	terms := contract.NewTerms(s.Contract.Product, s.Contract.Lease, s.Contract.Sustain)
 	return &cluster{
 		clock:   clock.NewRuntime(),
-		keyring: seal.NewKeyring(seal.Secret{1}),
+		keyring: seal.NewKeyring(secret),
 		shard:   shard.New(1),
 		orders:  shard.Orders{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
 		packets: map[netip.AddrPort]int{},
