@@ -159,12 +159,6 @@ func (d *Device) Keys() *checkin.Keys {
 	return &d.config.Keys
 }
 
-// SetDoors tells the device that the cluster now has n addresses.
-func (d *Device) SetDoors(n int) {
-	d.config.Doors = n
-	d.retry.home %= n
-}
-
 // leased is the one test of a lease. It is made where a plan is used, so a
 // timer that never fires cannot stretch one (promise 1).
 func (d *Device) leased(now unit.Instant) bool { return now < d.expires }

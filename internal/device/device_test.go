@@ -102,7 +102,7 @@ func TestRestoringIsARamp(t *testing.T) {
 
 func TestDoorsEvenOut(t *testing.T) {
 	const devices, dead = 600, 1
-	var whileDead, after [6]int
+	var whileDead, after [5]int
 	for seed := range uint64(devices) {
 		r := armedRig(seed, plan.Curve{})
 		door, live := -1, func(door int) bool { return door != dead }
@@ -122,16 +122,15 @@ func TestDoorsEvenOut(t *testing.T) {
 		renew(2)
 		whileDead[door]++
 		live = func(int) bool { return true }
-		r.SetDoors(6)
 		renew(15)
 		after[door]++
 	}
-	for door := range 6 {
-		if n := whileDead[door]; door != dead && door < 5 && (n < 110 || n > 190) {
+	for door := range 5 {
+		if n := whileDead[door]; door != dead && (n < 110 || n > 190) {
 			t.Errorf("with door %d dead the devices are at %v, want about 150 at each of four", dead, whileDead)
 		}
-		if n := after[door]; n < 70 || n > 130 {
-			t.Errorf("five minutes after it returned and a sixth was added they are at %v, want about 100 each", after)
+		if n := after[door]; n < 90 || n > 150 {
+			t.Errorf("five minutes after it returned they are at %v, want about 120 each", after)
 		}
 	}
 }

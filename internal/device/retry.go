@@ -25,7 +25,7 @@ const (
 	newsGap = 5 * time.Second
 
 	// One renewal in wander goes to a door drawn afresh. That refills a door
-	// that was down or is new, at a time when a miss costs nothing.
+	// that was down, at a time when a miss costs nothing.
 	wander = 4
 )
 

@@ -20,9 +20,13 @@ import (
 	"prearm/internal/unit"
 )
 
-var secret = seal.Secret{1}
+var (
+	secret = seal.Secret{1}
+	doors  = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
+)
 
-// A cluster is one real shard behind five doors, with no log and no delay.
+// A cluster is one real shard behind five doors, with no log and no delay. Each
+// device is told of three of them.
 type cluster struct {
 	mutex   sync.Mutex
 	clock   clock.Clock
@@ -70,7 +74,7 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 		}
 		credentials = append(credentials, api.Credential{
 			ID: id, Applicant: a, Up: keys.Up, Down: keys.Down, Fallback: fallback,
-			Doors: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"},
+			Doors: slices.Repeat(doors, 2)[id%5:][:3],
 		})
 	}
 	return credentials, nil

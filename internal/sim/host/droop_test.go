@@ -60,8 +60,8 @@ func testDroop(t *testing.T, duration, frequency string) {
 
 		over, under := d.errors(s.Frequency, armed)
 		loads, all := d.fastestReturn(d.loads, s.Share()), d.fastestReturn(d.all, s.Share())
-		t.Logf("off the line by +%.1f%% and -%.1f%%; load returns at %.2f%%/s (with batteries %.2f%%/s); %.2f sheds a load, %d at most; shortest rest %v",
-			over, under, loads, all, float64(d.sheds)/float64(d.shedders), d.mostSheds, d.shortestRest.Round(10*time.Millisecond))
+		t.Logf("off the line by +%.1f%% and -%.1f%%; load returns at %.2f%%/s (with batteries %.2f%%/s); %.2f sheds a load, %d at most",
+			over, under, loads, all, float64(d.sheds)/float64(d.shedders), d.mostSheds)
 		if over > 5 || under > 5 || loads > 2.5 || d.mostSheds > 3 {
 			t.Error("want 5% at most either way, 2.5%/s at most, and no load shed over three times")
 		}
@@ -76,16 +76,14 @@ type delivery struct {
 	all, loads []unit.Watts
 
 	shedders, sheds, mostSheds int
-	shortestRest               time.Duration
 }
 
 func newDelivery(zero history.Time, d time.Duration) *delivery {
-	return &delivery{zero: zero, all: make([]unit.Watts, d/tick), loads: make([]unit.Watts, d/tick), shortestRest: time.Hour}
+	return &delivery{zero: zero, all: make([]unit.Watts, d/tick), loads: make([]unit.Watts, d/tick)}
 }
 
 func (d *delivery) add(life *history.Life) {
 	var last history.Record
-	var restored history.Time
 	sheds, filled := 0, 0
 	fill := func(until history.Time) {
 		for ; filled < len(d.all) && d.zero.Add(time.Duration(filled)*tick) < until; filled++ {
@@ -101,9 +99,6 @@ func (d *delivery) add(life *history.Life) {
 		fill(r.At)
 		if life.Switched && r.Asked > 0 && last.Asked == 0 {
 			sheds++
-			d.shortestRest = min(d.shortestRest, r.At.Sub(restored))
-		} else if r.Asked == 0 && last.Asked > 0 {
-			restored = r.At
 		}
 		last = r
 	}

@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 
 	"prearm/internal/api"
 	"prearm/internal/checkin"
@@ -24,6 +26,7 @@ type member struct {
 	seed     uint64
 	driftPPM int
 	chatty   bool
+	doors    []netip.AddrPort
 	config   device.Config
 	home     home.Home
 }
@@ -55,21 +58,26 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("enrolling %d devices: %w", len(applicants), err)
 	}
-	if len(h.config.Doors) == 0 && len(credentials) > 0 {
-		if h.config.Doors, err = Resolve(credentials[0].Doors); err != nil {
-			return nil, err
-		}
-	}
+	resolved := map[string][]netip.AddrPort{}
 	for i, m := range members {
 		c := &credentials[i]
-		m.id = c.ID
+		m.id, m.doors = c.ID, h.config.Doors
+		if len(m.doors) == 0 {
+			list := strings.Join(c.Doors, " ")
+			if resolved[list] == nil {
+				if resolved[list], err = Resolve(c.Doors); err != nil {
+					return nil, err
+				}
+			}
+			m.doors = resolved[list]
+		}
 		m.config = device.Config{
 			Rating:   c.Rating,
 			Fallback: c.Fallback.Plan(),
 			Keys:     c.Keys(),
 			Lease:    h.config.Scenario.Contract.Lease,
 			Sustain:  h.config.Scenario.Contract.Sustain,
-			Doors:    len(h.config.Doors),
+			Doors:    len(m.doors),
 			Seed:     m.seed,
 		}
 	}
@@ -103,7 +111,7 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 // Resolve looks up doors given as host:port.
 func Resolve(doors []string) ([]netip.AddrPort, error) {
 	if len(doors) == 0 {
-		return nil, fmt.Errorf("no doors are known: name some, as host:port")
+		return nil, errors.New("no doors are known: name some, as host:port")
 	}
 	addrs := make([]netip.AddrPort, len(doors))
 	for i, door := range doors {

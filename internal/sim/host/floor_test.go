@@ -87,15 +87,15 @@ func cpuTime() time.Duration {
 }
 
 // yesDoors opens as many doors as five nodes of four cores have cores.
-func yesDoors(b *testing.B) (doors []netip.AddrPort) {
+func yesDoors(b *testing.B) (addrs []netip.AddrPort) {
 	for range 20 {
 		conn, err := udp.ListenWide("127.0.0.1:0")
 		must(err)
 		b.Cleanup(func() { must(conn.Close()) })
-		doors = append(doors, conn.LocalAddr())
+		addrs = append(addrs, conn.LocalAddr())
 		go sayYes(conn)
 	}
-	return doors
+	return addrs
 }
 
 func sayYes(conn udp.Conn) {
@@ -114,7 +114,7 @@ func sayYes(conn udp.Conn) {
 			envelope, err := seal.ParseRequest(sealed)
 			must(err)
 			keys := keyring.Keys(envelope.Sender)
-			body, err = envelope.Open(body[:0], &keys.Up)
+			body, err = envelope.Open(body[:0], seal.Expand(keys.Up))
 			must(err)
 			must(q.Decode(body))
 
@@ -126,7 +126,7 @@ func sayYes(conn udp.Conn) {
 				a.Plan = plan.Plan{Version: q.Version + 1, Curve: plan.Curve{Watts: q.Offer}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
 			}
 			body = a.Append(body[:0])
-			reply = seal.AppendReply(reply[:0], &keys.Down, envelope.IV, body)
+			reply = seal.AppendReply(reply[:0], seal.Expand(keys.Down), envelope.IV, body)
 			batch[i].Data = seal.AppendAck(p.Data[:0], x, reply)
 		}
 		conn.Send(batch[:n])

@@ -37,7 +37,7 @@ type Config struct {
 	// The host plays every Count-th device, starting from Index.
 	Index, Count int
 	Enroller     Enroller
-	// Doors, if empty, are those that enrolment names.
+	// Doors, if any, replace the ones that each device is given at enrolment.
 	Doors []netip.AddrPort
 
 	Clock clock.Clock

@@ -56,7 +56,7 @@ func (l *lane) arrive(p udp.Packet) {
 		return // the device has forgotten how to open it
 	}
 	s := &l.sites[i]
-	door := slices.Index(l.host.config.Doors, p.Addr)
+	door := slices.Index(s.doors, p.Addr)
 	if door < 0 {
 		door = s.door // a node with several addresses may answer from another
 	}
@@ -104,7 +104,7 @@ func (l *lane) depart(f flight) {
 	}
 	l.out = l.out[:len(l.out)+1]
 	p := &l.out[len(l.out)-1]
-	p.Data, p.Addr = append(p.Data[:0], f.data...), l.host.config.Doors[f.door]
+	p.Data, p.Addr = append(p.Data[:0], f.data...), s.doors[f.door]
 }
 
 func (l *lane) sendQueued() {
