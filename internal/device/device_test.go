@@ -160,7 +160,7 @@ func TestCalmCostsOneCacheLineAndNoAllocation(t *testing.T) {
 	if n := testing.AllocsPerRun(100, func() { r.run(time.Second, plan.Nominal) }); n != 0 {
 		t.Errorf("a calm second allocates %v times", n)
 	}
-	if end := unsafe.Offsetof(r.Device.responding) + 1; end > 64 {
+	if end := unsafe.Offsetof(Device{}.responding) + 1; end > 64 {
 		t.Errorf("the hot fields take %d bytes", end)
 	}
 }

@@ -148,7 +148,9 @@ func (s *story) describeSend(send Send, door int) {
 	}{
 		{q.Left > 0, fmt.Sprintf("(%d W, %v left)", q.Curve.Watts, q.Left)},
 		{q.Holding.Watts > 0, fmt.Sprintf("holding=%d", q.Holding.Watts)},
-		{q.AckOnly, "ack-only"}, {q.Frozen, "frozen"}, {q.Quiet, "quiet"},
+		{q.AckOnly, "ack-only"},
+		{q.Frozen, "frozen"},
+		{q.Quiet, "quiet"},
 	} {
 		if part.when {
 			text += " " + part.text

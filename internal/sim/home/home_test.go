@@ -137,9 +137,16 @@ func TestEquipmentObeysLate(t *testing.T) {
 		at       history.Time
 		ask, got unit.Watts
 	}{
-		{0, 500, 0}, {50, 700, 0}, {100, 700, 500}, {149, 700, 500}, {150, 700, 700},
-		{200, 0, 700}, {900, 700, 700}, {1300, 700, 700}, // asked again before it had resumed
-		{1400, 0, 700}, {2400, 0, 0},
+		{0, 500, 0},
+		{50, 700, 0},
+		{100, 700, 500},
+		{149, 700, 500},
+		{150, 700, 700},
+		{200, 0, 700},
+		{900, 700, 700},
+		{1300, 700, 700}, // asked again before it had resumed
+		{1400, 0, 700},
+		{2400, 0, 0},
 	} {
 		if step.ask != a.asked {
 			a.ask(step.at, step.ask)

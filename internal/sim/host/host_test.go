@@ -26,8 +26,10 @@ func dip() *scenario.Scenario {
 	s.Regions = []scenario.Region{{Name: "north", Devices: 600, MW: 0.45}, {Name: "coast", Devices: 400, MW: 0.3}}
 	s.Fleet.Clock.DriftPPM = 100
 	s.Frequency.Points = []scenario.Point{
-		{At: 10 * time.Second, Hz: 50}, {At: 12 * time.Second, Hz: 49.6},
-		{At: 18 * time.Second, Hz: 49.6}, {At: 18400 * time.Millisecond, Hz: 50},
+		{At: 10 * time.Second, Hz: 50},
+		{At: 12 * time.Second, Hz: 49.6},
+		{At: 18 * time.Second, Hz: 49.6},
+		{At: 18400 * time.Millisecond, Hz: 50},
 	}
 	return &s
 }

@@ -1,0 +1,39 @@
+# What a device decides alone
+
+**Problem.** A device has to act in a second with no network, and the ledger's bounds are only as good as what devices say.
+
+**A median of five.** Fingrid's own feed has spikes two samples long, which a median of three would pass. Five costs 100 ms.
+With equipment that obeys in 40 to 400 ms, 240,000 devices were at full power 304 ms after the crossing at the median, and
+633 ms at worst. A calm reading takes 5 ns.
+
+**Equipment is described in watts drawn, not watts offered.** A heater that has been shed draws nothing, so a driver that worked out
+its own offer would offer nothing just when the fleet is re-armed. The device keeps the baseline, and drivers need not know of
+events. The baseline stands for 5 s after the hand-back: a car takes seconds to resume, and every charger would otherwise
+withdraw its offer on the way.
+
+**A dead disk means silence.** The alternative was to go on checking in under the last version that was synced. But the ledger keeps
+two plans for a device because each request names the newest taken, and this would break that. A silent device loses its
+lease, and is then counted as nothing. It still acts, on its plan and then on its fallback.
+
+**One response at a time.** A second dip may come while load is still off under an older plan. We considered delivering the larger
+of the two, but a request can state only one `Holding` curve. So the new response replaces the old. A device with no new share
+holds on until its moment comes.
+
+**News.** An offer that falls 2% under the share, or under what was last said if that is less, goes at once. The 2% is for a power
+meter's noise, since a switched load's share is all that it draws. The first rule spoke at once only when the offer first fell
+under the share; a transcript showed the floor then counting 1,000 W that had gone, for five seconds.
+
+**Doors.** A device stays with the door that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
+That alone would leave a node idle after its return. So one renewal in four goes to a door drawn afresh, when a miss costs nothing
+(`TestDoorsEvenOut`). A device knows only the doors that it was given at enrolment: a node added later takes shards, but no
+packets from devices enrolled before.
+
+**Reports.** The last breakpoint slides forward while one line stays within 2% of every point since the corner before. A step
+takes three or four. Past 64, the corner with the least energy goes: ten minutes of a swinging line still enclose
+the right energy to 2%. A full backlog (64 reports) drops the one with the least energy, which is usually one with no share.
+
+## Are the tests any good?
+
+We planted nine bugs: the lease counted from the reply, no version check, no freezing, sending before the sync, a stale
+`ack_only`, any reply taken, the owner ignored, no `Holding`, and restoring past the sustain time. The property test caught
+eight. The last needs a release in a response's final 45 s, and now has a transcript (`sustain.txt`).

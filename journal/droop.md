@@ -1,0 +1,54 @@
+# Switched loads on a recovering frequency
+
+**Problem.** Under droop, about half of the armed power is heaters and chargers on a staircase. If they stayed off until
+the release, as static loads do, the fleet would still deliver half its power at the top of the line: on 9 August 2019
+frequency took 80 s to climb it. So they must come back on the way up. Three things are asked at once: delivery within 5% of the
+line, no chatter, and load back at no more than 2.5% of the contract a second.
+
+## Options
+
+A load comes back once frequency has been *hysteresis* above its step for a *dwell*. Measured with `TestDroopFollowsMeasuredTraces`
+(2,000 devices, the real planner, 5 mHz of noise), worst of eight seeds on the three traces. Error is the distance from anything
+that the line asked for in the last second, as a part of the armed power.
+
+| hysteresis | dwell | over the line | most sheds of one load |
+|---|---|---|---|
+| 5 mHz | 3 s | 11.7% | 2 |
+| 5 mHz | 1 s | 5.8% | 3 |
+| none | 0.5 s | 3.6% | 13 |
+| 10 mHz | 0.5 s, × 8 at each new shed | 5.0% | 2 |
+| 5 mHz | 0.5 s, × 8 | 4.4% | 3 |
+| **7 mHz** | **0.3 s, × 12** | 3.9% | 3 |
+
+Delivery was never more than 2.3% under the line.
+
+**Chosen:** a short first dwell that grows. A fixed one has to be short for the Nordic trace, which climbs 19 mHz a second
+from its nadir, and long for the minute that it then hovers. A load that has to be shed again has learnt that it is in a hover: its
+dwells are 0.3 s, 3.6 s and 43 s.
+
+**Wrong guesses.** The first version drew a dwell of 2 to 4 s, by analogy with the random restoring. It was 9.6% over: the
+staircase already spreads the loads, and a car takes another 1 to 3 s to resume. Then 10 mHz looked best on one run (3.9%), and
+failed on another (5.2%). Hence the eight seeds.
+
+**The price.** A load's first rest can be as short as one sample, if noise brought it back. We have no minimum rest, because a
+load that sits one out would miss a real second fall, and promise 1 says one second.
+
+Batteries move when frequency has moved 8 mHz, or 2.7% of their share. Noise then seldom writes to an inverter.
+
+## The two limits cannot both hold for the whole fleet
+
+In ten seconds the line itself falls by 37% on the British trace and by 45% on the Nordic one. Anything within 5% of it falls by
+at least 35%, and the limit is 25%. We follow the line, and apply the limit to switched load, which is what rebounds:
+
+| | switched load | with the batteries |
+|---|---|---|
+| fastest return while on the line, 10 s mean | 2.4% a second | 4.4% a second |
+
+The first figure depends on switched loads being about half of the share. Nothing in the device enforces it.
+
+## Restoring takes 45 s, not 40
+
+After a release, load that is still off comes back at a random moment. The design said within 40 s, which is 2.5% a second
+for exactly the contract. But plans in force may be 105% of it, and 105 / 40 is 2.6. With 45 s it is 2.33, which also
+leaves room for the luck of the draw. Two things skip the draw: an owner's limit, and a device that could not hold its share
+again, since its room under the ceiling is needed by others.
