@@ -114,7 +114,8 @@ func (s Storage) Seed(id GroupID) error {
 
 func (s Storage) fill(id GroupID, shelf *archive.Shelf, write func(*store) error) error {
 	f := s.folder(id)
-	st, err := openStore(f, shelf, unguarded{}, limitsFor(defaultSnapshotEvery))
+	// The first segment is small: how large the rest are is the running node's choice.
+	st, err := openStore(f, shelf, unguarded{}, limitsFor(64))
 	if err != nil {
 		return f.explain(err)
 	}
