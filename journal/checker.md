@@ -1,0 +1,56 @@
+# The checker, and faults in virtual time
+
+**The problem.** A promise is worth what its check is worth. The check had to be independent of the code that it judges,
+cope with 2.4 million devices, and be cheap enough to follow each of 10,000 fault schedules.
+
+## The checker
+
+It was written from the promises and the documents, before its author had read the ledger, the planner, the device or the
+settlement. It restates even the constants, and a test forbids the imports.
+
+**Facts, not verdicts.** A host never records "the lease was valid". It records that a request left and that a grant came, and the
+checker works out the lease in true time. Likewise acting is judged against the scenario's true frequency and the home's
+physics: a device that slept through a dip has recorded nothing, and fails for just that.
+
+**One life at a time.** The obvious design merges every lane by time and keeps running sums. We did not build it: it needs
+every lane open at once and one core. Each lane is regrouped by device instead, each life is replayed into a list of states,
+and every rule is a few lines over that list. Sums over the fleet are arrays of changes, one cell for each 10 ms, that all cores add
+to. The price is that an overshoot shorter than 10 ms can fall between two samples. Reported capacity is not sampled: it is
+exact for each call. A record costs the host 42 ns and no allocation.
+
+**Noise.** Holding a device to the true crossing is unfair when the frequency hovers a millihertz under its threshold, and
+holding it to its own reading checks nothing. So a level binds only while the truth is 4σ under it, but the second still runs from
+the true crossing. Counting it from 4σ would have given every device in the storm scenarios 110 ms for nothing. On the ordinary
+day's trace from Great Britain, whose nadir is 12.6 mHz under the trigger, that means that no act is judged at all.
+
+**The wait starts at the earlier of** the device's own release and the true release at 6σ. With only the first, a lagging host or a
+slow filter would shorten the number that we are judged by.
+
+**Where the checker was wrong.** All three came from the first 1,600 virtual schedules.
+- Seeds 20 and 151: power failed 8 ms after a release, before the report had reached the device's own disk. The device used the
+  number again, and the checker took the next report for the lost one. Only a loss within 250 ms of the release is now excused.
+- Seed 784: a lease ended between 49.8 Hz and the device's own step. The device rightly turned to its fallback, and the checker
+  wanted the plan. Worse, it would have passed a device that *had* used the plan. Both sides now have a test, and one a planted bug.
+- The owner's limits were first judged on power delivered within 1 s. A car takes up to 3 s to resume, which no device can help.
+  They are now judged on the setpoint within 1 s, which was not checked before, and on delivery within 5 s.
+
+## Virtual time
+
+Five shipped nodes, with TLS, Raft, Pebble and the HTTP API, and the shipped device host run in one `testing/synctest` bubble. A
+purpose-built deterministic simulator would be faster and replay exactly, but could not run `hashicorp/raft`, and the shells
+are where we expect the bugs.
+
+- **Death.** A goroutine cannot be killed. So a node dies by having its disk copied and its connections cut in one step, and is then closed
+  at leisure. Writes take no virtual time, so a kill at a chosen instant would find nearly everything synced: it strikes
+  inside one of the next three syncs instead. Every run ends with a power cut on all five, and only then are the disks read.
+- **Pause is weaker than the real thing.** It holds up all that a node sends and receives, but its timers run. Blocking a
+  goroutine that holds a mutex stops the bubble's clock for good. Real processes get real `SIGSTOP`s.
+- **A seed fixes the faults, not the run.** Keys and goroutines' turns differ each time. Of eight runs of one planted bug that
+  needs a 50 ms window, at nearby times, three failed.
+- **Cost.** A schedule played to its end took 1.7 s of one core, and the profile was flat: no function of ours stood out. More than
+  half of the time played was calm after recovery, so three seeds in four now stop once the fleet has been whole for 3 s.
+
+**What planting bugs taught us.** Of the first 28, 20 were caught at once. Four made nodes refuse to go on, and the harness
+stopped there without asking the checker; it now judges those runs too. One changed nothing that a device could see. Three
+got through because no incident reached them: no owner's limit came into force in mid-response, no blackout outlasted a lease, and
+no device lost power in mid-dip. Those incidents were added.
