@@ -29,6 +29,7 @@ const benchGroups = 12
 
 type bench struct {
 	*testing.B
+	busy      int // how many groups are offered entries
 	layout    topology.Topology
 	authority mesh.Authority
 	hosts     [topology.Voters]*Host
@@ -48,7 +49,7 @@ func (shelver) Snapshot() []byte     { return make([]byte, 5<<20) }
 func (shelver) Restore([]byte) error { return nil }
 
 func newBench(b *testing.B) *bench {
-	c := &bench{B: b}
+	c := &bench{B: b, busy: benchGroups}
 	var err error
 	c.authority, err = mesh.NewAuthority()
 	check(b, err)
@@ -125,18 +126,18 @@ func cpu() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// offer sends every group entries at a steady rate, through node 1.
+// offer sends each busy group entries at a steady rate, through node 1.
 func (c *bench) offer(size, perSecond int, span time.Duration) {
 	var mu sync.Mutex
 	var waits []time.Duration
 	var running sync.WaitGroup
 	entry, terms, used, began := make([]byte, size), c.terms(), cpu(), time.Now()
-	total := int(span.Seconds()) * perSecond * benchGroups
+	total := int(span.Seconds()) * perSecond * c.busy
 	for i := range total {
 		due := began.Add(span * time.Duration(i) / time.Duration(total))
 		time.Sleep(time.Until(due))
 		running.Go(func() {
-			if _, err := c.hosts[0].AskLeader(c.Context(), GroupID(i%benchGroups), "save", entry); err != nil {
+			if _, err := c.hosts[0].AskLeader(c.Context(), GroupID(i%c.busy), "save", entry); err != nil {
 				c.Error(err)
 			}
 			mu.Lock()
@@ -164,6 +165,12 @@ func BenchmarkIdle(b *testing.B)  { newBench(b).offer(0, 0, 5*time.Second) }
 func BenchmarkCalm(b *testing.B)  { newBench(b).offer(5000, 8, 5*time.Second) }
 func BenchmarkStorm(b *testing.B) { newBench(b).offer(30_000, 200, time.Second) }
 func BenchmarkBulk(b *testing.B)  { newBench(b).offer(300_000, 20, time.Second) }
+
+func BenchmarkOneHotGroup(b *testing.B) {
+	c := newBench(b)
+	c.busy = 1
+	c.offer(300_000, 200, 2*time.Second)
+}
 
 // BenchmarkStarved counts elections while busy goroutines outnumber cores four to one.
 func BenchmarkStarved(b *testing.B) {

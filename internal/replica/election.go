@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 // seek works for an election for as long as the seat hears no leader.
 func (g *Group) seek() {
 	began := time.Now()
+	// After a split vote it stands again, ever later in case the disks are slow.
+	next, retry := began, patience
 	for pause := beat / 10; g.adrift(); pause = min(pause*3/2, beat) {
 		if g.store.last().before(g.floors.Load().last) {
 			// The log that set the floor may since have been lost, or given up.
@@ -26,12 +29,29 @@ func (g *Group) seek() {
 			}
 		}
 		r := g.callRoll(2*beat, func(roll) bool { return false })
-		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && g.raft.Load().State() == raft.Follower {
-			_, _ = g.deliver(g.ctx, &raft.TimeoutNowRequest{RPCHeader: header(g.seat)}, nil)
+		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && !time.Now().Before(next) {
+			g.stand(r.floors().term)
+			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}
 		if !sleep(g.ctx, pause) {
 			return
 		}
+	}
+}
+
+// stand has the library call an election now, for a term above the given one,
+// by messages to itself.
+func (g *Group) stand(term uint64) {
+	node, anonymous := g.raft.Load(), raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
+	if node.State() == raft.Candidate {
+		term++ // only a new term ends a campaign before its timeout
+	}
+	if term > node.CurrentTerm() {
+		// An append that fits no log carries its term and nothing else.
+		_, _ = g.deliver(g.ctx, &raft.AppendEntriesRequest{RPCHeader: anonymous, Term: term, PrevLogEntry: math.MaxUint64}, nil)
+	}
+	if node.State() == raft.Follower {
+		_, _ = g.deliver(g.ctx, &raft.TimeoutNowRequest{RPCHeader: anonymous}, nil)
 	}
 }
 
@@ -42,7 +62,7 @@ func (g *Group) adrift() bool {
 
 // shouldStand reports whether a majority has lost the leader and the asker is
 // the best of them. While patient, it also yields to a better seat that has yet
-// to notice, so that two do not split the vote.
+// to notice, and to an election under way, so that two do not split the vote.
 func (r roll) shouldStand(group GroupID, patient bool) bool {
 	own := r.answers[r.self]
 	backers := 0
@@ -50,7 +70,7 @@ func (r roll) shouldStand(group GroupID, patient bool) bool {
 		if a == nil {
 			continue
 		}
-		if a.leading || a.admitted && a.term > own.term {
+		if a.leading || patient && a.admitted && a.term > own.term {
 			return false
 		}
 		ready := a.admitted && a.adrift

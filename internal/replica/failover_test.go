@@ -42,11 +42,7 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 					time.Sleep(rand.N(beat))
 					c.recover()
 				}
-				slices.Sort(took)
-				t.Logf("to the next commit: median %v, p99 %v, worst %v", took[len(took)/2], took[len(took)*99/100], slices.Max(took))
-				if slices.Max(took) > fault.within {
-					t.Errorf("that is over %v", fault.within)
-				}
+				judge(t, took, fault.within)
 			})
 		})
 	}
@@ -145,5 +141,31 @@ func TestLeadersAreSpread(t *testing.T) {
 	}
 	if len(led) != 20 {
 		t.Errorf("twenty groups should make each choice of two nodes once: %v", led)
+	}
+}
+
+// By then every seat is in one of the library's own slow campaigns.
+func TestAGroupLongWithoutAMajoritySoonResumes(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.net.jitter.Store(int64(10 * time.Millisecond))
+		var took []time.Duration
+		for range long(8, 200) {
+			c.settle()
+			c.net.hold(func(message) bool { return true })
+			time.Sleep(7*time.Second + rand.N(3*time.Second))
+			c.net.heal()
+			began := time.Now()
+			c.save(1, time.Minute)
+			took = append(took, time.Since(began))
+		}
+		judge(t, took, 700*time.Millisecond)
+	})
+}
+
+func judge(t *testing.T, took []time.Duration, limit time.Duration) {
+	slices.Sort(took)
+	t.Logf("to the next commit: median %v, p99 %v, worst %v", took[len(took)/2], took[len(took)*99/100], slices.Max(took))
+	if slices.Max(took) > limit {
+		t.Errorf("that is over %v", limit)
 	}
 }
