@@ -28,7 +28,7 @@ func (s *Server) deviceRoutes() {
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
 	serve(s, route{
 		role: fleet.Read, pattern: "GET /v1/devices/{id}/activations", id: "list-activations", summary: "List a device's saved reports",
-		timeout: longTimeout, gate: s.exports,
+		timeout: longTimeout, gate: s.lookups,
 	}, s.activations)
 }
 

@@ -107,7 +107,7 @@ func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 	})
 	slices.Sort(r.Lacking)
 	chart := series.Chart(c.Trace, c.Sale)
-	r.Score, r.Peak = chart.Score(c.Event), slices.Max(chart.Response)
+	r.Score, r.Lenient, r.Peak = chart.Score(c.Event), chart.LenientScore(c.Event), slices.Max(chart.Response)
 	return drawn{r, chart}, err
 }
 

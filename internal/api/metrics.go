@@ -86,7 +86,7 @@ func (m sheet) traffic(s *Server) {
 	m.counter("shard_checkins_total", "Check-ins in those entries.", stats.CheckIns)
 	const full = "Calls that found a queue full."
 	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
-	for _, g := range []*gate{s.exports, s.enrolments, s.streams} {
+	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {
 		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
 	}
 }

@@ -83,7 +83,7 @@ type Server struct {
 	registry *prometheus.Registry
 
 	// Heavy work is bounded, so that operators cannot slow a storm.
-	exports, enrolments, streams *gate
+	exports, lookups, enrolments, streams *gate
 
 	ticks  memo[int64, Capacity]
 	charts memo[chartKey, drawn]
@@ -94,6 +94,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg: cfg, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
 		exports:    newGate("exports", 2, 32),
+		lookups:    newGate("lookups", 2, 64),
 		enrolments: newGate("enrolments", 8, 2048),
 		streams:    newGate("streams", 256, 0),
 	}

@@ -43,7 +43,8 @@ func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) Statement {
 	statement := Statement{
 		Event: uint64(r.Event.ID), Revision: r.Number, Made: r.Made.Time(), Lacking: append([]shard.ID{}, r.Lacking...),
 		Closed:  c.Event.Closed && r.Number == c.Revisions[len(c.Revisions)-1].Number,
-		Product: r.Sale.Product, Share: r.Sale.Share, Score: Score{Error: float64(r.Score), K: r.Score.K()}, Peak: r.Peak,
+		Product: r.Sale.Product, Share: r.Sale.Share, Peak: r.Peak,
+		Score: Score{float64(r.Score), r.Score.K()}, Lenient: Score{float64(r.Lenient), r.Lenient.K()},
 	}
 	var whole settlement.Totals
 	for _, region := range s.cfg.Charter().Topology.Regions {

@@ -46,7 +46,8 @@ type Statement struct {
 	Share   unit.Watts       `json:"share_w" doc:"The contract at the crossing."`
 	Totals
 	Regions []RegionTotals `json:"regions"`
-	Score   Score          `json:"score"`
+	Score   Score          `json:"score" doc:"By the method of 2021, which also penalises being early."`
+	Lenient Score          `json:"lenient_score" doc:"The same, with no penalty for being early."`
 	Peak    unit.Watts     `json:"peak_w" doc:"The fleet's greatest response."`
 }
 

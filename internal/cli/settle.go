@@ -118,8 +118,9 @@ func printStatement(t table, st api.Statement) {
 		state = "closed"
 	}
 	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
-	t.line("peak %s MW against %s MW (%v); worst error %.1f%%, pay factor %.2f\n",
-		megawatts(st.Peak), megawatts(st.Share), st.Product, 100*st.Score.Error, st.Score.K)
+	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
+	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",
+		100*st.Score.Error, st.Score.K, 100*st.Lenient.Error, st.Lenient.K)
 	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "MISSING", "KWH")
 	const joulesPerKWh = 3.6e6
 	for _, r := range append(st.Regions, api.RegionTotals{Name: "all", Totals: st.Totals}) {

@@ -27,16 +27,16 @@ func TestUnsafeTermsAreRefusedWithTheReason(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, spoil := range map[string]func(*Schedule){
-		"during one failover":       func(s *Schedule) { s.Standing.Lease = 4 * time.Second },
-		"cannot be recalled":        func(s *Schedule) { s.Standing.Lease = 2 * time.Hour },
-		"use 30s or less":           func(s *Schedule) { s.Standing.CheckIn = 31 * time.Second },
-		"storm that never ends":     func(s *Schedule) { s.Standing.CheckIn = 0 },
-		"sustain time of 0s":        func(s *Schedule) { s.Standing.Sustain = 0 },
-		"fallbacks of 21%":          func(s *Schedule) { s.Standing.Fallback = 21 },
-		`"coast" has no share`:      func(s *Schedule) { delete(s.Standing.Shares, "coast") },
-		`unknown region "moon"`:     func(s *Schedule) { s.Standing.Shares["moon"] = 1 },
-		`block 1: region "north"`:   func(s *Schedule) { s.Blocks[0].Shares["north"] = -1 },
-		"at least one lease":        func(s *Schedule) { s.Blocks[1].To = s.Blocks[1].From + 1000 },
+		"during one failover":        func(s *Schedule) { s.Standing.Lease = 4 * time.Second },
+		"cannot be recalled":         func(s *Schedule) { s.Standing.Lease = 2 * time.Hour },
+		"use 30s or less":            func(s *Schedule) { s.Standing.CheckIn = 31 * time.Second },
+		"storm that never ends":      func(s *Schedule) { s.Standing.CheckIn = 0 },
+		"sustain time of 0s":         func(s *Schedule) { s.Standing.Sustain = 0 },
+		"fallbacks of 21%":           func(s *Schedule) { s.Standing.Fallback = 21 },
+		`"coast" has no share`:       func(s *Schedule) { delete(s.Standing.Shares, "coast") },
+		`unknown region "moon"`:      func(s *Schedule) { s.Standing.Shares["moon"] = 1 },
+		`block 1: region "north"`:    func(s *Schedule) { s.Blocks[0].Shares["north"] = -1 },
+		"at least one lease":         func(s *Schedule) { s.Blocks[1].To = s.Blocks[1].From + 1000 },
 		"starts before block 1 ends": func(s *Schedule) { s.Blocks[1].From-- },
 	} {
 		s := schedule()

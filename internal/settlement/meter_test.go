@@ -64,9 +64,9 @@ func TestWhatMakesAnEvent(t *testing.T) {
 		trace Trace
 		want  []Event
 	}{
-		"a dip":                 {dip, []Event{event(20.75, 21, 29.25, 49.6, true)}},
-		"a near miss":           {corners(0, 50, 10, 49.801, 20, 50, 30, 50), nil},
-		"a touch":               {corners(0, 50, 4, 49.8, 8, 50, 20, 50), []Event{event(3, 4, 5, 49.8, true)}},
+		"a dip":                  {dip, []Event{event(20.75, 21, 29.25, 49.6, true)}},
+		"a near miss":            {corners(0, 50, 10, 49.801, 20, 50, 30, 50), nil},
+		"a touch":                {corners(0, 50, 4, 49.8, 8, 50, 20, 50), []Event{event(3, 4, 5, 49.8, true)}},
 		"one that has not ended": {corners(0, 50, 2, 49.6, 9, 49.7), []Event{event(0.75, 1, 9, 49.6, false)}},
 		"one that may yet merge": {corners(0, 50, 4, 49.8, 8, 50, 9.9, 50), []Event{event(3, 4, 5, 49.8, false)}},
 		"stays 4.9 s apart": {

@@ -28,8 +28,8 @@ type Revision struct {
 	Cuts    []Cut      // in order of shard
 	Lacking []shard.ID // could not be heard
 
-	Score Score
-	Peak  unit.Watts
+	Score, Lenient Score
+	Peak           unit.Watts
 }
 
 // A Cut is a place in one shard's log, and the totals up to there.

@@ -45,15 +45,22 @@ type Chart struct {
 func (s *Series) Chart(trace Trace, sale Sale) *Chart {
 	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale}
 	c.Owed = owed(c.Frequency, sale)
-	slow, fast := sale.Share.Percent(slowRampPercent), sale.Share.Percent(fastRampPercent)
+	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
+	return c
+}
+
+// band returns the bounds on a response that lags by least ticks or more, and
+// moves at most fastPercent of the contract in each.
+func (c *Chart) band(least, fastPercent int) (lowers, uppers []unit.Watts) {
+	slow, fast := c.Sale.Share.Percent(slowRampPercent), c.Sale.Share.Percent(fastPercent)
 	var lower, upper unit.Watts
 	for i := range c.Owed {
-		lagged := c.Owed[max(i-mostLag, 0) : max(i-leastLag, 0)+1]
+		lagged := c.Owed[max(i-mostLag, 0) : max(i-least, 0)+1]
 		lower = min(max(slices.Min(lagged), lower-fast), lower+slow)
 		upper = min(max(slices.Max(lagged), upper-slow), upper+fast)
-		c.Lower, c.Upper = append(c.Lower, lower), append(c.Upper, upper)
+		lowers, uppers = append(lowers, lower), append(uppers, upper)
 	}
-	return c
+	return lowers, uppers
 }
 
 // owed applies the product's curve. The static product is held until release.
@@ -81,11 +88,19 @@ func (c *Chart) Time(i int) unit.UTC { return c.From + unit.UTC(i)*tickMillis }
 
 // Score judges the response while the event lasted. The staggered return of
 // load after it is a term of this contract, and no error.
-func (c *Chart) Score(e Event) Score {
+func (c *Chart) Score(e Event) Score { return c.score(e, c.Lower, c.Upper) }
+
+// LenientScore is Score with no penalty for being early, which the 2021 method has.
+func (c *Chart) LenientScore(e Event) Score {
+	lower, upper := c.band(0, 100)
+	return c.score(e, lower, upper)
+}
+
+func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
 	var outside []unit.Watts
 	for i, response := range c.Response {
 		if e.stay().Holds(c.Time(i)) {
-			outside = append(outside, max(c.Lower[i]-response, response-c.Upper[i], 0))
+			outside = append(outside, max(lower[i]-response, response-upper[i], 0))
 		}
 	}
 	var worst unit.Watts

@@ -178,16 +178,24 @@ func TestScore(t *testing.T) {
 		report   checkin.Report
 		error, k float64
 	}{
-		"on time":             {contract.Static, ramp(unit.Megawatt), 0, 1},
-		"2% over":             {contract.Static, ramp(1020 * unit.Kilowatt), 0.02, 1},
-		"5% short":            {contract.Static, ramp(950 * unit.Kilowatt), 0.05, 0.5},
-		"all at 0.9 s":        {contract.Static, step(1, 1, unit.Megawatt, 21, 850*time.Millisecond), 0.3, 0},
-		"nothing":             {contract.Static, step(1, 1, 0, 21, 0), 1, 0},
+		"on time":              {contract.Static, ramp(unit.Megawatt), 0, 1},
+		"2% over":              {contract.Static, ramp(1020 * unit.Kilowatt), 0.02, 1},
+		"5% short":             {contract.Static, ramp(950 * unit.Kilowatt), 0.05, 0.5},
+		"all at 0.9 s":         {contract.Static, step(1, 1, unit.Megawatt, 21, 850*time.Millisecond), 0.3, 0},
+		"nothing":              {contract.Static, step(1, 1, 0, 21, 0), 1, 0},
 		"the line, 0.4 s late": {contract.Droop, line, 0, 1},
 	} {
 		if got := chartOf(c.product, c.report).Score(theDip); math.Abs(float64(got)-c.error) > 0.002 || math.Abs(got.K()-c.k) > 0.01 {
 			t.Errorf("%s: error %.3f and K %.2f, want %.3f and %.2f", name, got, got.K(), c.error, c.k)
 		}
+	}
+}
+
+func TestOnlyTheStrictScorePenalisesBeingEarly(t *testing.T) {
+	early := chartOf(contract.Static, step(1, 1, unit.Megawatt, 21, 0))
+	late := chartOf(contract.Static, step(1, 1, unit.Megawatt, 21, 850*time.Millisecond))
+	if early.Score(theDip).K() != 0 || early.LenientScore(theDip) != 0 || late.LenientScore(theDip) != late.Score(theDip) {
+		t.Errorf("early scores %v and %v, and late %v and %v", early.Score(theDip), early.LenientScore(theDip), late.Score(theDip), late.LenientScore(theDip))
 	}
 }
 

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/api"
+	"prearm/internal/node"
+	"prearm/internal/sim/proc"
+	"prearm/internal/topology"
+)
+
+// An operator types commands at five nodes on loopback.
+type operator struct {
+	*testing.T
+	nodes []*node.Node
+}
+
+func newOperator(t *testing.T) operator {
+	t.Chdir(t.TempDir())
+	t.Setenv("PREARM_PROFILE", node.ProfilePath("."))
+	o := operator{T: t}
+	ports := new(proc.Ports)
+	t.Cleanup(ports.Close)
+	port := func() string {
+		addr, err := ports.Next()
+		o.ok(err)
+		return addr
+	}
+	spec := node.Spec{Regions: []node.RegionSpec{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: port(), Door: port(), API: port()})
+	}
+	o.ok(node.Init(spec, "."))
+	for _, site := range spec.Nodes {
+		identity, err := node.LoadIdentity(vfs.Default, node.IdentityPath(".", site.Name))
+		o.ok(err)
+		n, err := node.Start(node.Config{Identity: identity, Data: node.DataPath(".", site.Name), World: node.RealWorld(), Log: slog.New(slog.DiscardHandler)})
+		o.ok(err)
+		t.Cleanup(n.Close)
+		o.nodes = append(o.nodes, n)
+	}
+	return o
+}
+
+func (o operator) ok(err error) {
+	o.Helper()
+	if err != nil {
+		o.Fatal(err)
+	}
+}
+
+// types runs a command, checks its status and what it says, and returns its result.
+func (o operator) types(command string, status int, says ...string) string {
+	o.Helper()
+	var out, chatter strings.Builder
+	got := execute(o.Context(), strings.Fields(command), &out, &chatter)
+	all := strings.Join(strings.Fields(out.String()+chatter.String()), " ")
+	for _, want := range append(says, "") {
+		if got != status || !strings.Contains(all, want) {
+			o.Fatalf("prearm %s: status %d, want %d and %q:\n%s%s", command, got, status, want, &out, &chatter)
+		}
+	}
+	return out.String()
+}
+
+func (o operator) writes(name, text string) { o.ok(os.WriteFile(name, []byte(text), 0o600)) }
+
+func (o operator) reads(name string) string {
+	text, err := os.ReadFile(name)
+	o.ok(err)
+	return string(text)
+}
+
+func TestAnOperatorsDay(t *testing.T) {
+	o := newOperator(t)
+	o.enrols()
+	o.changesTheContract()
+	o.settles()
+	o.sharesAccess()
+
+	for _, n := range o.nodes[2:] {
+		n.Close()
+	}
+	o.types("status --check", exitBroken, "NO QUORUM", "north 72.000 0.000+? ?", "Node e does not answer")
+}
+
+func (o operator) enrols() {
+	const header = "name,region,kind,rating_w\n"
+	o.writes("bad.csv", header+"a,north,battery,5000\n\nb,north,toaster,900\nc,moon,battery,1\nd,north\ne,north,battery,5kW\n")
+	o.types("device enroll bad.csv --out keys", exitFailed, "nothing was enrolled",
+		`bad.csv:4: unknown kind "toaster"`, `bad.csv:5: unknown region "moon"`, "bad.csv:6: wrong number of fields", `bad.csv:7: rating_w "5kW"`)
+
+	o.writes("few.csv", "\ufeffrating_w,name,note,kind,region\n5000,home,,battery,north\n3000,home,,water_heater,coast\n")
+	o.types("device enroll few.csv --out keys", exitOK, "enrolled 2 devices")
+	var credential api.Credential
+	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
+	if credential.Region != "coast" || len(credential.Doors) != 5 || len(credential.HTTPS) != 5 || credential.Up == credential.Down {
+		o.Errorf("the second credential is %+v", credential)
+	}
+
+	// The clash is in the second request, and must stop the first as well.
+	var many strings.Builder
+	for i := range api.MaxEnrolment {
+		fmt.Fprintf(&many, "new-%d,north,battery,5000\n", i)
+	}
+	o.writes("many.csv", header+many.String()+"home,north,battery,1\n")
+	o.types("device enroll many.csv --out more-keys", exitFailed, "nothing was enrolled", `many.csv:10002: "home" is already a battery of 5000 W`)
+	if _, err := os.Stat("more-keys"); err == nil {
+		o.Error("a failed enrolment left a file")
+	}
+	o.types("status", exitOK, "north 72.000 0.000 0.000 0.000 0.000 1 1 0")
+
+	o.types("device show home", exitFailed, "choose one with --region")
+	o.types("device show "+credential.ID.String(), exitOK, "a water_heater of 3000 W in coast", "state new")
+	o.types("device revoke home --region coast", exitOK)
+	o.types("device show home --region coast --json", exitOK, `"state": "revoked"`)
+	o.types("__complete device show --region c", exitOK, "coast north")
+}
+
+func (o operator) changesTheContract() {
+	o.writes("contract.yaml", exampleContract)
+	o.types("contract set contract.yaml --wait", exitOK, "every shard has been ordered")
+	shown := o.types("contract show", exitOK, "north: 50")
+	o.writes("contract.yaml", shown)
+	o.types("contract set contract.yaml", exitOK)
+	if again := o.types("contract show", exitOK); again != shown {
+		o.Errorf("the contract did not survive being shown and set:\n%s\nwas:\n%s", again, shown)
+	}
+	o.writes("contract.yaml", exampleContract+"check_in: 100s\n")
+	o.types("contract set contract.yaml", exitFailed, "use 30s or less")
+	o.writes("contract.yaml", exampleContract+"leese: 1m\n")
+	o.types("contract set contract.yaml", exitFailed, `[7:1] unknown field "leese"`)
+}
+
+func (o operator) settles() {
+	o.types("settle", exitFailed, "there are no events")
+	start := time.Now().Add(-3 * time.Second).UTC().Format(time.RFC3339Nano)
+	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n1,50\n")
+	o.types("meter import trace.csv", exitFailed, "give --start")
+	o.types("meter import trace.csv --start "+start, exitFailed, "trace.csv:4:", "is not after the sample before")
+	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n")
+	o.types("meter import trace.csv --start "+start, exitOK, "49.600 unsettled")
+
+	o.types("settle --csv records.csv --parquet records.parquet --series series.csv", exitOK, "revision 1", "provisional", "north 1 0 0 0 1")
+	if !strings.Contains(o.reads("records.csv"), ",home,north,battery,missing,0,,") || !strings.HasSuffix(o.reads("records.parquet"), "PAR1") || !strings.HasPrefix(o.reads("series.csv"), "t,f_hz,") {
+		o.Errorf("the files are wrong:\n%s", o.reads("records.csv"))
+	}
+	o.types("settle 1 --revision 1 --close", exitOK, "closed")
+	o.types("events", exitOK, "closed 1")
+	o.types("strays --json", exitOK, `"total": 0`)
+	o.types("availability --from "+start, exitOK, "MEAN ARMED")
+}
+
+func (o operator) sharesAccess() {
+	secret := strings.TrimSpace(o.types("token create wall", exitOK))
+	o.types("keys rotate", exitOK, "generation 1")
+	o.Setenv("PREARM_TOKEN", secret)
+	o.types("audit", exitOK, `admin made token "wall", which may read`, "admin closed the statement")
+	o.types("token list", exitFailed, `token "wall" may only read`)
+}
+
+func FuzzSheet(f *testing.F) {
+	f.Add("name,region,kind,rating_w\na,north,battery,5\n\"b\n,,\n")
+	f.Add("t,seconds,hz\n2027-01-04T12:00:00Z,1e300,NaN\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		var applicants []api.Applicant
+		var devices, samples sheet
+		_ = devices.read(strings.NewReader(text), applicantColumns, func(cells []string) error {
+			a, err := parseApplicant(cells)
+			if err == nil {
+				applicants = append(applicants, a)
+			}
+			return err
+		})
+		if devices.blameDevices(api.CheckApplicants(applicants, []string{"north"}), 0); len(applicants) != len(devices.lines) {
+			t.Fatalf("%d devices on %d lines", len(applicants), len(devices.lines))
+		}
+		_ = samples.read(strings.NewReader(text), []string{"seconds", "hz"}, func(cells []string) error {
+			_, err := parseSample(cells, time.Unix(1e9, 0))
+			return err
+		})
+	})
+}
+
+func FuzzContractFile(f *testing.F) {
+	f.Add([]byte(exampleContract))
+	f.Add([]byte("shares_mw: {north: .nan, coast: -1e300}"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if c, err := parseContract(text); err == nil {
+			for region, share := range c.Shares {
+				if share > 1e12 || share < -1e12 {
+					t.Fatalf("%s has a share of %d W", region, share)
+				}
+			}
+		}
+	})
+}
