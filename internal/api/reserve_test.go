@@ -178,7 +178,7 @@ func TestEnrolmentIsRepeatableAndAllOrNothing(t *testing.T) {
 		w.refused(enroll(func(a []api.Applicant) { a[3].Region = "moon" }), 422, `devices[3]: unknown region "moon"`)
 		w.refused(enroll(func(a []api.Applicant) { a[4].Name = "=1+1" }), 422, `devices[4]: name "=1+1"`)
 		w.refused(enroll(func(a []api.Applicant) { a[4] = a[0] }), 422, "devices[4]: \"coast-0\" is listed twice")
-		if resp, body := w.request(http.MethodPost, "/v1/devices", w.profile.Token, []byte(`{"devices":[{"name":"a","region":"coast","rating_w":1}]}`)); resp.StatusCode != 422 || !strings.Contains(string(body), "kind") {
+		if resp, body := w.request(http.MethodPost, "/v1/devices", w.profile.Token, []byte(`{"devices":[{"name":"a","region":"coast","rating_w":1}]}`)); resp.StatusCode != http.StatusUnprocessableEntity || !strings.Contains(string(body), "kind") {
 			w.Errorf("a device of no kind got %s", body)
 		}
 
