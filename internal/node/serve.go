@@ -9,12 +9,18 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"prearm/internal/api"
 	"prearm/internal/console"
 	"prearm/internal/seal"
 )
 
 const (
+	// maxConnections keeps a flood from taking the descriptors that the disk
+	// needs. More wait in the kernel's queue, or are dropped there.
+	maxConnections = 10_000
+
 	headersWithin = 10 * time.Second
 	idleAfter     = 2 * time.Minute
 	// drainWithin is how long a stopping node waits for handlers, whose contexts have ended.
@@ -36,7 +42,7 @@ func (n *Node) serveAPI(listener net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
 	n.tasks.Go(func() {
-		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
 			n.fail(err)
 		}
 	})
@@ -56,7 +62,13 @@ func (n *Node) routes() http.Handler {
 		Charter: n.Charter, Time: n.mesh.Time, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 	})
 	server.Metrics().MustRegister(n.metrics()...)
-	server.Handle("/c", n.door)
+	server.Handle("/c", http.HandlerFunc(n.serveCheckIn))
 	server.Handle("/", console.Handler())
 	return server
+}
+
+// serveCheckIn needs no token, so it does not wait long for a body.
+func (n *Node) serveCheckIn(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headersWithin)) // both HTTP/1 and HTTP/2 can
+	n.door.ServeHTTP(w, r)
 }

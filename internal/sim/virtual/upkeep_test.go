@@ -310,27 +310,44 @@ func TestARestoreTakesNoDeviceBackAndLocksNoneOut(t *testing.T) {
 	).demandHistory(t)
 }
 
-// A seat on the move counts as one damaged disk, so these faults damage none.
+// movingFaults draws faults for a cluster whose seats move, and returns the time
+// of the first. A seat on the move is one damaged disk, so these damage none.
+func movingFaults(seed uint64, nodes int, growing bool) (*scenario.Scenario, time.Duration) {
+	base := upkeep("moves")
+	base.Cluster.Nodes = nodes
+	s := chaos.Draw(base, seed)
+	first := s.Duration
+	for i := range s.Faults {
+		f := &s.Faults[i]
+		if f.Do == scenario.Wipe || f.Do == scenario.Rollback {
+			f.Do, f.Age = scenario.Kill, 0
+		}
+		for j, target := range f.Node {
+			if _, leader := target.Leader(); leader && growing {
+				f.Node[j] = scenario.Any // the player cannot reach a newcomer that leads
+			}
+		}
+		first = min(first, f.At)
+	}
+	return s, first
+}
+
 func TestSeatsMoveThroughFaults(t *testing.T) {
 	last := uint64(1)
 	if os.Getenv("PREARM_LONG") != "" {
 		last = 100
 	}
 	for seed := uint64(1); seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		how, early := []death{crash, powerLoss, tornWrite}[seed%3], time.Duration(seed%4)*time.Second
+		t.Run(fmt.Sprint("grow-", seed), func(t *testing.T) {
 			t.Parallel()
-			s := chaos.Draw(upkeep("moves"), seed)
-			first := s.Duration
-			for i, f := range s.Faults {
-				if f.Do == scenario.Wipe || f.Do == scenario.Rollback {
-					s.Faults[i].Do, s.Faults[i].Age = scenario.Kill, 0
-				}
-				first = min(first, f.At)
-			}
-			play(t, s, []death{crash, powerLoss, tornWrite}[seed%3],
-				at(max(first-time.Duration(seed%4)*time.Second, 0)), add(5, ""), add(6, ""), drain(0), drain(1),
-				spread(outlast, 2, 3, 4, 5, 6),
-			).demandRecovery(t)
+			s, first := movingFaults(seed, 5, true)
+			play(t, s, how, at(max(first-early, 0)), add(5, ""), add(6, ""), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
+		})
+		t.Run(fmt.Sprint("shrink-", seed), func(t *testing.T) {
+			t.Parallel()
+			s, first := movingFaults(seed, 7, false)
+			play(t, s, how, at(max(first-early, 0)), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
 		})
 	}
 }
