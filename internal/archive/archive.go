@@ -29,6 +29,7 @@ type Archive struct {
 	// broken is the first failure. It is for good: a block may be missing, so
 	// no later Sync may succeed and let the log that holds it be cut.
 	broken atomic.Pointer[error]
+	broke  chan struct{} // closed once broken is set
 
 	mu     sync.Mutex
 	closed bool
@@ -38,7 +39,7 @@ type Archive struct {
 // Open opens or creates the archive in dir. If the disk later fails or proves
 // corrupt, fatal is called once, on a goroutine of its own.
 func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
-	a := &Archive{dir: dir, fatal: fatal}
+	a := &Archive{dir: dir, fatal: fatal, broke: make(chan struct{})}
 	options := &pebble.Options{
 		FS:                 shieldedFS{fs, a},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -60,15 +61,42 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 			RewriteMinimumAge: time.Hour, TargetGarbageRatio: 0.2,
 		}
 	}
-	db, err := pebble.Open(dir, options)
+	db, err := a.open(options)
 	if err != nil {
-		return nil, a.explain(err)
+		return nil, err
 	}
 	if err := a.failure(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	a.db = db
 	return a, nil
+}
+
+// open gives up at the first failure. Pebble does not: it flushes what it has
+// recovered before it returns, and on a full disk tries that for ever.
+func (a *Archive) open(options *pebble.Options) (*pebble.DB, error) {
+	var db *pebble.DB
+	opened := make(chan error)
+	go func() {
+		var err error
+		db, err = pebble.Open(a.dir, options)
+		select {
+		case opened <- err:
+		case <-a.broke:
+			if err == nil {
+				_ = db.Close() // its failure has been told
+			}
+		}
+	}()
+	select {
+	case err := <-opened:
+		if err != nil {
+			return nil, a.explain(err)
+		}
+		return db, nil
+	case <-a.broke:
+		return nil, a.failure()
+	}
 }
 
 // Shelf returns one group's history.
@@ -121,6 +149,7 @@ func (a *Archive) failure() error {
 
 func (a *Archive) fail(err error) error {
 	if err = a.explain(err); a.broken.CompareAndSwap(nil, &err) {
+		close(a.broke)
 		go a.fatal(err)
 	}
 	return a.failure()

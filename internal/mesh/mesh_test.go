@@ -129,7 +129,7 @@ func TestCallsInFlightAreBounded(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 5000 {
-			go c.Mesh(1).Call(ctx, 2, "hang", nil)
+			go func() { _, _ = c.Mesh(1).Call(ctx, 2, "hang", nil) }()
 		}
 		synctest.Wait()
 		if busy := c.Mesh(1).Stats().Busy; busy != 5000-4096 {

@@ -48,8 +48,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	manifest := Manifest{Format: folderFormat, Begun: n.mesh.Time(), Fleet: n.cfg.Identity.Secret.fingerprint()}
 	out := zip.NewWriter(w)
 	for g := range topology.GroupID(len(n.topology().Groups)) {
-		// Not compressed: that would take a core from the devices.
-		member, err := out.CreateHeader(&zip.FileHeader{Name: g.String(), Method: zip.Store})
+		member, err := out.CreateHeader(stored(g.String()))
 		if err == nil {
 			err = n.host.Backup(ctx, g, member)
 		}
@@ -58,7 +57,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		}
 	}
 	manifest.Charter = n.Charter()
-	member, err := out.Create(manifestName)
+	member, err := out.CreateHeader(stored(manifestName))
 	if err != nil {
 		return err
 	}
@@ -67,6 +66,9 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	}
 	return out.Close()
 }
+
+// stored is a member that is not compressed, which would take a core from the devices.
+func stored(name string) *zip.FileHeader { return &zip.FileHeader{Name: name, Method: zip.Store} }
 
 // A Backup is one that has been read through, and found whole.
 type Backup struct {

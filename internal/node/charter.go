@@ -71,7 +71,7 @@ func (n *Node) adopt(c *fleet.Charter) {
 		return
 	}
 	if err := n.folder.saveCharter(c); err != nil {
-		n.diskFault(err)
+		n.diskFault(explain(err))
 		return
 	}
 	n.charter.Store(c)

@@ -61,7 +61,7 @@ func openFolder(disk vfs.FS, dir string, self owner) (*folder, error) {
 	}
 	claimed, err := f.belongsTo(self)
 	if err == nil && !claimed {
-		err = writeJSON(disk, f.path(ownerFile), self)
+		err = explain(writeJSON(disk, f.path(ownerFile), self))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.close())
@@ -100,6 +100,15 @@ func (f *folder) belongsTo(self owner) (bool, error) {
 		return false, fmt.Errorf("the data folder %s belongs to node %d (%s), not node %d (%s); %s", f.dir, found.Node, found.Name, self.Node, self.Name, remedy)
 	}
 	return true, nil
+}
+
+// explain adds the remedy to a failure of the disk, if err is not nil.
+func explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; make room on the disk or replace it, "+
+		"and if it is damaged start the node on an empty data folder, which the others refill", err)
 }
 
 func (f *folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }

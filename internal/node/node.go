@@ -9,10 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -120,7 +118,7 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	if err := n.openDisk(); err != nil {
-		return n.explainDisk(err)
+		return err
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
@@ -171,7 +169,7 @@ func (n *Node) listen() (p ports, err error) {
 func (n *Node) openDisk() error {
 	c, err := n.folder.loadCharter()
 	if err != nil {
-		return err
+		return explain(err)
 	}
 	if c == nil {
 		n.log.Info("the data folder is empty, and will be filled from peers")
@@ -235,17 +233,8 @@ func (n *Node) Err() error { return context.Cause(n.fault) }
 
 func (n *Node) diskFault(err error) {
 	if n.ctx.Err() == nil {
-		n.fail(n.explainDisk(err))
+		n.fail(fmt.Errorf("node %s has stopped: %w", n.self.Name, err))
 	}
-}
-
-func (n *Node) explainDisk(err error) error {
-	remedy := "check the disk; if the folder is damaged, empty it and start the node again, and its peers will fill it"
-	// Not every library between the disk and here wraps its errors.
-	if strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
-		remedy = "the disk is full: make room, and start the node again"
-	}
-	return fmt.Errorf("node %s cannot use its data folder %s: %w; %s", n.self.Name, n.cfg.Data, err, remedy)
 }
 
 func (n *Node) removed(mesh.NodeID) {

@@ -341,7 +341,7 @@ func FuzzManifest(f *testing.F) {
 		out := zip.NewWriter(&file)
 		for _, name := range []string{"fleet", "shard-1", manifestName} {
 			member, _ := out.CreateHeader(&zip.FileHeader{Name: name})
-			member.Write(manifest)
+			_, _ = member.Write(manifest)
 		}
 		out.Close()
 		backup, err := openBytes(file.Bytes())

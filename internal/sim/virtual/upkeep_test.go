@@ -236,7 +236,7 @@ func TestANodeThatWasOnlyPausedIsShutOutOnceReplaced(t *testing.T) {
 func TestFullDisksStopTheirNodesAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	fill := func(m *machine) error { m.doomed.Store(true); m.life.full.Store(true); return nil }
-	const why = "the disk is full"
+	const why = "no space left on device; make room"
 	play(t, upkeep("full"), powerLoss,
 		at(24500*time.Millisecond), on(fill, 0, 1, 2), stopsItself(0, why), stopsItself(1, why), stopsItself(2, why),
 		at(30*time.Second), on(kill, 0, 1, 2), on(destroy, 3, 4), on(start, 0, 1, 2, 3, 4),
