@@ -13,7 +13,7 @@ export const thresholds = [{ at: RELEASE, label: "release" }, { at: TRIGGER, lab
 export function clock(range) {
   return {
     range,
-    steps: [1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 10800, 21600],
+    steps: [1, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600],
     text: (s) => timeOfDay(1000 * s),
     tick: (s, step) => timeOfDay(1000 * s).slice(0, step < 60 ? 8 : 5),
   };

@@ -9,7 +9,7 @@ const HALF_HOUR = 1800;
 
 export function booksPage({ watch, follow }) {
   const parts = [
-    ["Availability, last day", "v1/availability", (periods) => availability(periods, watch.now)],
+    ["Availability, last day", "v1/availability", (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w), watch.now)],
     ["Contract", "v1/contract", terms],
     ["Audit log", "v1/audit", audit],
   ].map(([title, path, draw]) => {

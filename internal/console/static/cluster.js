@@ -14,7 +14,7 @@ function nodeState(node, groups) {
   const any = (state) => seats.some((seat) => seat.state === state);
   if (!node.reachable) return ["down", "alarm"];
   if (any("census")) return ["in census", "warning"];
-  if (any("catching_up")) return ["catching up", "warning"];
+  if (any("catching_up")) return [groups.some((group) => group.leader) ? "catching up" : "no leader", "warning"];
   if (node.draining) return ["draining", "warning"];
   return [`leads ${groups.filter((group) => group.leader === node.id).length}`, ""];
 }

@@ -54,7 +54,7 @@ export function eventPage({ watch, user, follow, argument: id }) {
   // A draft reads every report, so none is asked for while the storm may be running.
   const draft = follow((last) => (known.value?.state === "unsettled" ? redraft(path, last) : undefined), 1);
   const event = () => known.value && { statement: draft.value?.statement, ...known.value };
-  const revisions = follow(() => get(path), 3);
+  const revisions = follow(() => get(path), 1);
   const series = follow((last) => {
     const statement = event()?.statement;
     if (statement?.made === last?.made) return last;
@@ -100,7 +100,7 @@ function summary(event) {
 }
 
 // An event's plots share an axis: from a little before it, until its storm is over.
-const around = (event) => [seconds(event()?.start) - 3, seconds(event()?.end) + 15];
+const around = (event) => [seconds(event()?.start) - 3, seconds(event()?.end) + 8];
 const within = (points, [from, to]) => points.filter(({ at }) => at > from - 2 && at < to + 2);
 
 function responsePanels(watch, event, series) {
@@ -140,7 +140,7 @@ function responsePanels(watch, event, series) {
 function stormPanel(watch, event) {
   const storm = plot({
     title: "Reports saved and devices responding",
-    lines: [{ label: "responding", tone: "active" }, { label: "new plan not yet acknowledged", tone: "bar" }, { label: "reports saved", tone: "bright", filled: true }],
+    lines: [{ label: "have said that they are responding", tone: "active" }, { label: "new plan not yet acknowledged", tone: "bar" }, { label: "reports saved", tone: "bright", filled: true }],
     x: clock(() => around(event)),
     y: { text: count, tick: (n) => (n < 1000 ? count(n) : `${n / 1000}k`), range: covering(0, 10) },
     sync: "event",

@@ -24,7 +24,8 @@ export function overviewPage({ watch }) {
   };
 }
 
-const recently = (watch) => clock(() => [watch.now - WINDOW, watch.now]);
+// A plot of the last minutes starts at one minute wide, and widens as it fills.
+const recently = (watch) => clock((first) => [Math.max(watch.now - WINDOW, Math.min(watch.now - 60, first ?? Infinity)), watch.now]);
 const meterAge = ({ meter, now }) => now - (meter.value?.at(-1)?.at ?? -Infinity);
 
 function meterWarnings(watch) {

@@ -95,7 +95,6 @@ export function regionsPanel({ capacity }) {
     const { tone } = judge(region);
     const { enrolled, armed, fallback, pending, responding } = region.devices;
     const devices = (n, tone = "") => el(`td.${n ? tone : "quiet"}`, heard(region, count(n)));
-    const loan = region.borrowed_w - region.lent_w;
     return [
       el("a", { href: `#/devices?region=${encodeURIComponent(region.name)}` }, region.name),
       gauge(region, tone),
@@ -103,7 +102,7 @@ export function regionsPanel({ capacity }) {
       power.text(region.share_w),
       heard(region, power.text(region.armed_w)),
       heard(region, power.text(region.ceiling_w)),
-      el(`td.${loan ? "warning" : "quiet"}`, loan ? `${loan > 0 ? "+" : "−"}${power.text(Math.abs(loan))}` : "–"),
+      loanCell(region, power),
       devices(enrolled), devices(armed), devices(fallback, fallbackTone(region)), devices(pending), devices(responding, "active"),
     ];
   }
@@ -114,14 +113,20 @@ export function regionsPanel({ capacity }) {
     show(body, capacity, ({ regions }) => table(
       ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", "Responding"],
       regions.map((region) => row(region, power))));
-    fill(loans, capacity.value && describeLoans(capacity.value.loans, power));
+    fill(loans, capacity.value && describeLoans(capacity.value, power));
   }
   return { node, update };
 }
 
-function describeLoans(loans, power) {
+function loanCell({ borrowed_w, lent_w, unknown_shards }, power) {
+  const net = borrowed_w - lent_w;
+  if (net === 0) return unknown_shards ? el("td.stale", UNKNOWN) : el("td.quiet", "–");
+  return el(`td.${unknown_shards ? "stale" : "warning"}`, `${net > 0 ? "+" : "−"}${power.text(Math.abs(net))}`);
+}
+
+function describeLoans({ loans, fleet }, power) {
   const lenders = [...new Set(loans.map((loan) => loan.lender))];
-  if (lenders.length === 0) return "No loans: no region covers for another.";
+  if (lenders.length === 0) return fleet.unknown_shards ? "No loan is known of." : "No loans: no region covers for another.";
   return lenders.map((lender) => {
     const cover = loans.filter((loan) => loan.lender === lender);
     return `${power.full(cover.reduce((sum, loan) => sum + loan.w, 0))} of ${lender}’s share is covered by ${cover.map((loan) => loan.borrower).join(", ")}. `;
