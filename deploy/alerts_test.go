@@ -1,0 +1,124 @@
+package deploy_test
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// series maps a metric and its labels to promtool's notation for its samples,
+// one each 15 s. A lone number holds for the whole half hour.
+type series map[string]string
+
+var healthy = series{
+	`up{job="prearm"}`:                               "1",
+	`prearm_region_share_watts{region="north"}`:      "99e6",
+	`prearm_region_floor_watts{region="north"}`:      "100e6",
+	`prearm_region_share_watts{region="coast"}`:      "1e6",
+	`prearm_region_floor_watts{region="coast"}`:      "1e6",
+	`prearm_region_enrolled_devices{region="coast"}`: "1000",
+	`prearm_region_leased_devices{region="coast"}`:   "960",
+	`prearm_contract_changing{}`:                     "0",
+	`prearm_meter_age_seconds{}`:                     "1",
+	`prearm_group_has_leader{group="fleet"}`:         "1",
+	`prearm_cluster_spare_nodes{}`:                   "1",
+	`prearm_peer_reachable{peer="e"}`:                "1",
+	`prearm_seat_caught_up{group="fleet"}`:           "1",
+	`prearm_door_packets_total{outcome="answered"}`:  "0+36000x120",
+	`prearm_door_packets_total{outcome="overflow"}`:  "0+15x120",
+	`prearm_door_packets_total{outcome="forged"}`:    "0+15x120",
+	`prearm_disk_free_bytes{}`:                       "50e9",
+	`prearm_clock_offset_seconds{}`:                  "0.01",
+}
+
+var cutOff = series{
+	`prearm_region_floor_watts{region="north"}`: "0",
+	`prearm_region_floor_watts{region="coast"}`: "0",
+	`prearm_group_has_leader{group="fleet"}`:    "0",
+	`prearm_cluster_spare_nodes{}`:              "-2",
+	`prearm_peer_reachable{peer="e"}`:           "0",
+	`prearm_meter_age_seconds{}`:                "_",
+}
+
+// Three nodes are scraped. All of them show a trouble's all, and the first its one.
+var troubles = []struct {
+	name     string
+	all, one series
+	firing   string
+}{
+	{name: "calm"},
+	{name: "one node's view is not the truth", one: cutOff},
+	{name: "an election", all: series{`prearm_group_has_leader{group="fleet"}`: "1x119 0"}},
+	{"the fleet is short", series{`prearm_region_floor_watts{region="north"}`: "95e6"}, nil, "ContractShort RegionShort"},
+	{"a small region is short", series{`prearm_region_floor_watts{region="coast"}`: "0.96e6"}, nil, "RegionShort"},
+	{"leases lapse", series{`prearm_region_leased_devices{region="coast"}`: "940"}, nil, "DevicesOnFallback"},
+	{"a change waits", series{`prearm_contract_changing{}`: "1"}, nil, "ContractStuck"},
+	{"the meter stops", series{`prearm_meter_age_seconds{}`: "0+15x120"}, nil, "MeterSilent"},
+	{"the meter never began", series{`prearm_meter_age_seconds{}`: "_"}, nil, "MeterSilent"},
+	{"the token is revoked", series{`up{job="prearm"}`: "0"}, nil, "NotScraped"},
+	{"no leader", series{`prearm_group_has_leader{group="fleet"}`: "0"}, nil, "NoLeader"},
+	{"two nodes are down", series{`prearm_cluster_spare_nodes{}`: "0", `prearm_peer_reachable{peer="e"}`: "0"}, nil, "NoSpareNode NodeUnreachable"},
+	{"a census waits", nil, series{`prearm_seat_caught_up{group="fleet"}`: "0"}, "SeatBehind"},
+	{"a door overflows", nil, series{`prearm_door_packets_total{outcome="overflow"}`: "0+1000x120"}, "DoorDropping"},
+	{"a flood", nil, series{`prearm_door_packets_total{outcome="forged"}`: "0+3000x120"}, "BadPackets"},
+	{"a disk fills", nil, series{`prearm_disk_free_bytes{}`: "4e9"}, "DiskLow"},
+	{"a clock is slow", nil, series{`prearm_clock_offset_seconds{}`: "-2"}, "ClockOff"},
+}
+
+func TestEachTroubleFiresItsAlertsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	need(t, "promtool", "apt-get install prometheus")
+	rules, err := filepath.Abs("prometheus/alerts.yml")
+	check(t, err)
+
+	var file strings.Builder
+	fmt.Fprintf(&file, "rule_files: [%q]\nevaluation_interval: 15s\ntests:\n", rules)
+	for _, trouble := range troubles {
+		fmt.Fprintf(&file, "- name: %q\n  interval: 15s\n  input_series:\n", trouble.name)
+		for node, own := range []series{trouble.one, nil, nil} {
+			shown := maps.Clone(healthy)
+			maps.Copy(shown, trouble.all)
+			maps.Copy(shown, own)
+			for name, values := range shown {
+				if !strings.Contains(values, "x") {
+					values = strings.Repeat(values+" ", 121)
+				}
+				name = strings.Replace(name, "{", fmt.Sprintf(`{instance="%d",`, node), 1)
+				fmt.Fprintf(&file, "  - {series: %q, values: %q}\n", name, strings.TrimSpace(values))
+			}
+		}
+		file.WriteString("  promql_expr_test:\n  - expr: group by (alertname) (ALERTS{alertstate=\"firing\"})\n    eval_time: 30m\n    exp_samples:\n")
+		for name := range strings.FieldsSeq(trouble.firing) {
+			fmt.Fprintf(&file, "    - {labels: '{alertname=\"Prearm%s\"}', value: 1}\n", name)
+		}
+	}
+	run(t, "promtool", "test", "rules", write(t, t.TempDir(), "tests.yml", file.String()))
+}
+
+func TestEveryAlertIsTriedAndHasARemedy(t *testing.T) {
+	var tried []string
+	for _, trouble := range troubles {
+		tried = append(tried, strings.Fields(trouble.firing)...)
+	}
+	alerts := names(`alert: Prearm(\w+)`, read(t, "prometheus/alerts.yml"))
+	if tried = slices.Compact(slices.Sorted(slices.Values(tried))); !slices.Equal(alerts, tried) {
+		t.Errorf("the alerts are %v, and those tried are %v", alerts, tried)
+	}
+	if explained := names(`(?m)^### Prearm(\w+)`, read(t, "../docs/operating.md")); !slices.Equal(alerts, explained) {
+		t.Errorf("the alerts are %v, and docs/operating.md explains %v", alerts, explained)
+	}
+}
+
+// names returns what the pattern's group matches, sorted and once each.
+func names(pattern, text string) []string {
+	var found []string
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
+}

@@ -1,0 +1,64 @@
+//go:build linux
+
+package deploy_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"prearm/internal/cli/clitest"
+)
+
+// commands returns a page's sh blocks and its comments marked "test", in order.
+func commands(t *testing.T, page string) string {
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?ms)^(?:```sh|<!-- test)\n(.*?)^(?:```|-->)$").FindAllStringSubmatch(read(t, page), -1) {
+		script.WriteString(block[1])
+	}
+	if script.Len() == 0 {
+		t.Fatalf("%s has no commands", page)
+	}
+	return script.String()
+}
+
+func TestTheOperatingGuideWorks(t *testing.T) {
+	t.Parallel()
+	need(t, "jq", "apt-get install jq")
+	// Each run has addresses of its own, so the guide's ports are free.
+	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	script := read(t, "testdata/world.bash") + strings.ReplaceAll(commands(t, "../docs/operating.md"), "10.0.0.", network)
+	bash(t, t.TempDir(), script)
+}
+
+// bash runs a script, and then ends every process that it started.
+func bash(t *testing.T, dir, script string) {
+	here, err := os.Getwd()
+	check(t, err)
+	machines := t.TempDir()
+	log, err := os.Create(filepath.Join(machines, "output"))
+	check(t, err)
+	defer log.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "bash", "-c", script)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, log, log
+	cmd.Env = append(os.Environ(), "MACHINES="+machines, "UNITS="+here+"/systemd",
+		"PATH="+filepath.Dir(clitest.Program(t))+":"+here+"/testdata/bin:"+os.Getenv("PATH"))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	check(t, cmd.Start())
+	err = cmd.Wait()
+	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // there may be none left
+	if err != nil {
+		t.Fatalf("%v\n%s", err, run(t, "sh", "-c", `tail -n 60 "$0"/output; tail -n 4 "$0"/*/log; true`, machines))
+	}
+}

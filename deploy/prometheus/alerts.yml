@@ -1,0 +1,111 @@
+# docs/operating.md says what to do about each alert, under the alert's name.
+#
+# Every node reports the whole reserve as it sees it, and one that is cut off
+# sees nothing armed. So these rules take the best view, and never add nodes up.
+# They expect one cluster, in a job named prearm.
+groups:
+  - name: prearm-reserve
+    rules:
+      - alert: PrearmContractShort
+        expr: |
+          max(sum by (instance) (prearm_region_floor_watts))
+            / max(sum by (instance) (prearm_region_share_watts)) < 0.97
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the contract is surely armed.
+
+      - alert: PrearmRegionShort
+        expr: max by (region) (prearm_region_floor_watts) / max by (region) (prearm_region_share_watts) < 0.97
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} has armed {{ $value | humanizePercentage }} of its share."
+
+      - alert: PrearmDevicesOnFallback
+        expr: 1 - max by (region) (prearm_region_leased_devices / (prearm_region_enrolled_devices > 0)) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the devices in {{ $labels.region }} may have no plan."
+
+      - alert: PrearmContractStuck
+        expr: min(prearm_contract_changing) == 1
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: A change of contract is still waiting for shards to shrink.
+
+      - alert: PrearmMeterSilent
+        expr: max(up{job="prearm"}) == 1 unless min(prearm_meter_age_seconds) < 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Nothing is heard from the reference meter, so no event is being recorded.
+
+  - name: prearm-cluster
+    rules:
+      - alert: PrearmNotScraped
+        expr: absent(up{job="prearm"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Prometheus can read no node, so no other alert can fire.
+
+      - alert: PrearmNoLeader
+        expr: count(max by (group) (prearm_group_has_leader) == 0)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have no leader. Their devices' leases are running out."
+
+      - alert: PrearmNoSpareNode
+        expr: max(prearm_cluster_spare_nodes) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Losing one more node would stop a group.
+
+      - alert: PrearmNodeUnreachable
+        expr: avg by (peer) (prearm_peer_reachable) < 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Most nodes cannot reach node {{ $labels.peer }}.
+
+      - alert: PrearmSeatBehind
+        expr: min by (instance) (prearm_seat_caught_up) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up, and does not count towards a majority."
+
+      - alert: PrearmDoorDropping
+        expr: |
+          sum by (instance) (rate(prearm_door_packets_total{outcome=~"overflow|unheard"}[1m]))
+            / sum by (instance) (rate(prearm_door_packets_total{outcome!~"forged|malformed"}[1m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} leaves {{ $value | humanizePercentage }} of check-ins unanswered."
+
+      - alert: PrearmBadPackets
+        expr: sum(rate(prearm_door_packets_total{outcome=~"forged|malformed|refused"}[1m])) > 100
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} packets a second are forged, malformed or from refused devices."
+
+      - alert: PrearmDiskLow
+        expr: prearm_disk_free_bytes < 5e9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize }}B free. A node stops when its disk is full."
+
+      - alert: PrearmClockOff
+        expr: abs(prearm_clock_offset_seconds) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the others'.
