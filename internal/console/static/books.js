@@ -6,14 +6,15 @@ import { dateTime, duration, percent, powerScale, timeOfDay } from "./format.js"
 import { seconds } from "./watch.js";
 
 const HALF_HOUR = 1800;
+const AUDIT_SHOWN = 500;
 
 export function booksPage({ watch, follow }) {
   const parts = [
-    ["Availability, last day", "v1/availability", (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w), watch.now)],
-    ["Contract", "v1/contract", terms],
-    ["Audit log", "v1/audit", audit],
-  ].map(([title, path, draw]) => {
-    const [feed, body] = [follow(() => get(path), 10), el("div.scroll.stack")];
+    ["Availability, last day", () => get("v1/availability"), (periods) => availability(periods.filter((p) => p.share_w || p.armed_mean_w), watch.now)],
+    ["Contract", () => get("v1/contract"), terms],
+    ["Latest changes", extendAudit, audit],
+  ].map(([title, ask, draw]) => {
+    const [feed, body] = [follow(ask, 10), el("div.scroll.stack")];
     const node = panel("", title, "", body);
     return { node, update: () => (date(node, feed), show(body, feed, draw)) };
   });
@@ -25,12 +26,12 @@ export function booksPage({ watch, follow }) {
 
 function availability(periods, now) {
   if (periods.length === 0) return el("p.quiet", "None recorded yet.");
-  const power = powerScale(Math.max(...periods.map((period) => period.share_w)));
+  const power = powerScale(Math.max(...periods.flatMap((period) => [period.share_w, period.armed_mean_w])));
   const row = ({ from, share_w, armed_mean_w, armed_lowest_w }) => {
-    const figures = seconds(from) + HALF_HOUR > now
+    const floor = seconds(from) + HALF_HOUR > now
       ? ["running", "–", "–"].map((text) => el("span.quiet", text))
-      : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, percent(armed_mean_w, share_w))];
-    return [dateTime(from).slice(0, -3), power.text(share_w), ...figures];
+      : [power.text(armed_mean_w), power.text(armed_lowest_w), el(`span.${armed_mean_w < share_w ? "warning" : ""}`, share_w ? percent(armed_mean_w, share_w) : "–")];
+    return [dateTime(from).slice(0, -3), share_w ? power.text(share_w) : "–", ...floor];
   };
   return [
     table(["Half hour from, UTC", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract"], periods.toReversed().map(row)),
@@ -50,6 +51,10 @@ function terms({ contract, changing }) {
     contract.blocks && table(["Block from, UTC", "To", "Product", power.unit], contract.blocks.map((block) =>
       [dateTime(block.from), timeOfDay(block.to), block.product ?? contract.product, power.text(total(block.shares_w))])),
   ];
+}
+
+async function extendAudit(entries = []) {
+  return entries.concat(await get(`v1/audit?after=${entries.at(-1)?.number ?? 0}`)).slice(-AUDIT_SHOWN);
 }
 
 function audit(entries) {

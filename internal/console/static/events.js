@@ -4,7 +4,7 @@ import { download, get, post } from "./api.js";
 import { clock, hertz, thresholds } from "./axes.js";
 import { corner, el, figures, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
-import { count, dateTime, duration, fixed, percent, plural, powerScale, timeOfDay } from "./format.js";
+import { count, dateTime, duration, fixed, plural, powerScale, timeOfDay } from "./format.js";
 import { covering, plot } from "./plot.js";
 import { columns, seconds } from "./watch.js";
 
@@ -38,12 +38,12 @@ export function recentEventsPanel({ events }) {
 }
 
 export function eventsPage({ follow }) {
-  const headings = ["Event", "<Crossing, UTC", "Lasted", "Nadir, Hz", "Peak", "Energy, kWh", "Records", "Missing", "Pay factor", "Revision", "State"];
+  const headings = ["Event", "<Crossing, UTC", "Lasted", "Nadir, Hz", "Peak", "Energy, kWh", "Records", "Missing", "Pay factor", "If early is an error", "Revision", "State"];
   return listPanel("", "Events", follow(() => get("v1/events?limit=0"), 10), headings, (event) => {
     const s = event.statement;
     const settled = s
-      ? [peak(s), kWh(s.energy_j), count(s.records), missing(s.missing), fixed(s.score.k, 2), s.revision]
-      : Array.from({ length: 6 }, pending);
+      ? [peak(s), kWh(s.energy_j), count(s.records), missing(s.missing), fixed(s.lenient_score.k, 2), fixed(s.score.k, 2), s.revision]
+      : Array.from({ length: 7 }, pending);
     return [link(event, `Event ${event.id}`), dateTime(event.crossing), length(event), fixed(event.nadir_hz, 3), ...settled, state(event)];
   });
 }
@@ -83,6 +83,8 @@ async function redraft(path, last) {
   return { statement: await get(`${path}/draft`, 120), at: Date.now() };
 }
 
+const score = (label, { k, error }) => [label, fixed(k, 2), `worst error ${fixed(100 * error, 1)}%`, k < 1 ? "warning" : ""];
+
 function summary(event) {
   const s = event.statement;
   const power = s && powerScale(s.share_w);
@@ -94,8 +96,8 @@ function summary(event) {
       ["Lasted", length(event)],
       s && ["Peak response", power.text(s.peak_w), `of ${power.full(s.share_w)}`],
       s && ["Energy", kWh(s.energy_j), "kWh"],
-      s && ["Worst error", percent(s.score.error)],
-      s && ["Pay factor", fixed(s.score.k, 2), "", s.score.k < 1 ? "warning" : ""],
+      s && score("Pay factor, if early is allowed", s.lenient_score),
+      s && score("If early is an error", s.score),
     ]));
 }
 
@@ -111,7 +113,7 @@ function responsePanels(watch, event, series) {
     title: "Delivered power against the contract's curve",
     lines: [
       { label: "scoring band", tone: "bar", dashed: true }, { tone: "bar", dashed: true },
-      { label: "owed", tone: "bright" }, { label: "delivered", tone: "active", filled: true },
+      { label: "owed", tone: "bright" }, { label: "delivered, until release", tone: "active", filled: true },
     ],
     x,
     y: { text: (v) => `${fixed(v, power.digits)} ${power.unit}`, range: covering(0, 1) },

@@ -110,7 +110,7 @@ func frequency(hz column) plot {
 func delivered(power check.PowerSeries, mw float64) plot {
 	return plot{
 		Unit: "MW", Digits: 2, High: mw * 1.1,
-		Lines:  []line{{Label: "delivered", Tone: "active", Filled: true, Values: power.Delivered}},
+		Lines:  []line{{Label: "delivered; after the release, load comes back at random", Tone: "active", Filled: true, Values: power.Delivered}},
 		Levels: []level{{At: mw, Label: "contract"}},
 	}
 }
