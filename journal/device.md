@@ -2,7 +2,8 @@
 
 **Problem.** A device has to act in a second with no network, and the ledger's bounds are only as good as what devices say.
 
-**A median of five.** Fingrid's own feed has spikes two samples long, which a median of three would pass. Five costs 100 ms.
+**A median of five.** Real feeds have spikes two samples long, which a median of three would pass. Five costs 100 ms, and
+passes anything that lasts 150 ms.
 With equipment that obeys in 40 to 400 ms, 240,000 devices were at full power 304 ms after the crossing at the median, and
 633 ms at worst. A calm reading takes 5 ns.
 
