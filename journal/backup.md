@@ -26,6 +26,13 @@ census that would be five old disks, the one thing that it cannot see.
 | Plans in force that the ledger never saw | The charter's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
 | A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |
 
+**Checked** in virtual time: back up, rotate the keys, let nine seconds of plans go out, destroy all five machines, restore, and
+trip the fleet again. No version goes back, nothing overshoots, every device is re-armed, and both events have every record
+(`TestARestoreTakesNoDeviceBackAndLocksNoneOut`). A real cluster of 60,000 devices with one event saved gave a 7.8 MB backup in 0.14 s (one run).
+
+The manifest was at first compressed. A test that flips one bit in each byte of a backup found one that went unnoticed in the deflated
+stream; with every member stored as it is, none does.
+
 **What is lost** is whatever happened after the backup. Devices drop a report once it is saved, so those are gone. A device
 enrolled since must be enrolled again, and gets the same id and keys. Revocations of devices and tokens must be made again.
 The new profile has a token of its own, in case the operator's is newer than the backup.

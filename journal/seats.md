@@ -31,8 +31,20 @@ topology, which counts its steps so that it never repeats.
 **Placement** is greedy: a seat goes from a group's most loaded holder to the least loaded outsider while they differ by two
 or more. Growing 54 groups from 5 nodes to 15 moves 180 seats, the least possible (`TestGrowthMovesNoSeatTwice`). At most four groups move at once.
 
+**Measured,** with real processes on one busy machine: 60,000 devices, 10 groups, 24 s leases, two events of history, one run each.
+
+| change | seats moved | took | the checker |
+|---|---|---|---|
+| 5 nodes to 7, through a dip | 14 | 8 s | no promise broken, no lease lapsed, 100.8% or more reported throughout |
+| one of 6 drained, just after a storm | 8 | 5.2 s | no promise broken, no lease lapsed |
+
+A round of four moves takes about 2 s, most of it the census's quiet start and the mover's half-second tick. We have not timed a
+move with years of history. In virtual time (`internal/sim/virtual/upkeep_test.go`), 100 schedules of growth and 100 of shrinking
+under drawn kills, pauses and partitions broke no promise.
+
 **What it costs.**
 - While a seat moves its group has four voters, and can lose one more, not two. With years of history that lasts as long as the copy.
 - If the leaver leads, the group has an election. The library's leadership transfer has an open bug, so we do not use it.
 - A fill waits for all four other holders. If one of them is dead too, replace it as well, and both go ahead.
 - Load is counted in seats. Shards differ in size, and nothing weighs that.
+- Doors do not move. A device keeps the five addresses that it was given at enrolment, so a new node takes packets only from new devices.

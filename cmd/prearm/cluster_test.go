@@ -178,6 +178,7 @@ func TestTheLifeOfACluster(test *testing.T) {
 	t.expect(2, "is running", "cluster replace b --out %s", spare)
 	t.must(t.nodes["b"].Process.Kill())
 	t.ends("b", -1, "")
+	t.expect(0, "Told ", "cluster decide --stopped b")
 	t.expect(0, "b is node 7", "cluster replace b --out %s", spare)
 	t.start(t.dir, "b")
 	t.ends("b", 1, "has been removed")

@@ -273,6 +273,22 @@ func TestAfterABlackoutTheOperatorGivesUpADeadMachine(t *testing.T) {
 	).demandHistory(t)
 }
 
+// The two disks that are left happen to hold everything, which no node can know.
+func TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	accept := func(o *operator) error {
+		if cluster, err := o.client.Cluster(o.ctx); err != nil || slices.ContainsFunc(cluster.Groups, func(g api.Group) bool { return g.Leader != nil }) {
+			return errors.Join(err, errors.New("the cluster has gone on by itself"))
+		}
+		_, err := o.client.Decide(o.ctx, api.Decision{AcceptLoss: true})
+		return err
+	}
+	play(t, upkeep("accept"), powerLoss,
+		at(8*time.Second), on(destroy, 0, 1, 2), on(start, 0, 1, 2),
+		at(14*time.Second), accept, spread(5*time.Second, 0, 1, 2, 3, 4),
+	).demandHistory(t)
+}
+
 func backUp(o *operator) error { return o.client.Backup(o.ctx, &o.backup) }
 
 func rotateKeys(o *operator) error {
