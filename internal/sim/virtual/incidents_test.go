@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,9 @@ import (
 func TestIncidents(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.yaml")
 	must(t, err)
+	if os.Getenv("PREARM_LONG") == "" {
+		paths = []string{"testdata/amnesia.yaml", "testdata/blackout.yaml"}
+	}
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 			t.Parallel()

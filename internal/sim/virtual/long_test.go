@@ -3,6 +3,7 @@ package virtual
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -69,7 +70,10 @@ func (o outcome) demandWhole(t *testing.T) {
 	o.demand(t, o.LapsedDevices == 0, "%d connected devices lapsed", o.LapsedDevices)
 	o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
 	o.demand(t, o.FalseTrips == 0, "%d devices tripped for nothing", o.FalseTrips)
-	o.demand(t, o.RestoreRateMax <= 0.025, "load came back at %v of the contract a second", o.RestoreRateMax)
+	// One device in twelve comes back in the busiest ten seconds, and in a small
+	// fleet chance alone moves that number. At full size there is no allowance.
+	chance := 3 * (math.Sqrt(12/float64(o.Devices)) - math.Sqrt(12.0/240_000))
+	o.demand(t, o.RestoreRateMax <= 0.025*(1+max(chance, 0)), "load came back at %v of the contract a second", o.RestoreRateMax)
 }
 
 func leaderKilled(t *testing.T) {

@@ -24,75 +24,129 @@ type edit struct{ file, old, new string }
 func in(file, old, new string) []edit { return []edit{{file, old, new}} }
 
 var plants = []plant{
-	{"the device waits for a deeper dip", "storm", "act",
-		in("device/respond.go", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250")},
-	{"a response stops when its lease does", "long-cut", "act",
-		in("device/respond.go", "now.Add(d.plan.Sustain)", "min(d.expires, now.Add(d.plan.Sustain))")},
-	{"the release has no dwell", "storm", "act",
-		in("device/respond.go", "d.meter.highFor(now) >= plan.ReleaseDwell", "d.meter.highFor(now) > 0")},
-	{"the lease is not checked at the crossing", "long-cut", "lease",
-		in("device/respond.go", "if d.leased(now) {", "if d.plan.Version != 0 {")},
-	{"the lease counts from the reply", "bad-network", "capacity",
-		in("device/exchange.go", "d.expires = x.opened.Add(", "d.expires = now.Add(")},
+	{
+		"the device waits for a deeper dip", "storm", "act",
+		in("device/respond.go", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250"),
+	},
+	{
+		"a response stops when its lease does", "long-cut", "act",
+		in("device/respond.go", "now.Add(d.plan.Sustain)", "min(d.expires, now.Add(d.plan.Sustain))"),
+	},
+	{
+		"the release has no dwell", "storm", "act",
+		in("device/respond.go", "d.meter.highFor(now) >= plan.ReleaseDwell", "d.meter.highFor(now) > 0"),
+	},
+	{
+		"the lease is not checked at the crossing", "long-cut", "lease",
+		in("device/respond.go", "if d.leased(now) {", "if d.plan.Version != 0 {"),
+	},
+	{
+		"the lease counts from the reply", "bad-network", "capacity",
+		in("device/exchange.go", "d.expires = x.opened.Add(", "d.expires = now.Add("),
+	},
 
-	{"the floor counts grants that are not acknowledged", "bad-network", "capacity",
-		in("ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve")},
-	{"the floor counts from when an acknowledgement arrives", "bad-network", "capacity",
-		in("ledger/account.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))")},
-	{"a failover takes no time", "lost-majority", "capacity",
-		in("ledger/clock.go", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)")},
-	{"a restart of every node takes no time", "blackout", "capacity",
-		in("ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", "")},
-	{"the API reports a floor that it could not read", "lost-majority", "capacity",
-		in("api/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)")},
+	{
+		"the floor counts grants that are not acknowledged", "bad-network", "capacity",
+		in("ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
+	},
+	{
+		"the floor counts from when an acknowledgement arrives", "bad-network", "capacity",
+		in("ledger/account.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
+	},
+	{
+		"a failover takes no time", "lost-majority", "capacity",
+		in("ledger/clock.go", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
+	},
+	{
+		"a restart of every node takes no time", "blackout", "capacity",
+		in("ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
+	},
+	{
+		"the API reports a floor that it could not read", "lost-majority", "capacity",
+		in("api/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
+	},
 
-	{"versions start again when a device reboots", "bad-network", "version",
-		in("shard/checkin.go", "c.version++", "c.version = plan.Version(uint32(c.number))")},
-	{"a repeated request is granted again", "bad-network", "version",
-		in("shard/checkin.go", "case q.Number == c.number && c.heard != 0:", "case false:")},
-	{"the device does not write its version down", "bad-network", "version",
-		in("device/exchange.go", "d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain", "d.disk.Sustain = grant.Sustain")},
+	{
+		"versions start again when a device reboots", "bad-network", "version",
+		in("shard/checkin.go", "c.version++", "c.version = plan.Version(uint32(c.number))"),
+	},
+	{
+		"a repeated request is granted again", "bad-network", "version",
+		in("shard/checkin.go", "case q.Number == c.number && c.heard != 0:", "case false:"),
+	},
+	{
+		"the device does not write its version down", "bad-network", "version",
+		in("device/exchange.go", "d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain", "d.disk.Sustain = grant.Sustain"),
+	},
 
-	{"the log is not synced", "blackout", "saved",
+	{
+		"the log is not synced", "blackout", "saved",
 		in("replica/files.go", "{ return f.SyncData() }", // but for the entry that init writes
-			"{ if i, _ := f.Stat(); i.Size() > 400 { return nil }; return f.SyncData() }")},
-	{"the archive is not synced before the log is cut", "storm", "saved",
-		in("replica/snapshot.go", "s.shelf.Sync(at.index)", "error(nil)")},
-	{"reports are not archived", "storm", "saved",
-		in("keeper/machine.go", "len(r.Saved.Data) > 0", "false")},
+			"{ if i, _ := f.Stat(); i.Size() > 400 { return nil }; return f.SyncData() }"),
+	},
+	{
+		"the archive is not synced before the log is cut", "storm", "saved",
+		in("replica/snapshot.go", "s.shelf.Sync(at.index)", "error(nil)"),
+	},
+	{
+		"reports are not archived", "storm", "saved",
+		in("keeper/machine.go", "len(r.Saved.Data) > 0", "false"),
+	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
 		{"shard/checkin.go", "report.Number > c.saved", "report.Number >= c.saved"},
 		{"settlement/record.go", "return a.Number == b.Number", "return false"},
 	}},
-	{"a device with no report has no record", "bad-network", "settlement",
-		in("settlement/record.go", "absent && len(own) == 0", "absent || len(own) == 0")},
+	{
+		"a device with no report has no record", "bad-network", "settlement",
+		in("settlement/record.go", "absent && len(own) == 0", "absent || len(own) == 0"),
+	},
 
-	{"shares are raised without room", "storm", "overshoot",
-		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)")},
-	{"the ceiling forgets load that is still off", "storm", "overshoot",
-		in("ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)")},
-	{"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("ledger/ledger.go", "if l.Over(a.expires) {", "if true {")},
-	{"a shard lends what its devices may be using", "long-cut", "overshoot",
-		in("shard/loans.go", "min(gap-lent.standing, free)", "max(gap-lent.standing, free)")},
+	{
+		"shares are raised without room", "storm", "overshoot",
+		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
+	},
+	{
+		"the ceiling forgets load that is still off", "storm", "overshoot",
+		in("ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+	},
+	{
+		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
+		in("ledger/ledger.go", "if l.Over(a.expires) {", "if true {"),
+	},
+	{
+		"a shard lends what its devices may be using", "long-cut", "overshoot",
+		in("shard/loans.go", "min(gap-lent.standing, free)", "max(gap-lent.standing, free)"),
+	},
 
-	{"there is no census", "amnesia", "saved",
-		in("replica/group.go", "f := g.census()", "f := new(floors)")},
-	{"the census does not wait for a missing disk", "amnesia", "saved",
-		in("replica/census.go", "case len(silent) > 0:", "case len(silent) > 1:")},
-	{"votes ignore what the census found", "amnesia-late", "saved",
-		in("replica/census.go", "return q.term > f.term && !q.last.before(f.last)", "return true")},
-	{"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
-		in("device/respond.go", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)")},
+	{
+		"there is no census", "amnesia", "saved",
+		in("replica/group.go", "f := g.census()", "f := new(floors)"),
+	},
+	{
+		"the census does not wait for a missing disk", "amnesia", "saved",
+		in("replica/census.go", "case len(silent) > 0:", "case len(silent) > 1:"),
+	},
+	{
+		"votes ignore what the census found", "amnesia-late", "saved",
+		in("replica/census.go", "return q.term > f.term && !q.last.before(f.last)", "return true"),
+	},
+	{
+		"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
+		in("device/respond.go", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
+	},
 	{"a snapshot comes without its history", "three-wipes", "saved", []edit{
 		{"replica/transport.go", "t.sendHistory(ctx, seat, at.index)", "error(nil)"},
 		{"replica/serve.go", "held < at.index", "false"},
 	}},
 
-	{"the owner's limits are ignored", "owners", "owner",
-		in("device/respond.go", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating")},
-	{"load is not restored", "storm", "owner",
-		in("device/respond.go", "min(r.ends, now.Add(d.upTo(plan.RestoreWindow)))", "r.ends + 0")},
+	{
+		"the owner's limits are ignored", "owners", "owner",
+		in("device/respond.go", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
+	},
+	{
+		"load is not restored", "storm", "owner",
+		in("device/respond.go", "min(r.ends, now.Add(d.upTo(plan.RestoreWindow)))", "r.ends + 0"),
+	},
 }
 
 // TestPlantedBugs always checks that each plant still fits the code. Running

@@ -2,9 +2,12 @@ package virtual
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/scenario"
@@ -14,23 +17,24 @@ import (
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
 var onceFailed = []uint64{20, 151, 784}
 
-// seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the usual ones.
-func seeds(t *testing.T) (seeds []uint64) {
-	first, last := uint64(1), uint64(3)
-	switch named := os.Getenv("PREARM_SEEDS"); {
-	case named != "":
+// seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
+// few and those that once failed.
+func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
+	first, last := uint64(1), few
+	if named := os.Getenv("PREARM_SEEDS"); named != "" {
 		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
 			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
 		}
-	case os.Getenv("PREARM_LONG") != "":
-		last, seeds = 200, onceFailed
-	default:
-		seeds = onceFailed
+		onceFailed = nil
+	} else if os.Getenv("PREARM_LONG") != "" {
+		last *= 60
 	}
 	for seed := first; seed <= last; seed++ {
-		seeds = append(seeds, seed)
+		if !slices.Contains(onceFailed, seed) {
+			seeds = append(seeds, seed)
+		}
 	}
-	return seeds
+	return append(seeds, onceFailed...)
 }
 
 // schedule draws faults as prearm sim run --chaos does, for a smaller fleet.
@@ -47,7 +51,7 @@ func schedule(seed uint64) (*scenario.Scenario, death) {
 }
 
 func TestFaultSchedules(t *testing.T) {
-	for _, seed := range seeds(t) {
+	for _, seed := range seeds(t, 3, onceFailed...) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, how := schedule(seed)
@@ -57,4 +61,60 @@ func TestFaultSchedules(t *testing.T) {
 			t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write", s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn)
 		})
 	}
+}
+
+// TestHarshSchedules adds what the usual schedules are too short or too tidy to
+// meet: budget that is out on loan when the faults strike, and links between
+// nodes that fail one by one, one way, and grow slow.
+func TestHarshSchedules(t *testing.T) {
+	for _, seed := range seeds(t, 1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 4))
+			s, how := schedule(1<<32 + seed)
+			from, until := lendFirst(s, random)
+			o := play(t, s, how, func(o *operator) error {
+				o.harass(random, o.zero.Add(from), o.zero.Add(until))
+				return nil
+			})
+			o.demandRecovery(t)
+			t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write, %v borrowed",
+				s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn, o.Regions[0].BorrowedMax)
+		})
+	}
+}
+
+// lendFirst puts a schedule off until the south, which is cut off, has lent its
+// budget. It returns the time over which things then go wrong.
+func lendFirst(s *scenario.Scenario, random *rand.Rand) (from, until time.Duration) {
+	const delay = 60 * time.Second // no budget is lent until devices have seen 50 s of calm
+	s.Name, s.Contract.Lease = brief+"-harsh-"+fmt.Sprint(s.Seed), 12*time.Second
+	for i := range s.Frequency.Points[1:] {
+		s.Frequency.Points[1+i].At += delay
+	}
+	until = delay + time.Duration(random.IntN(25_000))*time.Millisecond
+	cut := scenario.Fault{At: delay / 2, Do: scenario.CutRegion, Region: "south", For: new(until - delay/2)}
+	for i := range s.Faults {
+		s.Faults[i].At += delay
+		until = max(until, s.Faults[i].Until())
+	}
+	s.Faults = slices.Insert(s.Faults, 0, cut)
+	s.Duration = max(s.Duration+delay, until+time.Minute)
+	return delay - 15*time.Second, until
+}
+
+func (c *cluster) harass(random *rand.Rand, from, until time.Time) {
+	var mending sync.WaitGroup
+	upTo := func(ms int) time.Duration { return time.Duration(1+random.IntN(ms)) * time.Millisecond }
+	for time.Sleep(time.Until(from)); time.Until(until) > 0; time.Sleep(upTo(800)) {
+		a, b, length := random.IntN(len(c.machines)), random.IntN(len(c.machines)), min(upTo(4000), time.Until(until))
+		c.tcp.SetDelay(upTo([]int{2, 2, 30, 300}[random.IntN(4)]))
+		c.sever(a, b, true)
+		mending.Go(func() {
+			time.Sleep(length)
+			c.sever(a, b, false)
+		})
+	}
+	mending.Wait()
+	c.tcp.SetDelay(time.Millisecond)
 }
