@@ -137,8 +137,12 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	}
 	for _, f := range s.Faults {
 		last = max(last, f.Until())
+		if f.Do == scenario.RebootDevices {
+			// A device forgets that it was re-arming, so nothing shows when it is done.
+			last = max(last, f.Until()+15*time.Second)
+		}
 	}
-	time.Sleep(time.Until(zero.Add(last)))
+	time.Sleep(time.Until(zero.Add(min(last, s.Duration))))
 	for whole := 0; time.Since(zero) < s.Duration-time.Second; time.Sleep(time.Second) {
 		capacity, err := c.client.Capacity(ctx)
 		short := slices.ContainsFunc(capacity.Regions, func(r api.Region) bool { return r.Armed < r.Share || r.Lent > 0 })
