@@ -16,13 +16,34 @@ const (
 	// readAhead bounds a statement's memory: this many shards' records at a time.
 	readAhead      = 3
 	extractTimeout = 30 * time.Second
+	// stormPause is the rest before each shard is read, while a storm may break.
+	stormPause = time.Second
 
 	// A draft is shared for a while, so that open consoles do not each read every report.
 	keepDraft = 5 * time.Second
 	keepChart = 10 * time.Minute
 )
 
+// stormy reports whether a hundredth of the fleet is responding. Devices say so
+// in the check-ins that fall during a dip, which gives warning of the storm.
+func (s *Server) stormy() bool {
+	var responding, enrolled int
+	for _, id := range s.cfg.Charter().Topology.Shards() {
+		if summary, ok := s.cfg.Shards.LastKnown(id); ok && s.now().Sub(summary.Time) < usualTimeout {
+			responding, enrolled = responding+summary.Responding, enrolled+summary.Enrolled
+		}
+	}
+	return responding*100 > enrolled
+}
+
+// extract gives way to a storm: re-arming the fleet comes before any export.
 func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	if s.stormy() {
+		select {
+		case <-time.After(stormPause):
+		case <-ctx.Done():
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, extractTimeout)
 	defer cancel()
 	x, err := s.cfg.Shards.Extract(ctx, id, q)
@@ -48,7 +69,7 @@ func (s *Server) gather(ctx context.Context, e settlement.Event, cuts []settleme
 
 	var coming []chan portion
 	for len(cuts) > 0 || len(coming) > 0 {
-		for ; len(cuts) > 0 && len(coming) < readAhead; cuts = cuts[1:] {
+		for ; len(cuts) > 0 && (len(coming) == 0 || len(coming) < readAhead && !s.stormy()); cuts = cuts[1:] {
 			cut, arrival := cuts[0], make(chan portion, 1)
 			coming = append(coming, arrival)
 			fetching.Go(func() {

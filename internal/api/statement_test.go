@@ -152,6 +152,23 @@ func TestAStatementThatLacksAShardSaysSo(t *testing.T) {
 	})
 }
 
+func TestAnExportGivesWayToAStorm(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		w.dip()
+		must(w.Settle(w.ctx, 1))
+		for _, responding := range []bool{true, false} {
+			w.exchange(h, checkin.Request{Frozen: responding})
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			w.export(w.Client, 1, client.RecordsCSV)
+			if took := time.Since(began); responding && took < 3*time.Second || !responding && took > time.Second {
+				w.Errorf("with a device responding (%v), three shards took %v", responding, took)
+			}
+		}
+	})
+}
+
 func TestBadSamplesAreRefusedWhole(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		now := time.Now()
