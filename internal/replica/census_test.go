@@ -64,7 +64,10 @@ func TestAWipedWitnessVotesAsIfItRemembered(t *testing.T) {
 		c.await("the census", 2*time.Second, func() bool { return c.status(witness).Phase == Follower })
 
 		c.kill(leader, holder)
-		c.save(ignorant[0], 15*time.Second)
+		c.net.split(leader, holder)
+		if c.save(ignorant[0], 15*time.Second) {
+			t.Error("a log that lacks saved reports was elected")
+		}
 		c.waitsFor(witness, "votes only for a log that reaches", leader, holder)
 		c.recover()
 	})
