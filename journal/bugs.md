@@ -9,3 +9,27 @@
   failure, but its caller was still inside `Open`.
 - **Fix.** `archive.Open` returns at the first failure.
 - **Kept out by** `TestOpeningOnAFullDiskFailsAndLosesNothing`, which hangs without the fix.
+
+## A full disk crashed the node inside Pebble
+
+- **Symptom.** `fatal error: sync: unlock of unlocked mutex`, and no word about the disk.
+- **Found by** failing every write with ENOSPC while blocks of history were put without a sync.
+- **Cause.** Pebble panics when it cannot close its write-ahead log or start the next, with its lock in a state that defeats `recover`.
+- **Fix.** Those errors are caught below Pebble. The archive breaks for good, and the node stops with the path and the remedy.
+- **Test.** `archive.TestAFullDiskUnderUnsyncedWritesIsReported`.
+
+## A log that stopped as a segment filled never took another entry
+
+- **Symptom.** After a restart, every append fails with `segment is sealed`.
+- **Found by** reading raft-wal, and confirmed by cutting the power before each write in turn.
+- **Cause.** raft-wal seals a full segment with its last append and lists the next one afterwards. Its recovery does not finish that step.
+- **Fix.** At start, a sealed last segment is copied into one with room.
+- **Test.** `replica.TestTheLogSurvivesAPowerCutAtEveryWrite`.
+
+## A healed group could wait 3.8 s for a leader
+
+- **Symptom.** After seven seconds or more with no majority, the next commit usually took 24 ms, and sometimes seconds.
+- **Found by** 200 total partitions in virtual time.
+- **Cause.** Split votes, after which every candidate sat out the library's timeout of 2 to 4 s.
+- **Fix.** The best placed seat stands again after 0.3 s, doubling each time. Our first fix, which only woke a seat from a pre-vote, changed nothing.
+- **Test.** `replica.TestAGroupLongWithoutAMajoritySoonResumes`.

@@ -1,0 +1,49 @@
+# Failover
+
+**The problem.** A node killed at the peak may add one second to the storm, and the whole cluster must idle in under one core.
+hashicorp/raft has one timeout for both: a leader sends each follower a heartbeat every tenth to fifth of it, and a follower looks
+at the clock once every one to two timeouts.
+
+**Options.**
+
+| | kill to next commit | heartbeats a second, 12 groups |
+|---|---|---|
+| the default, 1 s (virtual time) | median 1.84 s, p99 2.58 s | 320 |
+| 250 ms (virtual time) | median 0.47 s, p99 0.71 s | 1,280 |
+| 200 ms (real processes, `experiments/engines`) | 0.41 to 0.57 s | 1,600 |
+| **2 s, with elections started by us** | see below | 160, and 200 beats |
+
+The heartbeats are worked out, not counted. Short timeouts also make a leader step down whenever its process is starved for a quarter
+of a second, which is likeliest in a storm. We looked at lowering the timeout only on suspicion, but the library forbids one below the
+leader's lease, which cannot be changed while it runs.
+
+**What we do.** Failure is a matter of nodes, not groups. Ten times a second each node asks every other which groups it leads. A node is
+lost when it hangs up or misses five beats. The beats are counted on the asker's own ticker, so a node that was paused blames nobody when it wakes, and
+each is a round trip, so a one-way cut looks like any other. The answers also tell every node where each leader is, and a request
+to a silent leader is abandoned the moment that another is known.
+
+A seat with no leader canvasses the others. If three have lost the leader, the one with the best log stands at once; ties go by an
+order that differs from group to group, which spreads the leaders. To stand, a seat hands its own Raft the message that means "call an
+election now". That is the receiving half of a leadership transfer, but the library's bug (raft#696) is in the sending half, which
+never runs. The canvass does the work of a pre-vote, so a returning or half-deaf node disturbs nobody. The library's own pre-vote and
+timers stay on as a backstop, and safety rests on none of this.
+
+**Measured.** From the fault to the next commit, through another node, under load. Virtual time, 200 faults each, messages taking 0.5 to 10 ms, disks none:
+
+| the leader is | median | p99 | worst |
+|---|---|---|---|
+| killed | 44 ms | 71 ms | 75 ms |
+| cut off (as a pause looks to others) | 506 ms | 556 ms | 557 ms |
+| deaf | 508 ms | 559 ms | 566 ms |
+| mute | 509 ms | 555 ms | 581 ms |
+
+With real TLS and files, five nodes in one process, all twelve groups had committed again 15 to 17 ms after a node closed its sockets
+(median to worst of ten), and 27 to 35 ms on a heavily loaded machine. With four spinning goroutines to each core for 3 s, commits took
+up to 0.7 s and there was no election in three runs.
+
+**What went wrong.** We first let a seat stand once and left split votes to the backstop, thinking them rare. After a long spell with no
+majority they are not: every seat is in one of the library's campaigns, and one of those collides with ours. The p99 from the healing of
+the network to the next commit was 3.5 s. A seat now stands again after 0.3 s, doubling each time, and that p99 is 0.11 s.
+
+**Limits.** A leader whose process is frozen for half a second is replaced, whatever the reason. So is one on a link with round trips that long.
+A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are not moved back when a node returns.
