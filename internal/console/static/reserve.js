@@ -127,8 +127,10 @@ function loanCell({ borrowed_w, lent_w, unknown_shards }, power) {
 function describeLoans({ loans, fleet }, power) {
   const lenders = [...new Set(loans.map((loan) => loan.lender))];
   if (lenders.length === 0) return fleet.unknown_shards ? "No loan is known of." : "No loans: no region covers for another.";
-  return lenders.map((lender) => {
+  const covered = lenders.map((lender) => {
     const cover = loans.filter((loan) => loan.lender === lender);
-    return `${power.full(cover.reduce((sum, loan) => sum + loan.w, 0))} of ${lender}’s share is covered by ${cover.map((loan) => loan.borrower).join(", ")}. `;
+    const by = cover.length > 2 ? plural(cover.length, "region") : cover.map((loan) => loan.borrower).join(" and ");
+    return `${power.full(cover.reduce((sum, loan) => sum + loan.w, 0))} of ${lender}, by ${by}`;
   });
+  return `Covered on loan: ${covered.join("; ")}.`;
 }
