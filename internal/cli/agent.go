@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"text/tabwriter"
 
@@ -31,8 +32,9 @@ func agentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The work is tiny, and idle processors spin at every reading.
+			// The work is tiny: one processor will do, and a heap of 1 MB.
 			runtime.GOMAXPROCS(1)
+			debug.SetGCPercent(25)
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if asReference {
 				return runReferenceMeter(cmd.Context(), config, log)

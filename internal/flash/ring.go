@@ -76,11 +76,8 @@ func prepare(f *os.File) error {
 	if err != nil {
 		return err
 	}
-	// Page by page: the kernel may cache one large write as a unit, and write all of it back each time.
-	for ; size < ringSize; size += pageSize - size%pageSize {
-		if _, err := f.WriteAt(make([]byte, pageSize-size%pageSize), size); err != nil {
-			return err
-		}
+	if _, err := f.WriteAt(make([]byte, max(ringSize-size, 0)), size); err != nil {
+		return err
 	}
 	folder, err := os.Open(filepath.Dir(f.Name()))
 	if err != nil {

@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+func documentedFiles(t testing.TB) (files []string) {
+	page, err := os.ReadFile("../../docs/agent.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, block := range regexp.MustCompile("(?s)```yaml\n(.*?)```").FindAllSubmatch(page, -1) {
+		files = append(files, string(block[1]))
+	}
+	return files
+}
+
+func TestTheDocumentedFilesLoad(t *testing.T) {
+	files := documentedFiles(t)
+	if len(files) != 4 {
+		t.Fatalf("found %d files", len(files))
+	}
+	for _, text := range files {
+		c, err := parseConfig([]byte(text))
+		if err == nil {
+			_, err = c.OpenSensor()
+		}
+		if err != nil {
+			t.Errorf("%v in\n%s", err, text)
+		}
+	}
+}
+
+func FuzzConfig(f *testing.F) {
+	for _, text := range documentedFiles(f) {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		c, err := parseConfig([]byte(text))
+		if err != nil {
+			return
+		}
+		if sensor, err := c.OpenSensor(); (sensor == nil) == (err == nil) {
+			t.Errorf("sensor %v, error %v", sensor, err)
+		}
+	})
+}
+
+const batteryFile = "credential: c.json\nstate: state\nbattery: {url: 'tcp://127.0.0.1:1'}\npage: {listen: '127.0.0.1:0'}\n"
+
+// installed returns a folder in which batteryFile has been probed.
+func installed(t *testing.T, refusals ...string) string {
+	dir := t.TempDir()
+	c, _ := parseConfig([]byte(batteryFile))
+	for name, v := range map[string]any{"c.json": enrolled, "state/" + probeFile: Findings{Hardware: c.fingerprint(rating), Refusals: refusals}} {
+		text, _ := json.Marshal(v)
+		put(t, filepath.Join(dir, name), string(text))
+	}
+	return dir
+}
+
+func put(t *testing.T, path, text string) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// start runs an agent that is told at once to stop.
+func start(t *testing.T, dir, file string) error {
+	path := filepath.Join(dir, "agent.yaml")
+	put(t, path, file)
+	c, err := LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	return Run(ctx, c, slog.New(slog.DiscardHandler))
+}
+
+func TestAMistakeIsNamed(t *testing.T) {
+	const heater = "credential: c.json\nstate: state\nwater_heater: {url: 'http://relay'}\n"
+	const sensor = "frequency: {lines: {path: hz}}\n"
+	for file, want := range map[string]string{
+		batteryFile + "ownr: {}":                                    `unknown field "ownr"`,
+		batteryFile + "owner: {reserve_percent: 120}":               "use 0 to 100",
+		batteryFile + "owner: {departure: '07:30', need_kwh: 9}":    "a limit for other equipment",
+		batteryFile + "water_heater: {url: 'http://relay'}":         "exactly one of",
+		batteryFile + sensor:                                        "changed since the probe",
+		strings.Replace(batteryFile, "127.0.0.1:0", ":4980", 1):     "set page.password",
+		strings.Replace(batteryFile, "state: state", "state: x", 1): "run prearm agent probe first",
+		strings.Replace(batteryFile, "c.json", "none.json", 1):      "prearm device enroll",
+		heater:          "no frequency",
+		heater + sensor: "is for a battery",
+		heater + sensor + "owner: {min_celsius: 45}": "needs water_heater.thermometer",
+	} {
+		if err := start(t, installed(t), file); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v, from\n%s", want, err, file)
+		}
+	}
+	if err := start(t, installed(t, "too slow"), batteryFile); err == nil || !strings.Contains(err.Error(), "too slow") {
+		t.Errorf("after a refusal: %v", err)
+	}
+}
+
+func TestAnAgentStartsWithoutItsStateButNotBesideAnother(t *testing.T) {
+	dir := installed(t)
+	state := folder(filepath.Join(dir, "state"))
+	ring, _, err := state.openState(enrolled.ID, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := start(t, dir, batteryFile); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("beside another: %v", err)
+	}
+	if err := ring.Save([]byte("gibberish")); err != nil {
+		t.Fatal(err)
+	}
+	ring.Close()
+	if err := start(t, dir, batteryFile); err != nil {
+		t.Errorf("with no readable state, no equipment and no network: %v", err)
+	}
+}
+
+func TestANewCardCountsFromAboveTheOld(t *testing.T) {
+	installed := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	old, replaced := blankState(installed), blankState(installed.AddDate(0, 0, 1))
+	if replaced.Boot <= old.Boot+1000 || replaced.Filed <= old.Filed+1000 || blankState(time.Unix(0, 0)).Boot != 0 {
+		t.Errorf("from %+v to %+v", old, replaced)
+	}
+}
+
+func TestAnOptOutIsKept(t *testing.T) {
+	dir := folder(t.TempDir())
+	for _, out := range []bool{false, true, true, false} {
+		if err := dir.setOptedOut(out); err != nil || dir.optedOut() != out {
+			t.Errorf("set to %v: %v, %v", out, dir.optedOut(), err)
+		}
+	}
+}
