@@ -3,6 +3,7 @@
 package agent_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -86,7 +87,7 @@ func newField(t *testing.T, homes []*home) *field {
 	f.must(err)
 	t.Cleanup(func() { f.must(f.cluster.Close()) })
 	t.Cleanup(f.showLogs)
-	f.must(f.cluster.Start())
+	f.must(f.cluster.Start(t.Context(), func(context.Context, time.Duration) error { return nil })) // enrolment waits
 	f.client, err = client.New(f.cluster.Profile)
 	f.must(err)
 
