@@ -15,7 +15,7 @@ separate machines the nodes are out of reach and the faults are only announced. 
 
 A start time given in advance has to allow for the slowest enrolment, or else begins with a fleet that is half armed. So the
 hosts boot at 50 Hz and are told time zero once the API shows every device leased and every region full. For 240,000 devices
-that took about 7 s. A fleet that cannot fill its contract never gets there, so the wait also ends when nothing has improved.
+that took under 11 s. A fleet that cannot fill its contract never gets there, so the wait also ends when nothing has improved.
 
 ## A partition holds bytes back
 
