@@ -3,6 +3,9 @@ version: "2"
 run:
   build-tags: [field]
 
+run:
+  build-tags: [field]
+
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
