@@ -3,9 +3,6 @@ version: "2"
 run:
   build-tags: [field]
 
-run:
-  build-tags: [field]
-
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
