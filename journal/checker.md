@@ -16,7 +16,8 @@ physics: a device that slept through a dip has recorded nothing, and fails for j
 every lane open at once and one core. Each lane is regrouped by device instead, each life is replayed into a list of states,
 and every rule is a few lines over that list. Sums over the fleet are arrays of changes, one cell for each 10 ms, that all cores add
 to. The price is that an overshoot shorter than 10 ms can fall between two samples. Reported capacity is not sampled: it is
-exact for each call. A record costs the host 42 ns and no allocation.
+exact for each call. A record costs the host 42 ns and no allocation. On a busy machine a storm of 240,000 devices was judged in
+1.2 s (3.5 s of CPU, 330 MB), and ten copies of its lanes, 2.4 million devices with one copy of the books, in 6.3 s on eight cores (480 MB).
 
 **Noise.** Holding a device to the true crossing is unfair when the frequency hovers a millihertz under its threshold, and
 holding it to its own reading checks nothing. So a level binds only while the truth is 4σ under it, but the second still runs from
@@ -26,7 +27,7 @@ day's trace from Great Britain, whose nadir is 12.6 mHz under the trigger, that 
 **The wait starts at the earlier of** the device's own release and the true release at 6σ. With only the first, a lagging host or a
 slow filter would shorten the number that we are judged by.
 
-**Where the checker was wrong.** All three came from the first 1,600 virtual schedules.
+**Where the checker was wrong.** The first two came from the first 1,200 virtual schedules.
 - Seeds 20 and 151: power failed 8 ms after a release, before the report had reached the device's own disk. The device used the
   number again, and the checker took the next report for the lost one. Only a loss within 250 ms of the release is now excused.
 - Seed 784: a lease ended between 49.8 Hz and the device's own step. The device rightly turned to its fallback, and the checker
@@ -45,10 +46,21 @@ are where we expect the bugs.
   inside one of the next three syncs instead. Every run ends with a power cut on all five, and only then are the disks read.
 - **Pause is weaker than the real thing.** It holds up all that a node sends and receives, but its timers run. Blocking a
   goroutine that holds a mutex stops the bubble's clock for good. Real processes get real `SIGSTOP`s.
-- **A seed fixes the faults, not the run.** Keys and goroutines' turns differ each time. Of eight runs of one planted bug that
-  needs a 50 ms window, at nearby times, three failed.
+- **A seed fixes the faults, not the run.** Keys and goroutines' turns differ each time. One planted bug, votes that
+  ignore the census, needs a node to die in a window of some 50 ms. It was caught in three of eight runs at nearby times, and later
+  in none of ten, so it is left to the replica's own tests, which hold each message.
 - **Cost.** A schedule played to its end took 1.7 s of one core, and the profile was flat: no function of ours stood out. More than
   half of the time played was calm after recovery, so three seeds in four now stop once the fleet has been whole for 3 s.
+
+**Where the harness was wrong.**
+- Seed 89 was stopped early, 7 s after every home got its power back, with one device still waiting of the 30 s that it is allowed.
+  It did not fail again in 28 runs, so that cause is inferred. Such runs now go on for 15 s at least, and that seed to its end.
+- The `bad-network` incident loses a tenth of its packets each way and has round trips of half a lease, to the very end. About three
+  leases lapse in each run, and once the last instant fell in a lapse. Two of its 600 devices may now be without a plan then.
+- The restore rate of 4,800 devices came to 2.62% a second, against 2.5%. Some 400 devices come back in the busiest 10 s, so chance
+  moves the figure by 5% of itself. A scaled-down run is allowed three times that; a full-size one nothing.
+- We first called more than two sheddings in one activation chatter. The device is designed for three (see [droop](droop.md)), and
+  the hovering traces reach three, so that is the limit.
 
 **What planting bugs taught us.** Of the first 28, 20 were caught at once. Four made nodes refuse to go on, and the harness
 stopped there without asking the checker; it now judges those runs too. One changed nothing that a device could see. Three

@@ -13,7 +13,7 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// onceFailed are the seeds that have ever failed; journal/bugs.md says why. A
+// onceFailed are the seeds that have ever failed; journal/checker.md says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
 var onceFailed = []uint64{20, 89, 151, 784}
 
