@@ -27,11 +27,13 @@ day's trace from Great Britain, whose nadir is 12.6 mHz under the trigger, that 
 **The wait starts at the earlier of** the device's own release and the true release at 6σ. With only the first, a lagging host or a
 slow filter would shorten the number that we are judged by.
 
-**Where the checker was wrong.** The first two came from the first 1,200 virtual schedules.
+**Where the checker was wrong.** All but the last were found by the virtual schedules.
 - Seeds 20 and 151: power failed 8 ms after a release, before the report had reached the device's own disk. The device used the
   number again, and the checker took the next report for the lost one. Only a loss within 250 ms of the release is now excused.
 - Seed 784: a lease ended between 49.8 Hz and the device's own step. The device rightly turned to its fallback, and the checker
   wanted the plan. Worse, it would have passed a device that *had* used the plan. Both sides now have a test, and one a planted bug.
+- Seed 2208: two dips were 4.9995 s apart, and a meter that reads every 50 ms made it 5.000 s, and so two events. Within 0.1 s of the
+  limit either is now right. Looking at it showed that two events settled as one would have passed; that is now checked.
 - The owner's limits were first judged on power delivered within 1 s. A car takes up to 3 s to resume, which no device can help.
   They are now judged on the setpoint within 1 s, which was not checked before, and on delivery within 5 s.
 

@@ -125,8 +125,10 @@ func (w *world) clocksOutvoted() bool {
 // checkEvents holds the statements' events to those of the true frequency.
 func (f *fleet) checkEvents() {
 	promise := &f.findings.Settlement
-	// The meter reads whole millihertz, so a dip that grazes the trigger may go either way.
-	for _, event := range f.trace.events(triggerHz - 0.002) {
+	// The meter reads whole millihertz, twenty times a second. So a dip that
+	// grazes the trigger may go either way, as may two that are just 5 s apart.
+	const grazing, sampling = 0.002, 100 * time.Millisecond
+	for _, event := range f.trace.events(triggerHz-grazing, eventGap-sampling) {
 		if event.to+eventGap > f.Duration {
 			continue
 		}
@@ -139,13 +141,15 @@ func (f *fleet) checkEvents() {
 			promise.breaks(func() string { return fmt.Sprintf("the event at %s has %d statements", seconds(event.from), n) })
 		}
 	}
-	rows, possible := 0, f.trace.events(triggerHz+0.002)
+	rows, possible := 0, f.trace.events(triggerHz+grazing, eventGap+sampling)
 	for _, stated := range f.books.Events {
 		rows += len(stated.Rows)
-		if s := f.stated(stated); !slices.ContainsFunc(possible, s.meets) {
-			promise.breaks(func() string {
-				return fmt.Sprintf("there is a statement for %s, when there was no event", seconds(s.from))
-			})
+		s, n := f.stated(stated), 0
+		for _, event := range possible {
+			n += count(event.meets(s))
+		}
+		if n != 1 {
+			promise.breaks(func() string { return fmt.Sprintf("the statement for %s covers %d events", seconds(s.from), n) })
 		}
 	}
 	if rows > f.findings.rows && promise.Broken == 0 {

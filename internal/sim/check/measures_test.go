@@ -131,6 +131,6 @@ func TestEventsOfATrace(t *testing.T) {
 		points = append(points, history.Point{At: time.Duration(second) * time.Second, Hz: hz})
 	}
 	f := newTrace(points)
-	expect(t, "the number of events", len(f.events(triggerHz)), 2)
+	expect(t, "the number of events", len(f.events(triggerHz, eventGap)), 2)
 	expect(t, "the number of activations", len(f.activations(0)), 3)
 }

@@ -152,7 +152,11 @@ var doctorings = []doctoring{
 	{"the event is not settled", "settlement", "0 statements", func(s *story, _ *home) {
 		s.books.Events, s.books.Unmatched = nil, s.disks[0]
 	}},
-	{"an event is invented", "settlement", "no event", func(s *story, _ *home) {
+	{"two events are settled as one", "settlement", "covers 2 events", func(s *story, _ *home) {
+		s.run.Frequency = append(s.run.Frequency, []history.Point{{At: after(30), Hz: 50}, {At: after(31), Hz: 49.79}, {At: after(32), Hz: 50}}...)
+		s.books.Events[0].End = utc(31.3)
+	}},
+	{"an event is invented", "settlement", "covers 0 events", func(s *story, _ *home) {
 		event := history.Event{Start: utc(40), End: utc(45)}
 		for _, h := range s.homes {
 			event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID)})

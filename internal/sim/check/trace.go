@@ -70,13 +70,13 @@ func (f trace) below(hz float64) (stays []span) {
 }
 
 // events returns the stays under the release level that touch the given
-// frequency, with those that are close together merged.
-func (f trace) events(touch float64) []span {
+// frequency, with those that are under gap apart merged.
+func (f trace) events(touch float64, gap time.Duration) []span {
 	stays := slices.DeleteFunc(f.below(releaseHz), func(s span) bool {
 		low, _ := f.extremes(s.from, s.to)
 		return low > touch
 	})
-	return merged(stays, eventGap)
+	return merged(stays, gap)
 }
 
 // activations returns when a device that read the truth would be activated,

@@ -68,7 +68,7 @@ func readWorld(folder history.Folder) (*world, error) {
 		w.contract += float64(r.Share)
 	}
 	w.trace, w.margin = newTrace(w.Frequency), 0.001+neverSigmas*w.NoiseHz
-	w.events, w.storms = w.trace.events(triggerHz), w.trace.activations(w.margin)
+	w.events, w.storms = w.trace.events(triggerHz, eventGap), w.trace.activations(w.margin)
 	for level := range w.demands {
 		w.demands[level] = w.trace.demands(level, w.NoiseHz)
 	}
