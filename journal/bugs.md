@@ -33,3 +33,18 @@
 - **Cause.** Split votes, after which every candidate sat out the library's timeout of 2 to 4 s.
 - **Fix.** The best placed seat stands again after 0.3 s, doubling each time. Our first fix, which only woke a seat from a pre-vote, changed nothing.
 - **Test.** `replica.TestAGroupLongWithoutAMajoritySoonResumes`.
+
+## A report made in an outage was dated up to 5 s late
+
+- **Symptom.** A device that booted with no network answered a dip on its fallback. When the network returned, its report's crossing was 3 to 5 s late, enough to miss a short event.
+- **Found** by the agent's test of that story in virtual time, in three runs of five. It now tries twenty lengths of outage, of which thirteen failed.
+- **Cause.** The first reply answered a resend of a request up to 10 s old. The device took the cluster's time as the middle of that "round trip", and dated its reports for good.
+- **Fix.** With no time yet, a device passes over up to three replies that took more than a second.
+- **Kept out by** `TestADip/with_no_network_since_boot` in `internal/agent`.
+
+## A slow sensor's offer flickered
+
+- **Symptom.** With readings down to 3 Hz, too few to act within a second, the agent withdrew its offer and made it again after every reading.
+- **Found** by `TestTheOfferIsWithdrawn`, which also keeps it out.
+- **Cause.** It measured the age of the third-last reading, which is short just after a new one.
+- **Fix.** It also measures how long the last three took to come.

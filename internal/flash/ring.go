@@ -1,9 +1,9 @@
 // Package flash keeps one small value that changes often, so that a power cut
 // at any instant leaves either the last value saved or the one being saved.
 //
-// Values go one after another round a file of fixed size. So a save writes one
+// Values go one after another round a file of fixed size. So a save waits for one
 // page and no metadata, needs no free space, and never touches the page that
-// holds the value before it.
+// holds the value before it. See journal/agent-state-on-flash.md.
 package flash
 
 import (

@@ -1,0 +1,23 @@
+# The agent in the node's binary
+
+**Problem.** The agent should idle under 30 MB and 2% of a core, and it is the same binary as the node, whose 264 package initialisers run whichever command is given.
+
+| build, idle and armed | resident, MiB | of which the agent's own |
+|---|---|---|
+| static, default collector, after 5 min | 27.9 to 29.0 | 6.0 to 7.0 |
+| static, collector at 25%, after 6 min | 28.0 | 5.5 |
+| release (static, stripped), binary cached or read cold | 28.0 to 28.2 | 5.3 |
+| plain `go build` (cgo), binary read cold | 29.5 | 5.4 |
+| plain `go build`, binary just linked | 38.8 to 41.1 | 5.5 to 7.4 |
+
+The rest is clean pages of the binary, which the kernel maps in large runs round each one touched. Over two idle minutes the static agent referred to 8.5 MiB in all. CPU was 0.6%.
+
+We tried unmapping the binary's read-only pages after start-up. That showed 20.4 MiB for the release build and 36.3 for the one just linked. It frees nothing
+that the kernel could not already take, and only flatters the number, so it is not in. **Kept:** the smaller heap. The release build meets the target with little to
+spare. If that is lost, the honest remedy is a second `main` with the agent alone.
+
+## HTTPS without checking the certificate
+
+The fallback carries the same sealed bytes that UDP carries in the open, so TLS is there only to pass a firewall. Checking the certificate would protect nothing more, would put
+the authority in every credential, and would fail on a box that boots without the date. HTTPS starts only after three unanswered sends, about 5 s, since a fleet that all
+shook hands at every election would bring back the cost that [the transport](transport.md) was chosen to avoid. A longer outage still does that, and we have not measured it.
