@@ -32,10 +32,11 @@ func TestARealPrometheusWatchesARealCluster(t *testing.T) {
 	dashboard := read(t, "grafana/prearm.json")
 	for _, query := range append(names(`\b(prearm_\w+)`, read(t, "prometheus/alerts.yml")+dashboard), panelQueries(t, dashboard)...) {
 		eventually(t, func() error {
-			if found, err := server.query(query); err != nil || len(found) == 0 {
-				return fmt.Errorf("%s finds nothing (%v)", query, err) //nolint:errorlint // there may be none
+			found, err := server.query(query)
+			if err == nil && len(found) == 0 {
+				err = fmt.Errorf("%s finds nothing", query)
 			}
-			return nil
+			return err
 		})
 	}
 
@@ -98,7 +99,8 @@ func startPrometheus(t *testing.T, demo clitest.Demo) prometheus {
 	dir := t.TempDir()
 	write(t, dir, "prearm-ca.pem", profile.CA)
 	write(t, dir, "prearm-token", run(t, "sh", "-c", `"$0" token create prometheus --profile "$1" 2>/dev/null`, clitest.Program(t), demo.Profile))
-	write(t, dir, "alerts.yml", regexp.MustCompile(`for: \w+`).ReplaceAllString(read(t, "prometheus/alerts.yml"), "for: 0s"))
+	rules := regexp.MustCompile(`for: \w+`).ReplaceAllString(read(t, "prometheus/alerts.yml"), "for: 0s")
+	write(t, dir, "alerts.yml", strings.Replace(rules, "age_seconds) < 30", "age_seconds) < 5", 1))
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
