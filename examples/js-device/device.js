@@ -54,7 +54,7 @@ function sample(reading) {
   }
   if (activation && !activation.answered && terms().curve.w && f <= threshold(terms().curve)) { // (12)
     Object.assign(activation, terms(), { answered: true, toFull: 100 });
-    response = { ...terms(), ends: now() + plan.sustain, shedUntil: 0, dwell: 2000 + 2000 * Math.random() };
+    response = { ...terms(), ends: now() + plan.sustain, shedUntil: 0, dwell: 0 };
   }
   if (response && !response.released) deliver(owed(f));
   if (activation && now() - lastLow >= 1000) release();
@@ -64,7 +64,10 @@ function owed(f) {
   const { w, line, level } = response.curve;
   if (line) return Math.round(w * Math.min(Math.max((49800 - f) / 300, 0), 1));
   if (!level) return w;
-  if (f <= threshold(response.curve) + (setpoint ? 5 : 0)) response.shedUntil = now() + response.dwell;
+  if (f <= threshold(response.curve) + (setpoint ? 7 : 0)) {
+    if (!setpoint) response.dwell = Math.max(300, 12 * response.dwell);
+    response.shedUntil = now() + response.dwell;
+  }
   return now() < response.shedUntil ? w : 0;
 }
 
