@@ -48,3 +48,11 @@
 - **Found** by `TestTheOfferIsWithdrawn`, which also keeps it out.
 - **Cause.** It measured the age of the third-last reading, which is short just after a new one.
 - **Fix.** It also measures how long the last three took to come.
+
+## A renewal put off a response's checkpoint
+
+- **Symptom.** Killed 5 s into a response, a battery was settled for 2.9 s of it. Its checkpoints were meant to fall at 1, 2 and 4 s.
+- **Found** by `TestFieldOneDipInTwelveHomes`, in two runs of two on two cores.
+- **Cause.** Any write started the gap to the next checkpoint afresh, so a renewal at 2.9 s put it off until 5.8 s.
+- **Fix.** Checkpoints keep to their own schedule.
+- **Kept out by** `TestAnAgentThatEnds`, which tries a renewal in every second of the response.

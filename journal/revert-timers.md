@@ -11,7 +11,7 @@ that undoes a command. The question was how long to set it.
 
 These are arithmetic. **Chosen:** 10 s. A dead agent gives up a response that the grid may still want, but a battery that discharges into a recovered
 grid, through its owner's reserve, is worse. The limits keep 12 s in hand, so they hold even if the agent dies at the worst moment. Against the emulators, all three kinds of
-equipment let go 8.7 to 8.8 s after a SIGKILL.
+equipment let go 8.4 to 9.2 s after a SIGKILL.
 
 A renewal is sent only when the device's goroutine asks again. Had the driver renewed by itself, a hung agent would have held on for ever.
 

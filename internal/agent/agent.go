@@ -262,8 +262,11 @@ func (a *agent) persist(now unit.Instant) {
 	if changed {
 		a.mark = mark
 	}
-	if changed || a.crossed != 0 && now >= a.checkpoint {
-		a.checkpoint = now.Add(min(max(now.Sub(a.crossed), firstCheckpoint), lastCheckpoint))
+	due := a.crossed != 0 && now >= a.checkpoint
+	if due {
+		a.checkpoint = a.checkpoint.Add(min(a.checkpoint.Sub(a.crossed), lastCheckpoint))
+	}
+	if changed || due {
 		a.write(now)
 	}
 }

@@ -94,6 +94,20 @@ func TestAnAgentThatEnds(t *testing.T) {
 		h.pass(5 * time.Second)
 		h.wantReport(share, 30*time.Second, lastCheckpoint+idlePoll)
 	})
+	for seconds := range 20 {
+		inBubble(t, "by a kill has its checkpoints, whenever a renewal fell", func(t *testing.T) {
+			h := armedHome(t)
+			h.pass(time.Duration(seconds) * time.Second)
+			h.grid(dip, 4500*ms)
+			h.kill()
+			h.grid(calm, revertAfter)
+			h.start()
+			h.pass(5 * time.Second)
+			if reports := h.now().reports; len(reports) != 1 || reports[0].Duration < 4*time.Second {
+				t.Errorf("want the checkpoint at 4 s, got %+v", reports)
+			}
+		})
+	}
 	inBubble(t, "when asked hands back at once", func(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, 30*time.Second)
