@@ -1,0 +1,48 @@
+# Changing the contract
+
+## The problem
+
+Each shard keeps its own ceiling under its own orders, and hears of new orders at its own time. A shard grows as fast as
+its devices check in. It shrinks only when they acknowledge smaller plans, or when their leases run out, which for a region
+that is cut off is a whole lease away. Move 20 MW from the coast to the north while the coast is dark, and for two minutes
+the fleet is 20 MW over both the old contract and the new one, though no shard has broken its orders.
+
+## Options
+
+**Send the new orders at once.** We tried it by taking the first phase out. The property test
+(`TestNoMixOfOrdersExceedsAContractThatWasSold`) broke in its first case, and on real nodes the north armed 14.7 kW of a new 14 kW
+while the coast still held its old 10 kW, in a fleet that had sold 20.
+
+**Shrink, wait a lease, grow.** Not built. It needs no word from the shards, but a response may outlast its lease by the
+sustain time, and a shard without a majority never hears the order at all. It would also make every change take the
+worst case's time.
+
+**Shrink, hear from every shard, grow.** Chosen. The fleet group orders the lesser of the old and new share in each region.
+Its leader then reads every shard, and once all say that they have settled at that revision, it commits the full orders.
+The command names the revision, so a late copy cannot finish a later change. A change in mid-change starts from what is
+ordered now, and so never raises anything. All of this is in the log, and a new leader carries on.
+
+The product counts as a size too: droop lies under static at every frequency, so the first phase is droop if either is.
+Without that line the property test fails in its fifth case, with a static 100 W in force at 49.799 Hz under a droop contract.
+
+## What it costs
+
+With 24,000 devices and 18 MW, check-ins every 20 s, we moved 1.4 MW from one region to another and read the capacity about once a second:
+
+| after | armed | |
+|---|---|---|
+| 0 s | 18.30 MW | the change begins |
+| 5 s | 17.13 MW | every shard has settled; the lowest reading |
+| 12 s | 18.14 MW | the contract is covered again |
+
+The highest ceiling read was 18.47 MW. So the fleet is short by most of what moves, for about half a check-in period.
+A delivery block begins its change at its start time, since growing early would break promise 5. Where a moment's
+shortfall forfeits a half hour, set a block that raises shares to start a lease before the one that was sold.
+
+A shard that cannot be heard holds up all growth, for as long as it is away. `prearm status` names it. We prefer that to guessing.
+
+## What is refused
+
+Fallbacks are fixed at enrolment and nothing coordinates them, so a region's share can never go below five times their
+sum. With the default of 10% a share can be halved, and no more; in particular a block cannot be zero. The check also counts
+the devices that are expected but not yet enrolled, at the largest share in the schedule, since they may enrol during that block.

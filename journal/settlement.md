@@ -1,0 +1,68 @@
+# Settlement
+
+## The problem
+
+An invoice needs exactly one record per device per event, the same from whichever node is asked, years later. But reports
+arrive late, the meter's trace arrives in any order, and 300 events of 240,000 records a year must not weigh on the storm.
+
+## A revision is a cut, not a file
+
+We could store each statement's records, or derive them whenever asked. Stored, one revision is 27.6 MB of CSV (7.7 MB of
+Parquet) that would pass through the fleet group's log; derived with no anchor, the bytes would change with every late report.
+
+So a revision stores only a place in each shard's log, and the totals up to there. Any node reads the shards up to those
+places and folds the reports again. The totals are checked on every export, which would catch a shard that was restored from
+an older backup. Logs grow with every check-in, so it is the totals, and not the places, that say whether anything has changed.
+
+Measured on one machine of 32 cores, shared with other work (load average 90 to 300), over three runs:
+
+| | 240,000 records, all reported | 2,400,000, all missing (one run) |
+|---|---|---|
+| make a revision | 0.4 to 0.8 s | 1.1 s |
+| CSV | 0.7 to 1.1 s | 2.2 s |
+| Parquet | 0.6 to 0.9 s | |
+| a node's peak memory | 413 to 491 MB; 395 to 483 without exports | 822 MB on the exporting node; 623 to 685 on the others |
+
+The larger column has no reports to read, so it is a lower bound. Memory stays flat because three shards are read at a time.
+The 20 Hz series costs little: a straight line is added by noting only its two ends, in integers, so no order of adding changes a byte.
+
+## Exports and the storm
+
+We ran two dips a minute apart. During the second, ten simulated consoles streamed and polled, and one export followed another.
+The p99 wait, in ms:
+
+| | first dip (no load in either) | second dip |
+|---|---|---|
+| exports at full speed | 2278 loaded, 1899 not | 2737 loaded, 2141 not |
+| exports give way | 1350 loaded, 1757 not | 1879 loaded, 1526 not |
+| exports give way | 1074 loaded, 1249 not | 1416 loaded, 1379 not |
+
+The target is under 10%. These runs show 28%, 23% and 3%, but the first dips, which should be equal, differ by 16 to 30%.
+**The target is not shown**, and needs a quiet machine.
+
+We had guessed that bounding the number of exports would be enough. But one export is three shards' worth of work at once, on a node
+that is also a door. Devices that check in during a dip say that they are responding, which gives some seconds' warning of the storm,
+so while a hundredth of the fleet says so, an export reads one shard a second.
+
+## The trace
+
+Keeping only events does not work: a stay at 49.84 Hz at the end of one import becomes an event when the next arrives. The meter keeps
+samples, finds events afresh in whatever stretch an import touches, and forgets a sample only when nothing that is still to come
+could make it matter. A property test imports a trace in shuffled and repeated pieces, and compares the events with those of the whole.
+
+A snapshot with 30 noisy events of four minutes was 218 kB with every 20 Hz sample, and 95 kB with five a second plus those that move an event's
+bounds. We chose the second, and thin as samples come in: thinning later would change a series after it had been exported. Ten years
+of 300 events, each with three revisions, and every half hour's availability, make a snapshot of 8.2 MB in 0.6 s. The samples take about 7 MB of memory a year.
+
+## Availability
+
+The first plan was for the fleet group's leader to sample the floors. That cannot keep "never more than the floor was": a dip
+between two samples is missed, and while the fleet group is away, armed time is lost. Instead each shard integrates its own floor,
+entry by entry. Between entries the floor can only fall, so what is left of it at the next entry held all along. The leader copies
+those sums into the books, and may be away for an hour and a half without loss.
+
+## The score
+
+We expected a fleet that is at full power 0.3 s after the crossing to score well. By the 2021 method it earns nothing: in the storm
+above its worst error was 19 to 27%, for being ahead of the band. With that penalty taken out the error was under 2%. We believe, but have
+not verified, that later versions of the method dropped it, so a statement gives both scores and leads with the strict one.
