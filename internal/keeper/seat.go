@@ -21,6 +21,9 @@ const (
 	// gather is how long an entry waits for the other doors' batches, which in
 	// calm are all sent on the same beat.
 	gather = 3 * time.Millisecond
+	// pace is the least time from one entry to the next. Each costs the five
+	// replicas some 2 ms of CPU, however little it holds.
+	pace = 10 * time.Millisecond
 	// idle is the longest that a leader goes without an entry. Leases expire,
 	// and loans move, only as entries carry time into the log.
 	idle = 500 * time.Millisecond
@@ -94,6 +97,7 @@ func (s *seat) run() {
 		case <-s.left:
 			return
 		}
+		began := time.Now()
 		r := s.commit(jobs)
 		answers := r.Answers
 		for _, j := range jobs {
@@ -101,6 +105,7 @@ func (s *seat) run() {
 			j.answers, answers = answers.Cut(j.count)
 			close(j.done)
 		}
+		time.Sleep(pace - time.Since(began))
 		timer.Reset(idle)
 	}
 }
