@@ -16,8 +16,9 @@ import (
 	"prearm/internal/seal"
 )
 
-// httpsAfter is how many sends go unanswered before HTTPS is tried as well.
-// Some 5 s: an election should not set a whole fleet making handshakes.
+// httpsAfter is how many sends go unanswered before HTTPS is tried as well. It
+// is twice that, or 5 to 20 s, once UDP has worked: an election should not set a
+// whole fleet making handshakes.
 const httpsAfter = 3
 
 // A carrier takes a sealed request to a door. It offers what comes back to
@@ -46,6 +47,7 @@ type courier struct {
 
 	unanswered int
 	blocked    bool // the last answer came by HTTPS
+	worked     bool // it came by UDP
 }
 
 // open seals a request in place of the one before.
@@ -60,7 +62,8 @@ func (c *courier) open(ctx context.Context, id checkin.DeviceID, keys *checkin.K
 // lost, goes by UDP alone: that is how a blocked path is found to be open again.
 func (c *courier) send(door int, renewal bool) {
 	c.carry(c.udp, delivery{door: door})
-	if c.https != nil && (c.blocked && !renewal || c.unanswered >= httpsAfter) {
+	silent := c.unanswered >= 2*httpsAfter || c.unanswered >= httpsAfter && !c.worked
+	if c.https != nil && (c.blocked && !renewal || silent) {
 		c.carry(c.https, delivery{door: door, https: true})
 	}
 	c.unanswered++
@@ -81,7 +84,7 @@ func (c *courier) carry(by carrier, d delivery) {
 }
 
 func (c *courier) answered(d delivery) {
-	c.unanswered, c.blocked = 0, d.https
+	c.unanswered, c.blocked, c.worked = 0, d.https, !d.https
 	c.drop()
 }
 

@@ -58,8 +58,14 @@ func (d *Device) route(routine bool) (door int, wait time.Duration) {
 	if turn := try % doors; turn > 0 {
 		door = (r.home + 1 + (r.detour+turn)%(doors-1)) % doors
 	}
-	limit := min(r.first<<min(try, 8), maxBackoff, max(d.plan.Lease/8, r.first))
-	return door, limit/2 + d.upTo(limit/2)
+	// Each wait is half as long again. Doubling would leave a device that met a
+	// dead door and two losses waiting for several seconds.
+	limit := r.first
+	for range min(try, 12) {
+		limit += limit / 2
+	}
+	limit = min(limit, maxBackoff, max(d.plan.Lease/8, r.first))
+	return door, limit*2/3 + d.upTo(limit/3)
 }
 
 // requestLife is how long one request is resent. A lease counts from the first

@@ -3,16 +3,12 @@ package door
 import (
 	"net/netip"
 	"runtime"
-	"time"
 
 	"prearm/internal/checkin"
 	"prearm/internal/seal"
 	"prearm/internal/udp"
 	"prearm/internal/unit"
 )
-
-// resend is how long devices are told to wait for a reply.
-const resend = time.Second
 
 // A caller is a request that has been opened, and the way back to its device.
 type caller struct {
@@ -51,9 +47,9 @@ func (c *clerk) work() {
 	for {
 		select {
 		case replies := <-c.d.outbox:
-			generation := c.d.cfg.Generation()
+			notice := c.d.cfg.Notice()
 			for _, a := range replies {
-				c.reply(a.caller, a.body, generation)
+				c.reply(a.caller, a.body, notice)
 			}
 		case packets := <-c.d.inbox:
 			c.takePackets(packets)
@@ -99,21 +95,21 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	var before keptReply
 	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, len(c.request.Reports) > 0, now, &before)
 	if outcome == Repeated {
-		c.reply(&from, before.bytes(), c.d.cfg.Generation())
+		c.reply(&from, before.bytes(), c.d.cfg.Notice())
 	}
 	return outcome
 }
 
 // reply adds the door's own word to a shard's reply, and seals it.
-func (c *clerk) reply(to *caller, body []byte, generation checkin.Generation) {
+func (c *clerk) reply(to *caller, body []byte, notice *Notice) {
 	var reply checkin.Reply
 	if reply.Decode(body) != nil {
 		to.turnAway()
 		return
 	}
-	reply.Resend = resend
-	if to.sender.Generation < generation {
-		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: generation})
+	reply.Resend = notice.Resend
+	if to.sender.Generation < notice.Generation {
+		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: notice.Generation})
 		reply.Rekey = &keys
 	}
 	key := c.keyring.Down(to.sender)

@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/seal"
 	"prearm/internal/shard"
@@ -31,6 +30,8 @@ const (
 	// a whole storm: the kernel's buffer is far smaller, and a packet dropped
 	// there costs its device a resend.
 	inboxBatches = 4096
+	// maxClerks is as many as one reader keeps busy.
+	maxClerks = 8
 	// An emptied socket is left to fill for a while. Waking for each packet
 	// would cost more than all else that is done with it.
 	calmNap  = 25 * time.Millisecond
@@ -50,10 +51,10 @@ type Config struct {
 	// Conn is the door's to close.
 	Conn   udp.Conn
 	Secret seal.Secret
-	// Generation returns the generation of keys that devices should be using.
-	Generation func() checkin.Generation
-	Shards     Shards
-	Clock      clock.Clock
+	// Notice returns what devices are to be told now.
+	Notice func() *Notice
+	Shards Shards
+	Clock  clock.Clock
 }
 
 // A Door serves devices over UDP and, as an http.Handler, over HTTPS.
@@ -77,7 +78,7 @@ func Open(cfg Config) *Door {
 	d := &Door{cfg: cfg, inbox: make(chan []udp.Packet, inboxBatches), outbox: make(chan []answered, 2*maxBatch/batchSize)}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
-	for range min(runtime.GOMAXPROCS(0), 8) {
+	for range min(runtime.GOMAXPROCS(0), maxClerks) {
 		d.tasks.Go(d.newClerk().work)
 	}
 	return d

@@ -52,10 +52,10 @@ func withPorch(t *testing.T, test func(*porch)) {
 			Orders: shard.Orders{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
 			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000}},
 		})
-		p.Door = door.Open(door.Config{Conn: socket{p}, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Generation: func() checkin.Generation {
+		p.Door = door.Open(door.Config{Conn: socket{p}, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Notice: func() *door.Notice {
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			return p.generation
+			return &door.Notice{Generation: p.generation}
 		}})
 		defer p.Close()
 		test(p)

@@ -17,7 +17,7 @@ const (
 	askBurst = 16
 	// echo is how long after a reply a copy of its request, from the same
 	// address, is taken for chatter rather than for a sign of loss.
-	echo = 400 * time.Millisecond
+	echo = leastResend
 	// replyLife is how long a reply is kept. By then its device has moved on.
 	replyLife = 2 * plan.RequestLife
 )

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/archive"
-	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/door"
 	"prearm/internal/fleet"
@@ -200,9 +200,13 @@ func (n *Node) assemble(socket udp.Conn) {
 		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
 	})
 	n.onClose(n.steward.Close)
+	cores := runtime.GOMAXPROCS(0)
 	n.door = door.Open(door.Config{
 		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
-		Generation: func() checkin.Generation { return n.charter.Load().Generation },
+		Notice: func() *door.Notice {
+			c := n.charter.Load()
+			return door.NewNotice(c.Topology, c.Generation, cores)
+		},
 	})
 	n.onClose(n.door.Close)
 	n.mesh.Handle(methodCharter, n.hearCharter)
