@@ -56,3 +56,12 @@
 - **Cause.** Any write started the gap to the next checkpoint afresh, so a renewal at 2.9 s put it off until 5.8 s.
 - **Fix.** Checkpoints keep to their own schedule.
 - **Kept out by** `TestAnAgentThatEnds`, which tries a renewal in every second of the response.
+
+## A plan of no watts cancelled a fallback in mid-event
+
+- **Symptom.** A water heater on its fallback, with a step at 49.64 Hz, delivered nothing in a dip to 49.45 Hz. That breaks promise 1.
+- **Found** by the checker in virtual time: `TestHarshSchedules` 528 and 597, two of the first 625. Each heals a cut just as a dip begins.
+- **Cause.** Frozen terms allowed a grant of "the curve now held", and a device with no valid plan holds the curve of no watts. So the answer to
+  a request from before the dip passed for a renewal. It arrived between 49.8 Hz and the step, and took the fallback's place.
+- **Fix.** An activation on the fallback takes no plan until its release.
+- **Kept out by** `TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent`, and the two seeds.

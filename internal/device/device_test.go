@@ -77,6 +77,18 @@ func TestAFullBacklogDropsTheLeastAndDrains(t *testing.T) {
 	}
 }
 
+func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
+	r := newRig(1)
+	r.config.Fallback = plan.Curve{Watts: 300, Level: 16}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.run(300*time.Millisecond, 49_750)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Lease: 2 * time.Minute, Sustain: time.Hour}})
+	if r.run(time.Second, 49_600); r.Setpoint() != 300 {
+		t.Errorf("below its step it gives %d W, not its fallback's 300", r.Setpoint())
+	}
+}
+
 func TestRestoringIsARamp(t *testing.T) {
 	const devices = 4000
 	var back [plan.RestoreWindow / time.Second]int

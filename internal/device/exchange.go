@@ -198,7 +198,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 // change terms that are frozen.
 func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
-	if grant.Version <= d.plan.Version || d.activated && !d.renews(now, grant.Curve) {
+	if grant.Version <= d.plan.Version || d.activated && !d.renews(grant.Curve) {
 		return false
 	}
 	d.plan = grant
@@ -214,8 +214,7 @@ func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 }
 
 // renews reports whether a curve leaves frozen terms as they are. A lapsed plan
-// may be revived, unless the fallback has already answered in its place.
-func (d *Device) renews(now unit.Instant, c plan.Curve) bool {
-	onFallback := d.activation.answered && d.activation.version == 0
-	return c == d.held(now) || c == d.plan.Curve && !onFallback
+// may be revived, but no plan takes the fallback's place, not even one of no watts.
+func (d *Device) renews(c plan.Curve) bool {
+	return d.activation.version != 0 && c == d.plan.Curve
 }

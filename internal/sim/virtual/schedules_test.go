@@ -27,7 +27,7 @@ func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
 		}
 		onceFailed = nil
 	} else if os.Getenv("PREARM_LONG") != "" {
-		last *= 60
+		last = 200
 	}
 	for seed := first; seed <= last; seed++ {
 		if !slices.Contains(onceFailed, seed) {
@@ -67,7 +67,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1) {
+	for _, seed := range seeds(t, 0, 528, 597) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))
