@@ -34,6 +34,7 @@ func TestWithoutAQuorumNothingIsReportedAsArmed(t *testing.T) {
 		w.armedFleet()
 		w.ok(w.Ready(w.ctx))
 		armed := must(w.Capacity(w.ctx)).Fleet.Armed
+		stopped := time.Now()
 		w.stop(3, 4, 5)
 
 		// The survivors may still think that they lead, and the leases are still valid.
@@ -44,9 +45,10 @@ func TestWithoutAQuorumNothingIsReportedAsArmed(t *testing.T) {
 				w.Fatalf("after %v the fleet is %+v", time.Since(began), f)
 			}
 		}
-		c, cluster := must(w.Capacity(w.ctx)), must(w.Cluster(w.ctx))
-		if age := c.Regions[0].LastKnown.Age; age < 7 || age > 12 {
-			w.Errorf("the old figures are said to be %v s old", age)
+		c, truth := must(w.Capacity(w.ctx)), time.Since(stopped)
+		cluster := must(w.Cluster(w.ctx))
+		if age := c.Regions[0].LastKnown.Age; (age.Duration() - truth).Abs() > time.Second {
+			w.Errorf("figures that are %v old are said to be %v s old", truth, age)
 		}
 		want := []string{"contract_short", "region_unheard north", "region_unheard coast", "no_leader", "node_unreachable", "node_unreachable", "node_unreachable"}
 		if got := codes(slices.Concat(c.Warnings, cluster.Warnings)); !slices.Equal(got, want) || cluster.CanLose >= 0 {
