@@ -26,8 +26,9 @@ under the share; a transcript showed the floor then counting 1,000 W that had go
 
 **Doors.** A device stays with the door that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
 That alone would leave a node idle after its return. So one renewal in four goes to a door drawn afresh, when a miss costs nothing
-(`TestDoorsEvenOut`). A device knows only the doors that it was given at enrolment: a node added later takes shards, but no
-packets from devices enrolled before.
+(`TestDoorsEvenOut`). At first a device knew only the doors of its enrolment, so an added node took no packets and replacing all
+five would have stranded the fleet. Now one renewal in 16 asks for the doors. A revision number in every request would spread the
+news sooner, but would be paid for in five logs for ever.
 
 **Reports.** The last breakpoint slides forward while one line stays within 2% of every point since the corner before. A step
 takes three or four. Past 64, the corner with the least energy goes: ten minutes of a swinging line still enclose

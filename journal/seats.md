@@ -47,4 +47,4 @@ under drawn kills, pauses and partitions broke no promise.
 - If the leaver leads, the group has an election. The library's leadership transfer has an open bug, so we do not use it.
 - A fill waits for all four other holders. If one of them is dead too, replace it as well, and both go ahead.
 - Load is counted in seats. Shards differ in size, and nothing weighs that.
-- Doors do not move. A device keeps the five addresses that it was given at enrolment, so a new node takes packets only from new devices.
+- Doors follow later than seats: a device asks for them once in 16 renewals, about five minutes.

@@ -49,6 +49,7 @@ type world struct {
 	sensor     Sensor
 	equipment  Equipment
 	udp, https carrier
+	noteDoors  func(*checkin.Doors) // may wait for the disk
 	save       func(state []byte) error
 	saveOptOut func(out bool) error
 }
@@ -109,6 +110,9 @@ func newAgent(w world, s setup) *agent {
 	}
 	a.courier = courier{udp: w.udp, https: w.https, deliver: func(ctx context.Context, d delivery) {
 		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
+		if d.Doors != nil {
+			a.noteDoors(d.Doors)
+		}
 	}}
 	if s.state.Sustain == 0 {
 		s.state.Sustain = s.credential.Sustain.Duration()

@@ -47,6 +47,9 @@ type Config struct {
 	Profile    string `yaml:"profile"`
 	// State is a folder that the agent may write.
 	State string `yaml:"state"`
+	// FixedDoors keeps to the credential's addresses whatever the cluster says,
+	// for a home that reaches it through a tunnel or a relay.
+	FixedDoors bool `yaml:"fixed_doors"`
 
 	Hardware `yaml:",inline"`
 	Owner    Limits     `yaml:"owner"`

@@ -96,9 +96,10 @@ func (c *courier) drop() {
 
 // overUDP uses a new socket for each send, so that a home router's lost
 // mapping or a changed address costs one packet.
-func overUDP(doors []string) carrier {
+func overUDP(book *addressBook) carrier {
 	return func(ctx context.Context, door int, sealed []byte, accept func([]byte) bool) {
-		conn, err := new(net.Dialer).DialContext(ctx, "udp", doors[door])
+		doors := book.doors.Load().UDP
+		conn, err := new(net.Dialer).DialContext(ctx, "udp", doors[door%len(doors)])
 		if err != nil {
 			return
 		}
@@ -124,8 +125,8 @@ func overUDP(doors []string) carrier {
 // overHTTPS uses TLS only to get through a firewall. The bytes are the ones
 // that UDP carries in the open, and the seal proves who sent them. So the
 // certificate is not checked, which a box that boots in 1970 could not do.
-func overHTTPS(nodes []string) carrier {
-	if len(nodes) == 0 {
+func overHTTPS(book *addressBook) carrier {
+	if len(book.doors.Load().HTTPS) == 0 {
 		return nil
 	}
 	client := &http.Client{
@@ -139,6 +140,7 @@ func overHTTPS(nodes []string) carrier {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	return func(ctx context.Context, door int, sealed []byte, accept func([]byte) bool) {
+		nodes := book.doors.Load().HTTPS
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+nodes[door%len(nodes)]+"/c", bytes.NewReader(sealed))
 		if err != nil {
 			return

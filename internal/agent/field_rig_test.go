@@ -194,6 +194,7 @@ func (h *home) install(credential api.Credential) {
 	}
 
 	config := fmt.Sprintf("credential: %s.json\nstate: %[1]s\npage: {listen: %q}\n", h.name(), h.page)
+	config += fmt.Sprintf("fixed_doors: %v\n", h.is(cutOff, noUDP, isolated)) // or it would learn a way round its router
 	switch h.kind {
 	case checkin.Battery:
 		config += fmt.Sprintf("battery: {url: %q}\nowner: {reserve_percent: 20}\n", h.inverter(h))

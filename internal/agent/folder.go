@@ -20,6 +20,7 @@ type folder string
 const (
 	optOutFile = "opted-out"
 	probeFile  = "probe.json"
+	doorsFile  = "doors.json"
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }

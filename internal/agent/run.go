@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/flash"
 )
@@ -27,7 +28,13 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	w := world{clock: clock.System{}, log: log, udp: overUDP(credential.Doors), https: overHTTPS(credential.HTTPS), saveOptOut: dir.setOptedOut}
+	enrolled := checkin.Doors{UDP: credential.Doors, HTTPS: credential.HTTPS}
+	book := openAddressBook(dir, enrolled, log)
+	w := world{clock: clock.System{}, log: log, udp: overUDP(book), https: overHTTPS(book), noteDoors: book.note, saveOptOut: dir.setOptedOut}
+	if c.FixedDoors {
+		book.doors.Store(&enrolled)
+		w.noteDoors = func(*checkin.Doors) {}
+	}
 	ring, state, err := dir.openState(credential.ID, w.clock.Wall())
 	switch {
 	case errors.Is(err, flash.ErrInUse):

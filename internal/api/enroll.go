@@ -22,8 +22,6 @@ import (
 const (
 	// maxFaults is enough to show what kind of thing is wrong with a file.
 	maxFaults = 20
-	// doorsPerDevice leaves a device a way in for as long as any group has a majority.
-	doorsPerDevice = topology.Voters
 )
 
 // A name goes into CSV files, so it may not start as a spreadsheet's formula does.
@@ -96,7 +94,7 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolm
 	credentials := make([]Credential, len(applicants))
 	err := inParallel(intakes, func(id shard.ID, own *intake) error {
 		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
-		issuer := newIssuer(charter, s.cfg.Secret)
+		issuer := issuer{charter, seal.NewKeyring(s.cfg.Secret)}
 		for i := range members {
 			credentials[own.rows[i]] = issuer.credential(applicants[own.rows[i]], &members[i])
 		}
@@ -146,28 +144,14 @@ func (own *intake) explain(err error) error {
 type issuer struct {
 	charter *fleet.Charter
 	keyring *seal.Keyring
-	// The nodes' addresses twice over, so that any device's are a slice of them.
-	doors, https []string
-}
-
-func newIssuer(charter *fleet.Charter, secret seal.Secret) issuer {
-	var doors, https []string
-	for _, n := range charter.Topology.Nodes {
-		if n.State == topology.Active {
-			doors, https = append(doors, n.Door), append(https, n.API)
-		}
-	}
-	return issuer{charter, seal.NewKeyring(secret), slices.Repeat(doors, 2), slices.Repeat(https, 2)}
 }
 
 func (i issuer) credential(a Applicant, m *shard.Member) Credential {
 	keys := i.keyring.Keys(seal.Sender{Device: m.ID, Generation: i.charter.Generation})
-	nodes := len(i.doors) / 2
-	first := int(uint64(m.ID) % uint64(nodes))
-	end := first + min(nodes, doorsPerDevice)
+	doors := i.charter.Topology.Doors(m.ID)
 	terms := i.charter.Rollout.Ordered.Terms
 	return Credential{
 		ID: m.ID, Applicant: a, Generation: keys.Generation, Up: keys.Up, Down: keys.Down, Fallback: curveOf(m.Fallback),
-		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: i.doors[first:end], HTTPS: i.https[first:end],
+		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: doors.UDP, HTTPS: doors.HTTPS,
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // Limits that keep a check-in inside one unfragmented datagram.
 const (
-	MaxBody        = 1100 // bytes of an encoded request
+	MaxBody        = 1100 // bytes of an encoded request or reply
 	MaxReports     = 8    // in one request
 	MaxBreakpoints = 64   // in one report
 	MaxWatts       = unit.Megawatt
@@ -35,6 +35,8 @@ type Request struct {
 	Frozen bool
 	// Quiet says that the device has read above plan.Release for plan.QuietAfter.
 	Quiet bool
+	// AskDoors asks where the cluster is to be reached now.
+	AskDoors bool
 
 	// Offer is what the device could hold for the sustain time, were it to
 	// start at the end of a new lease. A switched load offers all or nothing.
@@ -78,6 +80,15 @@ type Reply struct {
 
 	// Rekey, if set, replaces the device's keys once it has synced them.
 	Rekey *Keys
+	// Doors, if set, replace the addresses that the device has.
+	Doors *Doors
+}
+
+// Doors are a device's ways into the cluster, as host:port.
+type Doors struct {
+	UDP []string `json:"doors"`
+	// HTTPS are the same nodes', for where UDP is blocked.
+	HTTPS []string `json:"https"`
 }
 
 // A ReportNumber counts one device's activations, from 1, across reboots.

@@ -25,7 +25,7 @@ const (
 // Append appends the encoded request to b.
 func (q *Request) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), q.Number)
-	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Quiet)
+	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Quiet, q.AskDoors)
 	b = wire.Uint(b, q.Offer)
 	b = wire.Uint(b, q.Version)
 	b = AppendCurve(b, q.Curve)
@@ -45,7 +45,7 @@ func (q *Request) Decode(body []byte) error {
 		r.Fail()
 	}
 	q.Number = readNumber(&r)
-	r.Flags(&q.AckOnly, &q.Frozen, &q.Quiet)
+	r.Flags(&q.AckOnly, &q.Frozen, &q.Quiet, &q.AskDoors)
 	q.Offer = unit.Watts(r.UpTo(uint64(MaxWatts)))
 	q.Version = plan.Version(r.UpTo(maxCount))
 	q.Curve = ReadCurve(&r)
@@ -67,7 +67,7 @@ func (q *Request) Decode(body []byte) error {
 // Append appends the encoded reply to b.
 func (a *Reply) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), a.Number)
-	b = wire.Flags(b, a.Confirm, a.Rekey != nil)
+	b = wire.Flags(b, a.Confirm, a.Rekey != nil, a.Doors != nil)
 	b = wire.Uint(b, a.Recorded)
 	b = wire.Uint(b, a.Saved)
 	b = wire.Uint(b, a.Time)
@@ -76,6 +76,9 @@ func (a *Reply) Append(b []byte) []byte {
 	b = AppendPlan(b, a.Plan)
 	if k := a.Rekey; k != nil {
 		b = append(append(wire.Uint(b, k.Generation), k.Up[:]...), k.Down[:]...)
+	}
+	if d := a.Doors; d != nil {
+		b = wire.List(wire.List(b, d.UDP, wire.Bytes), d.HTTPS, wire.Bytes)
 	}
 	return b
 }
@@ -87,8 +90,8 @@ func (a *Reply) Decode(body []byte) error {
 		r.Fail()
 	}
 	*a = Reply{Number: readNumber(&r)}
-	var rekey bool
-	r.Flags(&a.Confirm, &rekey)
+	var rekey, doors bool
+	r.Flags(&a.Confirm, &rekey, &doors)
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
 	a.Time = unit.UTC(r.UpTo(maxUTC))
@@ -99,6 +102,9 @@ func (a *Reply) Decode(body []byte) error {
 		a.Rekey = &Keys{Generation: Generation(r.UpTo(math.MaxUint16))}
 		copy(a.Rekey.Up[:], r.Take(len(a.Rekey.Up)))
 		copy(a.Rekey.Down[:], r.Take(len(a.Rekey.Down)))
+	}
+	if doors {
+		a.Doors = readDoors(&r)
 	}
 	return r.End()
 }
@@ -183,6 +189,15 @@ func ReadCurve(r *wire.Reader) plan.Curve {
 		return plan.Curve{Watts: watts, Shape: plan.Line}
 	}
 	return plan.Curve{Watts: watts, Level: plan.Level(form)}
+}
+
+func readDoors(r *wire.Reader) *Doors {
+	address := func(r *wire.Reader) string { return string(r.Bytes()) }
+	d := &Doors{UDP: wire.ReadList(r, address), HTTPS: wire.ReadList(r, address)}
+	if len(d.UDP) == 0 || len(d.HTTPS) != len(d.UDP) {
+		r.Fail()
+	}
+	return d
 }
 
 func appendNumber(b []byte, n Number) []byte {

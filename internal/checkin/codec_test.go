@@ -25,6 +25,7 @@ var (
 	reply = checkin.Reply{
 		Number: request.Number, Plan: plan.Plan{Version: 13, Curve: line, Lease: 2 * time.Minute, Sustain: 15 * time.Minute},
 		Confirm: true, Recorded: 12, Saved: 5, Time: 1_800_000_009_000, Next: 20 * time.Second, Resend: time.Second,
+		Doors: &checkin.Doors{UDP: []string{"a:1", "b:1"}, HTTPS: []string{"a:2", "b:2"}},
 		Rekey: &checkin.Keys{Generation: 2, Up: [32]byte{1}, Down: [32]byte{31: 2}},
 	}
 )

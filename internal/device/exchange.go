@@ -63,6 +63,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 		// Numbers, versions, keys and reports are all synced before they are sent.
 	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
 		d.compose(now, q, now >= news)
+		q.AskDoors = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
 		send, news = SendNew, never
 	case now >= x.next:
 		send = SendAgain

@@ -27,6 +27,9 @@ const (
 	// One renewal in wander goes to a door drawn afresh. That refills a door
 	// that was down, at a time when a miss costs nothing.
 	wander = 4
+	// One in askEvery asks for the doors, so that in time added nodes get their
+	// part of the packets and drained ones lose theirs.
+	askEvery = 16
 )
 
 type retry struct {

@@ -12,10 +12,10 @@ import (
 
 // A caller is a request that has been opened, and the way back to its device.
 type caller struct {
-	sender seal.Sender
-	number checkin.Number
-	quiet  bool
-	iv     seal.IV
+	sender          seal.Sender
+	number          checkin.Number
+	quiet, askDoors bool
+	iv              seal.IV
 
 	exchange seal.Exchange
 	addr     netip.AddrPort
@@ -90,7 +90,8 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	if c.body = body; c.request.Decode(body) != nil {
 		return Malformed
 	}
-	from.sender, from.iv, from.number, from.quiet = envelope.Sender, envelope.IV, c.request.Number, c.request.Quiet
+	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
+	from.quiet, from.askDoors = c.request.Quiet, c.request.AskDoors
 
 	var before keptReply
 	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, len(c.request.Reports) > 0, now, &before)
@@ -112,8 +113,16 @@ func (c *clerk) reply(to *caller, body []byte, notice *Notice) {
 		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: notice.Generation})
 		reply.Rekey = &keys
 	}
+	if to.askDoors {
+		if doors := notice.Topology.Doors(to.sender.Device); len(doors.UDP) > 0 {
+			reply.Doors = &doors
+		}
+	}
+	if c.body = reply.Append(c.body[:0]); len(c.body) > checkin.MaxBody {
+		reply.Doors = nil // names this long must be kept true in the DNS
+		c.body = reply.Append(c.body[:0])
+	}
 	key := c.keyring.Down(to.sender)
-	c.body = reply.Append(c.body[:0])
 	if to.web != nil {
 		to.web <- seal.AppendReply(nil, seal.Expand(key), to.iv, c.body)
 		return

@@ -12,6 +12,7 @@ type Notice struct {
 	// Generation is that of the keys that devices should be using.
 	Generation checkin.Generation
 	Resend     time.Duration
+	Topology   topology.Topology
 }
 
 // An early resend rescues a device from a lost packet or a dead door. One that
@@ -31,5 +32,5 @@ func NewNotice(t topology.Topology, generation checkin.Generation, cores int) *N
 		devices += region.Devices
 	}
 	queue := queueing * time.Duration(devices/max(1, len(t.Members()))/min(cores, maxClerks))
-	return &Notice{Generation: generation, Resend: min(max(queue, leastResend), mostResend)}
+	return &Notice{Generation: generation, Resend: min(max(queue, leastResend), mostResend), Topology: t}
 }

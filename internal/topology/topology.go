@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 
+	"prearm/internal/checkin"
 	"prearm/internal/shard"
 )
 
@@ -190,6 +191,17 @@ func (t Topology) Node(id NodeID) (Node, bool) {
 // Members returns the nodes that have not been removed.
 func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Doors returns a device's ways in: as many active nodes as a group has seats,
+// which leaves it one for as long as any group has a majority.
+func (t Topology) Doors(id checkin.DeviceID) (d checkin.Doors) {
+	active := t.active()
+	for i := range min(len(active), Voters) {
+		n := t.Nodes[active[(uint64(id)+uint64(i))%uint64(len(active))]-1]
+		d.UDP, d.HTTPS = append(d.UDP, n.Door), append(d.HTTPS, n.API)
+	}
+	return d
 }
 
 // Named returns the member with the given name.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 
 	"prearm/internal/api"
 	"prearm/internal/checkin"
@@ -58,18 +59,13 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("enrolling %d devices: %w", len(applicants), err)
 	}
-	resolved := map[string][]netip.AddrPort{}
 	for i, m := range members {
 		c := &credentials[i]
 		m.id, m.doors = c.ID, h.config.Doors
 		if len(m.doors) == 0 {
-			list := strings.Join(c.Doors, " ")
-			if resolved[list] == nil {
-				if resolved[list], err = Resolve(c.Doors); err != nil {
-					return nil, err
-				}
+			if m.doors, err = h.directory.resolve(c.Doors); err != nil {
+				return nil, err
 			}
-			m.doors = resolved[list]
 		}
 		m.config = device.Config{
 			Rating:   c.Rating,
@@ -106,6 +102,21 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 		}
 	}
 	return members, applicants
+}
+
+// A directory looks each list of doors up once, for all the devices that have it.
+type directory struct{ lists sync.Map }
+
+func (d *directory) resolve(doors []string) ([]netip.AddrPort, error) {
+	list := strings.Join(doors, " ")
+	if addrs, known := d.lists.Load(list); known {
+		return addrs.([]netip.AddrPort), nil
+	}
+	addrs, err := Resolve(doors)
+	if err == nil {
+		d.lists.Store(list, addrs)
+	}
+	return addrs, err
 }
 
 // Resolve looks up doors given as host:port.

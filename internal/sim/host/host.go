@@ -64,9 +64,10 @@ const (
 
 // A Host is a running slice of the fleet. Its methods are safe for concurrent use.
 type Host struct {
-	config  Config
-	lanes   []*lane
-	journal *journal
+	config    Config
+	lanes     []*lane
+	journal   *journal
+	directory directory
 
 	// One pair of readings ties the monotonic clock to true time.
 	began   history.Time

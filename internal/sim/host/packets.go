@@ -104,7 +104,7 @@ func (l *lane) depart(f flight) {
 	}
 	l.out = l.out[:len(l.out)+1]
 	p := &l.out[len(l.out)-1]
-	p.Data, p.Addr = append(p.Data[:0], f.data...), s.doors[f.door]
+	p.Data, p.Addr = append(p.Data[:0], f.data...), s.doors[int(f.door)%len(s.doors)]
 }
 
 func (l *lane) sendQueued() {
@@ -130,6 +130,11 @@ func (l *lane) deliver(f flight) {
 
 	before, _ := s.device.Plan()
 	s.device.Receive(s.clock(l.now), int(f.door), &l.reply)
+	if doors := l.reply.Doors; doors != nil && len(l.host.config.Doors) == 0 {
+		if addrs, err := l.host.directory.resolve(doors.UDP); err == nil {
+			s.doors = addrs
+		}
+	}
 	if held, _ := s.device.Plan(); held.Version != before.Version {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -122,6 +123,16 @@ func spread(within time.Duration, machines ...int) chore {
 	}
 }
 
+// brickUp drops every packet for the given machines' doors from now on.
+func brickUp(machines ...int) chore {
+	return func(o *operator) error {
+		for _, i := range machines {
+			o.udp.sockets.Delete(netip.MustParseAddrPort(site(i).Door))
+		}
+		return nil
+	}
+}
+
 func drain(i int) chore {
 	return func(o *operator) error {
 		return o.insist(outlast, func() error { return o.client.DrainNode(o.ctx, site(i).Name) })
@@ -207,6 +218,17 @@ func TestAClusterMovesToNewMachinesUnnoticed(t *testing.T) {
 		spread(12*time.Second, 5, 6, 7, 8, 9),
 		remove(0), stopsItself(0, "removed"),
 		at(40*time.Second),
+	).demandNoLapse(t)
+}
+
+func TestDevicesFollowAClusterToNewMachines(t *testing.T) {
+	t.Parallel()
+	s := upkeep("follow")
+	s.Duration = 130 * time.Second
+	play(t, s, crash,
+		at(6*time.Second), add(5, ""), add(6, ""), add(7, ""), add(8, ""), add(9, ""),
+		drain(0), drain(1), drain(2), drain(3), drain(4), spread(25*time.Second, 5, 6, 7, 8, 9),
+		at(110*time.Second), brickUp(0, 1, 2, 3, 4),
 	).demandNoLapse(t)
 }
 
