@@ -39,6 +39,22 @@ func TestTheOperatingGuideWorks(t *testing.T) {
 	bash(t, t.TempDir(), script)
 }
 
+func TestTheReadmeWorks(t *testing.T) {
+	t.Parallel()
+	// "go test" is what is running now. Two processors keep the demo small.
+	const prelude = `set -eux
+		export GOMAXPROCS=2
+		go() {
+			case "$*" in
+			"run ./cmd/prearm "*) prearm "${@:3}" ;;
+			"test ./...") ;;
+			*) command go "$@" ;;
+			esac
+		}
+	`
+	bash(t, "..", prelude+commands(t, "../README.md"))
+}
+
 // bash runs a script, and then ends every process that it started.
 func bash(t *testing.T, dir, script string) {
 	here, err := os.Getwd()
