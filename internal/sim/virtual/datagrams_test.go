@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"prearm/internal/udp"
@@ -13,10 +14,14 @@ import (
 // socketBuffer is how many datagrams wait at a socket; more are lost.
 const socketBuffer = 4096
 
+// homes is where the devices are.
+var homes = netip.MustParseAddr("127.0.2.1")
+
 // datagrams is a network for UDP that loses and delays nothing: the host's own
 // model of the network does that.
 type datagrams struct {
 	sockets sync.Map // netip.AddrPort to *socket
+	wiretap atomic.Pointer[wiretap]
 }
 
 type socket struct {
@@ -60,6 +65,9 @@ func (s *socket) Send(batch []udp.Packet) {
 		s.running()
 	}
 	for _, p := range batch {
+		if tap := s.net.wiretap.Load(); tap != nil && s.addr.Addr() != attacker {
+			tap.hear(p)
+		}
 		from, _ := s.net.sockets.Load(s.addr)
 		if to, ok := s.net.sockets.Load(p.Addr); ok && from == s {
 			select {

@@ -167,7 +167,7 @@ func startDevices(ctx context.Context, s *scenario.Scenario, c *cluster, record 
 		Scenario: s, Count: 1, Enroller: c.client, Clock: clock.NewRuntime(), Disk: flash, History: record, Grain: 20 * time.Millisecond,
 		Listen: func() (udp.Conn, error) {
 			port++
-			return c.udp.listen(netip.AddrPortFrom(netip.MustParseAddr("127.0.2.1"), port), nil), nil
+			return c.udp.listen(netip.AddrPortFrom(homes, port), nil), nil
 		},
 	})
 }
