@@ -1,0 +1,77 @@
+// Flood sends a running simulation's doors what an attacker could: noise, true
+// devices' packets with a byte changed, and their old requests over again. It
+// has no tap on the wire, so it seals the old requests itself.
+package main
+
+import (
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"log"
+	"net/netip"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/checkin"
+	"prearm/internal/node"
+	"prearm/internal/seal"
+	"prearm/internal/shard"
+	"prearm/internal/sim/host"
+	"prearm/internal/sim/run"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/udp"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}
+
+func main() {
+	out := flag.String("run", "", "the folder of a sim run that is armed")
+	times := flag.Int("times", 10, "the flood, as a multiple of the calm traffic")
+	flag.Parse()
+	s := must(scenario.Load(run.Folder(*out).Scenario()))
+	id := must(node.LoadIdentity(vfs.Default, node.IdentityPath(*out+"/cluster", "node-0")))
+	var doors []netip.AddrPort
+	for _, n := range id.Topology.Members() {
+		doors = append(doors, netip.MustParseAddrPort(n.Door))
+	}
+	packets := forge(s, id)
+
+	// A device checks in six times a lease, and the chatty repeat themselves.
+	calm := float64(s.Devices()) * 6 / s.Contract.Lease.Seconds() * (1 + s.Fleet.Chatty.Share*float64(s.Fleet.Chatty.Factor-1))
+	conn, batch, sent, began := must(udp.Listen("127.0.0.1:0")), make([]udp.Packet, 128), 0, time.Now()
+	for time.Since(began) < s.Duration {
+		for i := range batch {
+			// Each packet meets every door in turn.
+			batch[i] = udp.Packet{Data: packets[sent%len(packets)], Addr: doors[(sent%len(packets)+sent/len(packets))%len(doors)]}
+			sent++
+		}
+		conn.Send(batch)
+		time.Sleep(time.Until(began.Add(time.Duration(float64(sent) / (calm * float64(*times)) * float64(time.Second)))))
+	}
+	fmt.Printf("flood: %.0f packets a second, against %.0f in calm\n", float64(sent)/time.Since(began).Seconds(), calm)
+}
+
+// forge returns, for each device, noise, a forgery and two replays.
+func forge(s *scenario.Scenario, id node.Identity) (packets [][]byte) {
+	keyring := seal.NewKeyring(seal.Secret(id.Secret))
+	old := checkin.Request{Number: checkin.NewNumber(0, 1)}
+	for _, r := range s.Regions {
+		region, _ := id.Topology.Region(r.Name)
+		for n := range r.Devices {
+			from := seal.Sender{Device: shard.Place(host.Name(r.Name, n), region.Shards), Generation: 1}
+			sealed, _ := seal.AppendRequest(nil, from, seal.Expand(keyring.Up(from)), old.Append(nil))
+			replay, forged := seal.AppendPost(nil, seal.Exchange{}, sealed), seal.AppendPost(nil, seal.Exchange{}, sealed)
+			forged[len(forged)-1]++
+			noise := make([]byte, len(replay))
+			rand.Read(noise)
+			packets = append(packets, noise, replay, forged, replay)
+		}
+	}
+	return packets
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/seal"
+	"prearm/internal/sim/host"
+	"prearm/internal/udp"
+	"prearm/internal/unit"
+)
+
+const (
+	// past is where the numbers of these reports begin. The patch knows it.
+	past = 1 << 20
+	// perSocket devices' replies fit a socket's buffer.
+	perSocket = 4000
+	resend    = 3 * time.Second
+)
+
+// report has every device report every event, as many to a request as fit.
+func report(devices []api.Credential, crossings []time.Time) {
+	doors := must(host.Resolve(devices[0].Doors))
+	sockets := map[int]udp.Conn{}
+	for first := 0; first < len(crossings); first += checkin.MaxReports {
+		// The boot count is zero, so a simulated device's requests are all newer.
+		q := checkin.Request{Number: checkin.NewNumber(0, uint32(first+1)), AckOnly: true}
+		for i, crossing := range crossings[first:min(first+checkin.MaxReports, len(crossings))] {
+			q.Reports = append(q.Reports, checkin.Report{Number: checkin.ReportNumber(past + first + i), Crossing: unit.FromTime(crossing)})
+		}
+		var all sync.WaitGroup
+		for i, some := range slices.Collect(slices.Chunk(devices, perSocket)) {
+			if sockets[i] == nil {
+				sockets[i] = must(udp.Listen("127.0.0.1:0"))
+			}
+			conn := sockets[i]
+			all.Go(func() { exchange(conn, doors, some, q) })
+		}
+		all.Wait()
+		time.Sleep(200 * time.Millisecond) // a door limits each device to five requests a second
+	}
+}
+
+// exchange returns once each of the devices has had a reply.
+func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q checkin.Request) {
+	q.Reports = slices.Clone(q.Reports)
+	open := map[uint16]udp.Packet{}
+	for i, d := range devices {
+		for j := range q.Reports {
+			deliver(&q.Reports[j], d.Rating/2+unit.Watts((i*31+j*17)%500))
+		}
+		keys := d.Keys()
+		sealed, _ := seal.AppendRequest(nil, seal.Sender{Device: d.ID, Generation: keys.Generation}, seal.Expand(keys.Up), q.Append(nil))
+		x := seal.Exchange{MessageID: uint16(i), TokenSize: 8}
+		binary.BigEndian.PutUint64(x.Token[:], uint64(q.Number))
+		open[x.MessageID] = udp.Packet{Data: seal.AppendPost(nil, x, sealed), Addr: doors[i%len(doors)]}
+	}
+	in := udp.NewBatch(128, seal.MaxDatagram)
+	for len(open) > 0 {
+		var out []udp.Packet
+		for _, p := range open {
+			out = append(out, p)
+		}
+		for some := range slices.Chunk(out, 128) {
+			conn.Send(some)
+			time.Sleep(10 * time.Millisecond)
+		}
+		for again := time.Now().Add(resend); len(open) > 0 && time.Now().Before(again); {
+			for _, p := range in[:must(conn.Receive(in, 100*time.Millisecond))] {
+				if x, _, err := seal.ParseAck(p.Data); err == nil && binary.BigEndian.Uint64(x.Token[:]) == uint64(q.Number) {
+					delete(open, x.MessageID)
+				}
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// deliver fills in a report of a full response.
+func deliver(r *checkin.Report, w unit.Watts) {
+	const rise = 300 * time.Millisecond
+	r.Version, r.Curve, r.Baseline = plan.Version(r.Number), plan.Curve{Watts: w}, w
+	r.ToFull, r.Duration, r.Energy = rise, dip, unit.Joules(w)*unit.Joules(dip/time.Second)
+	r.Power = []checkin.Breakpoint{{After: rise / 2}, {After: rise, Watts: w}, {After: dip - time.Second, Watts: w - 20}, {After: dip, Watts: w}}
+}
