@@ -65,3 +65,10 @@
   a request from before the dip passed for a renewal. It arrived between 49.8 Hz and the step, and took the fallback's place.
 - **Fix.** An activation on the fallback takes no plan until its release.
 - **Kept out by** `TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent`, and the two seeds.
+
+## The race detector crashed on a pause of zero
+
+- **Symptom.** `go test -race ./internal/sim/virtual` died of SIGSEGV inside the runtime, under `replica.sleep`.
+- **Found** by `.ci/run race`, which also keeps it out.
+- **Cause.** In Go 1.26.8 a `synctest` bubble's timers share one race context, and a timer that is already due is run by whichever goroutine waits on it. A replica rests after shelving a piece of history for as long as that took, which in virtual time is always zero. Eight goroutines looping on `<-time.After(0)` in a bubble crashed in three runs of three, and on `time.After(1)` in none. The shipped binary was never affected.
+- **Fix.** `sleep` makes no timer for a pause of zero.
