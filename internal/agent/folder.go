@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/internal/checkin"
 	"prearm/internal/device"
+	"prearm/internal/durable"
 	"prearm/internal/flash"
 )
 
@@ -27,7 +30,7 @@ func (f folder) path(name string) string { return filepath.Join(string(f), name)
 
 // openState locks and reads the device's state.
 func (f folder) openState(id checkin.DeviceID, wall time.Time) (*flash.Ring, device.State, error) {
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, string(f)); err != nil {
 		return nil, device.State{}, err
 	}
 	ring, value, err := flash.Open(f.path(id.String() + ".state"))
@@ -67,28 +70,9 @@ func (f folder) setOptedOut(out bool) error {
 	if err := os.Remove(f.path(optOutFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return f.sync()
+	return durable.SyncDir(vfs.Default, string(f))
 }
 
 func (f folder) write(name string, content []byte) error {
-	draft, err := os.Create(f.path(name + ".new"))
-	if err != nil {
-		return err
-	}
-	_, err = draft.Write(content)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), f.path(name)); err != nil {
-		return err
-	}
-	return f.sync()
-}
-
-func (f folder) sync() error {
-	dir, err := os.Open(string(f))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.Replace(vfs.Default, f.path(name), content)
 }

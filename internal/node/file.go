@@ -3,11 +3,11 @@ package node
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+
+	"prearm/internal/durable"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,50 +37,14 @@ func writeJSON(disk vfs.FS, path string, v any) error {
 	if err != nil {
 		return err
 	}
-	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(text, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := disk.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return syncDir(disk, disk.PathDir(path))
+	return durable.Replace(disk, path, append(text, '\n'))
 }
 
 // writeSecret is writeJSON, for its owner's eyes only. Its folder, from
-// makeDir, already shuts others out.
+// durable.MakeDir, already shuts others out.
 func writeSecret(disk vfs.FS, path string, v any) error {
 	if err := writeJSON(disk, path, v); err != nil || vfs.Root(disk) != vfs.Root(vfs.Default) {
 		return err
 	}
 	return os.Chmod(path, 0o600)
-}
-
-// makeDir durably makes a folder, and those above it, for their owner alone.
-func makeDir(disk vfs.FS, dir string) error {
-	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := disk.PathDir(dir)
-	if parent != dir && parent != "." {
-		if err := makeDir(disk, parent); err != nil {
-			return err
-		}
-	}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(disk, parent)
-}
-
-func syncDir(disk vfs.FS, dir string) error {
-	d, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/archive"
+	"prearm/internal/durable"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
 )
@@ -49,7 +50,7 @@ type folder struct {
 // openFolder locks a node's data folder, and claims it if it is empty.
 func openFolder(disk vfs.FS, dir string, self owner) (*folder, error) {
 	f := &folder{disk: disk, dir: dir}
-	if err := makeDir(disk, dir); err != nil {
+	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, fmt.Errorf("making the data folder: %w", err)
 	}
 	// Once before the lock, to leave no lock file in a folder that is not ours.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/durable"
 	"prearm/internal/mesh"
 	"prearm/internal/seal"
 	"prearm/internal/topology"
@@ -126,7 +127,7 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 		return err
 	}
 	path := IdentityPath(dir, n.Name)
-	if err := makeDir(disk, disk.PathDir(path)); err != nil {
+	if err := durable.MakeDir(disk, disk.PathDir(path)); err != nil {
 		return err
 	}
 	return writeSecret(disk, path, Identity{Credentials: credentials, Secret: a.Secret, Topology: t})

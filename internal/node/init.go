@@ -13,6 +13,7 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/client"
+	"prearm/internal/durable"
 	"prearm/internal/fleet"
 	"prearm/internal/topology"
 )
@@ -103,7 +104,7 @@ func (f founding) writeOperator() error {
 	for _, n := range f.charter.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}
-	if err := makeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
+	if err := durable.MakeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
 		return err
 	}
 	if err := writeSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {

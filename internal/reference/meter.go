@@ -7,13 +7,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/internal/api"
 	"prearm/internal/driver"
+	"prearm/internal/durable"
 	"prearm/internal/flash"
 	"prearm/internal/unit"
 )
@@ -65,7 +67,7 @@ func (m *Meter) Run(ctx context.Context) error {
 }
 
 func (m *Meter) restore() (*flash.Ring, []byte, error) {
-	if err := os.MkdirAll(m.State, 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, m.State); err != nil {
 		return nil, nil, err
 	}
 	ring, saved, err := flash.Open(filepath.Join(m.State, "reference.state"))

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 
+	"prearm/internal/durable"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft-wal/types"
 )
@@ -40,52 +42,12 @@ type folder struct {
 
 func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-func (f folder) parent() folder { return folder{f.fs, f.fs.PathDir(f.dir)} }
-
-// create makes the folder, and its parents, so that they survive a power loss.
-func (f folder) create() error {
-	if _, err := f.fs.Stat(f.dir); err == nil || f.parent().dir == f.dir {
-		return nil
-	}
-	if err := f.parent().create(); err != nil {
-		return err
-	}
-	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
-		return err
-	}
-	return f.parent().sync()
-}
-
-func (f folder) sync() error {
-	dir, err := f.fs.OpenDir(f.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f folder) sync() error { return durable.SyncDir(f.fs, f.dir) }
 
 // replace durably swaps a file for one that holds the parts and a checksum.
 func (f folder) replace(name string, parts ...[]byte) error {
-	draft := f.path(name + ".new")
-	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	var size int64
-	for _, p := range append(parts, binary.BigEndian.AppendUint32(nil, checksum(parts...))) {
-		// WriteAt, because Write is allowed to scribble on its argument.
-		if _, err = file.WriteAt(p, size); err != nil {
-			break
-		}
-		size += int64(len(p))
-	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(draft, f.path(name)); err != nil {
-		return err
-	}
-	return f.sync()
+	sum := binary.BigEndian.AppendUint32(nil, checksum(parts...))
+	return durable.Replace(f.fs, f.path(name), append(parts, sum)...)
 }
 
 // read returns the contents of a file that ends in a checksum, or nil if the

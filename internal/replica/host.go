@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"prearm/internal/archive"
+	"prearm/internal/durable"
 )
 
 var errClosed = errors.New("the node is stopping")
@@ -138,7 +139,7 @@ func (h *Host) Drop(id GroupID) error {
 	if err := errors.Join(f.fs.RemoveAll(dropped), f.fs.Rename(f.dir, dropped)); err != nil {
 		return err
 	}
-	return errors.Join(f.parent().sync(), f.fs.RemoveAll(dropped))
+	return errors.Join(durable.SyncDir(f.fs, f.fs.PathDir(f.dir)), f.fs.RemoveAll(dropped))
 }
 
 // Shutdown closes every seat and stops the host.

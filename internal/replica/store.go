@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"prearm/internal/archive"
+	"prearm/internal/durable"
 	"prearm/internal/topology"
 )
 
@@ -49,7 +50,7 @@ func (s Storage) folder(id GroupID) folder {
 
 func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error) {
 	s := &store{folder: f, guard: g, shelf: shelf, saving: make(chan struct{}, 1)}
-	err := f.create()
+	err := durable.MakeDir(f.fs, f.dir)
 	if err != nil {
 		return nil, err
 	}

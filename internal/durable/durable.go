@@ -1,0 +1,61 @@
+// Package durable changes files and folders so that the change survives a loss
+// of power. The disk is an argument, because tests use one that crashes.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MakeDir makes a folder, and those above it, for their owner alone.
+func MakeDir(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := disk.PathDir(dir)
+	if parent != dir && parent != "." {
+		if err := MakeDir(disk, parent); err != nil {
+			return err
+		}
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(disk, parent)
+}
+
+// SyncDir makes lasting whatever has been made, renamed or removed in a folder.
+func SyncDir(disk vfs.FS, dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// Replace makes a file hold the parts, end to end. After a crash it is the old
+// file or the new, never a mixture.
+func Replace(disk vfs.FS, path string, parts ...[]byte) error {
+	draft := path + ".new"
+	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	var size int64
+	for _, p := range parts {
+		// WriteAt, because Write is allowed to scribble on its argument.
+		if _, err = file.WriteAt(p, size); err != nil {
+			break
+		}
+		size += int64(len(p))
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(draft, path); err != nil {
+		return err
+	}
+	return SyncDir(disk, disk.PathDir(path))
+}
