@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
@@ -98,10 +99,8 @@ func (s *Server) stream(h huma.Context) {
 		if _, err := fmt.Fprintf(w, "data: %s\n\n", text); err != nil || control.Flush() != nil {
 			return
 		}
-		select {
-		case <-h.Context().Done():
+		if !clock.Sleep(h.Context(), time.Until(time.Now().Truncate(time.Second).Add(time.Second))) {
 			return
-		case <-time.After(time.Until(time.Now().Truncate(time.Second).Add(time.Second))):
 		}
 	}
 }

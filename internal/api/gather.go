@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/settlement"
 	"prearm/internal/shard"
@@ -39,10 +40,7 @@ func (s *Server) stormy() bool {
 // extract gives way to a storm: re-arming the fleet comes before any export.
 func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	if s.stormy() {
-		select {
-		case <-time.After(stormPause):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, stormPause)
 	}
 	ctx, cancel := context.WithTimeout(ctx, extractTimeout)
 	defer cancel()

@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"context"
 	"time"
 
 	"prearm/internal/unit"
@@ -32,3 +33,19 @@ func (r Runtime) Now() unit.Instant { return unit.Instant(time.Since(r.start)) }
 
 // Wall implements Clock.
 func (Runtime) Wall() time.Time { return time.Now() }
+
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		// In virtual time, timers that are born due crash Go's race detector.
+		return ctx.Err() == nil
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

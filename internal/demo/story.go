@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/clock"
 	"prearm/internal/sim/grid"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
@@ -97,10 +98,8 @@ func (d *demo) until(ctx context.Context, what string, done func(host.Stats) boo
 	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
 	for !done(d.homes.Stats()) {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, watchEvery) {
 			return fmt.Errorf("gave up waiting for %s: %w", what, ctx.Err())
-		case <-time.After(watchEvery):
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/unit"
 )
 
@@ -30,10 +31,8 @@ func (p *Pace) Wait(ctx context.Context) error {
 		p.next = time.Now()
 	}
 	p.next = p.next.Add(PollEvery)
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
+	if !clock.Sleep(ctx, wait) {
 		return ctx.Err()
 	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/unit"
 )
 
@@ -33,10 +34,7 @@ func Watch(ctx context.Context, read func(context.Context) (unit.Millihertz, err
 			err = fmt.Errorf("the sensor has said %v for over %v: it is stuck", f, stuckAfter)
 		}
 		if each(f, err); err != nil {
-			select {
-			case <-time.After(retryAfter):
-			case <-ctx.Done():
-			}
+			clock.Sleep(ctx, retryAfter)
 		}
 	}
 }

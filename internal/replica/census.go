@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/topology"
 )
 
@@ -111,7 +112,7 @@ func (g *Group) quiet() bool { return g.host.Clock.Now().Sub(g.opened) < quietSt
 func (g *Group) census() *floors {
 	g.setWait(&wait{reason: "it has just started, and is letting its old votes expire"})
 	for g.quiet() {
-		if !sleep(g.ctx, quietStart-g.host.Clock.Now().Sub(g.opened)) {
+		if !clock.Sleep(g.ctx, quietStart-g.host.Clock.Now().Sub(g.opened)) {
 			return nil
 		}
 	}
@@ -119,7 +120,7 @@ func (g *Group) census() *floors {
 		if f := g.count(); f != nil {
 			return f
 		}
-		if !sleep(g.ctx, beat/2) {
+		if !clock.Sleep(g.ctx, beat/2) {
 			return nil
 		}
 	}

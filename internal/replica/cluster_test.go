@@ -373,7 +373,7 @@ func (c *cluster) load(clients int) (stop func()) {
 	var running sync.WaitGroup
 	for range clients {
 		running.Go(func() {
-			for sleep(ctx, rand.N(300*time.Millisecond)) {
+			for clock.Sleep(ctx, rand.N(300*time.Millisecond)) {
 				c.save(everyone[rand.N(len(everyone))], time.Second)
 			}
 		})

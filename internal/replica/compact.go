@@ -3,6 +3,8 @@ package replica
 import (
 	"math/rand/v2"
 	"sync/atomic"
+
+	"prearm/internal/clock"
 )
 
 // growth is how much log a restart would have to replay.
@@ -39,7 +41,7 @@ func (g *growth) due(l limits) bool {
 
 // compact takes the node's snapshots, one at a time.
 func (h *Host) compact() {
-	for sleep(h.ctx, 5*beat) {
+	for clock.Sleep(h.ctx, 5*beat) {
 		taken := false
 		for _, g := range h.open() {
 			if g.growth.due(h.limits) && !taken && g.enter() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"prearm/internal/clock"
 	"prearm/internal/topology"
 )
 
@@ -33,7 +34,7 @@ func (g *Group) seek() {
 			g.stand(r.floors().term)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}
-		if !sleep(g.ctx, pause) {
+		if !clock.Sleep(g.ctx, pause) {
 			return
 		}
 	}

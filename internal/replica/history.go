@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/archive"
+	"prearm/internal/clock"
 	"prearm/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (g *Group) shelveInTurn(ctx context.Context, p piece) error {
 	defer func() { <-g.host.shelving }()
 	began := time.Now()
 	err := g.store.shelve(p)
-	sleep(ctx, min(time.Since(began), beat))
+	clock.Sleep(ctx, min(time.Since(began), beat))
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/topology"
 	"prearm/internal/wire"
 )
@@ -149,6 +150,6 @@ func (h *Host) tryLeader(ctx context.Context, id GroupID, method string, body []
 			return reply
 		}
 	}
-	sleep(ctx, pause)
+	clock.Sleep(ctx, pause)
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"prearm/internal/clock"
 )
 
 var errReset = errors.New("connection reset")
@@ -56,7 +58,7 @@ func (n *network) carry(m message) bool {
 		held, changed := n.held, n.changed
 		n.mu.Unlock()
 		if held == nil || !held(m) {
-			return sleep(n.ctx, 500*time.Microsecond+time.Duration(float64(n.jitter.Load())*math.Pow(rand.Float64(), 4)))
+			return clock.Sleep(n.ctx, 500*time.Microsecond+time.Duration(float64(n.jitter.Load())*math.Pow(rand.Float64(), 4)))
 		}
 		select {
 		case <-changed:

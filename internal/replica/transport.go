@@ -5,10 +5,10 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/raft"
 
+	"prearm/internal/clock"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
 	"prearm/internal/wire"
@@ -110,7 +110,7 @@ func trim(entries []*raft.Log) []*raft.Log {
 // Were the library told of each failure, it would back off for up to 10 s.
 func (t *transport) await(ctx context.Context, seat int, term uint64) bool {
 	probe := func(b []byte) []byte { return appendEntries(b, &raft.AppendEntriesRequest{Term: term}) }
-	for wait := beat / 16; sleep(ctx, wait); wait = min(2*wait, beat) {
+	for wait := beat / 16; clock.Sleep(ctx, wait); wait = min(2*wait, beat) {
 		if _, err := t.ask(ctx, seat, methodAppend, probe); err == nil {
 			return true
 		}
@@ -207,20 +207,4 @@ func (*transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNow
 // AppendEntriesPipeline is declined: with one call in flight, entries batch.
 func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
 	return nil, raft.ErrPipelineReplicationNotSupported
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		// In virtual time, timers that are born due crash Go's race detector.
-		return ctx.Err() == nil
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

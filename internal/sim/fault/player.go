@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/sim/scenario"
 )
 
@@ -124,10 +125,8 @@ func (p *Player) Lead() time.Duration {
 // Play returns after the last step, or when ctx ends.
 func (p *Player) Play(ctx context.Context, zero time.Time) error {
 	for _, s := range p.steps {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, time.Until(zero.Add(s.at))) {
 			return errors.Join(ctx.Err(), p.wait())
-		case <-time.After(time.Until(zero.Add(s.at))):
 		}
 		switch s.phase {
 		case copying:

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 )
@@ -174,17 +175,8 @@ func (c *Collector) await(ctx context.Context, sender, format string, count int)
 		if len(missing) == 0 {
 			return nil
 		}
-		if err := pause(ctx, 250*time.Millisecond); err != nil {
-			return fmt.Errorf("%d of %d %ss have not sent their history, among them %v: %w", len(missing), count, sender, missing[:min(10, len(missing))], err)
+		if !clock.Sleep(ctx, 250*time.Millisecond) {
+			return fmt.Errorf("%d of %d %ss have not sent their history, among them %v: %w", len(missing), count, sender, missing[:min(10, len(missing))], context.Cause(ctx))
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
 	}
 }

@@ -97,8 +97,8 @@ func (m *Member) AwaitZero(ctx context.Context) (time.Time, error) {
 			m.least, m.most, err = m.measure(ctx)
 			return time.Unix(0, int64(r.Zero)), err
 		}
-		if err = errors.Join(err, pause(ctx, retryEvery)); err != nil {
-			return time.Time{}, err
+		if err != nil || !clock.Sleep(ctx, retryEvery) {
+			return time.Time{}, errors.Join(err, context.Cause(ctx))
 		}
 	}
 }
@@ -118,7 +118,8 @@ func (m *Member) RecordOffset(ctx context.Context, dir history.Dir, index int) e
 	}
 	hosts[i].Offset, hosts[i].Uncertainty = (least+most)/2, (most-least+1)/2
 	// Every host ends at once, and one's upload would slow another's probes.
-	return errors.Join(history.WriteHost(dir, hosts[i]), pause(ctx, retryEvery))
+	clock.Sleep(ctx, retryEvery)
+	return errors.Join(history.WriteHost(dir, hosts[i]), context.Cause(ctx))
 }
 
 // SendHost uploads a host's history. Its own file goes last, to say that all has.
@@ -166,7 +167,7 @@ var errRefused = errors.New("the observer refused")
 func persist(ctx context.Context, try func() error) error {
 	for tries := 1; ; tries++ {
 		err := try()
-		if err == nil || tries == retries || errors.Is(err, errRefused) || errors.Is(err, errStranger) || pause(ctx, retryEvery) != nil {
+		if err == nil || tries == retries || errors.Is(err, errRefused) || errors.Is(err, errStranger) || !clock.Sleep(ctx, retryEvery) {
 			return err
 		}
 	}

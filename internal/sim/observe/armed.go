@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/clock"
 	"prearm/internal/unit"
 )
 
@@ -32,7 +33,7 @@ func (o *Observer) AwaitCluster(ctx context.Context, patience time.Duration) err
 		} else if problem = unformed(cluster); problem == "" {
 			return nil
 		}
-		if !pause(ctx, pollEvery) {
+		if !clock.Sleep(ctx, pollEvery) {
 			return context.Cause(ctx)
 		}
 	}
@@ -76,7 +77,7 @@ func (o *Observer) AwaitArmed(ctx context.Context) error {
 	devices, share := o.scenario.Devices(), o.scenario.Share()
 	var now, best standing
 	progressed, unsteady, told := time.Now(), time.Now(), time.Now()
-	for pause(ctx, pollEvery) {
+	for clock.Sleep(ctx, pollEvery) {
 		if capacity, err := o.client.Capacity(ctx); err == nil {
 			now = standingOf(capacity)
 		}

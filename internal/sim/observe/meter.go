@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/client"
+	"prearm/internal/clock"
 )
 
 const (
@@ -30,7 +31,7 @@ func NewMeter(c *client.Client, hz func(time.Time) float64) *Meter {
 
 // Run posts until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for pause(ctx, postEvery) {
+	for clock.Sleep(ctx, postEvery) {
 		_ = m.flush(ctx, time.Now()) // the samples stay unsent
 	}
 }

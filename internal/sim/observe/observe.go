@@ -131,13 +131,3 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 	slices.SortStableFunc(run.Faults, func(a, b history.Fault) int { return int(a.From - b.From) })
 	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls))
 }
-
-// pause reports false if ctx ends before d has passed.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

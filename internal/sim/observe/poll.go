@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/clock"
 	"prearm/internal/shard"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
@@ -28,7 +29,7 @@ const (
 func (o *Observer) poll(ctx context.Context, every time.Duration, ask func(ctx context.Context, node int)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for turn := 0; pause(ctx, every); turn++ {
+	for turn := 0; clock.Sleep(ctx, every); turn++ {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, pollPatience)
 			defer cancel()

@@ -13,6 +13,7 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/client"
+	"prearm/internal/clock"
 	"prearm/internal/sim/history"
 	"prearm/internal/unit"
 )
@@ -25,7 +26,7 @@ var ErrPartial = errors.New("the settlement lacks a shard")
 func (o *Observer) Settle(ctx context.Context, patience time.Duration) (history.Settlement, error) {
 	for deadline := time.Now().Add(patience); ; {
 		s, err := o.settle(ctx)
-		if err == nil || time.Now().After(deadline) || !pause(ctx, time.Second) {
+		if err == nil || time.Now().After(deadline) || !clock.Sleep(ctx, time.Second) {
 			return s, err
 		}
 	}

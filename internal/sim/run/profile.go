@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/sim/rig"
 )
 
@@ -18,7 +19,7 @@ import (
 // the first seconds of a run that has none, and then its heap profile.
 func (c *conductor) profile(ctx context.Context, zero time.Time) {
 	release, _ := firstRelease(c.scenario)
-	if !sleepUntil(ctx, zero.Add(release-stormLead)) {
+	if !clock.Sleep(ctx, time.Until(zero.Add(release-stormLead))) {
 		return
 	}
 	addrs := map[string]string{}

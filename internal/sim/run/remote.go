@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"prearm/internal/client"
+	"prearm/internal/clock"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/gather"
 	"prearm/internal/sim/history"
@@ -96,7 +97,7 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 	if err := player.Play(ctx, zero); err != nil {
 		return err
 	}
-	sleepUntil(ctx, zero.Add(s.Duration))
+	clock.Sleep(ctx, time.Until(zero.Add(s.Duration)))
 	return ctx.Err()
 }
 

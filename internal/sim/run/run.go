@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"prearm/internal/client"
+	"prearm/internal/clock"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/observe"
@@ -143,7 +144,7 @@ func (c *conductor) play(ctx context.Context) error {
 	}
 	err := c.player.Play(ctx, zero)
 	if err == nil {
-		sleepUntil(ctx, zero.Add(c.scenario.Duration))
+		clock.Sleep(ctx, time.Until(zero.Add(c.scenario.Duration)))
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -202,14 +203,4 @@ func (c *conductor) record() error {
 	}
 	all.Wait()
 	return errors.Join(errors.Join(errs...), c.observer.Write(c.Out.History(), used), c.Out.write(usageFile, c.usage.writeCSV))
-}
-
-// sleepUntil reports false if ctx ends first.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(t)):
-		return true
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
@@ -32,7 +33,7 @@ type sample struct {
 }
 
 func (u *usage) sample(ctx context.Context, zero time.Time, nodes []*rig.Node, hosts hosts) {
-	for next := zero; sleepUntil(ctx, next); next = next.Add(sampleEvery) {
+	for next := zero; clock.Sleep(ctx, time.Until(next)); next = next.Add(sampleEvery) {
 		s := sample{at: time.Since(zero)}
 		for _, n := range nodes {
 			s.nodes = append(s.nodes, n.Usage())
