@@ -73,7 +73,7 @@ What happened after the backup is lost. Enrol, revoke and settle again whatever 
 	}
 	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the backup")
-	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
+	mustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
 }

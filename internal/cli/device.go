@@ -31,8 +31,9 @@ const enrolmentRound = 10 * api.MaxEnrolment
 func enrollCommand() *cobra.Command {
 	var out string
 	cmd := remote(&cobra.Command{
-		Use:   "enroll DEVICES.csv --out FILE",
-		Short: "Enrol devices, and write their credentials",
+		Use:     "enroll DEVICES.csv --out FILE",
+		Aliases: []string{"enrol"},
+		Short:   "Enrol devices, and write their credentials",
 		Long: `Enrol devices, and write their credentials: one line of JSON each, in the same
 order. A line on its own is the credential file of prearm agent. Enrolling again
 gives the same credentials, so after a failure just repeat the command.
@@ -55,8 +56,7 @@ home-3,north,ev_charger,7400`,
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
-	return cmd
+	return mustGive(cmd, "out")
 }
 
 func regionNames(ctx context.Context, c *client.Client) ([]string, error) {

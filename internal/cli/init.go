@@ -52,7 +52,7 @@ for the operator. All of them hold secrets. The cluster file looks like this:
 
 func outFlag(cmd *cobra.Command, out *string) {
 	cmd.Flags().StringVar(out, "out", "", "the `DIR` to make the folders in")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	mustGive(cmd, "out")
 }
 
 func printFolders(w io.Writer, dir string, sites []topology.Site) {

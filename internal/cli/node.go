@@ -48,9 +48,7 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "log more")
 	flags.StringVar(&f.wallOffset, "wall-offset-file", "", "add the duration in this file to the wall clock")
 	cobra.CheckErr(flags.MarkHidden("wall-offset-file"))
-	cobra.CheckErr(cmd.MarkFlagRequired("identity"))
-	cobra.CheckErr(cmd.MarkFlagRequired("data"))
-	return cmd
+	return mustGive(cmd, "identity", "data")
 }
 
 func (f nodeFlags) run(cmd *cobra.Command) error {

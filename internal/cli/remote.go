@@ -80,12 +80,6 @@ func suggest(list func(ctx context.Context, c *client.Client) []string) cobra.Co
 	}
 }
 
-func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(commands...)
-	return cmd
-}
-
 // show prints a result: as JSON if that was asked for, or else as plain lays it out.
 func (s session) show(result any, plain func(t table)) error {
 	if s.json {

@@ -11,6 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 
+	"prearm/internal/node"
+
 	"github.com/spf13/cobra"
 )
 
@@ -35,6 +37,7 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "prearm",
 		Short:         "Keep a fleet of home devices armed as fast frequency reserve",
+		Version:       node.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -42,19 +45,13 @@ func rootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, c.CommandPath())
 	})
 
-	// Running a cluster.
-	root.AddCommand(initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand())
-
-	// Running the reserve.
-	root.AddCommand(statusCommand(), contractCommand(), meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
-	root.AddCommand(deviceCommand(), tokenCommand(), keysCommand(), auditCommand())
-
-	// Devices.
-	root.AddCommand(agentCommand())
-
-	// Simulation.
-	root.AddCommand(demoCommand(), simCommand())
-
+	addSection(root, "Trying it", demoCommand(), simCommand())
+	addSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(),
+		tokenCommand(), auditCommand())
+	addSection(root, "Running the reserve", statusCommand(), contractCommand(), deviceCommand(), keysCommand())
+	addSection(root, "Getting paid", meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
+	addSection(root, "In a home", agentCommand())
+	explainMistakes(root)
 	return root
 }
 

@@ -4,9 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
-	_ "net/http/pprof" // served only with --pprof
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,7 +30,7 @@ type simHostFlags struct {
 func simHostCommand() *cobra.Command {
 	var f simHostFlags
 	cmd := &cobra.Command{
-		Use:   "host SCENARIO",
+		Use:   "host SCENARIO --profile FILE --out DIR --start TIME",
 		Short: "Play one slice of a scenario's devices against a running cluster",
 		Long: `Enrol one slice of a scenario's devices, boot them, print "booted", and play the
 scenario from its time zero until it ends. Leave time before zero for the whole
@@ -46,15 +43,12 @@ fleet to be armed. The slice's history is left in OUT/history.`,
 	flags.IntVar(&f.index, "index", 0, "which slice to play, from 0")
 	flags.IntVar(&f.count, "of", 1, "how many slices there are")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the scenario's devices by this")
-	flags.StringVar(&f.profile, "profile", "", "the operator's profile")
+	flags.StringVar(&f.profile, "profile", "", "the operator's profile `FILE`")
 	flags.StringSliceVar(&f.doors, "doors", nil, "the nodes' UDP addresses (default: those that enrolment names)")
-	flags.StringVar(&f.out, "out", "", "the folder for the history and the devices' disk")
-	flags.StringVar(&f.start, "start", "", `time zero in RFC 3339, or "-" to read it later from standard input`)
-	flags.StringVar(&f.pprof, "pprof", "", "serve profiles on this address")
-	for _, name := range []string{"profile", "out", "start"} {
-		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
-	}
-	return cmd
+	flags.StringVar(&f.out, "out", "", "the `DIR` for the history and the devices' disk")
+	flags.StringVar(&f.start, "start", "", "the `TIME` of zero in RFC 3339, or - to read it later from standard input")
+	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles, to anyone, at `HOST:PORT`")
+	return mustGive(cmd, "profile", "out", "start")
 }
 
 func (f *simHostFlags) run(cmd *cobra.Command, path string) error {
@@ -63,12 +57,9 @@ func (f *simHostFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	if f.pprof != "" {
-		listener, err := net.Listen("tcp", f.pprof)
-		if err != nil {
-			return fmt.Errorf("--pprof: %w", err)
+		if err := serveProfiles(cmd.Context(), f.pprof); err != nil {
+			return err
 		}
-		defer listener.Close()
-		go http.Serve(listener, nil) //nolint:errcheck // it ends when the listener closes
 	}
 	if err := os.MkdirAll(f.out, 0o755); err != nil {
 		return err

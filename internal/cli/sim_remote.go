@@ -25,13 +25,6 @@ import (
 
 // These commands play one scenario on many machines. docs/simulator.md has the procedure.
 
-func mustGive(cmd *cobra.Command, flags ...string) *cobra.Command {
-	for _, name := range flags {
-		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
-	}
-	return cmd
-}
-
 func simInitCommand() *cobra.Command {
 	var (
 		f        scenarioFlags
@@ -40,7 +33,7 @@ func simInitCommand() *cobra.Command {
 		out      string
 	)
 	cmd := &cobra.Command{
-		Use:   "init SCENARIO",
+		Use:   "init SCENARIO --machines HOSTS --out DIR",
 		Short: "Found a scenario's cluster for separate machines",
 		Long: `Do what prearm init does, with the scenario's regions and contract. Node N is
 called node-N, and listens on three ports from PORT + 3N: mesh, door and API.`,
@@ -63,9 +56,9 @@ called node-N, and listens on three ports from PORT + 3N: mesh, door and API.`,
 		},
 	}
 	f.add(cmd.Flags())
-	cmd.Flags().StringSliceVar(&machines, "machines", nil, "each node's host name or address")
+	cmd.Flags().StringSliceVar(&machines, "machines", nil, "the nodes' `HOSTS`, as names or addresses with commas between")
 	cmd.Flags().IntVar(&port, "port", 7400, "the first port")
-	cmd.Flags().StringVar(&out, "out", "", "the folder for the nodes' folders and the operator's profile")
+	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for the nodes' folders and the operator's profile")
 	return mustGive(cmd, "machines", "out")
 }
 
@@ -77,7 +70,7 @@ func simObserveCommand() *cobra.Command {
 		quotaGB         int64
 	)
 	cmd := &cobra.Command{
-		Use:   "observe SCENARIO",
+		Use:   "observe SCENARIO --profile FILE --out DIR",
 		Short: "Conduct a scenario on a running cluster, for hosts on other machines",
 		Long: `Wait for the hosts (prearm sim join) to arm the fleet, choose time zero, be the
 reference meter, poll the capacity, gather the histories and judge them. Faults
@@ -108,9 +101,9 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	}
 	flags := cmd.Flags()
 	f.add(flags)
-	flags.StringVar(&profile, "profile", "", "the operator's profile")
-	flags.StringVar(&listen, "listen", ":7390", "where the hosts join")
-	flags.StringVar((*string)(&r.Out), "out", "", "the folder for the results")
+	flags.StringVar(&profile, "profile", "", "the operator's profile `FILE`")
+	flags.StringVar(&listen, "listen", ":7390", "the `HOST:PORT` at which the hosts join")
+	flags.StringVar((*string)(&r.Out), "out", "", "the `DIR` for the results")
 	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")
 	flags.DurationVar(&r.Notice, "notice", 5*time.Second, "the time from being armed until time zero")
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
@@ -126,8 +119,8 @@ type memberFlags struct {
 
 func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, client.Profile, *gather.Member, string) error) *cobra.Command {
 	cmd.Args = cobra.NoArgs
-	cmd.Flags().StringVar(&f.observer, "observer", "", "the address that prearm sim observe listens on")
-	cmd.Flags().StringVar(&f.profilePath, "profile", "", "the operator's profile")
+	cmd.Flags().StringVar(&f.observer, "observer", "", "the `HOST:PORT` that prearm sim observe listens on")
+	cmd.Flags().StringVar(&f.profilePath, "profile", "", "the operator's profile `FILE`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		profile, err := client.LoadProfile(f.profilePath)
 		if err != nil {
@@ -153,7 +146,7 @@ func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, clie
 func simJoinCommand() *cobra.Command {
 	var f memberFlags
 	cmd := &cobra.Command{
-		Use:   "join",
+		Use:   "join --observer HOST:PORT --profile FILE --index N",
 		Short: "Be one host of an observer's run",
 		Long: `Learn the scenario, the time and time zero from the observer, play one slice of
 the devices, and send it their history.`,
@@ -203,12 +196,12 @@ func simDiskCommand() *cobra.Command {
 		data string
 	)
 	cmd := &cobra.Command{
-		Use:     "disk",
+		Use:     "disk --observer HOST:PORT --profile FILE --node N --data DIR",
 		Short:   "Tell an observer which reports a stopped node holds",
 		Example: "  prearm sim disk --observer watcher:7390 --profile profile.json --node 3 --data node-3/data",
 	}
 	cmd.Flags().IntVar(&f.index, "node", 0, "the node's number, from 0")
-	cmd.Flags().StringVar(&data, "data", "", "its data folder")
+	cmd.Flags().StringVar(&data, "data", "", "its data folder, `DIR`")
 	return mustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *gather.Member, scratch string) error {
 		if err := run.RecordDisk(history.Dir(scratch), f.index, data); err != nil {
 			return err

@@ -19,6 +19,11 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
+func simCommand() *cobra.Command {
+	return commandGroup("sim", "Play scenarios against a real cluster, and judge what happened",
+		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(), simDiskCommand())
+}
+
 // scenarioFlags change a scenario as it is loaded.
 type scenarioFlags struct {
 	scale float64
@@ -75,7 +80,7 @@ the scenario could not be run or a node crashed.`,
 	}
 	flags := cmd.Flags()
 	f.add(flags)
-	flags.StringVar((*string)(&f.Out), "out", "", "the folder for the results (default: a new temporary one)")
+	flags.StringVar((*string)(&f.Out), "out", "", "the `DIR` for the results (default: a new temporary one)")
 	flags.IntVar(&f.NodeCores, "node-cores", 0, "confine each node to this many cores of its own, and the hosts to the rest")
 	flags.IntVar(&f.Hosts, "hosts", 0, "how many processes play the devices (default: one for each 60,000)")
 	flags.DurationVar(&f.Poll, "poll", observe.DefaultPoll, "how often to ask for the capacity, which costs the nodes some work")
