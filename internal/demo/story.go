@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"prearm/internal/api"
 	"prearm/internal/clock"
@@ -172,9 +173,4 @@ func (d *demo) tellSettlement(ctx context.Context, tripped time.Time) error {
 }
 
 // count writes a number with commas.
-func count(n int) string {
-	if n < 1000 {
-		return strconv.Itoa(n)
-	}
-	return fmt.Sprintf("%s,%03d", count(n/1000), n%1000)
-}
+func count(n int) string { return humanize.Comma(int64(n)) }

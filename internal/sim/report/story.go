@@ -3,9 +3,10 @@ package report
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
@@ -95,12 +96,7 @@ func faults(run history.Run) []span {
 }
 
 // count groups thousands.
-func count(n int) string {
-	if n < 1000 {
-		return strconv.Itoa(n)
-	}
-	return fmt.Sprintf("%s,%03d", count(n/1000), n%1000)
-}
+func count(n int) string { return humanize.Comma(int64(n)) }
 
 // percent rounds away from 100%, so that neither a shortfall nor an overshoot
 // is ever flattered.
