@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/cli/clitest"
 	"prearm/internal/client"
 	"prearm/internal/clock"
 	"prearm/internal/node"
@@ -23,15 +24,7 @@ import (
 	"prearm/internal/udp"
 )
 
-// asPrearm, in the environment, makes the test's binary the program itself.
-const asPrearm = "PREARM_TEST_IS_PREARM"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asPrearm) != "" {
-		main()
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { clitest.Main(m) }
 
 const devices = 200
 
@@ -52,7 +45,7 @@ func (t *terminal) must(err error) {
 
 func (t *terminal) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(line)...)
-	cmd.Env = append(os.Environ(), asPrearm+"=1", "PREARM_PROFILE="+node.ProfilePath(t.dir))
+	cmd.Env = append(os.Environ(), "PREARM_PROFILE="+node.ProfilePath(t.dir))
 	return cmd
 }
 
