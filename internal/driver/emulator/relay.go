@@ -23,13 +23,12 @@ type Relay struct {
 	on        bool
 	timer     *time.Timer
 	timed     time.Duration
-	celsius   float64
 	atPowerOn string
 }
 
 // NewRelay starts a relay that is on, with water at 60 °C.
 func NewRelay(t testing.TB) *Relay {
-	r := &Relay{Load: newLoad(t), celsius: 60, atPowerOn: "on"}
+	r := &Relay{Load: newLoad(t), atPowerOn: "on"}
 	server := httptest.NewServer(http.HandlerFunc(r.serve))
 	t.Cleanup(server.Close)
 	r.URL = server.URL
@@ -39,9 +38,6 @@ func NewRelay(t testing.TB) *Relay {
 
 // Press is the owner's hand on the switch.
 func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
-
-// SetCelsius sets the water's temperature.
-func (r *Relay) SetCelsius(c float64) { r.change(func() { r.celsius = c }) }
 
 // SetInitialState sets what the relay says that it does when power returns.
 func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
@@ -73,7 +69,7 @@ func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
 		case "/rpc/Switch.GetConfig":
 			result["initial_state"] = r.atPowerOn
 		case "/rpc/Temperature.GetStatus":
-			result["tC"] = r.celsius
+			result["tC"] = 60
 		case "/rpc/Switch.GetStatus":
 			result["output"], result["apower"] = r.on, r.Draw()
 			if r.timed > 0 {
