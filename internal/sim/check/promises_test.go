@@ -82,6 +82,10 @@ var doctorings = []doctoring{
 		h.arm(plan.Curve{}, 19)
 		h.facts["turns"], h.facts["full"] = began(14.05, 0, fallback), power(14.3, 67)
 	}},
+	{"a response of one watt outlasts its lease", "", "", func(_ *story, h *home) {
+		h.arm(plan.Curve{Watts: 1, Shape: plan.Line}, 19)
+		delete(h.facts, "full")
+	}},
 	{"uses a plan that ended above its step", "lease", "reached its threshold after", func(_ *story, h *home) {
 		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
 		h.move("full", 11.9)

@@ -25,6 +25,8 @@ func (d *device) began(r *history.Record) {
 		now.carried, now.carriedFallback = now.follows, now.fallback
 	}
 	now.follows, now.fallback = r.Curve, r.Version == 0
+	// A line's threshold is the trigger itself, even if its share rounds to nothing there.
+	now.started = now.started || r.Curve.Line && r.Curve.Watts > 0
 }
 
 func (d *device) countActivation(r *history.Record) {
