@@ -34,8 +34,8 @@ slow filter would shorten the number that we are judged by.
   wanted the plan. Worse, it would have passed a device that *had* used the plan. Both sides now have a test, and one a planted bug.
 - Seed 2208: two dips were 4.9995 s apart, and a meter that reads every 50 ms made it 5.000 s, and so two events. Within 0.1 s of the
   limit either is now right. Looking at it showed that two events settled as one would have passed; that is now checked.
-- Seed 7191: a share of 1 W on the droop line rounds to a setpoint of zero, so the checker thought that no response had started, and
-  wanted the fallback when the lease ended. A line starts at 49.8 Hz.
+- Seeds 7191 and 9620: the checker took a rising setpoint for the start of a response, and without one wanted the fallback when the
+  lease ended. But a share of 1 W on the droop line rounds to zero, and a second dip may ask less than the first still gives.
 - The owner's limits were first judged on power delivered within 1 s. A car takes up to 3 s to resume, which no device can help.
   They are now judged on the setpoint within 1 s, which was not checked before, and on delivery within 5 s.
 

@@ -25,8 +25,9 @@ func (d *device) began(r *history.Record) {
 		now.carried, now.carriedFallback = now.follows, now.fallback
 	}
 	now.follows, now.fallback = r.Curve, r.Version == 0
-	// A line's threshold is the trigger itself, even if its share rounds to nothing there.
-	now.started = now.started || r.Curve.Line && r.Curve.Watts > 0
+	// Where the threshold is the trigger itself the response starts now, though
+	// its setpoint may round to nothing, or be less than an earlier one's.
+	now.started = now.started || r.Curve.Level == 0 && r.Curve.Watts > 0
 }
 
 func (d *device) countActivation(r *history.Record) {
