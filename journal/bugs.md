@@ -72,3 +72,14 @@
 - **Found** by `.ci/run race`, which also keeps it out.
 - **Cause.** In Go 1.26.8 a `synctest` bubble's timers share one race context, and a timer that is already due is run by whichever goroutine waits on it. A replica rests after shelving a piece of history for as long as that took, which in virtual time is always zero. Eight goroutines looping on `<-time.After(0)` in a bubble crashed in three runs of three, and on `time.After(1)` in none. The shipped binary was never affected.
 - **Fix.** `sleep` makes no timer for a pause of zero.
+
+## Under droop, a loan was never given back
+
+- **Symptom.** A minute after its cut had healed, a region still had only 85% of its share. No promise was broken.
+- **Found** by `TestHarshSchedules` 617, once in 69 runs of that seed. A plain cut under droop then showed it once in 60 runs, with the
+  borrower at 102% of its own share and still holding 10.6 kW of the loan.
+- **Cause,** from reading the code. A borrower returns only what its ceiling does not need at any level. The planner shed shares until the
+  total fitted, but a switched load kept its step, so a staircase built for 125% could stay too steep for 100% until the rota moved on.
+  A contract that shrinks would have waited in the same way.
+- **Fix.** Once the total fits, a load whose step makes the staircase too steep moves down as far as it must. The plain cut then showed it in none of 120 runs.
+- **Kept out by** `TestAStepMovesDownWhenTheBudgetShrinks`, and the seed.

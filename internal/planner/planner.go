@@ -131,7 +131,7 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 	case !d.a.Switched:
 		form.Shape = plan.Line
 	case d.keep.Level > 0:
-		form.Level = d.keep.Level
+		form.Level = d.flatten(want)
 	default:
 		return d.stair(want)
 	}

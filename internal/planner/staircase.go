@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"prearm/internal/contract"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
@@ -36,4 +37,22 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 		}
 	}
 	return d.keep
+}
+
+// flatten returns the step for a load that has one: the same, unless the budget
+// has shrunk. Shedding shares brings the total down, but may leave the staircase
+// too steep for the new line, and then the old budget could never be given up.
+func (d *decision) flatten(watts unit.Watts) plan.Level {
+	level := d.keep.Level
+	if d.overfull() {
+		return level
+	}
+	limit := max(d.Target.Percent(contract.CeilingPercent), d.others.Planned.Needs(d.Product))
+	for ; level < plan.Deepest; level++ {
+		with := d.others.Planned
+		if with.Steps[level] += watts; with.Needs(d.Product) <= limit {
+			break
+		}
+	}
+	return level
 }

@@ -13,9 +13,9 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// onceFailed are the seeds that have ever failed; journal/checker.md says why. A
+// onceFailed are the seeds that have ever failed; the journal says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
-var onceFailed = []uint64{20, 89, 151, 784, 2208, 7191}
+var onceFailed = []uint64{20, 89, 151, 784, 2208, 7191, 9620}
 
 // seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
 // few and those that once failed.
@@ -67,7 +67,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 0, 528, 597) {
+	for _, seed := range seeds(t, 0, 528, 597, 617) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))
