@@ -18,7 +18,7 @@ sustain time, and a shard without a majority never hears the order at all. It wo
 worst case's time.
 
 **Shrink, hear from every shard, grow.** Chosen. The fleet group orders the lesser of the old and new share in each region.
-Its leader then reads every shard, and once all say that they have settled at that revision, it commits the full orders.
+Its leader then reads every shard, and once all say that they have shrunk at that revision, it commits the full orders.
 The command names the revision, so a late copy cannot finish a later change. A change in mid-change starts from what is
 ordered now, and so never raises anything. All of this is in the log, and a new leader carries on.
 
@@ -32,7 +32,7 @@ With 24,000 devices and 18 MW, check-ins every 20 s, we moved 1.4 MW from one re
 | after | armed | |
 |---|---|---|
 | 0 s | 18.30 MW | the change begins |
-| 5 s | 17.13 MW | every shard has settled; the lowest reading |
+| 5 s | 17.13 MW | every shard has shrunk; the lowest reading |
 | 12 s | 18.14 MW | the contract is covered again |
 
 The highest ceiling read was 18.47 MW. So the fleet is short by most of what moves, for about half a check-in period.

@@ -123,7 +123,7 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) Capacity {
 			ID: r.Shard, Region: r.region, Heard: r.heard, Learning: r.Learning, Ordered: charter.Orders(r.Shard).Share,
 			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
 		})
-		if c.Change != nil && (!r.heard || !charter.Settled(&r.Summary)) {
+		if c.Change != nil && (!r.heard || !charter.Shrunk(&r.Summary)) {
 			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
 		}
 	}

@@ -152,7 +152,7 @@ func (l *lane) forward(b *batch, urgent bool) {
 		}
 		cancel()
 	}
-	for replies := range slices.Chunk(l.settle(b, answers), batchSize) {
+	for replies := range slices.Chunk(l.match(b, answers), batchSize) {
 		select {
 		case l.d.outbox <- replies:
 		case <-l.d.ctx.Done():
@@ -161,8 +161,8 @@ func (l *lane) forward(b *batch, urgent bool) {
 	}
 }
 
-// settle matches a batch with its answers, and returns the replies to send.
-func (l *lane) settle(b *batch, answers shard.Answers) []answered {
+// match pairs a batch with its answers, and returns the replies to send.
+func (l *lane) match(b *batch, answers shard.Answers) []answered {
 	var outcomes tally
 	var quiet, fresh int
 	now := l.d.cfg.Clock.Now()

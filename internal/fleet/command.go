@@ -46,8 +46,8 @@ type Reshape struct {
 
 // Advance brings the rollout up to the command's time.
 type Advance struct {
-	// Settled, unless zero, is a revision that every shard has settled within.
-	Settled uint64
+	// Shrunk, unless zero, is a revision to which every shard has shrunk.
+	Shrunk uint64
 }
 
 // Close makes a statement's latest revision final.

@@ -109,7 +109,7 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 		whole := g.Charter.Rollout.Due // the last to have been ordered in full
 		var told [3]shard.Orders
 		var inForce [3][3]unit.Watts // by shard and level
-		settled := func(i int) bool {
+		shrunk := func(i int) bool {
 			return told[i] == g.Charter.Orders(shard.ID(i+1)) && !slices.ContainsFunc([]int{0, 1, 2}, func(l int) bool {
 				return inForce[i][l] > owes(told[i].Terms.Product, told[i].Share, levels[l])
 			})
@@ -140,10 +140,10 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 			},
 			"advance": func(t *rapid.T) {
 				revision := g.Charter.Rollout.Revision
-				if !settled(0) || !settled(1) || !settled(2) {
+				if !shrunk(0) || !shrunk(1) || !shrunk(2) {
 					revision-- // an old word, delivered late
 				}
-				if g.must(Command{Advance: &Advance{Settled: revision}}); !g.Charter.Rollout.Shrinking {
+				if g.must(Command{Advance: &Advance{Shrunk: revision}}); !g.Charter.Rollout.Shrinking {
 					whole = g.Charter.Rollout.Due
 				}
 			},
@@ -167,7 +167,7 @@ func TestABlockComesAndGoes(t *testing.T) {
 
 	var story []string
 	for _, g.now = range []unit.UTC{block.From - 1, block.From, block.From + 1, block.To, block.To + 1} {
-		g.must(Command{Advance: &Advance{Settled: g.Charter.Rollout.Revision}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Charter.Rollout.Revision}})
 		story = append(story, fmt.Sprint(g.Charter.Rollout.Ordered.Shares["north"], "+", g.Charter.Rollout.Ordered.Shares["coast"]))
 	}
 	if got, want := strings.Join(story, " "), "1001+100 600+100 600+300 600+100 1001+100"; got != want {

@@ -44,14 +44,14 @@ func (s *State) amend(schedule contract.Schedule) (string, *Refusal) {
 	return fmt.Sprintf("set the contract to %s, with %d blocks", describe(schedule.Standing), len(schedule.Blocks)), nil
 }
 
-func (s *State) advance(settled uint64) string {
+func (s *State) advance(shrunk uint64) string {
 	switch rollout := s.Charter.Rollout; {
 	case s.Charter.Overdue(s.Time):
 		s.Charter = s.Charter.next()
 		s.Charter.Rollout = rollout.begin(s.Charter.Schedule.At(s.Time), s.Time)
 		s.sell(s.Charter.Rollout)
 		return "began a scheduled change to " + describe(s.Charter.Rollout.Due)
-	case rollout.Shrinking && settled == rollout.Revision:
+	case rollout.Shrinking && shrunk == rollout.Revision:
 		s.Charter = s.Charter.next()
 		s.Charter.Rollout = rollout.finish()
 		return "ordered " + describe(rollout.Due) + " in full"

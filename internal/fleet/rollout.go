@@ -10,7 +10,7 @@ import (
 //
 // Shards get orders at different times, so one that grew while another had yet
 // to shrink would overshoot both contracts (promise 5). Every change therefore
-// first orders the lesser of the two, and grows only when all have settled.
+// first orders the lesser of the two, and grows only when all have shrunk.
 type Rollout struct {
 	// Revision numbers Ordered.
 	Revision uint64
@@ -38,9 +38,9 @@ func (r Rollout) finish() Rollout {
 	return r
 }
 
-// Settled reports whether a shard has come within the charter's orders.
-func (c *Charter) Settled(s *shard.Summary) bool {
-	return s.Settled && s.Orders.Epoch == c.Epoch && s.Orders.Revision == c.Rollout.Revision
+// Shrunk reports whether a shard has come within the charter's orders.
+func (c *Charter) Shrunk(s *shard.Summary) bool {
+	return s.Shrunk && s.Orders.Epoch == c.Epoch && s.Orders.Revision == c.Rollout.Revision
 }
 
 // Overdue reports whether the schedule asks for a change that has not begun.

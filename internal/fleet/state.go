@@ -64,7 +64,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Amend != nil:
 		return s.amend(*c.Amend)
 	case c.Advance != nil:
-		return s.advance(c.Advance.Settled), nil
+		return s.advance(c.Advance.Shrunk), nil
 	case c.Grant != nil:
 		return s.grant(*c.Grant)
 	case c.Withdraw != "":

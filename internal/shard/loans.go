@@ -205,7 +205,7 @@ func (s *Shard) needs() unit.Watts {
 	return (s.ledger.Ceiling.Needs(s.orders.Terms.Product)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
 }
 
-func (s *Shard) settled() bool {
+func (s *Shard) shrunk() bool {
 	share, borrowed := s.orders.Share, s.loans.borrowed().outstanding
 	return !s.learning() && s.loans.lent().outstanding <= share &&
 		borrowed <= share.Percent(contract.BorrowPercent) && s.needs() <= s.ownBudget()+borrowed

@@ -120,7 +120,7 @@ func (s *Shard) Summary() Summary {
 	l := &s.ledger
 	return Summary{
 		Shard: s.id, Index: s.index, Time: s.time, Orders: s.orders,
-		Settled: s.settled(), Learning: s.learning(),
+		Shrunk: s.shrunk(), Learning: s.learning(),
 		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
 		Planned: l.Planned.Total, Offered: l.Offered,
 		Fallbacks: s.roster.fallbacks, Exposed: l.Exposed,

@@ -85,9 +85,9 @@ type Summary struct {
 	Index  uint64
 	Time   unit.UTC
 	Orders Orders
-	// Settled says that the ceiling and the loans fit within Orders, so that
+	// Shrunk says that the ceiling and the loans fit within Orders, so that
 	// whatever they took from this shard may be given to another.
-	Settled bool
+	Shrunk bool
 	// Learning says that the shard was restored less than a lease ago.
 	Learning bool
 

@@ -41,7 +41,7 @@ type region struct {
 	homes  []*home
 	cut    bool
 	inbox  []packet
-	// shrinking excuses a ceiling that is over new, smaller orders until it has settled.
+	// shrinking excuses a ceiling that is over new, smaller orders until it has shrunk.
 	shrinking bool
 
 	index, term uint64
@@ -283,7 +283,7 @@ func (w *world) deliverable(r *region) float64 {
 func (w *world) audit(r *region) {
 	w.t.Helper()
 	s := r.Summary()
-	r.shrinking = r.shrinking && !s.Settled
+	r.shrinking = r.shrinking && !s.Shrunk
 	level := plan.Deepest
 	if w.dice.IntN(2) == 0 {
 		level = plan.Level(w.dice.IntN(int(plan.Deepest)))

@@ -50,8 +50,8 @@ func (s *Steward) govern(ctx context.Context) error {
 		}
 	case charter.Overdue(s.cfg.Time()):
 		c.Advance = &fleet.Advance{}
-	case charter.Rollout.Shrinking && s.allSettled(ctx, charter):
-		c.Advance = &fleet.Advance{Settled: charter.Rollout.Revision}
+	case charter.Rollout.Shrinking && s.allShrunk(ctx, charter):
+		c.Advance = &fleet.Advance{Shrunk: charter.Rollout.Revision}
 	default:
 		return nil
 	}
@@ -59,12 +59,12 @@ func (s *Steward) govern(ctx context.Context) error {
 	return err
 }
 
-// allSettled waits for every shard, heard or not: the budget of one that cannot
+// allShrunk waits for every shard, heard or not: the budget of one that cannot
 // be heard is never taken.
-func (s *Steward) allSettled(ctx context.Context, charter *fleet.Charter) bool {
+func (s *Steward) allShrunk(ctx context.Context, charter *fleet.Charter) bool {
 	var unsettled atomic.Bool
 	s.eachShard(ctx, charter, func(_ int, summary *shard.Summary, err error) {
-		if err != nil || !charter.Settled(summary) {
+		if err != nil || !charter.Shrunk(summary) {
 			unsettled.Store(true)
 		}
 	})

@@ -31,7 +31,7 @@ func (t Topology) Steps(survey Survey) []Step {
 		if step, ok := m.fill(GroupID(g), seats); ok {
 			steps = append(steps, step)
 		}
-		if !m.settled(GroupID(g), seats) {
+		if !m.whole(GroupID(g), seats) {
 			unsettled++
 		}
 	}
@@ -75,8 +75,9 @@ func (m mover) heir(seats Seats) NodeID {
 
 func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.survey[id], g) }
 
-// settled excuses a draining holder, which may be dead.
-func (m mover) settled(g GroupID, seats Seats) bool {
+// whole reports whether every seat is held and has caught up. It excuses a
+// draining holder, which may be dead.
+func (m mover) whole(g GroupID, seats Seats) bool {
 	return !slices.ContainsFunc(seats[:], func(id NodeID) bool {
 		return id == Nobody || slices.Contains(m.active, id) && !m.caughtUp(id, g)
 	})
@@ -98,7 +99,7 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 
 func (m mover) vacate(g GroupID, seats Seats) (Step, bool) {
 	heir := m.heir(seats)
-	if heir == Nobody || !m.settled(g, seats) {
+	if heir == Nobody || !m.whole(g, seats) {
 		return Step{}, false
 	}
 	leaver := slices.MaxFunc(seats[:], func(a, b NodeID) int { return m.urge(a, g) - m.urge(b, g) })
