@@ -47,21 +47,21 @@ func (s *Server) ready(ctx context.Context) bool {
 func (s *Server) cluster(ctx context.Context) Cluster {
 	ctx, cancel := context.WithTimeout(ctx, hearing)
 	defer cancel()
-	reports := s.cfg.Survey(ctx)
+	statuses := s.cfg.Survey(ctx)
 	charter := s.cfg.Charter()
 	c := Cluster{
 		Name: charter.Name, Time: s.now().Time(), Node: int(s.cfg.Self),
 		Epoch: charter.Epoch, Generation: charter.Generation, CanLose: topology.Voters - majority,
 	}
 	for _, n := range charter.Topology.Members() {
-		report, reachable := reports[n.ID]
+		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, Node{
 			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door,
-			Reachable: reachable, Draining: n.State == topology.Draining, Version: report.Version,
+			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version,
 		})
 	}
 	for id := range charter.Topology.Groups {
-		g := describeGroup(charter.Topology, topology.GroupID(id), reports)
+		g := describeGroup(charter.Topology, topology.GroupID(id), statuses)
 		c.Groups = append(c.Groups, g)
 		c.CanLose = min(c.CanLose, g.caughtUp()-majority)
 	}
@@ -69,13 +69,13 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 	return c
 }
 
-func describeGroup(t topology.Topology, id topology.GroupID, reports map[topology.NodeID]NodeReport) Group {
+func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topology.NodeID]NodeStatus) Group {
 	region, _ := t.RegionOf(shard.ID(id))
 	g := Group{ID: int(id), Region: region.Name}
 	var term uint64
 	for _, holder := range t.Seats(id) {
 		seat := Seat{Node: int(holder), State: SeatUnknown}
-		held := reports[holder].Seats
+		held := statuses[holder].Seats
 		if i := slices.IndexFunc(held, func(s replica.Status) bool { return s.Group == id }); i >= 0 {
 			status := held[i]
 			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting

@@ -48,8 +48,8 @@ type Fleet interface {
 	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
 }
 
-// A NodeReport is what one node says of itself.
-type NodeReport struct {
+// A NodeStatus is what one node says of itself.
+type NodeStatus struct {
 	Version string
 	Seats   []replica.Status
 }
@@ -68,7 +68,7 @@ type Config struct {
 	Time func() unit.UTC
 	// Survey asks every node, this one too, and returns the answers that have
 	// come when ctx ends.
-	Survey func(ctx context.Context) map[topology.NodeID]NodeReport
+	Survey func(ctx context.Context) map[topology.NodeID]NodeStatus
 	// Door returns the counts of this node's packets.
 	Door func() door.Stats
 	Log  *slog.Logger

@@ -114,7 +114,7 @@ func (n *Node) step(c *fleet.Charter) error {
 	ctx, cancel := context.WithTimeout(n.ctx, moveWithin)
 	defer cancel()
 	survey := make(topology.Survey)
-	for id, r := range n.reports(ctx) {
+	for id, r := range n.statuses(ctx) {
 		if r.Seated < c.Version {
 			continue
 		}

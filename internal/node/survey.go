@@ -22,9 +22,9 @@ const (
 	askWithin = time.Second
 )
 
-// A report is what one node says of itself.
-type report struct {
-	api.NodeReport
+// A status is what one node says of itself.
+type status struct {
+	api.NodeStatus
 	// Seated is the version of the charter whose seats it holds.
 	Seated uint64
 }
@@ -63,29 +63,29 @@ func (n *Node) ask(ctx context.Context, nodes []mesh.NodeID, method string, requ
 	return replies
 }
 
-func (n *Node) survey(ctx context.Context) map[mesh.NodeID]api.NodeReport {
-	survey := make(map[mesh.NodeID]api.NodeReport)
-	for id, r := range n.reports(ctx) {
-		survey[id] = r.NodeReport
+func (n *Node) survey(ctx context.Context) map[mesh.NodeID]api.NodeStatus {
+	survey := make(map[mesh.NodeID]api.NodeStatus)
+	for id, r := range n.statuses(ctx) {
+		survey[id] = r.NodeStatus
 	}
 	return survey
 }
 
-// reports returns the report of every node within reach, this one too.
-func (n *Node) reports(ctx context.Context) map[mesh.NodeID]report {
-	reports := make(map[mesh.NodeID]report)
+// statuses returns the status of every node within reach, this one too.
+func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
+	statuses := make(map[mesh.NodeID]status)
 	for id, reply := range n.ask(ctx, n.reachable(), methodSurvey, nil) {
-		var r report
+		var r status
 		if json.Unmarshal(reply, &r) == nil {
-			reports[id] = r
+			statuses[id] = r
 		}
 	}
-	return reports
+	return statuses
 }
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
-	return json.Marshal(report{api.NodeReport{Version: Version(), Seats: n.host.Status()}, seated})
+	return json.Marshal(status{api.NodeStatus{Version: Version(), Seats: n.host.Status()}, seated})
 }
 
 // Version returns the program's version, as the Go toolchain stamped it.
