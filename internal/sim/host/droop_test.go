@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,7 +27,10 @@ func TestDroopFollowsASlowRecovery(t *testing.T) {
 }
 
 func TestDroopFollowsMeasuredTraces(t *testing.T) {
-	data := cmp.Or(os.Getenv("PREARM_DATA"), "../../../../shared/data")
+	data := os.Getenv("PREARM_DATA")
+	if data == "" {
+		t.Skip("the recordings are not ours to ship, so set PREARM_DATA to a folder that holds them")
+	}
 	for _, trace := range []struct{ file, from, duration string }{
 		{"gb-2019-08-09.csv", "145s", "300s"},
 		{"nordic-2026-06-01.csv", "0s", "92s"},
@@ -36,9 +38,6 @@ func TestDroopFollowsMeasuredTraces(t *testing.T) {
 	} {
 		t.Run(trace.file, func(t *testing.T) {
 			path, _ := filepath.Abs(filepath.Join(data, trace.file))
-			if _, err := os.Stat(path); err != nil {
-				t.Skipf("%v; the recordings are not ours to ship, so set PREARM_DATA to a folder that holds them", err)
-			}
 			testDroop(t, trace.duration, fmt.Sprintf("{csv: {path: %q, from: %s}}", path, trace.from))
 		})
 	}
