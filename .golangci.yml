@@ -10,7 +10,6 @@ linters:
     - depguard
     - errorlint
     - exhaustive
-    - forbidigo
     - misspell
     - nolintlint
     - unconvert
@@ -19,25 +18,18 @@ linters:
   settings:
     depguard:
       rules:
-        cores:
-          files: ["**/internal/{device,ledger,planner,shard,plan,checkin,contract,settlement,fleet}/*.go", "!$test"]
+        shipped:
+          files: ["!**/internal/{sim,demo,cli}/**", "!$test"]
           deny:
-            - {pkg: os, desc: a pure core has no disk}
-            - {pkg: net, desc: a pure core has no socket}
-            - {pkg: prearm/internal/clock, desc: time is an argument}
+            - {pkg: prearm/internal/sim, desc: what runs in earnest must not depend on the simulator}
+        checker:
+          files: ["**/internal/sim/check/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd, prearm/internal/sim/history, golang.org/x/]
     exhaustive:
       default-signifies-exhaustive: true
-    forbidigo:
-      analyze-types: true
-      forbid:
-        - {pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: time is an argument}
   exclusions:
     presets: [std-error-handling]
-    rules:
-      - path-except: ^internal/(device|ledger|planner|shard|plan|checkin|contract|settlement|fleet|topology)/
-        linters: [forbidigo]
-      - path: _test\.go$
-        linters: [forbidigo]
 
 formatters:
   enable: [gofumpt]
