@@ -68,6 +68,7 @@ func simObserveCommand() *cobra.Command {
 		r               run.Remote
 		profile, listen string
 		quotaGB         int64
+		recovery        bool
 	)
 	cmd := &cobra.Command{
 		Use:   "observe SCENARIO --profile FILE --out DIR",
@@ -96,7 +97,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 			if err := run.Observe(cmd.Context(), s, r); err != nil {
 				return err
 			}
-			return judgeRun(cmd, r.Out, false)
+			return judgeRun(cmd, r.Out, recovery)
 		},
 	}
 	flags := cmd.Flags()
@@ -106,6 +107,8 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags.StringVar((*string)(&r.Out), "out", "", "the `DIR` for the results")
 	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")
 	flags.DurationVar(&r.Notice, "notice", 5*time.Second, "the time from being armed until time zero")
+	flags.TimeVar(&r.Zero, "zero", time.Time{}, []string{time.RFC3339}, "fix time zero, as in 2027-01-04T12:00:00Z, and give up if the fleet is not armed --notice before")
+	flags.BoolVar(&recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
 	flags.BoolVar(&r.Disks, "disks", true, "wait for prearm sim disk from every node")
 	return mustGive(cmd, "profile", "out")

@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -31,6 +32,8 @@ type Remote struct {
 	Hosts    int
 	// Notice is the time from being armed until time zero.
 	Notice time.Duration
+	// Zero, if set, is time zero, so that faults can be scheduled beforehand.
+	Zero time.Time
 	// Quota bounds the bytes of history that are taken in.
 	Quota int64
 	// Disks asks to wait for what the stopped nodes' disks hold.
@@ -63,11 +66,14 @@ func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 	defer collector.Close()
 	chatter.Printf("%s: the cluster has formed; waiting for %d hosts on %s", s.Name, r.Hosts, r.Listener.Addr())
 
-	err = watch(ctx, s, observer, func() time.Time {
-		zero := time.Now().Add(r.Notice)
+	err = watch(ctx, s, observer, func() (time.Time, error) {
+		zero, err := r.timeZero(time.Now())
+		if err != nil {
+			return zero, err
+		}
 		collector.Begin(observer.Stamp(zero))
 		chatter.Printf("time zero is %s", zero.UTC().Format(time.RFC3339Nano))
-		return zero
+		return zero, nil
 	})
 	if err != nil {
 		return err
@@ -75,7 +81,19 @@ func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 	return r.collect(ctx, observer, collector, chatter)
 }
 
-func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer, announce func() time.Time) error {
+// timeZero chooses time zero for a fleet that is armed now.
+func (r Remote) timeZero(now time.Time) (time.Time, error) {
+	if r.Zero.IsZero() {
+		return now.Add(r.Notice), nil
+	}
+	left := r.Zero.Sub(now)
+	if left < r.Notice {
+		return now, fmt.Errorf("the fleet was armed %v too late for --zero: give a later time", (r.Notice - left).Round(time.Millisecond))
+	}
+	return now.Add(left), nil // which keeps the monotonic reading
+}
+
+func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer, announce func() (time.Time, error)) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -92,7 +110,10 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 	if err := observer.AwaitArmed(ctx); err != nil {
 		return err
 	}
-	zero := announce()
+	zero, err := announce()
+	if err != nil {
+		return err
+	}
 	observer.Begin(zero)
 	if err := player.Play(ctx, zero); err != nil {
 		return err
