@@ -1,6 +1,9 @@
 // Floor times a storm with everything taken out but its packets: five servers
 // that echo, and devices that each make two exchanges of a check-in's size. It
 // uses the product's sockets, and its cores as `sim run --node-cores 4` does.
+//
+// On separate machines, run `floor -listen :PORT serve` on each server, until its
+// input ends, and `floor -devices N -at TIME load IP:PORT...` on each host.
 package main
 
 import (
@@ -34,12 +37,14 @@ const (
 
 func main() {
 	devices := flag.Int("devices", 240_000, "the size of the fleet")
+	listen := flag.String("listen", "127.0.0.1:0", "for serve: the address")
+	at := flag.Int64("at", 0, "for load: the Unix time at which to begin")
 	flag.Parse()
 	switch flag.Arg(0) {
 	case "serve":
-		serve()
+		serve(*listen)
 	case "load":
-		load(*devices, flag.Args()[1:])
+		load(*devices, flag.Args()[1:], time.Now().Add(max(200*time.Millisecond, time.Until(time.Unix(*at, 0)))))
 	default:
 		conduct(*devices)
 	}
@@ -89,8 +94,8 @@ func cpuTime() time.Duration {
 }
 
 // serve reads before it answers, as a door does, so that no burst is dropped.
-func serve() {
-	conn := must(udp.ListenWide("127.0.0.1:0"))
+func serve(addr string) {
+	conn := must(udp.ListenWide(addr))
 	queue := make(chan []udp.Packet, 1<<16)
 	for range cores {
 		go func() {
@@ -119,13 +124,13 @@ func serve() {
 	fmt.Println(int64(cpuTime() - before))
 }
 
-func load(devices int, addrs []string) {
+func load(devices int, addrs []string, start time.Time) {
 	var doors []netip.AddrPort
 	for _, a := range addrs {
 		doors = append(doors, netip.MustParseAddrPort(a))
 	}
 	lanes := max(runtime.NumCPU(), devices/5000) // so that each socket can buffer all its replies
-	waits, start := make([]time.Duration, devices), time.Now().Add(200*time.Millisecond)
+	waits := make([]time.Duration, devices)
 	var running sync.WaitGroup
 	for mine := range slices.Chunk(waits, (devices+lanes-1)/lanes) {
 		running.Go(func() { storm(mine, doors, start) })
@@ -136,7 +141,7 @@ func load(devices int, addrs []string) {
 }
 
 func storm(waits []time.Duration, doors []netip.AddrPort, start time.Time) {
-	conn := must(udp.Listen("127.0.0.1:0"))
+	conn := must(udp.Listen(":0"))
 	in, out := udp.NewBatch(batch, replySize), udp.NewBatch(len(waits)+2*batch, reportSize)
 	steps, queued := make([]byte, len(waits)), 0
 	send := func(device int) {

@@ -193,6 +193,26 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *g
 	return member.SendHost(ctx, dir, f.index)
 }
 
+func simAwaitCommand() *cobra.Command {
+	var (
+		f  memberFlags
+		at time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "await",
+		Short: "Wait until an observer's run has settled, or has reached a moment",
+		Example: `  prearm sim await --observer watcher:7390 --profile profile.json --at 19.6s && kill -KILL $node
+  prearm sim await --observer watcher:7390 --profile profile.json && kill $node`,
+	}
+	cmd.Flags().DurationVar(&at, "at", 0, "wait only until this long after time zero")
+	return f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *gather.Member, _ string) error {
+		if cmd.Flags().Changed("at") {
+			return member.AwaitMoment(cmd.Context(), at)
+		}
+		return member.AwaitSettled(cmd.Context())
+	})
+}
+
 func simDiskCommand() *cobra.Command {
 	var (
 		f    memberFlags

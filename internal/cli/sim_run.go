@@ -21,7 +21,8 @@ import (
 
 func simCommand() *cobra.Command {
 	return commandGroup("sim", "Play scenarios against a real cluster, and judge what happened",
-		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(), simDiskCommand())
+		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(),
+		simAwaitCommand(), simDiskCommand())
 }
 
 // scenarioFlags change a scenario as it is loaded.

@@ -48,6 +48,7 @@ type Collector struct {
 	server   *http.Server
 	turns    chan struct{}
 	zero     atomic.Int64
+	settled  atomic.Bool
 	written  atomic.Int64
 }
 
@@ -65,7 +66,7 @@ func Collect(listener net.Listener, config CollectorConfig) (*Collector, error) 
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /briefing", func(w http.ResponseWriter, _ *http.Request) { answer(w, c.briefing) })
 	routes.HandleFunc("GET /time", func(w http.ResponseWriter, _ *http.Request) {
-		answer(w, reading{Now: config.Now(), Zero: history.Time(c.zero.Load())})
+		answer(w, reading{Now: config.Now(), Zero: history.Time(c.zero.Load()), Settled: c.settled.Load()})
 	})
 	routes.HandleFunc("PUT /history/{name}", c.receive)
 	c.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
@@ -87,6 +88,9 @@ func (c *Collector) Close() {
 
 // Begin announces time zero.
 func (c *Collector) Begin(zero history.Time) { c.zero.Store(int64(zero)) }
+
+// Settle announces that the nodes are no longer needed.
+func (c *Collector) Settle() { c.settled.Store(true) }
 
 var historyFile = regexp.MustCompile(`^(?:lane-(\d{4})-\d{3}\.bin|host-(\d{4})\.json|disk-(\d{4})\.bin)$`)
 

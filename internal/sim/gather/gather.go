@@ -21,10 +21,11 @@ type briefing struct {
 	Hosts    int    `json:"hosts"`
 }
 
-// A reading is the collector's clock, and time zero once it has been chosen.
+// A reading is the collector's clock, and how far the run has got.
 type reading struct {
-	Now  history.Time `json:"now"`
-	Zero history.Time `json:"zero"`
+	Now     history.Time `json:"now"`
+	Zero    history.Time `json:"zero"` // once it has been chosen
+	Settled bool         `json:"settled"`
 }
 
 // mutualTLS derives one key from the secret. Each end proves that it holds that

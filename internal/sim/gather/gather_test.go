@@ -60,6 +60,7 @@ func TestHostsTakeTheObserversTimeAndSendTheirHistories(t *testing.T) {
 		if ahead := time.Until(m.Wall()); (ahead - time.Hour).Abs() > time.Minute {
 			t.Errorf("the host's clock is %v ahead; the observer's is an hour", ahead)
 		}
+		must(0, m.AwaitMoment(t.Context(), time.Second))
 		local.gained = 10 * time.Minute
 		must(0, history.WriteHost(dir, history.Host{Index: index, Lanes: 1}))
 		must(0, os.WriteFile(filepath.Join(string(dir), []string{"lane-0000-000.bin", "lane-0001-000.bin"}[index]), []byte("facts"), 0o600))
@@ -67,6 +68,10 @@ func TestHostsTakeTheObserversTimeAndSendTheirHistories(t *testing.T) {
 		m.Close()
 	}
 	must(0, c.AwaitHosts(t.Context()))
+	c.Settle()
+	m := must(Join(t.Context(), addr, "ours", clock.NewRuntime()))
+	must(0, m.AwaitSettled(t.Context()))
+	m.Close()
 	if lanes := must(c.config.Dir.Match("lane-*")); len(lanes) != 2 {
 		t.Errorf("got lanes %v", lanes)
 	}

@@ -90,15 +90,35 @@ func (m *Member) measure(ctx context.Context) (least, most time.Duration, err er
 
 // AwaitZero returns time zero, once the observer has chosen it.
 func (m *Member) AwaitZero(ctx context.Context) (time.Time, error) {
+	r, err := m.await(ctx, func(r reading) bool { return r.Zero != 0 })
+	if err == nil {
+		m.least, m.most, err = m.measure(ctx)
+	}
+	return time.Unix(0, int64(r.Zero)), err
+}
+
+// AwaitMoment returns that long after time zero, by the collector's clock.
+func (m *Member) AwaitMoment(ctx context.Context, at time.Duration) error {
+	zero, err := m.AwaitZero(ctx)
+	if err == nil && !clock.Sleep(ctx, zero.Add(at).Sub(m.Wall())) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// AwaitSettled returns once the nodes are no longer needed.
+func (m *Member) AwaitSettled(ctx context.Context) error {
+	_, err := m.await(ctx, func(r reading) bool { return r.Settled })
+	return err
+}
+
+func (m *Member) await(ctx context.Context, reached func(reading) bool) (r reading, err error) {
 	for {
-		var r reading
-		err := m.ask(ctx, "/time", &r)
-		if err == nil && r.Zero != 0 {
-			m.least, m.most, err = m.measure(ctx)
-			return time.Unix(0, int64(r.Zero)), err
+		if err = m.ask(ctx, "/time", &r); err != nil || reached(r) {
+			return r, err
 		}
-		if err != nil || !clock.Sleep(ctx, retryEvery) {
-			return time.Time{}, errors.Join(err, context.Cause(ctx))
+		if !clock.Sleep(ctx, retryEvery) {
+			return r, context.Cause(ctx)
 		}
 	}
 }

@@ -136,6 +136,7 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 	if err := history.WriteSettlement(r.Out.History(), settlement); err != nil || !r.Disks {
 		return err
 	}
+	collector.Settle()
 	chatter.Print("settled; now stop the nodes, and run prearm sim disk on each")
 	return collector.AwaitDisks(ctx)
 }
