@@ -12,9 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +27,7 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/seal"
 	"prearm/internal/topology"
-	"prearm/internal/udp"
+	"prearm/internal/udp/udptest"
 	"prearm/internal/unit"
 )
 
@@ -109,7 +107,7 @@ func (w *world) start(id topology.NodeID) {
 		Log: slog.New(slog.DiscardHandler), SnapshotEvery: 64,
 		World: node.World{
 			Clock: meshtest.NewClock(), FS: w.disk, Listen: host.Listen, Dial: host.Dial,
-			ListenUDP: func(string) (udp.Conn, error) { return &silence{closed: make(chan struct{})}, nil },
+			ListenUDP: udptest.ListenSilent, // homes here use HTTPS
 		},
 	}))
 }
@@ -171,27 +169,6 @@ func (w *world) request(method, path, token string, body []byte) (*http.Response
 	resp := must(w.web.Do(req))
 	defer resp.Body.Close()
 	return resp, must(io.ReadAll(resp.Body))
-}
-
-// silence is a door's socket, at which nothing arrives: homes here use HTTPS.
-type silence struct {
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (s *silence) Receive(_ []udp.Packet, wait time.Duration) (int, error) {
-	select {
-	case <-s.closed:
-		return 0, net.ErrClosed
-	case <-time.After(wait):
-		return 0, nil
-	}
-}
-func (*silence) Send([]udp.Packet)         {}
-func (*silence) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
-func (s *silence) Close() error {
-	s.once.Do(func() { close(s.closed) })
-	return nil
 }
 
 // A home is a battery that does just what the test says.

@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +21,7 @@ import (
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
-	"prearm/internal/udp"
+	"prearm/internal/udp/udptest"
 )
 
 // These tests have no devices. Those in sim/virtual do.
@@ -35,23 +32,6 @@ func spec() Spec {
 		s.Nodes = append(s.Nodes, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
 	}
 	return s
-}
-
-// A quietSocket never gets a packet.
-type quietSocket struct {
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (s *quietSocket) Receive([]udp.Packet, time.Duration) (int, error) {
-	<-s.closed
-	return 0, net.ErrClosed
-}
-func (*quietSocket) Send([]udp.Packet)         {}
-func (*quietSocket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
-func (s *quietSocket) Close() error {
-	s.once.Do(func() { close(s.closed) })
-	return nil
 }
 
 // A bench has the folders of a cluster in /first, and of another in /second.
@@ -87,7 +67,7 @@ func (b bench) try(identity, data string) (*Node, error) {
 	host := b.net.Host(self.ID)
 	n, err := Start(Config{Identity: id, Data: data, Log: slog.New(slog.DiscardHandler), World: World{
 		Clock: clock.NewRuntime(), FS: b.disk, Listen: host.Listen, Dial: host.Dial,
-		ListenUDP: func(string) (udp.Conn, error) { return &quietSocket{closed: make(chan struct{})}, nil },
+		ListenUDP: udptest.ListenSilent,
 	}})
 	if err == nil {
 		b.Cleanup(n.Close)
