@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 
 	"prearm/internal/cli/clitest"
 	"prearm/internal/client"
+	"prearm/internal/sim/proc"
 )
 
 func TestARealPrometheusWatchesARealCluster(t *testing.T) {
@@ -102,12 +102,13 @@ func startPrometheus(t *testing.T, demo clitest.Demo) prometheus {
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAllString(read(t, "prometheus/alerts.yml"), "for: 0s")
 	write(t, dir, "alerts.yml", strings.Replace(rules, "age_seconds) < 30", "age_seconds) < 5", 1))
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports := new(proc.Ports)
+	t.Cleanup(ports.Close)
+	address, err := ports.Next()
 	check(t, err)
-	check(t, listener.Close())
 	clitest.Start(t, "prometheus", "--config.file", write(t, dir, "prometheus.yml", config), "--log.level", "warn",
-		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", listener.Addr().String())
-	return prometheus(listener.Addr().String())
+		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", address)
+	return prometheus(address)
 }
 
 // query returns the labels of each series found.
