@@ -19,7 +19,7 @@ linters:
     depguard:
       rules:
         shipped:
-          files: ["!**/internal/{sim,demo,cli}/**", "!$test"]
+          files: ["!**/internal/{sim,demo,cli}/**", "!**/experiments/**", "!$test"]
           deny:
             - {pkg: prearm/internal/sim, desc: what runs in earnest must not depend on the simulator}
         checker:
