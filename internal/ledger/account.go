@@ -69,15 +69,20 @@ func (a *Account) Ceiling() plan.Curve {
 
 // hear takes in a request, which was made no later than now.
 func (a *Account) hear(q *checkin.Request, now *Clock, longest time.Duration) {
+	// A request can arrive after the plan that it names has left the ceiling,
+	// and its room has gone to another. So it may claim no more than is counted.
+	counted := a.Ceiling()
+	curve, holding := least(q.Curve, counted), least(q.Holding, counted)
 	switch q.Version {
 	case a.Held.Version:
 	case a.Sent.Version:
 		a.Held, a.sureUntil = a.Sent, 0
 	default: // granted after the backup that this ledger came from
 		a.Held, a.sureUntil = Grant{Plan: plan.Plan{Version: q.Version}}, 0
+		curve, holding = q.Curve, q.Holding
 	}
-	if q.Left == 0 || q.Curve != a.Held.Curve {
-		a.Held.Curve, a.Held.at, a.sureUntil = q.Curve, 0, 0
+	if q.Left == 0 || curve != a.Held.Curve {
+		a.Held.Curve, a.Held.at, a.sureUntil = curve, 0, 0
 	}
 	if a.Held.at != 0 {
 		// The request was made after the plan was sent, and that is all we know
@@ -85,7 +90,7 @@ func (a *Account) hear(q *checkin.Request, now *Clock, longest time.Duration) {
 		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.Left, a.Held.Lease))))
 	}
 	a.Sent = a.Held
-	a.Offer, a.Holding, a.Frozen = q.Offer, q.Holding, q.Frozen
+	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen
 	a.expires, a.state = now.Slow.Add(longestOf(min(q.Left, longest))), leased
 }
 

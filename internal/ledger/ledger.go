@@ -46,6 +46,12 @@ func (l *Ledger) Account(i int) *Account { return &l.accounts[i] }
 // SureFor returns how much longer the account surely holds a valid plan.
 func (l *Ledger) SureFor(a *Account) time.Duration { return max(0, a.sureUntil.Sub(l.Now.Fast)) }
 
+// HeldFor returns the most time that can have passed, on either hand, since the
+// plan that the account last acknowledged was first sent.
+func (l *Ledger) HeldFor(a *Account) (d time.Duration, known bool) {
+	return l.Now.Fast.Sub(a.Held.at), a.Held.at != 0
+}
+
 // Allow must be called before any plan is granted under new terms.
 func (l *Ledger) Allow(t contract.Terms) {
 	l.lease, l.sustain = max(l.lease, t.Lease), max(l.sustain, t.Sustain)

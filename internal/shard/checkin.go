@@ -43,15 +43,20 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	}
 	budget, r := s.budget(), wire.NewReader(batch)
 	var room [32]arrival
+	var word calm
 	for r.More() {
 		for _, a := range s.fetch(&r, room[:0]) {
 			verdict := s.checkIn(&a, budget, &out.Saved)
+			if verdict == Accepted {
+				word.hear(s.request.Quiet, &s.ledger, s.ledger.Account(a.position))
+			}
 			if answer {
 				reply := s.reply(a.position, verdict)
 				out.Answers = out.Answers.Append(verdict, &reply)
 			}
 		}
 	}
+	word.tell(&s.ledger)
 }
 
 // fetch reads the next few requests, and touches what serving them will need.

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -65,12 +66,16 @@ func TestSwitchedLoadsFollowTheDroopLine(t *testing.T) {
 
 // The world's audit is the assertion here: floor ≤ in force ≤ ceiling ≤ 105%.
 func TestTheBoundsHoldWhateverHappens(t *testing.T) {
-	for seed := range uint64(24) {
+	seeds := uint64(24)
+	if os.Getenv("PREARM_LONG") != "" {
+		seeds = 1000
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			terms := contract.Terms{Product: contract.Product(seed % 2), Lease: 12 * time.Second, CheckIn: 2 * time.Second, Sustain: time.Minute, Fallback: 10}
 			w := newWorld(t, seed, terms, 150, 60, 20)
-			w.drift = 0.003
+			w.drift, w.duplicate, w.reboot = 0.003, 0.2, 0.0005*float64(seed%3)
 			for range 40 {
 				r := w.regions[w.dice.IntN(3)]
 				w.delay, w.loss, w.quiet = w.upTo(w.upTo(15*time.Second)), w.dice.Float64()*0.3, w.dice.IntN(4) > 0
@@ -91,7 +96,7 @@ func TestTheBoundsHoldWhateverHappens(t *testing.T) {
 				}
 				w.run(w.upTo(20 * time.Second).Truncate(tick))
 			}
-			w.delay, w.loss, w.drift, w.quiet = 0, 0, 0, true
+			w.delay, w.loss, w.drift, w.reboot, w.quiet = 0, 0, 0, 0, true
 			for _, r := range w.regions {
 				r.cut = false
 			}
@@ -142,6 +147,18 @@ func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
 		t.Errorf("with a response perhaps running, the ceiling is %d W and %d W are lent", s.Ceiling[plan.Deepest], s.Lent)
 	}
 	w.until("the ceiling emptying", time.Minute, func() bool { return north.Summary().Ceiling[plan.Deepest] == 0 })
+}
+
+func TestHomesThatLosePowerAreReplacedWithinALease(t *testing.T) {
+	w := armed(t, 8, static, 2000)
+	r := w.regions[0]
+	for _, h := range r.homes[:500] {
+		h.void, h.dark = true, true
+	}
+	w.run(static.Lease)
+	if got := w.deliverable(r); got < 97 {
+		t.Errorf("a lease after a quarter of the homes went dark, %.1f%% can be delivered", got)
+	}
 }
 
 func TestOrdersChange(t *testing.T) {

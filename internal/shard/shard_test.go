@@ -79,6 +79,62 @@ func TestFrozenTermsAreOnlyRenewed(t *testing.T) {
 	}
 }
 
+// The first home falls silent with a share, and two others vouch for calm.
+func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
+	w := newWorld(t, 1, static, 10)
+	r := w.regions[0]
+	w.quiet = false
+	w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+	var number checkin.Number
+	held := map[*home]plan.Version{}
+	vouch := func(quiet ...bool) unit.Watts {
+		var e shard.Entry
+		number++
+		for i, h := range r.homes[1 : 1+len(quiet)] {
+			q := checkin.Request{Number: number, Quiet: quiet[i], Version: held[h], Left: time.Second}
+			e.CheckIns, held[h] = e.CheckIns.Append(h.ID, 0, q.Append(nil)), held[h]+1
+		}
+		w.commit(r, e)
+		w.now += time.Second
+		w.commit(r, shard.Entry{})
+		return r.Summary().Ceiling[0]
+	}
+	vouch(true, true)
+	w.now += 3 * time.Minute
+	for _, step := range []struct {
+		word    string
+		quiet   []bool
+		ceiling unit.Watts
+	}{
+		{"that may date from before the lease ended", []bool{true, true}, 2000},
+		{"from one meter", []bool{true}, 2000},
+		{"from a minority", []bool{true, true, false, false, false}, 2000},
+		{"that is surely newer than the lease", []bool{true, true}, 0},
+	} {
+		if got := vouch(step.quiet...); got != step.ceiling {
+			t.Fatalf("after word %s the ceiling is %d W", step.word, got)
+		}
+	}
+}
+
+func TestALateRequestDoesNotWinBackRoomThatWasGivenAway(t *testing.T) {
+	w := newWorld(t, 1, static, 10)
+	r := w.regions[0]
+	_, a, _ := w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+	for _, h := range r.homes[1:] {
+		h.offer = h.Rating
+	}
+	r.homes[0].dark = true
+	w.until("others taking its room", 4*time.Minute, func() bool { return w.inForce(r, plan.Full) > r.orders.Share })
+
+	late := checkin.Request{Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Second, Holding: a.Plan.Curve}
+	for late.Number = 2; late.Number < 4; late.Number++ {
+		if _, b, _ := w.ask(0, late); w.inForce(r, plan.Full)+b.Plan.Curve.Watts > r.orders.Share.Percent(contract.CeilingPercent) {
+			t.Errorf("with %d W of %d in force, it was granted %v", w.inForce(r, plan.Full), r.orders.Share, b.Plan.Curve)
+		}
+	}
+}
+
 func TestWhoIsTurnedAway(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	r := w.regions[0]

@@ -27,11 +27,13 @@ type world struct {
 	dice    *rand.Rand
 	now     time.Duration
 	regions []*region
-	// delay and loss are of each packet; drift is the chance a tick that an offer changes.
-	delay       time.Duration
-	loss, drift float64
-	quiet       bool
-	post        []packet
+	// These are of each packet.
+	delay           time.Duration
+	loss, duplicate float64
+	// These are the chances a tick that a home's offer changes, and that it reboots.
+	drift, reboot float64
+	quiet         bool
+	post          []packet
 }
 
 type region struct {
@@ -68,7 +70,10 @@ type home struct {
 	plan           plan.Plan
 	acked          plan.Version
 	expires        time.Duration
-	sequence       uint32
+	boot, sequence uint32
+	ppm            int64 // how fast its clock runs
+	// A void plan was lost in a reboot, but promise 2 goes by its lease. A dark home has no power.
+	void, dark     bool
 	open           []byte
 	opened, next   time.Duration
 	confirm        bool
@@ -97,7 +102,7 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 			applicants[i] = shard.Applicant{ID: shard.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
 		}
 		for _, m := range w.commit(r, shard.Entry{Enroll: applicants}).Enrolled {
-			h := &home{Member: m, next: w.now + w.upTo(time.Second)}
+			h := &home{Member: m, next: w.now + w.upTo(time.Second), ppm: w.newClock().ppm}
 			w.redraw(h)
 			r.homes = append(r.homes, h)
 		}
@@ -170,12 +175,30 @@ func (w *world) run(d time.Duration, each ...func()) {
 	}
 }
 
-func (h *home) curve(now time.Duration) plan.Curve {
+func (h *home) leased(now time.Duration) plan.Curve {
 	if now >= h.expires {
 		return plan.Curve{}
 	}
 	return h.plan.Curve
 }
+
+func (h *home) curve(now time.Duration) plan.Curve {
+	if h.void {
+		return plan.Curve{}
+	}
+	return h.leased(now)
+}
+
+// left is what remains of the lease, by the home's own clock.
+func (h *home) left(now time.Duration) time.Duration {
+	if h.void {
+		return 0
+	}
+	d := max(h.expires-now, 0)
+	return d + d/1_000_000*time.Duration(h.ppm)
+}
+
+func (h *home) number() checkin.Number { return checkin.NewNumber(h.boot, h.sequence) }
 
 func (w *world) live(r *region, h *home) {
 	h.armed, h.offered = h.armed+float64(h.curve(w.now).Watts), h.offered+float64(h.offer)
@@ -184,14 +207,17 @@ func (w *world) live(r *region, h *home) {
 			h.open, h.confirm, h.next = nil, false, w.now
 		}
 	}
-	if w.now < h.next {
+	if w.reboot > 0 && w.dice.Float64() < w.reboot {
+		h.boot, h.sequence, h.void, h.open, h.next = h.boot+1, 0, true, nil, w.now+w.upTo(5*time.Second)
+	}
+	if w.now < h.next || h.dark {
 		return
 	}
 	if h.open == nil || w.now-h.opened >= plan.RequestLife {
 		h.sequence++
 		q := checkin.Request{
-			Number: checkin.NewNumber(1, h.sequence), AckOnly: h.confirm && w.now < h.expires, Offer: h.offer,
-			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.expires - w.now,
+			Number: h.number(), AckOnly: h.confirm && h.left(w.now) > 0, Quiet: w.quiet, Offer: h.offer,
+			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.left(w.now),
 		}
 		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
 	}
@@ -204,6 +230,9 @@ func (w *world) send(p packet) {
 	if w.dice.Float64() >= w.loss {
 		p.at = w.now + w.upTo(w.upTo(w.delay))
 		w.post = append(w.post, p)
+	}
+	if w.duplicate > 0 && w.dice.Float64() < w.duplicate {
+		w.send(p)
 	}
 }
 
@@ -226,7 +255,7 @@ func (w *world) receive(h *home, body []byte) {
 	if err := a.Decode(body); err != nil {
 		w.t.Fatal(err)
 	}
-	if h.open == nil || a.Number != checkin.NewNumber(1, h.sequence) {
+	if h.open == nil || a.Number != h.number() {
 		return
 	}
 	h.open, h.next = nil, w.now+a.Next
@@ -236,7 +265,8 @@ func (w *world) receive(h *home, body []byte) {
 	if a.Plan.Version <= h.plan.Version {
 		w.t.Fatalf("%s holds version %d and was sent %d", h.Name, h.plan.Version, a.Plan.Version)
 	}
-	h.plan, h.expires = a.Plan, h.opened+a.Plan.Lease-plan.Drift(a.Plan.Lease)
+	lease := a.Plan.Lease - plan.Drift(a.Plan.Lease)
+	h.plan, h.expires, h.void = a.Plan, h.opened+lease-lease/1_000_000*time.Duration(h.ppm), false
 	if h.confirm = a.Confirm; h.confirm {
 		h.next = w.now
 	}
@@ -293,8 +323,12 @@ func (w *world) audit(r *region) {
 	if level == plan.Deepest {
 		rounding = 0
 	}
-	if s.Floor[level] > truth+rounding || truth > s.Ceiling[level]+rounding && !s.Learning {
-		w.t.Fatalf("%v, region %d, level %d: floor %d, in force %d, ceiling %d", w.now, r.id, level, s.Floor[level], truth, s.Ceiling[level])
+	var leased unit.Watts
+	for _, h := range r.homes {
+		leased += h.leased(w.now).At(level.Frequency())
+	}
+	if s.Floor[level] > leased+rounding || truth > s.Ceiling[level]+rounding && !s.Learning {
+		w.t.Fatalf("%v, region %d, level %d: floor %d, leased %d, in force %d, ceiling %d", w.now, r.id, level, s.Floor[level], leased, truth, s.Ceiling[level])
 	}
 	limit := plan.Curve{Watts: (r.orders.Share - s.Lent + s.Borrowed).Percent(contract.CeilingPercent)}
 	if r.orders.Terms.Product == contract.Droop {
