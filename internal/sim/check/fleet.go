@@ -34,7 +34,7 @@ func (f *fleet) summarise() *Summary {
 		r, kept := f.measureRegion(i)
 		s.Regions, whole = append(s.Regions, r), whole && kept
 	}
-	f.checkOvershoot(s)
+	s.Changes = f.changes(f.checkOvershoot(s))
 	s.Promises = found.Promises
 	s.Counts = whole && s.Kept()
 	for _, waits := range found.storms {
@@ -59,7 +59,8 @@ func (f *fleet) summarise() *Summary {
 	for _, host := range f.hosts {
 		s.HostLagMSMax = max(s.HostLagMSMax, float64(millis(host.Lag)))
 	}
-	s.Dips, s.RestoreRateMax, s.Recoveries, s.Series = f.dips(), f.restoreRate(), f.recoveries(), f.series()
+	s.Dips, s.RestoreRateMax, s.Recoveries, s.Series = f.dips(), f.returnRate(triggerHz, delivered), f.recoveries(), f.series()
+	s.ReturnRateMax, s.SwitchedReturnRateMax = f.returnRate(0, delivered), f.returnRate(0, shed)
 	return s
 }
 
@@ -101,48 +102,100 @@ func (f *fleet) loans(region int) []float64 {
 }
 
 // checkOvershoot judges promise 5, at every tick and every level of the curve.
-// One unbroken stretch over a limit counts as one breach.
-func (f *fleet) checkOvershoot(s *Summary) {
-	first, levels := f.judgedLevels()
-	loans, over := make([][]float64, len(f.Regions)), make([]bool, len(f.Regions)+1)
-	var ratings float64
-	for i := range loans {
-		loans[i], ratings = f.loans(i), ratings+f.findings.regions[i].rating
-	}
-	judge := func(who int, name string, tick int, watts []float64, limit func(level int) float64) {
-		f.findings.Overshoot.Checked++
-		j := 0
-		for j < levels && watts[j] <= limit(first+j) {
-			j++
-		}
-		if j < levels && !over[who] {
-			f.findings.Overshoot.breaks(func() string {
-				return fmt.Sprintf("at %s the plans in force in %s came to %.0f W at %.2f Hz, where the limit is %.0f W",
-					seconds(f.totals.time(tick)), name, watts[j], thresholdHz(first+j), limit(first+j))
-			})
-		}
-		over[who] = j < levels
-	}
-	all, own := make([]float64, levels), make([]float64, levels)
+// One unbroken stretch over a limit counts as one breach. During a change the
+// plans must keep wholly to the new contract or wholly to the old, so no region
+// may grow before the others have shrunk. It returns, by tick, whether they
+// kept to the one that was due.
+func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
+	p := f.newPlans()
+	over, fitting := make([]bool, len(p.watts)), make([]bool, f.totals.ticks)
 	for tick := range f.totals.ticks {
-		clear(all)
-		for i, region := range f.Regions {
-			var watts float64
-			for j, step := range f.totals.regions[i].inForce {
-				watts += float64(step[tick])
-				own[j], all[j] = watts, all[j]+watts
-			}
-			judge(i, region.Name, tick, own, func(level int) float64 {
-				return ceiling*(float64(region.Share)+loans[i][tick])*depth(level) + f.findings.regions[i].rating
-			})
-			s.Regions[i].InForceMax = max(s.Regions[i].InForceMax, part(watts, float64(region.Share)))
+		p.take(tick)
+		c, old := f.contractsAt(f.totals.time(tick))
+		if fitting[tick] = p.keepTo(c); !fitting[tick] {
+			c = old
 		}
-		// The regions' allowances may bend the fleet's line, but not raise its end.
-		judge(len(f.Regions), "the fleet", tick, all, func(level int) float64 {
-			return min(ceiling*f.contract*depth(level)+ratings, ceiling*f.contract)
-		})
-		s.InForceMax = max(s.InForceMax, part(all[levels-1], f.contract))
+		for who, watts := range p.watts {
+			f.findings.Overshoot.Checked++
+			j := p.excess(who, c)
+			if j >= 0 && !over[who] {
+				f.findings.Overshoot.breaks(func() string {
+					return fmt.Sprintf("at %s the plans in force in %s came to %.0f W at %.2f Hz, where the limit is %.0f W",
+						seconds(f.totals.time(tick)), p.names[who], watts[j], thresholdHz(p.first+j), p.limit(who, c, p.first+j))
+				})
+			}
+			if over[who] = j >= 0; who < len(f.Regions) {
+				s.Regions[who].InForceMax = max(s.Regions[who].InForceMax, part(watts[len(watts)-1], c.shares[who]))
+			} else {
+				s.InForceMax = max(s.InForceMax, part(watts[len(watts)-1], c.total))
+			}
+		}
 	}
+	return fitting
+}
+
+// plans are those in force at one tick: in each region, and last in the whole fleet.
+type plans struct {
+	*fleet
+	names       []string
+	watts       [][]float64 // at each judged level, from the first
+	first, tick int
+	borrowed    [][]float64 // by region and tick
+	ratings     float64
+}
+
+func (f *fleet) newPlans() *plans {
+	first, levels := f.judgedLevels()
+	p := &plans{fleet: f, first: first}
+	for i, region := range f.Regions {
+		p.names, p.borrowed = append(p.names, region.Name), append(p.borrowed, f.loans(i))
+		p.ratings += f.findings.regions[i].rating
+	}
+	p.names = append(p.names, "the fleet")
+	for range p.names {
+		p.watts = append(p.watts, make([]float64, levels))
+	}
+	return p
+}
+
+func (p *plans) take(tick int) {
+	p.tick = tick
+	all := p.watts[len(p.Regions)]
+	clear(all)
+	for i := range p.Regions {
+		var watts float64
+		for j, step := range p.totals.regions[i].inForce {
+			watts += float64(step[tick])
+			p.watts[i][j], all[j] = watts, all[j]+watts
+		}
+	}
+}
+
+func (p *plans) limit(who int, c *contract, level int) float64 {
+	if who < len(p.Regions) {
+		return ceiling*(c.shares[who]+p.borrowed[who][p.tick])*c.height(level) + p.findings.regions[who].rating
+	}
+	// The regions' allowances may bend the fleet's line, but not raise its end.
+	return min(ceiling*c.total*c.height(level)+p.ratings, ceiling*c.total)
+}
+
+// excess returns the first judged level that is over its limit, or -1.
+func (p *plans) excess(who int, c *contract) int {
+	for j, watts := range p.watts[who] {
+		if watts > p.limit(who, c, p.first+j) {
+			return j
+		}
+	}
+	return -1
+}
+
+func (p *plans) keepTo(c *contract) bool {
+	for who := range p.watts {
+		if p.excess(who, c) >= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func part(watts, of float64) float64 {
@@ -173,23 +226,22 @@ func (f *fleet) excused(region int) (spans []span) {
 
 // measureRegion also reports whether the region's deliverable power stayed high enough.
 func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
-	share, rating, deliverable := float64(f.Regions[i].Share), f.findings.regions[i].rating, f.totals.regions[i].deliverable
-	least, excused := math.Inf(1), f.excused(i)
+	rating, excused := f.findings.regions[i].rating, f.excused(i)
+	r := Region{Name: f.Regions[i].Name, MW: f.Regions[i].Share.MW(), DeliverableMin: math.Inf(1)}
+	kept = true
 	for tick := f.totals.tick(0); tick < f.totals.ticks; tick++ {
-		if watts := float64(deliverable[tick]); watts < least && !anyHas(excused, f.totals.time(tick)) {
-			least = watts
+		t := f.totals.time(tick)
+		watts, share := float64(f.totals.regions[i].deliverable(f.droopAt(t))[tick]), f.share(i, t)
+		r.DeliverableEnd, r.DeviceRating = part(watts, share), part(rating, share)
+		if !anyHas(excused, t) {
+			r.DeliverableMin, kept = min(r.DeliverableMin, r.DeliverableEnd), kept && watts >= enough*share-rating
 		}
 	}
-	end := float64(deliverable[f.totals.ticks-1])
-	kept = least >= enough*share-rating
-	if math.IsInf(least, 1) {
-		least = end
-	}
-	r := Region{
-		Name: f.Regions[i].Name, MW: share / 1e6, DeviceRating: part(rating, share),
-		DeliverableMin: part(least, share), DeliverableEnd: part(end, share),
+	if math.IsInf(r.DeliverableMin, 1) {
+		r.DeliverableMin = r.DeliverableEnd
 	}
 	for j, call := range f.answers(span{0, f.Duration}) {
+		share := f.share(i, call.from)
 		reported := part(float64(call.regions[i].Armed), share)
 		r.BorrowedMax = max(r.BorrowedMax, part(float64(call.regions[i].Borrowed), share))
 		if j == 0 || reported < r.ReportedMin {

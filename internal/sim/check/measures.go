@@ -17,12 +17,18 @@ func (f *fleet) over(at time.Duration, pick func(*regionTotals) sum) (watts floa
 	return watts
 }
 
-func delivered(r *regionTotals) sum   { return r.delivered }
-func deliverable(r *regionTotals) sum { return r.deliverable }
+func delivered(r *regionTotals) sum { return r.delivered }
+func shed(r *regionTotals) sum      { return r.shed }
+
+// deliverable returns what the whole fleet could deliver, as a part of the contract.
+func (f *fleet) deliverable(at time.Duration) float64 {
+	due, _ := f.contractsAt(at)
+	return part(f.over(at, func(r *regionTotals) sum { return r.deliverable(f.droopAt(at)) }), due.total)
+}
 
 // sold returns the part of the armed power that the product owes at a frequency.
-func (w *world) sold(hz float64) float64 {
-	if !w.Droop {
+func (w *world) sold(hz float64, at time.Duration) float64 {
+	if !w.droopAt(at) {
 		return float64(count(hz < triggerHz))
 	}
 	return min(max((triggerHz-hz)/(triggerHz-fullHz), 0), 1)
@@ -44,14 +50,14 @@ func (f *fleet) dips() []Dip {
 			dip.PeakMW = max(dip.PeakMW, watts/1e6)
 			low, high := f.trace.extremes(t-actWithin, t)
 			// Near the top of the line, a few watts would be a large part of what is owed.
-			if owing := f.sold(high); owing >= 0.25 && high < triggerHz-f.margin && reported > 0 {
+			if owing := f.sold(high, t); owing >= 0.25 && high < triggerHz-f.margin && reported > 0 {
 				if got := part(watts, reported*owing); dip.Delivery == nil || got < *dip.Delivery {
 					dip.Delivery = &got
 				}
 			}
-			if f.Droop && high < triggerHz && reported > 0 {
+			if f.droopAt(t) && high < triggerHz && reported > 0 {
 				got := watts / reported
-				if miss := round(max(f.sold(high)-got, got-f.sold(low), 0)); dip.TrackingError == nil || miss > *dip.TrackingError {
+				if miss := round(max(f.sold(high, t)-got, got-f.sold(low, t), 0)); dip.TrackingError == nil || miss > *dip.TrackingError {
 					dip.TrackingError = &miss
 				}
 			}
@@ -83,15 +89,16 @@ func (f *fleet) lastReported(t time.Duration) float64 {
 	return max(last, 0)
 }
 
-// restoreRate looks at every 10 s that begins with the frequency back above the trigger.
-func (f *fleet) restoreRate() (fastest float64) {
+// returnRate looks at every 10 s that begins with the frequency at or above a level.
+func (f *fleet) returnRate(aboveHz float64, pick func(*regionTotals) sum) (fastest float64) {
 	const window = 10 * time.Second
 	for t := time.Duration(0); t+window < f.Duration; t += 10 * tickEvery {
-		if f.trace.at(t) >= triggerHz {
-			fastest = max(fastest, (f.over(t, delivered)-f.over(t+window, delivered))/window.Seconds())
+		if f.trace.at(t) >= aboveHz {
+			due, _ := f.contractsAt(t)
+			fastest = max(fastest, part((f.over(t, pick)-f.over(t+window, pick))/window.Seconds(), due.total))
 		}
 	}
-	return part(fastest, f.contract)
+	return fastest
 }
 
 func (f *fleet) recoveries() []Recovery {
@@ -121,7 +128,7 @@ func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
 		good := true
 		for i, region := range f.Regions {
 			concerned := (fault.Region == "" || fault.Region == region.Name) && !f.cutOff(i, call.from, 0)
-			if concerned && float64(call.regions[i].Armed) < enough*float64(region.Share)-f.findings.regions[i].rating {
+			if concerned && float64(call.regions[i].Armed) < enough*f.share(i, call.from)-f.findings.regions[i].rating {
 				good = false
 			}
 		}
@@ -145,7 +152,7 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 	}
 	dips := f.trace.activations(0)
 	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickEvery {
-		if r.FleetEnd = part(f.over(t, deliverable), f.contract); t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
+		if r.FleetEnd = f.deliverable(t); t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
 			r.FleetMin = r.FleetEnd
 		}
 	}
@@ -163,7 +170,7 @@ func (f *fleet) series() Series {
 		tick := f.totals.tick(t)
 		var all [5]int64
 		for i, r := range f.totals.regions {
-			own := [5]int64{int64(latest[i].Armed), int64(latest[i].Borrowed), r.deliverable[tick], 0, r.delivered[tick]}
+			own := [5]int64{int64(latest[i].Armed), int64(latest[i].Borrowed), r.deliverable(f.droopAt(t))[tick], 0, r.delivered[tick]}
 			for _, level := range r.inForce {
 				own[3] += level[tick]
 			}

@@ -26,6 +26,7 @@ func TestMeasuresOfTheFaultlessStory(t *testing.T) {
 	})
 	expect(t, "delivery", *s.Dips[0].Delivery, 1.0101)
 	expect(t, "the restore rate", s.RestoreRateMax, 0.025)
+	expect(t, "the return rates of batteries", [2]float64{s.ReturnRateMax, s.SwitchedReturnRateMax}, [2]float64{0.025, 0})
 	expect(t, "duty", s.Duty["batteries"], Duty{100, 0.5, 0.5, 0.5})
 	expect(t, "records", s.Records, 100)
 	expect(t, "whether waits count", s.Counts, true)

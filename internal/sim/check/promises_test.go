@@ -187,6 +187,19 @@ var doctorings = []doctoring{
 			call.Regions[0].Borrowed = 20 * unit.Kilowatt
 		}
 	}},
+	{"a smaller contract is given a lease", "", "", func(s *story, _ *home) {
+		s.run.Changes = []history.Change{{At: after(5), Shares: []unit.Watts{90_000}}}
+	}},
+	{"and no longer", "overshoot", "at 75.000 s", func(s *story, _ *home) {
+		s.run.Changes = []history.Change{{At: after(75) - s.run.Lease, Shares: []unit.Watts{90_000}}}
+	}},
+	{"steps are left after a change to droop", "overshoot", "at 49.80 Hz", func(s *story, _ *home) {
+		s.run.Changes = []history.Change{{At: after(75) - s.run.Lease, Droop: true, Shares: []unit.Watts{100_000}}}
+	}},
+	{"a larger contract is filled early", "overshoot", "at 19.460 s", func(s *story, _ *home) {
+		s.run.Changes = []history.Change{{At: after(20), Shares: []unit.Watts{120_000}}}
+		raise(s, 20, plan.Curve{Watts: 2000})
+	}},
 	{"the staircase is too steep for the line", "overshoot", "at 49.78 Hz", func(s *story, _ *home) {
 		droop(s)
 		raise(s, 10, plan.Curve{Watts: 1000, Level: 2})

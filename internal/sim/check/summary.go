@@ -29,8 +29,11 @@ type Summary struct {
 	MissingRecords int `json:"missing_records"`
 
 	// RestoreRateMax is the fastest that load came back on a 10 s mean, as a
-	// part of the contract a second.
+	// part of the contract a second, once frequency was back above 49.8 Hz.
 	RestoreRateMax float64 `json:"restore_rate_max"`
+	// These are the same at any frequency, so also on the way up the droop line.
+	ReturnRateMax         float64 `json:"return_rate_max"`
+	SwitchedReturnRateMax float64 `json:"switched_return_rate_max"`
 	// SwitchesMax is the most often that one switched load was shed in one activation.
 	SwitchesMax int `json:"switches_max"`
 	// FalseTrips are activations that began with the true frequency clear of 49.8 Hz.
@@ -40,6 +43,7 @@ type Summary struct {
 	Duty map[string]Duty `json:"duty"`
 
 	Recoveries []Recovery `json:"recoveries"`
+	Changes    []Change   `json:"changes,omitempty"`
 
 	Nodes        []Node  `json:"nodes"`
 	HostLagMSMax float64 `json:"host_lag_ms_max"`
@@ -159,6 +163,16 @@ type CutRecovery struct {
 	// and FleetEnd what it could just before the healing, as parts of the contract.
 	FleetMin float64 `json:"fleet_min"`
 	FleetEnd float64 `json:"fleet_end"`
+}
+
+// A Change tells how a new contract came into force. Both times run from when
+// it fell due, and are Never if a lease was not enough.
+type Change struct {
+	AtS float64 `json:"at_s"`
+	// WithinMS runs until the plans in force kept to its ceiling, and FilledMS
+	// until every region could deliver 97% of its new share.
+	WithinMS Millis `json:"within_ms"`
+	FilledMS Millis `json:"filled_ms"`
 }
 
 // A Node is what one node used.

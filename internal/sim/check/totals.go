@@ -37,17 +37,27 @@ type totals struct {
 }
 
 type regionTotals struct {
-	deliverable, delivered sum
+	// What could be delivered just under the trigger and at the deepest level, and what was.
+	atTrigger, atFull, delivered sum
+	shed                         sum // the switched loads' part of delivered
 	// inForce is what each judged level adds to the one above it.
 	inForce []sum
 	// acknowledged is by call: each device's share at its largest during the call.
 	acknowledged sum
 }
 
+// deliverable is measured where the product is first owed in full.
+func (r *regionTotals) deliverable(droop bool) sum {
+	if droop {
+		return r.atFull
+	}
+	return r.atTrigger
+}
+
 // judgedLevels returns the levels at which plans in force are summed. Under the
 // static product the limit is the same at all, so the deepest decides.
 func (w *world) judgedLevels() (first, n int) {
-	if w.Droop {
+	if w.everDroop() {
 		return 0, deepest + 1
 	}
 	return deepest, 1
@@ -60,7 +70,8 @@ func newTotals(w *world) *totals {
 	_, levels := w.judgedLevels()
 	for i := range t.regions {
 		r := &t.regions[i]
-		r.deliverable, r.delivered, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
+		r.atTrigger, r.atFull = make(sum, t.ticks), make(sum, t.ticks)
+		r.delivered, r.shed, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
 		}
@@ -76,7 +87,7 @@ func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(t
 func (t *totals) accumulate() {
 	t.waiting.accumulate()
 	for _, r := range t.regions {
-		for _, s := range append([]sum{r.deliverable, r.delivered, r.acknowledged}, r.inForce...) {
+		for _, s := range append([]sum{r.atTrigger, r.atFull, r.delivered, r.shed, r.acknowledged}, r.inForce...) {
 			s.accumulate()
 		}
 	}
@@ -102,18 +113,19 @@ func most(curves [3]history.Curve, level int) int64 {
 func (d *device) addPower() {
 	region := &d.totals.regions[d.life.Region]
 	first, levels := d.judgedLevels()
-	// The static product is owed in full just under the trigger.
-	owedAt := deepest * count(d.Droop)
-	var deliverable, delivered int32
+	var atTrigger, atFull, delivered int32
 	var curves [3]history.Curve
 	for i := range d.moments {
 		m := &d.moments[i]
 		tick := d.totals.tick(m.from - d.host.Offset)
-		could := min(owed(m.plan, owedAt), m.able) * int32(count(m.limits == 0))
-		region.deliverable.add(tick, int64(could-deliverable))
+		able := m.able * int32(count(m.limits == 0))
+		shallow, deep := min(owed(m.plan, 0), able), min(owed(m.plan, deepest), able)
+		region.atTrigger.add(tick, int64(shallow-atTrigger))
+		region.atFull.add(tick, int64(deep-atFull))
 		// Delivery is compared with the frequency, which the host played by its own clock.
 		region.delivered.add(d.totals.tick(m.from), int64(m.delivered-delivered))
-		deliverable, delivered = could, m.delivered
+		region.shed.add(d.totals.tick(m.from), int64(m.delivered-delivered)*int64(count(d.life.Switched)))
+		atTrigger, atFull, delivered = shallow, deep, m.delivered
 		if next := m.inForce(); next != curves {
 			var above int64
 			for j := range levels {

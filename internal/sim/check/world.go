@@ -19,11 +19,11 @@ type world struct {
 	books history.Settlement
 	disks [][]history.ReportID // each sorted
 
-	contract float64 // watts
-	trace    trace
-	margin   float64 // hertz by which no reading is ever wrong
-	demands  [deepest + 1][]demand
-	events   []span
+	contracts []contract // in order
+	trace     trace
+	margin    float64 // hertz by which no reading is ever wrong
+	demands   [deepest + 1][]demand
+	events    []span
 	// storms are the widest activations that noise could explain.
 	storms []span
 
@@ -60,13 +60,10 @@ func readWorld(folder history.Folder) (*world, error) {
 	if w.Duration <= 0 || len(w.Regions) == 0 {
 		return nil, errors.New("run.json gives no duration or no regions")
 	}
-	if err := errors.Join(w.takeCalls(calls), w.takeCuts()); err != nil {
+	if err := errors.Join(w.takeCalls(calls), w.takeCuts(), w.takeContracts()); err != nil {
 		return nil, err
 	}
 	w.sortBooks()
-	for _, r := range w.Regions {
-		w.contract += float64(r.Share)
-	}
 	w.trace, w.margin = newTrace(w.Frequency), 0.001+neverSigmas*w.NoiseHz
 	w.events, w.storms = w.trace.events(triggerHz, eventGap), w.trace.activations(w.margin)
 	for level := range w.demands {

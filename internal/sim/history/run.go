@@ -34,6 +34,8 @@ type Run struct {
 	Lease   time.Duration `json:"lease_ns"`
 	Sustain time.Duration `json:"sustain_ns"`
 	Regions []Region      `json:"regions"`
+	// Changes are the later contracts, in order.
+	Changes []Change `json:"changes,omitempty"`
 
 	// Frequency is the grid's, joined by straight lines; the ends hold.
 	Frequency []Point `json:"frequency"`
@@ -50,6 +52,13 @@ type Region struct {
 	Name    string     `json:"name"`
 	Devices int        `json:"devices"`
 	Share   unit.Watts `json:"share_w"`
+}
+
+// A Change is a contract that fell due at a time since Zero.
+type Change struct {
+	At     time.Duration `json:"at_ns"`
+	Droop  bool          `json:"droop"`
+	Shares []unit.Watts  `json:"shares_w"` // in the order of the regions
 }
 
 // A Point is the true frequency at a time since Zero.

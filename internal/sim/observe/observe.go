@@ -30,6 +30,7 @@ type Observer struct {
 	meter    *Meter
 	log      *log.Logger
 	epoch    time.Time
+	begun    chan struct{}
 
 	mu      sync.Mutex
 	zero    time.Time // zero until Begin
@@ -43,7 +44,7 @@ type Observer struct {
 func New(s *scenario.Scenario, c *client.Client, chatter io.Writer) *Observer {
 	o := &Observer{
 		PollEvery: DefaultPoll,
-		scenario:  s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(),
+		scenario:  s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(), begun: make(chan struct{}),
 		struck: map[int]int{}, leaders: map[string]int{},
 	}
 	o.meter = NewMeter(c, o.frequency)
@@ -59,15 +60,19 @@ func (o *Observer) Begin(zero time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.zero = zero
+	close(o.begun)
 }
 
-// Watch is the meter and asks for the capacity until ctx ends.
+// Watch is the meter, amends the contract and asks for the capacity until ctx ends.
 func (o *Observer) Watch(ctx context.Context) {
 	var all sync.WaitGroup
 	all.Go(func() { o.meter.Run(ctx) })
 	all.Go(func() { o.poll(ctx, o.PollEvery, o.askCapacity) })
 	if slices.ContainsFunc(o.scenario.Faults, namesLeader) {
 		all.Go(func() { o.poll(ctx, pollEvery, o.askLeaders) })
+	}
+	if len(o.scenario.Amendments) > 0 {
+		all.Go(func() { o.amend(ctx) })
 	}
 	all.Wait()
 }
@@ -107,7 +112,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 	run := history.Run{
 		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
-		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Nodes: nodes,
+		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Nodes: nodes, Changes: changes(s),
 	}
 	for _, r := range s.Regions {
 		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share()})

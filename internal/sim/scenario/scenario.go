@@ -25,6 +25,8 @@ type Scenario struct {
 	Network   Network       `yaml:"network,flow"`
 	Frequency Frequency     `yaml:"frequency"`
 	Faults    []Fault       `yaml:"faults,omitempty"`
+
+	Amendments []Amendment `yaml:"amendments,omitempty"`
 }
 
 // Cluster sizes the coordinators.
@@ -139,6 +141,10 @@ func (s *Scenario) Scaled(factor float64) *Scenario {
 		r := &scaled.Regions[i]
 		r.Devices = max(1, int(math.Round(float64(r.Devices)*factor)))
 		r.MW = unit.FromMW(r.MW * factor).MW()
+	}
+	scaled.Amendments = nil
+	for _, a := range s.Amendments {
+		scaled.Amendments = append(scaled.Amendments, a.scaled(factor))
 	}
 	return &scaled
 }

@@ -49,6 +49,7 @@ func (s *Scenario) Validate() error {
 	for i, f := range s.Faults {
 		s.reviewFault(&r, f, fmt.Sprintf("faults[%d]", i))
 	}
+	s.reviewAmendments(&r)
 	return r.first
 }
 

@@ -21,6 +21,9 @@ func TestScenarios(t *testing.T) {
 	tests := map[string]func(*testing.T){"storm-home-kill": leaderKilled}
 	if os.Getenv("PREARM_LONG") != "" {
 		tests["drift"], tests["partition"], tests["no-majority"] = drift, partition, noMajority
+		tests["one-shard"] = oneShard
+		tests["amend"] = func(t *testing.T) { amended(t, shipped(t, "amend")) }
+		tests["power-cut"] = powerCut
 		tests["gb-2019"] = func(t *testing.T) { followsTheLine(t, shipped(t, "gb-2019")) }
 		tests["gb-ordinary"] = func(t *testing.T) { followsTheLine(t, recorded(t, "gb-2019-03-04-ordinary.csv", 280, 240)) }
 		tests["nordic"] = func(t *testing.T) { followsTheLine(t, recorded(t, "nordic-2026-06-01.csv", 0, 180)) }
@@ -121,6 +124,30 @@ func noMajority(t *testing.T) {
 	late := o.Storms[1].WaitMS.P99 - check.Millis(1000*(f.Until().Seconds()-o.Storms[1].AtS))
 	o.demand(t, late <= 15_000, "99%% were re-armed only %v after the nodes came back", late)
 	t.Logf("99%% re-armed %v after the nodes came back", late)
+}
+
+// oneShard loses its majority, while every other group keeps one.
+func oneShard(t *testing.T) {
+	s := shipped(t, "no-majority")
+	o := play(t, s, powerLoss)
+	o.demandRecovery(t)
+	o.demand(t, o.Dips[0].OnFallback == 0 && o.Dips[1].OnFallback == s.Regions[0].Devices, "the dips were answered so: %+v", o.Dips)
+	o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
+	for i, r := range o.Regions {
+		o.demand(t, r.BorrowedMax == 0, "%s borrowed", r.Name)
+		o.demand(t, i == 0 || r.DeliverableMin >= 0.97-r.DeviceRating, "%s suffered too", r.Name)
+	}
+	outage := check.Millis(s.Faults[0].For.Milliseconds())
+	late := o.Storms[1].WaitMS.P999 - check.Millis(1000*(s.Faults[0].Until().Seconds()-o.Storms[1].AtS))
+	o.demand(t, late <= 15_000, "99%% of the region were re-armed only %v after the nodes came back", late)
+	o.demand(t, o.Recoveries[0].ReportedMS-outage <= 60_000, "the share was back only after %v", o.Recoveries[0].ReportedMS-outage)
+}
+
+func powerCut(t *testing.T) {
+	o := play(t, shipped(t, "power-cut"), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Counts, "a lease after homes lost power, a region was still under 97%%")
+	o.demand(t, o.MissingRecords == o.Devices-o.Storms[0].Devices, "%d records are missing, not just those of homes with no power", o.MissingRecords)
 }
 
 func followsTheLine(t *testing.T, s *scenario.Scenario) {

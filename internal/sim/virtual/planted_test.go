@@ -117,6 +117,10 @@ var plants = []plant{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
 		in("shard/loans.go", "min(gap-lent.standing, free)", "max(gap-lent.standing, free)"),
 	},
+	{
+		"one region grows before another has shrunk", "moving-share", "overshoot",
+		in("fleet/rollout.go", "r.Ordered.Within(due)", "due"),
+	},
 
 	{
 		"there is no census", "amnesia", "saved",

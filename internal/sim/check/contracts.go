@@ -1,0 +1,104 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// A contract is what was sold from one time on.
+type contract struct {
+	from   time.Duration
+	droop  bool
+	shares []float64 // watts, by region
+	total  float64
+}
+
+func (w *world) takeContracts() error {
+	first := history.Change{At: -forever, Droop: w.Droop}
+	for _, r := range w.Regions {
+		first.Shares = append(first.Shares, r.Share)
+	}
+	for _, change := range append([]history.Change{first}, w.Changes...) {
+		if len(change.Shares) != len(w.Regions) {
+			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
+		}
+		c := contract{from: change.At, droop: change.Droop}
+		for _, share := range change.Shares {
+			c.shares, c.total = append(c.shares, float64(share)), c.total+float64(share)
+		}
+		w.contracts = append(w.contracts, c)
+	}
+	return nil
+}
+
+// contractsAt returns the contract that is due, and the one before it if that
+// may still stand: a plan cannot be recalled, so a change is given one lease.
+// Otherwise the two are the same.
+func (w *world) contractsAt(t time.Duration) (due, old *contract) {
+	i := len(w.contracts) - 1
+	for w.contracts[i].from > t {
+		i--
+	}
+	if i > 0 && t < w.contracts[i].from+w.Lease {
+		return &w.contracts[i], &w.contracts[i-1]
+	}
+	return &w.contracts[i], &w.contracts[i]
+}
+
+// share returns what a region owes. During a change that is the lesser share.
+func (w *world) share(region int, t time.Duration) float64 {
+	due, old := w.contractsAt(t)
+	return min(due.shares[region], old.shares[region])
+}
+
+// droopAt reports whether the fleet owes only the droop line, which is the lesser product.
+func (w *world) droopAt(t time.Duration) bool {
+	due, old := w.contractsAt(t)
+	return due.droop || old.droop
+}
+
+func (w *world) everDroop() bool {
+	return slices.ContainsFunc(w.contracts, func(c contract) bool { return c.droop })
+}
+
+// height returns the part of the contract that is sold at a level.
+func (c *contract) height(level int) float64 {
+	if c.droop {
+		return depth(level)
+	}
+	return 1
+}
+
+// changes tells how long each new contract took to come into force. Fitting
+// says, by tick, whether the plans in force kept to the contract that was due.
+func (f *fleet) changes(fitting []bool) (all []Change) {
+	for _, c := range f.contracts[1:] {
+		since := func(holds func(tick int) bool) Millis {
+			first, last := f.totals.tick(c.from), min(f.totals.tick(c.from+f.Lease), f.totals.ticks)-1
+			tick := last
+			for tick >= first && holds(tick) {
+				tick--
+			}
+			if tick == last {
+				return Never
+			}
+			return millis(f.totals.time(tick+1) - c.from)
+		}
+		all = append(all, Change{
+			AtS:      round(c.from.Seconds()),
+			WithinMS: since(func(tick int) bool { return fitting[tick] }),
+			FilledMS: since(func(tick int) bool {
+				for i := range f.totals.regions {
+					if float64(f.totals.regions[i].deliverable(c.droop)[tick]) < enough*c.shares[i]-f.findings.regions[i].rating {
+						return false
+					}
+				}
+				return true
+			}),
+		})
+	}
+	return all
+}

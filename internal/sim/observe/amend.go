@@ -1,0 +1,74 @@
+package observe
+
+import (
+	"context"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/clock"
+	"prearm/internal/contract"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+)
+
+// amend books the scenario's delivery blocks at time zero, and changes the
+// standing contract whenever the scenario says so.
+func (o *Observer) amend(ctx context.Context) {
+	select {
+	case <-o.begun:
+	case <-ctx.Done():
+		return
+	}
+	sales := o.scenario.Sales()
+	var blocks []api.Block
+	for _, sale := range sales {
+		if sale.Until != 0 {
+			blocks = append(blocks, api.Block{From: o.zero.Add(sale.At), To: o.zero.Add(sale.Until), Product: &sale.Product, Shares: sale.Shares})
+		}
+	}
+	for _, sale := range sales {
+		if sale.Until == 0 && clock.Sleep(ctx, time.Until(o.zero.Add(sale.At))) {
+			o.sell(ctx, api.Contract{
+				Product: sale.Product, Shares: sale.Shares, Blocks: blocks,
+				Lease: api.InSeconds(o.scenario.Contract.Lease), Sustain: api.InSeconds(o.scenario.Contract.Sustain),
+			})
+		}
+	}
+}
+
+// sell keeps trying. The checker holds the fleet to a contract from when it
+// was due, so one that is never taken fails the run.
+func (o *Observer) sell(ctx context.Context, c api.Contract) {
+	for {
+		_, err := o.client.SetContract(ctx, c)
+		if err == nil {
+			o.log.Printf("%7.2f s  contract set, with %d blocks", time.Since(o.zero).Seconds(), len(c.Blocks))
+			return
+		}
+		if !clock.Sleep(ctx, time.Second) {
+			return
+		}
+		o.log.Printf("the contract was not taken: %v", err)
+	}
+}
+
+// changes lists every moment at which another contract falls due.
+func changes(s *scenario.Scenario) (all []history.Change) {
+	note := func(at time.Duration, sale scenario.Sale) {
+		change := history.Change{At: at, Droop: sale.Product == contract.Droop}
+		for _, r := range s.Regions {
+			change.Shares = append(change.Shares, sale.Shares[r.Name])
+		}
+		all = append(all, change)
+	}
+	sales := s.Sales()
+	standing := sales[0]
+	for _, sale := range sales[1:] {
+		if note(sale.At, sale); sale.Until == 0 {
+			standing = sale
+		} else {
+			note(sale.Until, standing)
+		}
+	}
+	return all
+}

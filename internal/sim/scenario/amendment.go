@@ -1,0 +1,81 @@
+package scenario
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"prearm/internal/contract"
+	"prearm/internal/unit"
+)
+
+// An Amendment changes the contract while the fleet runs. What it leaves out
+// stays as it was.
+type Amendment struct {
+	At time.Duration `yaml:"at"`
+	// For, unless zero, makes it a delivery block, which is booked at time zero
+	// and must start and end by itself.
+	For     time.Duration      `yaml:"for,omitempty"`
+	Product *contract.Product  `yaml:"product,omitempty"`
+	MW      map[string]float64 `yaml:"mw,omitempty"`
+}
+
+// A Sale is what is sold from one time on.
+type Sale struct {
+	At      time.Duration
+	Product contract.Product
+	Shares  map[string]unit.Watts
+	// Until is when a block ends, and zero for a standing contract.
+	Until time.Duration
+}
+
+// Sales returns the first contract, and then what each amendment makes of it.
+func (s *Scenario) Sales() []Sale {
+	standing := Sale{Product: s.Contract.Product, Shares: map[string]unit.Watts{}}
+	for _, r := range s.Regions {
+		standing.Shares[r.Name] = r.Share()
+	}
+	sales := []Sale{standing}
+	for _, a := range s.Amendments {
+		sale := Sale{At: a.At, Product: standing.Product, Shares: maps.Clone(standing.Shares)}
+		if a.Product != nil {
+			sale.Product = *a.Product
+		}
+		for region, mw := range a.MW {
+			sale.Shares[region] = unit.FromMW(mw)
+		}
+		if a.For > 0 {
+			sale.Until = a.At + a.For
+		} else {
+			standing = sale
+		}
+		sales = append(sales, sale)
+	}
+	return sales
+}
+
+func (a Amendment) scaled(factor float64) Amendment {
+	a.MW = maps.Clone(a.MW)
+	for region, mw := range a.MW {
+		a.MW[region] = unit.FromMW(mw * factor).MW()
+	}
+	return a
+}
+
+// reviewAmendments keeps changes a lease apart, so that the checker can say
+// which contract binds.
+func (s *Scenario) reviewAmendments(r *review) {
+	var free time.Duration
+	for i, a := range s.Amendments {
+		key, lease := fmt.Sprintf("amendments[%d]", i), s.Contract.Lease
+		r.need(a.At >= free, key+".at", "a change may take a lease, so this one can come at %v or later", free)
+		r.need(a.At <= s.Duration, key+".at", "%v is outside the run, which lasts %v", a.At, s.Duration)
+		r.need(a.For == 0 || a.For >= lease, key+".for", "make a block last at least one lease, %v", lease)
+		for _, region := range slices.Sorted(maps.Keys(a.MW)) {
+			r.need(s.Region(region) >= 0, key+".mw", "there is no region %q", region)
+			r.need(within(a.MW[region], 0, 1e6), key+".mw", "%v is not a share: give megawatts, zero or more", a.MW[region])
+		}
+		free = a.At + a.For + lease
+	}
+}
