@@ -47,7 +47,7 @@ func addCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	j := newJoining(cmd)
-	return remote(cmd, func(s session, args []string) error {
+	return remote(mustGive(cmd, "mesh", "door", "api"), func(s session, args []string) error {
 		j.Name = args[0]
 		return j.join(s)
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -16,7 +17,7 @@ import (
 
 // A contractFile is a contract as people write it, in megawatts and durations.
 type contractFile struct {
-	Product  contract.Product   `yaml:"product"`
+	Product  *contract.Product  `yaml:"product"`
 	Lease    time.Duration      `yaml:"lease"`
 	CheckIn  time.Duration      `yaml:"check_in,omitempty"`
 	Sustain  time.Duration      `yaml:"sustain"`
@@ -42,7 +43,7 @@ func convertShares[A, B any](shares map[string]A, convert func(A) B) map[string]
 
 func fileOfContract(c api.Contract) contractFile {
 	f := contractFile{
-		Product: c.Product, Lease: c.Lease.Duration(), CheckIn: c.CheckIn.Duration(), Sustain: c.Sustain.Duration(),
+		Product: &c.Product, Lease: c.Lease.Duration(), CheckIn: c.CheckIn.Duration(), Sustain: c.Sustain.Duration(),
 		Fallback: c.Fallback, Shares: convertShares(c.Shares, unit.Watts.MW),
 	}
 	for _, b := range c.Blocks {
@@ -56,6 +57,9 @@ func parseContract(text []byte) (api.Contract, error) {
 	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
 		return api.Contract{}, err
 	}
+	if f.Product == nil || f.Lease == 0 || f.Sustain == 0 {
+		return api.Contract{}, errors.New("it replaces the whole contract, so it needs product, lease and sustain: start from prearm contract show")
+	}
 	watts := func(mw float64) unit.Watts {
 		if !(math.Abs(mw) <= 2*contract.MaxShare.MW()) {
 			return 2 * contract.MaxShare // to be refused, where converting it would give anything at all
@@ -63,7 +67,7 @@ func parseContract(text []byte) (api.Contract, error) {
 		return unit.FromMW(mw)
 	}
 	c := api.Contract{
-		Product: f.Product, Lease: api.InSeconds(f.Lease), CheckIn: api.InSeconds(f.CheckIn), Sustain: api.InSeconds(f.Sustain),
+		Product: *f.Product, Lease: api.InSeconds(f.Lease), CheckIn: api.InSeconds(f.CheckIn), Sustain: api.InSeconds(f.Sustain),
 		Fallback: f.Fallback, Shares: convertShares(f.Shares, watts),
 	}
 	for _, b := range f.Blocks {

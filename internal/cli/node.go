@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,7 +70,9 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 		}
 	}
 	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, World: world, Log: f.logger(cmd)})
-	if err != nil {
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return fmt.Errorf("%w; run this node on the machine that has that address, or behind NAT give --bind 0.0.0.0", err)
+	} else if err != nil {
 		return err
 	}
 	select {

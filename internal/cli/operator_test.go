@@ -138,6 +138,8 @@ func (o operator) changesTheContract() {
 	o.types("contract set contract.yaml", exitFailed, "use 30s or less")
 	o.writes("contract.yaml", exampleContract+"leese: 1m\n")
 	o.types("contract set contract.yaml", exitFailed, `[7:1] unknown field "leese"`)
+	o.writes("contract.yaml", "{lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
+	o.types("contract set contract.yaml", exitFailed, "needs product, lease and sustain")
 }
 
 func (o operator) settles() {

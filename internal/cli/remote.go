@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,6 +62,9 @@ func connect(cmd *cobra.Command) (*client.Client, error) {
 	}
 	profile.Token = cmp.Or(os.Getenv("PREARM_TOKEN"), profile.Token)
 	if via := cmd.Flag("via").Value.String(); via != "" {
+		if _, _, err := net.SplitHostPort(via); err != nil {
+			return nil, fmt.Errorf("--via %s: give a node's API address, one of %s", via, strings.Join(profile.Nodes, ", "))
+		}
 		profile.Nodes = []string{via}
 	}
 	return client.New(profile)
@@ -128,7 +132,7 @@ func (s session) progress(format string) func(args ...any) {
 func writeWhole(path string, write func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
-		return fmt.Errorf("cannot write %s: %w", path, err)
+		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err)) // without the draft's name
 	}
 	defer os.Remove(file.Name())
 	if err := errors.Join(write(file), file.Close()); err != nil {

@@ -141,7 +141,9 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 			return nil, err
 		}
 	}
-	if _, answered := errors.AsType[*api.Problem](failure); !answered {
+	if errors.As(failure, new(x509.UnknownAuthorityError)) {
+		failure = fmt.Errorf("the profile is for another cluster, or is from before a restore; use this cluster's operator/profile.json: %w", failure)
+	} else if _, answered := errors.AsType[*api.Problem](failure); !answered {
 		failure = fmt.Errorf("no node answered; check that they run, and the addresses in the profile: %w", failure)
 	}
 	return nil, failure

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"syscall"
@@ -14,10 +15,10 @@ func ListenTCP(addr string) (net.Listener, error) {
 	config := net.ListenConfig{Control: keepQueueShort}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		err = fmt.Errorf("%w; stop what uses that port, or choose another", err)
 	}
-	return listener, nil
+	return listener, err
 }
 
 // DialTCP dials on the real network.
