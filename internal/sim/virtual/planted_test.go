@@ -41,7 +41,7 @@ var plants = []plant{
 		in("device/respond.go", "if d.leased(now) {", "if d.plan.Version != 0 {"),
 	},
 	{
-		"the lease counts from the reply", "bad-network", "capacity",
+		"the lease counts from the reply", "last-second", "lease",
 		in("device/exchange.go", "d.expires = x.opened.Add(", "d.expires = now.Add("),
 	},
 
