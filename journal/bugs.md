@@ -83,3 +83,19 @@
   A contract that shrinks would have waited in the same way.
 - **Fix.** Once the total fits, a load whose step makes the staircase too steep moves down as far as it must. The plain cut then showed it in none of 120 runs.
 - **Kept out by** `TestAStepMovesDownWhenTheBudgetShrinks`, and the seed.
+
+## Homes that lost power were replaced 20 s too late
+
+- **Symptom.** A lease after a quarter of the north went dark for good, it could deliver 79% of its share.
+- **Found by** `scenarios/power-cut.yaml` in virtual time. In earlier runs the homes always came back within the lease.
+- **Cause.** Their room left the ceiling only on word of calm, which was taken to be 20 s old.
+- **Fix.** A shard dates such word by the plan that a request names: [lease arithmetic](lease-arithmetic.md).
+- **Kept out by** `shard.TestHomesThatLosePowerAreReplacedWithinALease`.
+
+## A late request won back room that had been given away
+
+- **Symptom.** 118,184 W in force against a limit of 118,125 W.
+- **Found by** `shard.TestTheBoundsHoldWhateverHappens`, seed 6, as soon as the fix above let room go sooner.
+- **Cause.** The ledger believed a request that named a plan which had since expired, and renewed it without looking for room.
+- **Fix.** A request cannot raise its account's ceiling.
+- **Kept out by** `shard.TestALateRequestDoesNotWinBackRoomThatWasGivenAway`.

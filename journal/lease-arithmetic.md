@@ -59,3 +59,15 @@ cluster time, which must play no part in leases, and it is one box. So devices v
 meter has read above the release level for longer than any load stays off. When most new requests at a door say so, the
 leader marks its entries, and accounts that expired over 20 s earlier leave. This assumes one synchronous grid, and
 that most packets arrive within a few seconds; without such word the ledger waits out the sustain time.
+
+**Twenty seconds was too long for homes that lose power.** They are excused for one lease, and their room came free 20 s after
+that: with a quarter of a region dark, 79% could be delivered when the excuse ran out. The 20 s only allow for a request's unknown
+age, and a request that names a plan was made after that plan was granted. So a shard also dates its own devices' word by the
+plans that they name, with no assumption about delay, and allows a second for one meter to see a dip before another. While there is
+a gap, recalled devices come every second, so the word is fresh just when it is needed. The same run now holds 100%, and so does one
+with 40% dark. A region that is wholly cut off has no witnesses of its own, and still waits 20 s for the doors' word.
+
+**What the slack had hidden.** The property test failed at once (seed 6). A request made just before its lease ended arrived
+after the account had left the ceiling, and the ledger believed it and renewed a plan whose room was another's by then. Only the
+20 s being longer than a request lives had prevented that. Now a request cannot raise its account's ceiling, unless it names a
+plan that a restore forgot. Our first fix ignored only a request to an *absent* account, which a second late request gets round.

@@ -25,3 +25,7 @@ the region has its whole share back 11 s after it heals. Most of both is waiting
 
 **Left alone.** The hole between the floor emptying and the cover arriving is real. It is the time in which the
 cut-off devices *may* still hold plans, and filling it would break promise 5.
+
+**A dip as the cut heals** is left alone too. The borrower's loads stay off for up to 45 s, and their shares stay in its ceiling, so
+the loan comes back late: after 49 s, with the region at 81% when its 30 s of grace ended. Restoring those loads first would
+break the ramp, and refilling without them would break promise 5.
