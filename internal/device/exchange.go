@@ -173,7 +173,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 
 	d.calendar.learn(x.opened, now, a.Time)
 	saved, dated := d.disk.forget(a.Saved), d.disk.date(&d.calendar)
-	refused := a.Plan.Version != 0 && !d.take(a)
+	refused := a.Plan.Version != 0 && !d.take(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
 		x.rearming = false
 	}
@@ -197,7 +197,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 
 // take makes a grant the device's plan, unless it is old (promise 3) or would
 // change terms that are frozen.
-func (d *Device) take(a *checkin.Reply) bool {
+func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
 	if grant.Version <= d.plan.Version || d.activated && !d.renews(grant.Curve) {
 		return false
