@@ -99,3 +99,19 @@
 - **Cause.** The ledger believed a request that named a plan which had since expired, and renewed it without looking for room.
 - **Fix.** A request cannot raise its account's ceiling.
 - **Kept out by** `shard.TestALateRequestDoesNotWinBackRoomThatWasGivenAway`.
+
+## One bad bit left a hole in a node's history, and nothing noticed
+
+- **Symptom.** A node with a spoilt `archive/MANIFEST` started, called itself caught up, and lacked some saved reports. As a leader it
+  would have settled them as missing, and handed the hole on to wiped nodes and backups.
+- **Found** because `TestACorruptDisk` flipped a bit in each kind of file, and after this one the node ran on. Trying every fifth byte gave the hole.
+- **Cause.** Pebble takes damage in its manifest for a torn write, and drops the files listed after it. It then replays its newer log, which
+  holds our mark that the shelf is whole. We had relied on a shelf always being an unbroken start of the history.
+- **Fix.** The mark also counts the blocks, and a start counts them again. A node that is short stops, and says to empty its folder.
+- **Kept out by** `archive.TestDamageNeverLeavesAHole`.
+
+## A door let through a burst of 17
+
+- **Symptom.** The rate limit's test counted 33 or 34 refusals of 50, and was changed to accept both.
+- **Cause.** A request passed if any credit at all was left, so a millisecond's wait earned a whole one.
+- **Fix.** It needs a whole request's credit. `TestAChattyDeviceIsLimited` wants 34 again, and now spaces its packets.

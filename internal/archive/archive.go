@@ -6,6 +6,7 @@
 package archive
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -65,11 +66,27 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := a.failure(); err != nil {
+	a.db = db
+	if err := a.verify(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	a.db = db
 	return a, nil
+}
+
+// verify counts the blocks of every shelf, which reads only their keys.
+func (a *Archive) verify() error {
+	it, err := a.db.NewIter(nil)
+	if err != nil {
+		return a.explain(err)
+	}
+	for ok := it.First(); ok && err == nil; {
+		s := a.Shelf(topology.GroupID(binary.BigEndian.Uint16(it.Key())))
+		err, ok = s.verify(a.db), it.SeekGE(s.key(kindSynced+1))
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
+		return a.explain(err)
+	}
+	return a.failure()
 }
 
 // open gives up at the first failure. Pebble does not: it flushes what it has

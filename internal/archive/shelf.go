@@ -17,7 +17,7 @@ import (
 const (
 	kindBlock  = 'b' // index: the block's minutes and bytes
 	kindMinute = 'm' // minute, index: nothing
-	kindSynced = 's' // the index through which the shelf is whole and synced
+	kindSynced = 's' // the shelf's mark
 )
 
 // A Shelf is one group's history. It is safe for concurrent use.
@@ -58,33 +58,74 @@ func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 	})
 }
 
+// A mark says how far a shelf is whole and synced, and how many blocks that is.
+type mark struct{ through, blocks uint64 }
+
+func (m mark) encode() []byte { return wire.Fixed(wire.Fixed(nil, m.through), m.blocks) }
+
 // Sync makes every block put so far durable, and records the caller's word
 // that none is missing up to the given index. Calls must not overlap.
 func (s *Shelf) Sync(through uint64) error {
-	before, err := s.Synced()
-	if err != nil || through <= before {
-		return err
-	}
 	return s.archive.use(func(db *pebble.DB) error {
-		return db.Set(s.key(kindSynced), wire.Fixed(nil, through), pebble.Sync)
+		before, err := s.mark(db)
+		if err != nil || through <= before.through {
+			return err
+		}
+		more, err := s.count(db, before.through, through)
+		if err != nil {
+			return err
+		}
+		return db.Set(s.key(kindSynced), mark{through, before.blocks + more}.encode(), pebble.Sync)
 	})
 }
 
 // Synced returns the highest index given to Sync.
-func (s *Shelf) Synced() (through uint64, err error) {
-	err = s.archive.use(func(db *pebble.DB) error {
-		value, closer, err := db.Get(s.key(kindSynced))
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer closer.Close()
-		r := wire.NewReader(value)
-		through = r.Fixed()
-		return r.End()
+func (s *Shelf) Synced() (uint64, error) {
+	var m mark
+	err := s.archive.use(func(db *pebble.DB) (err error) {
+		m, err = s.mark(db)
+		return err
 	})
-	return through, err
+	return m.through, err
+}
+
+func (s *Shelf) mark(db *pebble.DB) (mark, error) {
+	value, closer, err := db.Get(s.key(kindSynced))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return mark{}, nil
+	} else if err != nil {
+		return mark{}, err
+	}
+	defer closer.Close()
+	r := wire.NewReader(value)
+	m := mark{r.Fixed(), r.Fixed()}
+	return m, r.End()
+}
+
+// count returns how many blocks have an index over after and up to through.
+func (s *Shelf) count(db *pebble.DB, after, through uint64) (n uint64, err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: append(s.key(kindBlock, after), 0), UpperBound: append(s.key(kindBlock, through), 0)})
+	if err != nil {
+		return 0, err
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		n++
+	}
+	return n, it.Close()
+}
+
+// verify looks for a hole. Pebble takes damage in its manifest for a torn write
+// and drops the files listed after it, yet still replays its newer log.
+func (s *Shelf) verify(db *pebble.DB) error {
+	m, err := s.mark(db)
+	if err != nil {
+		return err
+	}
+	held, err := s.count(db, 0, m.through)
+	if err == nil && held != m.blocks {
+		err = fmt.Errorf("%v has %d of the %d blocks that were synced", s.group, held, m.blocks)
+	}
+	return err
 }
 
 // Scan visits, once each and in the order of the log, the blocks up to index
@@ -146,11 +187,15 @@ func (s *Shelf) Blocks(after, through uint64, visit func(Block) error) error {
 
 // Cut durably removes the blocks after the given index: all of them, for zero.
 func (s *Shelf) Cut(after uint64) error {
-	synced, err := s.Synced()
-	if err != nil {
-		return err
-	}
 	return s.archive.use(func(db *pebble.DB) error {
+		left, err := s.mark(db)
+		if err == nil && after < left.through {
+			left.through = after
+			left.blocks, err = s.count(db, 0, after)
+		}
+		if err != nil {
+			return err
+		}
 		batch := db.NewBatch()
 		defer batch.Close()
 		minutes, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindMinute), UpperBound: s.key(kindMinute + 1)})
@@ -164,7 +209,7 @@ func (s *Shelf) Cut(after uint64) error {
 		}
 		err = errors.Join(err, minutes.Close(),
 			batch.DeleteRange(s.key(kindBlock, after+1), s.key(kindBlock+1), nil),
-			batch.Set(s.key(kindSynced), wire.Fixed(nil, min(synced, after)), nil))
+			batch.Set(s.key(kindSynced), left.encode(), nil))
 		if err != nil {
 			return err
 		}
