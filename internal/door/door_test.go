@@ -227,12 +227,10 @@ func TestAChattyDeviceIsLimited(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		for n := range checkin.Number(50) {
 			p.send(sealed(home, 0, checkin.Request{Number: n + 1}), there)
+			time.Sleep(time.Millisecond) // far too little to earn another
 		}
 		time.Sleep(time.Second)
-		// A burst of 16, and perhaps one more for the moment that the door napped.
-		if limited := p.Stats()[door.Limited]; limited != 33 && limited != 34 {
-			t.Errorf("%d packets limited", limited)
-		}
+		p.counted(door.Limited, 34)
 	})
 }
 

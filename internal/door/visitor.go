@@ -62,7 +62,7 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 		return v.repeat(c, now)
 	case v.flying && c.number == v.inFlight:
 		return Merged
-	case v.credit.Sub(now) >= askBurst*askEvery:
+	case v.credit.Sub(now) > (askBurst-1)*askEvery:
 		return Limited
 	}
 	v.credit = max(v.credit, now).Add(askEvery)
