@@ -113,13 +113,13 @@ func outcome(a activation, r *report) (_ history.Outcome, sure bool) {
 // clocksOutvoted reports whether enough wall clocks jumped to move cluster
 // time, in which case a report may be dated outside its event.
 func (w *world) clocksOutvoted() bool {
-	jumped := 0
+	var jumped []int
 	for _, f := range w.Faults {
 		if f.Do == "clock" {
-			jumped += len(f.Nodes)
+			jumped = append(jumped, f.Nodes...)
 		}
 	}
-	return jumped > 1
+	return slices.ContainsFunc(jumped, func(node int) bool { return node != jumped[0] })
 }
 
 // checkEvents holds the statements' events to those of the true frequency.

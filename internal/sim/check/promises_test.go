@@ -150,6 +150,11 @@ var doctorings = []doctoring{
 		s.books.Events[0].Rows = append(s.books.Events[0].Rows, history.Row{Device: 999})
 	}},
 	{"a saved report is missing", "settlement", "says missing", func(s *story, _ *home) { s.books.Events[0].Rows[0] = history.Row{Device: 1} }},
+	{"it is listed as a stray, after one clock jumped twice", "settlement", "says missing", func(s *story, _ *home) {
+		jump := history.Fault{Do: "clock", From: at(5), Nodes: []int{2}}
+		s.run.Faults = []history.Fault{jump, jump}
+		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, []history.ReportID{{Device: 1, Number: 1}}
+	}},
 	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
 	{"its energy is counted twice", "settlement", "16000 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy *= 2 }},
 	{"the wrong outcome", "settlement", "as no_share", func(s *story, _ *home) { s.books.Events[0].Rows[0].Outcome = history.NoShare }},
@@ -174,6 +179,14 @@ var doctorings = []doctoring{
 		raise(s, 20, plan.Curve{Watts: 2000})
 		for _, h := range s.homes[80:] {
 			h.rearm(plan.Curve{})
+		}
+	}},
+	{"a share is reused while its response only rests", "overshoot", "at 19.460 s", func(s *story, _ *home) {
+		raise(s, 10, plan.Curve{Watts: 2000})
+		for _, h := range s.homes[90:] {
+			h.rearm(plan.Curve{})
+			h.facts["weak"], h.facts["restored"] = able(13.9, 0), power(14, 0)
+			h.move("ended", 20)
 		}
 	}},
 	{"a region is over without a loan", "overshoot", "in north", func(s *story, _ *home) {

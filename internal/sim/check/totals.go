@@ -96,7 +96,8 @@ func (t *totals) accumulate() {
 // inForce returns the curves of the plans that are valid or being responded under.
 func (m *moment) inForce() (curves [3]history.Curve) {
 	curves[0] = m.plan
-	if !m.fallback && m.asked > 0 {
+	// A response that has climbed back over its step would answer a second fall.
+	if !m.fallback && (m.asked > 0 || m.active && m.started) {
 		curves[1] = m.follows
 	}
 	if !m.carriedFallback {

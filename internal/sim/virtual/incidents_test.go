@@ -24,8 +24,9 @@ func TestIncidents(t *testing.T) {
 			must(t, err)
 			o := play(t, s, powerLoss)
 			// Links that stay this bad to the end lose some three leases a run, for a
-			// moment each, so the last moment may find one or two lapsed.
-			if s.Network.RTTP99 >= s.Contract.Lease/2 && o.UnleasedAtEnd <= 2 {
+			// moment each, so the last moment may find one or two lapsed. None may
+			// have been so for longer than one request stays open.
+			if s.Network.RTTP99 >= s.Contract.Lease/2 && o.UnleasedAtEnd <= 2 && o.UnleasedMS < 10_000 {
 				o.UnleasedAtEnd = 0
 			}
 			o.demandRecovery(t)
