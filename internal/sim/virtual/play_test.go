@@ -83,7 +83,9 @@ func must(t *testing.T, errs ...error) {
 
 func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder, story io.Writer, chores []chore) error {
 	observer := observe.New(s, c.client, story)
-	target := fault.Cluster{Leader: observer.Leader, Sever: c.sever, Report: observer.Note}
+	// The player knows only the first machines. If a newcomer leads, one of them is struck.
+	leader := func(region string) int { return observer.Leader(region) % s.Cluster.Nodes }
+	target := fault.Cluster{Leader: leader, Sever: c.sever, Report: observer.Note}
 	for _, m := range c.machines {
 		target.Nodes = append(target.Nodes, m)
 	}

@@ -350,7 +350,7 @@ func TestARestoreTakesNoDeviceBackAndLocksNoneOut(t *testing.T) {
 
 // movingFaults draws faults for a cluster whose seats move, and returns the time
 // of the first. A seat on the move is one damaged disk, so these damage none.
-func movingFaults(seed uint64, nodes int, growing bool) (*scenario.Scenario, time.Duration) {
+func movingFaults(seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
 	base := upkeep("moves")
 	base.Cluster.Nodes = nodes
 	s := chaos.Draw(base, seed)
@@ -359,11 +359,6 @@ func movingFaults(seed uint64, nodes int, growing bool) (*scenario.Scenario, tim
 		f := &s.Faults[i]
 		if f.Do == scenario.Wipe || f.Do == scenario.Rollback {
 			f.Do, f.Age = scenario.Kill, 0
-		}
-		for j, target := range f.Node {
-			if _, leader := target.Leader(); leader && growing {
-				f.Node[j] = scenario.Any // the player cannot reach a newcomer that leads
-			}
 		}
 		first = min(first, f.At)
 	}
@@ -379,12 +374,12 @@ func TestSeatsMoveThroughFaults(t *testing.T) {
 		how, early := []death{crash, powerLoss, tornWrite}[seed%3], time.Duration(seed%4)*time.Second
 		t.Run(fmt.Sprint("grow-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, first := movingFaults(seed, 5, true)
+			s, first := movingFaults(seed, 5)
 			play(t, s, how, at(max(first-early, 0)), add(5, ""), add(6, ""), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
 		})
 		t.Run(fmt.Sprint("shrink-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, first := movingFaults(seed, 7, false)
+			s, first := movingFaults(seed, 7)
 			play(t, s, how, at(max(first-early, 0)), drain(0), drain(1), spread(outlast, 2, 3, 4, 5, 6)).demandRecovery(t)
 		})
 	}
