@@ -19,6 +19,7 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/unit"
+	"prearm/internal/wire"
 )
 
 // theDip crosses at 21 s, and is over at 29.25 s.
@@ -228,4 +229,30 @@ func BenchmarkShard(b *testing.B) {
 			}
 		})
 	}
+}
+
+// Whatever one device reports, the statement is made, and no other record changes.
+func FuzzReport(f *testing.F) {
+	honest := step(1, 7, 3000, 21, 0)
+	f.Add(honest.Append(nil), int16(0))
+	f.Fuzz(func(t *testing.T, data []byte, late int16) {
+		var report checkin.Report
+		r := wire.NewReader(data)
+		if report.Read(&r); r.Failed() {
+			return
+		}
+		report.Crossing = theDip.Crossing + unit.UTC(late)
+		x := extract{street()}
+		x.device("liar", report)
+		records := Fold(theDip, x.Extract)
+		rows := Rows(&Revision{Number: 2, Event: theDip}, "north", records)
+		if text := string(export(t, NewCSV, rows)); !strings.HasPrefix(text, streetCSV) || strings.Count(text[len(streetCSV):], "\n") != 1 {
+			t.Error(text)
+		}
+		series := NewSeries(theDip)
+		series.Add(records)
+		if score := series.Chart(metered(dip).Trace, Sale{Share: 5000}).Score(theDip); !(score.K() >= 0 && score.K() <= 1) {
+			t.Errorf("the pay factor is %v", score.K())
+		}
+	})
 }

@@ -213,6 +213,10 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		_, _ = shard.DecodeExtract(data)
+		_ = shard.ReadBlock(data, func(checkin.DeviceID, *checkin.Report) {})
+		if n, err := shard.Batch(data).Count(); err == nil {
+			shard.Answers(data).Cut(n)
+		}
 	})
 }
 

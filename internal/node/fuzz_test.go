@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/checkin"
+	"prearm/internal/durable"
+)
+
+// files lists everything under dir, but for the archive, whose files are Pebble's.
+func (b bench) files(dir string) (paths []string) {
+	names, err := b.disk.List(dir)
+	b.must(err)
+	slices.Sort(names)
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if info, err := b.disk.Stat(path); err == nil && !info.IsDir() {
+			paths = append(paths, path)
+		} else if name != "archive" {
+			paths = append(paths, b.files(path)...)
+		}
+	}
+	return paths
+}
+
+// Whatever is written over part of a node's file, reading the folder gives an
+// answer or an error.
+func FuzzFolder(f *testing.F) {
+	for file := range uint8(10) {
+		f.Add(file, uint16(9), []byte("1"))
+	}
+	f.Fuzz(func(t *testing.T, file uint8, at uint16, damage []byte) {
+		b := bench{T: t, disk: vfs.NewMem()}
+		b.must(InitOn(b.disk, spec(), "/first"))
+		paths := append(b.files("/first/b"), AuthorityPath("/first"))
+		path := paths[int(file)%len(paths)]
+		text := []byte(b.read(path))
+		i := int(at) % (len(text) + 1)
+		b.must(durable.Replace(b.disk, path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
+
+		_, _ = LoadIdentity(b.disk, IdentityPath("/first", "b"))
+		_, _ = LoadAuthority(b.disk, AuthorityPath("/first"))
+		_ = Inspect(b.disk, DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber) { t.Error("a report came from nowhere") })
+	})
+}
+
+// Peers are trusted, but one of another version may say what this one cannot
+// read. The messages of Raft itself are fuzzed in package replica.
+func FuzzPeer(f *testing.F) {
+	f.Add([]byte{})
+	f.Add([]byte("\xa2\x65After\x01\x65Limit\x20"))
+	f.Add([]byte("null"))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		onBench(t, func(b bench) {
+			nodes := b.start("/first", "a b c d e f")
+			seats := caughtUp(nodes...)
+			ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
+			defer cancel()
+			for _, method := range []string{methodCharter, methodSurvey, methodDecide, "shard/news", "replica.beat", "leader.shard/summary"} {
+				_, _ = nodes[0].mesh.Call(ctx, 2, method, message)
+			}
+			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {
+				_, _ = nodes[0].host.AskLeader(ctx, 1, "shard/"+method, message)
+			}
+			for _, method := range []string{"backup.history", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
+				_, _ = nodes[0].host.AskLeader(ctx, 0, method, message)
+			}
+			if time.Sleep(time.Second); caughtUp(nodes...) != seats {
+				b.Error("a seat has stopped")
+			}
+		})
+	})
+}
