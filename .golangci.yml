@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [field]
+  build-tags: [field, audit]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
