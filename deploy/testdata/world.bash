@@ -3,7 +3,7 @@ set -euxo pipefail
 touch prearm.deb
 
 every_home_leased() {
-	prearm status --json | jq -en 'input.capacity.fleet.devices.leased == 1200'
+	test "$(prearm status --json | jq .capacity.fleet.devices.leased)" = 1200
 }
 
 start_homes() {
@@ -13,8 +13,12 @@ start_homes() {
 		contract: {lease: 12s}
 		regions: [{name: north, devices: 800, mw: 0.6}, {name: coast, devices: 400, mw: 0.3}]
 	EOF
-	prearm sim host homes.yaml --profile "$PREARM_PROFILE" --out homes --start "$(date -u +%FT%TZ)" &
-	until every_home_leased; do sleep 1; done
+	mkdir "$MACHINES/homes"
+	prearm sim host homes.yaml --profile "$PREARM_PROFILE" --out homes --start "$(date -u +%FT%TZ)" >"$MACHINES/homes/log" 2>&1 &
+	until every_home_leased; do
+		kill -0 $!
+		sleep 1
+	done
 }
 
 # A device has a record only if it was enrolled before the dip, and the dip is
