@@ -33,6 +33,10 @@ failed on another (5.2%). Hence the eight seeds.
 **The price.** A load's first rest can be as short as one sample, if noise brought it back. We have no minimum rest, because a
 load that sits one out would miss a real second fall, and promise 1 says one second.
 
+**Two sheddings at most** was tried again in the audit: thirteen settings, on eight or twelve new seeds of each trace. Staying off after
+the second was 5.9% over the line, a second dwell of 12 s 5.4%, and a wider second hysteresis (30 mHz, 1.2 s) 5.2%. Every setting under
+5% still had a third shedding in some run. So the limit stays at three, which a load or two reaches in one run of four, and never within 3 s of the second.
+
 Batteries move when frequency has moved 8 mHz, or 2.7% of their share. Noise then seldom writes to an inverter.
 
 On a real cluster with 8,000 devices and a home network, the checker found 2.9% on the British trace and 3.9% on the Nordic one.
@@ -46,7 +50,8 @@ at least 35%, and the limit is 25%. We follow the line, and apply the limit to s
 |---|---|---|
 | fastest return while on the line, 10 s mean | 2.4% a second | 4.4% a second |
 
-The first figure depends on switched loads being about half of the share. Nothing in the device enforces it.
+The first figure depends on switched loads being about half of the share. Nothing in the device enforces it: on the test's
+made-up recovery of 12.5 mHz a second, four of eight other seeds pass 2.5%, by up to 0.3.
 
 ## Restoring takes 45 s, not 40
 

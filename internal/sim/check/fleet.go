@@ -23,7 +23,7 @@ func (f *fleet) summarise() *Summary {
 	found := f.findings
 	s := &Summary{
 		Name: f.Name, ActMS: spread(found.acts), Events: len(f.books.Events), Storms: []Storm{},
-		LapsedDevices: found.lapsed, UnleasedAtEnd: found.unleased, UnleasedMS: millis(found.unleasedFor), UnsavedAtEnd: found.unsaved,
+		LapsedDevices: found.lapsed, UnleasedAtEnd: found.unleased, UnsavedAtEnd: found.unsaved,
 		SwitchesMax: found.switchesMax, FalseTrips: found.falseTrips, Duty: map[string]Duty{},
 	}
 	f.checkEvents()

@@ -74,8 +74,6 @@ type findings struct {
 	acts    []Millis
 	duty    [2][]float64 // batteries', and switched loads'
 
-	unleasedFor time.Duration
-
 	lapsed, unleased, unsaved, falseTrips, switchesMax int
 	rows                                               int // of statements, that belong to a device
 }
@@ -120,7 +118,6 @@ func (f *findings) add(o *findings) {
 	f.acts = append(f.acts, o.acts...)
 	f.lapsed += o.lapsed
 	f.unleased += o.unleased
-	f.unleasedFor = max(f.unleasedFor, o.unleasedFor)
 	f.unsaved += o.unsaved
 	f.falseTrips += o.falseTrips
 	f.rows += o.rows

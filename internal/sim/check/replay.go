@@ -125,9 +125,6 @@ func (d *device) replay(life *history.Life) {
 	d.advance(d.until)
 	if d.now.on && !d.cutOff(life.Region, d.until, 0) {
 		d.findings.unleased += count(!d.now.leased)
-		if !d.now.leased {
-			d.findings.unleasedFor = max(d.findings.unleasedFor, d.until-max(min(d.held.expiry, d.heldUntil()), from))
-		}
 		d.findings.unsaved += count(d.saved < d.expected)
 	}
 	d.findings.lapsed += count(d.lapsed)
@@ -216,14 +213,6 @@ func (d *device) drop() {
 	if g := d.grant(d.held.version); g != nil {
 		g.held.to = min(g.held.to, d.now.from)
 	}
-}
-
-// heldUntil returns when the last plan was let go, or forever.
-func (d *device) heldUntil() time.Duration {
-	if g := d.grant(d.held.version); g != nil {
-		return g.held.to
-	}
-	return forever
 }
 
 // grant returns the plan of that version that reached the device, if any did.

@@ -21,9 +21,7 @@ type Summary struct {
 	LapsedDevices int `json:"lapsed_devices"`
 	// UnleasedAtEnd have both when the history ends, and no valid plan.
 	UnleasedAtEnd int `json:"unleased_at_end"`
-	// UnleasedMS is the longest that any of those has been without one.
-	UnleasedMS Millis `json:"unleased_ms"`
-	// UnsavedAtEnd have power and a way, and a report that they have not been told is saved.
+	// UnsavedAtEnd have both, and a report that they have not been told is saved.
 	UnsavedAtEnd int `json:"unsaved_at_end"`
 
 	Events         int `json:"events"`

@@ -64,6 +64,9 @@ func testDroop(t *testing.T, duration, frequency string) {
 		if over > 5 || under > 5 || loads > 2.5 || d.mostSheds > 3 {
 			t.Error("want 5% at most either way, 2.5%/s at most, and no load shed over three times")
 		}
+		if d.hasty > 0 {
+			t.Errorf("%d loads were shed a third time within 3 s of the second", d.hasty)
+		}
 	})
 }
 
@@ -74,7 +77,7 @@ type delivery struct {
 	zero       history.Time
 	all, loads []unit.Watts
 
-	shedders, sheds, mostSheds int
+	shedders, sheds, mostSheds, hasty int
 }
 
 func newDelivery(zero history.Time, d time.Duration) *delivery {
@@ -83,6 +86,7 @@ func newDelivery(zero history.Time, d time.Duration) *delivery {
 
 func (d *delivery) add(life *history.Life) {
 	var last history.Record
+	var shedAt history.Time
 	sheds, filled := 0, 0
 	fill := func(until history.Time) {
 		for ; filled < len(d.all) && d.zero.Add(time.Duration(filled)*tick) < until; filled++ {
@@ -97,7 +101,10 @@ func (d *delivery) add(life *history.Life) {
 		}
 		fill(r.At)
 		if life.Switched && r.Asked > 0 && last.Asked == 0 {
-			sheds++
+			if sheds++; sheds == 3 && r.At.Sub(shedAt) < 3*time.Second {
+				d.hasty++
+			}
+			shedAt = r.At
 		}
 		last = r
 	}

@@ -88,6 +88,7 @@ type world struct {
 	frequency scenario.Frequency
 	playedAt  history.Time // when that trace began, or 0 if none has
 	cut       []bool       // by region, apart from the scenario's faults
+	mended    bool
 }
 
 func (w *world) hertz(t history.Time) float64 {
@@ -166,6 +167,9 @@ func (h *Host) Cut(region string, cut bool) {
 		})
 	}
 }
+
+// Mend makes the network perfect from now on.
+func (h *Host) Mend() { h.change(func(w *world) { w.mended = true }) }
 
 // Wait returns once the scenario has been played, ctx has ended, or the host
 // has failed. Close says which.

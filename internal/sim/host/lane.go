@@ -156,6 +156,9 @@ func (l *lane) read() {
 func (l *lane) strike() {
 	l.world = l.host.world.Load()
 	copy(l.cut, l.world.cut)
+	if l.world.mended {
+		l.network.Network = scenario.Network{}
+	}
 	if l.world.zero == 0 {
 		return
 	}

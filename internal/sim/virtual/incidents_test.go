@@ -22,14 +22,14 @@ func TestIncidents(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(path)
 			must(t, err)
-			o := play(t, s, powerLoss)
-			// Links that stay this bad to the end lose some three leases a run, for a
-			// moment each, so the last moment may find one or two lapsed. None may
-			// have been so for longer than one request stays open.
-			if s.Network.RTTP99 >= s.Contract.Lease/2 && o.UnleasedAtEnd <= 2 && o.UnleasedMS < 10_000 {
-				o.UnleasedAtEnd = 0
+			// Links this bad lose some three leases a run, at any time. They are a
+			// fault like the others, so they end before recovery is judged.
+			var chores []chore
+			if s.Network.RTTP99 >= s.Contract.Lease/2 {
+				chores = []chore{at(s.Duration), func(o *operator) error { o.devices.Mend(); return nil }}
+				s.Duration += s.Contract.Lease / 2
 			}
-			o.demandRecovery(t)
+			play(t, s, powerLoss, chores...).demandRecovery(t)
 		})
 	}
 }

@@ -21,9 +21,9 @@ func TestScenarios(t *testing.T) {
 	tests := map[string]func(*testing.T){"storm-home-kill": leaderKilled}
 	if os.Getenv("PREARM_LONG") != "" {
 		tests["drift"], tests["partition"], tests["no-majority"] = drift, partition, noMajority
-		tests["one-shard"] = oneShard
+		tests["one-shard"], tests["returning"] = oneShard, returning
 		tests["amend"] = func(t *testing.T) { amended(t, shipped(t, "amend")) }
-		tests["power-cut"] = powerCut
+		tests["power-cut"], tests["no-fleet-group"] = powerCut, noFleetGroup
 		tests["gb-2019"] = func(t *testing.T) { followsTheLine(t, shipped(t, "gb-2019")) }
 		tests["gb-ordinary"] = func(t *testing.T) { followsTheLine(t, recorded(t, "gb-2019-03-04-ordinary.csv", 280, 240)) }
 		tests["nordic"] = func(t *testing.T) { followsTheLine(t, recorded(t, "nordic-2026-06-01.csv", 0, 180)) }
@@ -66,6 +66,19 @@ func recorded(t *testing.T, file string, from, seconds int) *scenario.Scenario {
 	return s
 }
 
+// largeFleet is enough devices for the rate of their return to be judged with no allowance.
+const largeFleet = 48_000
+
+// returning watches all of a large fleet's load come back.
+func returning(t *testing.T) {
+	s := shipped(t, "storm-home")
+	s = s.Scaled(max(1, 1.001*largeFleet/float64(s.Devices())))
+	s.Duration = s.Dips()[0].Release + 50*time.Second
+	o := play(t, s, crash)
+	o.demandWhole(t)
+	t.Logf("%d devices, restore rate %v", o.Devices, o.RestoreRateMax)
+}
+
 func (o outcome) demandWhole(t *testing.T) {
 	t.Helper()
 	o.demandRecovery(t)
@@ -74,8 +87,9 @@ func (o outcome) demandWhole(t *testing.T) {
 	o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
 	o.demand(t, o.FalseTrips == 0, "%d devices tripped for nothing", o.FalseTrips)
 	// One device in twelve comes back in the busiest ten seconds, and in a small
-	// fleet chance alone moves that number. At full size there is no allowance.
-	chance := 3 * (math.Sqrt(12/float64(o.Devices)) - math.Sqrt(12.0/240_000))
+	// fleet chance alone moves that number. Those runs only catch a gross error;
+	// the limit itself is for the large ones.
+	chance := 3 * (math.Sqrt(12/float64(o.Devices)) - math.Sqrt(12.0/largeFleet))
 	o.demand(t, o.RestoreRateMax <= 0.025*(1+max(chance, 0)), "load came back at %v of the contract a second", o.RestoreRateMax)
 }
 

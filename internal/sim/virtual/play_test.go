@@ -108,7 +108,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		zero := time.Now().Add(player.Lead())
 		observer.Begin(zero)
 		devices.SetZero(zero)
-		finish := c.operate(ctx, zero, chores)
+		finish := c.operate(ctx, zero, devices, chores)
 		err = player.Play(ctx, zero)
 		awaitEnd(ctx, s, c, devices, zero)
 		err = errors.Join(err, finish())

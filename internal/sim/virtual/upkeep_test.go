@@ -17,24 +17,26 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/node"
 	"prearm/internal/sim/chaos"
+	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
 )
 
 // An operator changes a cluster through its API while a scenario is played.
 type operator struct {
 	*cluster
-	ctx    context.Context
-	zero   time.Time
-	joined []*machine
-	backup bytes.Buffer
+	ctx     context.Context
+	zero    time.Time
+	devices *host.Host
+	joined  []*machine
+	backup  bytes.Buffer
 }
 
 // A chore is one thing that an operator does.
 type chore func(*operator) error
 
 // operate does the chores in order. What it returns waits for the last.
-func (c *cluster) operate(ctx context.Context, zero time.Time, chores []chore) (finish func() error) {
-	o, done := &operator{cluster: c, ctx: ctx, zero: zero}, make(chan error, 1)
+func (c *cluster) operate(ctx context.Context, zero time.Time, devices *host.Host, chores []chore) (finish func() error) {
+	o, done := &operator{cluster: c, ctx: ctx, zero: zero, devices: devices}, make(chan error, 1)
 	go func() {
 		defer close(done)
 		for i, do := range chores {
