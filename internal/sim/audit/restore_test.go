@@ -3,11 +3,17 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/node"
 	"prearm/internal/sim/rig"
@@ -25,6 +31,7 @@ func TestARestore(test *testing.T) {
 		t.ok(err)
 		t.until(30 * time.Second)
 		t.killNodes()
+		t.holdNoSecret(backup, t.cluster.Nodes[0].Data())
 		t.ok(command(t.program, "restore", backup, "--authority", node.AuthorityPath(t.path("cluster")), "--out", restored))
 		for i, n := range t.cluster.Nodes {
 			folder := filepath.Dir(n.Data())
@@ -34,4 +41,25 @@ func TestARestore(test *testing.T) {
 		}
 	})
 	t.play()
+}
+
+// holdNoSecret searches files for the fleet's secret and the operator's token.
+func (t *trial) holdNoSecret(roots ...string) {
+	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(t.path("cluster")))
+	t.ok(err)
+	secret := authority.Secret[:]
+	for _, root := range roots {
+		t.ok(filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			for _, form := range []string{string(secret), hex.EncodeToString(secret), base64.StdEncoding.EncodeToString(secret), "PRIVATE KEY", t.cluster.Profile.Token} {
+				if bytes.Contains(data, []byte(form)) {
+					t.Errorf("%s holds a secret", path)
+				}
+			}
+			return err
+		}))
+	}
 }

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"math"
 	"testing"
 
 	"prearm/internal/sim/history"
@@ -47,5 +48,40 @@ func TestAKilledLeaderLapsesNobody(test *testing.T) {
 		}
 	}
 	t.doneWithin30s(s)
+	t.judgeEnergy()
 	t.doctor()
+}
+
+// judgeEnergy holds each report of a run with one dip to what the home truly
+// delivered. The checker holds a statement only to the reports.
+func (t *trial) judgeEnergy() {
+	var truth, told float64
+	t.eachLife(func(l *history.Life) {
+		var delivered, reported float64
+		var last history.Record
+		var active bool
+		var watts int32
+		for _, r := range l.Records {
+			if active {
+				delivered += float64(watts) * r.At.Sub(last.At).Seconds()
+			}
+			switch last = r; r.Kind {
+			case history.Began, history.Ended:
+				active = r.Kind == history.Began
+			case history.Power:
+				watts = r.Watts
+			case history.Reported:
+				reported = float64(r.Energy)
+			default:
+			}
+		}
+		// A device reads its equipment twenty times a second.
+		if math.Abs(reported-delivered) > float64(l.Rating)/10 {
+			t.Errorf("device %x reported %.0f J, and delivered %.0f J", l.ID, reported, delivered)
+		}
+		truth, told = truth+delivered, told+reported
+	})
+	if t.Logf("%.0f J were reported, and %.0f J delivered", told, truth); !(math.Abs(told/truth-1) < 0.01) {
+		t.Error("they differ by over 1%")
+	}
 }

@@ -33,6 +33,8 @@ import (
 
 func TestMain(m *testing.M) { clitest.Main(m) }
 
+const lanes = 2
+
 var seed = sync.OnceValue(func() uint64 {
 	given, _ := strconv.ParseUint(os.Getenv("PREARM_SEED"), 10, 64)
 	return cmp.Or(given, 1_000_000+rand.Uint64N(1_000_000))
@@ -181,7 +183,7 @@ func (t *trial) conduct(observer *observe.Observer) {
 	t.must(err)
 	defer flash.Close()
 	t.devices, err = host.Start(ctx, host.Config{
-		Scenario: t.Scenario, Count: 1, Lanes: 2, Enroller: t.client, Clock: clock.NewRuntime(), Listen: t.listen, Disk: flash, History: t.history(),
+		Scenario: t.Scenario, Count: 1, Lanes: lanes, Enroller: t.client, Clock: clock.NewRuntime(), Listen: t.listen, Disk: flash, History: t.history(),
 	})
 	t.must(err)
 	defer func() { t.ok(t.devices.Close()) }()
@@ -225,12 +227,16 @@ func (t *trial) judge() *check.Summary {
 	return s
 }
 
+func (t *trial) eachLife(visit func(*history.Life)) {
+	for lane := range lanes {
+		t.must(history.ReadLane(t.history(), 0, lane, visit))
+	}
+}
+
 // judgeFallbacks holds a region's fallbacks to a fifth of its share.
 func (t *trial) judgeFallbacks() {
 	sums := make([]float64, len(t.Regions))
-	for lane := range 2 {
-		t.must(history.ReadLane(t.history(), 0, lane, func(l *history.Life) { sums[l.Region] += float64(l.Fallback.Watts) }))
-	}
+	t.eachLife(func(l *history.Life) { sums[l.Region] += float64(l.Fallback.Watts) })
 	for i, r := range t.Regions {
 		if part := sums[i] / float64(r.Share()); part == 0 || part > 0.2 {
 			t.Errorf("the fallbacks of %s are %v of its share", r.Name, part)
