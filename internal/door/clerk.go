@@ -51,8 +51,8 @@ func (c *clerk) work() {
 			for _, a := range replies {
 				c.reply(a.caller, a.body, notice)
 			}
-		case packets := <-c.d.inbox:
-			c.takePackets(packets)
+		case <-c.d.inbox.ready:
+			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), leastResend))
 		case <-c.d.ctx.Done():
 			return
 		}

@@ -26,10 +26,6 @@ import (
 const (
 	// batchSize is how many packets are read, opened or sealed at a time.
 	batchSize = 128
-	// inboxBatches bounds the packets that are read but not yet opened. It takes
-	// a whole storm: the kernel's buffer is far smaller, and a packet dropped
-	// there costs its device a resend.
-	inboxBatches = 4096
 	// maxClerks is as many as one reader keeps busy.
 	maxClerks = 8
 	// An emptied socket is left to fill for a while. Waking for each packet
@@ -61,7 +57,7 @@ type Config struct {
 type Door struct {
 	cfg    Config
 	counts counts
-	inbox  chan []udp.Packet
+	inbox  *inbox
 	outbox chan []answered
 	lanes  sync.Map // shard.ID to *lane
 	// stormUntil is that of the lane that saw a storm last.
@@ -75,7 +71,7 @@ type Door struct {
 
 // Open starts to serve.
 func Open(cfg Config) *Door {
-	d := &Door{cfg: cfg, inbox: make(chan []udp.Packet, inboxBatches), outbox: make(chan []answered, 2*maxBatch/batchSize)}
+	d := &Door{cfg: cfg, inbox: newInbox(), outbox: make(chan []answered, 2*maxBatch/batchSize)}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
 	for range min(runtime.GOMAXPROCS(0), maxClerks) {
@@ -104,11 +100,7 @@ func (d *Door) read() {
 		if n == 0 {
 			continue
 		}
-		select {
-		case d.inbox <- compact(batch[:n]):
-		default:
-			d.counts.add(Overflow, n)
-		}
+		d.counts.add(Overflow, d.inbox.put(compact(batch[:n]), d.cfg.Clock.Now()))
 		switch {
 		case n == batchSize:
 		case d.cfg.Clock.Now() < unit.Instant(d.stormUntil.Load()):
