@@ -1,5 +1,5 @@
 # One line from a run's summary.json and cost.json.
-def ms: if type == "number" then round else "never" end;
+def ms: if type == "number" and . < 1e12 then round else "never" end;
 .[0] as $run | .[1] as $cost | [
   ($run.storms[0] // empty
     | "wait \([.wait_ms | .p50, .p99, .max | ms] | map(tostring) | join("/"))",

@@ -1,6 +1,6 @@
 # Nobody holds a plan when the storm breaks: a reboot has voided every lease, and nothing was heard since.
 name: overload
-duration: 18s
+duration: 20s
 fleet: {drift: 0.15, noise_hz: 0.005, chatty: {share: 0.01, factor: 20}, clock: {skew: 1m, drift_ppm: 100}}
 frequency: {points: [[2s, 50.0], [2.5s, 49.6], [3.75s, 49.6], [4.15s, 50.0]]} # released at 5 s
 faults:

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -56,6 +57,11 @@ fails, or it is removed from the cluster, the node says so and exits with status
 func (f nodeFlags) run(cmd *cobra.Command) error {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
+	if runtime.NumCPU() == 1 {
+		// With one thread running Go code, each disk sync stalls the whole node
+		// until the runtime notices. In a storm the core was half idle.
+		runtime.GOMAXPROCS(4)
+	}
 	world := node.RealWorld()
 	identity, err := node.LoadIdentity(world.FS, f.identity)
 	if err != nil {

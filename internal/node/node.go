@@ -200,7 +200,7 @@ func (n *Node) assemble(socket udp.Conn) {
 		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
 	})
 	n.onClose(n.steward.Close)
-	cores := runtime.GOMAXPROCS(0)
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	n.door = door.Open(door.Config{
 		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
 		Notice: func() *door.Notice {
