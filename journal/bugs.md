@@ -115,3 +115,11 @@
 - **Symptom.** The rate limit's test counted 33 or 34 refusals of 50, and was changed to accept both.
 - **Cause.** A request passed if any credit at all was left, so a millisecond's wait earned a whole one.
 - **Fix.** It needs a whole request's credit. `TestAChattyDeviceIsLimited` wants 34 again, and now spaces its packets.
+
+## A simulated host went home at time zero
+
+- **Symptom.** `TestTheOperatingGuideWorks` once waited five minutes for homes that never came. Their host had ended at once, with status 0.
+- **Found** under the race detector on a busy machine, and again in 9 of 138 plays of the guide's first steps.
+- **Cause.** The host announced time zero before it had stored it, so the goroutine that waits for the end reckoned it from 1970.
+- **Fix.** Store, then announce. Nodes and devices had no part in it.
+- **Kept out by** `host.TestTimeZeroIsKnownOnceItIsAnnounced`.

@@ -73,9 +73,10 @@ type Host struct {
 	began   history.Time
 	beganAt unit.Instant
 
-	world   atomic.Pointer[world]
-	writing sync.Mutex // over changes to world
-	zeroSet chan struct{}
+	world    atomic.Pointer[world]
+	writing  sync.Mutex // over changes to world
+	zeroSet  chan struct{}
+	zeroOnce sync.Once
 
 	stopped context.Context
 	stop    context.CancelCauseFunc
@@ -145,11 +146,11 @@ func (h *Host) change(edit func(*world)) {
 
 // SetZero fixes the scenario's time zero, which may lie ahead. Only the first call counts.
 func (h *Host) SetZero(t time.Time) {
-	h.change(func(w *world) {
-		if w.zero == 0 {
+	h.zeroOnce.Do(func() {
+		h.change(func(w *world) {
 			w.zero, w.playedAt, w.frequency = history.At(t), history.At(t), h.config.Scenario.Frequency
-			close(h.zeroSet)
-		}
+		})
+		close(h.zeroSet) // only now, since Wait goes straight on to read it
 	})
 }
 
