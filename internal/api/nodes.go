@@ -171,9 +171,9 @@ func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], e
 }
 
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
-	for _, g := range s.cluster(ctx).Groups {
-		if g.Leader == nil {
-			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(g.ID))
+	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if !r.heard {
+			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
 		}
 	}
 	noting, cancel := context.WithTimeout(ctx, usualTimeout)

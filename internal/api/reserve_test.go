@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -203,5 +204,13 @@ func TestEnrolmentIsRepeatableAndAllOrNothing(t *testing.T) {
 		}
 		_, err := w.Device(w.ctx, first[9].ID+1)
 		w.refused(err, 404, "no such device")
+	})
+}
+
+func TestABackupWaitsForAnElection(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		leader := *must(w.Cluster(w.ctx)).Groups[1].Leader
+		w.stop(topology.NodeID(leader))
+		w.ok(w.At(leader%5).Backup(w.ctx, io.Discard))
 	})
 }

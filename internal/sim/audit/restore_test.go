@@ -26,7 +26,9 @@ func TestARestore(test *testing.T) {
 	t.meanwhile = append(t.meanwhile, func(ctx context.Context) {
 		backup, restored := t.path("backup"), t.TempDir()
 		t.until(15 * time.Second)
-		t.ok(command(t.program, "backup", backup, "--profile", t.cluster.ProfilePath))
+		if !t.ok(command(t.program, "backup", backup, "--profile", t.cluster.ProfilePath)) {
+			return
+		}
 		_, err := t.client.RotateKeys(ctx)
 		t.ok(err)
 		t.until(30 * time.Second)

@@ -24,7 +24,7 @@ type volume struct {
 
 func command(name string, args ...string) error {
 	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %v: %w: %s (this needs root, loop devices and e2fsprogs)", name, args, err, out)
+		return fmt.Errorf("%s %v: %w: %s", name, args, err, out)
 	}
 	return nil
 }
