@@ -123,3 +123,18 @@
 - **Cause.** The host announced time zero before it had stored it, so the goroutine that waits for the end reckoned it from 1970.
 - **Fix.** Store, then announce. Nodes and devices had no part in it.
 - **Kept out by** `host.TestTimeZeroIsKnownOnceItIsAnnounced`.
+
+## A backup was refused during an election
+
+- **Symptom.** Half a second after a leader was killed, `prearm backup` gave up: "shard-1 has no leader".
+- **Found by** the audit's `TestARestore`, seed 2780700, on a very busy machine.
+- **Cause.** It looked once at who leads, though the copying itself outlasts elections.
+- **Fix.** It gives each shard 3 s to answer. **Kept out by** `api.TestABackupWaitsForAnElection`.
+
+## Simulated homes were settled for 1.8% more than they delivered
+
+- **Symptom.** 15.40 MJ in a statement, and 15.13 MJ from the homes' physics.
+- **Found by** the audit. The checker holds a statement to the reports, and nothing held the reports to the truth.
+- **Cause.** To save time a host showed a device its equipment only when that changed, so the report drew a ramp from the command to full
+  power. That flattered the score for lateness too. A real agent reads at 20 Hz after a command.
+- **Fix.** The host also shows it the last two readings before the change; with one, a late lane sometimes missed it. **Kept out by** `judgeEnergy` in the audit.

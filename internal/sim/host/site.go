@@ -122,7 +122,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 func (l *lane) advance(s *site) {
 	s.home.Advance(l.now)
 	s.wake = l.now.Add(physicsStep)
-	s.awaitActuator()
+	s.awaitActuator(l.now)
 	s.device.Observe(s.clock(l.now), s.home.Equipment(s.device.Terms()))
 	l.noteActivation(s)
 
@@ -142,8 +142,15 @@ func (l *lane) advance(s *site) {
 	}
 }
 
-func (s *site) awaitActuator() {
-	if at, moving := s.home.Obeys(); moving {
+// awaitActuator also wakes a responding device for the last readings before its
+// equipment obeys, as if it had watched all along. Otherwise its report would draw
+// a ramp from the command, and claim energy that was never delivered.
+func (s *site) awaitActuator(now history.Time) {
+	at, moving := s.home.Obeys()
+	if s.told.activated {
+		at = max(now, at.Add(-2*device.SamplePeriod))
+	}
+	if moving {
 		s.wake = min(s.wake, at)
 	}
 }
@@ -155,7 +162,7 @@ func (l *lane) serve(s *site) {
 	if asked := s.device.Setpoint(); asked != s.told.asked {
 		s.told.asked = asked
 		s.home.Ask(l.now, asked)
-		s.awaitActuator()
+		s.awaitActuator(l.now)
 		l.record.Power(l.now, s.index, asked, s.told.delivered)
 	}
 	if send == device.SendNew {
