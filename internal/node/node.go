@@ -52,8 +52,11 @@ type Config struct {
 	Bind string
 	// Routes gives other addresses at which to dial peers, by their names.
 	Routes map[string]string
-	World  World
-	Log    *slog.Logger
+	// PacketRate, unless zero, is how many of the devices' packets, in and out,
+	// the network carries in a second.
+	PacketRate int
+	World      World
+	Log        *slog.Logger
 	// SnapshotEvery is as in [replica.Config].
 	SnapshotEvery uint64
 }
@@ -201,11 +204,14 @@ func (n *Node) assemble(socket udp.Conn) {
 	})
 	n.onClose(n.steward.Close)
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	if n.cfg.PacketRate > 0 {
+		socket = udp.Pace(socket, n.cfg.PacketRate)
+	}
 	n.door = door.Open(door.Config{
 		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
 		Notice: func() *door.Notice {
 			c := n.charter.Load()
-			return door.NewNotice(c.Topology, c.Generation, cores)
+			return door.NewNotice(c.Topology, c.Generation, cores, n.cfg.PacketRate)
 		},
 	})
 	n.onClose(n.door.Close)
