@@ -32,8 +32,20 @@ const (
 	reportSize, ackSize, replySize = 120, 85, 80
 	// Devices release at their own sampling phase.
 	spread = 50 * time.Millisecond
-	resend = time.Second
 )
+
+var (
+	resend     = flag.Duration("resend", time.Second, "how long a device waits for a reply")
+	packetRate = flag.Int("packet-rate", 0, "as for prearm node, on servers and hosts alike")
+)
+
+// paced gives conn its part of the machine's packet rate.
+func paced(conn udp.Conn, parts int) udp.Conn {
+	if *packetRate == 0 {
+		return conn
+	}
+	return udp.Pace(conn, *packetRate/parts)
+}
 
 func main() {
 	devices := flag.Int("devices", 240_000, "the size of the fleet")
@@ -95,7 +107,7 @@ func cpuTime() time.Duration {
 
 // serve reads before it answers, as a door does, so that no burst is dropped.
 func serve(addr string) {
-	conn := must(udp.ListenWide(addr))
+	conn := paced(must(udp.ListenWide(addr)), 1)
 	queue := make(chan []udp.Packet, 1<<16)
 	for range cores {
 		go func() {
@@ -133,15 +145,14 @@ func load(devices int, addrs []string, start time.Time) {
 	waits := make([]time.Duration, devices)
 	var running sync.WaitGroup
 	for mine := range slices.Chunk(waits, (devices+lanes-1)/lanes) {
-		running.Go(func() { storm(mine, doors, start) })
+		running.Go(func() { storm(paced(must(udp.Listen(":0")), lanes), mine, doors, start) })
 	}
 	running.Wait()
 	slices.Sort(waits)
 	fmt.Printf("p50 %d ms, max %d ms, p99 %d ms\n", waits[devices/2].Milliseconds(), waits[devices-1].Milliseconds(), waits[devices*99/100].Milliseconds())
 }
 
-func storm(waits []time.Duration, doors []netip.AddrPort, start time.Time) {
-	conn := must(udp.Listen(":0"))
+func storm(conn udp.Conn, waits []time.Duration, doors []netip.AddrPort, start time.Time) {
 	in, out := udp.NewBatch(batch, replySize), udp.NewBatch(len(waits)+2*batch, reportSize)
 	steps, queued := make([]byte, len(waits)), 0
 	send := func(device int) {
@@ -155,12 +166,12 @@ func storm(waits []time.Duration, doors []netip.AddrPort, start time.Time) {
 		return start.Add(spread * time.Duration(device) / time.Duration(len(waits)))
 	}
 	time.Sleep(time.Until(start))
-	for released, left, again := 0, len(waits), start.Add(resend); left > 0; {
+	for released, left, again := 0, len(waits), start.Add(*resend); left > 0; {
 		for now := time.Now(); released < len(waits) && queued < batch && !release(released).After(now); released++ {
 			send(released)
 		}
 		if time.Now().After(again) {
-			again = again.Add(resend)
+			again = again.Add(*resend)
 			for device, step := range steps[:released] {
 				if step < 2 {
 					send(device)

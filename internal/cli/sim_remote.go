@@ -117,7 +117,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 // memberFlags are those of a machine that reports to an observer.
 type memberFlags struct {
 	observer, profilePath string
-	index                 int
+	index, packetRate     int
 }
 
 func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, client.Profile, *gather.Member, string) error) *cobra.Command {
@@ -156,6 +156,7 @@ the devices, and send it their history.`,
 		Example: "  prearm sim join --observer watcher:7390 --profile profile.json --index 17",
 	}
 	cmd.Flags().IntVar(&f.index, "index", 0, "which slice to play, from 0")
+	cmd.Flags().IntVar(&f.packetRate, "packet-rate", 0, "send at most `N` packets a second, where this machine's network drops a faster burst")
 	return mustGive(f.command(cmd, f.join), "index")
 }
 
@@ -172,7 +173,7 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *g
 	}
 	defer disk.Close()
 	h, err := host.Start(ctx, host.Config{
-		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member,
+		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member, PacketRate: f.packetRate,
 		Listen: func() (udp.Conn, error) { return udp.Listen(":0") }, Disk: disk, History: dir,
 	})
 	cluster.Close()

@@ -53,6 +53,10 @@ type Config struct {
 	// Lanes, if zero, suits the slice and the machine. With one lane a run in
 	// virtual time is repeatable.
 	Lanes int
+	// PacketRate, unless zero, is the most datagrams a second that leave the
+	// host. Homes have a line each, but these share one, which may drop a burst.
+	// The time that they queue for it is part of their wait.
+	PacketRate int
 }
 
 const (
@@ -124,6 +128,9 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		l, err := newLane(h, i, members[i*len(members)/lanes:(i+1)*len(members)/lanes])
 		if err != nil {
 			return nil, errors.Join(err, h.closeLanes())
+		}
+		if config.PacketRate > 0 {
+			l.network.gap = time.Second * time.Duration(lanes) / time.Duration(config.PacketRate)
 		}
 		h.lanes = append(h.lanes, l)
 	}

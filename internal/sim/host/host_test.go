@@ -43,12 +43,14 @@ type run struct {
 	zero    time.Time
 }
 
-func start(t *testing.T, s *scenario.Scenario) *run {
+func start(t *testing.T, s *scenario.Scenario) *run { return startPaced(t, s, 0) }
+
+func startPaced(t *testing.T, s *scenario.Scenario, packetRate int) *run {
 	r := &run{t: t, cluster: newCluster(s), zero: time.Now().Add(warmUp)}
 	var err error
 	r.Host, err = Start(t.Context(), Config{
 		Scenario: s, Count: 1, Lanes: 1, Enroller: r.cluster, Clock: r.cluster.clock,
-		Listen: r.cluster.listen, Disk: &r.disk, History: &r.folder,
+		Listen: r.cluster.listen, Disk: &r.disk, History: &r.folder, PacketRate: packetRate,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -84,6 +86,21 @@ func (r *run) expectOneReportEach() {
 	if len(r.cluster.reports) != devices {
 		r.t.Errorf("%d devices saved a report, want %d", len(r.cluster.reports), devices)
 	}
+}
+
+func TestAPacketRateDelaysAStormAndLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startPaced(t, dip(), 2000)
+		before, during := r.at(19*time.Second), r.at(19600*time.Millisecond)
+		if sent := during.Sent - before.Sent; sent > 800 || during.Rearming == 0 {
+			t.Errorf("sent %d datagrams in 0.4 s at 2,000 a second, and %d devices are left", sent, during.Rearming)
+		}
+		if after := r.at(21 * time.Second); after.Rearming != 0 || after.Sent-before.Sent > 2*devices+200 {
+			t.Errorf("from %+v to %+v, want all re-armed by two datagrams each", before, after)
+		}
+		r.finish(func(*history.Life) {})
+		r.expectOneReportEach()
+	})
 }
 
 func TestStorm(t *testing.T) {

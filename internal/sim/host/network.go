@@ -18,6 +18,10 @@ type network struct {
 	flights []flight // a heap, soonest first
 	limit   int
 	spare   [][]byte
+
+	// The lane's part of the host's line takes a datagram every gap.
+	gap  time.Duration
+	free history.Time
 }
 
 // A flight is a datagram on its way, in either direction.
@@ -28,6 +32,7 @@ type flight struct {
 	site    int32
 	door    int16
 	inbound bool
+	queued  bool // it has waited for the host's line
 }
 
 func newNetwork(model scenario.Network, random *rand.Rand, limit int) network {
@@ -58,6 +63,13 @@ func (n *network) oneWay() time.Duration {
 		return n.RTT / 2
 	}
 	return time.Duration(float64(n.RTT) / 2 * math.Exp(n.sigma*n.random.NormFloat64()))
+}
+
+// turn takes the next place on the host's line.
+func (n *network) turn(now history.Time) history.Time {
+	at := max(now, n.free)
+	n.free = at.Add(n.gap)
+	return at
 }
 
 // launch copies a datagram into the network, unless that is full.

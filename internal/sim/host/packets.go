@@ -98,6 +98,12 @@ func (l *lane) depart(f flight) {
 	if l.cut[s.region] {
 		return
 	}
+	if l.network.gap > 0 && !f.queued {
+		if f.lands, f.queued = l.network.turn(l.now), true; f.lands > l.now {
+			l.launch(f)
+			return
+		}
+	}
 	s.wayBack = f.way
 	if len(l.out) == cap(l.out) {
 		l.sendQueued()

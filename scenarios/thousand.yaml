@@ -1,0 +1,30 @@
+# For a thousand machines, in one run: a storm; a storm with a node losing power at its peak;
+# and the largest region cut off until its leases have ended, through a third dip.
+name: thousand
+seed: 22
+duration: 260s
+cluster: {nodes: 5}
+contract: {product: static, lease: 120s, sustain: 15m}
+regions:
+  - {name: north, devices: 72000, mw: 54}
+  - {name: central, devices: 54000, mw: 40.5}
+  - {name: south, devices: 36000, mw: 27}
+  - {name: east, devices: 26000, mw: 19.5}
+  - {name: west, devices: 20000, mw: 15}
+  - {name: coast, devices: 14000, mw: 10.5}
+  - {name: valley, devices: 10000, mw: 7.5}
+  - {name: uplands, devices: 6000, mw: 4.5}
+  - {name: islands, devices: 2000, mw: 1.5}
+fleet:
+  drift: 0.15
+  noise_hz: 0.005
+  chatty: {share: 0.01, factor: 20}
+  clock: {skew: 1m, drift_ppm: 100}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
+frequency:
+  points: [[0s, 50.0], [10s, 50.0], [12s, 49.6], [18s, 49.6], [18.4s, 50.0],
+    [40s, 50.0], [42s, 49.6], [48s, 49.6], [48.4s, 50.0],
+    [188s, 50.0], [190s, 49.6], [194s, 49.6], [194.4s, 50.0]]
+faults:
+  - {at: 49.6s, do: kill, node: 2, for: 10s}
+  - {at: 65s, do: cut_region, region: north, for: 135s}
