@@ -46,3 +46,18 @@ A shard that cannot be heard holds up all growth, for as long as it is away. `pr
 Fallbacks are fixed at enrolment and nothing coordinates them, so a region's share can never go below five times their
 sum. With the default of 10% a share can be halved, and no more; in particular a block cannot be zero. The check also counts
 the devices that are expected but not yet enrolled, at the largest share in the schedule, since they may enrol during that block.
+
+## How a change is judged
+
+Promise 5 speaks of *the* contract. While one replaces another there are two, and plans cannot be recalled. The
+checker knew only one, so nothing had judged a change on a running cluster.
+
+| the limit during a change | |
+|---|---|
+| What the API publishes as `share_limit_w` | The system would mark its own work. |
+| Each region's larger share | Passes the very bug to be feared: moving 9 MW south, both regions at their larger share are over both contracts. |
+| **Wholly the old contract or wholly the new, for one lease; then only the new** | Chosen. It needs only the scenario, and catches the planted bug that grows at once. |
+
+Meanwhile a region owes 97% of the lesser share, of the lesser product.
+
+Changes are part of the scenario (`amendments`) and not of a test, so one file runs in virtual time and at full size.

@@ -42,7 +42,7 @@ var plants = []plant{
 	},
 	{
 		"the lease counts from the reply", "last-second", "lease",
-		in("device/exchange.go", "d.expires = x.opened.Add(", "d.expires = now.Add("),
+		in("device/exchange.go", "refused := a.Plan.Version != 0", "x.opened = now; refused := a.Plan.Version != 0"),
 	},
 
 	{
