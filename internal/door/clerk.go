@@ -52,7 +52,7 @@ func (c *clerk) work() {
 				c.reply(a.caller, a.body, notice)
 			}
 		case <-c.d.inbox.ready:
-			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), leastResend))
+			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), c.d.cfg.Notice().late()))
 		case <-c.d.ctx.Done():
 			return
 		}

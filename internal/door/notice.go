@@ -13,6 +13,9 @@ type Notice struct {
 	Generation checkin.Generation
 	Resend     time.Duration
 	Topology   topology.Topology
+
+	// paced is how long the packet rate may hold a storm's packets.
+	paced time.Duration
 }
 
 // An early resend rescues a device from a lost packet or a dead door. One that
@@ -35,10 +38,15 @@ func NewNotice(t topology.Topology, generation checkin.Generation, cores, packet
 	for _, region := range t.Regions {
 		devices += region.Devices
 	}
-	each := queueing / time.Duration(min(cores, maxClerks))
+	devices /= max(1, len(t.Members()))
+	n := &Notice{Generation: generation, Topology: t}
 	if packetRate > 0 {
-		each = max(each, time.Duration(queuedPackets*float64(time.Second))/time.Duration(packetRate))
+		n.paced = min(time.Duration(queuedPackets*float64(devices)*float64(time.Second)/float64(packetRate)), mostResend)
 	}
-	queue := each * time.Duration(devices/max(1, len(t.Members())))
-	return &Notice{Generation: generation, Resend: min(max(queue, leastResend), mostResend), Topology: t}
+	queue := queueing * time.Duration(devices/min(cores, maxClerks))
+	n.Resend = min(max(queue, n.paced, leastResend), mostResend)
+	return n
 }
+
+// late is how long a packet may wait before the door counts as overloaded.
+func (n *Notice) late() time.Duration { return max(n.paced, leastResend) }
