@@ -39,3 +39,9 @@ for each level, but in a small region a level's budget is less than one heater. 
 staircase under its line fails too, on paper: the line grows as loads join, so early levels are never filled. A load
 takes the *emptiest* level that keeps the staircase under the line of the switched loads' expected part. In a
 4,000-device region the sum is then never more than 1% over the droop line or 3.5% under it, at any millihertz.
+
+## Tiny regions: not solved
+
+A gap waits for the next device with power to spare, and among 40 devices that takes seconds. We tried calling those devices every 2 s
+in so small a shard. Runs that fell more than one rating under 97% went from 1 in 60 to none in 60, which proves nothing, and it
+would cost such devices ten times the writes to flash. It is not in.
