@@ -40,8 +40,9 @@ staircase under its line fails too, on paper: the line grows as loads join, so e
 takes the *emptiest* level that keeps the staircase under the line of the switched loads' expected part. In a
 4,000-device region the sum is then never more than 1% over the droop line or 3.5% under it, at any millihertz.
 
-## Tiny regions: not solved
+## Tiny regions
 
-A gap waits for the next device with power to spare, and among 40 devices that takes seconds. We tried calling those devices every 2 s
-in so small a shard. Runs that fell more than one rating under 97% went from 1 in 60 to none in 60, which proves nothing, and it
-would cost such devices ten times the writes to flash. It is not in.
+A gap waits for the next device with power to spare, and among 40 devices that takes seconds, in which a second load can leave.
+So in a shard of under 400 devices, those with power to spare come more often: every 2 s at the most. Runs that fell more than
+one rating under 97% went from 1 in 60 to none in 60. That alone proves nothing; we took it because it shortens the window tenfold.
+It costs those devices up to ten times the writes to flash, and a region whose one car is a quarter of its share can still fall short.

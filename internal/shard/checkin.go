@@ -15,6 +15,9 @@ import (
 // recallAfter is when a device whose spare power is wanted comes back.
 const recallAfter = time.Second
 
+// lull is the longest mean time between check-ins that a shard aims for.
+const lull = 50 * time.Millisecond
+
 // A contact is what it takes to admit a device's next request, and to give its
 // last one the same answer again.
 type contact struct {
@@ -145,6 +148,10 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, repo
 	period := s.orders.Terms.CheckIn
 	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
 
+	if a.Offer > a.Sent.Curve.Watts {
+		// A gap waits for the next device with power to spare, and a small shard has few.
+		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
+	}
 	earliest, latest := period*3/4, period*5/4
 	switch {
 	case a.Recalled:
