@@ -138,3 +138,9 @@
 - **Cause.** To save time a host showed a device its equipment only when that changed, so the report drew a ramp from the command to full
   power. That flattered the score for lateness too. A real agent reads at 20 Hz after a command.
 - **Fix.** The host also shows it the last two readings before the change; with one, a late lane sometimes missed it. **Kept out by** `judgeEnergy` in the audit.
+
+## An overloaded cluster re-armed almost nobody
+
+- **Symptom.** On nodes of one core, 240,000 devices with no lease had not finished after 13 s, and of 480,000 only 3% had.
+- **Found by** `experiments/storms/overload.yaml`, with every seed.
+- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestAnInboxServesTheNewestOnlyOnceTheOldestIsLate`; the threads only by that scenario.
