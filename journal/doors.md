@@ -12,7 +12,7 @@ address, unsealed, and the device remembers it. 240,000 devices, five nodes of 4
 | CPU a device, µs | 70, 64, 64 | 60, 58, 65 |
 | busiest node over the median | 1.02, 1.01, 1.02 | 1.24, 1.22, 1.24 |
 | 60% in one region, p99 | 658, 628, 655 | 811, 784, 722 |
-| its slowest region over its fastest | 1.02, 1.03, 1.02 | 1.39, 1.30, 1.34 |
+| its slowest region over its fastest | 1.02, 1.03, 1.02 | 1.39, 1.31, 1.34 |
 | leader killed at the peak, p99 | 752, 713, 900 | 960, 1,071, 852 |
 
 The doors' last three rows are from another session, in which their plain storm took 792, 665 and 820.
