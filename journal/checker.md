@@ -60,8 +60,9 @@ are where we expect the bugs.
 - Seed 89 was stopped early, 7 s after every home got its power back, with one device still waiting of the 30 s that it is allowed.
   It did not fail again in 28 runs, so that cause is inferred. Such runs now go on for 15 s at least, and that seed to its end.
 - The `bad-network` incident loses a tenth of its packets each way and has round trips of half a lease, to the very end. About three
-  leases lapse in each run, and once the last instant fell in a lapse. For a while two devices were excused. Now the links are mended
-  after the full run, as any fault is, and half a lease later none may be without a plan.
+  leases lapse in each run, and once the last instant fell in a lapse. Two devices are now excused then, and nothing else is. In a second
+  play the links are mended at the end, and half a lease later none may be without a plan. For a while only that play was made, which a fleet
+  that needed good links to recover would have passed.
 - The restore rate of 4,800 devices came to 2.62% a second, against 2.5%. Some 400 devices come back in the busiest 10 s, so chance
   moves the figure by 5% of itself. A run of 48,000 devices is held to 2.5% exactly (it gives 2.36%), and smaller ones get three times that chance.
 - We first called more than two sheddings in one activation chatter. The device is designed for three (see [droop](droop.md)), and

@@ -22,14 +22,27 @@ func TestIncidents(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(path)
 			must(t, err)
-			// Links this bad lose some three leases a run, at any time. They are a
-			// fault like the others, so they end before recovery is judged.
-			var chores []chore
 			if s.Network.RTTP99 >= s.Contract.Lease/2 {
-				chores = []chore{at(s.Duration), func(o *operator) error { o.devices.Mend(); return nil }}
-				s.Duration += s.Contract.Lease / 2
+				playOnHopelessLinks(t, s)
+				return
 			}
-			play(t, s, powerLoss, chores...).demandRecovery(t)
+			play(t, s, powerLoss).demandRecovery(t)
 		})
 	}
+}
+
+// playOnHopelessLinks is for links on which a lease may lapse at any moment, the
+// last one too. While they stay bad the fleet must recover but for two leases,
+// and once they are mended, in full.
+func playOnHopelessLinks(t *testing.T, s *scenario.Scenario) {
+	mended := *s
+	mended.Name += "-mended"
+	mended.Duration += s.Contract.Lease / 2
+
+	bad := play(t, s, powerLoss)
+	if bad.UnleasedAtEnd <= 2 {
+		bad.UnleasedAtEnd = 0
+	}
+	bad.demandRecovery(t)
+	play(t, &mended, powerLoss, at(s.Duration), func(o *operator) error { o.devices.Mend(); return nil }).demandRecovery(t)
 }
