@@ -26,10 +26,17 @@ const (
 // does not wait for others to share its entry.
 func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error) {
 	request := append(wire.Flags(make([]byte, 0, 1+len(batch)), urgent), batch...)
-	return k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, request)
+	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(request))
+	if err != nil {
+		return nil, err
+	}
+	return unpack(answers)
 }
 
 func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte, err error) {
+	if request, err = unpack(request); err != nil {
+		return nil, err
+	}
 	var j job
 	r := wire.NewReader(request)
 	if r.Flags(&j.urgent); r.Failed() {
@@ -42,7 +49,7 @@ func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte,
 	if err := s.do(ctx, &j); err != nil {
 		return nil, err
 	}
-	return j.answers, nil
+	return pack(j.answers), nil
 }
 
 // Summary returns a shard's totals as of an entry stamped during the call, so

@@ -31,7 +31,7 @@ type result struct {
 }
 
 func (m *machine) Apply(index, term uint64, data []byte) any {
-	entry, err := shard.DecodeEntry(data)
+	entry, err := decodeEntry(data)
 	if err != nil {
 		return m.fail(fmt.Errorf("log entry %d: %w; is this node older than the others?", index, err))
 	}
@@ -43,6 +43,14 @@ func (m *machine) Apply(index, term uint64, data []byte) any {
 		}
 	}
 	return r
+}
+
+func decodeEntry(data []byte) (shard.Entry, error) {
+	plain, err := unpack(data)
+	if err != nil {
+		return shard.Entry{}, err
+	}
+	return shard.DecodeEntry(plain)
 }
 
 func (m *machine) apply(index, term uint64, entry *shard.Entry, mine bool) *result {
@@ -100,7 +108,7 @@ func (m *machine) read(f func(*shard.Shard)) {
 // ReportsIn visits every report that a shard's log entry carries. It is for
 // inspecting the disk of a stopped node.
 func ReportsIn(data []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
-	entry, err := shard.DecodeEntry(data)
+	entry, err := decodeEntry(data)
 	if err != nil {
 		return err
 	}

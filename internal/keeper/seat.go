@@ -158,7 +158,7 @@ func (s *seat) commit(jobs []*job) *result {
 	entry.CheckIns = s.batch
 
 	s.machine.leads.Store(term)
-	applied, err := s.group.Propose(entry.Append(make([]byte, 0, 256+len(s.batch)))).Wait()
+	applied, err := s.group.Propose(pack(entry.Append(make([]byte, 0, 256+len(s.batch))))).Wait()
 	if err != nil {
 		return &result{failed: err}
 	}
