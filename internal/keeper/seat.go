@@ -21,9 +21,9 @@ const (
 	// gather is how long an entry waits for the other doors' batches, which in
 	// calm are all sent on the same beat.
 	gather = 3 * time.Millisecond
-	// pace is the least time from one entry to the next. Each costs the five
-	// replicas some 2 ms of CPU, however little it holds.
-	pace = 10 * time.Millisecond
+	// The least time from one entry to the next lies between these. Each costs
+	// the five replicas some 2 ms of CPU, however little it holds.
+	minPace, maxPace = 10 * time.Millisecond, 50 * time.Millisecond
 	// idle is the longest that a leader goes without an entry. Leases expire,
 	// and loans move, only as entries carry time into the log.
 	idle = 500 * time.Millisecond
@@ -105,9 +105,16 @@ func (s *seat) run() {
 			j.answers, answers = answers.Cut(j.count)
 			close(j.done)
 		}
-		time.Sleep(pace - time.Since(began))
+		time.Sleep(s.pace() - time.Since(began))
 		timer.Reset(idle)
 	}
+}
+
+// pace slows as shards multiply. Every door calls every shard once an entry, so
+// this keeps a door to about a thousand calls a second.
+func (s *seat) pace() time.Duration {
+	groups := len(s.k.cfg.Topology().Groups)
+	return min(max(time.Duration(groups)*time.Millisecond, minPace), maxPace)
 }
 
 // await holds a job that is in no hurry until others can join it.
