@@ -144,3 +144,10 @@
 - **Symptom.** On nodes of one core, 240,000 devices with no lease had not finished after 13 s, and of 480,000 only 3% had.
 - **Found by** `experiments/storms/overload.yaml`, with every seed.
 - **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestAnInboxServesTheNewestOnlyOnceTheOldestIsLate`; the threads only by that scenario.
+
+## One wild sample made an event
+
+- **Symptom.** A glitch of 50 ms tripped no device, but opened an event in which all 240,000 records were `missing`.
+- **Found by** `scenarios/aftershocks.yaml`. The checker agreed with the books: it too took any touch of 49.8 Hz for an event.
+- **Cause and fix.** Only devices filtered their readings. The books now [pass over spikes](settlement.md#wild-samples), and the checker forbids a statement for one.
+- **Kept out by** `settlement.TestAWildSampleIsNoEvent` and `virtual.TestAGlitchIsNoEvent`.

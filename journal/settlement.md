@@ -54,6 +54,19 @@ A snapshot with 30 noisy events of four minutes was 218 kB with every 20 Hz samp
 bounds. We chose the second, and thin as samples come in: thinning later would change a series after it had been exported. Ten years
 of 300 events, each with three revisions, and every half hour's availability, make a snapshot of 8.2 MB in 0.6 s. The samples take about 7 MB of memory a year.
 
+## Wild samples
+
+| option | |
+|---|---|
+| a median of five, as in devices | At 1 Hz it loses a dip of two seconds, and it moves every nadir. |
+| a least time under 49.8 Hz | It loses a real dip that only grazes the trigger, and some devices do answer those. |
+| filter in the reference agent | Imports would still have spikes, and the books would not show what the meter read. |
+| **pass over what no grid can do** | Chosen: a leap of 50 mHz down and one back up, with at most 75 ms from the first low sample to the last. |
+
+The rule must give the same answer after thinning, so it counts no samples, and both ends of a leap are kept. A leap at the very end of the
+trace is doubted until the next post, or a live spike would use up an event's number. Our first rule also doubted a low sample that came after
+a gap; the property test showed that thinning makes such gaps. Two wild samples at 10 Hz still make an event, as 200 ms would trip devices.
+
 ## Availability
 
 The first plan was for the fleet group's leader to sample the floors. That cannot keep "never more than the floor was": a dip

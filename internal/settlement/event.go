@@ -19,7 +19,8 @@ const (
 // An EventID numbers events, from 1, in the order that they became known.
 type EventID uint64
 
-// An Event is a stay below plan.Release that touches plan.Trigger.
+// An Event is a stay below plan.Release that touches plan.Trigger. Wild samples
+// play no part in it.
 type Event struct {
 	ID                   EventID
 	Start, Crossing, End unit.UTC
@@ -41,6 +42,7 @@ func (e Event) Shown() Span { return e.stay().widened(mergeGap) }
 // stays finds the stays below plan.Release in a trace without holes. Those
 // that never touch plan.Trigger have no Crossing.
 func stays(run Trace) []Event {
+	run = run.tamed()
 	var found []Event
 	for i, s := range run {
 		if s.Frequency >= plan.Release {

@@ -191,7 +191,7 @@ func (m *Meter) wanted(stays []Event) []Span {
 
 // telling reports whether sample i says something that its neighbours do not.
 func (tr Trace) telling(i int, grain time.Duration) bool {
-	if i == 0 || i == len(tr)-1 {
+	if i == 0 || i == len(tr)-1 || tr.leap(i) != 0 || tr.leap(i+1) != 0 {
 		return true
 	}
 	before, s, after := tr[i-1], tr[i], tr[i+1]

@@ -85,6 +85,56 @@ func TestWhatMakesAnEvent(t *testing.T) {
 	}
 }
 
+// spiked returns the trace with n samples, from the given second on, at another frequency.
+func (tr Trace) spiked(second float64, n int, hz float64) Trace {
+	tr = slices.Clone(tr)
+	for i := range n {
+		tr[tr.search(at(second))+i].Frequency = unit.FromHz(hz)
+	}
+	return tr
+}
+
+func TestAWildSampleIsNoEvent(t *testing.T) {
+	calm, low := corners(0, 50, 40, 50), corners(0, 50, 5, 49.83, 30, 49.83, 32, 50, 40, 50)
+	for name, c := range map[string]struct {
+		grid       Trace
+		step       time.Duration
+		second, hz float64
+		samples    int
+		real       bool
+	}{
+		"one sample":           {calm, Tick, 10, 49, 1, false},
+		"two samples":          {calm, Tick, 10, 49, 2, false},
+		"one sample at 10 Hz":  {calm, 2 * Tick, 10, 48.86, 1, false},
+		"the first sample":     {calm, Tick, 0, 49, 1, false},
+		"in a near miss":       {low, Tick, 10, 49, 1, false},
+		"just before an event": {dip, Tick, 18, 49, 1, false},
+		"in an event":          {dip, Tick, 25, 48, 1, false},
+		"three trip devices":   {calm, Tick, 10.05, 49, 3, true},
+		"so do two at 10 Hz":   {calm, 2 * Tick, 10, 49, 2, true},
+		"and one at 1 Hz":      {calm, time.Second, 10, 48.5, 1, true},
+		"and one at 15 s":      {calm, 15 * time.Second, 15, 49.7, 1, true},
+		"a graze":              {corners(0, 49.81, 40, 49.81), Tick, 10, 49.8, 1, true},
+	} {
+		clean := c.grid.sampled(c.step)
+		trace := clean.spiked(c.second, c.samples, c.hz)
+		for _, size := range []int{1, 2, 7, len(trace)} {
+			pieces := slices.Collect(slices.Chunk(trace, size))
+			if c.second == 0 && size == 1 {
+				continue // a sample with no neighbour has to be believed
+			}
+			m, want := metered(slices.Concat(pieces, pieces)...), metered(clean)
+			if c.real {
+				if len(m.Events) != 1 || m.Events[0].Nadir != unit.FromHz(c.hz) {
+					t.Errorf("%s, %d at a time: events = %+v, want one", name, size, m.Events)
+				}
+			} else if diff := cmp.Diff(want.Events, m.Events); diff != "" || m.LastID != want.LastID {
+				t.Errorf("%s, %d at a time: %d ids were used (-clean +wild)\n%s", name, size, m.LastID, diff)
+			}
+		}
+	}
+}
+
 // wander draws an hour or so of a grid that keeps coming near the levels.
 func wander(t *rapid.T) Trace {
 	levels := rapid.SampledFrom([]float64{50, 50, 50, 49.95, 49.86, 49.85, 49.84, 49.81, 49.8, 49.6})
@@ -98,6 +148,9 @@ func wander(t *rapid.T) Trace {
 func TestTheOrderOfImportsDoesNotMatter(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		trace := wander(t)
+		for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(trace)-1), 0, 20).Draw(t, "wild") {
+			trace[i].Frequency = 49_000
+		}
 		want := slices.DeleteFunc(stays(trace), func(e Event) bool { return e.Crossing == 0 })
 
 		// A piece that is shorter than MaxGap is bridged until it comes.

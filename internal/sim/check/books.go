@@ -128,7 +128,9 @@ func (f *fleet) checkEvents() {
 	// The meter reads whole millihertz, twenty times a second. So a dip that
 	// grazes the trigger may go either way, as may two that are just 5 s apart.
 	const grazing, sampling = 0.002, 100 * time.Millisecond
-	for _, event := range f.trace.events(triggerHz-grazing, eventGap-sampling) {
+	// A glitch that it can read only twice is no event. One that it must read three times is.
+	const twice, thrice = 100 * time.Millisecond, 150 * time.Millisecond
+	for _, event := range f.trace.without(thrice-1).events(triggerHz-grazing, eventGap-sampling) {
 		if event.to+eventGap > f.Duration {
 			continue
 		}
@@ -141,7 +143,7 @@ func (f *fleet) checkEvents() {
 			promise.breaks(func() string { return fmt.Sprintf("the event at %s has %d statements", seconds(event.from), n) })
 		}
 	}
-	rows, possible := 0, f.trace.events(triggerHz+grazing, eventGap+sampling)
+	rows, possible := 0, f.trace.without(twice).events(triggerHz+grazing, eventGap+sampling)
 	for _, stated := range f.books.Events {
 		rows += len(stated.Rows)
 		s, n := f.stated(stated), 0

@@ -44,6 +44,21 @@ func droop(s *story) {
 	}
 }
 
+// glitch takes the frequency to 49.79 Hz at 41 s, falling and rising in edge seconds.
+func glitch(s *story, edge, lasts float64) {
+	for _, p := range [][2]float64{{41 - edge, 50}, {41, 49.79}, {41 + lasts, 49.79}, {41 + lasts + edge, 50}} {
+		s.run.Frequency = append(s.run.Frequency, history.Point{At: after(p[0]), Hz: p[1]})
+	}
+}
+
+func invent(s *story) {
+	event := history.Event{Start: utc(40), End: utc(45)}
+	for _, h := range s.homes {
+		event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID)})
+	}
+	s.books.Events = append(s.books.Events, event)
+}
+
 var doctorings = []doctoring{
 	{"nothing is changed", "", "", func(*story, *home) {}},
 
@@ -165,13 +180,11 @@ var doctorings = []doctoring{
 		s.run.Frequency = append(s.run.Frequency, []history.Point{{At: after(30), Hz: 50}, {At: after(31), Hz: 49.79}, {At: after(32), Hz: 50}}...)
 		s.books.Events[0].End = utc(31.3)
 	}},
-	{"an event is invented", "settlement", "covers 0 events", func(s *story, _ *home) {
-		event := history.Event{Start: utc(40), End: utc(45)}
-		for _, h := range s.homes {
-			event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID)})
-		}
-		s.books.Events = append(s.books.Events, event)
-	}},
+	{"an event is invented", "settlement", "covers 0 events", func(s *story, _ *home) { invent(s) }},
+	{"a glitch is passed over", "", "", func(s *story, _ *home) { glitch(s, 0, 0.1) }},
+	{"a glitch is settled", "settlement", "covers 0 events", func(s *story, _ *home) { glitch(s, 0, 0.1); invent(s) }},
+	{"a dip of three samples is passed over", "settlement", "0 statements", func(s *story, _ *home) { glitch(s, 0, 0.15) }},
+	{"a brief touch is passed over", "settlement", "0 statements", func(s *story, _ *home) { glitch(s, 1, 0.01) }},
 
 	{"105% in force", "", "", func(s *story, _ *home) { raise(s, 5, plan.Curve{Watts: 2000}) }},
 	{"106% in force", "overshoot", "the fleet came to 106000 W", func(s *story, _ *home) { raise(s, 6, plan.Curve{Watts: 2000}) }},

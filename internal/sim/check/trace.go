@@ -69,6 +69,19 @@ func (f trace) below(hz float64) (stays []span) {
 	return stays
 }
 
+// without returns the trace less its glitches: sheer falls that are sheerly undone within the given time.
+func (f trace) without(longest time.Duration) trace {
+	f = slices.Clone(f)
+	for i := 0; i+3 < len(f); i++ {
+		top, fell, rises, back := f[i], f[i+1], f[i+2], f[i+3]
+		sheer := top.At == fell.At && rises.At == back.At && min(top.Hz-fell.Hz, back.Hz-rises.Hz) >= releaseHz-triggerHz
+		if sheer && back.At-top.At <= longest {
+			f = slices.Delete(f, i+1, i+3)
+		}
+	}
+	return f
+}
+
 // events returns the stays under the release level that touch the given
 // frequency, with those that are under gap apart merged.
 func (f trace) events(touch float64, gap time.Duration) []span {

@@ -1,0 +1,25 @@
+package virtual
+
+import (
+	"testing"
+
+	"prearm/internal/sim/scenario"
+)
+
+func parsed(t *testing.T, text string) *scenario.Scenario {
+	s, err := scenario.Parse([]byte(text), ".")
+	must(t, err)
+	return s
+}
+
+func TestAGlitchIsNoEvent(t *testing.T) {
+	t.Parallel()
+	o := play(t, parsed(t, `
+name: glitch
+duration: 20s
+regions: [{name: north, devices: 100, mw: 0.06}]
+frequency: {points: [[0s, 50], [2s, 50], [2s, 49], [2.05s, 49], [2.05s, 50], [9s, 50], [9s, 49], [10s, 49], [10s, 50]]}
+`), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Events == 1 && o.MissingRecords == 0, "%d events, and %d records missing", o.Events, o.MissingRecords)
+}
