@@ -151,3 +151,12 @@
 - **Found by** `scenarios/aftershocks.yaml`. The checker agreed with the books: it too took any touch of 49.8 Hz for an event.
 - **Cause and fix.** Only devices filtered their readings. The books now [pass over spikes](settlement.md#wild-samples), and the checker forbids a statement for one.
 - **Kept out by** `settlement.TestAWildSampleIsNoEvent` and `virtual.TestAGlitchIsNoEvent`.
+
+## A region borrowed more than a quarter of its share
+
+- **Symptom.** The API showed loans of 27% of a share. A test written for that showed a shard keeping 50%.
+- **Found by** the full-size runs in [the reserve](../docs/reserve.md), when two shards lent to one at once.
+- **Cause.** The 27% was the lenders' view, who had yet to hear that the excess was returned. The 50% needs a change to droop: no line covers
+  a static plan, so the borrower took any budget to be needed, even one that had only just arrived.
+- **Fix.** A borrower keeps for its ceiling no more than it already had. The API counts a lender's word only up to the limit.
+- **Kept out by** `shard.TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch` and `api.TestNoMoreIsPublishedThanARegionMayBorrow`.

@@ -16,7 +16,8 @@ late of a loan, so the budgets never add up to more than the contract.
 
 - A lender gives no more than its share, less its ceiling, less the fallbacks of its devices that may have no plan.
 - A borrower returns watts as its ceiling shrinks, not all at the end, so the lender refills while it drains.
-- Two lenders can both fill one borrower's appetite. It returns at once what is over 25% of its share.
+- Two lenders can both fill one borrower's appetite. It returns what is over 25% of its share in the entry that tells it of the loan.
+  The API publishes all that a borrower says it holds, and a lender's larger figure only up to that limit. While a contract shrinks, the limit is the old share's.
 - A gap must last 3 s, and none is lent during an event or in a new shard's first lease. Without that last rule the
   first region to arm would borrow from all the slower ones.
 

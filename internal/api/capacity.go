@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"prearm/internal/clock"
+	"prearm/internal/contract"
 	"prearm/internal/fleet"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
@@ -107,7 +108,7 @@ func (s *Server) stream(h huma.Context) {
 
 func assess(charter *fleet.Charter, readings []reading, now unit.UTC) Capacity {
 	rollout := charter.Rollout
-	c := Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(charter.Topology, readings)}
+	c := Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(charter, readings)}
 	c.Fleet = reserve(charter, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range charter.Regions() {
 		c.Regions = append(c.Regions, Region{name, reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)})
@@ -196,21 +197,34 @@ func (h *Headcount) add(s *shard.Summary) {
 
 // loans lists the loans between regions. A loan raises a ceiling, so it is
 // published at the most that either side, heard or not, is known to think it.
-func loans(t topology.Topology, readings []reading) []Loan {
-	between := make(map[[2]shard.ID]unit.Watts)
-	for i := range readings {
-		for _, loan := range readings[i].Loans {
-			pair := [2]shard.ID{loan.Lender, loan.Borrower}
-			between[pair] = max(between[pair], loan.Outstanding())
-		}
-	}
-	regions := make(map[Loan]unit.Watts)
-	for pair, watts := range between {
-		lender, _ := t.RegionOf(pair[0])
-		borrower, _ := t.RegionOf(pair[1])
+// But lenders may offer more than a region may take, and it never uses the
+// excess, so their word counts only up to its limit.
+func loans(charter *fleet.Charter, readings []reading) []Loan {
+	regions, borrowed := make(map[Loan]unit.Watts), make(map[string]unit.Watts)
+	publish := func(loan shard.Loan, watts unit.Watts) {
+		lender, _ := charter.Topology.RegionOf(loan.Lender)
+		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
 		if watts > 0 && lender.Name != borrower.Name {
 			regions[Loan{Lender: lender.Name, Borrower: borrower.Name}] += watts
+			borrowed[borrower.Name] += watts
 		}
+	}
+	taken := make(map[[2]shard.ID]unit.Watts)
+	var offered []shard.Loan
+	for i := range readings {
+		for _, loan := range readings[i].Loans {
+			if loan.Borrower == readings[i].Shard {
+				taken[[2]shard.ID{loan.Lender, loan.Borrower}] = loan.Outstanding()
+				publish(loan, loan.Outstanding())
+			} else {
+				offered = append(offered, loan)
+			}
+		}
+	}
+	for _, loan := range offered {
+		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
+		room := charter.Rollout.Limit[borrower.Name].Percent(contract.BorrowPercent) - borrowed[borrower.Name]
+		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
 	}
 	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b Loan) int {
 		return cmp.Or(cmp.Compare(a.Lender, b.Lender), cmp.Compare(a.Borrower, b.Borrower))

@@ -8,12 +8,14 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
+	"prearm/internal/unit"
 )
 
 func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
 		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}},
 	}}}
+	charter.Rollout.Limit = map[string]unit.Watts{"north": 1000}
 	readings := []reading{
 		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{plan.Deepest: 500}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 1, Lent: 70}, {Lender: 2, Borrower: 1, Lent: 9},
@@ -32,5 +34,40 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 	}
 	if north.Armed != 500 || north.Unknown != 1 || north.LastKnown.Armed != 400 || coast.LastKnown != nil {
 		t.Errorf("north is %+v", north)
+	}
+}
+
+func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
+	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}}, {Name: "east", Shards: []shard.ID{4}},
+	}}}
+	charter.Rollout.Limit = map[string]unit.Watts{"coast": 400}
+	for name, c := range map[string]struct {
+		coast []shard.Loan
+		want  []Loan
+	}{
+		"it has heard of none": {nil, []Loan{{"north", "coast", 100}}},
+		"it has taken the last first": {
+			[]shard.Loan{{Lender: 4, Borrower: 3, Lent: 70}},
+			[]Loan{{"east", "coast", 70}, {"north", "coast", 30}},
+		},
+		"it has returned the excess": {
+			[]shard.Loan{{Lender: 1, Borrower: 3, Lent: 60, Returned: 60}, {Lender: 2, Borrower: 3, Lent: 60, Returned: 30}, {Lender: 4, Borrower: 3, Lent: 70}},
+			[]Loan{{"east", "coast", 70}, {"north", "coast", 30}},
+		},
+		"what it says that it holds is never hidden": {
+			[]shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}, {Lender: 2, Borrower: 3, Lent: 60}},
+			[]Loan{{"north", "coast", 120}},
+		},
+	} {
+		got := assess(charter, []reading{
+			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}}}},
+			{Summary: shard.Summary{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: 3, Lent: 60}}}},
+			{Summary: shard.Summary{Shard: 3, Loans: c.coast}},
+			{Summary: shard.Summary{Shard: 4, Loans: []shard.Loan{{Lender: 4, Borrower: 3, Lent: 70}}}},
+		}, 1).Loans
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: loans = %v, want %v", name, got, c.want)
+		}
 	}
 }

@@ -78,6 +78,7 @@ func (ls *loans) account(lender, borrower ID) *Loan {
 // trade takes in the neighbours' word, and moves budget to where it can be filled.
 func (s *Shard) trade(neighbours []Neighbour) {
 	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.orders.Epoch })
+	usable := s.loans.borrowed().outstanding
 	for _, n := range neighbours {
 		for _, theirs := range n.Loans {
 			ours := s.loans.account(theirs.Lender, theirs.Borrower)
@@ -88,13 +89,14 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			}
 		}
 	}
-	s.giveBack()
+	s.giveBack(usable)
 	s.lendOrRecall(neighbours)
 }
 
-// giveBack returns what is not wanted, as far as the ceiling has shrunk.
-func (s *Shard) giveBack() {
-	keep := max(s.borrowing(), s.needs()-s.ownBudget())
+// giveBack returns what is not wanted, as far as the ceiling has shrunk. No plan
+// rests on more than was usable before this entry.
+func (s *Shard) giveBack(usable unit.Watts) {
+	keep := max(s.borrowing(), min(usable, s.needs()-s.ownBudget()))
 	excess := s.loans.borrowed().outstanding - keep
 	for _, recalledOnly := range []bool{true, false} {
 		for i := range s.loans.accounts {

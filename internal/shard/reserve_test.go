@@ -136,6 +136,23 @@ func TestOthersCoverARegionThatIsCutOff(t *testing.T) {
 	t.Logf("covered %v after the floor emptied, and handed back %v after healing", cover, back)
 }
 
+func TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch(t *testing.T) {
+	for _, product := range []contract.Product{contract.Static, contract.Droop} {
+		w := armed(t, 4, static, 1000)
+		r := w.regions[0]
+		// No droop line covers static plans, so until they are replaced any budget seems needed.
+		w.reorder(r, func(o *shard.Orders) { o.Terms.Product = product })
+		most := r.orders.Share.Percent(contract.BorrowPercent)
+		w.commit(r, shard.Entry{Neighbours: []shard.Neighbour{
+			{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: r.id, Lent: most}}},
+			{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: r.id, Lent: most}}},
+		}})
+		if got := r.Summary().Borrowed; got != most {
+			t.Errorf("going to %v, it keeps %d W, want %d W", product, got, most)
+		}
+	}
+}
+
 func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
 	terms := static
 	terms.Sustain = 3 * time.Minute

@@ -118,6 +118,7 @@ func partition(t *testing.T) {
 	o.demand(t, o.Dips[1].OnFallback == north, "%d devices fell back in the second dip, not %d", o.Dips[1].OnFallback, north)
 	o.demand(t, healed.Cut.ZeroMS <= check.Millis(s.Contract.Lease/time.Millisecond), "capacity was reported %v into the cut", healed.Cut.ZeroMS)
 	o.demand(t, slices.ContainsFunc(o.Regions, func(r check.Region) bool { return r.BorrowedMax > 0.2 }), "no region covered")
+	o.demand(t, !slices.ContainsFunc(o.Regions, func(r check.Region) bool { return r.BorrowedMax > 0.25 }), "a region borrowed over a quarter")
 	o.demand(t, max(healed.Cut.PlanMS.P99, healed.Cut.SavedMS.P99) <= 15_000, "99%% were back only after %+v", healed.Cut)
 	o.demand(t, healed.ReportedMS <= 60_000, "the share was back only after %v", healed.ReportedMS)
 	t.Logf("%+v, share back after %v", *healed.Cut, healed.ReportedMS)
