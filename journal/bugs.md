@@ -160,3 +160,9 @@
   a static plan, so the borrower took any budget to be needed, even one that had only just arrived.
 - **Fix.** A borrower keeps for its ceiling no more than it already had. The API counts a lender's word only up to the limit.
 - **Kept out by** `shard.TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch` and `api.TestNoMoreIsPublishedThanARegionMayBorrow`.
+
+## All load came back at once when the sustain time ended
+
+- **Symptom.** A step of the whole contract, on a grid still at 49.6 Hz. **Found by** a dip longer than the sustain time, in virtual time.
+- **Cause and fix.** Every plan had the same sustain time. [Now they differ](device.md#when-the-sustain-time-ends).
+- **Kept out by** `shard.TestSustainTimesEndInARamp` and `virtual.TestScenarios/sustain-ends`.

@@ -34,6 +34,20 @@ news sooner, but would be paid for in five logs for ever.
 takes three or four. Past 64, the corner with the least energy goes: ten minutes of a swinging line still enclose
 the right energy to 2%. A full backlog (64 reports) drops the one with the least energy, which is usually one with no share.
 
+## When the sustain time ends
+
+A device must hold for the sustain time and may hold no longer, so a dip that outlasted it got all its load back in one step: 10.1% of the contract a
+second on a 10 s mean, where a release is held to 2.5%. Nordic FCR lets a reserve ramp out *after* its 15 minutes.
+
+| option | |
+|---|---|
+| ramp out before the end | That fails to deliver what was sold. |
+| the device lingers past its plan's sustain time | Every maker's device must change, and none has set energy aside for it. |
+| **each plan's sustain time is the contract's and up to 45 s more** | Chosen: 2.5% a second with 4,000 devices. |
+
+A device keeps to its plan as before, and works out its offer for the longer time. The ceiling and the checker already allowed those 45 s.
+It costs a battery that is short of charge 2.5% of its offer, on average. A device that has never had a plan keeps the contract's time.
+
 ## Are the tests any good?
 
 We planted nine bugs: the lease counted from the reply, no version check, no freezing, sending before the sync, a stale

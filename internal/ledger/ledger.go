@@ -69,7 +69,8 @@ func (l *Ledger) Advance(s Stamp) {
 func (l *Ledger) Quiet(ago time.Duration) { l.quiet = max(l.quiet, l.Now.Slow.Add(-ago)) }
 
 // Over reports whether every response has ended that could have started by the
-// given moment on the slow hand.
+// given moment on the slow hand. No plan's sustain time is a whole
+// plan.RestoreWindow longer than the contract's.
 func (l *Ledger) Over(t unit.Instant) bool {
 	return t <= l.quiet || l.Now.Slow >= t.Add(longestOf(l.sustain+plan.RestoreWindow))
 }

@@ -140,7 +140,10 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
 	}
 	c.version++ // promise 3
-	return plan.Plan{Version: c.version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain}, recall
+	// Each device holds on a little longer than the contract asks, so that if a
+	// dip outlasts them all, load comes back in a ramp, as after a release.
+	longer := time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
+	return plan.Plan{Version: c.version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + longer}, recall
 }
 
 // appoint decides when the device is to be heard from again.

@@ -166,6 +166,21 @@ func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
 	w.until("the ceiling emptying", time.Minute, func() bool { return north.Summary().Ceiling[plan.Deepest] == 0 })
 }
 
+func TestSustainTimesEndInARamp(t *testing.T) {
+	const parts = 9
+	var ending [parts]int
+	for _, h := range armed(t, 9, static, 1800).regions[0].homes {
+		longer := h.plan.Sustain - static.Sustain
+		if longer < 0 || longer >= plan.RestoreWindow {
+			t.Fatalf("%s may respond for %v", h.Name, h.plan.Sustain)
+		}
+		ending[longer*parts/plan.RestoreWindow]++
+	}
+	if slices.Max(ending[:]) > 250 {
+		t.Errorf("in each 5 s, so many responses end: %v", ending)
+	}
+}
+
 func TestHomesThatLosePowerAreReplacedWithinALease(t *testing.T) {
 	w := armed(t, 8, static, 2000)
 	r := w.regions[0]

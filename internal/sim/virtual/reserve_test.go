@@ -23,3 +23,18 @@ frequency: {points: [[0s, 50], [2s, 50], [2s, 49], [2.05s, 49], [2.05s, 50], [9s
 	o.demandRecovery(t)
 	o.demand(t, o.Events == 1 && o.MissingRecords == 0, "%d events, and %d records missing", o.Events, o.MissingRecords)
 }
+
+// sustainEnds is a dip that outlasts the sustain time.
+func sustainEnds(t *testing.T) {
+	o := play(t, parsed(t, `
+name: sustain-ends
+duration: 150s
+contract: {sustain: 60s}
+regions: [{name: north, devices: 4000, mw: 3}]
+frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [120s, 49.6], [120.4s, 50]]}
+`), crash)
+	o.demandRecovery(t)
+	// All at once would be 0.1. Chance moves so small a fleet's rate by a tenth.
+	o.demand(t, o.ReturnRateMax <= 0.03, "load came back at %v of the contract a second", o.ReturnRateMax)
+	t.Logf("return rate %v", o.ReturnRateMax)
+}
