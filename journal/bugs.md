@@ -166,3 +166,10 @@
 - **Symptom.** A step of the whole contract, on a grid still at 49.6 Hz. **Found by** a dip longer than the sustain time, in virtual time.
 - **Cause and fix.** Every plan had the same sustain time. [Now they differ](device.md#when-the-sustain-time-ends).
 - **Kept out by** `shard.TestSustainTimesEndInARamp` and `virtual.TestScenarios/sustain-ends`.
+
+## A dip as a cut healed kept the region short for 45 s
+
+- **Symptom.** It could deliver 81% of its share when its 30 s of grace ended. **Found** in virtual time.
+- **Cause.** The borrowers cut the shares of loads that were still off, which frees nothing.
+- **Fix.** They cut [those that are restored first](loans.md#a-dip-as-the-cut-heals). That halves the time, and a long dip still misses.
+- **Kept out by** `virtual.TestScenarios/dip-as-it-heals`.

@@ -27,6 +27,20 @@ the region has its whole share back 11 s after it heals. Most of both is waiting
 **Left alone.** The hole between the floor emptying and the cover arriving is real. It is the time in which the
 cut-off devices *may* still hold plans, and filling it would break promise 5.
 
-**A dip as the cut heals** is left alone too. The borrower's loads stay off for up to 45 s, and their shares stay in its ceiling, so
-the loan comes back late: after 49 s, with the region at 81% when its 30 s of grace ended. Restoring those loads first would
-break the ramp, and refilling without them would break promise 5.
+## A dip as the cut heals
+
+The borrowers' loads stay off for up to 45 s after the release, and their shares stay in the ceiling. At first every share was cut a little, so the loan
+was back only with the last load. Now a load that is still off keeps its share, and those restored first give up all of theirs.
+With 4,800 devices and 30% of the contract cut off, one run each, from the healing until 97% is reported:
+
+| release, after the healing | cut all evenly | **cut those restored** | and ask the others back every 4 s |
+|---|---|---|---|
+| 5 s | 43 s | 26 s | 22 s |
+| 7 s | 45 s | 26 s | 25 s |
+| 10 s | 49 s | 30 s | 23 s |
+| 16 s | 53 s | 37 s | 34 s |
+| 61 s | 101 s | 81 s | 78 s |
+
+The last column is not worth five times the check-ins. Nor can any rule meet the measure after a long dip, when the grace is spent and only the
+target wait of 3 s is left. Terms are frozen until the release, promise 5 counts a load until it is restored, and load may return at 2.5% of the
+contract a second: so a loan of 17.5% takes 7 s at the very least, of which the ceiling's slack saves 2.

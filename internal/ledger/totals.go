@@ -20,7 +20,7 @@ type Totals struct {
 	// Exposed is the fallbacks of the devices that may be without a plan.
 	Exposed unit.Watts
 
-	Sure, Armed, Pending, Frozen int
+	Sure, Armed, Pending, Frozen, Holding int
 }
 
 // add counts an account in, or with a sign of -1 out again.
@@ -43,6 +43,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
 	count(&t.Frozen, a.Frozen)
+	count(&t.Holding, a.Holding.Watts > 0)
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.Offered += sign * a.Offer

@@ -68,14 +68,14 @@ func (d *decision) want() unit.Watts {
 		return min(offer, d.Target.Percent(Aim)-d.others.Planned.Total)
 	}
 	fair := d.fair()
-	surplus := planned > d.Target.Percent(high)
 	switch {
-	case surplus && d.a.Switched && d.overfull():
-		return 0
-	case surplus:
-		return min(keep, fair)
 	case d.a.Holding.Watts > 0: // its share stays in the ceiling, so a cut would free nothing
 		return keep
+	case d.overfull() && (d.a.Switched || d.others.Holding > 0):
+		// After an event, the first loads to be restored must make all the room.
+		return 0
+	case planned > d.Target.Percent(high):
+		return min(keep, fair)
 	case max(fair-keep, keep-fair) > offer.Percent(deadband):
 		return fair
 	default:

@@ -38,3 +38,19 @@ frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [120s, 49.6], [120.4s, 50]]
 	o.demand(t, o.ReturnRateMax <= 0.03, "load came back at %v of the contract a second", o.ReturnRateMax)
 	t.Logf("return rate %v", o.ReturnRateMax)
 }
+
+// dipAsItHeals catches the neighbours with their loads off, and the north's share on loan.
+func dipAsItHeals(t *testing.T) {
+	o := play(t, parsed(t, `
+name: dip-as-it-heals
+duration: 260s
+regions: [{name: north, devices: 1440, mw: 1.08}, {name: central, devices: 2000, mw: 1.5}, {name: south, devices: 1360, mw: 1.02}]
+fleet: {drift: 0.15}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency: {points: [[0s, 50], [190s, 50], [191s, 49.6], [196s, 49.6], [196.4s, 50]]}
+faults: [{at: 1s, do: cut_region, region: north, for: 189s}]
+`), crash)
+	o.demandWhole(t)
+	o.demand(t, o.Regions[1].BorrowedMax > 0.2, "nobody covered for the north")
+	t.Logf("the north was at %v after its grace, and back in %v; restore rate %v", o.Regions[0].DeliverableMin, o.Recoveries[0].ReportedMS, o.RestoreRateMax)
+}
