@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"prearm/internal/clock"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
@@ -70,7 +71,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 }
 
 func (k *Keeper) spreadNews() {
-	ticker := time.NewTicker(newsEvery)
+	ticker := clock.InStep(k.ctx, k.cfg.Clock, newsEvery)
 	defer ticker.Stop()
 	for {
 		select {

@@ -15,7 +15,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"prearm/internal/clock"
 	"prearm/internal/topology"
@@ -111,7 +110,7 @@ func New(c Config) (*Mesh, error) {
 func (m *Mesh) Start() {
 	m.running.Go(func() { m.accept(m.listener) })
 	m.running.Go(func() {
-		ticker := time.NewTicker(PingEvery)
+		ticker := clock.InStep(m.ctx, m.clock, PingEvery)
 		defer ticker.Stop()
 		for {
 			m.tick()

@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 	"maps"
-	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func signal(c chan struct{}) {
 }
 
 func (h *Host) pulse() {
-	ticker := time.NewTicker(beat)
+	ticker := clock.InStep(h.ctx, h.Clock, beat)
 	defer ticker.Stop()
 	for {
 		for _, g := range h.open() {
