@@ -24,6 +24,9 @@ const (
 	// raftTimeout runs the library's own elections, which are only a backstop.
 	// It sends each follower a heartbeat five to ten times in this time.
 	raftTimeout = 2 * time.Second
+	// freshFor is how long an append stands in for those heartbeats. They only
+	// hold off timers: no read rests on them.
+	freshFor = raftTimeout / 4
 	// commitNews is how long an idle leader may take to announce a commit.
 	commitNews  = 200 * time.Millisecond
 	callTimeout = 10 * time.Second

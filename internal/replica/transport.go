@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -70,6 +71,14 @@ type transport struct {
 	campaignMu sync.Mutex
 	campaign   uint64       // the last term in which this seat asked for votes
 	began      unit.Instant // when it first did
+
+	followed [topology.Voters]atomic.Pointer[contact]
+}
+
+// A contact is when an append was sent that a follower accepted.
+type contact struct {
+	term uint64
+	at   unit.Instant
 }
 
 var (
@@ -84,9 +93,17 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *r
 	}
 	req.Entries = trim(req.Entries) // the library reads back what was sent
 	heartbeat := req.PrevLogEntry == 0 && len(req.Entries) == 0
+	now, followed := t.host.Clock.Now(), &t.followed[seatOf(id)]
+	if last := followed.Load(); heartbeat && last != nil && last.term == req.Term && now.Sub(last.at) < freshFor {
+		*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
+		return nil
+	}
 	for {
 		v, err := t.ask(ctx, seatOf(id), methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
 		if err == nil {
+			if v.yes {
+				followed.Store(&contact{req.Term, now})
+			}
 			*resp = raft.AppendEntriesResponse{Term: v.term, LastLog: v.last, Success: v.yes, NoRetryBackoff: true}
 			return nil
 		}
