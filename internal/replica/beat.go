@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"time"
 
 	"prearm/internal/clock"
 	"prearm/internal/wire"
@@ -25,7 +26,8 @@ type peer struct {
 	up     bool
 	heard  uint64 // the beat of its last answer
 	claims claims
-	untold bool // our own claims have changed, and it should ask for them now
+	lag    time.Duration // of its disk
+	untold bool          // our own claims have changed, and it should ask for them now
 }
 
 func signal(c chan struct{}) {
@@ -39,9 +41,7 @@ func (h *Host) pulse() {
 	ticker := clock.InStep(h.ctx, h.Clock, beat)
 	defer ticker.Stop()
 	for {
-		for _, g := range h.open() {
-			g.checkDisk()
-		}
+		h.checkDisk()
 		h.sound()
 		select {
 		case <-ticker.C:
@@ -91,11 +91,11 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 		p.untold = false
 		h.mu.Unlock()
 
-		led, err := h.askClaims(ctx, id, news)
+		led, lag, err := h.askClaims(ctx, id, news)
 
 		h.mu.Lock()
 		changed := p.up != (err == nil) || !maps.Equal(p.claims, led)
-		p.up, p.heard, p.claims = err == nil, h.beats.Load(), led
+		p.up, p.heard, p.claims, p.lag = err == nil, h.beats.Load(), led, lag
 		if changed {
 			h.reroute()
 		}
@@ -103,19 +103,20 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 	}
 }
 
-func (h *Host) askClaims(ctx context.Context, id NodeID, news bool) (claims, error) {
+func (h *Host) askClaims(ctx context.Context, id NodeID, news bool) (claims, time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*lostAfter*beat)
 	defer cancel()
 	reply, err := h.Mesh.Call(ctx, id, methodBeat, wire.Flags(nil, news))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	r, led := wire.NewReader(reply), claims{}
+	lag := time.Duration(r.Uint())
 	for r.More() {
 		group := readGroup(&r)
 		led[group] = r.Uint()
 	}
-	return led, r.End()
+	return led, lag, r.End()
 }
 
 func (h *Host) serveBeat(_ context.Context, from NodeID, req []byte) (reply []byte, err error) {
@@ -125,6 +126,7 @@ func (h *Host) serveBeat(_ context.Context, from NodeID, req []byte) (reply []by
 	if news {
 		h.nudge(from)
 	}
+	reply = wire.Uint(nil, uint64(h.disk.lag()))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for group, term := range h.ownClaims() {

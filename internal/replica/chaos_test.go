@@ -16,27 +16,45 @@ import (
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	for seed := range long(24, 2000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			inCluster(t, tiny, func(c *cluster) {
-				s := &saboteur{cluster: c, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), damaged: map[NodeID]bool{}, old: map[NodeID]*vfs.MemFS{}}
-				c.net.jitter.Store(int64(seed%4) * int64(40*time.Millisecond))
-				c.settle()
-				for _, id := range everyone {
-					s.old[id] = c.image(id)
-				}
-				stop := c.load(3)
-				defer stop()
-				for range 25 {
-					s.strike()
-					time.Sleep(time.Duration(s.IntN(2500)) * time.Millisecond)
-					s.review()
-				}
-				stop()
-				s.disarm()
-				c.recover()
+			sabotage(t, seed, func(*saboteur) {})
+		})
+	}
+}
+
+// Slow disks let leaders die with entries sent but not synced.
+func TestRandomFaultsOnSlowDisksLoseNothing(t *testing.T) {
+	for seed := range long(8, 1000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sabotage(t, seed, func(s *saboteur) {
+				s.slowDown(time.Duration(s.IntN(100))*time.Millisecond, everyone...)
+				s.slowDown(time.Duration(s.IntN(2000))*time.Millisecond, s.status(everyone[s.IntN(5)]).Leader)
+				time.Sleep(time.Second)
 			})
 		})
 	}
+}
+
+func sabotage(t *testing.T, seed int, prepare func(*saboteur)) {
+	t.Parallel()
+	inCluster(t, tiny, func(c *cluster) {
+		s := &saboteur{cluster: c, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), damaged: map[NodeID]bool{}, old: map[NodeID]*vfs.MemFS{}}
+		c.net.jitter.Store(int64(seed%4) * int64(40*time.Millisecond))
+		c.settle()
+		for _, id := range everyone {
+			s.old[id] = c.image(id)
+		}
+		stop := c.load(3)
+		defer stop()
+		for range 25 {
+			prepare(s)
+			s.strike()
+			time.Sleep(time.Duration(s.IntN(2500)) * time.Millisecond)
+			s.review()
+		}
+		stop()
+		s.disarm()
+		c.recover()
+	})
 }
 
 // A saboteur does all that the promise allows: anything, so long as no more

@@ -17,6 +17,7 @@ const (
 	beat       = 100 * time.Millisecond
 	lostAfter  = 5   // beats without an answer from a node
 	slowAfter  = 15  // beats in one write, after which a leader steps aside
+	slowRatio  = 4   // if that is so many times longer than three others take
 	stuckAfter = 200 // beats in one write, after which the node stops
 
 	// patience is how long a seat waits for a better one to stand for election.
@@ -27,6 +28,9 @@ const (
 	// freshFor is how long an append stands in for those heartbeats. They only
 	// hold off timers: no read rests on them.
 	freshFor = raftTimeout / 4
+	// campaignTimeout is when the library gives up a campaign. We do so sooner,
+	// unless the disks are slow.
+	campaignTimeout = 10 * time.Second
 	// commitNews is how long an idle leader may take to announce a commit.
 	commitNews  = 200 * time.Millisecond
 	callTimeout = 10 * time.Second
@@ -34,9 +38,12 @@ const (
 
 // Bounds.
 const (
-	maxPending = 4096    // proposals; more are refused and counted
-	maxAppend  = 2 << 20 // bytes of entries in one message, beyond the first
-	maxCached  = 2 << 20 // bytes of the newest entries kept in memory
+	maxPending = 4096     // proposals; more are refused and counted
+	maxAppend  = 2 << 20  // bytes of entries in one message, beyond the first
+	maxCached  = 2 << 20  // bytes of the newest entries kept in memory
+	maxAhead   = 16 << 20 // bytes that a leader has yet to sync; beyond them it waits
+	// entryOverhead is counted for each entry in memory, so that small ones add up.
+	entryOverhead = 1 << 10
 )
 
 // limits says when logs are cut.

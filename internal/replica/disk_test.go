@@ -108,10 +108,11 @@ func TestAStalledLeaderStepsAsideAndThenStops(t *testing.T) {
 		release := make(chan struct{})
 		defer close(release)
 		c.onSync(leader, ".wal", func() error { <-release; return nil })
-		// The library alone would wait for as long as heartbeats flow.
-		if !c.save(f[0], (slowAfter+4)*beat) {
-			t.Errorf("no other node took over:%s", c)
+		if !c.save(f[0], beat) {
+			t.Errorf("a commit waited for it:%s", c)
 		}
+		// The library alone would let it lead for as long as heartbeats flow.
+		c.await("another to lead", (slowAfter+4)*beat, func() bool { return among(c.status(f[0]).Leader, f...) })
 		c.stops(leader, stuckAfter*beat, "has not answered")
 	})
 }

@@ -20,8 +20,10 @@ import (
 // seek works for an election for as long as the seat hears no leader.
 func (g *Group) seek() {
 	began := time.Now()
-	// After a split vote it stands again, ever later in case the disks are slow.
-	next, retry := began, patience
+	g.orphaned.Store(int64(g.host.Clock.Now()))
+	// After a split vote it stands again, ever later.
+	var next time.Time
+	retry := patience
 	for pause := beat / 10; g.adrift(); pause = min(pause*3/2, beat) {
 		if g.store.last().before(g.floors.Load().last) {
 			// The log that set the floor may since have been lost, or given up.
@@ -30,7 +32,8 @@ func (g *Group) seek() {
 			}
 		}
 		r := g.callRoll(2*beat, func(roll) bool { return false })
-		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && !time.Now().Before(next) {
+		disks := g.electionTime()
+		if r.shouldStand(g.id, time.Since(began) < patience+disks) && g.adrift() && time.Since(next) >= disks {
 			g.stand(r.floors().term)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}

@@ -43,6 +43,8 @@ type Group struct {
 	decided atomic.Pointer[Decision]
 	// leaderCommit is the newest commit index that a leader has spoken of.
 	leaderCommit atomic.Uint64
+	// orphaned is the instant at which it last lost its leader.
+	orphaned atomic.Int64
 
 	growth growth
 	writes writes
@@ -64,8 +66,11 @@ func openGroup(h *Host, id GroupID, seat int, m Machine, shelf *archive.Shelf) (
 	}
 	g.ctx, g.silence = context.WithCancelCause(h.ctx)
 	f := h.Storage.folder(id)
+	// A full segment costs three more syncs, so the seats' fill at different times.
+	l := h.limits
+	l.segment += l.segment * seat / 8
 	var err error
-	if g.store, err = openStore(f, shelf, g, h.limits); err != nil {
+	if g.store, err = openStore(f, shelf, g, l); err != nil {
 		g.silence(err)
 		return nil, f.explain(err)
 	}
@@ -111,7 +116,7 @@ func (g *Group) start(f *floors) (*raft.Raft, error) {
 		ProtocolVersion:    raft.ProtocolVersionMax,
 		LocalID:            serverID(g.seat),
 		HeartbeatTimeout:   raftTimeout,
-		ElectionTimeout:    raftTimeout,
+		ElectionTimeout:    campaignTimeout,
 		LeaderLeaseTimeout: raftTimeout,
 		CommitTimeout:      commitNews,
 		MaxAppendEntries:   64,
@@ -122,7 +127,7 @@ func (g *Group) start(f *floors) (*raft.Raft, error) {
 		Logger:             hclog.NewNullLogger(),
 		NoLegacyTelemetry:  true,
 	}
-	node, err := raft.NewRaft(config, applier{g}, g.store.log, g.store.votes, g.store, &transport{Group: g})
+	node, err := raft.NewRaft(config, applier{g}, scribe{g.store.log, g}, g.store.votes, g.store, &transport{Group: g})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ type Host struct {
 	stop     context.CancelFunc
 	work     sync.WaitGroup
 	beats    atomic.Uint64
+	disk     gauge
 	fatal    sync.Once
 	shelving chan struct{} // held to take in a piece of history, by one seat at a time
 

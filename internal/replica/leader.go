@@ -82,6 +82,18 @@ func (h *Host) Leader(id GroupID) (NodeID, bool) {
 	return topology.Nobody, false
 }
 
+// Quorate reports whether a group's leader and a majority of its seats are
+// within reach, so that an answer will come, if slowly.
+func (h *Host) Quorate(id GroupID) bool {
+	reached := 0
+	for _, node := range h.Topology().Seats(id) {
+		if node == h.self || h.reaches(node) {
+			reached++
+		}
+	}
+	return reached > tolerated && h.currentRoute(id).live
+}
+
 // The first byte of a leader's reply.
 const (
 	replyDone = iota

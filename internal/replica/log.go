@@ -42,15 +42,11 @@ type logStore struct {
 	recentBytes int
 }
 
-var _ raft.LogStore = (*logStore)(nil)
-
 func (l *logStore) FirstIndex() (uint64, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.first, nil
 }
-
-func (l *logStore) LastIndex() (uint64, error) { return l.last().index, nil }
 
 func (l *logStore) last() position {
 	l.mu.Lock()
@@ -139,16 +135,15 @@ func (l *logStore) StoreLogs(entries []*raft.Log) error {
 }
 
 func (l *logStore) remember(entries []*raft.Log) {
-	const overhead = 1 << 10 // so that small entries do not stay for ever
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
 		l.first, l.end = cmp.Or(l.first, e.Index), position{e.Term, e.Index}
 		l.recent = append(l.recent, raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data})
-		l.recentBytes += len(e.Data) + overhead
+		l.recentBytes += len(e.Data) + entryOverhead
 	}
 	for l.recentBytes > maxCached && len(l.recent) > len(entries) {
-		l.recentBytes -= len(l.recent[0].Data) + overhead
+		l.recentBytes -= len(l.recent[0].Data) + entryOverhead
 		l.recent[0], l.recent = raft.Log{}, l.recent[1:]
 	}
 }

@@ -17,10 +17,11 @@ var ErrBusy = errors.New("too many entries are waiting to be committed")
 
 // A reign is one term in which this seat was elected.
 type reign struct {
-	term  uint64
-	ctx   context.Context
-	end   context.CancelFunc
-	ready chan struct{} // closed once an entry of the term has been applied
+	term   uint64
+	ctx    context.Context
+	end    context.CancelFunc
+	ready  chan struct{} // closed once an entry of the term has been applied
+	copies copies
 }
 
 func (r *reign) isReady() bool {
@@ -64,10 +65,10 @@ func (g *Group) abdicate() {
 	}
 }
 
-// during returns a context that lasts as long as this seat leads in a term.
-func (g *Group) during(term uint64) (context.Context, error) {
+// during returns the reign of a term in which this seat still leads.
+func (g *Group) during(term uint64) (*reign, error) {
 	if r := g.reign.Load(); r != nil && r.term == term {
-		return r.ctx, nil
+		return r, nil
 	}
 	return nil, ErrNotLeader
 }
@@ -116,7 +117,7 @@ func (f Future) Wait() (any, error) {
 }
 
 // Propose appends an entry, which must not be changed afterwards, behind those
-// proposed before. It blocks only while the leader's own disk is behind. An
+// proposed before. It blocks only while the leader's own disk is far behind. An
 // empty entry is a barrier, which the machine never sees.
 func (g *Group) Propose(entry []byte) Future {
 	p := &proposal{done: make(chan struct{})}
@@ -150,7 +151,7 @@ type applier struct{ *Group }
 
 func (g applier) Apply(entry *raft.Log) any {
 	var result any
-	err := g.urgent("applying an entry", func() error {
+	err := g.watch("applying an entry", true, func() error {
 		if len(entry.Data) > 0 {
 			result = g.machine.Apply(entry.Index, entry.Term, entry.Data)
 		}

@@ -15,7 +15,7 @@ import (
 const segmentsFile = "segments"
 
 func openWAL(f folder, size int) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f})}
+	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f}), size}
 	return wal.Open(f.dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
 		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
 }
@@ -24,6 +24,7 @@ func openWAL(f folder, size int) (*wal.WAL, error) {
 type segmentList struct {
 	folder
 	filer *segment.Filer
+	size  int
 }
 
 func (l segmentList) Load(string) (state types.PersistentState, err error) {
@@ -33,6 +34,9 @@ func (l segmentList) Load(string) (state types.PersistentState, err error) {
 	}
 	if err := json.Unmarshal(b, &state); err != nil {
 		return state, err
+	}
+	if n := len(state.Segments); n > 0 { // init's is small, and alike for all seats
+		state.Segments[n-1].SizeLimit = max(state.Segments[n-1].SizeLimit, uint32(l.size))
 	}
 	return state, l.unseal(&state)
 }

@@ -73,6 +73,11 @@ func (g *Group) serveAppend(ctx context.Context, from int, r *wire.Reader) ([]by
 	if err := r.End(); err != nil {
 		return nil, err
 	}
+	if isHeartbeat(req) && len(g.following) > 0 && req.Term == g.store.votes.ballot().term {
+		// It would wait for the disk, and a leader that hears nothing resigns.
+		// The answer acknowledges no entry.
+		return verdict{term: req.Term, yes: true}.encode(), nil
+	}
 	if err := g.hold(ctx, g.following); err != nil {
 		return nil, err
 	}

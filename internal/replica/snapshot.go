@@ -35,6 +35,9 @@ func (s *store) saveSnapshot(at position, state []byte) error {
 	if at.index <= s.snapshotted().index {
 		return errStaleSnapshot
 	}
+	if err := s.log.flush(); err != nil { // a leader may have applied more than it has synced
+		return err
+	}
 	err := s.guard.patient("saving a snapshot", func() error {
 		if s.shelf != nil {
 			if err := s.shelf.Sync(at.index); err != nil {

@@ -34,7 +34,7 @@ func (unguarded) fail(error)                                 {}
 type store struct {
 	folder folder
 	guard  guard
-	log    *logStore
+	log    *eagerLog
 	votes  *voteStore
 	shelf  *archive.Shelf // nil if the group keeps no history
 	lost   uint64         // entries dropped at start as damaged
@@ -69,7 +69,7 @@ func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error
 	if err != nil {
 		return nil, errors.Join(err, s.votes.file.Close())
 	}
-	s.log = &logStore{wal: w, guard: g, writing: make(chan struct{}, 1)}
+	s.log = &eagerLog{logStore: &logStore{wal: w, guard: g, writing: make(chan struct{}, 1)}, flushing: make(chan struct{}, 1)}
 	if s.lost, err = s.log.salvage(s.snapshot); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

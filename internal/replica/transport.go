@@ -69,8 +69,7 @@ func (g *Group) ask(ctx context.Context, to int, method string, body func([]byte
 type transport struct {
 	*Group
 	campaignMu sync.Mutex
-	campaign   uint64       // the last term in which this seat asked for votes
-	began      unit.Instant // when it first did
+	campaign   *campaign // the newest
 
 	followed [topology.Voters]atomic.Pointer[contact]
 }
@@ -87,30 +86,39 @@ var (
 )
 
 func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
-	ctx, err := t.during(req.Term)
+	r, err := t.during(req.Term)
 	if err != nil {
 		return err
 	}
 	req.Entries = trim(req.Entries) // the library reads back what was sent
-	heartbeat := req.PrevLogEntry == 0 && len(req.Entries) == 0
-	now, followed := t.host.Clock.Now(), &t.followed[seatOf(id)]
+	ctx, seat, heartbeat := r.ctx, seatOf(id), isHeartbeat(req)
+	now, followed := t.host.Clock.Now(), &t.followed[seat]
 	if last := followed.Load(); heartbeat && last != nil && last.term == req.Term && now.Sub(last.at) < freshFor {
 		*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
 		return nil
 	}
 	for {
-		v, err := t.ask(ctx, seatOf(id), methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
+		v, err := t.ask(ctx, seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
 		if err == nil {
 			if v.yes {
 				followed.Store(&contact{req.Term, now})
 			}
 			*resp = raft.AppendEntriesResponse{Term: v.term, LastLog: v.last, Success: v.yes, NoRetryBackoff: true}
-			return nil
+			if !v.yes || len(req.Entries) == 0 {
+				return nil
+			}
+			last := req.Entries[len(req.Entries)-1].Index
+			r.copies.note(seat, last)
+			return r.copies.await(ctx, t.seat, last)
 		}
-		if heartbeat || !t.await(ctx, seatOf(id), req.Term) {
+		if heartbeat || !t.await(ctx, seat, req.Term) {
 			return err
 		}
 	}
+}
+
+func isHeartbeat(req *raft.AppendEntriesRequest) bool {
+	return req.PrevLogEntry == 0 && len(req.Entries) == 0
 }
 
 func trim(entries []*raft.Log) []*raft.Log {
@@ -136,7 +144,7 @@ func (t *transport) await(ctx context.Context, seat int, term uint64) bool {
 }
 
 func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, data io.Reader) error {
-	ctx, err := t.during(req.Term)
+	r, err := t.during(req.Term)
 	if err != nil {
 		return err
 	}
@@ -144,7 +152,7 @@ func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req 
 	if _, err := io.ReadFull(data, state); err != nil {
 		return err
 	}
-	seat, at := seatOf(id), position{req.LastLogTerm, req.LastLogIndex}
+	ctx, seat, at := r.ctx, seatOf(id), position{req.LastLogTerm, req.LastLogIndex}
 	var v verdict
 	if err = t.sendHistory(ctx, seat, at.index); err == nil {
 		v, err = t.ask(ctx, seat, methodInstall, func(b []byte) []byte {
@@ -157,52 +165,6 @@ func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req 
 	}
 	*resp = raft.InstallSnapshotResponse{Term: v.term, Success: v.yes}
 	return nil
-}
-
-func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
-	began, ok := t.campaignStart(req.Term)
-	if !ok {
-		return errNoVote
-	}
-	v, err := t.solicit(seatOf(id), bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, canvassed: req.LeadershipTransfer})
-	if err != nil {
-		return err
-	}
-	// An older campaign may have a vote from a seat that has since lost its
-	// disk and taken a census which missed this voter's new term.
-	if t.host.Clock.Now().Sub(began) > voteLife {
-		return errNoVote
-	}
-	*resp = raft.RequestVoteResponse{Term: v.term, Granted: v.yes}
-	return nil
-}
-
-func (t *transport) campaignStart(term uint64) (unit.Instant, bool) {
-	t.campaignMu.Lock()
-	defer t.campaignMu.Unlock()
-	if term > t.campaign {
-		t.campaign, t.began = term, t.host.Clock.Now()
-	}
-	return t.began, term == t.campaign
-}
-
-func (t *transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	v, err := t.solicit(seatOf(id), bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
-	*resp = raft.RequestPreVoteResponse{Term: v.term, Granted: v.yes}
-	return err
-}
-
-// solicit gives no error but errNoVote: the library reads an error's text, and
-// takes certain words in it for a granted pre-vote.
-func (t *transport) solicit(seat int, q bid) (verdict, error) {
-	if t.raft.Load() == nil || !t.floors.Load().allow(q) {
-		return verdict{}, errNoVote
-	}
-	v, err := t.ask(t.ctx, seat, methodVote, q.append)
-	if err != nil {
-		return verdict{}, errNoVote
-	}
-	return v, nil
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.inbox }

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // writes are a seat's uses of the disk that have not returned yet.
 type writes struct {
 	mu   sync.Mutex
 	open []*write
-	slow atomic.Bool // an urgent one is overdue
+	slow atomic.Bool // the disk is far behind the other seats'
 }
 
 type write struct {
@@ -21,7 +22,12 @@ type write struct {
 	urgent bool
 }
 
-func (g *Group) urgent(what string, f func() error) error  { return g.watch(what, true, f) }
+func (g *Group) urgent(what string, f func() error) error {
+	began := g.host.Clock.Now()
+	defer func() { g.host.disk.latest.Store(int64(g.host.Clock.Now().Sub(began))) }()
+	return g.watch(what, true, f)
+}
+
 func (g *Group) patient(what string, f func() error) error { return g.watch(what, false, f) }
 
 func (g *Group) watch(what string, urgent bool, f func() error) error {
@@ -44,21 +50,21 @@ func (g *Group) watch(what string, urgent bool, f func() error) error {
 	return err
 }
 
-// checkDisk runs at every beat.
-func (g *Group) checkDisk() {
+// checkWrites stops the node if a write is stuck, and returns the age of the oldest urgent one.
+func (g *Group) checkWrites() (oldest time.Duration) {
 	g.writes.mu.Lock()
 	open := slices.Clone(g.writes.open)
 	g.writes.mu.Unlock()
-	slow, now := false, g.host.beats.Load()
+	now := g.host.beats.Load()
 	for _, w := range open {
-		slow = slow || w.urgent && now-w.began >= slowAfter
+		if w.urgent {
+			oldest = max(oldest, time.Duration(now-w.began)*beat)
+		}
 		if now-w.began >= stuckAfter {
 			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, stuckAfter*beat))
 		}
 	}
-	if g.writes.slow.Swap(slow) != slow && slow {
-		g.log.Warn("the disk is slow; this seat will not lead until it answers")
-	}
+	return oldest
 }
 
 func (g *Group) slow() bool { return g.writes.slow.Load() }

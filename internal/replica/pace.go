@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Slow is a relative word. If every disk takes a second to sync, replacing a
+// leader mends nothing, and elections must be given longer. So nodes tell each
+// other in their beats how long their writes take.
+
+// A gauge knows how long a node's disk takes over the writes that hold up a group.
+type gauge struct {
+	latest  atomic.Int64 // the time that the last one took
+	stalled atomic.Int64 // the age of the oldest that has not returned
+}
+
+// lag is how long a write may be expected to take now.
+func (d *gauge) lag() time.Duration { return time.Duration(max(d.latest.Load(), d.stalled.Load())) }
+
+// pace is the lag of the slowest disk that the group cannot do without.
+func (g *Group) pace() time.Duration {
+	h, seats := g.host, g.seats()
+	lags := []time.Duration{h.disk.lag()}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, node := range seats {
+		if p := h.peers[node]; p != nil && p.up {
+			lags = append(lags, p.lag)
+		}
+	}
+	slices.Sort(lags)
+	return lags[min(tolerated, len(lags)-1)]
+}
+
+// electionTime is how long the disks may hold up one election: the candidate
+// saves two terms and its vote, and then each voter a term and a vote.
+func (g *Group) electionTime() time.Duration { return 6 * g.pace() }
+
+// checkDisk runs at every beat.
+func (h *Host) checkDisk() {
+	var stalled time.Duration
+	groups := h.open()
+	for _, g := range groups {
+		stalled = max(stalled, g.checkWrites())
+	}
+	h.disk.stalled.Store(int64(stalled))
+	for _, g := range groups {
+		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.pace()
+		if g.writes.slow.Swap(slow) != slow && slow {
+			g.log.Warn("the disk is slow; this seat will not lead until it answers")
+		}
+	}
+}

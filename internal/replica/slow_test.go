@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// slowDown makes each sync of the nodes' logs and votes take its time, until they restart.
+func (c *cluster) slowDown(sync time.Duration, ids ...NodeID) {
+	for _, id := range ids {
+		if p := c.node(id); p != nil {
+			p.fault.Store(new(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && (strings.HasSuffix(op.Path, ".wal") || strings.HasSuffix(op.Path, votesFile)) {
+					time.Sleep(sync)
+				}
+				return nil
+			}))
+		}
+	}
+}
+
+func TestSlowDisksCostTimeInProportion(t *testing.T) {
+	for _, sync := range []time.Duration{50 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			inCluster(t, roomy, func(c *cluster) {
+				leader, others := c.settle()
+				term := c.status(leader).Term
+				c.slowDown(sync, everyone...)
+				for range 10 {
+					if !c.save(others[0], sync+beat/10) {
+						t.Fatalf("a commit was late:%s", c)
+					}
+				}
+				if c.status(leader).Term != term {
+					t.Errorf("there was an election, with no better disk to be had:%s", c)
+				}
+				c.kill(leader)
+				began := time.Now()
+				c.save(others[0], time.Minute)
+				judge(t, []time.Duration{time.Since(began)}, 8*sync+2*beat)
+			})
+		})
+	}
+}
+
+func TestTwoSlowDisksCostNothing(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader, f[0])
+		for range 100 {
+			if !c.save(f[1], beat/10) {
+				t.Fatalf("a commit waited for a slow disk:%s", c)
+			}
+			time.Sleep(beat / 2)
+		}
+		c.recover()
+	})
+}
+
+func TestALeadersUnsyncedCopyIsNotCounted(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader)
+		c.net.split(f[0], f[1])
+		if c.save(f[2], time.Second-beat) {
+			t.Error("a report was saved on two disks")
+		}
+		c.mustSave(leader, 1)
+		c.recover()
+	})
+}
+
+// The leader's log is then shorter than the ones that it wrote.
+func TestALeaderMayLoseWhatItHadNotSynced(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader)
+		c.net.split(f[0])
+		c.mustSave(leader, 30)
+		c.kill(everyone...)
+		c.wipe(f[1], f[2])
+		c.recover()
+	})
+}
