@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/unit"
 )
@@ -24,7 +25,8 @@ const (
 	crowd    = 512
 	stormFor = 2 * time.Second
 
-	// patience is how long a request may wait for its shard's answer.
+	// patience is how long a request may wait to be forwarded, beyond the time
+	// that the shard took over the batch before.
 	patience = 3 * time.Second
 )
 
@@ -34,6 +36,7 @@ type lane struct {
 	d    *Door
 	id   shard.ID
 	wake chan struct{}
+	took time.Duration // to answer the last batch
 
 	mu         sync.Mutex
 	positions  map[checkin.DeviceID]int32
@@ -145,10 +148,12 @@ func (l *lane) forward(b *batch, urgent bool) {
 	// A batch that has waited too long is dropped unasked. Its devices have gone
 	// to other doors, and serving it would only delay those that have not.
 	var answers shard.Answers
-	if left := patience - cfg.Clock.Now().Sub(b.begun); left > 0 {
-		ctx, cancel := context.WithTimeout(l.d.ctx, left)
-		if heard, err := cfg.Shards.CheckIn(ctx, l.id, b.requests, urgent); err == nil {
-			answers = heard
+	if now := cfg.Clock.Now(); now.Sub(b.begun) < patience+l.took {
+		// Once asked, the shard will do the work, so its answer is waited for.
+		ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
+		heard, err := cfg.Shards.CheckIn(ctx, l.id, b.requests, urgent)
+		if l.took = 0; err == nil {
+			answers, l.took = heard, cfg.Clock.Now().Sub(now)
 		}
 		cancel()
 	}
