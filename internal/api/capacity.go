@@ -23,7 +23,7 @@ import (
 	"prearm/internal/unit"
 )
 
-// hearing is how long a reading of capacity waits for a shard.
+// hearing is how long a reading of capacity waits for a shard that has no leader or no majority.
 const hearing = shard.Beat + 400*time.Millisecond
 
 func (s *Server) capacityRoutes() {
@@ -46,15 +46,13 @@ type reading struct {
 
 // read asks every shard at once, and returns their readings in order.
 func (s *Server) read(ctx context.Context, t topology.Topology, patience time.Duration) []reading {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	ids := t.Shards()
 	readings := make([]reading, len(ids))
 	var asking sync.WaitGroup
 	for i, id := range ids {
 		asking.Go(func() {
 			region, _ := t.RegionOf(id)
-			summary, err := s.cfg.Shards.Summary(ctx, id)
+			summary, err := s.cfg.Shards.Summary(ctx, id, patience)
 			r := reading{Summary: summary, region: region.Name, heard: err == nil, known: true}
 			if !r.heard {
 				r.Summary, r.known = s.cfg.Shards.LastKnown(id)

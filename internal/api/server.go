@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -27,7 +28,7 @@ import (
 
 // Shards reaches every shard's leader. A *keeper.Keeper does.
 type Shards interface {
-	Summary(ctx context.Context, id shard.ID) (shard.Summary, error)
+	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
 	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error
 	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)

@@ -23,6 +23,7 @@ const (
 	// How long a node may take to begin its answer before the next is tried: one
 	// that is paused accepts a request and says nothing.
 	quickPatience = 3 * time.Second
+	slowPatience  = 10 * time.Second // for the nodes after it, in case all wait for slow disks
 	usualPatience = 40 * time.Second
 	longPatience  = 10 * time.Minute
 )
@@ -128,6 +129,9 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 	for i := range c.nodes {
 		node := (first + i) % len(c.nodes)
 		body, err := c.try(ctx, c.nodes[node], r, payload)
+		if r.patience == quickPatience {
+			r.patience = slowPatience
+		}
 		problem, answered := errors.AsType[*api.Problem](err)
 		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
 			c.Prefer(node)

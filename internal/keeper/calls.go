@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"prearm/internal/checkin"
+	"prearm/internal/clock"
 	"prearm/internal/replica"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
@@ -16,6 +18,9 @@ import (
 
 // MaxPage bounds the devices in one call of Enroll or Members.
 const MaxPage = 10_000
+
+// slowestSummary is the longest wait for a shard that is merely slow.
+const slowestSummary = 9 * time.Second
 
 const (
 	methodCheckIn = "shard/checkin"
@@ -53,8 +58,18 @@ func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte,
 }
 
 // Summary returns a shard's totals as of an entry stamped during the call, so
-// a leader that has been deposed cannot report a floor (promise 2).
-func (k *Keeper) Summary(ctx context.Context, id shard.ID) (shard.Summary, error) {
+// a leader that has been deposed cannot report a floor (promise 2). Once its
+// patience is over it waits on only while the shard has a leader and a
+// majority, whose disks may be slow.
+func (k *Keeper) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, patience) && k.cfg.Host.Quorate(topology.GroupID(id)) {
+			patience = shard.Beat
+		}
+		cancel()
+	}()
 	summary, err := summaryCall.ask(ctx, k, id, struct{}{})
 	if err == nil {
 		k.news.note(summary, k.cfg.Clock.Now())

@@ -18,6 +18,10 @@ const (
 	maxJobs = 256
 	// fullEntry is the size, in bytes, at which an entry takes no more batches.
 	fullEntry = 512 << 10
+	// For each slowCommit that the last entry took, the next may be that much
+	// larger again, up to largestEntry: a sync costs the same whatever it holds.
+	slowCommit   = 50 * time.Millisecond
+	largestEntry = 4 << 20
 	// gather is how long an entry waits for the other doors' batches, which in
 	// calm are all sent on the same beat.
 	gather = 3 * time.Millisecond
@@ -44,8 +48,9 @@ type seat struct {
 	leave   context.CancelFunc
 	left    <-chan struct{}
 
-	traded unit.Instant // when an entry last carried the neighbours' word
-	batch  shard.Batch  // scratch
+	traded unit.Instant  // when an entry last carried the neighbours' word
+	took   time.Duration // to commit the last entry
+	batch  shard.Batch   // scratch
 }
 
 // A job is a caller's part of an entry. An empty one just waits for a commit,
@@ -99,13 +104,16 @@ func (s *seat) run() {
 		}
 		began := time.Now()
 		r := s.commit(jobs)
+		s.took = time.Since(began)
 		answers := r.Answers
 		for _, j := range jobs {
 			j.result = r
 			j.answers, answers = answers.Cut(j.count)
 			close(j.done)
 		}
-		time.Sleep(s.pace() - time.Since(began))
+		// After a slow commit, the doors just answered are worth waiting for:
+		// a batch that missed the next entry would wait out two.
+		time.Sleep(max(s.pace()-time.Since(began), min((s.took-slowCommit)/8, shard.Beat)))
 		timer.Reset(idle)
 	}
 }
@@ -141,7 +149,8 @@ func (s *seat) await(first *job) []*job {
 // collect adds the jobs that are waiting, as far as one entry can take them.
 func (s *seat) collect(jobs []*job) []*job {
 	size := len(jobs[len(jobs)-1].batch)
-	for len(s.jobs) > 0 && size < fullEntry && !jobs[len(jobs)-1].closes() {
+	full := min(fullEntry*int(1+s.took/slowCommit), largestEntry)
+	for len(s.jobs) > 0 && size < full && !jobs[len(jobs)-1].closes() {
 		j := <-s.jobs
 		jobs, size = append(jobs, j), size+len(j.batch)
 	}

@@ -72,12 +72,10 @@ func (s *Steward) allShrunk(ctx context.Context, charter *fleet.Charter) bool {
 }
 
 func (s *Steward) eachShard(ctx context.Context, charter *fleet.Charter, visit func(int, *shard.Summary, error)) {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
 	var group errgroup.Group
 	for i, id := range charter.Topology.Shards() {
 		group.Go(func() error {
-			summary, err := s.cfg.Shards.Summary(ctx, id)
+			summary, err := s.cfg.Shards.Summary(ctx, id, shardTimeout)
 			if err != nil {
 				summary, _ = s.cfg.Shards.LastKnown(id)
 			}

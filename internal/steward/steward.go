@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"prearm/internal/fleet"
 	"prearm/internal/replica"
@@ -23,7 +24,7 @@ const Itself = "prearm"
 
 // Shards reads any shard's totals.
 type Shards interface {
-	Summary(ctx context.Context, id shard.ID) (shard.Summary, error)
+	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
 }
 
