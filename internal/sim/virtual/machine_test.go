@@ -32,8 +32,9 @@ type machine struct {
 
 	disk   *vfs.MemFS
 	copies map[int]*vfs.MemFS
-	ahead  atomic.Int64 // of the wall clock
-	life   *life        // nil while it is down
+	ahead  atomic.Int64         // of the wall clock
+	life   *life                // nil while it is down
+	drag   atomic.Pointer[drag] // nil if syncs take no time
 	// doomed says that it ought to stop itself.
 	doomed atomic.Bool
 }
@@ -55,12 +56,13 @@ type life struct {
 
 	mu     sync.Mutex
 	cables []interface{ Close() error }
-	left   *vfs.MemFS    // the disk as of its death
-	awake  chan struct{} // nil unless it is paused
+	left   *vfs.MemFS     // the disk as of its death
+	awake  chan struct{}  // nil unless it is paused
+	owed   map[string]int // syncs, by group: see linger
 }
 
 func (m *machine) Start() (err error) {
-	l := &life{machine: m, disk: m.disk, born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6, dead: make(chan struct{})}
+	l := &life{machine: m, disk: m.disk, born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6, dead: make(chan struct{}), owed: map[string]int{}}
 	m.tcp.Resume(m.id)
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: node.DataPath(folder, m.name),
@@ -105,8 +107,11 @@ func (l *life) burn(op errorfs.Op) error {
 	if l.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 		return syscall.ENOSPC
 	}
-	if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && l.fuse.Load() > 0 && l.fuse.Add(-1) == 0 {
-		l.die(l.death)
+	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		if l.fuse.Load() > 0 && l.fuse.Add(-1) == 0 {
+			l.die(l.death)
+		}
+		l.linger(op.Path)
 	}
 	if op.Kind == errorfs.OpRename && strings.Contains(op.Path, "snapshot") {
 		l.snapshots.Add(1)

@@ -39,6 +39,8 @@ type outcome struct {
 	// snapshots were written to disks, and torn nodes died with a write unsynced.
 	snapshots, torn int64
 	story           string // the faults as they struck
+	// unheard is the part of the capacity calls that failed, or lacked a shard.
+	unheard float64
 }
 
 // play plays a scenario to its end. With PREARM_KEEP set to a folder, the
@@ -69,9 +71,22 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o out
 	if err != nil {
 		t.Fatalf("%v\n%s", errors.Join(mishaps, err), story)
 	}
-	o.Summary, o.story = summary, story.String()
+	o.Summary, o.story, o.unheard = summary, story.String(), unheard(t, record)
 	o.demand(t, mishaps == nil, "%v", mishaps)
 	return o
+}
+
+func unheard(t *testing.T, record history.Folder) float64 {
+	calls, err := history.ReadCalls(record)
+	must(t, err)
+	var lacking float64
+	for _, c := range calls {
+		failed := c.Error != "" && !strings.Contains(c.Error, context.Canceled.Error()) // by the end of the run
+		if failed || slices.ContainsFunc(c.Regions, func(r history.Capacity) bool { return r.Partial }) {
+			lacking++
+		}
+	}
+	return lacking / float64(len(calls))
 }
 
 func must(t *testing.T, errs ...error) {

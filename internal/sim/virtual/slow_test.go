@@ -1,0 +1,187 @@
+package virtual
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/sim/scenario"
+)
+
+// A drag says how long a sync that begins now takes.
+type drag func() time.Duration
+
+func steady(d time.Duration) drag { return func() time.Duration { return d } }
+
+// stalling is a disk that stops for 1 to 5 s in every ten. Those with the same seed stop together.
+func stalling(seed uint64, zero time.Time) drag {
+	const period, usual = 10 * time.Second, 5 * time.Millisecond
+	return func() time.Duration {
+		start := time.Since(zero).Truncate(period)
+		dice := rand.New(rand.NewPCG(seed, uint64(start)))
+		from := zero.Add(start + time.Duration(dice.IntN(1000))*time.Millisecond)
+		if time.Now().Before(from) {
+			return usual
+		}
+		return usual + max(0, time.Until(from.Add(time.Duration(1000+dice.IntN(4000))*time.Millisecond)))
+	}
+}
+
+// linger makes a sync take its time. Virtual time stands still while anyone
+// waits for a mutex, and Pebble syncs under one, as raft-wal does to change
+// segments. So those syncs are charged to the write that would wait for them.
+func (l *life) linger(file string) {
+	slow, syncs := l.drag.Load(), 1
+	if slow == nil || !strings.Contains(file, "group-") {
+		return
+	}
+	group, _, _ := strings.Cut(file[strings.Index(file, "group-"):], "/")
+	switch {
+	case bytes.Contains(debug.Stack(), []byte("runRotate")):
+		l.owe(group, 1)
+		return
+	case strings.HasSuffix(file, ".wal"):
+		syncs += l.owe(group, 0)
+	case strings.Contains(file, "snapshot"):
+		syncs++ // the archive's
+	}
+	for range syncs {
+		select {
+		case <-time.After((*slow)()):
+		case <-l.dead:
+		}
+	}
+}
+
+// owe adds to a group's debt of syncs or, given none, collects it.
+func (l *life) owe(group string, more int) (debt int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if debt, l.owed[group] = l.owed[group], 0; more > 0 {
+		l.owed[group] = debt + more
+	}
+	return debt
+}
+
+// The storm breaks as the stalling disks stop.
+const slowStorm = `
+duration: 100s
+cluster: {nodes: 5}
+contract: {lease: 60s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 120, mw: 0.07}]
+frequency: {points: [[0s, 50], [25s, 50], [26s, 49.6], [29s, 49.6], [29.4s, 50]]}
+`
+
+// A slowCase slows some machines' disks, counting from the one that leads the north.
+type slowCase struct {
+	who      string
+	machines []int
+	sync     time.Duration // or, if zero, they stall
+	together bool
+	kill     bool // the north's leader, at the storm's peak
+}
+
+func (c slowCase) String() string {
+	return fmt.Sprintf("%s-%v-together=%v-kill=%v", c.who, c.sync, c.together, c.kill)
+}
+
+func (c slowCase) strike(o *operator) error {
+	cluster, err := o.client.Cluster(o.ctx)
+	if err != nil {
+		return err
+	}
+	for _, i := range c.machines {
+		i = (*cluster.Groups[1].Leader - 1 + i) % len(o.machines)
+		how := steady(c.sync)
+		if c.together {
+			how = stalling(7, o.zero)
+		} else if c.sync == 0 {
+			how = stalling(uint64(i), o.zero)
+		}
+		o.machines[i].drag.Store(&how)
+	}
+	return nil
+}
+
+// limit is the longest that re-arming may take.
+func (c slowCase) limit() time.Duration {
+	switch {
+	case len(c.machines) <= 2:
+		return 200 * time.Millisecond
+	case c.sync == 0:
+		return 7 * time.Second
+	case c.kill:
+		return time.Second + 25*c.sync
+	}
+	return 500*time.Millisecond + 8*c.sync
+}
+
+func mendDisks(o *operator) error {
+	for _, m := range o.machines {
+		m.drag.Store(nil)
+	}
+	return nil
+}
+
+func slowCases() (cases []slowCase) {
+	all, leader, followers := []int{0, 1, 2, 3, 4}, []int{0}, []int{1, 2}
+	if os.Getenv("PREARM_LONG") == "" {
+		return []slowCase{{who: "all", machines: all, sync: time.Second, kill: true}, {who: "leader", machines: leader, sync: time.Second}}
+	}
+	for _, ms := range []time.Duration{0, 50, 200, 500, 1000, 2000} {
+		sync := ms * time.Millisecond
+		cases = append(cases,
+			slowCase{who: "all", machines: all, sync: sync}, slowCase{who: "all", machines: all, sync: sync, kill: true},
+			slowCase{who: "leader", machines: leader, sync: sync}, slowCase{who: "followers", machines: followers, sync: sync})
+	}
+	return append(cases, slowCase{who: "all", machines: all, together: true})
+}
+
+func TestSlowDisksCostOnlyTime(t *testing.T) {
+	for _, c := range slowCases() {
+		t.Run(c.String(), func(t *testing.T) {
+			t.Parallel()
+			text := "name: " + c.String() + slowStorm
+			if c.kill {
+				text += `faults: [{at: 30.6s, do: kill, node: "leader:north", for: 15s}]`
+			}
+			s, err := scenario.Parse([]byte(text), ".")
+			must(t, err)
+			o := play(t, s, powerLoss, c.strike, at(s.Duration), mendDisks)
+			p99 := float64(o.Storms[0].WaitMS.P99)
+			t.Logf("p99 %.0f ms, %d lapsed, %.0f%% of capacity calls lacked a shard", p99, o.LapsedDevices, 100*o.unheard)
+			o.demandRecovery(t)
+			o.demand(t, o.Counts && o.LapsedDevices == 0, "the reserve fell short")
+			o.demand(t, p99 <= float64(c.limit().Milliseconds()), "re-arming took over %v", c.limit())
+			o.demand(t, c.kill || o.unheard < 0.05, "capacity was not reported")
+		})
+	}
+}
+
+// TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
+// that nodes die with entries sent but not synced, and in slow elections.
+func TestSlowSchedules(t *testing.T) {
+	for _, seed := range seeds(t, 1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 5))
+			s, how := schedule(2<<32 + seed)
+			var until time.Duration
+			for _, f := range s.Faults {
+				until = max(until, f.Until())
+			}
+			play(t, s, how, func(o *operator) error {
+				for ; time.Since(o.zero) < until; time.Sleep(time.Second) {
+					most := []int{5, 50, 200, 2000}[random.IntN(4)]
+					o.machines[random.IntN(len(o.machines))].drag.Store(new(steady(time.Duration(random.IntN(most)) * time.Millisecond)))
+				}
+				return nil
+			}, mendDisks).demandRecovery(t)
+		})
+	}
+}
