@@ -42,10 +42,12 @@ func (c *campaign) count(seat int, asked, now unit.Instant) {
 	}
 }
 
-func (c *campaign) isWon() bool {
+// wonWith reports whether the campaign is won, and a seat voted for it.
+func (c *campaign) wonWith(seat int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.won
+	_, voted := c.asked[seat]
+	return c.won && voted
 }
 
 // campaignFor returns nil if a later one has begun.
@@ -67,24 +69,28 @@ func (t *transport) campaignFor(term uint64) *campaign {
 
 // RequestVote shows the library no vote until the campaign is won.
 func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
-	c := t.campaignFor(req.Term)
+	c, seat := t.campaignFor(req.Term), seatOf(id)
+	if c == nil {
+		return errNoVote
+	}
 	q := bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, canvassed: req.LeadershipTransfer}
-	for c != nil && t.campaigning(req.Term) {
+	for again := true; again; again = clock.Sleep(c.ctx, beat) && t.campaigning(req.Term) {
 		asked := t.host.Clock.Now()
-		v, err := t.solicit(seatOf(id), q)
+		v, err := t.solicit(c.ctx, seat, q)
 		if err != nil {
-			return err
+			continue
 		}
-		if v.yes {
-			c.count(seatOf(id), asked, t.host.Clock.Now())
-			clock.Sleep(c.ctx, beat)
-		}
-		if !v.yes || c.isWon() {
-			*resp = raft.RequestVoteResponse{Term: v.term, Granted: v.yes}
+		if !v.yes {
+			*resp = raft.RequestVoteResponse{Term: v.term}
 			return nil
 		}
+		c.count(seat, asked, t.host.Clock.Now())
 	}
-	return errNoVote
+	if !c.wonWith(seat) {
+		return errNoVote
+	}
+	*resp = raft.RequestVoteResponse{Term: req.Term, Granted: true}
+	return nil
 }
 
 func (t *transport) campaigning(term uint64) bool {
@@ -98,18 +104,18 @@ func (t *transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *
 	if t.host.Clock.Now().Sub(unit.Instant(t.orphaned.Load())) < 2*t.electionTime() {
 		return errNoVote
 	}
-	v, err := t.solicit(seatOf(id), bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
+	v, err := t.solicit(t.ctx, seatOf(id), bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
 	*resp = raft.RequestPreVoteResponse{Term: v.term, Granted: v.yes}
 	return err
 }
 
 // solicit gives no error but errNoVote: the library reads an error's text, and
 // takes certain words in it for a granted pre-vote.
-func (t *transport) solicit(seat int, q bid) (verdict, error) {
+func (t *transport) solicit(ctx context.Context, seat int, q bid) (verdict, error) {
 	if t.raft.Load() == nil || !t.floors.Load().allow(q) {
 		return verdict{}, errNoVote
 	}
-	v, err := t.ask(t.ctx, seat, methodVote, q.append)
+	v, err := t.ask(ctx, seat, methodVote, q.append)
 	if err != nil {
 		return verdict{}, errNoVote
 	}

@@ -190,7 +190,7 @@ func (g *Group) standing() standing {
 	reign := g.reign.Load()
 	s := standing{last: g.store.last(), term: g.store.votes.ballot().term, seats: g.seats()}
 	s.leading = reign != nil && reign == g.reign.Load() && reign.term == s.term && !g.slow()
-	s.adrift = g.adrift()
+	s.adrift, s.veteran = g.adrift(), g.veteran()
 	s.fit = s.last.index > 0 && !g.slow()
 	if g.raft.Load() != nil {
 		s.admitted = true

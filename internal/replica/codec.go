@@ -103,6 +103,7 @@ type standing struct {
 	leading  bool
 	adrift   bool // it hears no leader
 	fit      bool // it could stand for election
+	veteran  bool // it has been at work since it started
 }
 
 func (s standing) encode() []byte {
@@ -110,7 +111,7 @@ func (s standing) encode() []byte {
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
-	return wire.Flags(b, s.admitted, s.leading, s.adrift, s.fit)
+	return wire.Flags(b, s.admitted, s.leading, s.adrift, s.fit, s.veteran)
 }
 
 func decodeStanding(b []byte) (standing, error) {
@@ -119,7 +120,7 @@ func decodeStanding(b []byte) (standing, error) {
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
-	r.Flags(&s.admitted, &s.leading, &s.adrift, &s.fit)
+	r.Flags(&s.admitted, &s.leading, &s.adrift, &s.fit, &s.veteran)
 	return s, r.End()
 }
 

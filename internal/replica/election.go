@@ -59,6 +59,13 @@ func (g *Group) stand(term uint64) {
 	}
 }
 
+// veteran reports whether the seat has applied an entry made since it started.
+func (g *Group) veteran() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.raft.Load() != nil && g.floors.Load().last.before(g.applied)
+}
+
 func (g *Group) adrift() bool {
 	_, led := g.host.Leader(g.id)
 	return !led
@@ -81,12 +88,26 @@ func (r roll) shouldStand(group GroupID, patient bool) bool {
 		if ready {
 			backers++
 		}
-		better := own.last.before(a.last) || a.last == own.last && rank(group, own.seats, seat) < rank(group, own.seats, r.self)
+		better := r.better(group, seat)
 		if better && a.fit && (ready || patient) {
 			return false
 		}
 	}
 	return own.fit && backers > tolerated
+}
+
+// better reports whether a seat would make a better leader than the asker. Of
+// equal logs a veteran's wins: the log has a reading of its clock, by which the
+// ledger can bound the outage and need not empty its floor.
+func (r roll) better(group GroupID, seat int) bool {
+	switch own, a := r.answers[r.self], r.answers[seat]; {
+	case own.last != a.last:
+		return own.last.before(a.last)
+	case own.veteran != a.veteran:
+		return a.veteran
+	default:
+		return rank(group, own.seats, seat) < rank(group, own.seats, r.self)
+	}
 }
 
 // rank orders seats whose logs are equal. Groups differ in their first choice,

@@ -68,6 +68,20 @@ func TestAReturningNodeLeavesTheLeaderAlone(t *testing.T) {
 	})
 }
 
+func TestASurvivorLeadsAfterAMajorityRestarts(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		for range 5 {
+			c.mustSave(1, 2)
+			leader, f := c.settle()
+			c.kill(leader, f[0], f[1])
+			c.recover()
+			if leader, _ = c.settle(); !among(leader, f[2:]...) {
+				t.Fatalf("a node that has restarted leads:%s", c)
+			}
+		}
+	})
+}
+
 func TestALongAbsenceDoesNotSlowTheReturn(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
