@@ -3,6 +3,7 @@ package door
 import (
 	"net/netip"
 	"runtime"
+	"slices"
 
 	"prearm/internal/checkin"
 	"prearm/internal/seal"
@@ -12,10 +13,11 @@ import (
 
 // A caller is a request that has been opened, and the way back to its device.
 type caller struct {
-	sender          seal.Sender
-	number          checkin.Number
-	quiet, askDoors bool
-	iv              seal.IV
+	sender             seal.Sender
+	number             checkin.Number
+	quiet, askDoors    bool
+	reporting, ackOnly bool
+	iv                 seal.IV
 
 	exchange seal.Exchange
 	addr     netip.AddrPort
@@ -23,13 +25,7 @@ type caller struct {
 	web chan<- []byte
 }
 
-// answered is a caller with the body of its shard's reply.
-type answered struct {
-	*caller
-	body []byte
-}
-
-// A clerk opens requests and seals replies, one at a time, in its own memory.
+// A clerk opens requests or seals replies, one at a time, in its own memory.
 type clerk struct {
 	d       *Door
 	keyring *seal.Keyring
@@ -37,28 +33,44 @@ type clerk struct {
 	body    []byte
 	sealed  []byte
 	out     []udp.Packet
+	repeats []answered
 }
 
 func (d *Door) newClerk() *clerk {
 	return &clerk{d: d, keyring: seal.NewKeyring(d.cfg.Secret)}
 }
 
-func (c *clerk) work() {
+// open takes packets from the inbox to the lanes. It never waits for the socket,
+// so reports are saved at once however slowly replies may leave.
+func (c *clerk) open() {
 	for {
 		select {
-		case replies := <-c.d.outbox:
-			notice := c.d.cfg.Notice()
-			for _, a := range replies {
-				c.reply(a.caller, a.body, notice)
-			}
 		case <-c.d.inbox.ready:
-			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), c.d.cfg.Notice().late()))
+			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), leastResend))
 		case <-c.d.ctx.Done():
 			return
 		}
+		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
+	}
+}
+
+// answer takes replies from the outbox to the socket.
+func (c *clerk) answer() {
+	for from := c.d.outbox.await(c.d.ctx); from != nil; from = c.d.outbox.await(c.d.ctx) {
+		var outcomes tally
+		notice := c.d.cfg.Notice()
+		for _, a := range from.take(c.d.cfg.Clock.Now(), notice.Resend) {
+			c.reply(a.caller, a.body, notice)
+			if a.repeated {
+				outcomes[Repeated]++
+			} else {
+				outcomes[Answered]++
+			}
+		}
+		c.d.counts.addAll(&outcomes)
 		c.d.cfg.Conn.Send(c.out)
 		c.out = c.out[:0]
-		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
+		runtime.Gosched()
 	}
 }
 
@@ -74,6 +86,8 @@ func (c *clerk) takePackets(packets []udp.Packet) {
 		outcomes[c.take(caller{exchange: exchange, addr: p.Addr}, sealed, now)]++
 	}
 	c.d.counts.addAll(&outcomes)
+	c.d.post(c.repeats)
+	c.repeats = nil
 }
 
 // take opens one request, and forwards it or answers it as before.
@@ -92,13 +106,16 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	}
 	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
 	from.quiet, from.askDoors = c.request.Quiet, c.request.AskDoors
+	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
 
 	var before keptReply
-	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, len(c.request.Reports) > 0, now, &before)
-	if outcome == Repeated {
-		c.reply(&from, before.bytes(), c.d.cfg.Notice())
+	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, now, &before)
+	if outcome != Repeated {
+		return outcome
 	}
-	return outcome
+	to := from // a copy, so that only this path allocates
+	c.repeats = append(c.repeats, answered{&to, slices.Clone(before.bytes()), true})
+	return underway
 }
 
 // reply adds the door's own word to a shard's reply, and seals it.
@@ -109,6 +126,9 @@ func (c *clerk) reply(to *caller, body []byte, notice *Notice) {
 		return
 	}
 	reply.Resend = notice.Resend
+	if to.reporting && reply.Plan.Version != 0 {
+		reply.Resend = notice.AckResend // the reply to that acknowledgement sets it back
+	}
 	if to.sender.Generation < notice.Generation {
 		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: notice.Generation})
 		reply.Rekey = &keys

@@ -4,7 +4,7 @@
 // hidden from the devices.
 //
 //	socket ▶ inbox ▶ clerks (open, admit) ▶ a lane per shard ▶ leader
-//	socket ◀──────── clerks (seal) ◀────────────┘
+//	socket ◀──────── clerks (seal) ◀ outbox ◀───┘
 package door
 
 import (
@@ -57,8 +57,8 @@ type Config struct {
 type Door struct {
 	cfg    Config
 	counts counts
-	inbox  *inbox
-	outbox chan []answered
+	inbox  *backlog[udp.Packet]
+	outbox outbox
 	lanes  sync.Map // shard.ID to *lane
 	// stormUntil is that of the lane that saw a storm last.
 	stormUntil atomic.Int64
@@ -71,11 +71,12 @@ type Door struct {
 
 // Open starts to serve.
 func Open(cfg Config) *Door {
-	d := &Door{cfg: cfg, inbox: newInbox(), outbox: make(chan []answered, 2*maxBatch/batchSize)}
+	d := &Door{cfg: cfg, inbox: newBacklog[udp.Packet](), outbox: newOutbox()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
 	for range min(runtime.GOMAXPROCS(0), maxClerks) {
-		d.tasks.Go(d.newClerk().work)
+		d.tasks.Go(d.newClerk().open)
+		d.tasks.Go(d.newClerk().answer)
 	}
 	return d
 }
@@ -100,7 +101,7 @@ func (d *Door) read() {
 		if n == 0 {
 			continue
 		}
-		d.counts.add(Overflow, d.inbox.put(compact(batch[:n]), d.cfg.Clock.Now()))
+		d.counts.add(Overflow, len(d.inbox.put(compact(batch[:n]), d.cfg.Clock.Now())))
 		switch {
 		case n == batchSize:
 		case d.cfg.Clock.Now() < unit.Instant(d.stormUntil.Load()):
@@ -109,6 +110,11 @@ func (d *Door) read() {
 			time.Sleep(calmNap)
 		}
 	}
+}
+
+// post queues replies. Each is counted when it is sent, or dropped.
+func (d *Door) post(replies []answered) {
+	d.counts.add(Overflow, d.outbox.put(replies, d.cfg.Clock.Now()))
 }
 
 // compact copies packets into no more memory than they need.

@@ -55,7 +55,7 @@ func withPorch(t *testing.T, test func(*porch)) {
 		p.Door = door.Open(door.Config{Conn: socket{p}, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Notice: func() *door.Notice {
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			return &door.Notice{Generation: p.generation}
+			return &door.Notice{Generation: p.generation, Resend: 3 * time.Second, AckResend: time.Second}
 		}})
 		defer p.Close()
 		test(p)
@@ -185,6 +185,19 @@ func TestCopiesCostTheShardNothing(t *testing.T) {
 				t.Errorf("%d entries after the enrolment, want 1", p.entries-1)
 			}
 		})
+	})
+}
+
+func TestOnlyAnAcknowledgementAfterAReportIsResentSoon(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		report := sealed(home, 0, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})
+		p.send(report, there)
+		granted := p.expect(report, 1)
+		ack := sealed(home, 0, checkin.Request{Number: 2, Offer: 900, AckOnly: true, Version: granted.Plan.Version})
+		p.send(ack, there)
+		if done := p.expect(ack, 1); granted.Resend != time.Second || done.Resend != 3*time.Second {
+			t.Errorf("told to resend after %v, and then after %v", granted.Resend, done.Resend)
+		}
 	})
 }
 

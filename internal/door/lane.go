@@ -58,7 +58,7 @@ func newLane(d *Door, id shard.ID) *lane {
 
 // offer queues a request if it is admitted. If it is Repeated, the reply that it
 // got is copied to before.
-func (l *lane) offer(c *caller, body []byte, reporting bool, now unit.Instant, before *keptReply) Outcome {
+func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply) Outcome {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i, known := l.positions[c.sender.Device]
@@ -67,7 +67,7 @@ func (l *lane) offer(c *caller, body []byte, reporting bool, now unit.Instant, b
 		l.positions[c.sender.Device], l.visitors = i, append(l.visitors, visitor{})
 	}
 	v := &l.visitors[i]
-	if outcome := v.admit(c, now); outcome != forwarded {
+	if outcome := v.admit(c, now); outcome != underway {
 		*before = v.reply
 		return outcome
 	}
@@ -80,7 +80,7 @@ func (l *lane) offer(c *caller, body []byte, reporting bool, now unit.Instant, b
 	b.callers, b.positions = append(b.callers, *c), append(b.positions, i)
 
 	calm := now >= l.stormUntil
-	if (reporting || len(b.callers) >= crowd) && now.Add(stormFor) > l.stormUntil {
+	if (c.reporting || len(b.callers) >= crowd) && now.Add(stormFor) > l.stormUntil {
 		l.stormUntil = now.Add(stormFor)
 		l.d.stormUntil.Store(int64(l.stormUntil))
 	}
@@ -90,7 +90,7 @@ func (l *lane) offer(c *caller, body []byte, reporting bool, now unit.Instant, b
 		default:
 		}
 	}
-	return forwarded
+	return underway
 }
 
 func (l *lane) openBatch(now unit.Instant) *batch {
@@ -157,13 +157,7 @@ func (l *lane) forward(b *batch, urgent bool) {
 		}
 		cancel()
 	}
-	for replies := range slices.Chunk(l.match(b, answers), batchSize) {
-		select {
-		case l.d.outbox <- replies:
-		case <-l.d.ctx.Done():
-			return
-		}
-	}
+	l.d.post(l.match(b, answers))
 }
 
 // match pairs a batch with its answers, and returns the replies to send.
@@ -188,7 +182,8 @@ func (l *lane) match(b *batch, answers shard.Answers) []answered {
 				}
 			}
 		}
-		if outcomes[outcome]++; outcome != Answered {
+		if outcome != Answered {
+			outcomes[outcome]++
 			c.turnAway()
 		}
 	}

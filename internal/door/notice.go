@@ -11,11 +11,10 @@ import (
 type Notice struct {
 	// Generation is that of the keys that devices should be using.
 	Generation checkin.Generation
-	Resend     time.Duration
-	Topology   topology.Topology
-
-	// paced is how long the packet rate may hold a storm's packets.
-	paced time.Duration
+	// Resend must outlast a storm's queue. AckResend is for the acknowledgement
+	// that follows a report, whose reply passes that queue.
+	Resend, AckResend time.Duration
+	Topology          topology.Topology
 }
 
 // An early resend rescues a device from a lost packet or a dead door. One that
@@ -23,12 +22,12 @@ type Notice struct {
 // has the measurements.
 const (
 	leastResend = 300 * time.Millisecond
-	mostResend  = 3 * time.Second
+	mostResend  = 4 * time.Second
 	// queueing is how long each of a node's devices keeps one core from the last.
 	queueing = 24 * time.Microsecond
-	// queuedPackets is as many of a device's four packets as are worth waiting
-	// for, where a node's network is slower than its cores.
-	queuedPackets = 3.5
+	// stormPackets is what a device costs a node's network in a storm: its own
+	// four, and its part of the copies and renewals.
+	stormPackets = 4.4
 )
 
 // NewNotice returns the notice for a node with the given number of cores and,
@@ -39,14 +38,12 @@ func NewNotice(t topology.Topology, generation checkin.Generation, cores, packet
 		devices += region.Devices
 	}
 	devices /= max(1, len(t.Members()))
-	n := &Notice{Generation: generation, Topology: t}
+	opening := queueing * time.Duration(devices/min(cores, maxClerks))
+	var sending time.Duration
 	if packetRate > 0 {
-		n.paced = min(time.Duration(queuedPackets*float64(devices)*float64(time.Second)/float64(packetRate)), mostResend)
+		sending = time.Duration(stormPackets * float64(devices) * float64(time.Second) / float64(packetRate))
 	}
-	queue := queueing * time.Duration(devices/min(cores, maxClerks))
-	n.Resend = min(max(queue, n.paced, leastResend), mostResend)
-	return n
+	bound := func(d time.Duration) time.Duration { return min(max(d, opening, leastResend), mostResend) }
+	// An acknowledgement still meets the reports on their way in, which are a third of the packets.
+	return &Notice{Generation: generation, Resend: bound(sending), AckResend: bound(sending / 3), Topology: t}
 }
-
-// late is how long a packet may wait before the door counts as overloaded.
-func (n *Notice) late() time.Duration { return max(n.paced, leastResend) }

@@ -18,7 +18,7 @@ const (
 	Overflow                 // a queue was full
 	Unheard                  // its shard did not answer in time
 
-	forwarded // not yet known
+	underway // not yet known
 )
 
 func (o Outcome) String() string {
@@ -28,7 +28,7 @@ func (o Outcome) String() string {
 }
 
 // Stats counts the packets since the door opened, by Outcome.
-type Stats [forwarded]uint64
+type Stats [underway]uint64
 
 // Stats returns the counts so far.
 func (d *Door) Stats() (s Stats) {
@@ -38,16 +38,16 @@ func (d *Door) Stats() (s Stats) {
 	return s
 }
 
-type counts [forwarded]atomic.Uint64
+type counts [underway]atomic.Uint64
 
 func (c *counts) add(o Outcome, n int) {
-	if o != forwarded && n > 0 {
+	if o != underway && n > 0 {
 		c[o].Add(uint64(n))
 	}
 }
 
 // A tally counts one batch, to spare the shared counters.
-type tally [forwarded + 1]int
+type tally [underway + 1]int
 
 func (c *counts) addAll(t *tally) {
 	for o, n := range t {

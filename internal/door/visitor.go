@@ -67,7 +67,7 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	}
 	v.credit = max(v.credit, now).Add(askEvery)
 	v.inFlight, v.flying = c.number, true
-	return forwarded
+	return underway
 }
 
 func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {

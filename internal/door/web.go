@@ -17,12 +17,14 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	reply, outcome := make(chan []byte, 1), Malformed
 	if sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, seal.MaxDatagram)); err == nil {
-		outcome = d.newClerk().take(caller{web: reply}, sealed, d.cfg.Clock.Now())
+		c := d.newClerk()
+		outcome = c.take(caller{web: reply}, sealed, d.cfg.Clock.Now())
+		d.post(c.repeats)
 	}
 	d.counts.add(outcome, 1)
 
 	var sealed []byte
-	if outcome == forwarded || outcome == Repeated {
+	if outcome == underway {
 		select {
 		case sealed = <-reply:
 		case <-r.Context().Done():

@@ -1,0 +1,66 @@
+package door
+
+import (
+	"context"
+	"slices"
+
+	"prearm/internal/unit"
+)
+
+// answered is a caller with the body of its shard's reply.
+type answered struct {
+	*caller
+	body []byte
+	// repeated is set if the door has the body from an earlier time.
+	repeated bool
+}
+
+// An outbox holds replies until the network can take them. Those to
+// acknowledgements go first. A device then queues once in a storm, not twice,
+// and can tell soon that its acknowledgement was lost. journal/packet-rate.md
+// has the measurements.
+type outbox struct {
+	first, rest *backlog[answered]
+}
+
+func newOutbox() outbox { return outbox{newBacklog[answered](), newBacklog[answered]()} }
+
+// put takes over replies, and says how many others it dropped to make room.
+func (o outbox) put(replies []answered, now unit.Instant) (dropped int) {
+	// A copy waits with the rest, since anyone can replay a request.
+	split := 0
+	for i, a := range replies {
+		if a.ackOnly && !a.repeated {
+			replies[i], replies[split] = replies[split], a
+			split++
+		}
+	}
+	return post(o.first, replies[:split], now) + post(o.rest, replies[split:], now)
+}
+
+func post(to *backlog[answered], replies []answered, now unit.Instant) (dropped int) {
+	for batch := range slices.Chunk(replies, batchSize) {
+		for _, a := range to.put(batch, now) {
+			a.turnAway()
+			dropped++
+		}
+	}
+	return dropped
+}
+
+// await returns the backlog to take from next, or nil once ctx ends.
+func (o outbox) await(ctx context.Context) *backlog[answered] {
+	select {
+	case <-o.first.ready:
+		return o.first
+	default:
+	}
+	select {
+	case <-o.first.ready:
+		return o.first
+	case <-o.rest.ready:
+		return o.rest
+	case <-ctx.Done():
+		return nil
+	}
+}
