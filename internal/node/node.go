@@ -36,11 +36,16 @@ type World struct {
 	Listen    func(addr string) (net.Listener, error)
 	Dial      func(ctx context.Context, addr string) (net.Conn, error)
 	ListenUDP func(addr string) (udp.Conn, error)
+	// HeedTunnel, unless nil, is as in package udp.
+	HeedTunnel func(conn udp.Conn, public string) udp.Conn
 }
 
 // RealWorld is this machine.
 func RealWorld() World {
-	return World{Clock: clock.System{}, FS: vfs.Default, Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide}
+	return World{
+		Clock: clock.System{}, FS: vfs.Default,
+		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, HeedTunnel: udp.HeedTunnel,
+	}
 }
 
 // Config is what a node starts from.
@@ -164,6 +169,9 @@ func (n *Node) listen() (p ports, err error) {
 	n.onClose(func() { _ = p.api.Close() })
 	if p.door, err = n.cfg.World.ListenUDP(bound(n.self.Door)); err != nil {
 		return p, fmt.Errorf("the door address: %w", err)
+	}
+	if heed := n.cfg.World.HeedTunnel; heed != nil {
+		p.door = heed(p.door, n.self.Door)
 	}
 	n.onClose(func() { _ = p.door.Close() })
 	return p, nil

@@ -1,0 +1,83 @@
+package udp
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	// heedEvery is how many packets are sent between looks at the drops. All of
+	// them are sent again, since the count does not say which were lost.
+	heedEvery = 32
+	heedTries = 4
+	// heedPause lets a tunnel's queue drain. It doubles with each try.
+	heedPause = 4 * time.Millisecond
+)
+
+// A dropCount is the text of the kernel's counter. Only whether it changes matters.
+type dropCount [24]byte
+
+type heeding struct {
+	Conn
+	counter *os.File
+}
+
+// HeedTunnel makes conn send again what a tunnel drops. A TUN or TAP interface
+// whose reader is behind drops packets and reports success, which would cost each
+// device a resend's wait. It changes nothing unless such an interface has the
+// address of public, a host and port. journal/packet-rate.md has the measurements.
+func HeedTunnel(conn Conn, public string) Conn {
+	marks, _ := filepath.Glob("/sys/class/net/*/tun_flags") // the pattern is well formed
+	for _, mark := range marks {
+		if dir := filepath.Dir(mark); holds(filepath.Base(dir), public) {
+			if counter, err := os.Open(filepath.Join(dir, "statistics", "tx_dropped")); err == nil {
+				return heeding{conn, counter}
+			}
+		}
+	}
+	return conn
+}
+
+// holds reports whether an interface is known to have the address of a host and port.
+func holds(name, public string) bool {
+	host, _, _ := net.SplitHostPort(public)
+	link, err := net.InterfaceByName(name)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	wanted, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
+	addrs, _ := link.Addrs()
+	return slices.ContainsFunc(addrs, func(a net.Addr) bool {
+		prefix, ok := a.(*net.IPNet)
+		return ok && slices.ContainsFunc(wanted, prefix.IP.Equal)
+	})
+}
+
+func (h heeding) Send(batch []Packet) {
+	for packets := range slices.Chunk(batch, heedEvery) {
+		for try := range heedTries {
+			before := h.drops()
+			h.Conn.Send(packets)
+			if h.drops() == before {
+				break
+			}
+			time.Sleep(heedPause << try)
+		}
+	}
+}
+
+func (h heeding) drops() (count dropCount) {
+	_, _ = h.counter.ReadAt(count[:], 0) // it ends early; and if it fails, nothing is sent again
+	return count
+}
+
+func (h heeding) Close() error {
+	_ = h.counter.Close() // it was only read
+	return h.Conn.Close()
+}

@@ -1,0 +1,82 @@
+package udp
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A slowTunnel holds 100 packets, passes on 10 a millisecond, and counts what it drops.
+type slowTunnel struct {
+	Conn
+	counter         *os.File
+	empty           time.Time // when all that it holds will have left
+	stuck           bool
+	offered, losses int
+	carried         map[string]bool
+}
+
+func newSlowTunnel(t *testing.T) *slowTunnel {
+	counter, err := os.Create(filepath.Join(t.TempDir(), "tx_dropped"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { counter.Close() })
+	return &slowTunnel{counter: counter, carried: map[string]bool{}}
+}
+
+func (s *slowTunnel) Send(batch []Packet) {
+	const each = 100 * time.Microsecond
+	for _, p := range batch {
+		s.offered++
+		if held := max(time.Until(s.empty), 0); held < 100*each && !s.stuck {
+			s.empty, s.carried[string(p.Data)] = time.Now().Add(held+each), true
+		} else {
+			s.losses++
+		}
+	}
+	_, _ = s.counter.WriteAt(fmt.Appendln(nil, s.losses), 0)
+}
+
+func numbered(n int) (batch []Packet) {
+	for i := range n {
+		batch = append(batch, Packet{Data: fmt.Append(nil, i)})
+	}
+	return batch
+}
+
+func TestWhatATunnelDropsIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newSlowTunnel(t)
+		tunnel.Send(nil)
+		heeding{tunnel, tunnel.counter}.Send(numbered(1000))
+		if len(tunnel.carried) != 1000 || tunnel.losses == 0 {
+			t.Errorf("%d packets of 1000 came through, after %d drops", len(tunnel.carried), tunnel.losses)
+		}
+	})
+}
+
+func TestAStuckTunnelIsGivenUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newSlowTunnel(t)
+		tunnel.stuck = true
+		heeding{tunnel, tunnel.counter}.Send(numbered(10))
+		if tunnel.offered != 10*heedTries {
+			t.Errorf("10 packets were offered %d times in all", tunnel.offered)
+		}
+	})
+}
+
+func TestOnlyTheInterfaceWithTheAddressIsHeeded(t *testing.T) {
+	tunnel := newSlowTunnel(t)
+	if HeedTunnel(tunnel, "127.0.0.1:7401") != Conn(tunnel) {
+		t.Error("the loopback was taken for a tunnel")
+	}
+	if runtime.GOOS == "linux" && (!holds("lo", "localhost:7401") || holds("lo", "192.0.2.1:7401")) {
+		t.Error("lo should hold localhost, and no other address")
+	}
+}
