@@ -173,3 +173,9 @@
 - **Cause.** The borrowers cut the shares of loads that were still off, which frees nothing.
 - **Fix.** They cut [those that are restored first](loans.md#a-dip-as-the-cut-heals). That halves the time, and a long dip still misses.
 - **Kept out by** `virtual.TestScenarios/dip-as-it-heals`.
+
+## Under droop, a tiny region could not refill
+
+- **Symptom.** A region of 40 devices stayed short with power to spare, once at 54%. **Found by** looking for why `TestScenarios/amend` now and then fails.
+- **Cause and fix.** One large step left its batteries no room under the line: [the planner](planner.md#tiny-regions).
+- **Kept out by** `shard.TestATinyRegionRefillsUnderDroop`.

@@ -46,3 +46,22 @@ A gap waits for the next device with power to spare, and among 40 devices that t
 So in a shard of under 400 devices, those with power to spare come more often: every 2 s at the most. Runs that fell more than
 one rating under 97% went from 1 in 60 to none in 60. That alone proves nothing; we took it because it shortens the window tenfold.
 It costs those devices up to ten times the writes to flash, and a region whose one car is a quarter of its share can still fall short.
+
+Under droop there was a real fault. When a load with a deep step leaves, the staircase is as steep as before, so batteries find no room under the
+line, and the gap stays. Now, during a gap, a load of over 3% of the budget moves its step down until they have room. From 1,800 runs of 13 minutes
+with 40 plainly written homes, counting only while they offer 110% of the share:
+
+| | runs that fell a rating under 97%: static, droop | time under 97%: static, droop |
+|---|---|---|
+| before | 2, 83 | 0.7%, 7.7% |
+| a load of over 15% of the budget is asked last | 0, 34 | 2.0%, 10.3% |
+| **large steps move down in a gap** | not affected, 2 | not affected, 0.9% |
+
+With whole clusters in virtual time, 3 of 216 such regions fell that far under droop, and then none. We did not aim a rating above the share, though promise 5
+allows a region that: it allows the fleet nothing, so the room would have to be borrowed from regions that are using it.
+
+## Tiny shares
+
+A battery that is running out offers less at every check-in, and was replanned all the way down to 1 W. A least *share* would starve a fleet that has
+sold little of what it has. So an *offer* under 200 W gets nothing, unless there is a gap or the floor needs it. Over four scenarios, changes to a share
+of under 50 W fell from 4,370 to 125, and all changes to a share by 6%.

@@ -23,6 +23,9 @@ const (
 const (
 	// deadband, a percentage of a device's offer, is the least change worth an exchange.
 	deadband = 15
+	// leastOffer is the least worth a share, unless there is a gap. A battery that
+	// is running out would otherwise be replanned all the way down to a watt.
+	leastOffer unit.Watts = 200
 	// rota is the time in which every switched load has had its turn.
 	rota = 10 * time.Minute
 )
@@ -71,6 +74,8 @@ func (d *decision) want() unit.Watts {
 	switch {
 	case d.a.Holding.Watts > 0: // its share stays in the ceiling, so a cut would free nothing
 		return keep
+	case offer < leastOffer:
+		return 0
 	case d.overfull() && (d.a.Switched || d.others.Holding > 0):
 		// After an event, the first loads to be restored must make all the room.
 		return 0

@@ -39,20 +39,27 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 	return d.keep
 }
 
-// flatten returns the step for a load that has one: the same, unless the budget
-// has shrunk. Shedding shares brings the total down, but may leave the staircase
-// too steep for the new line, and then the old budget could never be given up.
+// flatten returns the step for a load that has one: the same, unless the
+// staircase is too steep. If the budget has shrunk, shedding shares brings the
+// total down but not the slope, and the old budget could never be given up. And
+// in a small region, one large step leaves batteries no room to fill a gap.
 func (d *decision) flatten(watts unit.Watts) plan.Level {
 	level := d.keep.Level
 	if d.overfull() {
 		return level
 	}
-	limit := max(d.Target.Percent(contract.CeilingPercent), d.others.Planned.Needs(d.Product))
-	for ; level < plan.Deepest; level++ {
+	needs := func() unit.Watts {
 		with := d.others.Planned
-		if with.Steps[level] += watts; with.Needs(d.Product) <= limit {
-			break
-		}
+		with.Steps[level] += watts
+		return with.Needs(d.Product)
+	}
+	limit, aim, planned := d.Target.Percent(contract.CeilingPercent), d.Target.Percent(Aim), d.others.Planned.Total+watts
+	if slack := limit - aim; watts > slack && planned < d.Target.Percent(low) && needs() > aim {
+		limit = planned + slack
+	}
+	limit = max(limit, d.others.Planned.Needs(d.Product))
+	for level < plan.Deepest && needs() > limit {
+		level++
 	}
 	return level
 }

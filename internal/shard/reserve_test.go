@@ -64,6 +64,40 @@ func TestSwitchedLoadsFollowTheDroopLine(t *testing.T) {
 	}
 }
 
+func TestATinyRegionRefillsUnderDroop(t *testing.T) {
+	var short, all int
+	for seed := range uint64(20) {
+		w := armed(t, seed, droop(), 40)
+		r := w.regions[0]
+		w.run(5*time.Minute, func() {
+			if r.Summary().Offered < r.orders.Share.Percent(110) {
+				return
+			}
+			if all++; w.deliverable(r) < 97 {
+				short++
+			}
+		})
+	}
+	if part := 100 * float64(short) / float64(all); part > 3 {
+		t.Errorf("with power to spare, it was under 97%% for %.1f%% of the time", part)
+	}
+}
+
+func TestAFewWattsAreAskedForOnlyInAGap(t *testing.T) {
+	w := armed(t, 1, static, 1000)
+	r := w.regions[0]
+	w.drift = 0
+	battery := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return !h.Kind.Switched() && h.plan.Curve.Watts > 0 })]
+	battery.offer = 3
+	if w.run(time.Minute); battery.plan.Curve.Watts != 0 {
+		t.Errorf("a battery that has run down holds %v", battery.plan.Curve)
+	}
+	for _, h := range r.homes {
+		h.offer = 3
+	}
+	w.until("arming every watt", time.Minute, func() bool { return r.Summary().Floor[plan.Deepest] == 3000 })
+}
+
 // The world's audit is the assertion here: floor ≤ in force ≤ ceiling ≤ 105%.
 func TestTheBoundsHoldWhateverHappens(t *testing.T) {
 	seeds := uint64(24)
