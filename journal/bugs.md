@@ -174,6 +174,12 @@
 - **Fix.** They cut [those that are restored first](loans.md#a-dip-as-the-cut-heals). That halves the time, and a long dip still misses.
 - **Kept out by** `virtual.TestScenarios/dip-as-it-heals`.
 
+## A simulated home forgot a response when its power failed
+
+- **Symptom.** It was settled as `missing`, where a real agent is paid up to its last checkpoint. So no fault schedule ever sent the cluster such a report.
+- **Cause and fix.** Only the agent wrote checkpoints. Their schedule is now in `device`, for both shells, and the checker holds such a report to its event.
+- **Kept out by** `host.TestAnActivationCutShortIsReportedUpToItsCheckpoint`.
+
 ## Under droop, a tiny region could not refill
 
 - **Symptom.** A region of 40 devices stayed short with power to spare, once at 54%. **Found by** looking for why `TestScenarios/amend` now and then fails.

@@ -30,11 +30,8 @@ const (
 	// answer. The offer is withdrawn at the first silence.
 	silenceLimit = 3 * time.Second
 
-	// A running activation is written down after firstCheckpoint, and then at
-	// gaps that double up to the last.
-	firstCheckpoint = time.Second
-	lastCheckpoint  = 8 * time.Second
-	rewriteAfter    = time.Second
+	// rewriteAfter is how soon a write that failed is tried again.
+	rewriteAfter = time.Second
 
 	// longestSleep bounds how late a silent sensor is noticed.
 	longestSleep = 100 * time.Millisecond
@@ -92,8 +89,7 @@ type agent struct {
 	seen        observation
 	answered    unit.Instant // when the equipment last did
 	heard       time.Time    // when the cluster last answered
-	crossed     unit.Instant // zero outside an activation
-	checkpoint  unit.Instant
+	checkpoints device.Checkpoints
 	sensorFault error
 	sensorLate  bool
 	diskFault   error
@@ -256,21 +252,11 @@ func (a *agent) receive(now unit.Instant, d delivery) {
 }
 
 func (a *agent) persist(now unit.Instant) {
-	switch {
-	case !a.device.Activated():
-		a.crossed = 0
-	case a.crossed == 0:
-		a.crossed, a.checkpoint = now, now.Add(firstCheckpoint)
-	}
 	_, mark, changed := a.device.Unsynced()
 	if changed {
 		a.mark = mark
 	}
-	due := a.crossed != 0 && now >= a.checkpoint
-	if due {
-		a.checkpoint = a.checkpoint.Add(min(a.checkpoint.Sub(a.crossed), lastCheckpoint))
-	}
-	if changed || due {
+	if due := a.checkpoints.Due(a.device, now); changed || due {
 		a.write(now)
 	}
 }

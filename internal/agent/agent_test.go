@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"prearm/internal/device"
 	"prearm/internal/driver"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
@@ -92,7 +93,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 		h.wantDelivering(0, "a revert timer after the kill")
 		h.start()
 		h.pass(5 * time.Second)
-		h.wantReport(share, 30*time.Second, lastCheckpoint+idlePoll)
+		h.wantReport(share, 30*time.Second, device.LastCheckpoint+idlePoll)
 	})
 	for seconds := range 20 {
 		inBubble(t, "by a kill has its checkpoints, whenever a renewal fell", func(t *testing.T) {

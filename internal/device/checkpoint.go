@@ -2,9 +2,37 @@ package device
 
 import (
 	"slices"
+	"time"
 
 	"prearm/internal/unit"
 )
+
+// A running activation is written down after firstCheckpoint, and then at gaps
+// that double up to LastCheckpoint.
+const (
+	firstCheckpoint = time.Second
+	LastCheckpoint  = 8 * time.Second
+)
+
+// Checkpoints tell a shell when to write one. The zero value is ready for use.
+type Checkpoints struct {
+	crossed unit.Instant // zero outside an activation
+	next    unit.Instant
+}
+
+// Due reports whether a checkpoint is to be written now. Other writes do not put one off.
+func (c *Checkpoints) Due(d *Device, now unit.Instant) bool {
+	switch {
+	case !d.activated:
+		c.crossed = 0
+	case c.crossed == 0:
+		c.crossed, c.next = now, now.Add(firstCheckpoint)
+	case now >= c.next:
+		c.next = c.next.Add(min(c.next.Sub(c.crossed), LastCheckpoint))
+		return true
+	}
+	return false
+}
 
 // Checkpoint returns the state as it would be if the running activation ended
 // now. A shell that writes this in place of what Unsynced gave, and again from

@@ -35,7 +35,7 @@ func (d *device) sent(r *history.Record) {
 func (d *device) reported(r *history.Record) {
 	sent := report{r.Report, r.Version, r.Crossing != 0, int64(r.Energy)}
 	if r.Report > d.expected && d.doubtful >= 0 {
-		d.activations[d.doubtful].report, d.doubtful = r.Report, -1
+		d.turnedUp(r.Report)
 	}
 	if r.Report > d.lastReport() {
 		d.reports, d.expected = append(d.reports, sent), max(d.expected, r.Report)
@@ -47,6 +47,17 @@ func (d *device) reported(r *history.Record) {
 	} else {
 		first.dated = first.dated && sent.dated
 	}
+}
+
+// turnedUp takes a report beyond those expected to mean that the doubtful
+// activation has one. Those that ended since then have the numbers after it.
+func (d *device) turnedUp(number uint64) {
+	for i := len(d.activations) - 1; i > d.doubtful; i-- {
+		if a := &d.activations[i]; a.report != 0 {
+			a.report, number = number, a.report
+		}
+	}
+	d.activations[d.doubtful].report, d.doubtful = number, -1
 }
 
 func (d *device) report(number uint64) *report {

@@ -51,6 +51,11 @@ func glitch(s *story, edge, lasts float64) {
 	}
 }
 
+func cutShort(h *home) {
+	h.forget(19.25, 19.251)
+	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{19, (*history.Lane).On}
+}
+
 func invent(s *story) {
 	event := history.Event{Start: utc(40), End: utc(45)}
 	for _, h := range s.homes {
@@ -169,6 +174,11 @@ var doctorings = []doctoring{
 		jump := history.Fault{Do: "clock", From: at(5), Nodes: []int{2}}
 		s.run.Faults = []history.Fault{jump, jump}
 		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, []history.ReportID{{Device: 1, Number: 1}}
+	}},
+	{"a response is cut short, and its checkpoint is settled", "", "", func(_ *story, h *home) { cutShort(h) }},
+	{"or is listed as a stray", "settlement", "says missing", func(s *story, h *home) {
+		cutShort(h)
+		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, s.disks[0][:1]
 	}},
 	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
 	{"its energy is counted twice", "settlement", "16000 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy *= 2 }},

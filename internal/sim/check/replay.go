@@ -62,7 +62,8 @@ type telling struct {
 
 type activation struct {
 	span            // to is forever while it runs
-	report   uint64 // zero unless it ran to its release
+	report   uint64 // zero if none is known of
+	cutShort bool   // by a loss of power
 	version  uint64
 	curve    history.Curve
 	switches int
@@ -195,7 +196,9 @@ func (d *device) apply(r *history.Record) {
 func (d *device) off() {
 	now := &d.now
 	if now.active {
-		d.activations[now.activation].to = now.from
+		// It may have left a checkpoint, which turns up as a report after the boot.
+		a := &d.activations[now.activation]
+		a.to, a.cutShort, d.doubtful = now.from, true, now.activation
 	} else if now.activation >= 0 {
 		// Power may fail before a report reaches the device's own disk. Then its
 		// number is used again, unless it turns up after the boot.

@@ -80,7 +80,7 @@ func (d *device) ended() {
 		return
 	}
 	a := &d.activations[now.activation]
-	d.expected, d.doubtful = d.expected+1, -1
+	d.expected++
 	a.to, a.report, now.active = now.from, d.expected, false
 	// A filter delays what the device sees, so only the middle of the dwell is sure.
 	if low, _ := d.trace.extremes(a.to-releaseDwell*9/10, a.to-releaseDwell/2); low < releaseHz-d.margin && a.to-a.from < d.Sustain {

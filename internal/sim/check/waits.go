@@ -25,7 +25,7 @@ func (d *device) measureWaits() {
 		// A device that is slow to see its release, or a host that is, has
 		// started waiting all the same.
 		from := min(a.to, d.storms[s].to)
-		if from >= d.until || a.report == 0 && a.to < forever {
+		if from >= d.until || a.cutShort || a.report == 0 && a.to < forever {
 			continue // the history ended first, or the power did
 		}
 		saved, recorded := d.rearmed(a)

@@ -12,6 +12,7 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/unit"
 )
 
 const (
@@ -225,6 +226,25 @@ func TestReportsSurviveALossOfPower(t *testing.T) {
 		r.expectOneReportEach()
 		if floor := r.cluster.shard.Summary().Floor[plan.Deepest]; floor < s.Share() {
 			t.Errorf("%d W are armed at the end, want %d", floor, s.Share())
+		}
+	})
+}
+
+func TestAnActivationCutShortIsReportedUpToItsCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, dark := dip(), 10*time.Second
+		s.Faults = []scenario.Fault{{At: 17 * time.Second, Do: scenario.RebootDevices, Share: 1, For: &dark}}
+		r := start(t, s)
+		var joules unit.Joules
+		r.finish(func(life *history.Life) {
+			if i := slices.IndexFunc(life.Records, func(r history.Record) bool { return r.Kind == history.Reported }); i >= 0 {
+				joules += life.Records[i].Energy
+			}
+		})
+		r.expectOneReportEach()
+		// The dip was 6 s old, and its last checkpoint fell in its fifth second.
+		if seconds := float64(joules) / float64(s.Share()); seconds < 3.5 || seconds > 5 {
+			t.Errorf("the share was reported for %.1f s", seconds)
 		}
 	})
 }

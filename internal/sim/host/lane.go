@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ type lane struct {
 	world   *world
 	cut     []bool // by region
 	struck  []bool // by fault: whether its outage is in effect
+	outages bool   // whether any fault is one
 	phase   int
 	phaseAt history.Time
 
@@ -76,6 +78,7 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		now:      h.now(),
 		cut:      make([]bool, len(s.Regions)),
 		struck:   make([]bool, len(s.Faults)),
+		outages:  slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.RebootDevices }),
 		in:       udp.NewBatch(burst, seal.MaxDatagram),
 		out:      udp.NewBatch(burst, seal.MaxDatagram)[:0],
 		filling:  newBatch(),

@@ -25,10 +25,11 @@ type site struct {
 	device  device.Device
 	*member // the rest is touched about once a second
 
-	index  int
-	lives  int // how often it has lost power
-	stored extent
-	told   told
+	index       int
+	lives       int // how often it has lost power
+	stored      extent
+	checkpoints device.Checkpoints
+	told        told
 
 	// The open request, and the way of its latest copy.
 	packet     []byte
@@ -72,7 +73,7 @@ func (l *lane) switchOn(s *site) {
 		return
 	}
 	s.booted = l.now
-	s.device = *device.Boot(s.config, state, s.clock(l.now))
+	s.device, s.checkpoints = *device.Boot(s.config, state, s.clock(l.now)), device.Checkpoints{}
 	l.record.On(l.now, s.index)
 	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
 	l.advance(s)
@@ -171,12 +172,20 @@ func (l *lane) serve(s *site) {
 	if send != device.SendNothing {
 		l.transmit(s, door)
 	}
-	if state, mark, ok := s.device.Unsynced(); ok {
-		b, start := l.filling, len(l.filling.data)
+	l.persist(s)
+	count(&l.stats.Rearming, &s.told.rearming, s.device.Rearming())
+}
+
+// persist writes what an agent would. Checkpoints are left out where no power
+// ever fails, since nothing would read them.
+func (l *lane) persist(s *site) {
+	now := s.clock(l.now)
+	due := l.outages && s.checkpoints.Due(&s.device, now)
+	if _, mark, changed := s.device.Unsynced(); changed || due {
+		state, b, start := s.device.Checkpoint(now), l.filling, len(l.filling.data)
 		b.data = state.Append(b.data)
 		b.writes = append(b.writes, write{s.index, s.lives, mark, extent{int64(start), int64(len(b.data) - start)}})
 	}
-	count(&l.stats.Rearming, &s.told.rearming, s.device.Rearming())
 }
 
 func (l *lane) noteActivation(s *site) {
