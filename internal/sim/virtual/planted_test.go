@@ -97,7 +97,7 @@ var plants = []plant{
 		{"settlement/record.go", "return a.Number == b.Number", "return false"},
 	}},
 	{
-		"a device with no report has no record", "bad-network", "settlement",
+		"a device with no report has no record", "still-off", "settlement",
 		in("settlement/record.go", "absent && len(own) == 0", "absent || len(own) == 0"),
 	},
 
@@ -106,7 +106,7 @@ var plants = []plant{
 		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
 	},
 	{
-		"the ceiling forgets load that is still off", "storm", "overshoot",
+		"the ceiling forgets load that is still off", "still-off", "overshoot",
 		in("ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{

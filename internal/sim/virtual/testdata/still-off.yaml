@@ -1,0 +1,13 @@
+# A cut heals in mid-dip, with load off under plans that have expired. Some homes sleep through it all.
+name: still-off
+duration: 80s
+contract: {product: static, lease: 12s}
+regions:
+  - {name: north, devices: 300, mw: 0.21}
+  - {name: south, devices: 300, mw: 0.18}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.05}
+frequency:
+  points: [[0s, 50.0], [3s, 50.0], [4s, 49.6], [24s, 49.6], [24.4s, 50.0]]
+faults:
+  - {at: 1s, do: reboot_devices, share: 0.05, region: south, for: 30s}
+  - {at: 2s, do: cut_region, region: north, for: 14s}
