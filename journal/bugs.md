@@ -185,3 +185,10 @@
 - **Symptom.** A region of 40 devices stayed short with power to spare, once at 54%. **Found by** looking for why `TestScenarios/amend` now and then fails.
 - **Cause and fix.** One large step left its batteries no room under the line: [the planner](planner.md#tiny-regions).
 - **Kept out by** `shard.TestATinyRegionRefillsUnderDroop`.
+
+## A stale baseline held a battery back in a second dip
+
+- **Symptom.** It delivered 2,524 W of the 2,568 W that it owed and had, which breaks promise 1.
+- **Found by** `TestSlowSchedules`, seed 95, in 4 runs of 12. The slow disks had no part in it.
+- **Cause.** It had been handed back 3 s before, and the household had since come to need less of it. The baseline stands for 5 s, so the device took that power not to be there.
+- **Fix.** A draw over the baseline is the new baseline at once. **Kept out by** the device's transcript `resumed.txt`.

@@ -10,7 +10,7 @@ With equipment that obeys in 40 to 400 ms, 240,000 devices were at full power 30
 **Equipment is described in watts drawn, not watts offered.** A heater that has been shed draws nothing, so a driver that worked out
 its own offer would offer nothing just when the fleet is re-armed. The device keeps the baseline, and drivers need not know of
 events. The baseline stands for 5 s after the hand-back: a car takes seconds to resume, and every charger would otherwise
-withdraw its offer on the way.
+withdraw its offer on the way. A draw *over* the baseline ends that wait, since it cannot be the device's doing.
 
 **A dead disk means silence.** The alternative was to go on checking in under the last version that was synced. But the ledger keeps
 two plans for a device because each request names the newest taken, and this would break that. A silent device loses its

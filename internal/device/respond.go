@@ -31,6 +31,9 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	d.equipment = e
+	if !d.responding && e.Draw > d.baseline {
+		d.settled = now // it has resumed, and more
+	}
 	if !d.disturbed(now) {
 		d.baseline = e.Draw
 	}
