@@ -102,7 +102,7 @@ var plants = []plant{
 	},
 
 	{
-		"shares are raised without room", "storm", "overshoot",
+		"shares are raised without room", "still-off", "overshoot",
 		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
 	},
 	{
