@@ -12,7 +12,7 @@ const (
 	// commonly holds a thousand packets.
 	paceBurst = 256
 	// maxDebt bounds what arrivals are charged, so that a flood leaves senders a share.
-	maxDebt = 8 * paceBurst
+	maxDebt = 32 * paceBurst
 )
 
 type paced struct {

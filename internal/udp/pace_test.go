@@ -25,7 +25,7 @@ func TestPaceCountsBothWaysButAFloodCannotStopReplies(t *testing.T) {
 	}{
 		{0, 100 * time.Millisecond},
 		{1000, 110 * time.Millisecond},
-		{1_000_000, 120 * time.Millisecond},
+		{1_000_000, 182 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			socket, began := new(flooded), time.Now()
