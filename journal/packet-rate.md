@@ -41,4 +41,22 @@ machine was still behind when its devices resent, the shards that it led answere
 And that pacing was independent of the rule that serves the newest packet first under overload. A paced queue looked like overload, so
 the oldest requests waited until they were resent. A door now allows for the time that its own pacing takes.
 
-**Not done.** The node does not find its rate by itself, though it could watch its interface's drops. Nor does it move leaders off a slow machine.
+The order of replies and the timers have [changed since](acknowledgements-first.md).
+
+## One rate does not fit all machines
+
+At a rate that suited four machines, the fifth dropped up to 19,000 packets in a storm, and each drop cost a device a resend's wait.
+The interface's counter of drops is the only sign, so a door now reads it round every 32 packets. If it has moved, the door pauses for
+4 ms and sends all 32 again. Five nodes, one run each; `growth` is at a third of its size, which is the same load on each node.
+
+| | rate | p99, ms: without | with | most drops at a node: without | with |
+|---|---|---|---|---|---|
+| `growth` | 220,000; 250,000 | 5,070 | 4,489 | 9,054 | 2,114 |
+| `storm-home-kill` | 280,000 | 2,425 | 2,192 | 3,066 | 243 |
+| `storm` | none | 1,313 | 1,250 | 7,538 | 1,929 |
+| `storm-home-kill` | none | | 1,973 | | 2,431 |
+
+The gain is small and the runs are few, but the slowest device of `storm-home-kill` went from 6.2 to 4.4 s. We hoped that this would do away with
+the flag. It does not: `storm` still needs the longer timer. Only the tunnel that has the door's address is watched, or another's drops would stall it.
+
+**Not done.** The node does not find its rate by itself. Nor does it move leaders or devices off a slow machine.

@@ -21,11 +21,11 @@ measure. The spike's one server held a queue of 2 s, so nearly every device rese
 a fifth of the fleet, and drains in about the time of one resend. What matters is the timer *against the queue*.
 
 **Chosen:** the cluster names the timer in every reply, from its own size: 24 µs for each device per core, between
-300 ms and 3 s. That is 300 ms for the contract and 960 ms for 2.4 million devices on 15 nodes. A fixed timer suits one
+300 ms and 4 s. That is 300 ms for the contract and 960 ms for 2.4 million devices on 15 nodes. A fixed timer suits one
 size only, and a device cannot learn it from calm round trips, which say nothing of a storm's queue.
 
 That held only where packets are cheap. On virtual machines 300 ms was too soon, and a node's
-[packet rate](packet-rate.md) now lengthens the timer, up to 3 s.
+[packet rate](packet-rate.md) now lengthens the timer, up to 4 s, and an acknowledgement has [its own](acknowledgements-first.md).
 
 ## Also changed
 

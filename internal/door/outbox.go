@@ -17,8 +17,8 @@ type answered struct {
 
 // An outbox holds replies until the network can take them. Those to
 // acknowledgements go first. A device then queues once in a storm, not twice,
-// and can tell soon that its acknowledgement was lost. journal/packet-rate.md
-// has the measurements.
+// and can tell soon that its acknowledgement was lost. The measurements are in
+// journal/acknowledgements-first.md.
 type outbox struct {
 	first, rest *backlog[answered]
 }
