@@ -32,8 +32,7 @@ func (g *Group) seek() {
 			}
 		}
 		r := g.callRoll(2*beat, func(roll) bool { return false })
-		disks := g.electionTime()
-		if r.shouldStand(g.id, time.Since(began) < patience+disks) && g.adrift() && time.Since(next) >= disks {
+		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && time.Since(next) >= g.electionTime() {
 			g.stand(r.floors().term)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}

@@ -36,7 +36,7 @@ func (g *Group) pace() time.Duration {
 
 // electionTime is how long the disks may hold up one election: the candidate
 // saves two terms and its vote, and then each voter a term and a vote.
-func (g *Group) electionTime() time.Duration { return 6 * g.pace() }
+func (g *Group) electionTime() time.Duration { return 6 * min(g.pace(), slowestPace) }
 
 // checkDisk runs at every beat.
 func (h *Host) checkDisk() {

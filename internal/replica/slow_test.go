@@ -86,3 +86,22 @@ func TestALeaderMayLoseWhatItHadNotSynced(t *testing.T) {
 		c.recover()
 	})
 }
+
+// With no leader nothing is written, so word of the stall is the newest there is.
+func TestAStallThatIsOverDelaysNoElection(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.net.split(f[0])
+		g := c.node(f[0]).Group(group)
+		g.stand(0) // it has the highest term, and will have the worst log
+		c.slowDown(10*time.Second, except(f[0])...)
+		c.save(f[1], time.Minute)
+		c.slowDown(0, everyone...)
+		time.Sleep(2 * beat)
+		c.kill(leader)
+		c.net.hold(func(m message) bool { return m.method == methodVote && m.from == f[0] || m.from == leader })
+		if !c.save(f[1], time.Second) {
+			t.Errorf("the election waited:%s", c)
+		}
+	})
+}

@@ -23,9 +23,12 @@ type write struct {
 }
 
 func (g *Group) urgent(what string, f func() error) error {
-	began := g.host.Clock.Now()
-	defer func() { g.host.disk.latest.Store(int64(g.host.Clock.Now().Sub(began))) }()
-	return g.watch(what, true, f)
+	h := g.host
+	began, first := h.Clock.Now(), h.beats.Load()
+	err := g.watch(what, true, f)
+	awake := time.Duration(h.beats.Load()-first+1) * beat // a pause is not the disk's doing
+	h.disk.latest.Store(int64(min(h.Clock.Now().Sub(began), awake)))
+	return err
 }
 
 func (g *Group) patient(what string, f func() error) error { return g.watch(what, false, f) }
