@@ -37,3 +37,22 @@ func noFleetGroup(t *testing.T) {
 	o.demand(t, o.Regions[0].BorrowedMax > 0.2, "the north did not cover for the south")
 	o.demand(t, o.Storms[0].WaitMS.Max < 10_000, "re-arming waited for the fleet group")
 }
+
+const majorityAway = `
+name: brief-majority
+duration: 60s
+cluster: {nodes: 5}
+contract: {lease: 120s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 120, mw: 0.07}]
+faults: [{at: 30s, do: kill, node: [0, 1, 2], for: 5s}]
+`
+
+// The two that stayed up can bound the outage, so no device need be heard again.
+func TestCapacityIsBackAsSoonAsAMajorityIs(t *testing.T) {
+	s, err := scenario.Parse([]byte(majorityAway), ".")
+	must(t, err)
+	o := play(t, s, powerLoss)
+	o.demandRecovery(t)
+	t.Logf("reported again after %v", o.Recoveries[0].ReportedMS)
+	o.demand(t, o.Recoveries[0].ReportedMS < 8000, "the floor was emptied")
+}
