@@ -192,3 +192,10 @@
 - **Found by** `TestSlowSchedules`, seed 95, in 4 runs of 12. The slow disks had no part in it.
 - **Cause.** It had been handed back 3 s before, and the household had since come to need less of it. The baseline stands for 5 s, so the device took that power not to be there.
 - **Fix.** A draw over the baseline is the new baseline at once. **Kept out by** the device's transcript `resumed.txt`.
+
+## On slow disks the whole reserve was lost
+
+- **Symptom.** On a saturated disk, trials did not recover, storms did not finish, and capacity read zero. With every sync taking half a second, most leases lapsed.
+- **Found by** the audit (seed 3672900), `amend` and `flood`, and at first put down to the machine. Then by giving the virtual cluster's syncs a duration.
+- **Cause and fix.** Timeouts that knew nothing of the disk, in doors, elections and the API: see [slow disks](slow-disks.md).
+- **Kept out by** `virtual.TestSlowDisksCostOnlyTime`, `TestSlowSchedules` and `replica.TestSlowDisksCostTimeInProportion`.

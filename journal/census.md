@@ -19,7 +19,7 @@ libraries that we tried lost 240,000 of 240,000 saved records that way (`experim
    - *warm:* three seats that are past their own census answer, and one leads in the highest term among them; or
    - *cold:* all four answer, and at most two of the five disks are empty.
 3. It raises its term to the highest heard. It neither gives nor seeks a vote in that term or below, or for a log behind the best heard of.
-4. A candidate does not count a vote that arrives over a second after it began asking.
+4. A candidate counts votes only together: all asked for, and given, within one second. It asks again for one that [a slow disk](slow-disks.md) has made late.
 5. Only `init` and `restore` write a first entry. Five empty disks wait for ever.
 
 **Why it holds.** Whatever was committed, and whichever election was won, took three seats. With at most two disks damaged, a cold

@@ -22,7 +22,7 @@ lost when it hangs up or misses five beats. The beats are counted on the asker's
 each is a round trip, so a one-way cut looks like any other. The answers also tell every node where each leader is, and a request
 to a silent leader is abandoned the moment that another is known.
 
-A seat with no leader canvasses the others. If three have lost the leader, the one with the best log stands at once; ties go by an
+A seat with no leader canvasses the others. If three have lost the leader, the one with the best log stands at once; ties go to a seat that has not just restarted, and then by an
 order that differs from group to group, which spreads the leaders. To stand, a seat hands its own Raft the message that means "call an
 election now". That is the receiving half of a leadership transfer, but the library's bug (raft#696) is in the sending half, which
 never runs. The canvass does the work of a pre-vote, so a returning or half-deaf node disturbs nobody. The library's own pre-vote and
@@ -47,3 +47,4 @@ the network to the next commit was 3.5 s. A seat now stands again after 0.3 s, d
 
 **Limits.** A leader whose process is frozen for half a second is replaced, whatever the reason. So is one on a link with round trips that long.
 A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are not moved back when a node returns.
+On [slow disks](slow-disks.md) each of these waits grows with the time that a sync takes.

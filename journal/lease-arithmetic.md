@@ -39,7 +39,7 @@ The floor expires by the first and the ceiling by the second. Each entry carries
 heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
 that reading, which bounds the gap with no assumption about delay. The fast hand moves by that bound, and the slow hand
 not at all. A leader that has restarted since has no witness, so the fast hand leaps a whole lease: the third option,
-as the special case. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
+as the special case. So elections prefer a seat that has stayed up. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
 
 **A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then
 append it. The slow hand would count the time between twice. So a stamp names its term, and an entry that reaches the
