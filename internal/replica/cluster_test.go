@@ -54,6 +54,8 @@ type cluster struct {
 	net    *network
 	limits limits
 	layout atomic.Pointer[topology.Topology]
+	// onSaved, unless nil, is called as soon as a client is told.
+	onSaved func(index uint64, entry string)
 
 	mu      sync.Mutex
 	disks   map[NodeID]*vfs.MemFS
@@ -275,10 +277,13 @@ func (c *cluster) save(via NodeID, within time.Duration) bool {
 	if err != nil {
 		return false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	r := wire.NewReader(reply)
 	index := r.Uint()
+	if c.onSaved != nil {
+		c.onSaved(index, entry)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if other, ok := c.saved[index]; ok {
 		c.t.Errorf("%q and %q were both saved as entry %d", other, entry, index)
 	}
