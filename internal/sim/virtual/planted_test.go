@@ -50,7 +50,7 @@ var plants = []plant{
 		in("ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
 	},
 	{
-		"the floor counts from when an acknowledgement arrives", "bad-network", "capacity",
+		"the floor counts from when an acknowledgement arrives", "slow-word", "capacity",
 		in("ledger/account.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
 	},
 	{
