@@ -1,6 +1,7 @@
 package udp_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,27 @@ func TestPaceCountsBothWaysButAFloodCannotStopReplies(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The test above lets the flood stop. Here it goes on, at the whole rate.
+func TestOneSenderKeepsItsShareOfAFloodThatNeverEnds(t *testing.T) {
+	// That is enough to renew 60,000 leases every 20 s.
+	const perSecond, batch, least = 220_000, 128, 3000
+	synctest.Test(t, func(t *testing.T) {
+		socket, end := new(flooded), time.Now().Add(10*time.Second)
+		conn := udp.Pace(socket, perSecond)
+		var flood sync.WaitGroup
+		flood.Go(func() {
+			for packets := make([]udp.Packet, batch); time.Now().Before(end); time.Sleep(batch * time.Second / perSecond) {
+				_, _ = conn.Receive(packets, 0)
+			}
+		})
+		for time.Now().Before(end) {
+			conn.Send(make([]udp.Packet, batch))
+		}
+		flood.Wait()
+		if socket.sent < 10*least {
+			t.Errorf("it sent %d replies a second", socket.sent/10)
+		}
+	})
 }
