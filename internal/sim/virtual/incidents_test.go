@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"prearm/internal/sim/scenario"
 )
@@ -26,7 +27,11 @@ func TestIncidents(t *testing.T) {
 				playOnHopelessLinks(t, s)
 				return
 			}
-			play(t, s, powerLoss).demandRecovery(t)
+			var chores []chore
+			if s.Name == "slow-disks" { // which a scenario has no words for
+				chores = []chore{slowCase{machines: []int{0, 1, 2, 3, 4}, sync: time.Second}.strike, at(s.Duration / 2), mendDisks}
+			}
+			play(t, s, powerLoss, chores...).demandRecovery(t)
 		})
 	}
 }

@@ -62,6 +62,13 @@ var plants = []plant{
 		in("ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
 	},
 	{
+		"a leader reads its floor without committing an entry", "slow-disks", "capacity",
+		in("keeper/seat.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
+			s.machine.read(func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
+			return nil
+		}`),
+	},
+	{
 		"the API reports a floor that it could not read", "lost-majority", "capacity",
 		in("api/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
 	},
