@@ -25,3 +25,20 @@ up to 200 ms. The first packets of a storm wait up to 25 ms, which does not reac
 **What we dropped.** Requests once had a *routine* flag, so that only those would wait. But acknowledgements and changed
 offers come hundreds of times a second in calm, and each would have had an entry to itself. The door can see a storm
 without being told.
+
+## Waking together
+
+At 0.9 cores, `perf` still put about half of calm in the kernel's switching of threads: 13,000 switches a second for 2,000 messages.
+Each node's beats, pings and news ran on tickers of their own phase, and each of 44 followers got heartbeats at random moments.
+
+| 120,000 devices, nodes of two cores, a shared machine | cores |
+|---|---|
+| before | 0.60, 0.61, 0.55 |
+| tickers [in step](../internal/clock/clock.go) on the wall clock | 0.55, 0.51, 0.57 |
+| and no heartbeat to a follower that took an append in the last 500 ms | 0.47, 0.43, 0.48 |
+
+At full size, on the benchmarks' machine, the first two seconds of twelve storms went from 0.87 to 1.12 cores (7d0ffd4) to 0.66 to 0.76
+(a188707). Of nine more runs with a kill or a home network, eight were 0.67 to 0.86, and one, on a disturbed machine, 1.08.
+
+**What it costs.** A node's first beat is up to 100 ms later, and its pings up to 200. A leader that is cut off may think that it leads for
+500 ms longer; it can commit nothing, and every read is a commit. The gain needs wall clocks that agree to a few ms; nothing else does.

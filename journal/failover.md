@@ -13,7 +13,7 @@ at the clock once every one to two timeouts.
 | 200 ms (real processes, `experiments/engines`) | 0.41 to 0.57 s | 1,600 |
 | **2 s, with elections started by us** | see below | 160, and 200 beats |
 
-The heartbeats are worked out, not counted. Short timeouts also make a leader step down whenever its process is starved for a quarter
+The heartbeats are worked out, not counted, and [most are no longer sent](calm.md#waking-together). Short timeouts also make a leader step down whenever its process is starved for a quarter
 of a second, which is likeliest in a storm. We looked at lowering the timeout only on suspicion, but the library forbids one below the
 leader's lease, which cannot be changed while it runs.
 

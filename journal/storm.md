@@ -25,3 +25,49 @@ twelve senders it cannot: the buffer fills in 14 ms, about one time slice of Go'
 Sending a packet is 3 µs of the kernel's. Go's AES-GCM allocates 1.3 kB for each key it expands, about 6% of a node's
 storm; ChaCha20 would not, but the JavaScript COSE library that we test against lacks it. On one machine the devices'
 hosts, with 12 cores for 240,000 devices, are at least as slow as the nodes, so a further gain would not show there.
+
+## A second look, which found little
+
+One storm at half size (120,000 devices, nodes of 2 cores, 6 for the hosts), from the devices' histories:
+
+| step | median, ms | p99, ms |
+|---|---|---|
+| the first device's release to this one's | 64 | 117 |
+| release, sync, report sent | 80 | 171 |
+| door, commit, reply taken | 113 | 230 |
+| sync, acknowledgement sent | 60 | 170 |
+| door, commit, reply taken | 171 | 254 |
+
+These are queues, not delays: for half a second the hosts use 5.6 of their 6 cores and the nodes 8.5 of their 10. The two steps with a
+sync, a third of a device's own path, are the hosts' backlog. Of the nodes' CPU, 22% is the kernel's for devices' packets, 14% applying
+entries, 10% deriving and expanding keys, 8% writing logs and 3% collecting garbage. No one cost is large.
+
+Each of these ran six times at full size, in shuffled order, on the benchmarks' machine at aa893d1.
+
+| | p99, ms: median (range) | µs a device | |
+|---|---|---|---|
+| as it is | 689 (627 to 840) | 57 | |
+| followers put off applying large entries for up to 700 ms | 670 (620 to 740) | 58 | no gain, and a new leader would begin behind |
+| two more threads than cores, to cover for those in a sync | 657 (613 to 739) | 59 | within the noise, for more CPU |
+| huge pages under a node's heap | 640 (619 to 721) | 54 | see below |
+| all three | 650 (643 to 670) | 58 | |
+| huge pages for nodes and hosts | 635 (611 to 780) | 54 | the hosts' part gave nothing |
+
+None was kept. Huge pages did spare 5% of the CPU, but Go has no way to ask for them: we advised a large slice and freed it. And a
+fault in such memory may wait for the kernel to compact, which on a long-running machine would be in a storm.
+A profile-guided build (p99 515, 611 and 625 ms at half size, against 588, 593 and 639) and a short cut for one-byte numbers showed no clear gain either.
+
+**The sum**, with [packing](between-nodes.md), [a quieter calm](calm.md#waking-together) and the mending of slow disks, in two sittings:
+
+| | 7d0ffd4 | a188707 |
+|---|---|---|
+| `storm` p99, ms | 847, 714, 920, 725, 809, 772; 841, 766, 700, 694, 672, 718 | 790, 656, 1,330, 990, 684, 711; 733, 944, 650, 679, 698, 788 |
+| µs a device | 72, 64, 70, 64, 68, 67; 72, 67, 62, 63, 62, 64 | 60, 57, 101, 70, 57, 59; 59, 71, 56, 59, 56, 61 |
+| over the echo run just before | 4.6, 4.1, 4.8, 4.7, 4.7, 4.2 | 4.3, 4.4, 7.4, 4.8, 4.2, 3.7 |
+| `kill` p99, ms | 723, 782, 715; 820, 762, 760 | 749, 924, 1,087; 805, 751, 776 |
+| on a home network, p99, ms | 1,514, 1,319, 1,338 | 1,375, 1,408, 1,707 |
+
+CPU fell by a tenth, which is not enough for the target of 4×, and the wait did not move. The first sitting's worst figures came while
+the virtual machine was kept waiting for its processors (34 and 57 s in a round of 100, against 5 to 24), which is why there was a second.
+
+**Untried.** For 2 s after the last report a door still reads every 2 ms, and gives each straggler an entry. We put that at 3 µs a device.

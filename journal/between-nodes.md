@@ -1,0 +1,48 @@
+# What nodes say to each other
+
+**Problem.** With 2.4 million devices [the network is the limit](packet-rate.md), and a node's machine carried a million packets where
+the devices' own were 640,000 and their resends. Counters on every call between nodes gave this, for one storm of 240,000 devices:
+
+| hop | bytes a device | messages |
+|---|---|---|
+| door to leader | 54 | 842 |
+| leader to four followers | 270 | 1,942 |
+| answers to doors | 36 | 845 |
+| in all | 361, or about 67,000 segments | 7,191 writes |
+
+## Fewer bytes
+
+We tried each compressor on the 1,493 larger batches of that run, 619,000 requests.
+
+| | requests shrink to | answers to | ns a request, to pack and unpack |
+|---|---|---|---|
+| Huffman alone | 70% | 58% | 94 to pack |
+| **S2** | 62% | 35% | 84, 47 |
+| S2, better | 57% | 32% | 205, 38 |
+| zstd, fastest | 51% | 23% | 232, 88 |
+| zstd, default | 48% | 22% | 320, 47 |
+
+**Chosen:** S2, on batches, answers and whole entries, unless they fit one packet. An entry is packed once, and then sent four times and
+written five. zstd would spare about 1.5% more of a node's packets, by our arithmetic, for twice the CPU and an encoder to keep. Naming a
+device by its place in the roster would spare six random bytes of each request, but an entry could no longer be read without its shard.
+
+Two storms then sent 56 and 61 MB in their two busiest seconds, against 87. A storm writes 107 MB to disk, against 143, and calm 2.4 MB/s
+against 2.9. Simulated devices are all young, so their numbers are more alike than a real fleet's, which would pack less well.
+
+Entries written plain are still read, so old data folders and backups open. A node from before this change cannot read a packed
+entry: it stops, and asks whether it is older than the others. So this one upgrade cannot be rolled.
+
+## Fewer small segments
+
+Every door calls every shard once an entry, so the small messages grow with nodes times shards. We gave 15 nodes the many shards of
+`growth`, with a twentieth of its devices, on a loopback of MTU 1500, and read the kernel's counters for six seconds. Calm accounts for 144,000 of each.
+
+| least time between entries | TCP segments | µs a device | p99, ms |
+|---|---|---|---|
+| 10 ms | 267,000, 266,000 | 322, 283 | 1,568, 1,377 |
+| 25 ms | 222,000 | 295 | 1,485 |
+| 50 ms | 203,000, 207,000 | 247, 236 | 1,321, 1,289 |
+
+**Chosen:** a millisecond for each group, from 10 to 50. A small cluster keeps its short wait.
+
+**A failed measurement.** At a fifth of `growth` the 20 cores were overloaded, and a slow commit spaced the entries whatever the setting.
