@@ -143,7 +143,7 @@
 
 - **Symptom.** On nodes of one core, 240,000 devices with no lease had not finished after 13 s, and of 480,000 only 3% had.
 - **Found by** `experiments/storms/overload.yaml`, with every seed.
-- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestAnInboxServesTheNewestOnlyOnceTheOldestIsLate`; the threads only by that scenario.
+- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestABacklogServesTheNewestOnlyOnceTheOldestIsLate`; the threads only by that scenario.
 
 ## One wild sample made an event
 
@@ -199,3 +199,13 @@
 - **Found by** the audit (seed 3672900), `amend` and `flood`, and at first put down to the machine. Then by giving the virtual cluster's syncs a duration.
 - **Cause and fix.** Timeouts that knew nothing of the disk, in doors, elections and the API: see [slow disks](slow-disks.md).
 - **Kept out by** `virtual.TestSlowDisksCostOnlyTime`, `TestSlowSchedules` and `replica.TestSlowDisksCostTimeInProportion`.
+
+## On a poor link, the back-off left too few tries
+
+- **Symptom.** One device still waited 32 s after its shard had a leader again. No promise was broken.
+- **Found by** `TestFaultSchedules`, seed 203441, in one of 10,000 new schedules. Played 400 times more, that seed failed four times.
+- **Cause.** An outage of 12 s had taken the waits to 7 s, which left five or six tries, and the link lost 8% each way. For 200 devices that
+  comes to about one such run in a hundred, as found. The history does not record resends, so the cause is inferred from that, and from the cure.
+- **Fix.** No wait is over ten times the first, which the cluster names from its own queue: 3 s for the contract, and 7 s as before for a large fleet or paced nodes.
+  The seed then failed in none of 1,000 runs. A device that is cut off sends twice as often. With 36,000 devices on disks of 0.5 to 2 s a sync, the extra copies cost nothing that we could measure.
+- **Kept out by** the device's transcript `retry.txt`, and that seed.

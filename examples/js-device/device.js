@@ -152,7 +152,7 @@ function send(mine, wait) {
   timer = setTimeout(() => { // (3, 4)
     door = (door + 1) % credential.doors.length;
     if (now() - mine.sent >= Math.min(10000, plan.lease / 4)) checkIn();
-    else send(mine, Math.min(wait * (1.5 + Math.random() / 2), 7000));
+    else send(mine, Math.min(wait * (1.5 + Math.random() / 2), 10 * resend, 7000));
   }, wait);
 }
 

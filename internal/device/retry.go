@@ -19,6 +19,9 @@ const (
 
 	// maxBackoff leaves time for two tries in the 15 s after a long cut.
 	maxBackoff = 7 * time.Second
+	// mostSlowing bounds a wait by the first. A cluster with a short queue can bear
+	// more tries, and a poor link needs a dozen in the 30 s after an outage.
+	mostSlowing = 10
 
 	// newsGap is the least time between a request and the next that only
 	// brings a changed offer which still covers the share.
@@ -67,7 +70,7 @@ func (d *Device) route(routine bool) (door int, wait time.Duration) {
 	for range min(try, 12) {
 		limit += limit / 2
 	}
-	limit = min(limit, maxBackoff, max(d.plan.Lease/8, r.first))
+	limit = min(limit, maxBackoff, mostSlowing*r.first, max(d.plan.Lease/8, r.first))
 	return door, limit*2/3 + d.upTo(limit/3)
 }
 
