@@ -209,3 +209,12 @@
 - **Fix.** No wait is over ten times the first, which the cluster names from its own queue: 3 s for the contract, and 7 s as before for a large fleet or paced nodes.
   The seed then failed in none of 1,000 runs. A device that is cut off sends twice as often. With 36,000 devices on disks of 0.5 to 2 s a sync, the extra copies cost nothing that we could measure.
 - **Kept out by** the device's transcript `retry.txt`, and that seed.
+
+## A simulated home's meter disagreed with its truth
+
+- **Symptom.** One device of 3,600 reported 8,127 J, and had delivered 7,758 J. No promise was broken.
+- **Found by** the audit's `TestAKilledLeaderLapsesNobody`, seed 4035100.
+- **Cause.** The simulator's. The saved report shows 2,706 W for a tenth of a second before the equipment obeyed, and that is by how much the household's own
+  load had just changed. From the command on, a home's baseline stood still and its truth said "nothing yet", but its meter went on following the household.
+- **Fix.** The meter stands still too. The trial and its limit are as they were. A real device would be paid for such a change, as by any measure against a baseline.
+- **Kept out by** `home.TestWhatIsDeliveredIsWhatTheMeterShows`.

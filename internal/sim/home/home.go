@@ -142,7 +142,7 @@ func (h *Home) currentBaseline() unit.Watts {
 func (h *Home) draw() unit.Watts {
 	switch {
 	case h.actuator.applied == 0:
-		return h.appliance.wants()
+		return h.currentBaseline() // which stands from the command on
 	case h.Kind.Switched():
 		return 0
 	default:

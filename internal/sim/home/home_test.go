@@ -156,3 +156,19 @@ func TestEquipmentObeysLate(t *testing.T) {
 		}
 	}
 }
+
+// A device can only measure against its baseline, so the truth must agree with that.
+func TestWhatIsDeliveredIsWhatTheMeterShows(t *testing.T) {
+	for i, h := range fleet(2000, 0.99) {
+		baseline, able := h.draw(), h.Able(sustain)
+		if able == 0 {
+			continue
+		}
+		h.Ask(h.at, able)
+		h.toSurprise = 0 // before the equipment has obeyed
+		h.Advance(h.at.Add(time.Millisecond))
+		if metered := max(baseline-h.draw(), 0); metered != h.Delivered() {
+			t.Fatalf("home %d draws %d W less, but delivers %d W", i, metered, h.Delivered())
+		}
+	}
+}
