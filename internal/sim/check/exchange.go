@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"prearm/internal/sim/history"
 )
@@ -33,9 +34,9 @@ func (d *device) sent(r *history.Record) {
 }
 
 func (d *device) reported(r *history.Record) {
-	sent := report{r.Report, r.Version, r.Crossing != 0, int64(r.Energy)}
-	if r.Report > d.expected && d.doubtful >= 0 {
-		d.turnedUp(r.Report)
+	sent := report{r.Report, r.Version, r.Crossing != 0, int64(r.Energy), time.Duration(r.Crossing)*time.Millisecond - time.Duration(d.Zero)}
+	if r.Report > d.expected && len(d.doubtful) > 0 {
+		d.turnedUp(sent)
 	}
 	if r.Report > d.lastReport() {
 		d.reports, d.expected = append(d.reports, sent), max(d.expected, r.Report)
@@ -49,15 +50,28 @@ func (d *device) reported(r *history.Record) {
 	}
 }
 
-// turnedUp takes a report beyond those expected to mean that the doubtful
+// turnedUp takes a report beyond those expected to mean that a doubtful
 // activation has one. Those that ended since then have the numbers after it.
-func (d *device) turnedUp(number uint64) {
-	for i := len(d.activations) - 1; i > d.doubtful; i-- {
+// Among several, it is the one that its report's date fits best, or else the first.
+func (d *device) turnedUp(sent report) {
+	misfit := func(doubtful int) time.Duration {
+		own, later := &sent, d.activations[doubtful+1:]
+		if i := slices.IndexFunc(later, func(a activation) bool { return a.report != 0 }); i >= 0 {
+			own = d.report(later[i].report)
+		}
+		if own == nil || !own.dated {
+			return forever
+		}
+		return (own.crossing - d.activations[doubtful].from).Abs()
+	}
+	found := slices.MinFunc(d.doubtful, func(a, b int) int { return cmp.Compare(misfit(a), misfit(b)) })
+	number := sent.number
+	for i := len(d.activations) - 1; i > found; i-- {
 		if a := &d.activations[i]; a.report != 0 {
 			a.report, number = number, a.report
 		}
 	}
-	d.activations[d.doubtful].report, d.doubtful = number, -1
+	d.activations[found].report, d.doubtful = number, d.doubtful[slices.Index(d.doubtful, found)+1:]
 }
 
 func (d *device) report(number uint64) *report {

@@ -56,6 +56,18 @@ func cutShort(h *home) {
 	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{19, (*history.Lane).On}
 }
 
+// cutShortTwice has the home boot into a second dip, and lose power before any checkpoint.
+func cutShortTwice(s *story, h *home) {
+	glitch(s, 0, 0.5)
+	invent(s)
+	h.forget(15, 80)
+	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{40.9, (*history.Lane).On}
+	h.facts["began again"] = began(41.1, 0, fallback)
+	h.facts["off again"], h.facts["on again"] = fact{41.3, (*history.Lane).Off}, fact{50, (*history.Lane).On}
+	h.facts["report"] = sent(50.5, 3, 10, activationReport)
+	h.facts["saved"] = got(50.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 1})
+}
+
 func invent(s *story) {
 	event := history.Event{Start: utc(40), End: utc(45)}
 	for _, h := range s.homes {
@@ -179,6 +191,11 @@ var doctorings = []doctoring{
 	{"or is listed as a stray", "settlement", "says missing", func(s *story, h *home) {
 		cutShort(h)
 		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, s.disks[0][:1]
+	}},
+	{"two are cut short, and the first is settled", "", "", cutShortTwice},
+	{"or is settled in the second's event", "settlement", "says missing", func(s *story, h *home) {
+		cutShortTwice(s, h)
+		s.books.Events[0].Rows[0], s.books.Events[1].Rows[0] = s.books.Events[1].Rows[0], s.books.Events[0].Rows[0]
 	}},
 	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
 	{"its energy is counted twice", "settlement", "16000 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy *= 2 }},

@@ -31,7 +31,7 @@ type device struct {
 	held, acked grant
 	saved       uint64
 	expected    uint64 // the number of the newest report, sent or not
-	doubtful    int    // an activation whose report may have been lost with the power, or -1
+	doubtful    []int  // the activations whose reports may have been lost with the power
 	lapsed      bool
 }
 
@@ -52,6 +52,7 @@ type report struct {
 	number, version uint64
 	dated           bool
 	energy          int64
+	crossing        time.Duration // as it is dated
 }
 
 // A telling is a reply to the request that was open.
@@ -116,7 +117,7 @@ func (d *device) replay(life *history.Life) {
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],
 		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0],
-		now: moment{span: span{from: from}, on: true, settled: from, activation: -1}, doubtful: -1,
+		now: moment{span: span{from: from}, on: true, settled: from, activation: -1},
 	}
 	for i := range life.Records {
 		r := &life.Records[i]
@@ -198,12 +199,12 @@ func (d *device) off() {
 	if now.active {
 		// It may have left a checkpoint, which turns up as a report after the boot.
 		a := &d.activations[now.activation]
-		a.to, a.cutShort, d.doubtful = now.from, true, now.activation
+		a.to, a.cutShort, d.doubtful = now.from, true, append(d.doubtful, now.activation)
 	} else if now.activation >= 0 {
 		// Power may fail before a report reaches the device's own disk. Then its
 		// number is used again, unless it turns up after the boot.
 		if a := &d.activations[now.activation]; a.report > d.lastReport() && now.from < a.to+syncWithin {
-			a.report, d.doubtful = 0, now.activation
+			a.report, d.doubtful = 0, append(d.doubtful, now.activation)
 			d.expected--
 		}
 	}
