@@ -36,6 +36,8 @@ slow filter would shorten the number that we are judged by.
   limit either is now right. Looking at it showed that two events settled as one would have passed; that is now checked.
 - Seeds 7191 and 9620: the checker took a rising setpoint for the start of a response, and without one wanted the fallback when the
   lease ended. But a share of 1 W on the droop line rounds to zero, and a second dip may ask less than the first still gives.
+- Seed 217671: power cut one activation short, and then another before its first checkpoint. The checker remembered only the second, and
+  wanted the first's report in the second's event. It now keeps them all, and goes by the report's date only to choose among them.
 - The owner's limits were first judged on power delivered within 1 s. A car takes up to 3 s to resume, which no device can help.
   They are now judged on the setpoint within 1 s, which was not checked before, and on delivery within 5 s.
 
@@ -72,3 +74,25 @@ are where we expect the bugs.
 stopped there without asking the checker; it now judges those runs too. One changed nothing that a device could see. Three
 got through because no incident reached them: no owner's limit came into force in mid-response, no blackout outlasted a lease, and
 no device lost power in mid-dip. Those incidents were added.
+
+## A review of the changes for slow disks
+
+Every check that changed between 7d0ffd4 and 6524531 was read by someone who had changed none of them, and the replica was attacked.
+
+**A leader that sends before it syncs** withstood it. A new test copies all five disks at the moment of each answer, under 600 schedules of cuts, kills and
+changing speeds, and finds three copies. Three safeguards had no test that failed without them: that a deposed leader syncs before it
+acknowledges, that a census hears of entries that are not yet synced (or a saved report is lost), and that a snapshot waits for the log. Each has one now.
+
+| change | as strict? |
+|---|---|
+| glitches of the reference meter | Stricter up to 100 ms, where an event is now forbidden. Looser from there to 150 ms, where either is right: that depends on when the meter reads. |
+| reports cut short by a loss of power | Stricter, since they are held to their event; the same waits are left out. It had the mistake of seed 217671. |
+| three planted bugs moved to `still-off` | Yes, and each was caught in ten runs of ten. The old incidents lost them for good reasons: homes now report from a checkpoint, and the planner no longer cuts a share whose load is off. |
+| the API caps a lender's figure | Promise 5's limit can only be lower for it. The limit of 25% is now judged by the borrower's figure alone, and `lent_w` may be less than a lender has set aside until the borrower is heard. |
+| a plan's sustain time is up to 45 s longer | The checker is unchanged, and its 45 s of allowance are now used up. The ceiling allows for them, and a device works out its offer for the longer time. |
+| a reading of capacity may wait 9 s | The rule is unchanged, but a plan counts at its largest during the call, so a long call is judged more gently. The answer is dated at the call's start. A floor read without an entry is now a planted bug. |
+| the pace under a flood | Looser, as the product is: at 220,000 packets a second each core keeps 3,500 replies, where it kept 13,000. That renews 70,000 leases. The old test let the flood stop; a new one does not. |
+| the door's tests; a stalled leader | Yes. |
+
+**One planted bug showed only now and then.** A floor counted from an acknowledgement's arrival was mostly hidden by newer plans that devices held and the ledger had
+not heard of. In `slow-word` a whole region's acknowledgements take a second, and nothing follows them: 216 kW too much, in ten runs of ten.
