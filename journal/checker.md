@@ -96,3 +96,7 @@ acknowledges, that a census hears of entries that are not yet synced (or a saved
 
 **One planted bug showed only now and then.** A floor counted from an acknowledgement's arrival was mostly hidden by newer plans that devices held and the ledger had
 not heard of. In `slow-word` a whole region's acknowledgements take a second, and nothing follows them: 216 kW too much, in ten runs of ten.
+
+**The reviewer's own two changes** were read in turn by someone else. Holding a simulated meter while a command is on its way (ae11c13) is what the
+model already did during a response, and leaves the trial's limit alone; it is kinder than a real household for those tenths of a second.
+Choosing among activations that power cut short (63a5baf) goes by the device's date and never by the books, and a report settled in the wrong event is still caught.

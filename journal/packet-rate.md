@@ -58,5 +58,6 @@ The interface's counter of drops is the only sign, so a door now reads it round 
 
 The gain is small and the runs are few, but the slowest device of `storm-home-kill` went from 6.2 to 4.4 s. We hoped that this would do away with
 the flag. It does not: `storm` still needs the longer timer. Only the tunnel that has the door's address is watched, or another's drops would stall it.
+If other traffic kept that one dropping without a break, each core would send only about 500 replies a second; we have not seen it happen.
 
 **Not done.** The node does not find its rate by itself. Nor does it move leaders or devices off a slow machine.
