@@ -72,6 +72,8 @@
 - **Found** by `.ci/run race`, which also keeps it out.
 - **Cause.** In Go 1.26.8 a `synctest` bubble's timers share one race context, and a timer that is already due is run by whichever goroutine waits on it. A replica rests after shelving a piece of history for as long as that took, which in virtual time is always zero. Eight goroutines looping on `<-time.After(0)` in a bubble crashed in three runs of three, and on `time.After(1)` in none. The shipped binary was never affected.
 - **Fix.** `sleep` makes no timer for a pause of zero.
+- **That was the wrong fix.** It took away the commonest case, and luck hid the rest: the race step crashed again, in `timer.unlockAndRun`. A timer need not be *born* due. Any ticker that falls due while its goroutine is busy elsewhere is run in the same way, and Raft's own timers are not ours to change.
+- **The second fix** is where the bug is. `.ci/race/overlay` changes two conditions in the runtime, for the race step alone, so that such a timer uses its processor's context. The test beside it has none of our code, and crashed in 50 runs of 50 without the overlay and in none with it. Running on one processor would also have hidden it, but then no two goroutines of these tests would ever run at once.
 
 ## Under droop, a loan was never given back
 
