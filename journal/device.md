@@ -24,6 +24,18 @@ holds on until its moment comes.
 meter's noise, since a switched load's share is all that it draws. The first rule spoke at once only when the offer first fell
 under the share; a transcript showed the floor then counting 1,000 W that had gone, for five seconds.
 
+**An offer that falls faster than replies come.** A battery that is running out has such news every 2 or 3 s. It gave up each request for the next, and so was
+never re-armed while replies took longer. We could have held the news until the reply came, but the floor would count watts that had gone just when the
+cluster was slow. We could have taken a reply to an older request, but the ledger relies on there being one. Instead a request that replaces an open one for this
+reason states 80% of the offer, which lasts half a minute, and can only make the floor lower. The acknowledgement states all of it again.
+One shard of 36,000 devices on [slow disks](slow-disks.md), in virtual time, with three seeds; p99 was the same to within 0.7 s:
+
+| a sync takes | the slowest device before, s | after |
+|---|---|---|
+| 500 ms | 8.4, 7.7, 8.9 | 7.7, 7.9, 7.2 |
+| 1 s | 33, 15, 51 | 14, 14, 13 |
+| 2 s | never: 4, 2 and 5 devices | 29, 27, 29 |
+
 **Doors.** A device stays with the door that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
 That alone would leave a node idle after its return. So one renewal in four goes to a door drawn afresh, when a miss costs nothing
 (`TestDoorsEvenOut`). At first a device knew only the doors of its enrolment, so an added node took no packets and replacing all

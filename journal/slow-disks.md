@@ -61,6 +61,6 @@ entry. A leader that dies with entries unsynced comes back as a follower that la
 
 **Limits.** An election takes about seven syncs, and the shard is reported as unknown meanwhile. A device gives up a request after 10 s, and a request can take three commits, so
 the next cliff is at about 3 s a sync. One slow shard delays the whole answer about capacity. A door has one batch of 4,096 in flight for each shard, so a large shard takes more commits.
-With 36,000 devices in one shard and 2 s a sync, the p99 was 20 to 31 s; on a lease of 60 s, 19 to 31 leases lapsed, and on one of 120 s none. Three to ten devices were never re-armed.
-The one that we looked at was a battery that was running out: it had news every 2 or 3 s, and so gave up each request before its reply. At 1 s a sync the slowest device took up to 42 s.
+With 36,000 devices in one shard and 2 s a sync, the p99 was 20 to 31 s; on a lease of 60 s, 19 to 31 leases lapsed, and on one of 120 s none. A few devices were never re-armed, until [a falling offer was stated low](device.md).
+To repeat these large runs, give the virtual cluster the shipped `SnapshotEvery`. Its own makes segments of 64 kB, so every entry of such a storm pays for a new one.
 Nothing here helps a starved processor.

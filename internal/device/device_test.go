@@ -89,6 +89,29 @@ func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
 	}
 }
 
+func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
+	const slow = 6 * time.Second
+	r := armedRig(1, plan.Curve{Watts: 2500})
+	r.swing(time.Second)
+	for released := r.now; r.Rearming(); r.run(SamplePeriod, plan.Nominal) {
+		if r.now.Sub(released) > 3*slow {
+			t.Fatalf("still waiting after %d requests", r.exchange.sequence)
+		}
+		r.natural.Lasting++ // 2% in two or three seconds
+		r.observe()
+		if offer := r.Offer(r.now); short(offer, min(r.plan.Curve.Watts, r.request.Offer)) {
+			t.Fatalf("it has %d W, and has let the cluster believe in %d", offer, r.request.Offer)
+		}
+		if q := r.request; r.now.Sub(r.exchange.opened) >= slow {
+			reply := checkin.Reply{Saved: 1, Recorded: q.Version}
+			if !q.AckOnly {
+				reply.Plan = plan.Plan{Version: q.Version + 1, Curve: plan.Curve{Watts: q.Offer}, Lease: 2 * time.Minute, Sustain: time.Hour}
+			}
+			r.answer(reply)
+		}
+	}
+}
+
 func TestRestoringIsARamp(t *testing.T) {
 	const devices = 4000
 	var back [plan.RestoreWindow / time.Second]int

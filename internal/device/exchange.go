@@ -93,8 +93,8 @@ func (d *Device) newsAt(now unit.Instant) unit.Instant {
 	x := &d.exchange
 	held, offer := d.held(now), d.Offer(now)
 	switch {
-	case short(offer, min(held.Watts, x.offer)):
-		return now // the floor counts watts that are not there
+	case d.overstated(now):
+		return now
 	case d.holding().Watts == 0 && !covers(held, x.holding):
 		return now // the ceiling keeps room that is no longer needed
 	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
@@ -102,6 +102,11 @@ func (d *Device) newsAt(now unit.Instant) unit.Instant {
 	default:
 		return never
 	}
+}
+
+// overstated reports whether the floor counts watts that are not there.
+func (d *Device) overstated(now unit.Instant) bool {
+	return short(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
 }
 
 // covers reports whether c owes at least as much as other at every frequency.
@@ -120,13 +125,19 @@ func (d *Device) holding() plan.Curve {
 // compose opens a new request in place of any other.
 func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	x := &d.exchange
+	offer := d.Offer(now)
+	if x.open && d.overstated(now) {
+		// The offer is falling faster than replies come. Unless it is stated low,
+		// every request will be given up for the next.
+		offer = offer.Percent(modest)
+	}
 	x.sequence++
 	*q = checkin.Request{
 		Number:  d.number(),
 		AckOnly: x.confirm && !news && d.leased(now),
 		Frozen:  d.activated,
 		Quiet:   d.meter.highFor(now) >= plan.QuietAfter,
-		Offer:   d.Offer(now),
+		Offer:   offer,
 		Version: d.plan.Version,
 		Curve:   d.held(now),
 		Left:    max(d.expires.Sub(now), 0),

@@ -26,6 +26,8 @@ const (
 	// newsGap is the least time between a request and the next that only
 	// brings a changed offer which still covers the share.
 	newsGap = 5 * time.Second
+	// modest is the percentage of its offer that a device states to make a request last.
+	modest = 80
 
 	// One renewal in wander goes to a door drawn afresh. That refills a door
 	// that was down, at a time when a miss costs nothing.
