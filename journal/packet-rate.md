@@ -58,6 +58,7 @@ The interface's counter of drops is the only sign, so a door now reads it round 
 
 The gain is small and the runs are few, but the slowest device of `storm-home-kill` went from 6.2 to 4.4 s. We hoped that this would do away with
 the flag. It does not: `storm` still needs the longer timer. Only the tunnel that has the door's address is watched, or another's drops would stall it.
-If other traffic kept that one dropping without a break, each core would send only about 500 replies a second; we have not seen it happen.
+If other traffic kept that one dropping, each core would send only about 500 replies a second. We have not seen it happen, but after 10 s of drops,
+which is longer than any of these storms, a door now sends each packet once and does not pause, until a second has passed with no drop.
 
 **Not done.** The node does not find its rate by itself. Nor does it move leaders or devices off a slow machine.

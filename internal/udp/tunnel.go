@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	heedTries = 4
 	// heedPause lets a tunnel's queue drain. It doubles with each try.
 	heedPause = 4 * time.Millisecond
+	// Drops that go on for longestSpell are no storm's, and pausing for them would
+	// silence the door. They are then let be, until none is seen for spellGap.
+	longestSpell, spellGap = 10 * time.Second, time.Second
 )
 
 // A dropCount is the text of the kernel's counter. Only whether it changes matters.
@@ -24,6 +28,9 @@ type dropCount [24]byte
 type heeding struct {
 	Conn
 	counter *os.File
+
+	mu          sync.Mutex
+	first, last time.Time // of the drops in the latest spell
 }
 
 // HeedTunnel makes conn send again what a tunnel drops. A TUN or TAP interface
@@ -35,7 +42,7 @@ func HeedTunnel(conn Conn, public string) Conn {
 	for _, mark := range marks {
 		if dir := filepath.Dir(mark); holds(filepath.Base(dir), public) {
 			if counter, err := os.Open(filepath.Join(dir, "statistics", "tx_dropped")); err == nil {
-				return heeding{conn, counter}
+				return &heeding{Conn: conn, counter: counter}
 			}
 		}
 	}
@@ -59,12 +66,12 @@ func holds(name, public string) bool {
 	})
 }
 
-func (h heeding) Send(batch []Packet) {
+func (h *heeding) Send(batch []Packet) {
 	for packets := range slices.Chunk(batch, heedEvery) {
 		for try := range heedTries {
 			before := h.drops()
 			h.Conn.Send(packets)
-			if h.drops() == before {
+			if h.drops() == before || h.noteDrop() > longestSpell {
 				break
 			}
 			time.Sleep(heedPause << try)
@@ -72,12 +79,24 @@ func (h heeding) Send(batch []Packet) {
 	}
 }
 
-func (h heeding) drops() (count dropCount) {
+// noteDrop returns how long drops have gone on.
+func (h *heeding) noteDrop() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	if now.Sub(h.last) > spellGap {
+		h.first = now
+	}
+	h.last = now
+	return now.Sub(h.first)
+}
+
+func (h *heeding) drops() (count dropCount) {
 	_, _ = h.counter.ReadAt(count[:], 0) // it ends early; and if it fails, nothing is sent again
 	return count
 }
 
-func (h heeding) Close() error {
+func (h *heeding) Close() error {
 	_ = h.counter.Close() // it was only read
 	return h.Conn.Close()
 }

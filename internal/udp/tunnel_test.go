@@ -42,6 +42,8 @@ func (s *slowTunnel) Send(batch []Packet) {
 	_, _ = s.counter.WriteAt(fmt.Appendln(nil, s.losses), 0)
 }
 
+func (s *slowTunnel) heeded() Conn { return &heeding{Conn: s, counter: s.counter} }
+
 func numbered(n int) (batch []Packet) {
 	for i := range n {
 		batch = append(batch, Packet{Data: fmt.Append(nil, i)})
@@ -53,7 +55,7 @@ func TestWhatATunnelDropsIsSentAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tunnel := newSlowTunnel(t)
 		tunnel.Send(nil)
-		heeding{tunnel, tunnel.counter}.Send(numbered(1000))
+		tunnel.heeded().Send(numbered(1000))
 		if len(tunnel.carried) != 1000 || tunnel.losses == 0 {
 			t.Errorf("%d packets of 1000 came through, after %d drops", len(tunnel.carried), tunnel.losses)
 		}
@@ -64,9 +66,31 @@ func TestAStuckTunnelIsGivenUpOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tunnel := newSlowTunnel(t)
 		tunnel.stuck = true
-		heeding{tunnel, tunnel.counter}.Send(numbered(10))
+		tunnel.heeded().Send(numbered(10))
 		if tunnel.offered != 10*heedTries {
 			t.Errorf("10 packets were offered %d times in all", tunnel.offered)
+		}
+	})
+}
+
+func TestDropsThatNeverEndCannotSilenceADoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tunnel := newSlowTunnel(t)
+		conn, batch := tunnel.heeded(), numbered(heedEvery)
+		tunnel.stuck = true
+		for end := time.Now().Add(longestSpell + spellGap); time.Now().Before(end); time.Sleep(spellGap / 10) {
+			conn.Send(batch)
+		}
+		began, before := time.Now(), tunnel.offered
+		conn.Send(numbered(1000))
+		if took, offered := time.Since(began), tunnel.offered-before; took != 0 || offered != 1000 {
+			t.Errorf("1000 packets took %v, and were offered %d times in all", took, offered)
+		}
+
+		tunnel.stuck = false
+		time.Sleep(2 * spellGap)
+		if conn.Send(numbered(1000)); len(tunnel.carried) != 1000 {
+			t.Errorf("in the next storm, %d packets of 1000 came through", len(tunnel.carried))
 		}
 	})
 }
