@@ -48,6 +48,8 @@ var safeguards = []struct {
 	{"unsynced entries in the census", "TestACensusHearsOf", []edit{{"store.go", "later(s.log.last(), ", "later(s.log.logStore.last(), "}}},
 	{"the log before a snapshot", "TestASnapshotWaits", []edit{{"snapshot.go", "err := s.log.flush()", "err := error(nil)"}}},
 	{"heartbeats past a slow disk", "TestSlowDisksCost", []edit{{"serve.go", "len(g.following) > 0", "false"}}},
+	{"the skipping of heartbeats", "TestHeartbeatsGoOnly", []edit{{"transport.go", "Sub(last.at) < freshFor", "Sub(last.at) < 0"}}},
+	{"the limit on skipping them", "TestSkippedHeartbeats", []edit{{"transport.go", "Sub(last.at) < freshFor", "Sub(last.at) >= 0"}}},
 	{"asking for a vote again", "TestSlowDisksCost", []edit{{"campaign.go", "clock.Sleep(c.ctx, beat)", "clock.Sleep(c.ctx, 600*beat)"}}},
 	{"stepping aside", "TestAStalledLeader", []edit{{"watchdog.go", "return g.writes.slow.Load()", "return false"}}},
 	{"hiding the back-off", "TestALongAbsence", []edit{{"transport.go", "if heartbeat || ", "if heartbeat || true || "}}},
