@@ -84,6 +84,8 @@ func (l *eagerLog) GetLog(index uint64, entry *raft.Log) error {
 	return l.logStore.GetLog(index, entry)
 }
 
+func (l *eagerLog) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
+
 func (l *eagerLog) StoreLogs(entries []*raft.Log) error {
 	if err := l.flush(); err != nil {
 		return err

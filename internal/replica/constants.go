@@ -28,9 +28,9 @@ const (
 	// freshFor is how long an append stands in for those heartbeats. They only
 	// hold off timers: no read rests on them.
 	freshFor = raftTimeout / 4
-	// slowestPace is the longest write that an election allows for. A longer
+	// longestLag is the longest write that an election allows for. A longer
 	// one was a stall, and is likely to be over.
-	slowestPace = 3 * time.Second
+	longestLag = 3 * time.Second
 	// campaignTimeout is when the library gives up a campaign. We do so sooner,
 	// unless the disks are slow.
 	campaignTimeout = 10 * time.Second

@@ -118,8 +118,6 @@ func entrySum(e *raft.Log) []byte {
 	return binary.BigEndian.AppendUint32(nil, checksum(head, e.Data))
 }
 
-func (l *logStore) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
-
 func (l *logStore) StoreLogs(entries []*raft.Log) error {
 	summed := make([]*raft.Log, len(entries))
 	for i, e := range entries {

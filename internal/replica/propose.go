@@ -151,6 +151,7 @@ type applier struct{ *Group }
 
 func (g applier) Apply(entry *raft.Log) any {
 	var result any
+	// It is urgent, but its time says nothing of how long a sync takes.
 	err := g.watch("applying an entry", true, func() error {
 		if len(entry.Data) > 0 {
 			result = g.machine.Apply(entry.Index, entry.Term, entry.Data)

@@ -3,8 +3,9 @@
 // The consensus is hashicorp/raft's. This package adds what the library leaves
 // to its user: a census at every start, so that an old or empty disk does no
 // harm (census.go); history that is kept apart from snapshots (history.go);
-// quick elections when a node is lost (election.go); and a way to reach any
-// group's leader from any node (leader.go).
+// quick elections when a node is lost (election.go, campaign.go); commits and
+// timers that suit slow disks (ahead.go, lag.go); and a way to reach any group's
+// leader from any node (leader.go).
 package replica
 
 import (

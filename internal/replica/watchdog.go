@@ -22,6 +22,7 @@ type write struct {
 	urgent bool
 }
 
+// urgent also tells the host's gauge how long the write took.
 func (g *Group) urgent(what string, f func() error) error {
 	h := g.host
 	began, first := h.Clock.Now(), h.beats.Load()

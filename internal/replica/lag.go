@@ -19,8 +19,8 @@ type gauge struct {
 // lag is how long a write may be expected to take now.
 func (d *gauge) lag() time.Duration { return time.Duration(max(d.latest.Load(), d.stalled.Load())) }
 
-// pace is the lag of the slowest disk that the group cannot do without.
-func (g *Group) pace() time.Duration {
+// majorityLag is that of the slowest disk that the group cannot do without.
+func (g *Group) majorityLag() time.Duration {
 	h, seats := g.host, g.seats()
 	lags := []time.Duration{h.disk.lag()}
 	h.mu.Lock()
@@ -36,7 +36,7 @@ func (g *Group) pace() time.Duration {
 
 // electionTime is how long the disks may hold up one election: the candidate
 // saves two terms and its vote, and then each voter a term and a vote.
-func (g *Group) electionTime() time.Duration { return 6 * min(g.pace(), slowestPace) }
+func (g *Group) electionTime() time.Duration { return 6 * min(g.majorityLag(), longestLag) }
 
 // checkDisk runs at every beat.
 func (h *Host) checkDisk() {
@@ -47,7 +47,7 @@ func (h *Host) checkDisk() {
 	}
 	h.disk.stalled.Store(int64(stalled))
 	for _, g := range groups {
-		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.pace()
+		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.majorityLag()
 		if g.writes.slow.Swap(slow) != slow && slow {
 			g.log.Warn("the disk is slow; this seat will not lead until it answers")
 		}
