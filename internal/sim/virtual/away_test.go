@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"prearm/internal/sim/scenario"
 )
 
 // On fifteen nodes, each of three groups has five to itself.
@@ -23,8 +21,7 @@ faults:
 
 // noFleetGroup shows that shards re-arm and lend without it.
 func noFleetGroup(t *testing.T) {
-	s, err := scenario.Parse([]byte(fleetAway), ".")
-	must(t, err)
+	s := parsed(t, fleetAway)
 	o := play(t, s, powerLoss, at(20*time.Second), func(o *operator) error {
 		cluster, err := o.client.Cluster(o.ctx)
 		if err == nil && cluster.Groups[0].Leader != nil {
@@ -49,9 +46,7 @@ faults: [{at: 30s, do: kill, node: [0, 1, 2], for: 5s}]
 
 // The two that stayed up can bound the outage, so no device need be heard again.
 func TestCapacityIsBackAsSoonAsAMajorityIs(t *testing.T) {
-	s, err := scenario.Parse([]byte(majorityAway), ".")
-	must(t, err)
-	o := play(t, s, powerLoss)
+	o := play(t, parsed(t, majorityAway), powerLoss)
 	o.demandRecovery(t)
 	t.Logf("reported again after %v", o.Recoveries[0].ReportedMS)
 	o.demand(t, o.Recoveries[0].ReportedMS < 8000, "the floor was emptied")

@@ -56,10 +56,9 @@ func refused(reason string, spoil func(*api.Contract)) chore {
 // The south's homes can give about 0.43 MW, and the north may cover 0.19 MW.
 func TestARegionThatHasSoldTooMuch(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(`{name: oversold, duration: 65s, contract: {lease: 12s},
+	s := parsed(t, `{name: oversold, duration: 65s, contract: {lease: 12s},
   regions: [{name: north, devices: 1000, mw: 0.75}, {name: south, devices: 300, mw: 0.55}],
-  amendments: [{at: 25s, mw: {south: 1}}, {at: 45s, mw: {south: 0.3}}]}`), ".")
-	must(t, err)
+  amendments: [{at: 25s, mw: {south: 1}}, {at: 45s, mw: {south: 0.3}}]}`)
 	play(t, s, crash,
 		at(24*time.Second), shows("the north covering the south", func(fleet, north, south api.Reserve) bool {
 			return south.Shortfall > 0 && north.Borrowed == south.Lent && fleet.Armed >= fleet.Share.Percent(97)

@@ -89,6 +89,12 @@ func unheard(t *testing.T, record history.Folder) float64 {
 	return lacking / float64(len(calls))
 }
 
+func parsed(t *testing.T, text string) *scenario.Scenario {
+	s, err := scenario.Parse([]byte(text), ".")
+	must(t, err)
+	return s
+}
+
 func must(t *testing.T, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {

@@ -1,16 +1,6 @@
 package virtual
 
-import (
-	"testing"
-
-	"prearm/internal/sim/scenario"
-)
-
-func parsed(t *testing.T, text string) *scenario.Scenario {
-	s, err := scenario.Parse([]byte(text), ".")
-	must(t, err)
-	return s
-}
+import "testing"
 
 func TestAGlitchIsNoEvent(t *testing.T) {
 	t.Parallel()

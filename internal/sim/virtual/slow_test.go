@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"prearm/internal/sim/scenario"
 )
 
 // A drag says how long a sync that begins now takes.
@@ -150,8 +148,7 @@ func TestSlowDisksCostOnlyTime(t *testing.T) {
 			if c.kill {
 				text += `faults: [{at: 30.6s, do: kill, node: "leader:north", for: 15s}]`
 			}
-			s, err := scenario.Parse([]byte(text), ".")
-			must(t, err)
+			s := parsed(t, text)
 			o := play(t, s, powerLoss, c.strike, at(s.Duration), mendDisks)
 			p99 := float64(o.Storms[0].WaitMS.P99)
 			t.Logf("p99 %.0f ms, %d lapsed, %.0f%% of capacity calls lacked a shard", p99, o.LapsedDevices, 100*o.unheard)
