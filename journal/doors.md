@@ -15,7 +15,7 @@ address, unsealed, and the device remembers it. 240,000 devices, five nodes of 4
 | its slowest region over its fastest | 1.02, 1.03, 1.02 | 1.39, 1.31, 1.34 |
 | leader killed at the peak, p99 | 752, 713, 900 | 960, 1,071, 852 |
 
-The doors' last three rows are from another session, in which their plain storm took 792, 665 and 820.
+The doors' last three rows are from another set of runs, in which their plain storm took 792, 665 and 820.
 
 **Chosen: doors**, by less than we expected. The hop is paid once a batch, and costs about a tenth of the CPU and no time
 that we could see. Direct, a region waits as long as its leader's node is busy, and that depends on where elections fell.
