@@ -38,3 +38,16 @@ enrolled since must be enrolled again, and gets the same id and keys. Revocation
 The new profile has a token of its own, in case the operator's is newer than the backup.
 
 **What we cannot check** is that the old cluster is dead. If both ran, and devices could reach both, each would hand out the whole contract.
+
+## Across versions
+
+We followed the guide's rolling upgrade from a binary a few hours old, with 4,800 devices. The new nodes connected to the old, never
+caught up, and said that they waited for three nodes which were running: "start it, or declare it stopped". A heartbeat had gained a
+field, entries had been compressed and the planner had changed, and nothing marked any of it.
+
+- *Read both forms, and write the new one once every node can.* That mends messages, but not the planner: it runs as an entry is
+  applied, so two versions make different plans of one log.
+- *Stop all five, and start the new version.* Each would replay its log from its own last snapshot, under the new rules, and so differ
+  from the others and from what the devices were told.
+- **Chosen:** one number, `mesh.Format`, in the data folder and in the TLS handshake. Across a rise of it a cluster goes by backup and
+  restore, since a backup is state and not a log. It costs a pause, and nothing checks that we remember to raise the number.

@@ -29,8 +29,7 @@ device by its place in the roster would spare six random bytes of each request, 
 Two storms then sent 56 and 61 MB in their two busiest seconds, against 87. A storm writes 107 MB to disk, against 143, and calm 2.4 MB/s
 against 2.9. Simulated devices are all young, so their numbers are more alike than a real fleet's, which would pack less well.
 
-Entries written plain are still read, so old data folders and backups open. A node from before this change cannot read a packed
-entry: it stops, and asks whether it is older than the others. So this one upgrade cannot be rolled.
+A node from before this change cannot read a packed entry, so this upgrade [cannot be rolled](backup.md#across-versions).
 
 ## Fewer small segments
 

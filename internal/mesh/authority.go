@@ -128,7 +128,7 @@ func (c Credentials) tlsConfig() (*tls.Config, error) {
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{"prearm-mesh/1"},
+		NextProtos:                  []string{fmt.Sprint("prearm-mesh/", Format)},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil

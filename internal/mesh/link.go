@@ -5,9 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 )
+
+var errOtherFormat = fmt.Errorf("it runs a version of prearm whose format is not %d; "+
+	"run one version on every node, as \"Upgrading\" in operating.md says", Format)
 
 // A link is this node's way to one peer. It keeps one connection up, and
 // makes this node's calls on it; the peer's calls come on the peer's own.
@@ -44,21 +48,23 @@ func (m *Mesh) newLink(peer NodeID, addr string) *link {
 }
 
 func (l *link) keep(ctx context.Context) {
-	wait, said := minRedial, false
+	wait := minRedial
+	var said error // the last reason logged since the peer answered
 	for {
 		answered, err := l.connect(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if answered {
-			wait, said = minRedial, false
+			wait, said = minRedial, nil
 			if !errors.Is(err, errSilent) {
 				l.mesh.reset(l.peer)
 			}
 		}
-		if !said && (answered || wait == maxRedial) {
+		news := said == nil || errors.Is(err, errOtherFormat) && !errors.Is(said, errOtherFormat)
+		if news && (answered || wait == maxRedial) {
 			l.mesh.log.Warn("cannot reach a peer", "peer", l.peer, "addr", l.addr, "why", err)
-			said = true
+			said = err
 		}
 		select {
 		case <-ctx.Done():
@@ -100,7 +106,13 @@ func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
 	config := l.mesh.tls.Clone()
 	config.ServerName = serverName(l.mesh.cluster, l.peer)
 	secured := tls.Client(raw, config)
-	return secured, handshake(ctx, secured)
+	err = handshake(ctx, secured)
+	// crypto/tls gives the peer's alert no type that could be matched.
+	const noApplicationProtocol = tls.AlertError(120)
+	if err != nil && strings.HasSuffix(err.Error(), noApplicationProtocol.Error()) {
+		return nil, errOtherFormat
+	}
+	return secured, err
 }
 
 // handshake closes c if it fails.

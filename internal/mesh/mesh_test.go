@@ -259,6 +259,42 @@ func pingAs(c *meshtest.Cluster, credentials mesh.Credentials) error {
 	return err
 }
 
+func TestANodeOfAnotherFormatIsRefusedAndNamedOnce(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
+		var log bytes.Buffer
+		credentials, _ := c.Authority.Issue(meshtest.Name, 6)
+		listener, _ := c.Net.Host(6).Listen(sixth.Mesh)
+		m, err := mesh.New(mesh.Config{
+			Credentials: credentials, Listener: listener, Dial: c.Net.Host(6).Dial,
+			Clock: clock.NewRuntime(), Log: slog.New(slog.NewTextHandler(&log, nil)),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Kill(1)
+		m.SetPeers(c.Nodes)
+		m.Start()
+		time.Sleep(2 * time.Second) // it is first reported as down
+
+		credentials, _ = c.Authority.Issue(meshtest.Name, 1)
+		pair, _ := credentials.KeyPair()
+		older, _ := c.Net.Host(1).Listen(c.Nodes[0].Mesh)
+		defer older.Close()
+		go func() {
+			config := &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"prearm-mesh/1"}}
+			for raw, err := older.Accept(); err == nil; raw, err = older.Accept() {
+				_ = tls.Server(raw, config).HandshakeContext(t.Context())
+				raw.Close()
+			}
+		}()
+		time.Sleep(5 * time.Second)
+		m.Close()
+		if n := bytes.Count(log.Bytes(), []byte("run one version on every node")); n != 1 {
+			t.Errorf("the remedy is logged %d times:\n%s", n, &log)
+		}
+	})
+}
+
 func TestARemovedNodeIsHungUpOnAndToldWhy(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
 		var told atomic.Uint32

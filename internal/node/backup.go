@@ -25,6 +25,10 @@ import (
 // A backup is a zip file, with a member for each group and then a manifest.
 const manifestName = "manifest.json"
 
+// backupFormat rises only when a snapshot or the history is laid out anew. A
+// backup holds no log to replay, so it carries a cluster across a rise of mesh.Format.
+const backupFormat = 1
+
 // A Manifest describes a backup.
 type Manifest struct {
 	Format int `json:"format"`
@@ -45,7 +49,7 @@ func (s secret) fingerprint() string {
 // the fleet group goes first: its statements name positions in the shards' logs,
 // which the backup must reach.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
-	manifest := Manifest{Format: folderFormat, Begun: n.mesh.Time(), Fleet: n.cfg.Identity.Secret.fingerprint()}
+	manifest := Manifest{Format: backupFormat, Begun: n.mesh.Time(), Fleet: n.cfg.Identity.Secret.fingerprint()}
 	out := zip.NewWriter(w)
 	for g := range topology.GroupID(len(n.topology().Groups)) {
 		member, err := out.CreateHeader(stored(g.String()))
@@ -82,8 +86,8 @@ func OpenBackup(file io.ReaderAt, size int64) (*Backup, error) {
 	if err := b.open(file, size); err != nil {
 		return nil, fmt.Errorf("the backup is damaged or cut short (%w): take another, or use an earlier one", err)
 	}
-	if b.Format != folderFormat {
-		return nil, fmt.Errorf("the backup has format %d, and this program reads %d: run the version that wrote it", b.Format, folderFormat)
+	if b.Format != backupFormat {
+		return nil, fmt.Errorf("the backup has format %d, and this program reads %d: run the version that wrote it", b.Format, backupFormat)
 	}
 	return b, nil
 }

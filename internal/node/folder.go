@@ -12,6 +12,7 @@ import (
 
 	"prearm/internal/archive"
 	"prearm/internal/durable"
+	"prearm/internal/mesh"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
 )
@@ -25,9 +26,6 @@ const (
 	archiveDir  = "archive"
 )
 
-// folderFormat rises when an older program could misread a data folder.
-const folderFormat = 1
-
 // An owner says whose a data folder is.
 type owner struct {
 	Format  int             `json:"format"`
@@ -37,7 +35,7 @@ type owner struct {
 }
 
 func ownerOf(cluster string, n topology.Node) owner {
-	return owner{Format: folderFormat, Cluster: cluster, Node: n.ID, Name: n.Name}
+	return owner{Format: mesh.Format, Cluster: cluster, Node: n.ID, Name: n.Name}
 }
 
 // A folder is a data folder that this process has locked.
@@ -94,7 +92,8 @@ func (f *folder) belongsTo(self owner) (bool, error) {
 	case err != nil:
 		return false, fmt.Errorf("%w; %s", err, remedy)
 	case found.Format != self.Format:
-		return false, fmt.Errorf("the data folder %s has format %d, and this program reads %d; run the version that wrote it", f.dir, found.Format, self.Format)
+		return false, fmt.Errorf("the data folder %s has format %d, and this program reads %d; "+
+			"run the version that wrote it, and see \"Upgrading\" in operating.md", f.dir, found.Format, self.Format)
 	case found.Cluster != self.Cluster:
 		return false, fmt.Errorf("the data folder %s belongs to another cluster (%s, not %s); %s", f.dir, found.Cluster, self.Cluster, remedy)
 	case found.Node != self.Node:

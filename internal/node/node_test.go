@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/clock"
+	"prearm/internal/mesh"
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
@@ -126,7 +127,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		b.must(err)
 		b.edit(IdentityPath("/first", "d"), `"fleet_secret"`, `"fleet_secert"`)
 		b.edit("/first/e/data/charter.json", `"Version": 1`, `"Version": 9`)
-		b.edit("/first/f/data/owner.json", `"format": 1`, `"format": 2`)
+		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
 		for _, mistake := range []struct{ node, data, want string }{
 			{"a", "/first/a/data", "is in use"},
 			{"b", "/first/b/data", "the api address: listen b:3: address already in use"},
@@ -135,7 +136,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			{"c", "/first/c", "is no data folder"},
 			{"d", "/first/d/data", `unknown field "fleet_secert"`},
 			{"e", "/first/e/data", "fails its checksum"},
-			{"f", "/first/f/data", "has format 2"},
+			{"f", "/first/f/data", "has format 1"},
 			{"g", "/first/g/data", "use the identity.json that prearm wrote"},
 		} {
 			synctest.Wait()
@@ -314,7 +315,7 @@ func FuzzManifest(f *testing.F) {
 	authority, _ := newAuthority()
 	authority.Secret = secret{1}
 	charter, _ := spec().charter("token", time.Now())
-	seed, _ := json.Marshal(Manifest{Format: folderFormat, Fleet: authority.Secret.fingerprint(), Charter: charter})
+	seed, _ := json.Marshal(Manifest{Format: backupFormat, Fleet: authority.Secret.fingerprint(), Charter: charter})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		var file bytes.Buffer
