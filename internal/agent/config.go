@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/driver"
@@ -21,6 +19,7 @@ import (
 	"prearm/internal/driver/shelly"
 	"prearm/internal/driver/sunspec"
 	"prearm/internal/unit"
+	"prearm/internal/yamlfile"
 )
 
 // A Sensor gives the grid's frequency.
@@ -94,7 +93,7 @@ func LoadConfig(path string) (Config, error) {
 
 func parseConfig(text []byte) (Config, error) {
 	var c Config
-	if err := yaml.UnmarshalWithOptions(text, &c, yaml.Strict()); err != nil {
+	if err := yamlfile.Decode(text, &c); err != nil {
 		return c, err
 	}
 	switch {

@@ -13,6 +13,7 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/contract"
 	"prearm/internal/unit"
+	"prearm/internal/yamlfile"
 )
 
 // A contractFile is a contract as people write it, in megawatts and durations.
@@ -54,7 +55,7 @@ func fileOfContract(c api.Contract) contractFile {
 
 func parseContract(text []byte) (api.Contract, error) {
 	var f contractFile
-	if err := yaml.UnmarshalWithOptions(text, &f, yaml.Strict()); err != nil {
+	if err := yamlfile.Decode(text, &f); err != nil {
 		return api.Contract{}, err
 	}
 	if f.Product == nil || f.Lease == 0 || f.Sustain == 0 {

@@ -7,12 +7,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/goccy/go-yaml"
-
 	"prearm/internal/contract"
 	"prearm/internal/fleet"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
+	"prearm/internal/yamlfile"
 )
 
 // A Spec describes a cluster that is to be made.
@@ -52,13 +51,13 @@ func LoadSpec(path string) (Spec, error) {
 	}
 	s, err := parseSpec(text)
 	if err != nil {
-		return Spec{}, fmt.Errorf("%s: %s; prearm init --help shows a whole file", path, yaml.FormatError(err, false, false))
+		return Spec{}, fmt.Errorf("%s: %w; prearm init --help shows a whole file", path, err)
 	}
 	return s, nil
 }
 
 func parseSpec(text []byte) (s Spec, err error) {
-	err = yaml.UnmarshalWithOptions(text, &s, yaml.DisallowUnknownField())
+	err = yamlfile.Decode(text, &s)
 	return s, err
 }
 
