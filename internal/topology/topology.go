@@ -162,8 +162,12 @@ func (t Topology) checkSite(s Site) error {
 		return err
 	}
 	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"door", s.Door}, {"api", s.API}} {
-		if host, port, err := net.SplitHostPort(a.addr); err != nil || host == "" || port == "" {
+		host, port, err := net.SplitHostPort(a.addr)
+		if err != nil || host == "" || port == "" {
 			return fmt.Errorf("node %q: %s address %q: write it as host:port", s.Name, a.key, a.addr)
+		}
+		if net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf("node %q: %s address %q: give the one that others dial; prearm node --bind says where to listen", s.Name, a.key, a.addr)
 		}
 	}
 	if s.Mesh == s.API {

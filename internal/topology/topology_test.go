@@ -110,6 +110,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"already a node":     func() (Topology, error) { return five.Add(site(1)) },
 		"an address of node": func() (Topology, error) { return five.Add(Site{"x", "node1:1", "x:2", "x:3"}) },
 		"host:port":          func() (Topology, error) { return five.Add(Site{"x", "x", "x:2", "x:3"}) },
+		"that others dial":   func() (Topology, error) { return five.Add(Site{"x", "x:1", "0.0.0.0:2", "x:3"}) },
 		"letters, digits":    func() (Topology, error) { return five.Add(Site{"../x", "x:1", "x:2", "x:3"}) },
 		"add a node first":   func() (Topology, error) { return five.Drain("node1") },
 		"no node named":      func() (Topology, error) { return five.Drain("node9") },
