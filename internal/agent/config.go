@@ -120,7 +120,7 @@ func (h Hardware) kind() (checkin.Kind, error) {
 	case charger && !battery && !heater:
 		return checkin.EVCharger, nil
 	}
-	return 0, errors.New("give exactly one of battery, water_heater and ev_charger; run an agent for each")
+	return 0, errors.New("give exactly one of battery, water_heater and ev_charger; run an agent for each, and the meter with --reference")
 }
 
 func (c Config) loadCredential() (api.Credential, error) {
@@ -135,7 +135,7 @@ func (c Config) loadCredential() (api.Credential, error) {
 	}
 	switch err := json.Unmarshal(text, &credential); {
 	case err != nil:
-		return credential, fmt.Errorf("%s is not one device's credential: %w", c.Credential, err)
+		return credential, fmt.Errorf("%s is not one device's credential (%w): give one line of what prearm device enroll wrote", c.Credential, err)
 	case credential.ID == 0 || credential.Rating <= 0 || len(credential.Doors) == 0:
 		return credential, fmt.Errorf("%s lacks an id, a rating or doors: use the file from prearm device enroll", c.Credential)
 	case credential.Kind != kind:

@@ -130,7 +130,7 @@ func drainCommand() *cobra.Command {
 		if err := s.DrainNode(s.ctx, args[0]); err != nil {
 			return err
 		}
-		tell := s.progress("%s still holds %d seats; %d others are moving, or out of reach")
+		tell := s.progress("waiting: %s holds %d seats, and %d elsewhere are moving or out of reach")
 		for {
 			cluster, err := s.Cluster(s.ctx)
 			if err != nil {

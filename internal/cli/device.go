@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"prearm/internal/api"
@@ -52,7 +53,7 @@ home-3,north,ev_charger,7400`,
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
-			t.line("enrolled %d devices; their credentials, which are secret, are in %s", len(applicants), out)
+			t.line("enrolled %s; keep %s secret", english.Plural(len(applicants), "device", ""), out)
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
