@@ -8,6 +8,10 @@ const coap = require('coap');
 const { seal } = require('./protocol');
 
 const [credentialFile, stateFile] = process.argv.slice(2);
+if (!stateFile) {
+  console.error('usage: node device.js CREDENTIAL.json STATE.json, with hertz on stdin; see README.md');
+  process.exit(2);
+}
 const credential = JSON.parse(fs.readFileSync(credentialFile));
 const NONE = { w: 0, level: 0 };
 const FALLBACK = { w: credential.fallback.w, line: credential.fallback.shape === 'line', level: credential.fallback.level };
