@@ -17,7 +17,7 @@ These are single runs on a shared machine, in the first ten seconds after arming
 capacity five times a second. On another processor the last row was 0.79 to 0.92 in 36 runs.
 
 **The beat** is in cluster time, so all doors send in the same few milliseconds and a shard makes one entry for them.
-A door leaves it at the first report that it sees, or at a crowd of requests, and forwards at once for the next 2 s.
+A door leaves it at the first report that it sees, or at a crowd of requests, and for the next 2 s forwards at once, unless it has [only a few renewals](storm.md#a-third-look).
 
 **What it costs elsewhere.** In calm a change of offer reaches the ledger up to 225 ms late, and a capacity read takes
 up to 200 ms. The first packets of a storm wait up to 25 ms, which does not reach p99.

@@ -59,8 +59,19 @@ entry. A leader that dies with entries unsynced comes back as a follower that la
   a 5 s outage of three nodes it is back in 6.1 s, not 16.4 (`TestCapacityIsBackAsSoonAsAMajorityIs`).
   If all five restart, or a restarted one has the best log, it takes as long as before.
 
+**Batches grow too.** A door sent a shard 4,096 requests at a time, and on slow disks each door soon holds a copy from every device. Now a batch may be that much larger for each
+150 ms that the last call took, up to four times. Always four times was slower on quicker disks: 0.83 s at 50 ms. One shard of 36,000, a lease of 120 s, virtual time, three seeds:
+
+| a sync takes | p99 before, s | after |
+|---|---|---|
+| 50 ms | 0.62, 0.63, 0.61 | 0.60, 0.62, 0.63 |
+| 200 ms | 1.6, 1.3, 1.6 | 1.3, 1.1, 1.2 |
+| 500 ms | 6.6, 7.3, 7.2 | 2.8, 2.1, 2.7 |
+| 1 s | 11.4, 10.4, 11.5 | 3.6, 3.6, 3.6 |
+| 2 s | 22.7, 24.9, 22.7 | 9.4, 9.4, 9.5 |
+
 **Limits.** An election takes about seven syncs, and the shard is reported as unknown meanwhile. A device gives up a request after 10 s, and a request can take three commits, so
-the next cliff is at about 3 s a sync. One slow shard delays the whole answer about capacity. A door has one batch of 4,096 in flight for each shard, so a large shard takes more commits.
-With 36,000 devices in one shard and 2 s a sync, the p99 was 20 to 31 s; on a lease of 60 s, 19 to 31 leases lapsed, and on one of 120 s none. A few devices were never re-armed, until [a falling offer was stated low](device.md).
+the next cliff is at about 3 s a sync. One slow shard delays the whole answer about capacity. A door has one batch in flight for each shard, so a very large shard takes more commits.
+With 36,000 devices in one shard, 2 s a sync and a lease of 60 s, the p99 is 20 to 22 s. No lease lapsed in three runs; before batches grew, 19 to 31 did. A few devices were never re-armed, until [a falling offer was stated low](device.md).
 To repeat these large runs, give the virtual cluster the shipped `SnapshotEvery`. Its own makes segments of 64 kB, so every entry of such a storm pays for a new one.
 Nothing here helps a starved processor.

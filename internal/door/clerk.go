@@ -17,6 +17,7 @@ type caller struct {
 	number             checkin.Number
 	quiet, askDoors    bool
 	reporting, ackOnly bool
+	renewing           bool // it holds a lease, and neither reports nor acknowledges
 	iv                 seal.IV
 
 	exchange seal.Exchange
@@ -107,6 +108,7 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
 	from.quiet, from.askDoors = c.request.Quiet, c.request.AskDoors
 	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
+	from.renewing = c.request.Left > 0 && !from.reporting && !from.ackOnly
 
 	var before keptReply
 	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, now, &before)

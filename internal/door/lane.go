@@ -13,15 +13,19 @@ import (
 )
 
 const (
-	// maxBatch is the most requests in one call to a shard.
-	maxBatch = 4096
-	// maxBatches bounds a lane. Copies are merged, so this holds a request from
+	// quickBatch is the most requests in one call to a quick shard. For each
+	// slowAnswer that the last call took, a batch may be that much larger again,
+	// up to largestBatch: a slow sync costs the same whatever it holds.
+	quickBatch   = 4096
+	slowAnswer   = 150 * time.Millisecond
+	largestBatch = 4 * quickBatch
+	// maxWaiting bounds a lane. Copies are merged, so this holds a request from
 	// every device of a shard; what comes beyond it is dropped.
-	maxBatches = 2 * shard.Size / maxBatch
+	maxWaiting = 2 * shard.Size
 
 	// In calm a lane forwards on the shard's beat. A report, or a crowd of
 	// requests within one beat, is the sign of a storm: for stormFor after it the
-	// lane forwards as fast as the shard answers.
+	// lane forwards as fast as the shard answers, unless it has only a few renewals.
 	crowd    = 512
 	stormFor = 2 * time.Second
 
@@ -36,13 +40,13 @@ type lane struct {
 	d    *Door
 	id   shard.ID
 	wake chan struct{}
-	took time.Duration // to answer the last batch
 
 	mu         sync.Mutex
 	positions  map[checkin.DeviceID]int32
 	visitors   []visitor
 	waiting    []*batch
 	stormUntil unit.Instant
+	took       time.Duration // to answer the last batch; only run changes it
 }
 
 type batch struct {
@@ -50,6 +54,7 @@ type batch struct {
 	callers   []caller
 	positions []int32 // of the callers' visitors
 	begun     unit.Instant
+	urgent    bool // it does not wait for the beat
 }
 
 func newLane(d *Door, id shard.ID) *lane {
@@ -79,12 +84,14 @@ func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply
 	b.requests = b.requests.Append(c.sender.Device, c.sender.Generation, body)
 	b.callers, b.positions = append(b.callers, *c), append(b.positions, i)
 
-	calm := now >= l.stormUntil
-	if (c.reporting || len(b.callers) >= crowd) && now.Add(stormFor) > l.stormUntil {
+	crowded := len(b.callers) >= crowd
+	if (c.reporting || crowded) && now.Add(stormFor) > l.stormUntil {
 		l.stormUntil = now.Add(stormFor)
 		l.d.stormUntil.Store(int64(l.stormUntil))
 	}
-	if len(b.callers) == 1 || calm && now < l.stormUntil {
+	hurries := !b.urgent && now < l.stormUntil && (crowded || !c.renewing)
+	b.urgent = b.urgent || hurries
+	if len(b.callers) == 1 || hurries {
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -94,11 +101,15 @@ func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply
 }
 
 func (l *lane) openBatch(now unit.Instant) *batch {
-	n := len(l.waiting)
-	switch {
-	case n > 0 && len(l.waiting[n-1].callers) < maxBatch:
+	n, full := len(l.waiting), min(quickBatch*int(1+l.took/slowAnswer), largestBatch)
+	if n > 0 && len(l.waiting[n-1].callers) < full {
 		return l.waiting[n-1]
-	case n == maxBatches:
+	}
+	waiting := 0
+	for _, b := range l.waiting {
+		waiting += len(b.callers)
+	}
+	if waiting >= maxWaiting {
 		return nil
 	}
 	l.waiting = append(l.waiting, &batch{begun: now})
@@ -117,33 +128,32 @@ func (l *lane) run() {
 			return
 		}
 		for {
-			b, urgent, more := l.next(due)
+			b, more := l.next(due)
 			if b == nil {
 				if more && onBeat == nil {
 					onBeat = time.After(shard.UntilBeat(l.d.cfg.Shards.Time()))
 				}
 				break
 			}
-			l.forward(b, urgent)
+			l.forward(b)
 			due = false
 		}
 	}
 }
 
 // next takes the oldest batch if it is time to, and says whether any is left.
-func (l *lane) next(due bool) (b *batch, urgent, more bool) {
+func (l *lane) next(due bool) (b *batch, more bool) {
 	now := l.d.cfg.Clock.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	urgent = now < l.stormUntil
-	if len(l.waiting) > 0 && (due || urgent || now.Sub(l.waiting[0].begun) >= shard.Beat) {
+	if len(l.waiting) > 0 && (due || l.waiting[0].urgent || now.Sub(l.waiting[0].begun) >= shard.Beat) {
 		b = l.waiting[0]
 		l.waiting = slices.Delete(l.waiting, 0, 1)
 	}
-	return b, urgent, len(l.waiting) > 0
+	return b, len(l.waiting) > 0
 }
 
-func (l *lane) forward(b *batch, urgent bool) {
+func (l *lane) forward(b *batch) {
 	cfg := &l.d.cfg
 	// A batch that has waited too long is dropped unasked. Its devices have gone
 	// to other doors, and serving it would only delay those that have not.
@@ -151,11 +161,13 @@ func (l *lane) forward(b *batch, urgent bool) {
 	if now := cfg.Clock.Now(); now.Sub(b.begun) < patience+l.took {
 		// Once asked, the shard will do the work, so its answer is waited for.
 		ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
-		heard, err := cfg.Shards.CheckIn(ctx, l.id, b.requests, urgent)
+		heard, err := cfg.Shards.CheckIn(ctx, l.id, b.requests, b.urgent)
+		cancel()
+		l.mu.Lock()
 		if l.took = 0; err == nil {
 			answers, l.took = heard, cfg.Clock.Now().Sub(now)
 		}
-		cancel()
+		l.mu.Unlock()
 	}
 	l.d.post(l.match(b, answers))
 }
