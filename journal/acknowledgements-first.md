@@ -40,7 +40,7 @@ the last few devices. Every run is shown; the rate is in thousands. One of the f
 | the same with three threads, to leave the tunnel a core | 300 | 2,679 | 4,619 |
 | the inbox kept in order for 1.5 s, with various of those | 260 to 330 | 2,692 to 2,862 | 4,852, 4,617, 4,340, 4,570 |
 
-**Chosen:** the plain form. Clerks that open no longer wait for the socket, so the queue forms after the commit, where the door knows what
+**Chosen:** the plain form. Clerks that open no longer wait for a paced socket, so the queue forms after the commit, where the door knows what
 each reply is. The reply to a report names the short timer, and the next reply sets it back, so no device had to change. Slower lanes gained 0.15 s,
 but with 15 nodes the shards' own pace is already 50 ms. Holding replies to 6% while reports pour in made no difference here, and took `storm`
 from 1,098 and 1,041 ms to 1,002 and 999.

@@ -28,6 +28,41 @@ So the threads removed the cliff at 4×, and the order matters only beyond. We h
 **A start spread** is the best row under overload, by about a quarter, and misses the 1 s target in every ordinary storm.
 We did not take it. A cluster could name a spread as it names the resend timer, only when it is small for its fleet; that is not built.
 
-**Not tried:** dropping late packets. The last devices would then wait out their back-off at an idle door.
+## After a reboot: where the work goes
 
-**What remains.** A resend goes to another door, which cannot know that it is a copy, so it is opened and logged again.
+We had blamed copies. Counters at the doors, in one run with 480,000 devices, where 960,000 exchanges would do:
+
+| packets | thousands |
+|---|---|
+| new requests, accepted | 1,598 |
+| copies and overtaken requests, logged in vain | 531 |
+| chatty devices' copies, merged at the door | 404 |
+
+**Extra requests cost more time than copies.** A rebooted device dates its report from a reply, and passes over up to three that came more than a
+second after the request *first* left. Each costs another exchange. With that rule taken out, 1,137,000 were accepted. And replies came late
+needlessly: clerks that open and clerks that answer shared the core evenly, but answering costs twice as much, so up to 130,000 committed replies waited.
+
+p99 in ms, 480,000 devices, on 20 cores of a shared Xeon whose speed wandered by a third. The scenario was cut short at 9 s after the release. Every run is shown.
+
+| | | |
+|---|---|---|
+| as it was | 7,450, 8,574, over 9,000, 8,865, 8,915, 7,282 | |
+| **a clerk answers before it opens, while over 4 batches of replies wait** | **6,193, 6,520, 6,125** | in turn with the first row's last three |
+| the same, over 32 batches | 7,025, 7,177, 5,506 | |
+| it sleeps instead, over 8 batches | 6,862, 6,664, 6,794 | |
+| that, with the inbox always in order; or, over 16, in order for 1 s | 6,955; 6,834, 6,580 | no better |
+| replies newest first after 300 ms; after 100 ms | 5,703, 8,911, 6,568; 6,526, 7,975 | unsteady |
+| the first of those, and sleeping over 40 batches | 5,939, 6,593 | no better, for two rules |
+| packets dropped after 2 s in the inbox | 7,067, 7,453 | |
+| dropped after 2 s, or 1.2 s, and sleeping over 16 | 6,974, 8,230; 8,374, 7,341 | worse than sleeping alone |
+| the device takes any fix; and with sleeping | 5,730; 5,597 | a report could be dated outside its event |
+| the device asks again at once after a vague fix | 7,650 | |
+| the device times a fix from its send to the door that answered; with the last row; with sleeping | 6,011; 7,215; 5,386 | see below |
+
+**Chosen:** the second row, except at a [paced](packet-rate.md) socket, where replies are meant to queue. So it does nothing for `growth` on a slow network.
+At 240,000 devices p99 went from 3,816, 2,225 and 2,553 ms to 2,068, 2,211 and 2,456, which is within the noise. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
+
+**A wrong guess.** Dropping late packets spared nearly all of the 531,000, and no time: served last, they had been using an idle door, and the last devices now waited out their back-off.
+
+**What remains.** A resend goes to another door, which cannot know that it is a copy, so it is opened and logged again. And a reply to a fresh resend still
+counts as slow. Timing it from that resend spared 200,000 to 300,000 requests, but nothing seals which door answered, so the device could no longer be sure of its doubt. That is not built.

@@ -70,4 +70,22 @@ A profile-guided build (p99 515, 611 and 625 ms at half size, against 588, 593 a
 CPU fell by a tenth, which is not enough for the target of 4×, and the wait did not move. The first sitting's worst figures came while
 the virtual machine was kept waiting for its processors (34 and 57 s in a round of 100, against 5 to 24), which is why there was a second.
 
-**Untried.** For 2 s after the last report a door still reads every 2 ms, and gives each straggler an entry. We put that at 3 µs a device.
+## A third look
+
+For 2 s after the last report a lane forwarded everything at once. When renewals resumed, a handful made an entry, at some 2 ms of CPU each. Now a few
+renewals wait for the beat even then; reports, acknowledgements and devices with no lease do not. Shortening the 2 s would have made lost acknowledgements wait, and they are the p99 of `growth`.
+
+These have that, and [answering before opening](overload.md#after-a-reboot-where-the-work-goes). They ran in turn on 20 cores of a shared Xeon, with nodes of 2 cores, so full size is twice their load.
+
+| | before: p99, ms | after | before: µs a device | after |
+|---|---|---|---|---|
+| `storm`, half size | 611, 500, 552, 455, 511 | 535, 537, 556, 506, 512 | 59, 51, 54, 45, 51 | 47, 48, 47, 45, 46 |
+| `kill`, half size | 536, 582, 592, 618 | 652, 616, 610, 548 | 52, 52, 59, 58 | 56, 51, 54, 50 |
+| `storm` | 857, 966, 893 | 987, 939, 931 | 40, 45, 43 | 42, 41, 41 |
+| `kill` | 1,191, 1,133, 1,050; 1,390, 1,273, 1,172 | 1,253, 1,235, 1,253; 1,110, 1,144, 1,103 | 46, 45, 40; 61, 53, 50 | 45, 44, 45; 45, 48, 45 |
+| on a home network | 1,662, 1,747, 1,615 | 1,592, 1,813, 1,601 | 74, 77, 70 | 62, 76, 62 |
+
+The wait did not move. The CPU's gain is about 5%, and more on a home network, which is no more than this machine's noise. We kept it for a count that is steadier: doors' calls to shards
+fell by about a fifth in `storm`, and by 30 to 45% on a home network. The ratio to the echo has not been measured again.
+
+**Untried.** In a profile at full size, expanding keys was 8% of the nodes' CPU, and finding a device's place in its lane 7%. We saw no small way to spare either.

@@ -41,15 +41,19 @@ func (d *Door) newClerk() *clerk {
 	return &clerk{d: d, keyring: seal.NewKeyring(d.cfg.Secret)}
 }
 
-// open takes packets from the inbox to the lanes. It never waits for the socket,
-// so reports are saved at once however slowly replies may leave.
+// open takes packets from the inbox to the lanes. It never waits for a paced
+// socket, so reports are saved at once however slowly replies may leave. At any
+// other, replies pile up for want of cores, and it sends those before it takes on more.
 func (c *clerk) open() {
-	for {
+	for c.d.ctx.Err() == nil {
+		if !c.d.cfg.Paced && c.d.outbox.piledUp() {
+			c.send(c.d.outbox.poll())
+			continue
+		}
 		select {
 		case <-c.d.inbox.ready:
 			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), leastResend))
 		case <-c.d.ctx.Done():
-			return
 		}
 		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
 	}
@@ -57,22 +61,30 @@ func (c *clerk) open() {
 
 // answer takes replies from the outbox to the socket.
 func (c *clerk) answer() {
-	for from := c.d.outbox.await(c.d.ctx); from != nil; from = c.d.outbox.await(c.d.ctx) {
-		var outcomes tally
-		notice := c.d.cfg.Notice()
-		for _, a := range from.take(c.d.cfg.Clock.Now(), notice.Resend) {
-			c.reply(a.caller, a.body, notice)
-			if a.repeated {
-				outcomes[Repeated]++
-			} else {
-				outcomes[Answered]++
-			}
-		}
-		c.d.counts.addAll(&outcomes)
-		c.d.cfg.Conn.Send(c.out)
-		c.out = c.out[:0]
-		runtime.Gosched()
+	for c.d.ctx.Err() == nil {
+		c.send(c.d.outbox.await(c.d.ctx))
 	}
+}
+
+// send seals and sends a batch of replies, unless there is none to take.
+func (c *clerk) send(from *backlog[answered]) {
+	if from == nil {
+		return
+	}
+	var outcomes tally
+	notice := c.d.cfg.Notice()
+	for _, a := range from.take(c.d.cfg.Clock.Now(), notice.Resend) {
+		c.reply(a.caller, a.body, notice)
+		if a.repeated {
+			outcomes[Repeated]++
+		} else {
+			outcomes[Answered]++
+		}
+	}
+	c.d.counts.addAll(&outcomes)
+	c.d.cfg.Conn.Send(c.out)
+	c.out = c.out[:0]
+	runtime.Gosched()
 }
 
 func (c *clerk) takePackets(packets []udp.Packet) {

@@ -45,7 +45,9 @@ type Shards interface {
 // Config is a Door's world.
 type Config struct {
 	// Conn is the door's to close.
-	Conn   udp.Conn
+	Conn udp.Conn
+	// Paced says that Conn holds senders to a rate, as [udp.Pace] does.
+	Paced  bool
 	Secret seal.Secret
 	// Notice returns what devices are to be told now.
 	Notice func() *Notice

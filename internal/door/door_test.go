@@ -45,14 +45,16 @@ type porch struct {
 	generation checkin.Generation
 }
 
-func withPorch(t *testing.T, test func(*porch)) {
+func withPorch(t *testing.T, test func(*porch)) { withPacedPorch(t, false, test) }
+
+func withPacedPorch(t *testing.T, paced bool, test func(*porch)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
 			Orders: shard.Orders{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
 			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000}},
 		})
-		p.Door = door.Open(door.Config{Conn: socket{p}, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Notice: func() *door.Notice {
+		p.Door = door.Open(door.Config{Conn: socket{p}, Paced: paced, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Notice: func() *door.Notice {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			return &door.Notice{Generation: p.generation, Resend: 3 * time.Second, AckResend: time.Second}
@@ -199,6 +201,36 @@ func TestOnlyAnAcknowledgementAfterAReportIsResentSoon(t *testing.T) {
 			t.Errorf("told to resend after %v, and then after %v", granted.Resend, done.Resend)
 		}
 	})
+}
+
+func TestPiledUpRepliesHoldBackRequestsUnlessTheSocketIsPaced(t *testing.T) {
+	for _, paced := range []bool{false, true} {
+		withPacedPorch(t, paced, func(p *porch) {
+			saved := func() (reports uint64) {
+				time.Sleep(time.Second)
+				p.with(func() { reports = p.shard.Summary().Reports })
+				return reports
+			}
+			r := sealed(home, 0, checkin.Request{Number: 1})
+			p.send(r, there)
+			p.expect(r, 1)
+			for port := range uint16(5000) { // each is answered, and nobody empties the socket
+				if p.send(r, netip.AddrPortFrom(other.Addr(), port)); port%100 == 99 {
+					time.Sleep(30 * time.Millisecond)
+				}
+			}
+			p.send(sealed(home, 0, checkin.Request{Number: 2, Reports: []checkin.Report{{Number: 1}}}), there)
+			before := saved()
+			for ; len(p.out) > 0; synctest.Wait() {
+				for range len(p.out) {
+					<-p.out
+				}
+			}
+			if after := saved(); (before == 1) != paced || after != 1 {
+				t.Errorf("paced is %v: %d reports saved while no reply could leave, and %d after", paced, before, after)
+			}
+		})
+	}
 }
 
 func TestBadPacketsAreDroppedAndCounted(t *testing.T) {

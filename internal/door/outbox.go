@@ -7,6 +7,9 @@ import (
 	"prearm/internal/unit"
 )
 
+// fewBatches of replies are enough to keep the clerks that answer busy.
+const fewBatches = 4
+
 // answered is a caller with the body of its shard's reply.
 type answered struct {
 	*caller
@@ -48,12 +51,25 @@ func post(to *backlog[answered], replies []answered, now unit.Instant) (dropped 
 	return dropped
 }
 
-// await returns the backlog to take from next, or nil once ctx ends.
+// piledUp reports whether more than a few batches wait.
+func (o outbox) piledUp() bool { return len(o.first.ready)+len(o.rest.ready) > fewBatches }
+
+// poll returns the backlog to take from next, or nil if both are empty.
+func (o outbox) poll() *backlog[answered] {
+	for _, b := range [...]*backlog[answered]{o.first, o.rest} {
+		select {
+		case <-b.ready:
+			return b
+		default:
+		}
+	}
+	return nil
+}
+
+// await is poll, but returns nil only once ctx ends.
 func (o outbox) await(ctx context.Context) *backlog[answered] {
-	select {
-	case <-o.first.ready:
-		return o.first
-	default:
+	if b := o.poll(); b != nil {
+		return b
 	}
 	select {
 	case <-o.first.ready:

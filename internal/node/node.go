@@ -216,7 +216,8 @@ func (n *Node) assemble(socket udp.Conn) {
 		socket = udp.Pace(socket, n.cfg.PacketRate)
 	}
 	n.door = door.Open(door.Config{
-		Conn: socket, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
+		Conn: socket, Paced: n.cfg.PacketRate > 0,
+		Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
 		Notice: func() *door.Notice {
 			c := n.charter.Load()
 			return door.NewNotice(c.Topology, c.Generation, cores, n.cfg.PacketRate)
