@@ -60,9 +60,22 @@ p99 in ms, 480,000 devices, on 20 cores of a shared Xeon whose speed wandered by
 | the device times a fix from its send to the door that answered; with the last row; with sleeping | 6,011; 7,215; 5,386 | see below |
 
 **Chosen:** the second row, except at a [paced](packet-rate.md) socket, where replies are meant to queue. So it does nothing for `growth` on a slow network.
-At 240,000 devices p99 went from 3,816, 2,225 and 2,553 ms to 2,068, 2,211 and 2,456, which is within the noise. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
+As committed, and in turn with the code before, it took 6,158 and 6,067 ms against 7,873 and 6,919. At 240,000 devices it took 2,068, 2,211 and 2,456 against 3,816, 2,225 and 2,553, which is
+within the noise; at 120,000, 874 and 948 against 974 and 926. By the medians, the rate at four times the load is now 18% under the best and was 26%: too close to call the target met. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
 
 **A wrong guess.** Dropping late packets spared nearly all of the 531,000, and no time: served last, they had been using an idle door, and the last devices now waited out their back-off.
 
 **What remains.** A resend goes to another door, which cannot know that it is a copy, so it is opened and logged again. And a reply to a fresh resend still
 counts as slow. Timing it from that resend spared 200,000 to 300,000 requests, but nothing seals which door answered, so the device could no longer be sure of its doubt. That is not built.
+
+## A backlog of old reports
+
+Doors give plans no priority over old reports, so we looked for harm. The north, 30% of 60,000 devices on nodes of one core, was cut off for 16 dips and
+came back just before the last release, with 16 reports a device. In the control it missed only the last dip. Each pair ran side by side. p99 of that storm's wait, in ms:
+
+| | with the backlog | without |
+|---|---|---|
+| the slowest of the other regions | 459, 484, 659 | 463, 540, 637 |
+| the north, until all of its reports were saved | 743, 670, 655 | 486, 530, 688 |
+
+The others waited no longer, so we added no priority. A request carries at most eight reports, and a device has one request open. We did not try the full 64, or a slow disk.
