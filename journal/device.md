@@ -27,7 +27,8 @@ under the share; a transcript showed the floor then counting 1,000 W that had go
 **An offer that falls faster than replies come.** A battery that is running out has such news every 2 or 3 s. It gave up each request for the next, and so was
 never re-armed while replies took longer. We could have held the news until the reply came, but the floor would count watts that had gone just when the
 cluster was slow. We could have taken a reply to an older request, but the ledger relies on there being one. Instead a request that replaces an open one for this
-reason states 80% of the offer, which lasts half a minute, and can only make the floor lower. The acknowledgement states all of it again.
+reason states 80% of the offer, which lasts half a minute. The acknowledgement states all of it again. The cost: a charger that tapers at just that moment may be granted
+four fifths of its draw, and would shed all of it, as any switched load does whose draw has risen since its plan.
 One shard of 36,000 devices on [slow disks](slow-disks.md), in virtual time, with three seeds; p99 was the same to within 0.7 s:
 
 | a sync takes | the slowest device before, s | after |
