@@ -220,3 +220,11 @@
   load had just changed. From the command on, a home's baseline stood still and its truth said "nothing yet", but its meter went on following the household.
 - **Fix.** The meter stands still too. The trial and its limit are as they were. A real device would be paid for such a change, as by any measure against a baseline.
 - **Kept out by** `home.TestWhatIsDeliveredIsWhatTheMeterShows`.
+
+## Two candidates cost a failover 0.3 s
+
+- **Symptom.** The next commit came 417 ms after a leader was killed, where 200 ms is allowed. No promise was broken.
+- **Found by** `replica.TestALostLeaderIsSoonReplaced`, once in ten runs of the race step; then in 11 of 50,381 kills.
+- **Cause.** Two seats each found themselves the best, and the better one then [sat out its back-off](failover.md).
+- **Fix.** It stands again as soon as the canvass shows that it was foiled. The test and its limit are as they were.
+- **Kept out by** `TestASplitVoteIsNotWaitedOut` and `TestAWinnerThatALateRivalDeposesStandsAgainAtOnce`.

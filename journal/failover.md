@@ -45,6 +45,17 @@ up to 0.7 s and there was no election in three runs.
 majority they are not: every seat is in one of the library's campaigns, and one of those collides with ours. The p99 from the healing of
 the network to the next commit was 3.5 s. A seat now stands again after 0.3 s, doubling each time, and that p99 is 0.11 s.
 
+**One failover in 4,600 took 0.4 s**, which `TestALostLeaderIsSoonReplaced` showed once in many runs. A dying leader's last entry can land between two seats' canvasses,
+so that each finds itself the best. Then they split the vote two to two; or the second stands a moment late, and deposes the winner without being able to win.
+Either way the best seat sat out its 0.3 s. It now stands again at once, during its first 0.3 s only, if the canvass shows one of those two things. A shorter
+wait for everyone would have been simpler, but a starved candidate would then undo elections that it was about to win.
+
+| kills, in virtual time | count | over 125 ms |
+|---|---|---|
+| before | 50,381 | 11 |
+| seeing a split vote, which we thought was all of it | 167,834 | 20 |
+| and seeing that it was deposed | 257,920 | none |
+
 **Limits.** A leader whose process is frozen for half a second is replaced, whatever the reason. So is one on a link with round trips that long.
 A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are not moved back when a node returns.
 On [slow disks](slow-disks.md) each of these waits grows with the time that a sync takes.

@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"prearm/internal/clock"
+	"prearm/internal/topology"
 	"prearm/internal/unit"
 )
 
@@ -20,9 +21,10 @@ type campaign struct {
 	ctx  context.Context // ends when it is won, or another begins
 	end  context.CancelFunc
 
-	mu    sync.Mutex
-	asked map[int]unit.Instant // for each seat's newest vote
-	won   bool
+	mu      sync.Mutex
+	asked   map[int]unit.Instant // for each seat's newest vote
+	refused [topology.Voters]bool
+	won     bool
 }
 
 // count takes a vote that was asked for at the given time.
@@ -40,6 +42,12 @@ func (c *campaign) count(seat int, asked, now unit.Instant) {
 		c.won = true
 		c.end()
 	}
+}
+
+func (c *campaign) refuse(seat int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refused[seat] = true
 }
 
 // wonWith reports whether the campaign is won, and a seat voted for it.
@@ -67,6 +75,32 @@ func (t *transport) campaignFor(term uint64) *campaign {
 	return t.campaign
 }
 
+// foiled reports whether the roll shows that a rival has spoilt this seat's
+// campaign for a term above the given one: by deposing it once it had won, or by
+// splitting the vote so that neither side is a majority.
+func (t *transport) foiled(r roll, above uint64) bool {
+	t.campaignMu.Lock()
+	c := t.campaign
+	t.campaignMu.Unlock()
+	if c == nil || c.term <= above {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.term < r.floors().term {
+		return c.won
+	}
+	var against, others int
+	for seat, a := range r.answers {
+		if c.refused[seat] {
+			against++
+		} else if a != nil {
+			others++
+		}
+	}
+	return against <= tolerated && others <= tolerated
+}
+
 // RequestVote shows the library no vote until the campaign is won.
 func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
 	c, seat := t.campaignFor(req.Term), seatOf(id)
@@ -81,6 +115,7 @@ func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raf
 			continue
 		}
 		if !v.yes {
+			c.refuse(seat)
 			*resp = raft.RequestVoteResponse{Term: v.term}
 			return nil
 		}

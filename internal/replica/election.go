@@ -18,11 +18,12 @@ import (
 // the work of a pre-vote. Safety rests on none of this.
 
 // seek works for an election for as long as the seat hears no leader.
-func (g *Group) seek() {
+func (g *Group) seek(out *transport) {
 	began := time.Now()
 	g.orphaned.Store(int64(g.host.Clock.Now()))
-	// After a split vote it stands again, ever later.
+	// If it is foiled it stands again: at once while it is patient, and then ever later.
 	var next time.Time
+	var above uint64
 	retry := patience
 	for pause := beat / 10; g.adrift(); pause = min(pause*3/2, beat) {
 		if g.store.last().before(g.floors.Load().last) {
@@ -32,8 +33,11 @@ func (g *Group) seek() {
 			}
 		}
 		r := g.callRoll(2*beat, func(roll) bool { return false })
-		if r.shouldStand(g.id, time.Since(began) < patience) && g.adrift() && time.Since(next) >= g.electionTime() {
-			g.stand(r.floors().term)
+		patient := time.Since(began) < patience
+		due := time.Since(next) >= g.electionTime() || patient && out.foiled(r, above)
+		if r.shouldStand(g.id, patient) && g.adrift() && due {
+			above = r.floors().term
+			g.stand(above)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}
 		if !clock.Sleep(g.ctx, pause) {

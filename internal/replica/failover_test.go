@@ -48,6 +48,59 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 	}
 }
 
+func TestASplitVoteIsNotWaitedOut(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		time.Sleep(time.Second) // for all the logs to be equal
+		c.net.hold(func(m message) bool { return m.method == methodVote })
+		began := time.Now()
+		c.kill(leader)
+		c.first(f, func(s Status) bool { return s.Term > term })
+		c.node(f[1]).Group(group).stand(term)
+		c.net.hold(func(m message) bool {
+			return m.method == methodVote && among(m.from, f[0], f[2]) != among(m.to, f[0], f[2])
+		})
+		time.Sleep(5 * time.Millisecond) // each gets one vote
+		c.net.heal()
+		c.mustLeadAgain(f[0], term+2, began)
+	})
+}
+
+func TestAWinnerThatALateRivalDeposesStandsAgainAtOnce(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.net.hold(func(m message) bool { return m.method == methodAppend })
+		began := time.Now()
+		c.kill(leader)
+		c.first(f, func(s Status) bool { return s.Phase == Leader })
+		c.net.hold(func(m message) bool { return m.method == methodAppend && m.to == f[1] })
+		time.Sleep(3 * time.Millisecond) // the rival's log falls behind, so it cannot win
+		c.node(f[1]).Group(group).stand(term + 1)
+		time.Sleep(2 * time.Millisecond)
+		c.net.heal()
+		c.mustLeadAgain(f[0], term+3, began)
+	})
+}
+
+// first waits until one of the nodes is as wanted, and moves it to the front.
+func (c *cluster) first(ids []NodeID, wanted func(Status) bool) {
+	for ; ; time.Sleep(time.Millisecond) {
+		if i := slices.IndexFunc(ids, func(id NodeID) bool { return wanted(c.status(id)) }); i >= 0 {
+			ids[0], ids[i] = ids[i], ids[0]
+			return
+		}
+	}
+}
+
+func (c *cluster) mustLeadAgain(via NodeID, leastTerm uint64, began time.Time) {
+	c.mustSave(via, 1)
+	if took, term := time.Since(began), c.status(via).Term; term < leastTerm || took >= patience {
+		c.t.Errorf("a commit after %v in term %d; want one within %v, in term %d or later:%s", took, term, patience, leastTerm, c)
+	}
+}
+
 func TestAReturningNodeLeavesTheLeaderAlone(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()

@@ -86,14 +86,15 @@ func (g *Group) run() {
 	if f == nil {
 		return
 	}
-	node, err := g.start(f)
+	out := &transport{Group: g}
+	node, err := g.start(f, out)
 	if err != nil {
 		g.fail(err)
 		return
 	}
 	g.log.Debug("passed the census", "term", f.term, "index", f.last.index)
 	for g.ctx.Err() == nil {
-		g.seek()
+		g.seek(out)
 		select {
 		case <-g.wake:
 		case <-g.ctx.Done():
@@ -102,7 +103,7 @@ func (g *Group) run() {
 	_ = node.Shutdown().Error() // always nil
 }
 
-func (g *Group) start(f *floors) (*raft.Raft, error) {
+func (g *Group) start(f *floors, out *transport) (*raft.Raft, error) {
 	g.floors.Store(f)
 	// This also stops the seat from acknowledging a deposed leader's entries.
 	g.store.votes.setTerm(f.term)
@@ -127,7 +128,7 @@ func (g *Group) start(f *floors) (*raft.Raft, error) {
 		Logger:             hclog.NewNullLogger(),
 		NoLegacyTelemetry:  true,
 	}
-	node, err := raft.NewRaft(config, applier{g}, scribe{g.store.log, g}, g.store.votes, g.store, &transport{Group: g})
+	node, err := raft.NewRaft(config, applier{g}, scribe{g.store.log, g}, g.store.votes, g.store, out)
 	if err != nil {
 		return nil, err
 	}
