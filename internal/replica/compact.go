@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 
 	"prearm/internal/clock"
@@ -11,9 +10,7 @@ import (
 type growth struct {
 	bytes, entries atomic.Uint64
 
-	// Only compact uses these.
-	seen  uint64  // bytes, when it last looked
-	extra float64 // a random part of the limit, so that a group's seats take turns
+	seen uint64 // bytes, when compact last looked
 }
 
 func (g *growth) add(size int) {
@@ -27,16 +24,14 @@ func (g *growth) reset() {
 }
 
 // due reports whether to take a snapshot now. In a storm it would only add to
-// the wait, so it is put off until the log is four times the limit.
-func (g *growth) due(l limits) bool {
-	if g.extra == 0 {
-		g.extra = rand.Float64() / 2
-	}
+// the wait, so it is put off until the log is four times the limit. Cutting the
+// log holds up a seat for two syncs, so each has a limit of its own.
+func (g *growth) due(l limits, seat int) bool {
 	bytes := g.bytes.Load()
 	storm := bytes > g.seen+l.logBytes/64
 	g.seen = bytes
 	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
-	return full >= 4 || full >= 1+g.extra && !storm
+	return full >= 4 || full >= 1+float64(seat)/8 && !storm
 }
 
 // compact takes the node's snapshots, one at a time.
@@ -44,10 +39,10 @@ func (h *Host) compact() {
 	for clock.Sleep(h.ctx, 5*beat) {
 		taken := false
 		for _, g := range h.open() {
-			if g.growth.due(h.limits) && !taken && g.enter() {
+			if g.growth.due(h.limits, g.seat) && !taken && g.enter() {
 				// A failure of the disk has stopped the node. Any other can wait.
 				_ = g.raft.Load().Snapshot().Error()
-				g.growth.extra, taken = 0, true
+				taken = true
 				g.work.Done()
 			}
 		}

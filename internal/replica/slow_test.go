@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,21 @@ func TestTwoSlowDisksCostNothing(t *testing.T) {
 		}
 		c.recover()
 	})
+}
+
+// Three seats that cut their logs together would hold up a commit.
+func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
+	var got []uint64
+	for seat := range everyone {
+		var g growth
+		for !g.due(limitsFor(64), seat) {
+			g.add(1)
+		}
+		got = append(got, g.entries.Load())
+	}
+	if want := []uint64{64, 72, 80, 88, 96}; !slices.Equal(got, want) {
+		t.Errorf("the seats' snapshots are due after %v entries, want %v", got, want)
+	}
 }
 
 func TestALeadersUnsyncedCopyIsNotCounted(t *testing.T) {
