@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
+	"prearm/internal/udp"
 	"prearm/internal/udp/udptest"
 )
 
@@ -128,6 +130,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		b.edit(IdentityPath("/first", "d"), `"fleet_secret"`, `"fleet_secert"`)
 		b.edit("/first/e/data/charter.json", `"Version": 1`, `"Version": 9`)
 		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
+		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 999`)
 		for _, mistake := range []struct{ node, data, want string }{
 			{"a", "/first/a/data", "is in use"},
 			{"b", "/first/b/data", "the api address: listen b:3: address already in use"},
@@ -137,6 +140,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			{"d", "/first/d/data", `unknown field "fleet_secert"`},
 			{"e", "/first/e/data", "fails its checksum"},
 			{"f", "/first/f/data", "has format 1"},
+			{"f", "/second/f/data", "has format 999"},
 			{"g", "/first/g/data", "use the identity.json that prearm wrote"},
 		} {
 			synctest.Wait()
@@ -147,6 +151,25 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			}
 		}
 		b.start("/first", "c") // so no failed start has kept a port or a lock
+	})
+}
+
+func TestBindChangesTheHostOfEveryPort(t *testing.T) {
+	onBench(t, func(b bench) {
+		id, err := LoadIdentity(b.disk, IdentityPath("/first", "a"))
+		b.must(err)
+		host := b.net.Host(1)
+		var bound []string
+		n, err := Start(Config{Identity: id, Data: DataPath("/first", "a"), Bind: "0.0.0.0", Log: slog.New(slog.DiscardHandler), World: World{
+			Clock: clock.NewRuntime(), FS: b.disk, Dial: host.Dial,
+			Listen:    func(addr string) (net.Listener, error) { bound = append(bound, addr); return host.Listen(addr) },
+			ListenUDP: func(addr string) (udp.Conn, error) { bound = append(bound, addr); return udptest.ListenSilent(addr) },
+		}})
+		b.must(err)
+		defer n.Close()
+		if slices.Sort(bound); !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
+			b.Errorf("it listens on %v", bound)
+		}
 	})
 }
 
