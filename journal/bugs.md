@@ -231,10 +231,10 @@
 
 ## Three seats cut their logs together
 
-**Symptom.** With every sync taking 2 s, `TestSlowDisksCostOnlyTime` ended with both regions reported at nothing. No promise was broken.
-**Found** by `.ci/run`, and then in 22 runs of 600. We first blamed the newest change to elections, but it failed as often without that.
-**Cause.** Cutting the log after a snapshot holds up a seat for two syncs. Each seat drew the moment of its snapshot at random, so now and then
-three drew nearly the same. One commit then took three syncs, and no reading of capacity that began in the run's last 5 s was answered before its end.
-**Fix.** The seat's number sets its limit, as it does the size of its segments. The test, unchanged, then passed 297 times of 297. The seats' periods differ, so
-much later, or after a storm has put them all off, three may still meet, at the cost of that one slow commit.
-**Kept out by** `replica.TestSeatsTakeTurnsAtSnapshots`.
+- **Symptom.** With every sync taking 2 s, `TestSlowDisksCostOnlyTime` ended with both regions reported at nothing. No promise was broken.
+- **Found by** `.ci/run`, and then in 22 runs of 600. We first blamed the newest change to elections, but it failed as often without that.
+- **Cause.** Cutting the log after a snapshot holds up a seat for two syncs. Each seat drew the moment of its snapshot at random, so now and then
+  three drew nearly the same. One commit then took three syncs, and no reading of capacity that began in the run's last 5 s was answered before its end.
+- **Fix.** The seat's number sets its limit, as it does the size of its segments. The test, unchanged, then passed 297 times of 297. The seats' periods differ, so
+  much later, or after a storm has put them all off, three may still meet, at the cost of that one slow commit.
+- **Kept out by** `replica.TestSeatsTakeTurnsAtSnapshots`.
