@@ -100,3 +100,9 @@ not heard of. In `slow-word` a whole region's acknowledgements take a second, an
 **The reviewer's own two changes** were read in turn by someone else. Holding a simulated meter while a command is on its way (ae11c13) is what the
 model already did during a response, and leaves the trial's limit alone; it is kinder than a real household for those tenths of a second.
 Choosing among activations that power cut short (63a5baf) goes by the device's date and never by the books, and a report settled in the wrong event is still caught.
+
+## A planted bug that was caught by luck
+
+The floor that is read without an entry went uncaught in 5 runs of 15. A cut-off device names its last renewal in requests that are lost, so the checker
+counts it for up to 5 s longer than the ledger does, and at 1 s a sync the stale floor was wrong only for an instant. The bug is now planted in an incident whose disks stall
+for 12 s. There it was caught in 150 runs of 150, on 26 calls or more each time, and the shipped code passed 300 of 300. The first incident is still played, unchanged.

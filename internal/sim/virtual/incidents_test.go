@@ -28,8 +28,11 @@ func TestIncidents(t *testing.T) {
 				return
 			}
 			var chores []chore
-			if s.Name == "slow-disks" { // which a scenario has no words for
-				chores = []chore{slowCase{machines: []int{0, 1, 2, 3, 4}, sync: time.Second}.strike, at(s.Duration / 2), mendDisks}
+			switch all := []int{0, 1, 2, 3, 4}; s.Name { // a scenario has no words for these
+			case "slow-disks":
+				chores = []chore{slowCase{machines: all, sync: time.Second}.strike, at(s.Duration / 2), mendDisks}
+			case "stalled-disks":
+				chores = []chore{at(29 * time.Second), slowCase{machines: all, sync: 12 * time.Second}.strike, at(35 * time.Second), mendDisks}
 			}
 			play(t, s, powerLoss, chores...).demandRecovery(t)
 		})

@@ -62,7 +62,7 @@ var plants = []plant{
 		in("ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
 	},
 	{
-		"a leader reads its floor without committing an entry", "slow-disks", "capacity",
+		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
 		in("keeper/seat.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
 			s.machine.read(func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
 			return nil
