@@ -103,6 +103,7 @@ Choosing among activations that power cut short (63a5baf) goes by the device's d
 
 ## A planted bug that was caught by luck
 
-The floor that is read without an entry went uncaught in 5 runs of 15. A cut-off device names its last renewal in requests that are lost, so the checker
-counts it for up to 5 s longer than the ledger does, and at 1 s a sync the stale floor was wrong only for an instant. The bug is now planted in an incident whose disks stall
-for 12 s. There it was caught in 150 runs of 150, on 26 calls or more each time, and the shipped code passed 300 of 300. The first incident is still played, unchanged.
+The floor that is read without an entry went uncaught in 5 runs of 15. The checker counts a cut-off device for about 8 s longer than the ledger does: the device names its last renewal in requests
+that are lost, and the ledger counts the time left from when the plan was sent. At 1 s a sync that margin hid the stale floor, but for an instant as the last leases ran out. The bug is now planted in an incident whose disks stall
+for 12 s. There it was caught in 150 runs of 150, on 26 calls or more each time, and the shipped code passed 300 of 300. The first incident is still played, unchanged,
+since only there does a reading wait and then report something.
