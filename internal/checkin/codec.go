@@ -11,7 +11,7 @@ import (
 )
 
 // format opens every body, so that a later one can be told apart.
-const format = 1
+const format = 2
 
 // lineForm stands for plan.Line where a step's level would be.
 const lineForm = uint64(plan.Deepest) + 1
@@ -35,7 +35,7 @@ func (q *Request) Append(b []byte) []byte {
 	for i := range q.Reports {
 		b = q.Reports[i].Append(b)
 	}
-	return b
+	return q.appendOptions(b)
 }
 
 // Decode replaces q with the request in body, reusing the memory of q's reports.
@@ -61,26 +61,21 @@ func (q *Request) Decode(body []byte) error {
 		}
 		last = q.Reports[i].Number
 	}
+	q.readOptions(&r)
 	return r.End()
 }
 
 // Append appends the encoded reply to b.
 func (a *Reply) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), a.Number)
-	b = wire.Flags(b, a.Confirm, a.Rekey != nil, a.Doors != nil)
+	b = wire.Flags(b, a.Confirm)
 	b = wire.Uint(b, a.Recorded)
 	b = wire.Uint(b, a.Saved)
 	b = wire.Uint(b, a.Time)
 	b = wire.Millis(b, a.Next)
 	b = wire.Millis(b, a.Resend)
 	b = AppendPlan(b, a.Plan)
-	if k := a.Rekey; k != nil {
-		b = append(append(wire.Uint(b, k.Generation), k.Up[:]...), k.Down[:]...)
-	}
-	if d := a.Doors; d != nil {
-		b = wire.List(wire.List(b, d.UDP, wire.Bytes), d.HTTPS, wire.Bytes)
-	}
-	return b
+	return a.appendOptions(b)
 }
 
 // Decode replaces a with the reply in body.
@@ -90,22 +85,14 @@ func (a *Reply) Decode(body []byte) error {
 		r.Fail()
 	}
 	*a = Reply{Number: readNumber(&r)}
-	var rekey, doors bool
-	r.Flags(&a.Confirm, &rekey, &doors)
+	r.Flags(&a.Confirm)
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
 	a.Time = unit.UTC(r.UpTo(maxUTC))
 	a.Next = r.Millis()
 	a.Resend = r.Millis()
 	a.Plan = ReadPlan(&r)
-	if rekey {
-		a.Rekey = &Keys{Generation: Generation(r.UpTo(math.MaxUint16))}
-		copy(a.Rekey.Up[:], r.Take(len(a.Rekey.Up)))
-		copy(a.Rekey.Down[:], r.Take(len(a.Rekey.Down)))
-	}
-	if doors {
-		a.Doors = readDoors(&r)
-	}
+	a.readOptions(&r)
 	return r.End()
 }
 
@@ -189,15 +176,6 @@ func ReadCurve(r *wire.Reader) plan.Curve {
 		return plan.Curve{Watts: watts, Shape: plan.Line}
 	}
 	return plan.Curve{Watts: watts, Level: plan.Level(form)}
-}
-
-func readDoors(r *wire.Reader) *Doors {
-	address := func(r *wire.Reader) string { return string(r.Bytes()) }
-	d := &Doors{UDP: wire.ReadList(r, address), HTTPS: wire.ReadList(r, address)}
-	if len(d.UDP) == 0 || len(d.HTTPS) != len(d.UDP) {
-		r.Fail()
-	}
-	return d
 }
 
 func appendNumber(b []byte, n Number) []byte {

@@ -74,3 +74,24 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestOptions(t *testing.T) {
+	plain := checkin.Reply{Number: 7, Saved: 5}
+	body := plain.Append(nil)
+	for name, c := range map[string]struct {
+		options string
+		taken   bool
+	}{
+		"unknown tags are skipped": {"\x70\x02hi\x71\x00\x00", true},
+		"tags out of order":        {"\x71\x00\x70\x00\x00", false},
+		"a tag twice":              {"\x70\x00\x70\x00\x00", false},
+		"a known value cut short":  {"\x01\x01\x02\x00", false},
+		"no end":                   {"\x70\x00", false},
+	} {
+		var got checkin.Reply
+		err := got.Decode([]byte(string(body[:len(body)-1]) + c.options))
+		if (err == nil) != c.taken || c.taken && !cmp.Equal(got, plain) {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}

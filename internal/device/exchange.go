@@ -154,7 +154,7 @@ func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot,
 // fit returns as many of the oldest reports as are sure to fit one request.
 func fit(reports []checkin.Report) []checkin.Report {
 	// The most bytes that each can take once encoded.
-	const request, report, breakpoint = 48, 56, 8
+	const request, report, breakpoint = 49, 56, 8
 	room := checkin.MaxBody - request
 	for i := range reports {
 		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {

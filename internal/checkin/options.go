@@ -1,0 +1,120 @@
+package checkin
+
+import (
+	"math"
+
+	"prearm/internal/wire"
+)
+
+// Options end every body, and carry what is seldom sent. Each is a tag and a
+// value with its length, in rising order of tag, and a zero tag ends the list.
+// A reader skips a tag that it does not know, so a new option needs no new format.
+type optionTag uint8
+
+const endOfOptions = 0
+
+// The options of a reply.
+const (
+	optionRekey optionTag = 1
+	optionDoors optionTag = 2
+)
+
+func appendOption(b []byte, tag optionTag, value []byte) []byte {
+	return wire.Bytes(wire.Uint(b, tag), value)
+}
+
+// An optionReader takes a body's options one at a time.
+type optionReader struct {
+	body *wire.Reader
+	// tag and value are those of the option that next has moved to.
+	tag   optionTag
+	value wire.Reader
+}
+
+// next moves to the next option, and reports whether there is one. The body is
+// malformed if the last value could not be read, or the tags are out of order.
+// Bytes left unread in a value are skipped, which lets an option grow.
+func (o *optionReader) next() bool {
+	if o.value.Failed() {
+		o.body.Fail()
+	}
+	tag := optionTag(o.body.UpTo(math.MaxUint8))
+	if tag == endOfOptions {
+		return false
+	}
+	if tag <= o.tag {
+		o.body.Fail()
+		return false
+	}
+	o.tag = tag
+	o.value = wire.NewReader(o.body.Bytes())
+	return true
+}
+
+func (q *Request) appendOptions(b []byte) []byte {
+	return append(b, endOfOptions)
+}
+
+func (q *Request) readOptions(r *wire.Reader) {
+	options := optionReader{body: r}
+	for options.next() {
+		// A request has no options yet.
+	}
+}
+
+func (a *Reply) appendOptions(b []byte) []byte {
+	if a.Rekey != nil {
+		b = appendOption(b, optionRekey, appendKeys(nil, a.Rekey))
+	}
+	if a.Doors != nil {
+		b = appendOption(b, optionDoors, appendDoors(nil, a.Doors))
+	}
+	return append(b, endOfOptions)
+}
+
+func (a *Reply) readOptions(r *wire.Reader) {
+	options := optionReader{body: r}
+	for options.next() {
+		switch options.tag {
+		case optionRekey:
+			a.Rekey = readKeys(&options.value)
+		case optionDoors:
+			a.Doors = readDoors(&options.value)
+		}
+	}
+}
+
+func appendKeys(b []byte, k *Keys) []byte {
+	b = wire.Uint(b, k.Generation)
+	b = append(b, k.Up[:]...)
+	return append(b, k.Down[:]...)
+}
+
+func readKeys(r *wire.Reader) *Keys {
+	k := &Keys{Generation: Generation(r.UpTo(math.MaxUint16))}
+	copy(k.Up[:], r.Take(len(k.Up)))
+	copy(k.Down[:], r.Take(len(k.Down)))
+	return k
+}
+
+func appendDoors(b []byte, d *Doors) []byte {
+	b = wire.List(b, d.UDP, wire.Bytes)
+	return wire.List(b, d.HTTPS, wire.Bytes)
+}
+
+func readDoors(r *wire.Reader) *Doors {
+	d := &Doors{UDP: readAddresses(r), HTTPS: readAddresses(r)}
+	if len(d.UDP) == 0 || len(d.HTTPS) != len(d.UDP) {
+		r.Fail()
+	}
+	return d
+}
+
+// readAddresses does without wire.ReadList, whose callback would move every
+// body's reader to the heap.
+func readAddresses(r *wire.Reader) (addresses []string) {
+	for n := r.Count(); n > 0 && !r.Failed(); n-- {
+		addresses = append(addresses, string(r.Bytes()))
+	}
+	return addresses
+}
