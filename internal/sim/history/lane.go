@@ -191,9 +191,16 @@ const (
 	Limited
 	Off
 	On
+	Lies
+	Claimed
+	Misreads
+	RolledBack
 )
 
-var fieldCount = [...]int{Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0}
+var fieldCount = [...]int{
+	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
+	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
+}
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.
 type Record struct {
@@ -212,4 +219,11 @@ type Record struct {
 	Report   uint64        // Reported; for Got, the last that is saved
 	Crossing unit.UTC      // Reported
 	Energy   unit.Joules   // Reported
+
+	// Claimed also has Curve, Lease (what is left of it) and Watts (the offer).
+	Claim Claim
+	// Misreads.
+	Sensor Sensor
+	// RolledBack also has Version and Report, the newest of each on the old disk.
+	DiskAt Time
 }

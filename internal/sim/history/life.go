@@ -20,6 +20,8 @@ type Life struct {
 	Fallback Curve
 	DriftPPM int
 	Chatty   bool
+	// Liar says that its requests are forged. Its records of them are claims, not facts.
+	Liar bool
 
 	From, Until Time // it was watched between these
 	Records     []Record
@@ -127,6 +129,16 @@ func (l *Life) unpack(packed []byte) {
 			r.Watts = int32(f.next())
 		case Limited:
 			r.Limits = Limits(f.next())
+		case Lies:
+			l.Liar = true
+			f.next() // the strategy is there for people
+			continue
+		case Claimed:
+			r.unpackClaim(&f)
+		case Misreads:
+			r.Sensor = Sensor{Stuck: f.next() != 0, Millihertz: unit.Millihertz(f.next())}
+		case RolledBack:
+			r.DiskAt, r.Version, r.Report = Time(f.next()), f.uint(), f.uint()
 		}
 		l.Records = append(l.Records, r)
 	}

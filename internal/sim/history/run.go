@@ -74,6 +74,12 @@ type Fault struct {
 	Until  Time   `json:"until,omitempty"`  // zero if it was never undone
 	Nodes  []int  `json:"nodes,omitempty"`  // as resolved
 	Region string `json:"region,omitempty"` // empty for all
+
+	// These are as in the scenario, for the faults that take them.
+	By    time.Duration `json:"by_ns,omitempty"`
+	Hz    float64       `json:"hz,omitempty"`
+	Age   time.Duration `json:"age_ns,omitempty"`
+	Share float64       `json:"share,omitempty"`
 }
 
 // A Node is what one node used, over all of its lives.

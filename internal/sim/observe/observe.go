@@ -93,7 +93,7 @@ func (o *Observer) Note(b fault.Blow) {
 	i, known := o.struck[b.Index]
 	if !known {
 		i, o.struck[b.Index] = len(o.faults), len(o.faults)
-		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At)})
+		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At), By: b.Fault.By, Age: b.Fault.Age})
 	}
 	if f := &o.faults[i]; b.Undone {
 		f.Until = max(f.Until, o.Stamp(b.At))
@@ -127,7 +127,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		if f.Do.OnNodes() {
 			continue
 		}
-		played := history.Fault{Do: string(f.Do), From: run.Zero.Add(f.At), Region: f.Region}
+		played := history.Fault{Do: string(f.Do), From: run.Zero.Add(f.At), Region: f.Region, By: f.By, Hz: f.Hz, Age: f.Age, Share: f.Share}
 		if f.Until() <= s.Duration {
 			played.Until = run.Zero.Add(f.Until())
 		}

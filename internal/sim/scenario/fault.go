@@ -22,24 +22,33 @@ const (
 
 // The faults that strike devices. The hosts play these.
 const (
-	CutRegion     Action = "cut_region"
-	RebootDevices Action = "reboot_devices"
+	CutRegion       Action = "cut_region"
+	RebootDevices   Action = "reboot_devices"
+	RollbackDevices Action = "rollback_devices"
 )
 
-// OnNodes reports whether the fault strikes nodes rather than devices.
-func (a Action) OnNodes() bool { return a != CutRegion && a != RebootDevices }
+// Meter strikes the reference meter. The observer plays it.
+const Meter Action = "meter"
+
+// OnNodes reports whether the fault strikes nodes rather than devices or the meter.
+func (a Action) OnNodes() bool { return a != CutRegion && a != Meter && !a.CutsPower() }
+
+// CutsPower reports whether the fault switches devices off.
+func (a Action) CutsPower() bool { return a == RebootDevices || a == RollbackDevices }
 
 // A Fault is one thing that breaks.
 type Fault struct {
 	At   time.Duration `yaml:"at"`
 	Do   Action        `yaml:"do"`
 	Node Targets       `yaml:"node,omitempty"`
-	// Age is how old the data folder is that a rollback puts back.
+	// Age is how old the data folder or the device's disk is that a rollback puts back.
 	Age time.Duration `yaml:"age,omitempty"`
 	// OneWay makes an isolation lose only what the named nodes send.
 	OneWay bool `yaml:"one_way,omitempty"`
-	// By is how far a wall clock jumps.
+	// By is how far a node's wall clock jumps, or the meter's is out.
 	By time.Duration `yaml:"by,omitempty"`
+	// Hz is what a faulty meter reads. With neither this nor By, the meter is dead.
+	Hz float64 `yaml:"hz,omitempty"`
 	// Region is empty if a reboot draws from the whole fleet.
 	Region string `yaml:"region,omitempty"`
 	// Share is the part of the devices that lose power.
@@ -51,12 +60,17 @@ type Fault struct {
 // Never is later than any run ends, with room to add to it.
 const Never time.Duration = 1 << 62
 
-// Until returns when the fault is undone, or Never.
+// Until returns when the fault is undone, or Never. Devices that are rolled
+// back always reboot: at once, unless For keeps them off.
 func (f Fault) Until() time.Duration {
-	if f.For == nil {
+	switch {
+	case f.For != nil:
+		return f.At + *f.For
+	case f.Do == RollbackDevices:
+		return f.At
+	default:
 		return Never
 	}
-	return f.At + *f.For
 }
 
 // Active reports whether the fault holds at time t.

@@ -61,6 +61,15 @@ type Fleet struct {
 	NoiseHz float64 `yaml:"noise_hz"`
 	Chatty  Chatty  `yaml:"chatty,flow"`
 	Clock   Clocks  `yaml:"clock,flow"`
+	// Hostile devices hold true keys, and lie in every field of their requests.
+	Hostile Subset `yaml:"hostile,flow,omitempty"`
+	// Stuck devices have a sensor that sticks, or is biased, from a random moment on.
+	Stuck Subset `yaml:"stuck,flow,omitempty"`
+}
+
+// A Subset is a part of the fleet, drawn from the seed.
+type Subset struct {
+	Share float64 `yaml:"share"`
 }
 
 // Mix is each kind's part of the fleet. The parts add up to one.

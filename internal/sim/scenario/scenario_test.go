@@ -89,6 +89,10 @@ func TestEveryFaultIsRead(t *testing.T) {
     do: cut_region
     region: north
   - {at: 1s, do: reboot_devices, share: 0.25, for: "5s"}
+  - {at: 1s, do: rollback_devices, share: 0.25, age: 1m}
+  - {at: 1s, do: meter, by: -20s, for: 5s}
+  - {at: 1s, do: meter, hz: 49.7}
+  - {at: 1s, do: meter}
 `, "")
 	roundTrip(t, s)
 	if got := s.Faults[1].Node; !cmp.Equal(got, Targets{Number(1), Any, LeaderOf("north")}) {
@@ -121,6 +125,8 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 		"faults:\n- {at: 1s, do: kill, node: bob}":       `"bob" names no node`,
 		"faults:\n- {at: 1s, do: kill, by: 1s}":          "faults[0].by: kill does not take it",
 		"faults:\n- {at: 1s, do: rollback}":              "line 5: faults[0].age: rollback needs it",
+		"faults:\n- {at: 1s, do: meter, by: 1s, hz: 49}": "either by or hz",
+		"fleet: {hostile: {share: 2}}":                   "line 4: fleet.hostile.share",
 		"faults:\n- {at: 2m, do: kill}":                  "outside the run",
 		"faults:\n- {at: 1s, do: cut_region, region: x}": `there is no region "x"`,
 	} {

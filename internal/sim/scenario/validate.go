@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -61,6 +62,8 @@ func (f Fleet) review(r *review) {
 	r.part(f.Drift, "fleet.drift")
 	r.need(within(f.NoiseHz, 0, 1), "fleet.noise_hz", "give a standard deviation from 0 to 1 Hz")
 	r.part(f.Chatty.Share, "fleet.chatty.share")
+	r.part(f.Hostile.Share, "fleet.hostile.share")
+	r.part(f.Stuck.Share, "fleet.stuck.share")
 	r.need(f.Chatty.Factor >= 1, "fleet.chatty.factor", "must be 1 or more")
 	r.need(f.Clock.Skew >= 0, "fleet.clock.skew", "is a bound both ways: leave out the sign")
 	r.need(within(f.Clock.DriftPPM, 0, 100_000), "fleet.clock.drift_ppm", "give 0 to 100000 parts in a million")
@@ -89,19 +92,21 @@ func (f Frequency) review(r *review) {
 
 // takes lists each fault's own keys.
 var takes = map[Action][]string{
-	Kill:          {"node"},
-	Pause:         {"node"},
-	Wipe:          {"node"},
-	Rollback:      {"node", "age"},
-	Isolate:       {"node", "one_way"},
-	Clock:         {"node", "by"},
-	CutRegion:     {"region"},
-	RebootDevices: {"share", "region"},
+	Kill:            {"node"},
+	Pause:           {"node"},
+	Wipe:            {"node"},
+	Rollback:        {"node", "age"},
+	Isolate:         {"node", "one_way"},
+	Clock:           {"node", "by"},
+	CutRegion:       {"region"},
+	RebootDevices:   {"share", "region"},
+	RollbackDevices: {"share", "region", "age"},
+	Meter:           {"by", "hz"},
 }
 
 func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 	own, known := takes[f.Do]
-	r.need(known, key+".do", "unknown fault %q: use kill, pause, wipe, rollback, isolate, clock, cut_region or reboot_devices", f.Do)
+	r.need(known, key+".do", "unknown fault %q: use one of %v", f.Do, slices.Sorted(maps.Keys(takes)))
 	r.need(f.At >= 0 && f.At <= s.Duration, key+".at", "%v is outside the run, which lasts %v", f.At, s.Duration)
 	r.need(f.For == nil || *f.For >= 0, key+".for", "cannot be negative")
 	for _, k := range []struct {
@@ -111,7 +116,8 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 		{"node", len(f.Node) > 0, true},
 		{"age", f.Age != 0, true},
 		{"one_way", f.OneWay, false},
-		{"by", f.By != 0, true},
+		{"by", f.By != 0, f.Do != Meter},
+		{"hz", f.Hz != 0, false},
 		{"region", f.Region != "", f.Do == CutRegion},
 		{"share", f.Share != 0, true},
 	} {
@@ -120,6 +126,8 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 		r.need(!taken || !k.needed || k.given, key+"."+k.name, "%s needs it", f.Do)
 	}
 	r.need(f.Age >= 0, key+".age", "cannot be negative")
+	r.need(f.Hz == 0 || plausible(f.Hz), key+".hz", "%v Hz is not the frequency of a 50 Hz grid", f.Hz)
+	r.need(f.Hz == 0 || f.By == 0, key+".hz", "give the meter either by or hz")
 	r.part(f.Share, key+".share")
 	r.need(f.Region == "" || s.Region(f.Region) >= 0, key+".region", "there is no region %q", f.Region)
 	for _, t := range f.Node {
