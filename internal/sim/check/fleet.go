@@ -35,6 +35,7 @@ func (f *fleet) summarise() *Summary {
 		s.Regions, whole = append(s.Regions, r), whole && kept
 	}
 	s.Changes = f.changes(f.checkOvershoot(s))
+	f.measureFleet(s)
 	s.Promises = found.Promises
 	s.Counts = whole && s.Kept()
 	for _, waits := range found.storms {

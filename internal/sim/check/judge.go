@@ -88,7 +88,7 @@ type cutFindings struct{ plan, saved []Millis }
 func newFindings(w *world) *findings {
 	return &findings{
 		regions: make([]regionFindings, len(w.Regions)),
-		storms:  make([][]wait, len(w.storms)),
+		storms:  make([][]wait, len(w.releases)),
 		dips:    make([]Dip, len(w.events)),
 		cuts:    make([]cutFindings, len(w.cuts)),
 	}

@@ -38,6 +38,18 @@ func (s *Summary) Broken() (names []string) {
 // Kept reports whether every promise was kept.
 func (s *Summary) Kept() bool { return len(s.Broken()) == 0 }
 
+// Freshness says in a sentence how long fresh power took, or nothing if there was no release.
+func (f Fleet) Freshness() string {
+	switch {
+	case f.FreshUnfinished > 0:
+		return fmt.Sprintf("Fresh power took %.1f s or more: it was not always reached.", f.FreshSMax)
+	case f.FreshSMax > 0:
+		return fmt.Sprintf("Fresh power took up to %.1f s.", f.FreshSMax)
+	default:
+		return ""
+	}
+}
+
 // Print writes the summary for people to read.
 func (s *Summary) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -51,12 +63,18 @@ func (s *Summary) Print(w io.Writer) {
 	for _, r := range s.Regions {
 		line("%s\t%.4g\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%", r.Name, r.MW, 100*r.DeliverableMin, 100*r.ReportedMin, 100*r.ReportedEnd, 100*r.InForceMax)
 	}
+	line("\nThe fleet's reserve was %.1f%% at the least, at %.1f s. %s", 100*s.Fleet.DeliverableMin, s.Fleet.DeliverableMinAtS, s.Fleet.Freshness())
 	line("\ntime\tp50\tp99\tp99.9\tmost")
 	times := func(name string, t Spread) { line("%s\t%v\t%v\t%v\t%v", name, t.P50, t.P99, t.P999, t.Max) }
 	times("to act", s.ActMS)
 	for _, storm := range s.Storms {
 		times(fmt.Sprintf("the wait at %.1f s (%d devices, %d unfinished)", storm.AtS, storm.Devices, storm.Unfinished), storm.WaitMS)
 		times("  to saved", storm.SavedMS)
+		for _, g := range storm.Groups {
+			if (g.Name == "connected" || g.Name == "cut_off") && g.Devices < storm.Devices {
+				times(fmt.Sprintf("  the %d %s", g.Devices, strings.ReplaceAll(g.Name, "_", " ")), g.WaitMS)
+			}
+		}
 	}
 	line("")
 	for _, p := range s.Promises.named() {

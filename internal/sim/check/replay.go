@@ -101,6 +101,7 @@ func (d *device) judge(life *history.Life) {
 	d.measureCuts()
 	d.measureDuty()
 	d.addPower()
+	d.addFreshPower()
 	d.addAcknowledged()
 }
 

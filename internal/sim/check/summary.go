@@ -14,6 +14,7 @@ type Summary struct {
 	Storms  []Storm  `json:"storms"`
 	Dips    []Dip    `json:"dips"`
 	Regions []Region `json:"regions"`
+	Fleet   Fleet    `json:"fleet"`
 	// InForceMax is the fleet's, as a part of the contract.
 	InForceMax float64 `json:"in_force_max"`
 
@@ -86,7 +87,8 @@ type Storm struct {
 	Unfinished int     `json:"unfinished"`
 	WaitMS     Spread  `json:"wait_ms"`
 	SavedMS    Spread  `json:"saved_ms"`
-	// Groups has the waits of each region, and of the "chatty" and the "quiet".
+	// Groups has the waits of each region, of the "chatty" and the "quiet", and
+	// of the "connected" and of those "cut_off" at some time while they waited.
 	Groups []Group `json:"groups"`
 	// Quantiles are the waits at 0%, 0.1% and so on to 100%, for a plot.
 	Quantiles []Millis `json:"-"`
@@ -129,6 +131,19 @@ type Region struct {
 	DeliverableEnd float64 `json:"deliverable_end"`
 	// DeviceRating is its largest device's: what it may be short or over by.
 	DeviceRating float64 `json:"device_rating"`
+}
+
+// Fleet has the whole fleet's figures, as parts of the contract, with no time left out.
+type Fleet struct {
+	// DeliverableMin is the fleet's reserve. Fallbacks do not count.
+	DeliverableMin    float64 `json:"deliverable_min"`
+	DeliverableMinAtS float64 `json:"deliverable_min_at_s"`
+	InForceMax        float64 `json:"in_force_max"`
+	// FreshSMax is the longest time from a release until a new dip would add 97%
+	// of the contract. FreshUnfinished counts the releases after which the next
+	// dip or the run's end came first; each of those counts until then.
+	FreshSMax       float64 `json:"fresh_s_max"`
+	FreshUnfinished int     `json:"fresh_unfinished"`
 }
 
 // Duty is a spread over homes, each a part from 0 to 1.

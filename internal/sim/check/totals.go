@@ -40,6 +40,8 @@ type regionTotals struct {
 	// What could be delivered just under the trigger and at the deepest level, and what was.
 	atTrigger, atFull, delivered sum
 	shed                         sum // the switched loads' part of delivered
+	// What a new dip would add to delivered, at those two levels.
+	freshAtTrigger, freshAtFull sum
 	// inForce is what each judged level adds to the one above it.
 	inForce []sum
 	// acknowledged is by call: each device's share at its largest during the call.
@@ -71,6 +73,7 @@ func newTotals(w *world) *totals {
 	for i := range t.regions {
 		r := &t.regions[i]
 		r.atTrigger, r.atFull = make(sum, t.ticks), make(sum, t.ticks)
+		r.freshAtTrigger, r.freshAtFull = make(sum, t.ticks), make(sum, t.ticks)
 		r.delivered, r.shed, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
@@ -87,7 +90,7 @@ func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(t
 func (t *totals) accumulate() {
 	t.waiting.accumulate()
 	for _, r := range t.regions {
-		for _, s := range append([]sum{r.atTrigger, r.atFull, r.delivered, r.shed, r.acknowledged}, r.inForce...) {
+		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.acknowledged}, r.inForce...) {
 			s.accumulate()
 		}
 	}

@@ -11,6 +11,7 @@ type wait struct {
 	done, saved Millis
 	region      int32
 	chatty      bool
+	cutOff      bool // its region was, at some time in the wait
 }
 
 func (d *device) measureWaits() {
@@ -48,10 +49,44 @@ func (d *device) missedStorms(from, to int) {
 }
 
 func (d *device) addWait(storm int, from, saved, done time.Duration) {
-	d.findings.storms[storm] = append(d.findings.storms[storm],
-		wait{from, millis(done - from), millis(saved - from), int32(d.life.Region), d.life.Chatty})
+	w := wait{from: from, done: millis(done - from), saved: millis(saved - from), region: int32(d.life.Region), chatty: d.life.Chatty}
+	w.cutOff = slices.ContainsFunc(d.cuts, func(c cut) bool { return c.region == d.life.Region && c.meets(span{from, done}) })
+	release := d.releaseNearest(d.storms[storm], from)
+	d.findings.storms[release] = append(d.findings.storms[release], w)
 	d.totals.waiting.add(d.totals.tick(from), 1)
 	d.totals.waiting.add(d.totals.tick(done), -1)
+}
+
+// findReleases lists the true releases. Noise can join two activations on some
+// devices, so one of w.storms may hold several. One that only noise could
+// explain has its own end for a release.
+func (w *world) findReleases() {
+	activations := w.trace.activations(0)
+	for _, storm := range w.storms {
+		before := len(w.releases)
+		for _, a := range activations {
+			if a.meets(storm) {
+				w.releases = append(w.releases, a.to)
+			}
+		}
+		if len(w.releases) == before {
+			w.releases = append(w.releases, storm.to)
+		}
+	}
+}
+
+// releaseNearest returns which of a storm's releases is nearest to a device's own.
+func (w *world) releaseNearest(storm span, own time.Duration) int {
+	nearest := -1
+	for i, release := range w.releases {
+		if release <= storm.from || release > storm.to {
+			continue
+		}
+		if nearest < 0 || (release-own).Abs() < (w.releases[nearest]-own).Abs() {
+			nearest = i
+		}
+	}
+	return nearest
 }
 
 // rearmed returns when the device was told that an activation's report is
@@ -135,11 +170,11 @@ func spread(times []Millis) Spread {
 func (f *fleet) storm(waits []wait) Storm {
 	storm, first := Storm{Devices: len(waits)}, forever
 	done, saved := make([]Millis, len(waits)), make([]Millis, len(waits))
-	groups := make([][]Millis, len(f.Regions)+2)
+	groups := make([][]Millis, len(f.Regions)+4)
 	for i, w := range waits {
 		first, done[i], saved[i] = min(first, w.from), w.done, w.saved
 		storm.Unfinished += count(w.done >= Never)
-		for _, g := range [...]int{int(w.region), len(f.Regions) + count(w.chatty)} {
+		for _, g := range [...]int{int(w.region), len(f.Regions) + count(w.chatty), len(f.Regions) + 2 + count(w.cutOff)} {
 			groups[g] = append(groups[g], w.done)
 		}
 	}
@@ -151,7 +186,7 @@ func (f *fleet) storm(waits []wait) Storm {
 	for _, region := range f.Regions {
 		names = append(names, region.Name)
 	}
-	for i, name := range append(names, "quiet", "chatty") {
+	for i, name := range append(names, "quiet", "chatty", "connected", "cut_off") {
 		if len(groups[i]) > 0 {
 			storm.Groups = append(storm.Groups, Group{name, len(groups[i]), spread(groups[i])})
 		}

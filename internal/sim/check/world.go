@@ -26,6 +26,8 @@ type world struct {
 	events    []span
 	// storms are the widest activations that noise could explain.
 	storms []span
+	// releases are the true frequency's, in order. Waits are reported by these.
+	releases []time.Duration
 
 	calls       []call // those that were answered, by their start
 	longestCall time.Duration
@@ -66,6 +68,7 @@ func readWorld(folder history.Folder) (*world, error) {
 	w.sortBooks()
 	w.trace, w.margin = newTrace(w.Frequency), 0.001+neverSigmas*w.NoiseHz
 	w.events, w.storms = w.trace.events(triggerHz, eventGap), w.trace.activations(w.margin)
+	w.findReleases()
 	for level := range w.demands {
 		w.demands[level] = w.trace.demands(level, w.NoiseHz)
 	}
