@@ -38,7 +38,7 @@ func (n *Network) newPipe(r route) *pipe {
 }
 
 func (p *pipe) push(data []byte) {
-	p.chunks = append(p.chunks, chunk{data, time.Now().Add(p.net.delay)})
+	p.chunks = append(p.chunks, chunk{data, time.Now().Add(p.net.delay + p.net.distance[p.route])})
 	p.unread += len(data)
 	p.changed.Broadcast()
 }

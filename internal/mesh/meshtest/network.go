@@ -22,6 +22,7 @@ type Network struct {
 	cut       map[route]bool
 	paused    map[topology.NodeID]bool
 	delay     time.Duration
+	distance  map[route]time.Duration // added to delay
 }
 
 type route struct{ from, to topology.NodeID }
@@ -32,12 +33,18 @@ func NewNetwork() *Network {
 		listeners: make(map[string]*listener),
 		pipes:     make(map[*pipe]struct{}),
 		cut:       make(map[route]bool),
+		distance:  make(map[route]time.Duration),
 		paused:    make(map[topology.NodeID]bool),
 	}
 }
 
 // SetDelay sets the time that bytes take, each way.
 func (n *Network) SetDelay(d time.Duration) { n.change(func() { n.delay = d }) }
+
+// SetDistance adds to the time that bytes take from one host to another.
+func (n *Network) SetDistance(from, to topology.NodeID, d time.Duration) {
+	n.change(func() { n.distance[route{from, to}] = d })
+}
 
 // Cut stops what one host sends to another.
 func (n *Network) Cut(from, to topology.NodeID) { n.change(func() { n.cut[route{from, to}] = true }) }

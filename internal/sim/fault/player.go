@@ -42,6 +42,9 @@ type Cluster struct {
 	Leader func(region string) int
 	// Sever says whether what one node sends to another is lost.
 	Sever func(from, to int, lost bool)
+	// Crowd has other processes take a share of a node's cores. It is nil if
+	// nodes have no cores of their own.
+	Crowd func(node int, share float64) error
 	// Report is told of each blow and each undoing, from any goroutine.
 	Report func(Blow)
 }
@@ -64,6 +67,7 @@ const maxLead = 30 * time.Second
 // A Player plays one scenario once.
 type Player struct {
 	cluster Cluster
+	layout  scenario.Cluster
 	faults  []scenario.Fault
 	rng     *rand.Rand
 	steps   []step
@@ -84,11 +88,13 @@ const (
 	copying phase = iota
 	striking
 	undoing
+	throttling
+	unthrottling
 )
 
 // NewPlayer must be called before the nodes first start.
 func NewPlayer(s *scenario.Scenario, cluster Cluster) (*Player, error) {
-	p := &Player{cluster: cluster, faults: s.Faults, rng: rand.New(rand.NewPCG(s.Seed, 3)), struck: map[int][]int{}}
+	p := &Player{cluster: cluster, layout: s.Cluster, faults: s.Faults, rng: rand.New(rand.NewPCG(s.Seed, 3)), struck: map[int][]int{}}
 	for _, node := range cluster.Nodes {
 		p.victims = append(p.victims, &victim{node: node})
 	}
@@ -106,6 +112,9 @@ func NewPlayer(s *scenario.Scenario, cluster Cluster) (*Player, error) {
 			}
 		}
 		p.steps = append(p.steps, step{f.At, striking, i})
+		if f.Do == scenario.Starve && cluster.Crowd == nil {
+			p.steps = append(p.steps, throttleSteps(f, i, s.Duration)...)
+		}
 		if f.Until() <= s.Duration {
 			p.steps = append(p.steps, step{f.Until(), undoing, i})
 		}
@@ -136,6 +145,10 @@ func (p *Player) Play(ctx context.Context, zero time.Time) error {
 			p.apply(s.fault, p.struck[s.fault], false)
 		case undoing:
 			p.undo(s.fault)
+		case throttling:
+			p.throttle(s.fault, (*victim).pause)
+		case unthrottling:
+			p.throttle(s.fault, (*victim).resume)
 		}
 	}
 	return p.wait()
@@ -162,6 +175,9 @@ func (p *Player) apply(i int, nodes []int, undo bool) {
 	f := p.faults[i]
 	if f.Do == scenario.Isolate {
 		p.sever()
+	}
+	if f.Do == scenario.Starve && p.cluster.Crowd != nil {
+		p.crowd()
 	}
 	for _, n := range nodes {
 		v := p.victims[n]
@@ -243,6 +259,8 @@ func (p *Player) resolve(targets scenario.Targets) []int {
 			nodes = append(nodes, n)
 		} else if region, ok := t.Leader(); ok {
 			nodes = append(nodes, p.cluster.Leader(region))
+		} else if zone, ok := t.Zone(); ok {
+			nodes = append(nodes, slices.DeleteFunc(p.everyNode(), func(n int) bool { return p.layout.Zone(n) != zone })...)
 		} else if t == scenario.All {
 			return p.everyNode()
 		}

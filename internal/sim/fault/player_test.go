@@ -120,3 +120,16 @@ func TestAnyPicksANodeThatIsStillWell(t *testing.T) {
 		}
 	}
 }
+
+func TestAZoneIsStruckWhole(t *testing.T) {
+	got := play(t, `
+  - {at: 1s, do: kill, node: "zone:1", for: 1s}
+cluster: {nodes: 5, zones: 3}`)
+	expect(t, got, "", "1s kill, 2s start", "", "", "1s kill, 2s start")
+}
+
+func TestANodeWithNoCoresOfItsOwnIsStarvedByPauses(t *testing.T) {
+	got := play(t, `
+  - {at: 1s, do: starve, node: 0, share: 0.75, for: 80ms}`)
+	expect(t, got, "1s pause, 1.03s resume, 1.04s pause, 1.07s resume", "")
+}

@@ -48,16 +48,27 @@ func (v *victim) strike(f scenario.Fault, label int) error {
 		v.kill()
 		return v.node.RestoreDisk(label)
 	case scenario.Pause:
-		if v.running() {
-			v.node.Pause()
-		}
-		v.paused++
+		v.pause()
 	case scenario.Clock:
 		v.ahead += f.By
 		return v.node.SetClock(v.ahead)
-	default: // an isolation lies between nodes
+	default: // isolating and starving are done around the node
 	}
 	return nil
+}
+
+func (v *victim) pause() {
+	if v.running() {
+		v.node.Pause()
+	}
+	v.paused++
+}
+
+func (v *victim) resume() {
+	v.paused--
+	if v.running() {
+		v.node.Resume()
+	}
 }
 
 func (v *victim) kill() {
@@ -79,13 +90,11 @@ func (v *victim) undo(f scenario.Fault) error {
 			v.node.Pause()
 		}
 	case scenario.Pause:
-		if v.paused--; v.running() {
-			v.node.Resume()
-		}
+		v.resume()
 	case scenario.Clock:
 		v.ahead -= f.By
 		return v.node.SetClock(v.ahead)
-	default: // an isolation lies between nodes
+	default: // isolating and starving are done around the node
 	}
 	return nil
 }

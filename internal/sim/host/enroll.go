@@ -30,12 +30,14 @@ type member struct {
 	doors    []netip.AddrPort
 	config   device.Config
 	home     home.Home
+	line     line
 }
 
 // draw returns a number from 0 to 1 that is fixed for one device and purpose.
-func (m *member) draw(purpose uint64) float64 {
-	return float64(mix(m.seed, purpose)>>11) / (1 << 53)
-}
+func (m *member) draw(purpose uint64) float64 { return fraction(mix(m.seed, purpose)) }
+
+// fraction turns random bits into a number from 0 to 1.
+func fraction(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
 
 // Purposes of draws. Each fault has one of its own, from firstFault up.
 const (
@@ -94,6 +96,7 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 			m := &member{region: r, seed: mix(mix(s.Seed, 0), uint64(place))}
 			m.driftPPM = int((2*m.draw(clockRate) - 1) * s.Fleet.Clock.DriftPPM)
 			m.chatty = m.draw(chattiness) < s.Fleet.Chatty.Share
+			m.line = newLine(m.seed)
 			m.home = home.New(s.Fleet, m.seed, h.began)
 			members = append(members, m)
 			applicants = append(applicants, api.Applicant{

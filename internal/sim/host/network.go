@@ -31,6 +31,7 @@ type flight struct {
 	data    []byte
 	site    int32
 	door    int16
+	port    uint8 // the home's, when the request left
 	inbound bool
 	queued  bool // it has waited for the host's line
 }
@@ -42,27 +43,6 @@ func newNetwork(model scenario.Network, random *rand.Rand, limit int) network {
 		n.sigma = math.Log(float64(model.RTTP99)/float64(model.RTT)) / z99
 	}
 	return n
-}
-
-// copies draws how many of one datagram arrive.
-func (n *network) copies() int {
-	switch {
-	case n.Loss > 0 && n.random.Float64() < n.Loss:
-		return 0
-	case n.Duplicate > 0 && n.random.Float64() < n.Duplicate:
-		return 2
-	default:
-		return 1
-	}
-}
-
-// oneWay draws half of a round trip. The reply takes the other half: two
-// separate draws would thin the tail that the scenario asks for.
-func (n *network) oneWay() time.Duration {
-	if n.sigma == 0 {
-		return n.RTT / 2
-	}
-	return time.Duration(float64(n.RTT) / 2 * math.Exp(n.sigma*n.random.NormFloat64()))
 }
 
 // turn takes the next place on the host's line.

@@ -8,8 +8,14 @@ import (
 	"prearm/internal/udp"
 )
 
-// tokenSize is that of a CoAP token, which holds the device's place in its lane.
-const tokenSize = 4
+// A CoAP token holds the device's place in its lane, in four bytes. Homes share a
+// socket, so a fifth stands for the home's public port: a reply comes back with
+// the token of the copy that it answers.
+const (
+	tokenSize = 5
+	// portOffset is that byte's place in a datagram, after CoAP's header of four.
+	portOffset = 4 + tokenSize - 1
+)
 
 // seal turns the lane's request into the site's open one.
 func (l *lane) seal(s *site) {
@@ -34,9 +40,10 @@ func (l *lane) transmit(s *site, door int) {
 	if s.chatty {
 		times = l.host.config.Scenario.Fleet.Chatty.Factor
 	}
+	s.packet[portOffset] = l.network.port(&s.line, l.now)
 	for range times {
-		for range l.network.copies() {
-			way := l.network.oneWay()
+		for range l.network.copies(&s.line, toCluster, l.now) {
+			way := l.network.oneWay(&s.line)
 			f := flight{lands: l.now.Add(way), way: way, data: s.packet, site: int32(s.index), door: int16(door)}
 			if way > 0 && !l.cut[s.region] {
 				l.launch(f)
@@ -60,8 +67,9 @@ func (l *lane) arrive(p udp.Packet) {
 	if door < 0 {
 		door = s.door // a node with several addresses may answer from another
 	}
-	for range l.network.copies() {
-		f := flight{lands: l.now.Add(s.wayBack), data: sealed, site: int32(i), door: int16(door), inbound: true}
+	lands := l.now.Add(s.wayBack)
+	for range l.network.copies(&s.line, toHome, lands) {
+		f := flight{lands: lands, data: sealed, site: int32(i), door: int16(door), port: x.Token[tokenSize-1], inbound: true}
 		if s.wayBack > 0 {
 			l.launch(f)
 		} else {
@@ -126,6 +134,9 @@ func (l *lane) deliver(f flight) {
 	s := &l.sites[f.site]
 	if s.booted == 0 || l.cut[s.region] || s.down == (seal.Key{}) {
 		return
+	}
+	if f.port != l.network.port(&s.line, l.now) {
+		return // the home's router no longer has that port
 	}
 	body, err := seal.OpenReply(l.body[:0], s.down, s.iv, f.data)
 	if err != nil || l.reply.Decode(body) != nil {

@@ -1,11 +1,13 @@
 // Package link carries one node's connections to another, so that a fault can
-// cut them from outside.
+// cut them from outside, and distance can delay them.
 package link
 
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
+	"time"
 )
 
 // A Gate lets through what one node sends to another, or holds it back.
@@ -14,6 +16,9 @@ import (
 // silence, without an error, and what was sent meanwhile arrives late unless
 // they have given up. A shut gate does the same.
 type Gate struct {
+	// Delay is how long bytes take to get through. Set it before the gate is used.
+	Delay time.Duration
+
 	mu     sync.Mutex
 	opened chan struct{} // nil while the gate is open
 }
@@ -78,17 +83,44 @@ func join(ctx context.Context, caller net.Conn, target string, out, back *Gate) 
 	both.Wait()
 }
 
+// maxParcels bounds what is on its way through a gate, as TCP's window would.
+const maxParcels = 1024
+
+// A parcel is the bytes of one read, or with none the end of the stream.
+type parcel struct {
+	data []byte
+	due  time.Time
+}
+
 // pour holds back the end of the stream as well: a node that dies behind a
 // partition is not seen to.
 func pour(ctx context.Context, to, from net.Conn, gate *Gate) {
 	defer to.Close()
-	buf := make([]byte, 64<<10)
-	for {
-		n, err := from.Read(buf)
-		if !gate.pass(ctx) || err != nil {
+	parcels := make(chan parcel, maxParcels)
+	go collect(ctx, from, gate.Delay, parcels)
+	for p := range parcels {
+		time.Sleep(time.Until(p.due))
+		if !gate.pass(ctx) {
 			return
 		}
 		// If the receiver has gone, the sender learns it through the other gate.
-		_, _ = to.Write(buf[:n])
+		_, _ = to.Write(p.data)
+	}
+}
+
+// collect reads a stream into parcels until it ends, and then closes the channel.
+func collect(ctx context.Context, from net.Conn, delay time.Duration, parcels chan<- parcel) {
+	defer close(parcels)
+	buf := make([]byte, 64<<10)
+	for {
+		n, err := from.Read(buf)
+		select {
+		case parcels <- parcel{data: slices.Clone(buf[:n]), due: time.Now().Add(delay)}:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
 	}
 }

@@ -52,3 +52,22 @@ func TestAOneWayCutIsSilenceAndThenALateDelivery(t *testing.T) {
 		t.Fatalf("the caller has gone, but: %v", err)
 	}
 }
+
+func TestAGateDelaysEveryByte(t *testing.T) {
+	server, front := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	out, back := Gate{Delay: 30 * time.Millisecond}, Gate{}
+	go Serve(t.Context(), front, server.Addr().String(), &out, &back)
+	caller := must(net.Dial("tcp", front.Addr().String()))
+	defer caller.Close()
+	called := must(server.Accept())
+	defer called.Close()
+
+	for _, text := range []string{"a", "b"} {
+		sent := time.Now()
+		must(io.WriteString(caller, text))
+		if got, err := hear(called, time.Minute); got != text || time.Since(sent) < out.Delay {
+			t.Fatalf("got %q, %v, after %v", got, err, time.Since(sent))
+		}
+	}
+}

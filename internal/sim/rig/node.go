@@ -19,6 +19,7 @@ type Node struct {
 
 	name, data, offsetFile string
 	command                proc.Command
+	crowd                  crowd
 
 	mu sync.Mutex
 	// lives has every process that the node has been. The last is current,

@@ -104,8 +104,8 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	// Proxies cost time, so only a run that needs them pays.
-	if uses(cfg.Scenario, scenario.Isolate) {
-		return c.interpose(ctx, sites)
+	if uses(cfg.Scenario, scenario.Isolate) || cfg.Scenario.Cluster.ZoneRTT > 0 {
+		return c.interpose(ctx, sites, cfg.Scenario.Cluster)
 	}
 	return nil
 }
@@ -115,9 +115,12 @@ func uses(s *scenario.Scenario, do scenario.Action) bool {
 }
 
 // interpose routes each node's calls to each other through a link of their own.
-func (c *Cluster) interpose(ctx context.Context, sites []topology.Site) error {
-	for range sites {
+func (c *Cluster) interpose(ctx context.Context, sites []topology.Site, layout scenario.Cluster) error {
+	for from := range sites {
 		c.gates = append(c.gates, make([]link.Gate, len(sites)))
+		for to := range sites {
+			c.gates[from][to].Delay = layout.Delay(from, to)
+		}
 	}
 	for from, n := range c.Nodes {
 		for to, site := range sites {
@@ -164,6 +167,7 @@ func (c *Cluster) Close() error {
 	errs := make([]error, len(c.Nodes))
 	var all sync.WaitGroup
 	for i, n := range c.Nodes {
+		n.crowd.disperse()
 		all.Go(func() { errs[i] = n.stop() })
 	}
 	all.Wait()

@@ -107,6 +107,9 @@ func (c *conductor) conduct(ctx context.Context) error {
 	c.observer = observe.New(c.scenario, api, c.Chatter)
 	c.observer.PollEvery = c.Poll
 	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, Report: c.observer.Note}
+	if c.NodeCores > 0 {
+		target.Crowd = c.cluster.Crowd
+	}
 	for _, n := range c.cluster.Nodes {
 		target.Nodes = append(target.Nodes, n)
 	}

@@ -18,6 +18,7 @@ const (
 	Rollback Action = "rollback"
 	Isolate  Action = "isolate"
 	Clock    Action = "clock"
+	Starve   Action = "starve"
 )
 
 // The faults that strike devices. The hosts play these.
@@ -51,7 +52,7 @@ type Fault struct {
 	Hz float64 `yaml:"hz,omitempty"`
 	// Region is empty if a reboot draws from the whole fleet.
 	Region string `yaml:"region,omitempty"`
-	// Share is the part of the devices that lose power.
+	// Share is the part of a node's cores that it loses, or of the devices that lose power.
 	Share float64 `yaml:"share,omitempty"`
 	// For is nil if the fault is never undone.
 	For *time.Duration `yaml:"for,omitempty"`
@@ -76,7 +77,7 @@ func (f Fault) Until() time.Duration {
 // Active reports whether the fault holds at time t.
 func (f Fault) Active(t time.Duration) bool { return f.At <= t && t < f.Until() }
 
-// A Target is a node's number, Any, All, or "leader:" and a region.
+// A Target is a node's number, Any, All, "leader:" and a region, or "zone:" and a number.
 type Target string
 
 // The targets that name no particular node.
@@ -85,7 +86,10 @@ const (
 	All Target = "all"
 )
 
-const leaderPrefix = "leader:"
+const (
+	leaderPrefix = "leader:"
+	zonePrefix   = "zone:"
+)
 
 // Number returns the target for node n.
 func Number(n int) Target { return Target(strconv.Itoa(n)) }
@@ -102,6 +106,16 @@ func (t Target) Number() (int, bool) {
 // Leader returns the region whose leader t names.
 func (t Target) Leader() (region string, ok bool) {
 	return strings.CutPrefix(string(t), leaderPrefix)
+}
+
+// InZone returns the target for all the nodes of a zone.
+func InZone(zone int) Target { return Target(zonePrefix + strconv.Itoa(zone)) }
+
+// Zone returns the zone whose nodes t names.
+func (t Target) Zone() (zone int, ok bool) {
+	number, ok := strings.CutPrefix(string(t), zonePrefix)
+	zone, err := strconv.Atoi(number)
+	return zone, ok && err == nil
 }
 
 // Targets is one target or a list of them.

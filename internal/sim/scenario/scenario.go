@@ -32,6 +32,21 @@ type Scenario struct {
 // Cluster sizes the coordinators.
 type Cluster struct {
 	Nodes int `yaml:"nodes"`
+	// Zones is how many sites the nodes are dealt into; zero means one.
+	Zones int `yaml:"zones,omitempty"`
+	// ZoneRTT is the round trip between nodes of different zones.
+	ZoneRTT time.Duration `yaml:"zone_rtt,omitempty"`
+}
+
+// Zone returns the zone of a node. Both are numbered from 0.
+func (c Cluster) Zone(node int) int { return node % max(c.Zones, 1) }
+
+// Delay returns the time that zones add to the way from one node to another.
+func (c Cluster) Delay(from, to int) time.Duration {
+	if c.Zone(from) == c.Zone(to) {
+		return 0
+	}
+	return c.ZoneRTT / 2
 }
 
 // Contract is the terms that every region shares.
@@ -100,6 +115,14 @@ type Network struct {
 	RTTP99    time.Duration `yaml:"rtt_p99"`
 	Loss      float64       `yaml:"loss"`
 	Duplicate float64       `yaml:"duplicate"`
+	// Sticky is the part of the variance of a round trip's logarithm that
+	// belongs to the home, so that slow homes stay slow.
+	Sticky float64 `yaml:"sticky,omitempty"`
+	// Burst is how long a home loses every packet in one direction. The mean
+	// loss stays Loss. Zero loses packets one by one.
+	Burst time.Duration `yaml:"burst,omitempty"`
+	// Rebind is the mean time between changes of a home's public port; zero is never.
+	Rebind time.Duration `yaml:"rebind,omitempty"`
 }
 
 // Default returns what a file means by the keys that it leaves out.

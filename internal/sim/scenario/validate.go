@@ -34,6 +34,8 @@ func (s *Scenario) Validate() error {
 	r.need(s.Name != "", "name", "give the scenario a name")
 	r.need(s.Duration > 0, "duration", "say how long the run lasts, such as 90s")
 	r.need(s.Cluster.Nodes >= 5, "cluster.nodes", "every group has five voters: use at least 5 nodes, not %d", s.Cluster.Nodes)
+	r.need(s.Cluster.Zones >= 0 && s.Cluster.Zones <= s.Cluster.Nodes, "cluster.zones", "give 1 to %d, the number of nodes", s.Cluster.Nodes)
+	r.need(s.Cluster.ZoneRTT >= 0, "cluster.zone_rtt", "cannot be negative")
 	r.need(s.Contract.Lease > 0, "contract.lease", "must be above zero")
 	r.need(s.Contract.Sustain > 0, "contract.sustain", "must be above zero")
 	r.need(len(s.Regions) > 0, "regions", "list at least one, such as {name: north, devices: 4000, mw: 3}")
@@ -75,6 +77,9 @@ func (n Network) review(r *review) {
 	r.need(n.RTT > 0 || n.RTTP99 == 0, "network.rtt_p99", "needs a median: set network.rtt too")
 	r.part(n.Loss, "network.loss")
 	r.part(n.Duplicate, "network.duplicate")
+	r.part(n.Sticky, "network.sticky")
+	r.need(n.Burst >= 0, "network.burst", "cannot be negative")
+	r.need(n.Rebind >= 0, "network.rebind", "cannot be negative")
 }
 
 func (f Frequency) review(r *review) {
@@ -98,6 +103,7 @@ var takes = map[Action][]string{
 	Rollback:        {"node", "age"},
 	Isolate:         {"node", "one_way"},
 	Clock:           {"node", "by"},
+	Starve:          {"node", "share"},
 	CutRegion:       {"region"},
 	RebootDevices:   {"share", "region"},
 	RollbackDevices: {"share", "region", "age"},
@@ -129,14 +135,18 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 	r.need(f.Hz == 0 || plausible(f.Hz), key+".hz", "%v Hz is not the frequency of a 50 Hz grid", f.Hz)
 	r.need(f.Hz == 0 || f.By == 0, key+".hz", "give the meter either by or hz")
 	r.part(f.Share, key+".share")
+	r.need(f.Do != Starve || f.Share <= 0.99, key+".share", "give at most 0.99; to take all of a node's time, use pause")
 	r.need(f.Region == "" || s.Region(f.Region) >= 0, key+".region", "there is no region %q", f.Region)
 	for _, t := range f.Node {
 		if n, ok := t.Number(); ok {
 			r.need(n >= 0 && n < s.Cluster.Nodes, key+".node", "there is no node %d: they are 0 to %d", n, s.Cluster.Nodes-1)
 		} else if region, ok := t.Leader(); ok {
 			r.need(s.Region(region) >= 0, key+".node", "there is no region %q", region)
+		} else if zone, ok := t.Zone(); ok {
+			zones := max(s.Cluster.Zones, 1)
+			r.need(zone >= 0 && zone < zones, key+".node", "there is no zone %d: they are 0 to %d", zone, zones-1)
 		} else {
-			r.need(t == Any || t == All, key+".node", "%q names no node: use a number, any, all or leader:REGION", t)
+			r.need(t == Any || t == All, key+".node", "%q names no node: use a number, any, all, leader:REGION or zone:N", t)
 		}
 	}
 }

@@ -79,6 +79,9 @@ func newCluster(s *scenario.Scenario, how death, chatter io.Writer) (*cluster, e
 			return nil, err
 		}
 		c.machines = append(c.machines, m)
+		for other := range sites {
+			c.tcp.SetDistance(m.id, topology.NodeID(other+1), s.Cluster.Delay(i, other))
+		}
 	}
 	var err error
 	c.authority, err = node.LoadAuthority(disk, node.AuthorityPath(folder))

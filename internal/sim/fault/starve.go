@@ -1,0 +1,48 @@
+package fault
+
+import (
+	"time"
+
+	"prearm/internal/sim/scenario"
+)
+
+// throttleInterval is how often a starved node with no cores of its own is paused.
+const throttleInterval = 40 * time.Millisecond
+
+// throttleSteps pause a fault's nodes for its share of every interval. That
+// stands in for Cluster.Crowd, which would starve the devices too where they
+// share the nodes' cores, and which means nothing in virtual time.
+func throttleSteps(f scenario.Fault, fault int, end time.Duration) (steps []step) {
+	pause := time.Duration(f.Share * float64(throttleInterval))
+	for at := f.At; at+pause < min(f.Until(), end); at += throttleInterval {
+		steps = append(steps, step{at, throttling, fault}, step{at + pause, unthrottling, fault})
+	}
+	return steps
+}
+
+// throttle does something to each node that a starve fault has struck.
+func (p *Player) throttle(fault int, do func(*victim)) {
+	for _, n := range p.struck[fault] {
+		v := p.victims[n]
+		v.then(func() error {
+			do(v)
+			return nil
+		})
+	}
+}
+
+// crowd tells the cluster how much of each node's cores the standing faults
+// take. Where two strike one node, the greater counts.
+func (p *Player) crowd() {
+	shares := make([]float64, len(p.victims))
+	for i, nodes := range p.struck {
+		if f := p.faults[i]; f.Do == scenario.Starve {
+			for _, n := range nodes {
+				shares[n] = max(shares[n], f.Share)
+			}
+		}
+	}
+	for n, v := range p.victims {
+		v.then(func() error { return p.cluster.Crowd(n, shares[n]) })
+	}
+}
