@@ -51,6 +51,8 @@ type lane struct {
 	phase   int
 	phaseAt history.Time
 
+	brokenSensors []brokenSensor // yet to fail, soonest first
+
 	network  network
 	in, out  []udp.Packet
 	filling  *batch
@@ -78,7 +80,7 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		now:      h.now(),
 		cut:      make([]bool, len(s.Regions)),
 		struck:   make([]bool, len(s.Faults)),
-		outages:  slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.RebootDevices }),
+		outages:  slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.CutsPower() }),
 		in:       udp.NewBatch(burst, seal.MaxDatagram),
 		out:      udp.NewBatch(burst, seal.MaxDatagram)[:0],
 		filling:  newBatch(),
@@ -121,6 +123,7 @@ func (l *lane) run(ctx context.Context) error {
 		l.now = l.host.now()
 		l.strike()
 		l.read()
+		l.breakSensors()
 		for _, p := range l.in[:n] {
 			l.arrive(p)
 		}
@@ -172,7 +175,7 @@ func (l *lane) strike() {
 		switch {
 		case f.Do == scenario.CutRegion && f.Active(since):
 			l.cut[s.Region(f.Region)] = true
-		case f.Do == scenario.RebootDevices && !l.struck[i] && since >= f.At:
+		case f.Do.CutsPower() && !l.struck[i] && since >= f.At:
 			l.struck[i] = true
 			l.outage(f, firstFault+uint64(i))
 		}
@@ -184,6 +187,9 @@ func (l *lane) outage(f *scenario.Fault, purpose uint64) {
 	for i := range l.sites {
 		if s := &l.sites[i]; (region < 0 || s.region == region) && s.draw(purpose) < f.Share {
 			l.switchOff(s, back)
+			if f.Do == scenario.RollbackDevices {
+				l.rollBack(s, l.now.Add(-f.Age))
+			}
 		}
 	}
 }
@@ -200,7 +206,7 @@ func (l *lane) confirmWrites() {
 	n := min(len(l.synced), burst)
 	for _, w := range l.synced[:n] {
 		if s := &l.sites[w.site]; s.lives == w.lives {
-			s.stored = extent{l.flushing.offset + w.place.offset, w.place.size}
+			l.store(s, extent{l.flushing.offset + w.place.offset, w.place.size})
 			s.device.Synced(s.clock(l.now), w.mark)
 			l.serve(s)
 		}

@@ -144,6 +144,9 @@ func (l *lane) deliver(f flight) {
 	}
 	l.body = body
 	l.record.Got(l.now, s.index, &l.reply)
+	if s.liar != nil {
+		s.liar.Hear(utc(l.now), &l.reply)
+	}
 
 	before, _ := s.device.Plan()
 	s.device.Receive(s.clock(l.now), int(f.door), &l.reply)
@@ -152,7 +155,7 @@ func (l *lane) deliver(f flight) {
 			s.doors = addrs
 		}
 	}
-	if held, _ := s.device.Plan(); held.Version != before.Version {
+	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)
 	}

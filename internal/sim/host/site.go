@@ -8,6 +8,7 @@ import (
 	"prearm/internal/plan"
 	"prearm/internal/seal"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/liar"
 	"prearm/internal/unit"
 )
 
@@ -19,9 +20,10 @@ type site struct {
 	// A calm reading touches only these and the head of the device.
 	// wake is when the home is next advanced or, without power, switched on.
 	wake    history.Time
-	booted  history.Time // 0 without power
-	seen    history.Time // the last time that the device was told
-	rate    float64      // of its clock
+	booted  history.Time   // 0 without power
+	seen    history.Time   // the last time that the device was told
+	rate    float64        // of its clock
+	sensor  history.Sensor // zero while it is sound
 	device  device.Device
 	*member // the rest is touched about once a second
 
@@ -30,6 +32,10 @@ type site struct {
 	stored      extent
 	checkpoints device.Checkpoints
 	told        told
+
+	liar *liar.Liar // nil in an honest home
+	// diskVersions is nil unless a fault will roll the disk back.
+	diskVersions []diskVersion
 
 	// The open request, and the way of its latest copy.
 	packet     []byte
@@ -63,6 +69,7 @@ func (l *lane) introduce(s *site) {
 		ID: s.id, Region: s.region, Kind: s.home.Kind, Rating: s.home.Rating,
 		Fallback: s.config.Fallback, DriftPPM: s.driftPPM, Chatty: s.chatty,
 	})
+	l.drawFlaws(s)
 	l.record.Off(l.now, s.index)
 }
 
@@ -108,7 +115,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 		return
 	}
 	at := s.clock(due)
-	s.device.Sample(at, reading)
+	s.device.Sample(at, s.sensor.Read(reading))
 	if s.device.Due() > at && s.wake > l.now {
 		return
 	}
@@ -158,6 +165,10 @@ func (s *site) awaitActuator(now history.Time) {
 
 // serve does whatever the device now asks of its shell.
 func (l *lane) serve(s *site) {
+	if s.liar != nil {
+		l.serveLiar(s)
+		return
+	}
 	send, door := s.device.Tick(s.clock(l.now), &l.request)
 	l.noteActivation(s)
 	if asked := s.device.Setpoint(); asked != s.told.asked {
@@ -189,6 +200,9 @@ func (l *lane) persist(s *site) {
 }
 
 func (l *lane) noteActivation(s *site) {
+	if s.liar != nil {
+		return
+	}
 	activated := s.device.Activated()
 	version, curve := s.device.Answer()
 	switch {

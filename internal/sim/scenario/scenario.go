@@ -77,13 +77,20 @@ type Fleet struct {
 	Chatty  Chatty  `yaml:"chatty,flow"`
 	Clock   Clocks  `yaml:"clock,flow"`
 	// Hostile devices hold true keys, and lie in every field of their requests.
-	Hostile Subset `yaml:"hostile,flow,omitempty"`
+	Hostile Hostile `yaml:"hostile,flow,omitempty"`
 	// Stuck devices have a sensor that sticks, or is biased, from a random moment on.
-	Stuck Subset `yaml:"stuck,flow,omitempty"`
+	Stuck Stuck `yaml:"stuck,flow,omitempty"`
 }
 
-// A Subset is a part of the fleet, drawn from the seed.
-type Subset struct {
+// Hostile says that Share of the devices lie.
+type Hostile struct {
+	Share float64 `yaml:"share"`
+	// Strategy, unless empty, is the one way in which they all lie.
+	Strategy string `yaml:"strategy,omitempty"`
+}
+
+// Stuck says that the sensors of Share of the devices fail.
+type Stuck struct {
 	Share float64 `yaml:"share"`
 }
 

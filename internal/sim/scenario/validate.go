@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"prearm/internal/sim/liar"
 )
 
 // A keyError says what is wrong with one key.
@@ -65,6 +67,8 @@ func (f Fleet) review(r *review) {
 	r.need(within(f.NoiseHz, 0, 1), "fleet.noise_hz", "give a standard deviation from 0 to 1 Hz")
 	r.part(f.Chatty.Share, "fleet.chatty.share")
 	r.part(f.Hostile.Share, "fleet.hostile.share")
+	r.need(f.Hostile.Strategy == "" || slices.Contains(liar.Strategies(), f.Hostile.Strategy),
+		"fleet.hostile.strategy", "leave it out for a mix, or use one of %v", liar.Strategies())
 	r.part(f.Stuck.Share, "fleet.stuck.share")
 	r.need(f.Chatty.Factor >= 1, "fleet.chatty.factor", "must be 1 or more")
 	r.need(f.Clock.Skew >= 0, "fleet.clock.skew", "is a bound both ways: leave out the sign")

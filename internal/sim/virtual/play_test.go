@@ -160,7 +160,7 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	}
 	for _, f := range s.Faults {
 		last = max(last, f.Until())
-		if f.Do == scenario.RebootDevices {
+		if f.Do.CutsPower() {
 			// A device forgets that it was re-arming, so nothing shows when it is done.
 			last = max(last, f.Until()+15*time.Second)
 		}

@@ -1,0 +1,80 @@
+package liar
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+const start = unit.UTC(1_800_000_000_000)
+
+// lie has a liar forge a minute's requests, each answered with a grant, and
+// visits each together with the honest request that it stands for.
+func lie(l *Liar, visit func(honest, forged *checkin.Request)) {
+	var held plan.Plan
+	for i := range uint32(300) {
+		now := start.Add(time.Duration(i) * 200 * time.Millisecond)
+		honest := checkin.Request{
+			Number: checkin.NewNumber(1, i+1), Quiet: i < 100, Offer: 2000, Version: held.Version, Curve: held.Curve, Left: held.Lease,
+		}
+		if i == 150 {
+			honest.Reports = []checkin.Report{{Number: 1, Crossing: start.Add(20 * time.Second), Duration: 8 * time.Second}}
+		}
+		l.Watch(now, i >= 100 && i < 140)
+		l.Cover(&honest)
+		var forged checkin.Request
+		l.Forge(now, &forged)
+		visit(&honest, &forged)
+		held = plan.Plan{Version: plan.Version(i + 1), Curve: plan.Curve{Watts: 900, Level: 12}, Lease: time.Minute}
+		l.Hear(now.Add(200*time.Millisecond), &checkin.Reply{Number: forged.Number, Plan: held})
+	}
+}
+
+func TestEveryStrategyLiesInRequestsThatAShardWillRead(t *testing.T) {
+	for _, strategy := range Strategies() {
+		l := New(Config{Rating: 3000, Seed: 1, Strategy: strategy})
+		l.Wake()
+		lies := 0
+		lie(l, func(honest, forged *checkin.Request) {
+			if err := new(checkin.Request).Decode(forged.Append(nil)); err != nil {
+				t.Fatalf("%s forged %+v: %v", strategy, forged, err)
+			}
+			if !cmp.Equal(honest, forged) {
+				lies++
+			}
+		})
+		if lies < 100 {
+			t.Errorf("%s lied in %d of 300 requests", strategy, lies)
+		}
+	}
+}
+
+func TestASleeperTellsTheTruthUntilItIsWoken(t *testing.T) {
+	l := New(Config{Rating: 3000, Strategy: "babble"})
+	l.sleeper = true
+	lie(l, func(honest, forged *checkin.Request) {
+		if diff := cmp.Diff(honest, forged); diff != "" {
+			t.Fatal(diff)
+		}
+	})
+}
+
+func TestColludersChangeStrategyTogether(t *testing.T) {
+	a, b := New(Config{Seed: 1, Plot: 7, Strategy: "collude"}), New(Config{Seed: 2, Plot: 7, Strategy: "collude"})
+	seen := map[string]bool{}
+	for now := start; now < start.Add(20*time.Minute); now = now.Add(time.Second) {
+		a.now, b.now = now, now
+		if a.following().name != b.following().name {
+			t.Fatalf("one follows %s, and the other %s", a.following().name, b.following().name)
+		}
+		seen[a.following().name] = true
+	}
+	if len(seen) != len(strategies) {
+		t.Errorf("they followed only %v", seen)
+	}
+}

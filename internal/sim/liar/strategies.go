@@ -1,0 +1,221 @@
+package liar
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// The most that the codec lets a request say.
+const (
+	maxCount  = 1<<53 - 1
+	maxDate   = unit.UTC(1 << 43)
+	maxEnergy = unit.Joules(1 << 40)
+	maxSpan   = 49 * 24 * time.Hour
+)
+
+// Strategies returns the names of the ways of lying.
+func Strategies() (names []string) {
+	for _, s := range strategies {
+		names = append(names, s.name)
+	}
+	return append(names, "collude")
+}
+
+// colluding is the place of "collude" in Strategies: all who follow it take up
+// each of the others at the same moment.
+const colluding = len(strategies)
+
+// A strategy edits a request that acknowledges the newest grant and is otherwise honest.
+type strategy struct {
+	name string
+	// interval is the longest time between its requests.
+	interval time.Duration
+	forge    func(*Liar, *checkin.Request)
+}
+
+var strategies = [...]strategy{
+	{"invent_plan", time.Second, (*Liar).inventPlan},
+	{"invent_one_watt", 2 * time.Second, (*Liar).inventOneWatt},
+	{"inflate_grant", time.Second, (*Liar).inflateGrant},
+	{"never_acknowledge", time.Second, (*Liar).neverAcknowledge},
+	{"abuse_numbers", time.Second, (*Liar).abuseNumbers},
+	{"stay_frozen", 2 * time.Second, (*Liar).stayFrozen},
+	{"keep_holding", 2 * time.Second, (*Liar).keepHolding},
+	{"claim_quiet", floodInterval, (*Liar).claimQuiet},
+	{"deny_quiet", floodInterval, (*Liar).denyQuiet},
+	{"flap_offer", floodInterval, (*Liar).flapOffer},
+	{"report_giants", time.Second, (*Liar).reportGiants},
+	{"misdate_reports", time.Second, (*Liar).misdateReports},
+	{"fill_disks", floodInterval, (*Liar).fillDisks},
+	{"stay_in_bounds", 3 * time.Second, (*Liar).stayInBounds},
+	{"babble", floodInterval, (*Liar).babble},
+}
+
+// inventPlan names a version that was never granted, as a device might after a restore.
+func (l *Liar) inventPlan(q *checkin.Request) {
+	q.Version += pick[plan.Version](l, 1, 2, 1000)
+	q.Curve = plan.Curve{Watts: pick(l, l.config.Rating, checkin.MaxWatts)}
+	q.Left = pick(l, max(l.grants[0].Lease, time.Second), maxSpan)
+	q.Offer, q.Holding = q.Curve.Watts, q.Curve
+	q.Frozen, q.AckOnly = l.oneIn(2), l.oneIn(2)
+}
+
+// inventOneWatt claims a step at level 0, where a droop contract has no room at all.
+func (l *Liar) inventOneWatt(q *checkin.Request) {
+	l.inventPlan(q)
+	q.Curve = plan.Curve{Watts: 1}
+	q.Holding = q.Curve
+}
+
+// inflateGrant names a true version, with more watts, at a higher level, for longer.
+func (l *Liar) inflateGrant(q *checkin.Request) {
+	q.Curve = plan.Curve{Watts: l.config.Rating, Shape: pick(l, plan.Step, plan.Line)}
+	q.Offer, q.Left = checkin.MaxWatts, maxSpan
+}
+
+// neverAcknowledge keeps two plans in the ceiling and none in the floor.
+func (l *Liar) neverAcknowledge(q *checkin.Request) {
+	old := l.grants[1]
+	q.Version, q.Curve, q.Left = pick(l, old.Version, 0), old.Curve, old.Lease
+	q.Offer = l.config.Rating
+}
+
+// abuseNumbers reuses, skips and exhausts every counter.
+func (l *Liar) abuseNumbers(q *checkin.Request) {
+	q.Offer = unit.Watts(l.random.IntN(int(l.config.Rating)))
+	switch l.random.IntN(40) {
+	case 0:
+		q.Number = math.MaxUint64 // nothing can follow it, so it is rare
+	case 1, 2, 3, 4, 5:
+		l.number += checkin.NewNumber(pick[uint32](l, 1, 1<<16), 0) // as after many reboots
+		q.Number = l.number
+	case 6, 7, 8, 9, 10:
+		q.Number -= pick[checkin.Number](l, 1, 2, 1<<32)
+	}
+	q.Version = pick(l, q.Version, 0, 1, maxCount-1, maxCount)
+	report := l.plausibleReport()
+	report.Number = pick(l, report.Number, 1, min(report.Number+1<<20, maxCount), maxCount)
+	q.Reports = []checkin.Report{report}
+}
+
+// stayFrozen takes all that it can get, and then asks to renew it for ever.
+func (l *Liar) stayFrozen(q *checkin.Request) {
+	q.Offer = l.config.Rating
+	q.Frozen = q.Curve.Watts > 0
+	q.Holding, q.Quiet, q.Reports = q.Curve, false, nil
+}
+
+// keepHolding says that its load is never restored, so that its room is never free.
+func (l *Liar) keepHolding(q *checkin.Request) {
+	q.Holding = plan.Curve{Watts: l.config.Rating}
+	q.Offer = pick(l, 0, l.config.Rating)
+}
+
+// claimQuiet vouches that no response is running, under the freshest plan that it can get.
+func (l *Liar) claimQuiet(q *checkin.Request) {
+	q.Quiet, q.Frozen, q.Holding = true, false, plan.Curve{}
+}
+
+// denyQuiet tries to keep the room of silent homes from ever being freed.
+func (l *Liar) denyQuiet(q *checkin.Request) { q.Quiet = false }
+
+// flapOffer makes the planner move shares to and fro.
+func (l *Liar) flapOffer(q *checkin.Request) {
+	q.Offer = 0
+	if q.Curve.Watts == 0 {
+		q.Offer = pick(l, l.config.Rating, checkin.MaxWatts)
+	}
+	q.Frozen, q.AskDoors = false, true
+}
+
+// reportGiants files overlapping reports of megawatts, of either sign, in the newest event.
+func (l *Liar) reportGiants(q *checkin.Request) {
+	q.Reports = nil
+	for range checkin.MaxReports {
+		r := l.plausibleReport()
+		watts := pick(l, checkin.MaxWatts, -checkin.MaxWatts, 2*l.config.Rating)
+		r.Curve.Watts, r.Baseline = checkin.MaxWatts, watts
+		r.Energy = pick(l, maxEnergy, -maxEnergy, 100*r.Energy)
+		r.ToFull = pick(l, 0, time.Millisecond, maxSpan)
+		r.Power = []checkin.Breakpoint{{Watts: watts}, {After: pick(l, r.Duration, maxSpan), Watts: watts}}
+		q.Reports = append(q.Reports, r)
+	}
+}
+
+// misdateReports files reports that fit no event, or every event.
+func (l *Liar) misdateReports(q *checkin.Request) {
+	r := l.plausibleReport()
+	r.Crossing = pick(l, 0, 1, maxDate, l.now.Add(-24*time.Hour), l.now.Add(10*time.Second), r.Crossing.Add(-3*time.Second))
+	r.Duration = pick(l, 0, r.Duration, 25*time.Hour, maxSpan)
+	q.Reports = []checkin.Report{r}
+}
+
+// fillDisks files the most bytes that a request can carry, in reports that are each believable.
+func (l *Liar) fillDisks(q *checkin.Request) {
+	q.Reports = nil
+	for range 3 {
+		r := l.plausibleReport()
+		r.Power = make([]checkin.Breakpoint, checkin.MaxBreakpoints)
+		for i := range r.Power {
+			r.Power[i].After = r.Duration * time.Duration(i) / checkin.MaxBreakpoints
+			r.Power[i].Watts = unit.Watts(l.random.IntN(int(l.config.Rating)))
+		}
+		q.Reports = append(q.Reports, r)
+	}
+}
+
+// stayInBounds says nothing that a device could not: it offers its whole
+// rating, and reports having delivered that at once for every true dip.
+func (l *Liar) stayInBounds(q *checkin.Request) {
+	q.Offer = l.config.Rating
+	for i := range q.Reports {
+		l.claimRating(&q.Reports[i])
+	}
+}
+
+// babble draws every field from the edges of its range.
+func (l *Liar) babble(q *checkin.Request) {
+	watts := func() unit.Watts { return pick(l, 0, 1, l.config.Rating, l.config.Rating+1, checkin.MaxWatts) }
+	span := func() time.Duration { return pick(l, 0, time.Millisecond, time.Minute, maxSpan) }
+	curve := func() plan.Curve {
+		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
+	}
+	q.AckOnly, q.Frozen, q.Quiet, q.AskDoors = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
+	q.Offer, q.Curve, q.Left, q.Holding = watts(), curve(), span(), curve()
+	q.Reports = nil
+	for range l.random.IntN(3) {
+		r := l.plausibleReport()
+		r.Version, r.Curve = pick(l, 0, r.Version, maxCount), curve()
+		r.Baseline, r.ToFull, r.Duration = -watts(), span(), span()
+		r.Power = []checkin.Breakpoint{{After: span(), Watts: watts()}, {After: span(), Watts: -watts()}}
+		q.Reports = append(q.Reports, r)
+	}
+}
+
+// plausibleReport makes up the next report: the whole rating, for the newest
+// dip or else for the last ten seconds.
+func (l *Liar) plausibleReport() checkin.Report {
+	l.report = min(l.report+1, maxCount)
+	r := checkin.Report{
+		Number: l.report, Version: l.grants[0].Version, Curve: l.grants[0].Curve,
+		Crossing: l.now.Add(-10 * time.Second), Duration: 10 * time.Second,
+	}
+	if l.dipLength > 0 {
+		r.Crossing, r.Duration = l.dip, l.dipLength
+	}
+	l.claimRating(&r)
+	return r
+}
+
+// claimRating makes a report say that the whole rating was delivered throughout.
+func (l *Liar) claimRating(r *checkin.Report) {
+	rating := l.config.Rating
+	r.Baseline, r.ToFull = rating, time.Millisecond
+	r.Energy = unit.Joules(float64(rating) * r.Duration.Seconds())
+	r.Power = []checkin.Breakpoint{{Watts: rating}, {After: r.Duration, Watts: rating}}
+}
