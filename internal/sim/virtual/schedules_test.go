@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -38,23 +40,30 @@ func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
 }
 
 // schedule draws faults as prearm sim run --chaos does, for a smaller fleet.
-func schedule(seed uint64) (*scenario.Scenario, death) {
+// A seed that once failed is read from a file, so that it keeps its meaning
+// when chaos learns to draw something new.
+func schedule(t *testing.T, seed uint64) (*scenario.Scenario, death) {
+	how := []death{crash, powerLoss, powerLoss, tornWrite}[seed/8%4]
+	saved, err := scenario.Load(fmt.Sprintf("testdata/schedules/%d.yaml", seed))
+	if !errors.Is(err, fs.ErrNotExist) {
+		must(t, err)
+		return saved, how
+	}
 	s := chaos.Small(seed)
-	// Calm costs as much to play as trouble does. One seed in four waits out all
-	// of it, as does any that has failed.
+	// Calm costs as much to play as trouble does. One seed in four waits out all of it.
 	s.Name = brief
-	if seed%4 == 0 || slices.Contains(onceFailed, seed) {
+	if seed%4 == 0 {
 		s.Name = "whole"
 	}
 	s.Regions = []scenario.Region{{Name: "north", Devices: 200, MW: 0.14}, {Name: "south", Devices: 120, MW: 0.07}}
-	return chaos.Draw(s, seed), []death{crash, powerLoss, powerLoss, tornWrite}[seed/8%4]
+	return chaos.Draw(s, seed), how
 }
 
 func TestFaultSchedules(t *testing.T) {
 	for _, seed := range seeds(t, 3, onceFailed...) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, how := schedule(seed)
+			s, how := schedule(t, seed)
 			o := play(t, s, how)
 			o.demandRecovery(t)
 			o.demand(t, o.snapshots > 0, "no snapshot was taken")
@@ -71,7 +80,7 @@ func TestHarshSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))
-			s, how := schedule(1<<32 + seed)
+			s, how := schedule(t, 1<<32+seed)
 			from, until := lendFirst(s, random)
 			o := play(t, s, how, func(o *operator) error {
 				o.harass(random, o.zero.Add(from), o.zero.Add(until))

@@ -163,11 +163,11 @@ func TestSlowDisksCostOnlyTime(t *testing.T) {
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
 // that nodes die with entries sent but not synced, and in slow elections.
 func TestSlowSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1) {
+	for _, seed := range seeds(t, 1, 95) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
-			s, how := schedule(2<<32 + seed)
+			s, how := schedule(t, 2<<32+seed)
 			var until time.Duration
 			for _, f := range s.Faults {
 				until = max(until, f.Until())
