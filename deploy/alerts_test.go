@@ -31,6 +31,8 @@ var healthy = series{
 	`prearm_door_packets_total{outcome="answered"}`:  "0+36000x120",
 	`prearm_door_packets_total{outcome="overflow"}`:  "0+15x120",
 	`prearm_door_packets_total{outcome="forged"}`:    "0+15x120",
+	`prearm_token_ends_soon{token="meter"}`:          "0",
+	`prearm_api_unauthorized_total{}`:                "3",
 	`prearm_disk_free_bytes{}`:                       "50e9",
 	`prearm_clock_offset_seconds{}`:                  "0.01",
 }
@@ -65,6 +67,8 @@ var troubles = []struct {
 	{"a census waits", nil, series{`prearm_seat_caught_up{group="fleet"}`: "0"}, "SeatBehind"},
 	{"a door overflows", nil, series{`prearm_door_packets_total{outcome="overflow"}`: "0+1000x120"}, "DoorDropping"},
 	{"a flood", nil, series{`prearm_door_packets_total{outcome="forged"}`: "0+3000x120"}, "BadPackets"},
+	{"a token is near its end", series{`prearm_token_ends_soon{token="meter"}`: "1"}, nil, "TokenExpiring"},
+	{"a revoked token is tried", nil, series{`prearm_api_unauthorized_total{}`: "0+15x120"}, "Unauthorized"},
 	{"a disk fills", nil, series{`prearm_disk_free_bytes{}`: "4e9"}, "DiskLow"},
 	{"a clock is slow", nil, series{`prearm_clock_offset_seconds{}`: "-2"}, "ClockOff"},
 }

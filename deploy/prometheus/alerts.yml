@@ -109,3 +109,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the others'.
+
+      - alert: PrearmTokenExpiring
+        expr: max by (token, role) (prearm_token_ends_soon) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The token {{ $labels.token }}, with the role {{ $labels.role }}, expires soon or has expired.
+
+      - alert: PrearmUnauthorized
+        expr: sum(rate(prearm_api_unauthorized_total[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Someone keeps calling the API with a token that is unknown, expired or too weak.

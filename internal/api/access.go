@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"regexp"
+	"time"
 
 	"prearm/internal/fleet"
 	"prearm/internal/steward"
+	"prearm/internal/unit"
 )
 
 var validTokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}$`)
@@ -16,14 +19,17 @@ var validTokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}$`)
 func NewSecret() string { return "prearm_" + rand.Text() }
 
 func (s *Server) accessRoutes() {
-	serve(s, route{role: fleet.Read, pattern: "GET /v1/whoami", id: "get-whoami", summary: "See the caller's own token"},
-		func(ctx context.Context, _ *struct{}) (*body[Token], error) { return reply(tokenOf(caller(ctx)), nil) })
+	serve(s, route{pattern: "GET /v1/whoami", id: "get-whoami", summary: "See the caller's own token"},
+		func(ctx context.Context, _ *struct{}) (*body[Token], error) {
+			return reply(tokenOf(caller(ctx).Token), nil)
+		})
 	serve(s, route{role: fleet.Administer, pattern: "GET /v1/tokens", id: "list-tokens", summary: "List the tokens"},
 		func(context.Context, *struct{}) (*body[[]Token], error) {
 			return reply(each(s.cfg.Charter().Tokens, tokenOf), nil)
 		})
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/token-resets", id: "reset-tokens", summary: "End every token, and make one that may administer"}, s.resetTokens)
 	serve(s, route{role: fleet.Administer, pattern: "PUT /v1/keys", id: "rotate-keys", summary: "Raise the generation of the devices' keys by one"}, s.rotateKeys)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read the audit log, oldest first"}, s.audit)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/openapi.json", id: "get-openapi", summary: "Get this description"},
@@ -33,26 +39,61 @@ func (s *Server) accessRoutes() {
 }
 
 func tokenOf(t fleet.Token) Token {
-	return Token{Name: t.Name, Role: t.Role.String(), Created: timeOf(t.Created)}
+	return Token{Name: t.Name, Role: t.Role.String(), Created: timeOf(t.Created), Expires: timeOf(t.Expires)}
 }
 
-func (s *Server) createToken(ctx context.Context, in *body[Token]) (*body[Token], error) {
+func (s *Server) createToken(ctx context.Context, in *body[TokenRequest]) (*body[Token], error) {
 	name := in.Body.Name
-	if !validTokenName.MatchString(name) || name == steward.Itself {
-		return nil, invalid("token name %q: use 1 to 63 letters, digits and . _ @ -, and not %q", name, steward.Itself)
-	}
-	if in.Body.Secret != "" {
-		return nil, invalid("a token's secret is chosen by the node: leave it out")
+	if !validTokenName.MatchString(name) || name == steward.Itself || name == authorityActor {
+		return nil, invalid("token name %q: use 1 to 63 letters, digits and . _ @ -, and not %q or %q", name, steward.Itself, authorityActor)
 	}
 	role, err := fleet.ParseRole(in.Body.Role)
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
+	life := cmp.Or(in.Body.Life, InSeconds(fleet.TokenLife))
+	if life < InSeconds(time.Minute) || life > InSeconds(fleet.MaxTokenLife) {
+		return nil, invalid("a token cannot last %g s: give it from a minute to %d days", life, fleet.MaxTokenLife/day)
+	}
+	token, shown := s.newToken(name, role, life.Duration())
+	return reply(shown, s.do(ctx, fleet.Command{Grant: &token}))
+}
+
+func (s *Server) resetTokens(ctx context.Context, _ *struct{}) (*body[Token], error) {
+	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, fleet.TokenLife)
+	return reply(shown, s.do(ctx, fleet.Command{ResetTokens: &token}))
+}
+
+// newToken returns a token as the charter keeps it, and as its maker is shown it.
+func (s *Server) newToken(name string, role fleet.Role, life time.Duration) (kept fleet.Token, shown Token) {
 	secret := NewSecret()
-	token := fleet.NewToken(name, role, secret, s.now())
-	made := tokenOf(token)
-	made.Secret = secret
-	return reply(made, s.do(ctx, fleet.Command{Grant: &token}))
+	kept = fleet.NewToken(name, role, secret, s.now())
+	kept.Expires = kept.Created.Add(life)
+	shown = tokenOf(kept)
+	shown.Secret = secret
+	return kept, shown
+}
+
+// tokenWarnings tells of the tokens that will soon expire, and of those that have.
+func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w warnings) {
+	const remedy = "If it is still needed, give its user a new one from prearm token create. Then revoke it."
+	for _, t := range tokens {
+		switch {
+		case now >= t.Expires:
+			w.add("token_expired", Notice, "", remedy, "Token %s expired at %v.", t.Name, t.Expires)
+		case t.EndsSoon(now):
+			w.add("token_expiring", Notice, "", remedy, "Token %s expires at %v.", t.Name, t.Expires)
+		}
+	}
+	return w
+}
+
+func (m sheet) access(s *Server) {
+	m.counter("api_unauthorized_total", "Requests refused for a missing, unknown, expired or weak token.", s.unauthorized.Load())
+	now := s.now()
+	for _, t := range s.cfg.Charter().Tokens {
+		m.flag("token_ends_soon", "Whether a token is near its expiry, or past it.", t.EndsSoon(now), "token", t.Name, "role", t.Role.String())
+	}
 }
 
 type tokenPath struct {

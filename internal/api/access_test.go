@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		roles := []string{"read", "operate", "administer"}
+		roles := []string{"meter", "read", "operate", "administer"}
 		var secrets []string
 		for _, role := range roles {
 			secrets = append(secrets, must(w.CreateToken(w.ctx, role, role)).Secret)
@@ -33,13 +34,24 @@ func TestEveryRouteRefusesAMissingOrWeakToken(t *testing.T) {
 		for pattern, methods := range spec.Paths {
 			for method, op := range methods {
 				method, path := strings.ToUpper(method), regexp.MustCompile(`{\w+}`).ReplaceAllString(pattern, "1")
-				need := slices.Index(roles, op.Security[0]["token"][0])
-				if need < 0 || need == 0 && method != http.MethodGet {
+				weak := map[string][]string{
+					"[map[token:[]]]":           nil,
+					"[map[token:[meter]]]":      secrets[1:2],
+					"[map[token:[read]]]":       secrets[:1],
+					"[map[token:[operate]]]":    secrets[:2],
+					"[map[token:[administer]]]": secrets[:3],
+					"[map[authority:[]]]":       secrets,
+				}
+				tooWeak, known := weak[fmt.Sprint(op.Security)]
+				if !known || method != http.MethodGet && !slices.Contains(tooWeak, secrets[1]) {
 					w.Errorf("%s %s asks for the role %v", method, pattern, op.Security)
 				}
+				if !slices.Contains(tooWeak, secrets[0]) && pattern != "/v1/whoami" && method+" "+pattern != "POST /v1/meter" {
+					w.Errorf("%s %s is open to the meter's token", method, pattern)
+				}
 				want := map[string]int{"": 401, "prearm_guess": 401, revoked: 401}
-				for _, weak := range secrets[:need] {
-					want[weak] = 403
+				for _, token := range tooWeak {
+					want[token] = 403
 				}
 				for token, status := range want {
 					resp, body := w.request(method, path, token, []byte("{}"))
@@ -86,8 +98,8 @@ func TestChangesAreAuditedAndReachANodeWithNoFleetSeat(t *testing.T) {
 		last := w.At(5)
 		ops := w.with(must(last.CreateToken(w.ctx, "ops", "operate")).Secret).At(5)
 		device := must(ops.Enroll(w.ctx, applicants("coast", 1), nil))[0]
-		w.ok(ops.Revoke(w.ctx, device.ID))
-		w.ok(ops.Revoke(w.ctx, device.ID))
+		w.ok(w.authority.Revoke(w.ctx, device.ID))
+		w.ok(w.authority.Revoke(w.ctx, device.ID))
 		for range 2 { // as when an answer is lost
 			w.ok(last.Call(w.ctx, http.MethodPut, "/v1/keys", api.Keys{Generation: 1}, nil))
 		}
@@ -98,7 +110,7 @@ func TestChangesAreAuditedAndReachANodeWithNoFleetSeat(t *testing.T) {
 		for _, entry := range must(last.Audit(w.ctx, 1)) {
 			log = append(log, entry.Actor+" "+strings.Join(strings.Fields(entry.Action)[:2], " "))
 		}
-		if want := []string{"admin made token", "ops enrolled 1", "ops revoked device", "admin rotated the", "ops enrolled 1"}; !slices.Equal(log, want) {
+		if want := []string{"admin made token", "ops enrolled 1", "authority revoked device", "admin rotated the", "ops enrolled 1"}; !slices.Equal(log, want) {
 			w.Errorf("the audit log is %q, want %q", log, want)
 		}
 		w.ok(w.PostMeter(w.ctx, []api.Sample{{Time: time.Now(), Hz: 50.01}}))

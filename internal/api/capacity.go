@@ -86,7 +86,7 @@ func (s *Server) stream(h huma.Context) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	control := http.NewResponseController(w)
 	for {
-		if _, refusal := s.authorize(r.Header.Get("Authorization"), fleet.Read); refusal != nil {
+		if _, refusal := s.authorize(r, fleet.Read); refusal != nil {
 			return
 		}
 		c, err := s.tick(h.Context())

@@ -66,6 +66,7 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 		c.CanLose = min(c.CanLose, g.caughtUp()-majority)
 	}
 	c.Warnings = clusterWarnings(&c)
+	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)
 	return c
 }
 

@@ -25,7 +25,7 @@ func (s *Server) deviceRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices", id: "list-devices", summary: "List devices, or find one by name"}, s.listDevices)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices/{id}", id: "get-device", summary: "See a device's plan and lease"},
 		func(ctx context.Context, in *DevicePath) (*body[Device], error) { return reply(s.device(ctx, in.id())) })
-	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
+	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
 	serve(s, route{
 		role: fleet.Read, pattern: "GET /v1/devices/{id}/activations", id: "list-activations", summary: "List a device's saved reports",
 		timeout: longTimeout, gate: s.lookups,

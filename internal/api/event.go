@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Server) eventRoutes() {
-	serve(s, route{role: fleet.Operate, pattern: "POST /v1/meter", id: "post-meter", summary: "Add to the reference meter's trace, in any order"}, s.postMeter)
+	serve(s, route{role: fleet.Meter, pattern: "POST /v1/meter", id: "post-meter", summary: "Add to the reference meter's trace, in any order"}, s.postMeter)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/frequency", id: "get-frequency", summary: "Get the last ten minutes of the trace"}, s.frequency)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/events", id: "list-events", summary: "List events, oldest first"}, s.events)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/events/{event}", id: "get-event", summary: "See an event"},

@@ -38,6 +38,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	defer cancel()
 	m := sheet(out)
 	m.traffic(c.Server)
+	m.access(c.Server)
 	m.cluster(c.cluster(ctx))
 	if capacity, err := c.tick(ctx); err == nil {
 		m.capacity(capacity)

@@ -21,8 +21,9 @@ import (
 type Keeping interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
-	// Decide tells every node within reach, and returns those that heard.
-	Decide(ctx context.Context, d replica.Decision) []topology.NodeID
+	// Decide tells every node within reach, and returns those that heard. The
+	// note enters the audit log as soon as one of them leads the fleet group.
+	Decide(ctx context.Context, d replica.Decision, note string) []topology.NodeID
 	Backup(ctx context.Context, w io.Writer) error
 }
 
@@ -57,16 +58,19 @@ type nodePath struct {
 const zipMedia = "application/zip"
 
 func (s *Server) nodeRoutes() {
-	admin := func(pattern, id, summary string) route {
-		return route{role: fleet.Administer, pattern: pattern, id: id, summary: summary}
+	byAuthority := func(pattern, id, summary string) route {
+		return route{role: fleet.Authority, pattern: pattern, id: id, summary: summary}
 	}
-	serve(s, admin("POST /v1/nodes", "add-node", "Add a node, or replace a dead one"), s.addNode)
-	serve(s, admin("POST /v1/nodes/{name}/drain", "drain-node", "Begin to move a node's seats to the others"), s.drainNode)
-	serve(s, admin("DELETE /v1/nodes/{name}", "remove-node", "Shut out a node that has been drained"), s.removeNode)
-	serve(s, admin("POST /v1/decisions", "decide", "Tell waiting seats to go on; needs no quorum"), s.decide)
-	backup := admin("GET /v1/backup", "get-backup", "Download a backup")
-	backup.timeout, backup.gate, backup.media = -1, s.exports, zipMedia
-	serve(s, backup, s.backup)
+	serve(s, byAuthority("POST /v1/nodes", "add-node", "Add a node, or replace a dead one"), s.addNode)
+	serve(s, byAuthority("POST /v1/nodes/{name}/drain", "drain-node", "Begin to move a node's seats to the others"), s.drainNode)
+	serve(s, byAuthority("DELETE /v1/nodes/{name}", "remove-node", "Shut out a node that has been drained"), s.removeNode)
+	decide := byAuthority("POST /v1/decisions", "decide", "Tell waiting seats to go on; needs no quorum")
+	decide.anyNode = true
+	serve(s, decide, s.decide)
+	serve(s, route{
+		role: fleet.Administer, pattern: "GET /v1/backup", id: "get-backup", summary: "Download a backup",
+		timeout: -1, gate: s.exports, media: zipMedia, audited: true,
+	}, s.backup)
 }
 
 func conflict(format string, args ...any) error {
@@ -156,17 +160,11 @@ func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], e
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	told := Told{each(s.cfg.Keeping.Decide(ctx, d), func(id topology.NodeID) string {
+	note := fmt.Sprintf("passed on the authority's decision: nodes %q are stopped; the loss of saved data is accepted: %v", in.Body.Stopped, d.AcceptLoss)
+	told := Told{each(s.cfg.Keeping.Decide(ctx, d, note), func(id topology.NodeID) string {
 		n, _ := t.Node(id)
 		return n.Name
 	})}
-	// The audit log needs the very quorum that the decision is to bring back.
-	note := fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss)
-	ctx, cancel := context.WithTimeout(ctx, usualTimeout/2)
-	defer cancel()
-	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
-		s.cfg.Log.Warn("a decision is missing from the audit log", "actor", caller(ctx).Name, "decision", note, "error", err)
-	}
 	return reply(told, nil)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"prearm/internal/fleet"
 	"prearm/internal/shard"
@@ -26,13 +27,27 @@ const (
 
 // A route is one operation of the API, and who may use it.
 type route struct {
-	role fleet.Role
+	role fleet.Role // any role, if zero
 	// pattern is a method and a path, as in "GET /v1/events".
 	pattern, id, summary string
 
 	timeout time.Duration // usualTimeout if zero; none if negative
 	gate    *gate         // if set, entered before the body is read
 	media   string        // of an answer that is not JSON
+	// anyNode lets the holder of the authority use the route without the fleet
+	// group's leader. That is so of every GET, unless it is audited.
+	anyNode, audited bool
+}
+
+// security says in OpenAPI's terms who may use the route.
+func (r route) security() []map[string][]string {
+	switch r.role {
+	case 0:
+		return []map[string][]string{{bearer: {}}}
+	case fleet.Authority:
+		return []map[string][]string{{authorityActor: {}}}
+	}
+	return []map[string][]string{{bearer: {r.role.String()}}}
 }
 
 // A body is an input or an output that has nothing else.
@@ -45,17 +60,15 @@ func reply[T any](value T, err error) (*body[T], error) {
 	return &body[T]{value}, nil
 }
 
-type callerKey struct{}
-
-// caller returns the token that the request came with.
-func caller(ctx context.Context) fleet.Token { return ctx.Value(callerKey{}).(fleet.Token) }
-
 // serve adds a route. There is no other way to, so none lacks a role.
 func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, error)) {
 	method, path, _ := strings.Cut(r.pattern, " ")
+	if method == http.MethodGet && !r.audited {
+		r.anyNode = true
+	}
 	op := huma.Operation{
 		OperationID: r.id, Method: method, Path: path, Summary: r.summary,
-		Security:     []map[string][]string{{bearer: {r.role.String()}}},
+		Security:     r.security(),
 		MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute,
 		Middlewares: huma.Middlewares{s.guard(r)},
 	}
@@ -77,15 +90,26 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 	}
 	return func(h huma.Context, next func(huma.Context)) {
 		h.SetHeader("Cache-Control", "no-store")
-		token, refusal := s.authorize(h.Header("Authorization"), r.role)
+		request, w := humago.Unwrap(h)
+		who, refusal := s.authorize(request, r.role)
 		if refusal != nil {
+			s.unauthorized.Add(1)
 			if refusal.GetStatus() == http.StatusUnauthorized {
 				h.SetHeader("WWW-Authenticate", "Bearer")
 			}
 			s.refuse(h, refusal)
 			return
 		}
-		ctx := context.WithValue(h.Context(), callerKey{}, token)
+		ctx := context.WithValue(h.Context(), callerKey{}, who)
+		if who.Role == fleet.Authority && !r.anyNode {
+			redirected, err := s.redirectToLeader(ctx, w, request)
+			if err != nil {
+				s.refuse(h, problem(err))
+			}
+			if redirected || err != nil {
+				return
+			}
+		}
 		if r.timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, r.timeout)
@@ -106,26 +130,6 @@ func (s *Server) refuse(h huma.Context, refusal huma.StatusError) {
 	_ = huma.WriteErr(s.api, h, refusal.GetStatus(), refusal.Error()) // fails only if the caller has gone
 }
 
-// authorize looks only at this node's charter, so that it needs no quorum.
-func (s *Server) authorize(header string, need fleet.Role) (fleet.Token, huma.StatusError) {
-	secret, ok := strings.CutPrefix(header, "Bearer ")
-	if !ok {
-		return fleet.Token{}, huma.Error401Unauthorized("no token: send one as Authorization: Bearer TOKEN")
-	}
-	charter := s.cfg.Charter()
-	if charter == nil {
-		return fleet.Token{}, huma.Error503ServiceUnavailable("this node's disk is empty, and it has yet to hear from the others: ask another")
-	}
-	token, ok := charter.Token(secret)
-	if !ok {
-		return token, huma.Error401Unauthorized("unknown or revoked token: an administrator can make one with prearm token create")
-	}
-	if token.Role < need {
-		return token, huma.Error403Forbidden(fmt.Sprintf("token %q may only %v: use one that may %v", token.Name, token.Role, need))
-	}
-	return token, nil
-}
-
 // problem gives an error its status. One that is not the caller's doing means
 // that some group could not be reached.
 func problem(err error) huma.StatusError {
@@ -135,6 +139,7 @@ func problem(err error) huma.StatusError {
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
 		return huma.NewError(map[fleet.Ground]int{
 			fleet.Invalid: http.StatusUnprocessableEntity, fleet.Unknown: http.StatusNotFound, fleet.Conflict: http.StatusConflict,
+			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden,
 		}[refusal.Ground], refusal.Reason)
 	}
 	if errors.Is(err, shard.ErrNotEnrolled) {
@@ -145,11 +150,6 @@ func problem(err error) huma.StatusError {
 
 func invalid(format string, args ...any) error {
 	return huma.Error422UnprocessableEntity(fmt.Sprintf(format, args...))
-}
-
-// do has a command committed in the caller's name.
-func (s *Server) do(ctx context.Context, c fleet.Command) error {
-	return s.cfg.Fleet.Do(ctx, caller(ctx).Name, c)
 }
 
 // now is the cluster's time. A node that has heard too few others to know it

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -42,6 +43,7 @@ type Shards interface {
 // Fleet reaches the fleet group's leader. A *steward.Steward does.
 type Fleet interface {
 	Do(ctx context.Context, actor string, c fleet.Command) error
+	Leader() topology.NodeID
 	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
@@ -86,6 +88,8 @@ type Server struct {
 	// Heavy work is bounded, so that operators cannot slow a storm.
 	exports, lookups, enrolments, streams *gate
 
+	unauthorized atomic.Uint64 // requests refused for their token
+
 	ticks  memo[int64, Capacity]
 	charts memo[chartKey, drawn]
 }
@@ -116,7 +120,10 @@ func humaConfig() huma.Config {
 	config := huma.DefaultConfig("prearm", "1")
 	config.Info.Description = "Watch a fast frequency reserve, settle its events, and keep its cluster running."
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
-	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{bearer: {Type: "http", Scheme: "bearer"}}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
+		bearer:         {Type: "http", Scheme: "bearer"},
+		authorityActor: {Type: "mutualTLS", Description: "A client certificate made from authority.json. It also opens every other route."},
+	}
 	// The library's own routes would need no token, and its docs page loads from elsewhere.
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)

@@ -70,7 +70,7 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 		}
 
 		w.checkIn(late, late.report(1, crossing))
-		w.ok(w.Revoke(w.ctx, homes[4].ID))
+		w.ok(w.authority.Revoke(w.ctx, homes[4].ID))
 		must(w.Enroll(w.ctx, applicants("coast", 4), nil))
 		second := must(w.Settle(w.ctx, 1))
 		if second.Revision != 2 || second.Records != 9 || second.Missing != 2 || strings.Count(w.export(w.Client, 2, client.RecordsCSV), late.ID.String()) != 1 {

@@ -90,9 +90,17 @@ type ContractStatus struct {
 // A Token is a credential for this API.
 type Token struct {
 	Name    string    `json:"name"`
-	Role    string    `json:"role" enum:"read,operate,administer"`
+	Role    string    `json:"role" enum:"meter,read,operate,administer,authority"`
 	Created time.Time `json:"created,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
 	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made."`
+}
+
+// A TokenRequest asks for a new token.
+type TokenRequest struct {
+	Name string  `json:"name"`
+	Role string  `json:"role" enum:"meter,read,operate,administer"`
+	Life Seconds `json:"life_s,omitempty" doc:"How long it lasts: 90 days unless given, and 366 at most."`
 }
 
 // Keys is the generation of the devices' keys.

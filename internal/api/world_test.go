@@ -40,8 +40,10 @@ type world struct {
 	net     *meshtest.Network
 	disk    vfs.FS
 	profile client.Profile
-	web     *http.Client
-	nodes   map[topology.NodeID]*node.Node
+	// authority calls as the holder of the authority, with no token.
+	authority *client.Client
+	web       *http.Client
+	nodes     map[topology.NodeID]*node.Node
 }
 
 const (
@@ -130,6 +132,10 @@ func (w *world) connect() {
 	defer file.Close()
 	w.ok(json.NewDecoder(file).Decode(&w.profile))
 	w.Client = w.with(w.profile.Token)
+	holder := must(must(node.LoadAuthority(w.disk, node.AuthorityPath(folder))).Empower(w.profile))
+	holder.Token = ""
+	w.authority = must(client.NewWithDialer(holder, w.dial))
+	w.Cleanup(w.authority.Close)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(w.profile.CA))
 	w.web = &http.Client{Transport: &http.Transport{DialContext: w.dial, TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: w.profile.ServerName}}}

@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"prearm/internal/api"
 	"prearm/internal/client"
+	"prearm/internal/fleet"
 )
 
 func tokenCommand() *cobra.Command {
@@ -16,9 +18,9 @@ func tokenCommand() *cobra.Command {
 			return err
 		}
 		return s.show(tokens, func(t table) {
-			t.row("NAME", "ROLE", "CREATED")
+			t.row("NAME", "ROLE", "CREATED", "EXPIRES")
 			for _, token := range tokens {
-				t.row(token.Name, token.Role, when(token.Created))
+				t.row(token.Name, token.Role, when(token.Created), when(token.Expires))
 			}
 		})
 	})
@@ -39,22 +41,68 @@ func tokenCommand() *cobra.Command {
 			t.line("revoked %s; a node that is cut off honours it until it hears from the others", args[0])
 		})
 	})
-	return commandGroup("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke)
+	return commandGroup("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke, tokenResetCommand())
 }
 
 func tokenCreateCommand() *cobra.Command {
 	var role string
-	cmd := remote(&cobra.Command{Use: "create NAME", Short: "Make a token, and print its secret", Args: cobra.ExactArgs(1)}, func(s session, args []string) error {
-		token, err := s.CreateToken(s.ctx, args[0], role)
+	var days float64
+	var save bool
+	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print its secret", Args: cobra.ExactArgs(1)}
+	remote(cmd, func(s session, args []string) error {
+		token, err := s.RequestToken(s.ctx, api.TokenRequest{Name: args[0], Role: role, Life: api.Seconds(days * secondsInDay)})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(s.err, "%s may %s; its secret cannot be shown again\n", token.Name, token.Role)
+		if save {
+			return s.saveToken(profilePath(cmd), token)
+		}
+		fmt.Fprintf(s.err, "%s has the role %s until %s; its secret cannot be shown again\n", token.Name, token.Role, when(token.Expires))
 		return s.show(token, func(t table) { t.line("%s", token.Secret) })
 	})
-	cmd.Flags().StringVar(&role, "role", "read", "read, operate or administer")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions([]string{"read", "operate", "administer"}, cobra.ShellCompDirectiveNoFileComp)))
+	cmd.Flags().StringVar(&role, "role", "read", "meter, read, operate or administer")
+	cmd.Flags().Float64Var(&days, "days", fleet.TokenLife.Seconds()/secondsInDay, "how long it lasts, up to 366")
+	cmd.Flags().BoolVar(&save, "save", false, "put it in the profile, in place of the token there")
+	roles := cobra.FixedCompletions([]string{"meter", "read", "operate", "administer"}, cobra.ShellCompDirectiveNoFileComp)
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", roles))
 	return cmd
+}
+
+const secondsInDay = 24 * 60 * 60
+
+func tokenResetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reset",
+		Short: "End every token, and put a new one that may administer in the profile",
+		Long: `End every token, and put a new one that may administer in the profile. It needs the
+authority and no token, so it works after a thief has revoked yours.
+
+The meter, Prometheus and every operator then need new tokens.`,
+	}
+	return byAuthority(cmd, func(s session, _ []string) error {
+		token, err := s.ResetTokens(s.ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(s.err, "every earlier token is revoked")
+		return s.saveToken(profilePath(cmd), token)
+	})
+}
+
+func (s session) saveToken(path string, token api.Token) error {
+	profile, err := client.LoadProfile(path)
+	if err == nil {
+		profile.Token = token.Secret
+		err = profile.Save(path)
+	}
+	if err != nil {
+		fmt.Fprintln(s.out, token.Secret)
+		return fmt.Errorf("the token was made, and its secret is above, but it could not be saved: %w", err)
+	}
+	token.Secret = ""
+	return s.show(token, func(t table) {
+		t.line("%s now holds the token %s, which has the role %s until %s", path, token.Name, token.Role, when(token.Expires))
+	})
 }
 
 func keysCommand() *cobra.Command {

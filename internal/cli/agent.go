@@ -49,7 +49,7 @@ func agentCommand() *cobra.Command {
 
 func runReferenceMeter(ctx context.Context, config agent.Config, log *slog.Logger) error {
 	if config.Profile == "" {
-		return errors.New("no profile in the agent's file: a reference meter needs one, with a token that may post its trace")
+		return errors.New("no profile in the agent's file: a reference meter needs one, with a token that has the role meter")
 	}
 	profile, err := client.LoadProfile(config.Profile)
 	if err != nil {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -25,8 +24,8 @@ func clusterCommand() *cobra.Command {
 // joining is what the commands that bring in a node have in common.
 type joining struct {
 	api.Newcomer
-	cmd            *cobra.Command
-	authority, out string
+	cmd *cobra.Command
+	out string
 }
 
 func newJoining(cmd *cobra.Command) *joining {
@@ -34,7 +33,6 @@ func newJoining(cmd *cobra.Command) *joining {
 	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
 	flags.StringVar(&j.Door, "door", "", "the `HOST:PORT` at which devices reach it, over UDP")
 	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
-	flags.StringVar(&j.authority, "authority", "", "the cluster's authority `FILE` (default: beside the profile)")
 	outFlag(cmd, &j.out)
 	return j
 }
@@ -47,7 +45,7 @@ func addCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	j := newJoining(cmd)
-	return remote(mustGive(cmd, "mesh", "door", "api"), func(s session, args []string) error {
+	return byAuthority(mustGive(cmd, "mesh", "door", "api"), func(s session, args []string) error {
 		j.Name = args[0]
 		return j.join(s)
 	})
@@ -65,15 +63,14 @@ A node that has lost only its data needs none of this: start it with an empty fo
 	}
 	j := newJoining(cmd)
 	cmd.Flags().StringVar(&j.Name, "name", "", "the new node's `NAME`")
-	return remote(cmd, func(s session, args []string) error {
+	return byAuthority(cmd, func(s session, args []string) error {
 		j.Replaces, j.Name = args[0], cmp.Or(j.Name, args[0])
 		return j.join(s)
 	})
 }
 
 func (j *joining) join(s session) error {
-	beside := filepath.Join(filepath.Dir(profilePath(j.cmd)), filepath.Base(node.AuthorityPath("")))
-	authority, err := node.LoadAuthority(vfs.Default, cmp.Or(j.authority, beside))
+	authority, err := loadAuthority(j.cmd)
 	if err != nil {
 		return err
 	}
@@ -121,7 +118,7 @@ func editProfile(cmd *cobra.Command, edit func(nodes []string) []string) {
 }
 
 func drainCommand() *cobra.Command {
-	return remote(&cobra.Command{
+	return byAuthority(&cobra.Command{
 		Use:   "drain NAME",
 		Short: "Move a node's seats to the other nodes",
 		Long:  "Move a node's seats to the other nodes, and wait until that is done. It goes on if you stop waiting.",
@@ -177,7 +174,7 @@ func removeCommand() *cobra.Command {
 were given that address go on to their other ones.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return remote(cmd, func(s session, args []string) error {
+	return byAuthority(cmd, func(s session, args []string) error {
 		cluster, err := s.Cluster(s.ctx)
 		if err != nil {
 			return err
@@ -211,7 +208,7 @@ nodes must then come back with empty data folders, if at all.`,
 	}
 	cmd.Flags().StringSliceVar(&d.Stopped, "stopped", nil, "the `NAME` of a node that is certainly not running; may be repeated")
 	cmd.Flags().BoolVar(&d.AcceptLoss, "accept-loss", false, "go on from the best disk left, even if saved reports are lost")
-	return remote(cmd, func(s session, _ []string) error {
+	return byAuthority(cmd, func(s session, _ []string) error {
 		told, err := s.Decide(s.ctx, d)
 		if err != nil {
 			return err

@@ -213,7 +213,9 @@ func printActivations(t table, activations []api.Activation) {
 }
 
 func deviceRevokeCommand() *cobra.Command {
-	return onDevice(&cobra.Command{Use: "revoke NAME|ID", Short: "Shut a device out for good"}, func(s session, d api.Device) error {
+	return onDevice(&cobra.Command{
+		Use: "revoke NAME|ID", Short: "Shut a device out for good", Annotations: authorityOnly(),
+	}, func(s session, d api.Device) error {
 		if err := s.Revoke(s.ctx, d.ID); err != nil {
 			return err
 		}

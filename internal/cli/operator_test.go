@@ -165,7 +165,7 @@ func (o operator) sharesAccess() {
 	secret := strings.TrimSpace(o.types("token create wall", exitOK))
 	o.types("keys rotate", exitOK, "generation 1")
 	o.Setenv("PREARM_TOKEN", secret)
-	o.types("audit", exitOK, `admin made token "wall", which may read`, "admin closed the statement")
+	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
 	o.types("token list", exitFailed, `token "wall" may only read`)
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,9 +15,11 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"prearm/internal/client"
+	"prearm/internal/node"
 )
 
 // A session is one command's connection to a cluster, and its output.
@@ -32,6 +35,10 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	flags := cmd.Flags()
 	flags.String("profile", "", "the operator's profile `FILE` (default $PREARM_PROFILE; $PREARM_TOKEN replaces its token)")
 	flags.String("via", "", "ask only the node whose API is at `HOST:PORT`")
+	flags.String("authority", "", "act as the holder of the cluster's authority `FILE`, which needs no token")
+	if _, needed := cmd.Annotations[needsAuthority]; needed {
+		cmd.Flag("authority").Usage = "the cluster's authority `FILE` (default $PREARM_AUTHORITY, or authority.json beside the profile)"
+	}
 	asJSON := flags.Bool("json", false, "print the result as JSON")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
@@ -45,6 +52,28 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 		return run(session{c, cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
 	}
 	return cmd
+}
+
+// needsAuthority is the annotation of a command that no token may give.
+const needsAuthority = "needs-authority"
+
+// authorityOnly returns the annotations of a remote command that no token may give.
+func authorityOnly() map[string]string { return map[string]string{needsAuthority: ""} }
+
+// byAuthority is remote, for a command that no token may give.
+func byAuthority(cmd *cobra.Command, run func(s session, args []string) error) *cobra.Command {
+	cmd.Annotations = authorityOnly()
+	return remote(cmd, run)
+}
+
+func loadAuthority(cmd *cobra.Command) (node.Authority, error) {
+	beside := filepath.Join(filepath.Dir(profilePath(cmd)), filepath.Base(node.AuthorityPath("")))
+	path := cmp.Or(cmd.Flag("authority").Value.String(), os.Getenv("PREARM_AUTHORITY"), beside)
+	authority, err := node.LoadAuthority(vfs.Default, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("this needs the cluster's authority, and there is no %s: give the file with --authority", path)
+	}
+	return authority, err
 }
 
 func profilePath(cmd *cobra.Command) string {
@@ -66,6 +95,16 @@ func connect(cmd *cobra.Command) (*client.Client, error) {
 			return nil, fmt.Errorf("--via %s: give a node's API address, one of %s", via, strings.Join(profile.Nodes, ", "))
 		}
 		profile.Nodes = []string{via}
+	}
+	if _, needed := cmd.Annotations[needsAuthority]; needed || cmd.Flag("authority").Changed {
+		authority, err := loadAuthority(cmd)
+		if err != nil {
+			return nil, err
+		}
+		profile.Token = ""
+		if profile, err = authority.Empower(profile); err != nil {
+			return nil, err
+		}
 	}
 	return client.New(profile)
 }

@@ -98,7 +98,7 @@ func (c *Client) Activations(ctx context.Context, id checkin.DeviceID) ([]api.Ac
 	return fetch[[]api.Activation](ctx, c, get("/v1/devices/"+id.String()+"/activations"))
 }
 
-// Revoke shuts a device out for good.
+// Revoke shuts a device out for good. It needs the authority.
 func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String(), nil, nil)
 }
@@ -188,9 +188,19 @@ func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
 	return fetch[[]api.Token](ctx, c, quick("/v1/tokens"))
 }
 
-// CreateToken makes a token, and returns it with its secret.
+// CreateToken makes a token with the usual life, and returns it with its secret.
 func (c *Client) CreateToken(ctx context.Context, name, role string) (api.Token, error) {
-	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/tokens", body: api.Token{Name: name, Role: role}, once: true})
+	return c.RequestToken(ctx, api.TokenRequest{Name: name, Role: role})
+}
+
+// RequestToken makes a token, and returns it with its secret.
+func (c *Client) RequestToken(ctx context.Context, r api.TokenRequest) (api.Token, error) {
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/tokens", body: r, once: true})
+}
+
+// ResetTokens ends every token, and returns a new one that may administer. It needs the authority.
+func (c *Client) ResetTokens(ctx context.Context) (api.Token, error) {
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/token-resets"})
 }
 
 // RevokeToken ends a token.

@@ -60,12 +60,20 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 		MaxIdleConnsPerHost: 8,
 		IdleConnTimeout:     time.Minute,
 	}
+	if p.Authority != nil {
+		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
+	}
 	return &Client{nodes: p.Nodes, token: p.Token, http: &http.Client{Transport: transport}}, nil
 }
 
 // At returns a client that calls only the profile's i-th node, and shares c's connections.
 func (c *Client) At(i int) *Client {
 	return &Client{nodes: c.nodes[i : i+1], token: c.token, http: c.http}
+}
+
+// WithToken returns a client that has another token, and shares c's connections.
+func (c *Client) WithToken(secret string) *Client {
+	return &Client{nodes: c.nodes, token: secret, http: c.http}
 }
 
 // Prefer makes c try the i-th node first, counting round the list. Many

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -17,6 +18,8 @@ type Profile struct {
 	// place of their addresses.
 	ServerName string `json:"server_name,omitempty"`
 	Token      string `json:"token"`
+	// Authority, if set, proves that the caller holds the cluster's authority. It is never saved.
+	Authority *tls.Certificate `json:"-"`
 }
 
 // LoadProfile reads a file written by [Profile.Save].

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"reflect"
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
@@ -17,6 +18,11 @@ type Command struct {
 	ID    uint64   `json:",omitempty"`
 	Time  unit.UTC `json:",omitempty"`
 	Actor string   `json:",omitempty"`
+	// Bearer is the hash of the token that asked for the command, which then
+	// names the actor. It is nil in the leader's own commands, and the authority's.
+	Bearer []byte `json:",omitempty"`
+	// Secret is that token's, on its way to the leader. It never enters the log.
+	Secret string `json:"-"`
 
 	// Found starts the charter, or replaces one of an earlier epoch.
 	Found   *Charter           `json:",omitempty"`
@@ -26,6 +32,8 @@ type Command struct {
 	// Grant adds a token, and Withdraw ends the one with the given name.
 	Grant    *Token `json:",omitempty"`
 	Withdraw string `json:",omitempty"`
+	// ResetTokens ends every token, and leaves only this one.
+	ResetTokens *Token `json:",omitempty"`
 	// Rotate raises the generation of the devices' keys to the given one.
 	Rotate checkin.Generation `json:",omitempty"`
 
@@ -35,6 +43,19 @@ type Command struct {
 	Account []HalfHour           `json:",omitempty"`
 	// Note tells the audit log of a change that is made elsewhere.
 	Note string `json:",omitempty"`
+}
+
+// Needs returns the role that a token must have to give the command.
+func (c *Command) Needs() Role {
+	switch {
+	case c.Found != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil:
+		return Authority
+	case c.Grant != nil, c.Withdraw != "", c.Rotate != 0:
+		return Administer
+	case reflect.DeepEqual(*c, Command{ID: c.ID, Time: c.Time, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}):
+		return Meter // it holds readings and nothing else
+	}
+	return Operate
 }
 
 // Reshape replaces the topology, if it is still the one that the change was
@@ -61,9 +82,11 @@ type Ground uint8
 
 // The grounds for refusing a command.
 const (
-	Invalid  Ground = iota // it could never be done
-	Unknown                // it names something that does not exist
-	Conflict               // it cannot be done as things stand
+	Invalid         Ground = iota // it could never be done
+	Unknown                       // it names something that does not exist
+	Conflict                      // it cannot be done as things stand
+	Unauthenticated               // its token is unknown, revoked or expired
+	Forbidden                     // its token has too weak a role
 )
 
 // A Refusal says why a command changed nothing, and what to do instead.

@@ -191,7 +191,7 @@ func TestACommandDeliveredTwiceActsOnce(t *testing.T) {
 	}
 	g.must(first)
 	g.must(grant)
-	if _, ok := g.Charter.Token("other"); ok || g.Charter.Rollout.Due.Total() != 900 || len(g.Audit) != 5 {
+	if len(g.Charter.Tokens) != 1 || g.Charter.Rollout.Due.Total() != 900 || len(g.Audit) != 5 {
 		t.Errorf("late copies took effect: %+v", g.Audit)
 	}
 }

@@ -3,14 +3,10 @@ package fleet
 import (
 	"fmt"
 	"reflect"
-	"slices"
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
 )
-
-// maxTokens bounds the charter, and the work of checking a request.
-const maxTokens = 256
 
 func (s *State) found(c *Charter) string {
 	first := s.Charter == nil
@@ -61,32 +57,6 @@ func (s *State) advance(shrunk uint64) string {
 
 func describe(c contract.Contract) string {
 	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares)
-}
-
-func (s *State) grant(token Token) (string, *Refusal) {
-	tokens := s.Charter.Tokens
-	if slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == token.Name }) {
-		return "", refuse(Conflict, "there is already a token named %q: revoke it, or choose another name", token.Name)
-	}
-	if len(tokens) >= maxTokens {
-		return "", refuse(Conflict, "there are already %d tokens: revoke some", len(tokens))
-	}
-	s.Charter = s.Charter.next()
-	s.Charter.Tokens = append(slices.Clip(tokens), token)
-	return fmt.Sprintf("made token %q, which may %v", token.Name, token.Role), nil
-}
-
-func (s *State) withdraw(name string) (string, *Refusal) {
-	left := slices.DeleteFunc(slices.Clone(s.Charter.Tokens), func(t Token) bool { return t.Name == name })
-	if len(left) == len(s.Charter.Tokens) {
-		return "", refuse(Unknown, "there is no token named %q: see prearm token list", name)
-	}
-	if !slices.ContainsFunc(left, func(t Token) bool { return t.Role == Administer }) {
-		return "", refuse(Conflict, "%q is the last token that may administer: make another first", name)
-	}
-	s.Charter = s.Charter.next()
-	s.Charter.Tokens = left
-	return fmt.Sprintf("revoked token %q", name), nil
 }
 
 func (s *State) rotate(to checkin.Generation) (string, *Refusal) {

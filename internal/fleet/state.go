@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -40,7 +41,7 @@ func (s *State) Apply(entry []byte) *Refusal {
 		return s.Outcomes[i].Refusal
 	}
 	s.Time = max(s.Time, c.Time)
-	action, refusal := s.do(&c)
+	action, refusal := s.doIfAuthorized(&c)
 	if action != "" {
 		s.record(s.Time, c.Actor, action)
 	}
@@ -50,6 +51,19 @@ func (s *State) Apply(entry []byte) *Refusal {
 		s.Outcomes = s.Outcomes[max(len(s.Outcomes)-remembered, 0):]
 	}
 	return refusal
+}
+
+// doIfAuthorized checks a command's token at its place in the log. The node that
+// was asked may have been cut off, or the request held open, while it was revoked.
+func (s *State) doIfAuthorized(c *Command) (string, *Refusal) {
+	if c.Bearer != nil {
+		token, refusal := cmp.Or(s.Charter, new(Charter)).Authorize(c.Bearer, c.Needs(), c.Time)
+		if refusal != nil {
+			return "", refusal
+		}
+		c.Actor = token.Name
+	}
+	return s.do(c)
 }
 
 // do returns what to tell the audit log, if anything.
@@ -69,6 +83,8 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.grant(*c.Grant)
 	case c.Withdraw != "":
 		return s.withdraw(c.Withdraw)
+	case c.ResetTokens != nil:
+		return s.resetTokens(*c.ResetTokens), nil
 	case c.Rotate != 0:
 		return s.rotate(c.Rotate)
 	case c.Measure != nil:

@@ -45,9 +45,9 @@ func NewAuthority() (Authority, error) {
 // Issue makes credentials for one node of one cluster. They also serve HTTPS
 // at the given host names and IP addresses.
 func (a Authority) Issue(cluster string, id NodeID, hosts ...string) (Credentials, error) {
-	root, err := tls.X509KeyPair([]byte(a.Certificate), []byte(a.Key))
+	root, err := a.keyPair()
 	if err != nil {
-		return Credentials{}, fmt.Errorf("reading the authority: %w", err)
+		return Credentials{}, err
 	}
 	name := serverName(cluster, id)
 	template := &x509.Certificate{

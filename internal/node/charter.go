@@ -21,7 +21,7 @@ import (
 const methodCharter = "node.charter"
 
 // A savedCharter has a checksum because a damaged charter that looked newer
-// would spread to every node.
+// would keep this node from taking the true one.
 type savedCharter struct {
 	Sum     uint32          `json:"crc32"`
 	Charter json.RawMessage `json:"charter"`
@@ -93,18 +93,21 @@ func (n *Node) dialPeers() {
 	n.mesh.SetPeers(nodes)
 }
 
-func (n *Node) hearCharter(_ context.Context, _ mesh.NodeID, request []byte) ([]byte, error) {
+func (n *Node) hearCharter(_ context.Context, from mesh.NodeID, offer []byte) ([]byte, error) {
+	if !n.witnesses.confirm(from, offer, n.charter.Load()) {
+		return nil, nil
+	}
 	c := new(fleet.Charter)
-	if err := json.Unmarshal(request, c); err != nil {
+	if err := json.Unmarshal(offer, c); err != nil {
 		return nil, err
 	}
 	n.adopt(c)
 	return nil, nil
 }
 
-// spreadCharter gives each charter once to each process of each peer: one that
-// has restarted may have lost it. So every node has the newest within reach,
-// with or without a seat in the fleet group, or a quorum.
+// spreadCharter offers each charter once to each process of each peer: one that
+// has restarted may have lost it. So every node has the newest that a quorum
+// within its reach holds, with or without a seat in the fleet group, or a leader.
 func (n *Node) spreadCharter() {
 	type delivery struct {
 		charter     *fleet.Charter
@@ -121,6 +124,9 @@ func (n *Node) spreadCharter() {
 		case <-ticker.C:
 		}
 		c := n.charter.Load()
+		if c.Version == 0 {
+			continue
+		}
 		due := make(map[mesh.NodeID]delivery)
 		for _, peer := range n.reachable() {
 			if incarnation, _, _ := n.mesh.Heard(peer); peer != n.self.ID && delivered[peer] != (delivery{c, incarnation}) {

@@ -8,8 +8,10 @@ import (
 	"net"
 	"path/filepath"
 
+	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/client"
 	"prearm/internal/durable"
 	"prearm/internal/mesh"
 	"prearm/internal/seal"
@@ -50,6 +52,8 @@ func (s *secret) UnmarshalText(text []byte) error {
 type Identity struct {
 	Credentials mesh.Credentials `json:"credentials"`
 	Secret      secret           `json:"fleet_secret"`
+	// BackupRecipient is the public key, in age's form, to which backups are encrypted.
+	BackupRecipient string `json:"backup_recipient"`
 	// Topology is the cluster as it was when this node joined. It gives the
 	// node's own addresses, and where to look for peers after a loss of data.
 	Topology topology.Topology `json:"topology"`
@@ -80,20 +84,29 @@ func (id Identity) holder() (cluster string, self topology.Node, err error) {
 	return cluster, self, nil
 }
 
-// An Authority makes identities. It is needed to add a node and to restore a
-// backup, and at no other time, so it can be kept off line.
+// An Authority makes identities, opens backups, and does what no token may.
+// The daily work does not need it, so it can be kept off line.
 type Authority struct {
 	// Cluster changes with each restore, which shuts out the nodes from before.
 	Cluster string         `json:"cluster"`
 	Root    mesh.Authority `json:"root"`
 	Secret  secret         `json:"fleet_secret"`
+	// BackupKey is the private key, in age's form, that alone opens a backup.
+	BackupKey string `json:"backup_key"`
 }
 
 func newAuthority() (Authority, error) {
 	root, err := mesh.NewAuthority()
-	a := Authority{Cluster: newClusterID(), Root: root}
+	if err != nil {
+		return Authority{}, err
+	}
+	backupKey, err := age.GenerateX25519Identity()
+	if err != nil {
+		return Authority{}, err
+	}
+	a := Authority{Cluster: newClusterID(), Root: root, BackupKey: backupKey.String()}
 	rand.Read(a.Secret[:])
-	return a, err
+	return a, nil
 }
 
 func newClusterID() string {
@@ -115,6 +128,16 @@ func LoadAuthority(disk vfs.FS, path string) (Authority, error) {
 	return a, nil
 }
 
+// Empower returns the profile with the authority's powers added.
+func (a Authority) Empower(p client.Profile) (client.Profile, error) {
+	if p.CA != a.Root.Certificate {
+		return p, errors.New("the authority is another cluster's: use the authority.json that came with this profile")
+	}
+	certificate, err := a.Root.ClientCertificate()
+	p.Authority = &certificate
+	return p, err
+}
+
 // WriteIdentity makes a node's folder under dir, with its identity in it.
 func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, id topology.NodeID) error {
 	n, _ := t.Node(id)
@@ -126,9 +149,13 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err != nil {
 		return err
 	}
+	backupKey, err := age.ParseX25519Identity(a.BackupKey)
+	if err != nil {
+		return fmt.Errorf("the authority's backup key: %w", err)
+	}
 	path := IdentityPath(dir, n.Name)
 	if err := durable.MakeDir(disk, disk.PathDir(path)); err != nil {
 		return err
 	}
-	return writeSecret(disk, path, Identity{Credentials: credentials, Secret: a.Secret, Topology: t})
+	return writeSecret(disk, path, Identity{Credentials: credentials, Secret: a.Secret, BackupRecipient: backupKey.Recipient().String(), Topology: t})
 }

@@ -86,6 +86,8 @@ type Node struct {
 	charter, seated  atomic.Pointer[fleet.Charter]
 	adopting         chan struct{} // a lock that may be held across a sync
 	toSeat, toSpread chan struct{}
+	witnesses        witnesses
+	dismissals       dismissals
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -130,7 +132,7 @@ func (n *Node) start() (err error) {
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
-		Clock: n.cfg.World.Clock, Log: n.log, Removed: n.removed,
+		Clock: n.cfg.World.Clock, Log: n.log, Removed: n.hearDismissal,
 	})
 	if err != nil {
 		return err
@@ -256,6 +258,12 @@ func (n *Node) diskFault(err error) {
 	}
 }
 
-func (n *Node) removed(mesh.NodeID) {
+func (n *Node) hearDismissal(by mesh.NodeID) {
+	if n.dismissals.confirm(by) {
+		n.removed()
+	}
+}
+
+func (n *Node) removed() {
 	n.fail(fmt.Errorf("node %s has been removed from its cluster: delete its identity and data; to use the machine again, see prearm cluster add", n.self.Name))
 }

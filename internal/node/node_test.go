@@ -189,7 +189,7 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 func TestAWipedNodeGetsTheCharterWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
 		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
-		wiped := b.start("/first", "f a")[0]
+		wiped := b.start("/first", "f a b")[0]
 		wiped.Close()
 		if again := b.start("/first", "f")[0]; wiped.Charter() == nil || len(again.Charter().Tokens) != 1 {
 			b.Errorf("it has %+v", wiped.Charter())

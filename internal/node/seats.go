@@ -51,7 +51,7 @@ func (n *Node) takeSeats(c *fleet.Charter) error {
 	}
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
-		n.removed(n.self.ID)
+		n.removed()
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -28,13 +27,13 @@ const (
 )
 
 func (n *Node) serveAPI(listener net.Listener) error {
-	pair, err := n.cfg.Identity.Credentials.KeyPair()
+	secured, err := n.cfg.Identity.Credentials.APIConfig()
 	if err != nil {
 		return err
 	}
 	server := &http.Server{
 		Handler:           n.routes(),
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}},
+		TLSConfig:         secured,
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 		ReadHeaderTimeout: headersWithin,
 		IdleTimeout:       idleAfter,

@@ -12,6 +12,7 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
+	"prearm/internal/steward"
 )
 
 const (
@@ -96,18 +97,29 @@ var Version = sync.OnceValue(func() string {
 	return "unknown"
 })
 
-// Decide gives an operator's decision to every node within reach, and returns
-// those that heard it.
-func (n *Node) Decide(ctx context.Context, d replica.Decision) []mesh.NodeID {
-	return slices.Sorted(maps.Keys(n.ask(ctx, n.reachable(), methodDecide, d)))
+// A decision comes with its entry for the audit log, which needs the very quorum
+// that the decision is to bring back. So every node keeps the entry until then.
+type decision struct {
+	replica.Decision
+	NoteID uint64
+	Note   string
 }
 
-func (n *Node) hearDecision(_ context.Context, _ mesh.NodeID, request []byte) ([]byte, error) {
-	var d replica.Decision
+// Decide gives an operator's decision to every node within reach, and returns
+// those that heard it.
+func (n *Node) Decide(ctx context.Context, d replica.Decision, note string) []mesh.NodeID {
+	return slices.Sorted(maps.Keys(n.ask(ctx, n.reachable(), methodDecide, decision{d, steward.NewCommandID(), note})))
+}
+
+func (n *Node) hearDecision(_ context.Context, from mesh.NodeID, request []byte) ([]byte, error) {
+	var d decision
 	if err := json.Unmarshal(request, &d); err != nil {
 		return nil, err
 	}
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
-	n.host.Decide(d)
+	// This node has only its peer's word for it, so the audit log names the peer.
+	peer, _ := n.topology().Node(from)
+	n.steward.NoteWhenLeading(d.NoteID, "node "+peer.Name, d.Note)
+	n.host.Decide(d.Decision)
 	return nil, nil
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/replica"
 	"prearm/internal/shard"
@@ -50,6 +51,7 @@ type Steward struct {
 	mu     sync.Mutex
 	state  fleet.State
 	seated bool
+	notes  []fleet.Command // waiting for this node to lead
 }
 
 // New starts a steward that holds no seat yet.
@@ -60,6 +62,7 @@ func New(cfg Config) *Steward {
 	s.handleQuestions()
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
 	s.done.Go(func() { s.whileLeading(ctx, accountEvery, s.account) })
+	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.commitNotes) })
 	return s
 }
 
@@ -89,10 +92,10 @@ func (s *Steward) reset(seated bool) {
 	s.state, s.seated = fleet.State{}, seated
 }
 
-// An outcome is a command's, with the charter as it stood afterwards.
+// An outcome is a command's, with the version of the charter as it stood afterwards.
 type outcome struct {
 	Refusal *fleet.Refusal `json:",omitempty"`
-	Charter *fleet.Charter `json:",omitempty"`
+	Version uint64
 }
 
 type machine struct{ *Steward }
@@ -100,10 +103,15 @@ type machine struct{ *Steward }
 func (m machine) Apply(_, _ uint64, entry []byte) any {
 	m.mu.Lock()
 	before := m.state.Charter
-	out := outcome{Refusal: m.state.Apply(entry), Charter: m.state.Charter}
+	out := outcome{Refusal: m.state.Apply(entry)}
+	after := m.state.Charter
+	m.dropCommittedNotes()
 	m.mu.Unlock()
-	if out.Charter != before {
-		m.cfg.Adopt(out.Charter)
+	if after != before {
+		m.cfg.Adopt(after)
+	}
+	if after != nil {
+		out.Version = after.Version
 	}
 	return out
 }
@@ -125,23 +133,69 @@ func (m machine) Restore(snapshot []byte) error {
 	return err
 }
 
-const commandMethod = "fleet.command"
+const (
+	commandMethod = "fleet.command"
 
-// Do has a command committed. An error that is a *fleet.Refusal means that
-// nothing changed; after any other, the command may yet take effect.
+	// charterWait bounds the wait for a committed change to reach this node's
+	// own charter. A node that has just been removed waits in vain.
+	charterWait         = time.Second
+	charterPollInterval = 2 * time.Millisecond
+)
+
+// A forwarded command carries its token's secret, as proof that an operator
+// asked for it. The leader takes no peer's word for that.
+type forwarded struct {
+	Command fleet.Command
+	Secret  string
+}
+
+// Do has a command committed. One with no token's Secret can be given only on
+// the leader. An error that is a *fleet.Refusal means that nothing changed;
+// after any other, the command may yet take effect.
 func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
-	c.ID, c.Actor = rand.Uint64()|1, actor
+	if c.ID == 0 {
+		c.ID = NewCommandID()
+	}
+	c.Actor = actor
 	var out outcome
-	if err := s.ask(ctx, commandMethod, c, &out); err != nil {
+	var err error
+	if c.Secret == "" {
+		out, err = s.commit(c)
+	} else {
+		err = s.ask(ctx, commandMethod, forwarded{c, c.Secret}, &out)
+	}
+	if err != nil {
 		return err
 	}
-	if out.Charter != nil {
-		s.cfg.Adopt(out.Charter) // so that this node's next answer shows the change
+	if c.Measure == nil {
+		s.awaitCharter(ctx, out.Version)
 	}
 	if out.Refusal != nil {
 		return out.Refusal
 	}
 	return nil
+}
+
+// NewCommandID returns a random ID that is not zero.
+func NewCommandID() uint64 { return rand.Uint64() | 1 }
+
+// awaitCharter lets this node's next answer show a change. The charter does not
+// come with the outcome, which is the word of only one peer.
+func (s *Steward) awaitCharter(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, charterWait)
+	defer cancel()
+	for {
+		held := s.cfg.Charter()
+		if held != nil && held.Version >= version || !clock.Sleep(ctx, charterPollInterval) {
+			return
+		}
+	}
+}
+
+// Leader returns the node that leads the fleet group, or Nobody if none is within reach.
+func (s *Steward) Leader() topology.NodeID {
+	leader, _ := s.cfg.Host.Leader(topology.Fleet)
+	return leader
 }
 
 func (s *Steward) ask(ctx context.Context, method string, question, answer any) error {
@@ -157,21 +211,24 @@ func (s *Steward) ask(ctx context.Context, method string, question, answer any) 
 }
 
 func (s *Steward) handleCommand(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
-	var c fleet.Command
-	if err := json.Unmarshal(req, &c); err != nil {
+	var f forwarded
+	if err := json.Unmarshal(req, &f); err != nil {
 		return nil, err
 	}
-	if s.unfounded() {
-		return nil, replica.ErrNotLeader // not yet: the asker tries again
-	}
-	out, err := s.propose(c)
+	f.Command.Bearer = fleet.HashSecret(f.Secret)
+	out, err := s.commit(f.Command)
 	if err != nil {
 		return nil, err
 	}
-	if c.Measure != nil || c.Note != "" {
-		out.Charter = nil // these are frequent, and cannot have changed it
-	}
 	return json.Marshal(out)
+}
+
+// commit proposes a command once the cluster has been founded.
+func (s *Steward) commit(c fleet.Command) (outcome, error) {
+	if s.unfounded() {
+		return outcome{}, replica.ErrNotLeader // not yet: the asker tries again
+	}
+	return s.propose(c)
 }
 
 // propose commits a command, if this node leads.
@@ -184,9 +241,15 @@ func (s *Steward) propose(c fleet.Command) (outcome, error) {
 	if err != nil {
 		return outcome{}, err
 	}
+	before := s.committed()
 	out, err := group.Propose(entry).Wait()
 	if err != nil {
 		return outcome{}, fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+	}
+	if s.committed() != before {
+		// Followers learn of a commit with the next entry, and other nodes wait
+		// for three of them to offer the new charter. If this fails, it is only slower.
+		_, _ = group.Propose(nil).Wait()
 	}
 	return out.(outcome), nil
 }

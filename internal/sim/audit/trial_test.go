@@ -17,9 +17,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/internal/cli/clitest"
 	"prearm/internal/client"
 	"prearm/internal/clock"
+	"prearm/internal/node"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
@@ -87,7 +90,11 @@ func newTrial(test *testing.T, name string) *trial {
 	for _, n := range t.cluster.Nodes {
 		t.victims = append(t.victims, n)
 	}
-	t.client, err = client.New(t.cluster.Profile)
+	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(t.path("cluster")))
+	t.ok(err)
+	profile, err := authority.Empower(t.cluster.Profile)
+	t.ok(err)
+	t.client, err = client.New(profile)
 	t.must(err)
 	t.Cleanup(t.client.Close)
 	return t

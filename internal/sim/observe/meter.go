@@ -2,6 +2,7 @@ package observe
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"prearm/internal/api"
@@ -19,14 +20,16 @@ const (
 // A Meter posts the frequency as the reference meter would. What the cluster
 // cannot take now, it is sent later.
 type Meter struct {
-	client *client.Client
-	hz     func(time.Time) float64
-	unsent time.Time
+	admin    *client.Client
+	poster   *client.Client // has a token that can only post; nil until that has been made
+	failures int
+	hz       func(time.Time) float64
+	unsent   time.Time
 }
 
-// NewMeter returns a meter whose trace begins now.
+// NewMeter returns a meter whose trace begins now. It uses c only to make its own token.
 func NewMeter(c *client.Client, hz func(time.Time) float64) *Meter {
-	return &Meter{client: c, hz: hz, unsent: time.Now()}
+	return &Meter{admin: c, hz: hz, unsent: time.Now()}
 }
 
 // Run posts until ctx ends.
@@ -44,9 +47,19 @@ func (m *Meter) flush(ctx context.Context, until time.Time) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, postPatience)
 	defer cancel()
-	err := m.client.PostMeter(ctx, samples)
-	if err == nil {
-		m.unsent = next
+	if m.poster == nil {
+		// An attempt whose answer was lost may have taken its name.
+		token, err := m.admin.CreateToken(ctx, fmt.Sprint("meter-", time.Now().UnixMilli()), "meter")
+		if err != nil {
+			return err
+		}
+		m.poster = m.admin.WithToken(token.Secret)
 	}
-	return err
+	if err := m.poster.PostMeter(ctx, samples); err != nil {
+		m.failures++
+		m.poster.Prefer(m.failures) // a node that is cut off may not know the token
+		return err
+	}
+	m.unsent = next
+	return nil
 }

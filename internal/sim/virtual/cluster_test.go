@@ -111,6 +111,9 @@ func (c *cluster) connect(disk vfs.FS) error {
 	if err := json.NewDecoder(file).Decode(&profile); err != nil {
 		return err
 	}
+	if profile, err = c.authority.Empower(profile); err != nil {
+		return err
+	}
 	c.client, err = client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		defer cancel()

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"prearm/internal/fleet"
+	"prearm/internal/mesh"
+	"prearm/internal/topology"
+)
+
+// A node takes a charter from its own seat in the fleet group, or when enough
+// peers offer the very same one. An honest node offers only what was committed,
+// so one honest witness among them is enough.
+//
+// Any node that the authority has certified can be a witness. So a node that was
+// away while every seat moved needs no chain of charters to know whom to believe.
+const (
+	// charterQuorum is a majority of a group's seats.
+	charterQuorum = topology.Voters/2 + 1
+	// emptyDiskQuorum is for a node with no charter at all: after the loss of
+	// three disks of five, only two can tell the others who the cluster is.
+	emptyDiskQuorum = 2
+)
+
+// witnesses remembers the last charter that each peer offered.
+type witnesses struct {
+	mu      sync.Mutex
+	offered map[mesh.NodeID][sha256.Size]byte
+}
+
+// confirm records a peer's offer, and reports whether enough peers now offer
+// the same to a node that holds the given charter.
+func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Charter) bool {
+	digest := sha256.Sum256(offer)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.offered == nil {
+		w.offered = make(map[mesh.NodeID][sha256.Size]byte)
+	}
+	w.offered[from] = digest
+	agreeing := 0
+	for id, other := range w.offered {
+		if peer, _ := held.Topology.Node(id); other == digest && peer.State != topology.Removed {
+			agreeing++
+		}
+	}
+	if held.Version == 0 {
+		return agreeing >= emptyDiskQuorum
+	}
+	return agreeing >= charterQuorum
+}
+
+// dismissals remembers the peers that have said that this node was removed.
+// They refuse its connections, so it cannot learn that from a charter.
+type dismissals struct {
+	mu sync.Mutex
+	by map[mesh.NodeID]bool
+}
+
+// confirm records a peer's word, and reports whether a quorum has now given it.
+func (d *dismissals) confirm(peer mesh.NodeID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.by == nil {
+		d.by = make(map[mesh.NodeID]bool)
+	}
+	d.by[peer] = true
+	return len(d.by) >= charterQuorum
+}
