@@ -63,7 +63,8 @@ func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) Statement {
 func totalsOf(t settlement.Totals) Totals {
 	return Totals{
 		Records: t.Records(), Delivered: t.Devices[settlement.Delivered], NoShare: t.Devices[settlement.NoShare],
-		Fallback: t.Devices[settlement.Fallback], Missing: t.Devices[settlement.Missing], Activations: t.Activations, Energy: t.Energy,
+		Fallback: t.Devices[settlement.Fallback], Missing: t.Devices[settlement.Missing], Unplaced: t.Devices[settlement.Unplaced],
+		Activations: t.Activations, Energy: t.Energy,
 	}
 }
 

@@ -58,6 +58,7 @@ type Totals struct {
 	NoShare     int         `json:"no_share"`
 	Fallback    int         `json:"fallback"`
 	Missing     int         `json:"missing"`
+	Unplaced    int         `json:"unplaced" doc:"Devices with a saved report that may be this event's, and none that surely is."`
 	Activations int         `json:"activations"`
 	Energy      unit.Joules `json:"energy_j"`
 }

@@ -71,8 +71,9 @@ type Reply struct {
 	// Saved says that every report up to this one is on three disks.
 	Saved ReportNumber
 
-	// Time is the cluster's time at a moment between request and reply.
+	// Time is the cluster's time at a moment between request and reply, and Era its era.
 	Time unit.UTC
+	Era  Era
 	// Next is when to come back, if there is no news before.
 	Next time.Duration
 	// Resend is how long to wait for a reply before a request's first resend.
@@ -106,6 +107,12 @@ type Report struct {
 	Baseline unit.Watts
 	// Crossing is when the activation began, or zero if it could not be dated.
 	Crossing unit.UTC
+	Dating   Dating
+	// Depth is how far below plan.Trigger the lowest reading was; zero if unknown.
+	Depth unit.Millihertz
+	// LateStart says that the dip may have begun before the device could see it,
+	// and EarlyEnd that the device lost its power or its sensor before the release.
+	LateStart, EarlyEnd bool
 	// ToFull runs from crossing the curve's own threshold until the equipment
 	// delivered what was owed. It is zero if nothing was owed, or delivered.
 	ToFull time.Duration

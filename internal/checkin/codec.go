@@ -72,6 +72,7 @@ func (a *Reply) Append(b []byte) []byte {
 	b = wire.Uint(b, a.Recorded)
 	b = wire.Uint(b, a.Saved)
 	b = wire.Uint(b, a.Time)
+	b = wire.Uint(b, a.Era)
 	b = wire.Millis(b, a.Next)
 	b = wire.Millis(b, a.Resend)
 	b = AppendPlan(b, a.Plan)
@@ -89,6 +90,7 @@ func (a *Reply) Decode(body []byte) error {
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
 	a.Time = unit.UTC(r.UpTo(maxUTC))
+	a.Era = Era(r.UpTo(math.MaxUint32))
 	a.Next = r.Millis()
 	a.Resend = r.Millis()
 	a.Plan = ReadPlan(&r)
@@ -99,7 +101,7 @@ func (a *Reply) Decode(body []byte) error {
 // Append appends the encoded report to b.
 func (p *Report) Append(b []byte) []byte {
 	b = wire.Uint(b, p.Number)
-	b = wire.Uint(b, p.Crossing)
+	b = p.appendDating(b)
 	b = wire.Uint(b, p.Version)
 	b = AppendCurve(b, p.Curve)
 	b = wire.Int(b, p.Baseline)
@@ -119,7 +121,7 @@ func (p *Report) Append(b []byte) []byte {
 // Read replaces p with the next report in r, reusing the memory of p's power.
 func (p *Report) Read(r *wire.Reader) {
 	p.Number = ReportNumber(r.UpTo(maxCount))
-	p.Crossing = unit.UTC(r.UpTo(maxUTC))
+	p.readDating(r)
 	p.Version = plan.Version(r.UpTo(maxCount))
 	p.Curve = ReadCurve(r)
 	p.Baseline = unit.Watts(r.Within(int64(MaxWatts)))

@@ -151,7 +151,7 @@ func (o operator) settles() {
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n")
 	o.types("meter import trace.csv --start "+start, exitOK, "49.600 unsettled")
 
-	o.types("settle --csv records.csv --parquet records.parquet --series series.csv", exitOK, "revision 1", "provisional", "north 1 0 0 0 1")
+	o.types("settle --csv records.csv --parquet records.parquet --series series.csv", exitOK, "revision 1", "provisional", "north 1 0 0 0 0 1")
 	if !strings.Contains(o.reads("records.csv"), ",home,north,battery,missing,0,,") || !strings.HasSuffix(o.reads("records.parquet"), "PAR1") || !strings.HasPrefix(o.reads("series.csv"), "t,f_hz,") {
 		o.Errorf("the files are wrong:\n%s", o.reads("records.csv"))
 	}

@@ -121,10 +121,10 @@ func printStatement(t table, st api.Statement) {
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",
 		100*st.Score.Error, st.Score.K, 100*st.Lenient.Error, st.Lenient.K)
-	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "MISSING", "KWH")
+	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "UNPLACED", "MISSING", "KWH")
 	const joulesPerKWh = 3.6e6
 	for _, r := range append(st.Regions, api.RegionTotals{Name: "all", Totals: st.Totals}) {
-		t.row(r.Name, r.Records, r.Delivered, r.NoShare, r.Fallback, r.Missing, fmt.Sprintf("%.2f", float64(r.Energy)/joulesPerKWh))
+		t.row(r.Name, r.Records, r.Delivered, r.NoShare, r.Fallback, r.Unplaced, r.Missing, fmt.Sprintf("%.2f", float64(r.Energy)/joulesPerKWh))
 	}
 }
 

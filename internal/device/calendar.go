@@ -3,50 +3,113 @@ package device
 import (
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
 
 // The first reply after an outage often answers a request that is seconds old.
-// A fix so vague could put a report outside its event, so up to vagueTries of
-// them are passed over while there is hope of a better one.
+// Up to vagueTries such fixes are passed over while there is hope of a better one.
 const (
 	vague      = 500 * time.Millisecond
 	vagueTries = 3
 )
 
-// A calendar dates instants of the device's clock in cluster time. It keeps
-// the best fix that it has had: a slow round trip says little.
-type calendar struct {
-	at    unit.Instant
-	time  unit.UTC // zero until the first reply of this boot
+// maxDrift is the most drift that a report's date may include before the report
+// waits for a newer fix. At 500 ppm a fix is that old after 33 minutes.
+const maxDrift = time.Second
+
+// A fix is the cluster's time at one instant of the device's clock, give or
+// take its doubt. The zero fix says nothing.
+type fix struct {
+	at unit.Instant
+	checkin.Moment
 	doubt time.Duration
-	tries uint8
 }
 
-// learn takes a cluster time that was read between sent and now.
-func (c *calendar) learn(sent, now unit.Instant, t unit.UTC) {
-	if t == 0 {
-		return
+func (f fix) known() bool { return f.Time != 0 }
+
+func (f fix) earliest() checkin.Moment { return checkin.Moment{Era: f.Era, Time: f.Time.Add(-f.doubt)} }
+func (f fix) latest() checkin.Moment   { return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)} }
+
+// carriedTo returns what the fix says of another instant, earlier or later.
+func (f fix) carriedTo(at unit.Instant) fix {
+	if !f.known() {
+		return fix{at: at}
+	}
+	elapsed := at.Sub(f.at)
+	f.at = at
+	f.Time = f.Time.Add(elapsed)
+	f.doubt += plan.Drift(elapsed.Abs())
+	return f
+}
+
+// agrees reports whether two fixes of one instant can both be right.
+func (f fix) agrees(other fix) bool {
+	return f.Era == other.Era && f.Time.Sub(other.Time).Abs() <= f.doubt+other.doubt
+}
+
+// combined returns what two fixes of one instant say together.
+func (f fix) combined(other fix) fix {
+	switch {
+	case !f.known():
+		return other
+	case f.agrees(other):
+		from := max(f.earliest().Time, other.earliest().Time)
+		to := min(f.latest().Time, other.latest().Time)
+		f.Time = (from + to) / 2
+		f.doubt = to.Sub(f.Time)
+		return f
+	case other.doubt < f.doubt:
+		return other
+	}
+	return f
+}
+
+// A calendar dates instants of the device's clock in cluster time. It keeps
+// the best fix that it has had in this boot: a slow round trip says little.
+type calendar struct {
+	best  fix
+	tries uint8
+
+	// booted is when the device started, which was no earlier than bootedAfter.
+	booted      unit.Instant
+	bootedAfter checkin.Moment
+}
+
+// learn takes a cluster time that was read between sent and now, and reports
+// whether it was good enough to date reports by.
+func (c *calendar) learn(sent, now unit.Instant, told checkin.Moment) bool {
+	if told.Time == 0 {
+		return false
 	}
 	half := now.Sub(sent) / 2
-	if c.time == 0 && half > vague && c.tries < vagueTries {
+	if !c.best.known() && half > vague && c.tries < vagueTries {
 		c.tries++
-		return
+		return false
 	}
-	fix := calendar{at: sent.Add(half), time: t, doubt: half + time.Millisecond}
-	doubt := c.doubt + plan.Drift(fix.at.Sub(c.at))
-	// Two fixes that cannot both be right mean that cluster time has stepped.
-	stepped := t.Sub(c.date(fix.at)).Abs() > doubt+fix.doubt
-	if c.time == 0 || fix.doubt <= doubt || stepped {
-		*c = fix
+	heard := fix{at: sent.Add(half), Moment: told, doubt: half + time.Millisecond}
+	held := c.best.carriedTo(heard.at)
+	if !held.known() || heard.doubt <= held.doubt || !heard.agrees(held) {
+		c.best = heard
 	}
+	return true
 }
 
-// date returns the cluster time at an instant, or zero if it is not yet known.
-func (c *calendar) date(at unit.Instant) unit.UTC {
-	if c.time == 0 {
-		return 0
+// stale reports whether an instant is too far from the fix to be dated well.
+func (c *calendar) stale(at unit.Instant) bool {
+	return !c.best.known() || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
+}
+
+// earliest returns a time that had surely passed at an instant, if any is known.
+func (c *calendar) earliest(at unit.Instant) checkin.Moment {
+	if c.best.known() {
+		return c.best.carriedTo(at).earliest()
 	}
-	return c.time.Add(at.Sub(c.at))
+	m := c.bootedAfter
+	if m.Time != 0 {
+		uptime := max(at.Sub(c.booted), 0)
+		m.Time = m.Time.Add(uptime - plan.Drift(uptime))
+	}
+	return m
 }

@@ -44,8 +44,9 @@ func (d *Device) Checkpoint(now unit.Instant) State {
 		return state
 	}
 	state.Filed++
-	report := d.activation.report(now)
-	report.Number, report.Crossing = state.Filed, d.calendar.date(d.activation.crossed)
+	state.Passed = d.calendar.earliest(now)
+	report := d.dated(now, state.Filed)
+	report.EarlyEnd = true
 	state.Reports = append(slices.Clip(state.Reports), report)
 	return state
 }

@@ -100,7 +100,8 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	d.plan.Lease = cmp.Or(config.Lease, 2*time.Minute)
 	d.plan.Sustain = cmp.Or(state.Sustain, config.Sustain, 15*time.Minute)
 	state.Boot++
-	d.disk = disk{State: state, changes: 1}
+	d.disk = disk{State: state, changes: 1, lastCrossed: never}
+	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))
 	d.retry = retry{home: d.intn(config.Doors), first: firstResend}
 	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))

@@ -184,8 +184,8 @@ func TestCalendarKeepsItsBestFix(t *testing.T) {
 		{"but it is once the clock has had time to drift", 4e6, 4e6 + 2000, 4e6 + 6500, 5500},
 		{"and so is one that shows cluster time to have stepped", 4e6 + 3000, 4e6 + 9000, 4e6 + 96_000, 90_000},
 	} {
-		if c.learn(at(step.sent), at(step.got), step.said); c.date(0) != step.zero {
-			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.date(0), step.zero)
+		if c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said}); c.best.carriedTo(0).Time != step.zero {
+			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.carriedTo(0).Time, step.zero)
 		}
 	}
 }

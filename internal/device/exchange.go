@@ -154,7 +154,7 @@ func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot,
 // fit returns as many of the oldest reports as are sure to fit one request.
 func fit(reports []checkin.Report) []checkin.Report {
 	// The most bytes that each can take once encoded.
-	const request, report, breakpoint = 49, 56, 8
+	const request, report, breakpoint = 49, 80, 8
 	room := checkin.MaxBody - request
 	for i := range reports {
 		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
@@ -182,8 +182,8 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 		d.disk.changes++
 	}
 
-	d.calendar.learn(x.opened, now, a.Time)
-	saved, dated := d.disk.forget(a.Saved), d.disk.date(&d.calendar)
+	saved := d.disk.forget(a.Saved)
+	dated := d.learnTime(now, a)
 	refused := a.Plan.Version != 0 && !d.take(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
 		x.rearming = false

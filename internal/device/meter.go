@@ -28,7 +28,9 @@ const (
 type meter struct {
 	recent    [4]unit.Millihertz
 	frequency unit.Millihertz
-	staleAt   unit.Instant // never, once the readings have stopped
+	// sawCalm says that the readings have run unbroken since a time of calm.
+	sawCalm bool
+	staleAt unit.Instant // never, once the readings have stopped
 	// doubted is when frequency was last not known to be above plan.Release.
 	doubted unit.Instant
 }
@@ -45,8 +47,14 @@ func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
 	p, q := max(min(a, b), min(c, d)), min(max(a, b), max(c, d))
 	m.frequency = max(min(p, q), min(max(p, q), reading))
 
-	if m.frequency <= plan.Release || !m.live(now) {
+	switch {
+	case !m.live(now):
 		m.doubted = now
+		m.sawCalm = false
+	case m.frequency <= plan.Release:
+		m.doubted = now
+	case now.Sub(m.doubted) >= plan.ReleaseDwell:
+		m.sawCalm = true
 	}
 	m.staleAt = now.Add(StaleAfter)
 }

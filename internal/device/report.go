@@ -17,6 +17,9 @@ type activation struct {
 	curve    plan.Curve
 	baseline unit.Watts
 
+	depth               unit.Millihertz // of the lowest reading, below plan.Trigger
+	lateStart, earlyEnd bool
+
 	answered bool         // its response has started
 	owedFrom unit.Instant // when frequency crossed the curve's own threshold
 	toFull   time.Duration
@@ -54,13 +57,16 @@ func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
 
 func (a *activation) report(now unit.Instant) checkin.Report {
 	return checkin.Report{
-		Version:  a.version,
-		Curve:    a.curve,
-		Baseline: a.baseline,
-		ToFull:   a.toFull,
-		Duration: a.age(now),
-		Energy:   unit.Joules(math.Round(a.energy)),
-		Power:    a.power.points,
+		Version:   a.version,
+		Curve:     a.curve,
+		Baseline:  a.baseline,
+		Depth:     a.depth,
+		LateStart: a.lateStart,
+		EarlyEnd:  a.earlyEnd,
+		ToFull:    a.toFull,
+		Duration:  a.age(now),
+		Energy:    unit.Joules(math.Round(a.energy)),
+		Power:     a.power.points,
 	}
 }
 

@@ -52,8 +52,12 @@ func (d *Device) act(now unit.Instant) {
 	case d.activated && d.meter.highFor(now) >= plan.ReleaseDwell:
 		d.release(now)
 	case d.activated && now >= d.meter.blindAt():
+		d.activation.earlyEnd = true
 		d.release(now)
 		d.meter = newMeter(now)
+	}
+	if d.activated {
+		d.activation.depth = max(d.activation.depth, plan.Trigger-max(d.meter.frequency, 0))
 	}
 	if d.activated && !d.activation.answered {
 		d.start(now)
@@ -74,7 +78,7 @@ func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
 // activate opens an activation. Until its release the device's terms are frozen.
 func (d *Device) activate(now unit.Instant) {
 	d.activated, d.due = true, now
-	d.activation = activation{crossed: now.Add(-filterDelay)}
+	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
 	d.activation.use(d.terms(now))
 	d.activation.baseline = d.baseline
 	d.activation.measure(now, d.delivered(now), 0)

@@ -25,6 +25,10 @@ type State struct {
 	Filed   checkin.ReportNumber // the number of the newest report
 	Dropped uint64               // reports lost to a full backlog
 	Reports []checkin.Report     // not yet saved, oldest first
+
+	// Passed is a time that had surely passed when the state was written. After
+	// a reboot it is all that the device knows of the time.
+	Passed checkin.Moment
 }
 
 // A Mark names one state of a device, for [Device.Synced].
@@ -34,9 +38,9 @@ type Mark uint64
 type disk struct {
 	State
 	changes, handed, synced Mark
-	// undated holds the crossings of the last few reports, if the device has
-	// not been told the time since it booted.
-	undated []unit.Instant
+
+	waiting     []waitingReport
+	lastCrossed unit.Instant // of the newest report of this boot, or never
 }
 
 // Unsynced returns the state if it has changed since the last call. Encode it
@@ -67,12 +71,8 @@ func (d *Device) file(now unit.Instant) {
 		k.dropLeast()
 	}
 	k.Filed++
-	report := d.activation.report(now)
-	report.Number, report.Crossing = k.Filed, d.calendar.date(d.activation.crossed)
-	if report.Crossing == 0 {
-		k.undated = append(k.undated, d.activation.crossed)
-	}
-	k.Reports = append(k.Reports, report)
+	k.Reports = append(k.Reports, d.dated(now, k.Filed))
+	d.noteFiled(now, k.Filed)
 	k.changes++
 }
 
@@ -83,29 +83,9 @@ func (k *disk) dropLeast() {
 			least = i
 		}
 	}
-	if i := least - len(k.sendable()); i >= 0 {
-		k.undated = slices.Delete(k.undated, i, i+1)
-	}
+	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool { return w.number == k.Reports[least].Number })
 	k.Reports = slices.Delete(k.Reports, least, least+1)
 	k.Dropped++
-}
-
-// sendable returns the reports that are not waiting for a date. One left
-// undated by an earlier boot never will have one, and goes as it is.
-func (k *disk) sendable() []checkin.Report { return k.Reports[:len(k.Reports)-len(k.undated)] }
-
-// date dates the waiting reports, and reports whether there were any.
-func (k *disk) date(c *calendar) bool {
-	if len(k.undated) == 0 || c.time == 0 {
-		return false
-	}
-	waiting := k.Reports[len(k.sendable()):]
-	for i, crossed := range k.undated {
-		waiting[i].Crossing = c.date(crossed)
-	}
-	k.undated = nil
-	k.changes++
-	return true
 }
 
 // forget drops the reports up to saved, and reports whether there were any.
@@ -132,6 +112,7 @@ func (s *State) Append(b []byte) []byte {
 		b = append(append(wire.Uint(b, k.Generation), k.Up[:]...), k.Down[:]...)
 	}
 	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
+	b = s.Passed.Append(b)
 	b = wire.Uint(b, len(s.Reports))
 	for i := range s.Reports {
 		b = s.Reports[i].Append(b)
@@ -153,6 +134,7 @@ func (s *State) Decode(b []byte) error {
 		copy(s.Rekeyed.Down[:], r.Take(len(s.Rekeyed.Down)))
 	}
 	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
+	s.Passed = checkin.ReadMoment(&r)
 	for range r.UpTo(MaxBacklog) {
 		var report checkin.Report
 		report.Read(&r)

@@ -30,13 +30,14 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 	request := checkin.Request{
 		Number: checkin.NewNumber(7, 300), Offer: 4200, Version: 41, Curve: step, Left: 95_000 * ms, Holding: step,
 		Reports: []checkin.Report{{
-			Number: 3, Crossing: 1_767_225_600_000, Version: 41, Curve: step, Baseline: -250,
+			Number: 3, Crossing: 1_767_225_600_000, Dating: checkin.Dating{Era: 2, Doubt: 60 * time.Millisecond}, Depth: 200,
+			Version: 41, Curve: step, Baseline: -250,
 			ToFull: 300 * ms, Duration: 20_000 * ms, Energy: 29_700,
 			Power: []checkin.Breakpoint{{After: 100 * ms}, {After: 300 * ms, Watts: 1500}, {After: 20_000 * ms, Watts: 1500}},
 		}},
 	}
 	reply := checkin.Reply{
-		Number: request.Number, Confirm: true, Recorded: 41, Saved: 3, Time: 1_767_225_620_150, Next: 20_000 * ms, Resend: 1000 * ms,
+		Number: request.Number, Confirm: true, Recorded: 41, Saved: 3, Time: 1_767_225_620_150, Era: 2, Next: 20_000 * ms, Resend: 1000 * ms,
 		Plan:  plan.Plan{Version: 42, Curve: plan.Curve{Watts: 1800, Shape: plan.Line}, Lease: 120_000 * ms, Sustain: 900_000 * ms},
 		Rekey: &next,
 	}

@@ -16,6 +16,8 @@ type Status uint8
 const (
 	// Missing is no saved report. It is not a report of nothing delivered.
 	Missing Status = iota
+	// Unplaced is a saved report that may be this event's, and none that surely is.
+	Unplaced
 	// NoShare is a valid plan that asked for nothing.
 	NoShare
 	// Fallback is acting without a valid plan.
@@ -25,7 +27,7 @@ const (
 )
 
 func (s Status) String() string {
-	return [...]string{"missing", "no_share", "fallback", "delivered"}[s]
+	return [...]string{"missing", "unplaced", "no_share", "fallback", "delivered"}[s]
 }
 
 func statusOf(r *checkin.Report) Status {
@@ -42,6 +44,8 @@ func statusOf(r *checkin.Report) Status {
 type Record struct {
 	*shard.Member
 	Reports []*checkin.Report // its activations, in order
+	// Unplaced says that a saved report which is in no record may belong in this one.
+	Unplaced bool
 }
 
 // Fold returns exactly one record for each device of a shard that was enrolled
@@ -65,13 +69,13 @@ func Fold(e Event, x shard.Extract) []Record {
 		}
 		slices.SortStableFunc(own, func(a, b *checkin.Report) int { return cmp.Compare(a.Number, b.Number) })
 		own = slices.CompactFunc(own, func(a, b *checkin.Report) bool { return a.Number == b.Number })
-		records = append(records, Record{member, own})
+		records = append(records, Record{Member: member, Reports: own})
 	}
 	return records
 }
 
 // Main returns the first of the activations that decide the record's status,
-// or nil if it is Missing.
+// or nil if it has none.
 func (r Record) Main() *checkin.Report {
 	var main *checkin.Report
 	for _, report := range r.Reports {
@@ -84,10 +88,13 @@ func (r Record) Main() *checkin.Report {
 
 // Status says what the device did.
 func (r Record) Status() Status {
-	if len(r.Reports) == 0 {
-		return Missing
+	switch {
+	case len(r.Reports) > 0:
+		return statusOf(r.Main())
+	case r.Unplaced:
+		return Unplaced
 	}
-	return statusOf(r.Main())
+	return Missing
 }
 
 // Totals sum some records.
@@ -122,5 +129,5 @@ func (t *Totals) Add(other Totals) {
 
 // Records counts the records of every status.
 func (t Totals) Records() int {
-	return t.Devices[Missing] + t.Devices[NoShare] + t.Devices[Fallback] + t.Devices[Delivered]
+	return t.Devices[Missing] + t.Devices[Unplaced] + t.Devices[NoShare] + t.Devices[Fallback] + t.Devices[Delivered]
 }

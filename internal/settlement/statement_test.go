@@ -95,7 +95,7 @@ func TestEveryEnrolledDeviceHasOneRecord(t *testing.T) {
 	if diff := cmp.Diff(streetCSV, string(export(t, NewCSV, rows))); diff != "" {
 		t.Errorf("(-want +got)\n%s", diff)
 	}
-	want := Totals{Devices: [4]int{Missing: 4, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
+	want := Totals{Devices: [...]int{Missing: 4, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
 	if got := Total(records); got != want {
 		t.Errorf("totals = %+v, want %+v", got, want)
 	}

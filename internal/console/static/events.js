@@ -191,13 +191,14 @@ function standing(s) {
 }
 
 function totals(s) {
-  const row = (name, t) => [name, count(t.records), count(t.delivered), count(t.no_share), count(t.fallback), missing(t.missing), kWh(t.energy_j)];
+  const row = (name, t) => [name, count(t.records), count(t.delivered), count(t.no_share), count(t.fallback), missing(t.unplaced), missing(t.missing), kWh(t.energy_j)];
   return [
     s.lacking_shards.length > 0 && el("p.stale",
       `Incomplete: shard ${s.lacking_shards.join(", ")} could not be heard, and its devices have no records here. Settle again once it is back.`),
-    el("div.scroll", { id: "totals" }, table(["", "Records", "Delivered", "No share", "Fallback", "Missing", "kWh"],
+    el("div.scroll", { id: "totals" }, table(["", "Records", "Delivered", "No share", "Fallback", "Unplaced", "Missing", "kWh"],
       [row("all", s), ...s.regions.map((region) => row(el("span.quiet", region.name), region))])),
     el("p.note", "Missing is not zero: no report from the device has been saved. A late one makes a new revision."),
+    s.unplaced > 0 && el("p.note", "Unplaced: the device has a saved report that may belong to this event, but several events fit it, or none does."),
   ];
 }
 

@@ -1,0 +1,98 @@
+package device
+
+import (
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/unit"
+)
+
+// This file tells each report when it happened, as far as the device can know
+// (promise 10). A report that a later reply could date better waits for one.
+
+// A waitingReport is a report of this boot whose date the next fix will improve.
+type waitingReport struct {
+	number  checkin.ReportNumber
+	crossed unit.Instant
+}
+
+// dated returns the running activation's report, as if it ended now.
+func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Report {
+	a, c := &d.activation, &d.calendar
+	report := a.report(now)
+	report.Number = number
+	if c.best.known() {
+		setDate(&report, c.best.carriedTo(a.crossed))
+	} else {
+		report.Dating.NotBefore = c.earliest(a.crossed)
+	}
+	gap := a.crossed.Sub(d.disk.lastCrossed)
+	if c.stale(a.crossed) && d.disk.lastCrossed != never && gap <= checkin.MaxGap {
+		report.Dating.Gap = gap.Truncate(time.Millisecond)
+	}
+	return report
+}
+
+func setDate(r *checkin.Report, crossing fix) {
+	doubt := (crossing.doubt + checkin.DoubtStep - 1).Truncate(checkin.DoubtStep)
+	r.Crossing = crossing.Time
+	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Gap: r.Dating.Gap}
+}
+
+// noteFiled remembers what later reports, and a later fix, need to know of the
+// report that has just been filed.
+func (d *Device) noteFiled(now unit.Instant, number checkin.ReportNumber) {
+	k, crossed := &d.disk, d.activation.crossed
+	k.Passed = d.calendar.earliest(now)
+	k.lastCrossed = crossed
+	if d.calendar.stale(crossed) {
+		k.waiting = append(k.waiting, waitingReport{number, crossed})
+	}
+}
+
+// crossed returns when a report's activation began, if it waits for a fix.
+func (k *disk) crossed(number checkin.ReportNumber) (unit.Instant, bool) {
+	for _, w := range k.waiting {
+		if w.number == number {
+			return w.crossed, true
+		}
+	}
+	return 0, false
+}
+
+// unbounded reports whether nothing says yet how late a report can have been.
+func unbounded(r *checkin.Report) bool { return r.Crossing == 0 && r.Dating.NotAfter.Time == 0 }
+
+// sendable returns the reports before the first that waits for a fix.
+func (k *disk) sendable() []checkin.Report {
+	for i := range k.Reports {
+		if _, waits := k.crossed(k.Reports[i].Number); waits || unbounded(&k.Reports[i]) {
+			return k.Reports[:i]
+		}
+	}
+	return k.Reports
+}
+
+// learnTime takes the time in a reply, and reports whether any report was waiting for it.
+func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
+	k, c := &d.disk, &d.calendar
+	if !c.learn(d.exchange.opened, now, checkin.Moment{Era: a.Era, Time: a.Time}) {
+		return false
+	}
+	k.Passed = c.earliest(now) // not worth a write of its own: every renewal brings one
+	waiting := k.Reports[len(k.sendable()):]
+	for i := range waiting {
+		r := &waiting[i]
+		if crossed, ok := k.crossed(r.Number); ok {
+			before := fix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
+			setDate(r, before.combined(c.best.carriedTo(crossed)))
+		} else if unbounded(r) {
+			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest() // it is from an earlier boot
+		}
+	}
+	k.waiting = nil
+	if len(waiting) > 0 {
+		k.changes++
+	}
+	return len(waiting) > 0
+}
