@@ -115,7 +115,7 @@ func newAgent(w world, s setup) *agent {
 	}
 	a.device = device.Boot(device.Config{
 		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(), Keys: s.credential.Keys(),
-		Doors: len(s.credential.Doors), Seed: s.seed,
+		Envelope: s.credential.Envelope.Plan(), Doors: len(s.credential.Doors), Seed: s.seed,
 	}, s.state, w.clock.Now())
 	return a
 }

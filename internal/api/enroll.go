@@ -152,6 +152,7 @@ func (i issuer) credential(a Applicant, m *shard.Member) Credential {
 	terms := i.charter.Rollout.Ordered.Terms
 	return Credential{
 		ID: m.ID, Applicant: a, Generation: keys.Generation, Up: keys.Up, Down: keys.Down, Fallback: curveOf(m.Fallback),
-		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: doors.UDP, HTTPS: doors.HTTPS,
+		Envelope: envelopeOf(i.charter.Envelope, m.Fallback),
+		Lease:    InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: doors.UDP, HTTPS: doors.HTTPS,
 	}
 }

@@ -40,10 +40,36 @@ type Credential struct {
 	Up         Key                `json:"up_key"`
 	Down       Key                `json:"down_key"`
 	Fallback   Curve              `json:"fallback"`
+	Envelope   Envelope           `json:"envelope"`
 	Lease      Seconds            `json:"lease_s"`
 	Sustain    Seconds            `json:"sustain_s"`
 	Doors      []string           `json:"doors" doc:"UDP addresses of some nodes."`
 	HTTPS      []string           `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
+}
+
+// An Envelope is the most that any server can ask of a device, besides its rating.
+type Envelope struct {
+	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start."`
+	Fallback unit.Watts      `json:"fallback_w"`
+	Lease    Seconds         `json:"lease_s"`
+	Hold     Seconds         `json:"hold_s" doc:"The longest sustain time of a plan."`
+	Silence  Seconds         `json:"silence_s" doc:"The longest that the device may be told to stay away."`
+	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
+}
+
+func envelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
+	return Envelope{
+		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump,
+		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence),
+	}
+}
+
+// Plan returns the envelope as a device holds it.
+func (e Envelope) Plan() plan.Envelope {
+	return plan.Envelope{
+		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump,
+		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(),
+	}
 }
 
 // Keys returns the device's keys.

@@ -29,6 +29,9 @@ import (
 type Config struct {
 	Rating   unit.Watts
 	Fallback plan.Curve
+	// Envelope bounds all that a server can ask. Left zero, it allows any
+	// contract, and the fallback given here.
+	Envelope plan.Envelope
 	Keys     checkin.Keys
 	// Lease and Sustain are the contract's, and serve until a plan says
 	// otherwise. Zero means two minutes and fifteen.
@@ -82,6 +85,10 @@ type Device struct {
 	calendar calendar
 	disk     disk
 
+	// booted and bootVersion are what the envelope's bound on versions counts from.
+	booted      unit.Instant
+	bootVersion plan.Version
+
 	config Config
 	random rand.PCG
 }
@@ -89,6 +96,7 @@ type Device struct {
 // Boot starts a device from what its disk holds: the zero State the first
 // time. It has no lease, since its clock has started afresh.
 func Boot(config Config, state State, now unit.Instant) *Device {
+	config.confine()
 	d := &Device{
 		meter:     newMeter(now),
 		plan:      plan.Plan{Version: state.Version},
@@ -96,14 +104,17 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 		expires:   now,
 		settled:   now,
 		config:    config,
+
+		booted:      now,
+		bootVersion: state.Version,
 	}
-	d.plan.Lease = cmp.Or(config.Lease, 2*time.Minute)
-	d.plan.Sustain = cmp.Or(state.Sustain, config.Sustain, 15*time.Minute)
+	d.plan.Lease = config.Lease
+	d.plan.Sustain = min(cmp.Or(state.Sustain, config.Sustain), config.Envelope.Hold)
 	state.Boot++
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
 	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))
-	d.retry = retry{home: d.intn(config.Doors), first: firstResend}
+	d.retry = retry{home: d.intn(config.Doors), since: now, first: firstResend}
 	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))
 	return d
 }

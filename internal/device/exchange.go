@@ -70,7 +70,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 	}
 	if send != SendNothing {
 		var wait time.Duration
-		door, wait = d.route(routine)
+		door, wait = d.route(now, routine)
 		x.next = now.Add(wait)
 	}
 
@@ -172,10 +172,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 		return false
 	}
 	x.open, d.due = false, now
-	d.retry.home, d.retry.unanswered = door%d.config.Doors, 0
-	if a.Resend > 0 {
-		d.retry.first = max(a.Resend, minResend)
-	}
+	d.answered(now, door, a.Resend)
 	if a.Rekey != nil && a.Rekey.Generation > d.Keys().Generation {
 		keys := *a.Rekey
 		d.disk.Rekeyed = &keys
@@ -192,6 +189,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	// Going straight back is safe only after progress, or two sides that
 	// disagree would talk as fast as the network allows.
 	unsaved := len(d.disk.Reports) > 0
+	next := min(a.Next, d.longestNap(now))
 	x.pressing = x.confirm || unsaved && (saved || dated) || refused && x.frozen != d.activated
 	switch {
 	case x.pressing:
@@ -199,18 +197,21 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	case x.rearming || unsaved || refused || a.Next == 0:
 		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
 	case d.leased(now):
-		x.next = now.Add(min(a.Next, max(d.expires.Sub(now)/2, minResend)))
+		x.next = now.Add(min(next, max(d.expires.Sub(now)/2, minResend)))
 	default:
-		x.next = now.Add(a.Next)
+		x.next = now.Add(next)
 	}
 	return true
 }
 
-// take makes a grant the device's plan, unless it is old (promise 3) or would
-// change terms that are frozen.
+// take makes a grant the device's plan, unless it is old (promise 3), would
+// change terms that are frozen, or lies outside the envelope.
 func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
 	if grant.Version <= d.plan.Version || d.activated && !d.renews(grant.Curve) {
+		return false
+	}
+	if !d.allows(now, grant) {
 		return false
 	}
 	d.plan = grant

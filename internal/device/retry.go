@@ -3,7 +3,9 @@ package device
 import (
 	"time"
 
+	"prearm/internal/contract"
 	"prearm/internal/plan"
+	"prearm/internal/unit"
 )
 
 // When a device sends, and to which door. All of the policy is on this page.
@@ -13,7 +15,7 @@ const (
 	warmUp = 300 * time.Millisecond
 
 	// firstResend is the wait for a reply until the cluster has named another,
-	// which is never taken as less than minResend.
+	// which is held between minResend and maxBackoff.
 	firstResend = time.Second
 	minResend   = 100 * time.Millisecond
 
@@ -29,35 +31,78 @@ const (
 	// modest is the percentage of its offer that a device states to make a request last.
 	modest = 80
 
-	// One renewal in wander goes to a door drawn afresh. That refills a door
-	// that was down, at a time when a miss costs nothing.
-	wander = 4
 	// One in askEvery asks for the doors, so that in time added nodes get their
 	// part of the packets and drained ones lose theirs.
 	askEvery = 16
 )
 
 type retry struct {
-	home       int // the door that last answered
-	unanswered int // sends since then, whichever request they were of
-	detour     int // where among the other doors the resends begin
+	home       int          // the door that last answered
+	since      unit.Instant // when it became that
+	leaving    bool         // the last send went elsewhere, because the device had overstayed
+	unanswered int          // sends since its last answer, whichever request they were of
+	detour     int          // where among the other doors the resends begin
 	first      time.Duration
 }
 
+// answered notes a reply from a door, and the wait for a reply that it names.
+func (d *Device) answered(now unit.Instant, door int, resend time.Duration) {
+	r := &d.retry
+	door %= d.config.Doors
+	othersSilent := r.unanswered > d.config.Doors
+	if door != r.home || othersSilent {
+		r.home, r.since = door, now
+	}
+	r.unanswered = 0
+	if resend > 0 {
+		r.first = min(max(resend, minResend), maxBackoff)
+	}
+}
+
+// overstayed reports whether the device has heard only one door for too long.
+// That door could be a thief's, and only another can say so. Moving on also
+// refills a door that was down. A plain renewal moves first, since a miss costs
+// it nothing; any other request moves only if a door never leaves the device in peace.
+func (d *Device) overstayed(now unit.Instant, routine bool) bool {
+	stay := now.Sub(d.retry.since)
+	if routine {
+		return stay >= d.config.Envelope.Silence
+	}
+	return stay >= 2*d.config.Envelope.Silence
+}
+
+// longestNap bounds the time until the next request. A device that has tried
+// to leave its door, and failed, soon tries again.
+func (d *Device) longestNap(now unit.Instant) time.Duration {
+	if d.overstayed(now, true) {
+		return d.config.Envelope.Silence / 2
+	}
+	return d.config.Envelope.Silence
+}
+
 // route returns the door for one send, and how long to wait for its reply.
-func (d *Device) route(routine bool) (door int, wait time.Duration) {
+func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Duration) {
 	r, doors := &d.retry, d.config.Doors
 	try := r.unanswered
 	r.unanswered++
 	if try == 0 {
-		if routine && d.intn(wander) == 0 {
-			r.home = d.intn(doors)
-		}
+		r.leaving = d.overstayed(now, routine)
 		r.detour = d.intn(max(doors-1, 1))
-		if routine { // nothing hangs on a renewal, and in calm a door takes its time
+		switch {
+		case r.leaving:
+			return (r.home + 1 + r.detour) % doors, max(r.first, firstResend)
+		case routine: // nothing hangs on a renewal, and in calm a door takes its time
 			return r.home, max(r.first, firstResend)
+		default:
+			return r.home, r.first
 		}
-		return r.home, r.first
+	}
+	if r.leaving {
+		// Trying every other door first would cost a short lease its cover when
+		// several are dead. The next request tries one again.
+		r.leaving = false
+		r.unanswered = 1
+		return r.home, max(r.first, firstResend)
 	}
 
 	// Every other door gets its turn before the home door has another. The
@@ -77,5 +122,8 @@ func (d *Device) route(routine bool) (door int, wait time.Duration) {
 }
 
 // requestLife is how long one request is resent. A lease counts from the first
-// send, so an older request would earn a plan that is mostly spent.
-func (d *Device) requestLife() time.Duration { return min(plan.RequestLife, d.plan.Lease/4) }
+// send, so an older request would earn a plan that is mostly spent. A tiny lease
+// must not make the device give up every request before a reply can come.
+func (d *Device) requestLife() time.Duration {
+	return min(plan.RequestLife, max(d.plan.Lease, contract.MinLease)/4)
+}

@@ -9,6 +9,7 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
+	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
@@ -26,6 +27,8 @@ type Charter struct {
 	Rollout    Rollout
 	Tokens     []Token
 	Generation checkin.Generation
+	// Envelope goes into every credential, so it is fixed when the cluster is founded.
+	Envelope plan.Envelope
 }
 
 // FirstToken is the name of the token that a cluster is founded with.
@@ -37,6 +40,7 @@ func Found(name string, t topology.Topology, c contract.Contract, secret string,
 		Name: name, Epoch: 1, Version: 1, Topology: t,
 		Schedule: contract.Schedule{Standing: c},
 		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares},
+		Envelope: contract.WidestEnvelope(c.Lease),
 		Tokens:   []Token{NewToken(FirstToken, Administer, secret, now)},
 	}
 	if err := charter.Schedule.Check(charter.Regions()); err != nil {

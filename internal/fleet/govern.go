@@ -34,6 +34,9 @@ func (s *State) amend(schedule contract.Schedule) (string, *Refusal) {
 	if err := schedule.Check(s.Charter.Regions()); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
+	if err := schedule.Standing.CheckEnvelope(s.Charter.Envelope); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
 	s.Charter = s.Charter.next()
 	s.Charter.Schedule = schedule
 	s.advance(0)

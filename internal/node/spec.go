@@ -9,6 +9,7 @@ import (
 
 	"prearm/internal/contract"
 	"prearm/internal/fleet"
+	"prearm/internal/plan"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
 	"prearm/internal/yamlfile"
@@ -20,6 +21,7 @@ type Spec struct {
 	Nodes    []topology.Site `yaml:"nodes"`
 	Regions  []RegionSpec    `yaml:"regions"`
 	Contract ContractSpec    `yaml:"contract"`
+	Envelope EnvelopeSpec    `yaml:"envelope"`
 }
 
 // A RegionSpec is a region, the devices expected in it, and its share.
@@ -36,6 +38,26 @@ type ContractSpec struct {
 	CheckIn  time.Duration    `yaml:"check_in"`
 	Sustain  time.Duration    `yaml:"sustain"`
 	Fallback *int             `yaml:"fallback_percent"`
+}
+
+// An EnvelopeSpec narrows what any server may ever ask of a home. What it leaves
+// out is as in [contract.WidestEnvelope].
+type EnvelopeSpec struct {
+	Lease   time.Duration `yaml:"lease"`
+	Sustain time.Duration `yaml:"sustain"`
+	Silence time.Duration `yaml:"silence"`
+}
+
+func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelope, error) {
+	e.Lease = cmp.Or(s.Lease, e.Lease)
+	e.Silence = cmp.Or(s.Silence, e.Silence)
+	if s.Sustain != 0 {
+		e.Hold = s.Sustain + plan.RestoreWindow
+	}
+	if e.Silence < terms.CheckIn {
+		return e, fmt.Errorf("an envelope's silence of %v is shorter than the check-in period: use %v or more", e.Silence, terms.CheckIn)
+	}
+	return e, terms.CheckEnvelope(e)
 }
 
 const (
@@ -84,5 +106,10 @@ func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
+	charter, err := fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
+	if err != nil {
+		return nil, err
+	}
+	charter.Envelope, err = s.Envelope.apply(charter.Envelope, sold.Terms)
+	return charter, err
 }

@@ -72,6 +72,7 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 		m.config = device.Config{
 			Rating:   c.Rating,
 			Fallback: c.Fallback.Plan(),
+			Envelope: c.Envelope.Plan(),
 			Keys:     c.Keys(),
 			Lease:    h.config.Scenario.Contract.Lease,
 			Sustain:  h.config.Scenario.Contract.Sustain,
