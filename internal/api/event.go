@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sort"
@@ -24,6 +25,7 @@ const (
 
 func (s *Server) eventRoutes() {
 	serve(s, route{role: fleet.Meter, pattern: "POST /v1/meter", id: "post-meter", summary: "Add to the reference meter's trace, in any order"}, s.postMeter)
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/meter", id: "replace-meter", summary: "Replace a period of the trace, and withdraw its false events"}, s.replaceMeter)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/frequency", id: "get-frequency", summary: "Get the last ten minutes of the trace"}, s.frequency)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/events", id: "list-events", summary: "List events, oldest first"}, s.events)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/events/{event}", id: "get-event", summary: "See an event"},
@@ -39,17 +41,47 @@ func (s *Server) eventRoutes() {
 }
 
 func (s *Server) postMeter(ctx context.Context, in *body[Trace]) (*struct{}, error) {
-	samples := in.Body.Samples
-	if len(samples) == 0 || len(samples) > MaxSamples {
+	if len(in.Body.Samples) == 0 {
+		return nil, invalid("0 samples: send 1 to %d at a time", MaxSamples)
+	}
+	trace, err := s.traceOf(in.Body.Samples)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.do(ctx, fleet.Command{Measure: trace})
+}
+
+func (s *Server) replaceMeter(ctx context.Context, in *body[Recording]) (*struct{}, error) {
+	trace, err := s.traceOf(in.Body.Samples)
+	if err != nil {
+		return nil, err
+	}
+	from, to := in.Body.Period()
+	if from.IsZero() || to.IsZero() {
+		return nil, invalid("there are no samples: give from and to")
+	}
+	span := settlement.Span{From: unit.FromTime(from), To: unit.FromTime(to)}
+	return nil, s.do(ctx, fleet.Command{Replace: &fleet.Replace{Span: span, Samples: trace, Reason: in.Body.Reason, Reopen: in.Body.Reopen}})
+}
+
+// Period returns what the recording replaces.
+func (r Recording) Period() (from, to time.Time) {
+	if n := len(r.Samples); n > 0 {
+		from, to = r.Samples[0].Time, r.Samples[n-1].Time
+	}
+	return cmp.Or(r.From, from), cmp.Or(r.To, to)
+}
+
+func (s *Server) traceOf(samples []Sample) (settlement.Trace, error) {
+	if len(samples) > MaxSamples {
 		return nil, invalid("%d samples: send 1 to %d at a time", len(samples), MaxSamples)
 	}
 	if i, err := CheckSamples(samples, s.now().Time()); err != nil {
 		return nil, invalid("sample %d: %v", i+1, err)
 	}
-	trace := each(samples, func(s Sample) settlement.Sample {
+	return each(samples, func(s Sample) settlement.Sample {
 		return settlement.Sample{At: unit.FromTime(s.Time), Frequency: unit.FromHz(s.Hz)}
-	})
-	return nil, s.do(ctx, fleet.Command{Measure: trace})
+	}), nil
 }
 
 // CheckSamples returns the first sample that a meter's trace cannot hold, and why.
@@ -108,6 +140,8 @@ func (s *Server) eventOf(c fleet.Case) Event {
 		event.Statement = new(s.statementOf(&c, c.Revisions[n-1]))
 	}
 	switch {
+	case c.Withdrawn:
+		event.State = "withdrawn"
 	case e.Closed:
 		event.State = "closed"
 	case !e.Over:

@@ -138,9 +138,9 @@ type chartKey struct {
 
 // drawn returns a revision's chart, or with revision zero, a recent draft.
 func (s *Server) drawn(ctx context.Context, c *fleet.Case, r settlement.Revision) (drawn, error) {
-	key, keep := chartKey{event: c.Event.ID}, keepDraft
+	key, keep, trace := chartKey{event: c.Event.ID}, keepDraft, c.TraceOf(&r)
 	if r.Number != 0 {
-		key, keep = chartKey{c.Event.ID, r.Number, c.Trace.Sum()}, keepChart
+		key, keep = chartKey{c.Event.ID, r.Number, trace.Sum()}, keepChart
 	}
 	return s.charts.get(ctx, key, keep, func(ctx context.Context) (drawn, error) {
 		if err := s.exports.enter(ctx); err != nil {
@@ -155,6 +155,6 @@ func (s *Server) drawn(ctx context.Context, c *fleet.Case, r settlement.Revision
 			series.Add(p.records)
 			return nil
 		})
-		return drawn{r, series.Chart(c.Trace, r.Sale)}, err
+		return drawn{r, series.Chart(trace, r.Sale)}, err
 	})
 }

@@ -42,7 +42,7 @@ const csvMedia, parquetMedia = "text/csv", "application/vnd.apache.parquet"
 func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) Statement {
 	statement := Statement{
 		Event: uint64(r.Event.ID), Revision: r.Number, Made: r.Made.Time(), Lacking: append([]shard.ID{}, r.Lacking...),
-		Closed:  c.Event.Closed && r.Number == c.Revisions[len(c.Revisions)-1].Number,
+		Closed: r.Closed, Withdrawn: c.Withdrawn,
 		Product: r.Sale.Product, Share: r.Sale.Share, Peak: r.Peak,
 		Score: Score{float64(r.Score), r.Score.K()}, Lenient: Score{float64(r.Lenient), r.Lenient.K()},
 	}
@@ -77,6 +77,9 @@ func (s *Server) settle(ctx context.Context, in *EventPath) (*body[Statement], e
 	c, err := s.caseOf(ctx, in.Event)
 	if err != nil {
 		return nil, err
+	}
+	if c.Withdrawn {
+		return nil, huma.Error409Conflict(fmt.Sprintf("event %d was withdrawn, so its revisions can only be read: see prearm events", in.Event))
 	}
 	if !c.Event.Closed {
 		if c.Event.Crossing > s.now() {

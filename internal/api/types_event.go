@@ -22,6 +22,22 @@ type Trace struct {
 	Samples []Sample `json:"samples"`
 }
 
+// A Recording is a true trace, to take the place of a wrong one.
+type Recording struct {
+	Samples []Sample  `json:"samples" doc:"With none, the period is left as a hole."`
+	From    time.Time `json:"from,omitzero" required:"false" doc:"The start of what is replaced; unless given, the first sample."`
+	To      time.Time `json:"to,omitzero" required:"false" doc:"Its end; unless given, the last sample."`
+	Reason  string    `json:"reason" minLength:"1" maxLength:"200" doc:"For the audit log."`
+	Reopen  bool      `json:"reopen,omitempty" doc:"Reopen the closed statements within 35 s of the period. Their closed revisions stay as they are."`
+}
+
+// A Replacement is what came of replacing a recording.
+type Replacement struct {
+	// Events are those of the period now. Any that had a statement has a new revision.
+	Events    []Event `json:"events"`
+	Withdrawn []Event `json:"withdrawn"`
+}
+
 // An Event is a stay below 49.85 Hz that touched 49.8 Hz.
 type Event struct {
 	ID       uint64    `json:"id"`
@@ -29,18 +45,19 @@ type Event struct {
 	Crossing time.Time `json:"crossing" doc:"When it first touched 49.8 Hz."`
 	End      time.Time `json:"end" doc:"When it came back, or the last sample if it has not."`
 	Nadir    float64   `json:"nadir_hz"`
-	State    string    `json:"state" enum:"running,unsettled,provisional,closed" doc:"An event runs until the trace shows 5 s of calm after it."`
+	State    string    `json:"state" enum:"running,unsettled,provisional,closed,withdrawn" doc:"An event runs until the trace shows 5 s of calm after it."`
 
 	Statement *Statement `json:"statement,omitempty" doc:"The latest revision."`
 }
 
 // A Statement is one revision of an event's settlement.
 type Statement struct {
-	Event    uint64            `json:"event"`
-	Revision int               `json:"revision" doc:"From 1. Zero is a draft, which is not kept."`
-	Made     time.Time         `json:"made"`
-	Closed   bool              `json:"closed"`
-	Lacking  []checkin.ShardID `json:"lacking_shards" doc:"Shards that could not be heard. Their devices have no records in this revision."`
+	Event     uint64            `json:"event"`
+	Revision  int               `json:"revision" doc:"From 1. Zero is a draft, which is not kept."`
+	Made      time.Time         `json:"made"`
+	Closed    bool              `json:"closed"`
+	Withdrawn bool              `json:"withdrawn,omitempty" doc:"The trace no longer shows the event."`
+	Lacking   []checkin.ShardID `json:"lacking_shards" doc:"Shards that could not be heard. Their devices have no records in this revision."`
 
 	Product contract.Product `json:"product" enum:"static,droop"`
 	Share   unit.Watts       `json:"share_w" doc:"The contract at the crossing."`

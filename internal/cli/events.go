@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,37 +14,102 @@ import (
 )
 
 func meterCommand() *cobra.Command {
-	var start timeFlag
+	return commandGroup("meter", "Feed and correct the reference meter's trace, from which events come", meterImportCommand(), meterEraseCommand())
+}
+
+func meterImportCommand() *cobra.Command {
+	var (
+		start     timeFlag
+		replace   bool
+		recording api.Recording
+	)
 	cmd := remote(&cobra.Command{
 		Use:   "import TRACE.csv",
-		Short: "Add a recording to the reference meter's trace",
+		Short: "Add a recording to the reference meter's trace, or replace a wrong one",
 		Long: `Add a recording to the reference meter's trace, and list the events in it.
 Recordings may come in any order, and more than once. The columns are t (RFC 3339)
-and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.`,
+and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.
+
+If the meter was wrong, use --replace: all that it said between the recording's first
+sample and its last is forgotten. False events are withdrawn, and statements get new
+revisions. Earlier revisions stay as they are. This needs the cluster's authority.`,
 		Args: cobra.ExactArgs(1),
-	}, func(s session, args []string) error {
-		samples, err := readSamples(args[0], start.Time)
-		if err != nil {
+	}, func(s session, args []string) (err error) {
+		if !replace && (recording.Reopen || recording.Reason != "") {
+			return errors.New("--reason and --reopen go with --replace: add it, or leave them out")
+		}
+		if recording.Samples, err = readSamples(args[0], start.Time); err != nil {
 			return err
 		}
-		done, posted := 0, s.progress("posted %d of %d samples")
-		for chunk := range slices.Chunk(samples, api.MaxSamples) {
-			if err := s.PostMeter(s.ctx, chunk); err != nil {
-				return err
-			}
-			done += len(chunk)
-			posted(done, len(samples))
+		if replace {
+			return s.replaceMeter(recording)
 		}
-		events, err := s.Events(s.ctx)
-		if err != nil {
-			return err
-		}
-		return s.showEvents(slices.DeleteFunc(events, func(e api.Event) bool {
-			return e.End.Before(samples[0].Time) || e.Start.After(samples[len(samples)-1].Time)
-		}))
+		return s.importSamples(recording.Samples)
 	})
 	cmd.Flags().Var(&start, "start", "when the recording's seconds count from")
-	return commandGroup("meter", "Feed the reference meter's trace, from which events come", cmd)
+	cmd.Flags().BoolVar(&replace, "replace", false, "forget what the meter said of the same period")
+	replacementFlags(cmd, &recording)
+	cmd.PreRun = func(cmd *cobra.Command, _ []string) {
+		if replace {
+			cmd.Annotations = authorityOnly()
+		}
+	}
+	return cmd
+}
+
+func meterEraseCommand() *cobra.Command {
+	var (
+		from, to  timeFlag
+		recording api.Recording
+	)
+	cmd := byAuthority(&cobra.Command{
+		Use:   "erase --from TIME --to TIME --reason TEXT",
+		Short: "Forget a wrong period of the trace, of which there is no true recording",
+	}, func(s session, _ []string) error {
+		recording.From, recording.To = from.Time, to.Time
+		if from.IsZero() || to.IsZero() {
+			return errors.New("give the period, with --from and --to")
+		}
+		return s.replaceMeter(recording)
+	})
+	cmd.Flags().Var(&from, "from", "the start of the period")
+	cmd.Flags().Var(&to, "to", "the end of the period")
+	replacementFlags(cmd, &recording)
+	return cmd
+}
+
+func replacementFlags(cmd *cobra.Command, r *api.Recording) {
+	cmd.Flags().StringVar(&r.Reason, "reason", "", "what was wrong, for the audit log")
+	cmd.Flags().BoolVar(&r.Reopen, "reopen", false, "reopen the period's closed statements")
+}
+
+func (s session) importSamples(samples []api.Sample) error {
+	done, posted := 0, s.progress("posted %d of %d samples")
+	for chunk := range slices.Chunk(samples, api.MaxSamples) {
+		if err := s.PostMeter(s.ctx, chunk); err != nil {
+			return err
+		}
+		done += len(chunk)
+		posted(done, len(samples))
+	}
+	events, err := s.EventsDuring(s.ctx, samples[0].Time, samples[len(samples)-1].Time)
+	if err != nil {
+		return err
+	}
+	return s.showEvents(events)
+}
+
+func (s session) replaceMeter(recording api.Recording) error {
+	if recording.Reason == "" {
+		return errors.New("say what was wrong, with --reason: it goes into the audit log")
+	}
+	replacement, err := s.ReplaceMeter(s.ctx, recording)
+	if err != nil {
+		return err
+	}
+	return s.show(replacement, func(t table) {
+		printEvents(t, slices.Concat(replacement.Withdrawn, replacement.Events))
+	})
 }
 
 func parseSample(cells []string, start time.Time) (sample api.Sample, err error) {
@@ -99,17 +165,19 @@ func eventsCommand() *cobra.Command {
 }
 
 func (s session) showEvents(events []api.Event) error {
-	return s.show(events, func(t table) {
-		t.row("EVENT", "CROSSING", "SECONDS", "NADIR HZ", "STATE", "REVISION", "RECORDS", "MISSING")
-		for _, e := range events {
-			cells := []any{e.ID, when(e.Crossing), fmt.Sprintf("%.1f", e.End.Sub(e.Crossing).Seconds()), fmt.Sprintf("%.3f", e.Nadir), e.State}
-			if st := e.Statement; st != nil {
-				t.row(append(cells, st.Revision, st.Records, st.Missing)...)
-			} else {
-				t.row(append(cells, "-", "-", "-")...)
-			}
+	return s.show(events, func(t table) { printEvents(t, events) })
+}
+
+func printEvents(t table, events []api.Event) {
+	t.row("EVENT", "CROSSING", "SECONDS", "NADIR HZ", "STATE", "REVISION", "RECORDS", "MISSING")
+	for _, e := range events {
+		cells := []any{e.ID, when(e.Crossing), fmt.Sprintf("%.1f", e.End.Sub(e.Crossing).Seconds()), fmt.Sprintf("%.3f", e.Nadir), e.State}
+		if st := e.Statement; st != nil {
+			t.row(append(cells, st.Revision, st.Records, st.Missing)...)
+		} else {
+			t.row(append(cells, "-", "-", "-")...)
 		}
-	})
+	}
 }
 
 // overPeriod makes a command that takes --from and --to.

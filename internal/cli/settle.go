@@ -117,6 +117,9 @@ func printStatement(t table, st api.Statement) {
 	if st.Closed {
 		state = "closed"
 	}
+	if st.Withdrawn {
+		state += ", and the event has been withdrawn"
+	}
 	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",

@@ -18,9 +18,11 @@ const auditEntries = 50_000
 type Books struct {
 	Meter      settlement.Meter
 	Statements map[settlement.EventID][]settlement.Revision
-	Sales      []settlement.Sale // in order of time
-	HalfHours  []HalfHour        // in order of time
-	Audit      []AuditEntry
+	// OldTraces are those that revisions were made from, and that have since been replaced.
+	OldTraces map[settlement.EventID][]settlement.Trace
+	Sales     []settlement.Sale // in order of time
+	HalfHours []HalfHour        // in order of time
+	Audit     []AuditEntry
 }
 
 // A HalfHour is what was surely armed in one settlement period. Both figures
@@ -58,27 +60,13 @@ func (b *Books) sale(t unit.UTC) settlement.Sale {
 	return settlement.Sale{}
 }
 
-// measure is audited only when it adds an event: a live meter posts all day.
-func (b *Books) measure(samples settlement.Trace) string {
-	before := b.Meter.LastID
-	b.Meter.Add(samples)
-	switch last := b.Meter.LastID; last - before {
-	case 0:
-		return ""
-	case 1:
-		return fmt.Sprintf("posted the trace that shows event %d", last)
-	default:
-		return fmt.Sprintf("posted the trace that shows events %d to %d", before+1, last)
-	}
-}
-
 // event returns an event, or the reason that there is none.
 func (b *Books) event(id settlement.EventID) (*settlement.Event, *Refusal) {
 	if e := b.Meter.Event(id); e != nil {
 		return e, nil
 	}
 	if id != 0 && id <= b.Meter.LastID {
-		return nil, refuse(Unknown, "event %d turned out to be part of another, once more of the trace came: see prearm events", id)
+		return nil, refuse(Unknown, "event %d was withdrawn, as part of another or of a wrong recording: see prearm events", id)
 	}
 	return nil, refuse(Unknown, "there is no event %d: see prearm events, or import the meter's trace", id)
 }
@@ -94,7 +82,7 @@ func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 	revisions := b.Statements[event.ID]
 	if len(revisions) > 0 {
 		// Two nodes may settle at once, and the slower must not undo the faster.
-		if last := &revisions[len(revisions)-1]; r.Same(last) || last.Covers(&r) && last.Made > r.Made {
+		if last := &revisions[len(revisions)-1]; r.Same(last) && !last.Closed || last.Covers(&r) && last.Made > r.Made {
 			return "", nil
 		} else if !r.Covers(last) {
 			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
@@ -104,6 +92,7 @@ func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 		b.Statements = make(map[settlement.EventID][]settlement.Revision)
 	}
 	r.Number = len(revisions) + 1
+	r.Closed = false
 	b.Statements[event.ID] = append(revisions, r)
 	return fmt.Sprintf("made revision %d of the statement of event %d", r.Number, event.ID), nil
 }
@@ -120,6 +109,8 @@ func (b *Books) close(c Close) (string, *Refusal) {
 	switch last := revisions[len(revisions)-1]; {
 	case event.Closed:
 		return "", nil
+	case last.Closed:
+		return "", refuse(Conflict, "the statement of event %d was reopened after revision %d: settle again", c.Event, last.Number)
 	case !event.Over:
 		return "", refuse(Conflict, "the trace does not yet show the end of event %d: post the rest, and settle again", c.Event)
 	case len(last.Lacking) > 0:
@@ -128,6 +119,7 @@ func (b *Books) close(c Close) (string, *Refusal) {
 		return "", refuse(Conflict, "the trace round event %d has changed since revision %d: settle again", c.Event, last.Number)
 	}
 	event.Closed = true
+	revisions[len(revisions)-1].Closed = true
 	return fmt.Sprintf("closed the statement of event %d at revision %d", c.Event, c.Revision), nil
 }
 

@@ -38,6 +38,7 @@ type Command struct {
 	Rotate checkin.Generation `json:",omitempty"`
 
 	Measure settlement.Trace     `json:",omitempty"`
+	Replace *Replace             `json:",omitempty"`
 	Revise  *settlement.Revision `json:",omitempty"`
 	Close   *Close               `json:",omitempty"`
 	Account []HalfHour           `json:",omitempty"`
@@ -48,7 +49,7 @@ type Command struct {
 // Needs returns the role that a token must have to give the command.
 func (c *Command) Needs() Role {
 	switch {
-	case c.Found != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil:
+	case c.Found != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil, c.Replace != nil:
 		return Authority
 	case c.Grant != nil, c.Withdraw != "", c.Rotate != 0:
 		return Administer

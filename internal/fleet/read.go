@@ -15,15 +15,39 @@ type Case struct {
 	Revisions []settlement.Revision
 	Trace     settlement.Trace
 	Sale      settlement.Sale // at the crossing
+	OldTraces []settlement.Trace
+	// Withdrawn says that the trace no longer shows the event. Its revisions remain.
+	Withdrawn bool
+}
+
+// TraceOf returns the trace that a revision was made from, or the nearest that is kept.
+func (c *Case) TraceOf(r *settlement.Revision) settlement.Trace {
+	for _, old := range c.OldTraces {
+		if old.Sum() == r.Trace {
+			return old
+		}
+	}
+	if c.Withdrawn && len(c.OldTraces) > 0 {
+		return c.OldTraces[len(c.OldTraces)-1]
+	}
+	return c.Trace
 }
 
 // Case returns all that the books hold on an event.
 func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
-	e, refusal := b.event(id)
-	if refusal != nil {
+	c := Case{Revisions: b.Statements[id], OldTraces: b.OldTraces[id]}
+	switch e, refusal := b.event(id); {
+	case refusal == nil:
+		c.Event = *e
+	case len(c.Revisions) == 0:
 		return Case{}, refusal
+	default:
+		c.Event = c.Revisions[len(c.Revisions)-1].Event
+		c.Withdrawn = true
 	}
-	return Case{Event: *e, Revisions: b.Statements[id], Trace: b.Meter.Trace.Around(e.Shown()), Sale: b.sale(e.Crossing)}, nil
+	c.Trace = b.Meter.Trace.Around(c.Event.Shown())
+	c.Sale = b.sale(c.Event.Crossing)
+	return c, nil
 }
 
 // Latest returns the newest events, or with a limit of zero all of them, in

@@ -88,7 +88,9 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Rotate != 0:
 		return s.rotate(c.Rotate)
 	case c.Measure != nil:
-		return s.measure(c.Measure), nil
+		return s.measure(c.Measure)
+	case c.Replace != nil:
+		return s.replace(c.Replace)
 	case c.Revise != nil:
 		return s.revise(*c.Revise)
 	case c.Close != nil:

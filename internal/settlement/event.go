@@ -78,26 +78,29 @@ func (tr Trace) passing(i int, level unit.Millihertz) unit.UTC {
 	return a.At + (b.At-a.At)*unit.UTC(level-a.Frequency)/unit.UTC(b.Frequency-a.Frequency)
 }
 
-// frame gives each event its window. Neighbours that would overlap meet half
-// way, unless one is closed and so keeps what it has.
-func frame(events []Event) {
-	for i := range events {
-		e := &events[i]
-		if !e.Closed {
-			e.Window = e.stay().widened(Tolerance)
-		}
-		if i == 0 || events[i-1].Window.To < e.Window.From {
-			continue
-		}
-		switch before := &events[i-1]; {
-		case before.Closed && e.Closed:
-		case before.Closed:
-			e.Window.From = before.Window.To + 1
-		case e.Closed:
-			before.Window.To = e.Window.From - 1
-		default:
-			before.Window.To = (before.End + e.Start) / 2
-			e.Window.From = before.Window.To + 1
-		}
+// frame gives event i its window. Neighbours that would overlap meet half way,
+// unless one is closed and so keeps what it has.
+func frame(events []Event, i int) {
+	e := &events[i]
+	if e.Closed {
+		return
 	}
+	e.Window = e.stay().widened(Tolerance)
+	if i > 0 {
+		e.Window.From = max(e.Window.From, border(&events[i-1], e)+1)
+	}
+	if i+1 < len(events) {
+		e.Window.To = min(e.Window.To, border(e, &events[i+1]))
+	}
+}
+
+// border returns the last moment that the earlier of two neighbours may claim.
+func border(before, after *Event) unit.UTC {
+	switch {
+	case before.Closed:
+		return before.Window.To
+	case after.Closed:
+		return after.Window.From - 1
+	}
+	return (before.End + after.Start) / 2
 }

@@ -20,6 +20,8 @@ type Sale struct {
 type Revision struct {
 	Number int // from 1; zero for a draft
 	Made   unit.UTC
+	// Closed says that it was made final. It stays so if the event is reopened.
+	Closed bool
 	// Event, Trace and Sale are what it was made from, besides the reports.
 	Event Event
 	Trace uint32 // a Trace.Sum

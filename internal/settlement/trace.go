@@ -9,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"prearm/internal/plan"
 	"prearm/internal/unit"
 	"prearm/internal/wire"
 )
@@ -17,21 +18,16 @@ import (
 // Anything longer is a hole in the trace.
 const MaxGap = 30 * time.Second
 
-// A Span is a stretch of time, both ends included.
-type Span struct{ From, To unit.UTC }
-
-// Holds reports whether t lies in the span.
-func (s Span) Holds(t unit.UTC) bool { return s.From <= t && t <= s.To }
-
-func (s Span) meets(other Span) bool { return s.From <= other.To && other.From <= s.To }
-
-func (s Span) widened(d time.Duration) Span { return Span{s.From.Add(-d), s.To.Add(d)} }
+// LastTime is the latest that a sample may have, in the year 6429.
+const LastTime unit.UTC = 1 << 47
 
 // A Sample is one reading of the reference meter.
 type Sample struct {
 	At        unit.UTC
 	Frequency unit.Millihertz
 }
+
+func (s Sample) span() Span { return Span{s.At, s.At} }
 
 // A Trace is samples in strict order of time.
 type Trace []Sample
@@ -48,8 +44,20 @@ func (tr Trace) joined(i int) bool {
 
 func (tr Trace) span() Span { return Span{tr[0].At, tr[len(tr)-1].At} }
 
+// within returns the indexes between which the samples of a span lie.
+func (tr Trace) within(s Span) (from, to int) { return tr.search(s.From), tr.search(s.To + 1) }
+
+// during returns the samples of a span.
+func (tr Trace) during(s Span) Trace {
+	from, to := tr.within(s)
+	return tr[from:to]
+}
+
 // At returns the frequency at t. Beyond the trace's ends their values hold.
 func (tr Trace) At(t unit.UTC) unit.Millihertz {
+	if len(tr) == 0 {
+		return plan.Nominal
+	}
 	i := tr.search(t)
 	switch i {
 	case 0:
@@ -63,7 +71,7 @@ func (tr Trace) At(t unit.UTC) unit.Millihertz {
 
 // Around returns the samples that decide the frequency during s.
 func (tr Trace) Around(s Span) Trace {
-	from, to := tr.search(s.From), tr.search(s.To+1)
+	from, to := tr.within(s)
 	if tr.joined(from) && tr[from].At > s.From {
 		from--
 	}
@@ -82,6 +90,15 @@ func (tr Trace) runs() []Trace {
 		}
 	}
 	return runs
+}
+
+// spans returns the times that the trace's runs cover.
+func (tr Trace) spans() []Span {
+	var spans []Span
+	for _, run := range tr.runs() {
+		spans = append(spans, run.span())
+	}
+	return spans
 }
 
 // merged returns the samples of both. Where both have a time, tr's sample stands.
@@ -125,12 +142,12 @@ func (tr *Trace) UnmarshalText(text []byte) error {
 	if err != nil {
 		return err
 	}
-	const lastTime, highest = 1 << 47, 1 << 20
+	const highest = 1 << 20
 	*tr = nil
 	r := wire.NewReader(b)
 	for last := (Sample{}); r.More(); {
-		s := Sample{last.At + unit.UTC(r.UpTo(lastTime)), last.Frequency + unit.Millihertz(r.Within(highest))}
-		if s.At <= last.At || s.At > lastTime || s.Frequency < 0 || s.Frequency > highest {
+		s := Sample{last.At + unit.UTC(r.UpTo(uint64(LastTime))), last.Frequency + unit.Millihertz(r.Within(highest))}
+		if s.At <= last.At || s.At > LastTime || s.Frequency < 0 || s.Frequency > highest {
 			r.Fail()
 		}
 		*tr, last = append(*tr, s), s
