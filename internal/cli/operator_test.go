@@ -166,7 +166,7 @@ func (o operator) sharesAccess() {
 	o.types("keys rotate", exitOK, "generation 1")
 	o.Setenv("PREARM_TOKEN", secret)
 	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
-	o.types("token list", exitFailed, `token "wall" may only read`)
+	o.types("token list", exitFailed, `token "wall" has the role read`)
 }
 
 func FuzzSheet(f *testing.F) {
