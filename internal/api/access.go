@@ -31,7 +31,7 @@ func (s *Server) accessRoutes() {
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/token-resets", id: "reset-tokens", summary: "End every token, and make one that may administer"}, s.resetTokens)
 	serve(s, route{role: fleet.Administer, pattern: "PUT /v1/keys", id: "rotate-keys", summary: "Raise the generation of the devices' keys by one"}, s.rotateKeys)
-	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read the audit log, oldest first"}, s.audit)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read up to 1,000 entries of the audit log, oldest first"}, s.audit)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/openapi.json", id: "get-openapi", summary: "Get this description"},
 		func(context.Context, *struct{}) (*body[json.RawMessage], error) {
 			return reply[json.RawMessage](s.OpenAPI())
@@ -112,12 +112,23 @@ func (s *Server) rotateKeys(ctx context.Context, in *body[Keys]) (*body[Keys], e
 }
 
 type auditQuery struct {
-	After uint64 `query:"after" doc:"Leave out the changes up to this number."`
+	After  uint64 `query:"after" doc:"Leave out the changes up to this number."`
+	Newest uint64 `query:"newest" doc:"Leave out all but this many of the latest."`
 }
 
 func (s *Server) audit(ctx context.Context, in *auditQuery) (*body[[]AuditEntry], error) {
-	entries, err := s.cfg.Fleet.Audit(ctx, in.After)
+	entries, err := s.cfg.Fleet.Audit(ctx, steward.AuditQuery{After: in.After, Newest: in.Newest})
 	return reply(each(entries, func(e fleet.AuditEntry) AuditEntry {
-		return AuditEntry{Number: e.Number, Time: e.Time.Time(), Actor: e.Actor, Action: e.Action}
+		return AuditEntry{Number: e.Number, Time: e.Time.Time(), Actor: e.Actor, Action: e.Action, Hash: e.Hash}
 	}), err)
+}
+
+// AuditPage is the most entries of the audit log that one call returns.
+const AuditPage = steward.AuditPage
+
+// Follows reports whether e is whole, and comes straight after previous. The
+// first entry follows the zero AuditEntry.
+func (e AuditEntry) Follows(previous AuditEntry) bool {
+	entry := fleet.AuditEntry{Number: e.Number, Time: unit.FromTime(e.Time), Actor: e.Actor, Action: e.Action, Hash: e.Hash}
+	return entry.Follows(fleet.AuditEntry{Number: previous.Number, Hash: previous.Hash})
 }

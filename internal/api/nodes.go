@@ -24,7 +24,8 @@ type Keeping interface {
 	// Decide tells every node within reach, and returns those that heard. The
 	// note enters the audit log as soon as one of them leads the fleet group.
 	Decide(ctx context.Context, d replica.Decision, note string) []topology.NodeID
-	Backup(ctx context.Context, w io.Writer) error
+	// Backup returns the digest of what it wrote.
+	Backup(ctx context.Context, w io.Writer) (digest string, err error)
 }
 
 // A Newcomer is a node that is to join the cluster.
@@ -168,21 +169,31 @@ func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], e
 	return reply(told, nil)
 }
 
+// BackupFinished returns the audit log's words for the backup with the given digest.
+func BackupFinished(digest string) string { return "finished the backup whose digest is " + digest }
+
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
 	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
 		if !r.heard {
 			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
 		}
 	}
-	noting, cancel := context.WithTimeout(ctx, usualTimeout)
-	defer cancel()
-	if err := s.do(noting, fleet.Command{Note: "began a backup"}); err != nil {
+	note := func(action string) error {
+		ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+		defer cancel()
+		return s.do(ctx, fleet.Command{Note: action})
+	}
+	if err := note("began a backup"); err != nil {
 		return nil, err
 	}
 	return &huma.StreamResponse{Body: func(h huma.Context) {
 		_, w := humago.Unwrap(h)
 		w.Header().Set("Content-Type", zipMedia)
-		if err := s.cfg.Keeping.Backup(ctx, &downloader{w: w}); err != nil {
+		digest, err := s.cfg.Keeping.Backup(ctx, &downloader{w: w})
+		if err == nil {
+			err = note(BackupFinished(digest))
+		}
+		if err != nil {
 			s.cfg.Log.Warn("a backup broke off", "error", err)
 			panic(http.ErrAbortHandler)
 		}

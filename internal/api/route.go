@@ -100,6 +100,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			s.refuse(h, refusal)
 			return
 		}
+		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx := context.WithValue(h.Context(), callerKey{}, who)
 		if who.Role == fleet.Authority && !r.anyNode {
 			redirected, err := s.redirectToLeader(ctx, w, request)

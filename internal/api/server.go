@@ -23,6 +23,7 @@ import (
 	"prearm/internal/seal"
 	"prearm/internal/settlement"
 	"prearm/internal/shard"
+	"prearm/internal/steward"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
 )
@@ -47,7 +48,7 @@ type Fleet interface {
 	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
-	Audit(ctx context.Context, after uint64) ([]fleet.AuditEntry, error)
+	Audit(ctx context.Context, q steward.AuditQuery) ([]fleet.AuditEntry, error)
 	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
 }
 
@@ -145,7 +146,27 @@ func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pat
 // Metrics takes the node's own collectors.
 func (s *Server) Metrics() prometheus.Registerer { return s.registry }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+// ServeHTTP gives a stranger little time to send its body and read the answer.
+// The guard gives more to a caller who has shown a token.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	now := time.Now()
+	setDeadlines(w, r, now.Add(strangerBodyTimeout), now.Add(strangerAnswerTimeout))
+	s.mux.ServeHTTP(w, r)
+}
+
+const (
+	strangerBodyTimeout   = 10 * time.Second
+	strangerAnswerTimeout = time.Minute
+)
+
+// setDeadlines ignores errors: both HTTP/1 and HTTP/2 have deadlines.
+func setDeadlines(w http.ResponseWriter, r *http.Request, read, write time.Time) {
+	control := http.NewResponseController(w)
+	if r.ContentLength != 0 { // with no body to read, the deadline would end the request's context
+		_ = control.SetReadDeadline(read)
+	}
+	_ = control.SetWriteDeadline(write)
+}
 
 // OpenAPI returns the API's description.
 func (s *Server) OpenAPI() ([]byte, error) {

@@ -120,21 +120,3 @@ old, so this does not shut out someone who has a device's keys: revoke that devi
 	})
 	return commandGroup("keys", "Manage the devices' keys", rotate)
 }
-
-func auditCommand() *cobra.Command {
-	var after uint64
-	cmd := remote(&cobra.Command{Use: "audit", Short: "List who changed what"}, func(s session, _ []string) error {
-		entries, err := s.Audit(s.ctx, after)
-		if err != nil {
-			return err
-		}
-		return s.show(entries, func(t table) {
-			t.row("NUMBER", "TIME", "WHO", "WHAT")
-			for _, e := range entries {
-				t.row(e.Number, when(e.Time), e.Actor, e.Action)
-			}
-		})
-	})
-	cmd.Flags().Uint64Var(&after, "after", 0, "leave out the changes up to this `NUMBER`")
-	return cmd
-}

@@ -9,33 +9,46 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"prearm/internal/api"
+	"prearm/internal/client"
 	"prearm/internal/node"
 )
 
 func backupCommand() *cobra.Command {
-	return remote(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running cluster's state and history to a file",
 		Long: `Copy a running cluster's state and history to a file, and check the copy.
 
-It holds no keys. To restore it you also need the operator's authority.json.`,
+It is encrypted and signed. Only the holder of authority.json can read or restore it.`,
 		Args: cobra.ExactArgs(1),
-	}, func(s session, args []string) error {
-		var result struct {
-			File  string    `json:"file"`
-			Bytes int64     `json:"bytes"`
-			Begun time.Time `json:"begun"`
+	}
+	return remote(cmd, func(s session, args []string) error {
+		profile, err := client.LoadProfile(profilePath(cmd))
+		if err != nil {
+			return err
 		}
-		err := writeWhole(args[0], func(w io.Writer) error {
+		var result struct {
+			File   string    `json:"file"`
+			Bytes  int64     `json:"bytes"`
+			Begun  time.Time `json:"begun"`
+			Digest string    `json:"digest"`
+		}
+		err = writeWhole(args[0], func(w io.Writer) error {
 			if err := s.Backup(s.ctx, w); err != nil {
 				return err
 			}
-			backup, size, err := openBackup(w.(*os.File))
+			file := w.(*os.File)
+			size, err := file.Seek(0, io.SeekEnd)
 			if err != nil {
 				return err
 			}
-			result.File, result.Bytes, result.Begun = args[0], size, backup.Begun.Time()
-			return w.(*os.File).Sync()
+			seal, err := node.VerifyBackup(file, size, profile.CA)
+			if err != nil {
+				return err
+			}
+			result.File, result.Bytes, result.Begun, result.Digest = args[0], size, seal.Begun.Time(), seal.Digest
+			return file.Sync()
 		})
 		if err != nil {
 			return err
@@ -46,16 +59,18 @@ It holds no keys. To restore it you also need the operator's authority.json.`,
 	})
 }
 
-func openBackup(file *os.File) (*node.Backup, int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, 0, err
+// checkAudited demands that a copy of the audit log names a backup. A thief with
+// a node's identity can sign a backup, but cannot put it in an earlier copy.
+func checkAudited(path string, backup *node.Backup) error {
+	named := false
+	err := readAuditCopy(path, func(e api.AuditEntry) { named = named || e.Action == api.BackupFinished(backup.Digest) })
+	if err == nil && !named {
+		err = fmt.Errorf("%s does not name this backup, which node %d signed: it is forged, or newer than that copy of the audit log", path, backup.Signer)
 	}
-	backup, err := node.OpenBackup(file, info.Size())
-	return backup, info.Size(), err
+	return err
 }
 
-type restoreFlags struct{ authority, nodes, out string }
+type restoreFlags struct{ authority, audit, nodes, out string }
 
 func restoreCommand() *cobra.Command {
 	var f restoreFlags
@@ -73,6 +88,7 @@ What happened after the backup is lost. Enrol, revoke and settle again whatever 
 	}
 	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the backup")
+	cmd.Flags().StringVar(&f.audit, "audit", "", "refuse the backup unless this `FILE`, from prearm audit copy, names it")
 	mustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
@@ -88,7 +104,14 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 		return err
 	}
 	defer file.Close()
-	backup, _, err := openBackup(file)
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	backup, err := node.OpenBackup(file, size, authority)
+	if err == nil && f.audit != "" {
+		err = checkAudited(f.audit, backup)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -101,7 +124,8 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	if err := backup.Restore(vfs.Default, authority, spec.Nodes, f.out); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "Restored %q as it was at %s.\n", backup.Charter.Name, when(backup.Begun.Time()))
+	fmt.Fprintf(w, "Restored %q as it was at %s, from a backup that node %d signed.\n", backup.Charter.Name, when(backup.Begun.Time()), backup.Signer)
+	fmt.Fprintln(w, "Its tokens are those of that time. If any has been revoked since, run prearm token reset.")
 	printFolders(w, f.out, spec.Nodes)
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	return commandGroup("cluster", "Add, drain, remove and replace nodes",
-		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand())
+		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand(), browserRootCommand())
 }
 
 // joining is what the commands that bring in a node have in common.
@@ -216,5 +216,27 @@ nodes must then come back with empty data folders, if at all.`,
 		return s.show(told, func(t table) {
 			t.line("Told %s. See prearm status for whether anything still waits.", strings.Join(told.Nodes, ", "))
 		})
+	})
+}
+
+func browserRootCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "browser-ca",
+		Short: "Print a certificate for browsers to trust, good for the profile's nodes and for two years",
+	}
+	return byAuthority(cmd, func(s session, _ []string) error {
+		authority, err := loadAuthority(cmd)
+		if err != nil {
+			return err
+		}
+		profile, err := client.LoadProfile(profilePath(cmd))
+		if err != nil {
+			return err
+		}
+		certificate, err := authority.BrowserRoot(profile.Nodes)
+		if err != nil {
+			return err
+		}
+		return s.show(map[string]string{"certificate": certificate}, func(t table) { fmt.Fprint(t, certificate) })
 	})
 }

@@ -216,8 +216,3 @@ func (c *Client) RotateKeys(ctx context.Context) (api.Keys, error) {
 	}
 	return fetch[api.Keys](ctx, c, request{method: http.MethodPut, path: "/v1/keys", body: api.Keys{Generation: cluster.Generation + 1}})
 }
-
-// Audit returns the changes numbered above after, oldest first.
-func (c *Client) Audit(ctx context.Context, after uint64) ([]api.AuditEntry, error) {
-	return fetch[[]api.AuditEntry](ctx, c, get(fmt.Sprintf("/v1/audit?after=%d", after)))
-}

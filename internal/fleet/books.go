@@ -10,11 +10,7 @@ import (
 	"prearm/internal/unit"
 )
 
-// auditEntries is how many of the newest changes the audit log keeps. Their
-// numbers show how many have gone.
-const auditEntries = 50_000
-
-// Books are what the fleet is paid by, and who changed what.
+// Books are what the fleet is paid by.
 type Books struct {
 	Meter      settlement.Meter
 	Statements map[settlement.EventID][]settlement.Revision
@@ -22,7 +18,6 @@ type Books struct {
 	OldTraces map[settlement.EventID][]settlement.Trace
 	Sales     []settlement.Sale // in order of time
 	HalfHours []HalfHour        // in order of time
-	Audit     []AuditEntry
 }
 
 // A HalfHour is what was surely armed in one settlement period. Both figures
@@ -30,22 +25,6 @@ type Books struct {
 type HalfHour struct {
 	From         unit.UTC
 	Mean, Lowest unit.Watts
-}
-
-// An AuditEntry is one change.
-type AuditEntry struct {
-	Number        uint64
-	Time          unit.UTC
-	Actor, Action string
-}
-
-func (b *Books) record(now unit.UTC, actor, action string) {
-	number := uint64(1)
-	if len(b.Audit) > 0 {
-		number += b.Audit[len(b.Audit)-1].Number
-	}
-	b.Audit = append(b.Audit, AuditEntry{number, now, actor, action})
-	b.Audit = b.Audit[max(len(b.Audit)-auditEntries, 0):]
 }
 
 func (b *Books) sell(r Rollout) {

@@ -191,8 +191,8 @@ func TestACommandDeliveredTwiceActsOnce(t *testing.T) {
 	}
 	g.must(first)
 	g.must(grant)
-	if len(g.Charter.Tokens) != 1 || g.Charter.Rollout.Due.Total() != 900 || len(g.Audit) != 5 {
-		t.Errorf("late copies took effect: %+v", g.Audit)
+	if len(g.Charter.Tokens) != 1 || g.Charter.Rollout.Due.Total() != 900 || g.LastAudit.Number != 5 {
+		t.Errorf("late copies took effect: %+v", g.LastAudit)
 	}
 }
 

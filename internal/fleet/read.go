@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"sort"
-
 	"prearm/internal/settlement"
 	"prearm/internal/shard"
 	"prearm/internal/unit"
@@ -85,9 +83,4 @@ func (b *Books) Periods(span settlement.Span) []Period {
 		periods = append(periods, period)
 	}
 	return periods
-}
-
-// AuditAfter returns the changes with a higher number.
-func (b *Books) AuditAfter(number uint64) []AuditEntry {
-	return b.Audit[sort.Search(len(b.Audit), func(i int) bool { return b.Audit[i].Number > number }):]
 }

@@ -21,6 +21,8 @@ type State struct {
 	// Time is the latest that any command has carried.
 	Time     unit.UTC
 	Outcomes []Outcome
+	// LastAudit is the end of the audit log.
+	LastAudit AuditEntry
 }
 
 // An Outcome is what came of a command.
@@ -43,7 +45,7 @@ func (s *State) Apply(entry []byte) *Refusal {
 	s.Time = max(s.Time, c.Time)
 	action, refusal := s.doIfAuthorized(&c)
 	if action != "" {
-		s.record(s.Time, c.Actor, action)
+		s.LastAudit = s.LastAudit.Next(s.Time, c.Actor, action)
 	}
 	// The rest, such as a live meter's samples, are harmless to repeat.
 	if c.ID != 0 && (action != "" || refusal != nil) {

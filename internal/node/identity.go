@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"time"
 
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,6 +33,9 @@ func ProfilePath(dir string) string { return filepath.Join(dir, operatorFolder, 
 
 // AuthorityPath is where Init, given dir, writes the authority.
 func AuthorityPath(dir string) string { return filepath.Join(dir, operatorFolder, "authority.json") }
+
+// BrowserRootPath is where Init, given dir, writes the certificate for browsers to trust.
+func BrowserRootPath(dir string) string { return filepath.Join(dir, operatorFolder, "browser-ca.pem") }
 
 // A secret is the fleet secret, written in hex.
 type secret seal.Secret
@@ -126,6 +130,20 @@ func LoadAuthority(disk vfs.FS, path string) (Authority, error) {
 		return Authority{}, fmt.Errorf("reading the cluster's authority: %w; use the authority.json that prearm init wrote", err)
 	}
 	return a, nil
+}
+
+// BrowserRoot returns the certificate for browsers to trust, which is good only
+// for the hosts of the given API addresses.
+func (a Authority) BrowserRoot(addresses []string) (string, error) {
+	hosts := make([]string, len(addresses))
+	for i, address := range addresses {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return "", err
+		}
+		hosts[i] = host
+	}
+	return a.Root.BrowserRoot(hosts, time.Now())
 }
 
 // Empower returns the profile with the authority's powers added.

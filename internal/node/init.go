@@ -110,6 +110,13 @@ func (f founding) writeOperator() error {
 	if err := writeSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {
 		return err
 	}
+	browserRoot, err := f.authority.BrowserRoot(profile.Nodes)
+	if err != nil {
+		return err
+	}
+	if err := durable.Replace(f.disk, BrowserRootPath(f.dir), []byte(browserRoot)); err != nil {
+		return err
+	}
 	return writeSecret(f.disk, ProfilePath(f.dir), profile)
 }
 

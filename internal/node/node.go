@@ -211,6 +211,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.onClose(n.keeper.Close)
 	n.steward = steward.New(steward.Config{
 		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
+		Shelf: n.archive.Shelf(topology.Fleet), Fatal: n.diskFault,
 	})
 	n.onClose(n.steward.Close)
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())

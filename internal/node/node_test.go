@@ -264,24 +264,29 @@ func takeBackup(t *testing.T, then func(b bench, nodes []*Node, file []byte)) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e f")
 		var file bytes.Buffer
-		b.must(nodes[5].Backup(b.Context(), &file)) // f has no seat in the fleet group
+		_, err := nodes[5].Backup(b.Context(), &file) // f has no seat in the fleet group
+		b.must(err)
 		then(b, nodes, file.Bytes())
 	})
 }
 
-func openBytes(file []byte) (*Backup, error) {
-	return OpenBackup(bytes.NewReader(file), int64(len(file)))
+func (b bench) authority(dir string) Authority {
+	authority, err := LoadAuthority(b.disk, AuthorityPath(dir))
+	b.must(err)
+	return authority
+}
+
+func openBytes(file []byte, authority Authority) (*Backup, error) {
+	return OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
 }
 
 func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 	takeBackup(t, func(b bench, old []*Node, file []byte) {
-		backup, err := openBytes(file)
-		b.must(err)
-		wrong, err := LoadAuthority(b.disk, AuthorityPath("/second"))
-		b.must(err)
-		says(b.T, backup.Restore(b.disk, wrong, backup.Sites(), "/third"), "another fleet's")
+		_, err := openBytes(file, b.authority("/second"))
+		says(b.T, err, "another fleet's")
 
-		right, err := LoadAuthority(b.disk, AuthorityPath("/first"))
+		right := b.authority("/first")
+		backup, err := openBytes(file, right)
 		b.must(err)
 		b.must(backup.Restore(b.disk, right, backup.Sites()[:5], "/third"))
 		for _, n := range old[:5] {
@@ -299,6 +304,7 @@ func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 
 func TestADamagedBackupIsRefused(t *testing.T) {
 	takeBackup(t, func(b bench, _ []*Node, file []byte) {
+		authority := b.authority("/first")
 		members, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
 		b.must(err)
 		for _, member := range members.File {
@@ -307,13 +313,13 @@ func TestADamagedBackupIsRefused(t *testing.T) {
 			for i := range int64(member.CompressedSize64) {
 				damaged := bytes.Clone(file)
 				damaged[at+i] ^= 0x10
-				if _, err := openBytes(damaged); err == nil {
+				if _, err := openBytes(damaged, authority); err == nil {
 					b.Fatalf("byte %d of %s can change unnoticed", i, member.Name)
 				}
 			}
 		}
 		for size := range file {
-			if _, err := openBytes(file[:size]); err == nil {
+			if _, err := openBytes(file[:size], authority); err == nil {
 				b.Fatalf("the first %d of %d bytes pass for a backup", size, len(file))
 			}
 		}
@@ -333,22 +339,31 @@ func FuzzClusterFile(f *testing.F) {
 	})
 }
 
-// FuzzManifest zips its input itself, or no change would get past the checksums.
+// FuzzManifest zips and seals its input itself, or no change would get past the signature.
 func FuzzManifest(f *testing.F) {
-	authority, _ := newAuthority()
-	authority.Secret = secret{1}
+	folders := vfs.NewMem()
+	if err := InitOn(folders, spec(), "/first"); err != nil {
+		f.Fatal(err)
+	}
+	authority, _ := LoadAuthority(folders, AuthorityPath("/first"))
+	signer, _ := LoadIdentity(folders, IdentityPath("/first", "a"))
 	charter, _ := spec().charter("token", time.Now())
-	seed, _ := json.Marshal(Manifest{Format: backupFormat, Fleet: authority.Secret.fingerprint(), Charter: charter})
+	seed, _ := json.Marshal(Manifest{Charter: charter})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		var file bytes.Buffer
-		out := zip.NewWriter(&file)
-		for _, name := range []string{"fleet", "shard-1", manifestName} {
-			member, _ := out.CreateHeader(&zip.FileHeader{Name: name})
-			_, _ = member.Write(manifest)
+		_, err := signer.writeSealed(&file, 1, func(plain io.Writer) error {
+			out := zip.NewWriter(plain)
+			for _, name := range []string{"fleet", "shard-1", manifestName} {
+				member, _ := out.CreateHeader(&zip.FileHeader{Name: name})
+				_, _ = member.Write(manifest)
+			}
+			return out.Close()
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
-		out.Close()
-		backup, err := openBytes(file.Bytes())
+		backup, err := openBytes(file.Bytes(), authority)
 		if err != nil {
 			return
 		}

@@ -61,13 +61,7 @@ func (n *Node) routes() http.Handler {
 		Charter: n.Charter, Time: n.mesh.Time, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 	})
 	server.Metrics().MustRegister(n.metrics()...)
-	server.Handle("/c", http.HandlerFunc(n.serveCheckIn))
+	server.Handle("/c", n.door)
 	server.Handle("/", console.Handler())
 	return server
-}
-
-// serveCheckIn needs no token, so it does not wait long for a body.
-func (n *Node) serveCheckIn(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(headersWithin)) // both HTTP/1 and HTTP/2 can
-	n.door.ServeHTTP(w, r)
 }

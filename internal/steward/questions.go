@@ -27,7 +27,6 @@ var (
 	caseQuestion      = question[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
 	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
 	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
-	auditQuestion     = question[uint64, []fleet.AuditEntry]{"fleet.audit", sure((*fleet.Books).AuditAfter)}
 	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
 )
 
@@ -39,7 +38,7 @@ func (s *Steward) handleQuestions() {
 	caseQuestion.handle(s)
 	eventsQuestion.handle(s)
 	periodsQuestion.handle(s)
-	auditQuestion.handle(s)
+	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
 	frequencyQuestion.handle(s)
 }
 
@@ -49,13 +48,8 @@ func (q question[Q, A]) handle(s *Steward) {
 		if err := json.Unmarshal(req, &asked); err != nil {
 			return nil, err
 		}
-		group := s.leading()
-		if group == nil {
-			return nil, replica.ErrNotLeader
-		}
-		// A deposed leader does not know that it is, until it fails to commit.
-		if _, err := group.Propose(nil).Wait(); err != nil {
-			return nil, fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+		if err := s.confirmLeading(); err != nil {
+			return nil, err
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -65,6 +59,19 @@ func (q question[Q, A]) handle(s *Steward) {
 		value, refusal := q.read(&s.state.Books, asked)
 		return json.Marshal(answer[A]{value, refusal})
 	})
+}
+
+// confirmLeading commits an empty entry: a deposed leader does not know that it
+// is, until it fails to.
+func (s *Steward) confirmLeading() error {
+	group := s.leading()
+	if group == nil {
+		return replica.ErrNotLeader
+	}
+	if _, err := group.Propose(nil).Wait(); err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+	}
+	return nil
 }
 
 func (q question[Q, A]) ask(ctx context.Context, s *Steward, asked Q) (A, error) {
@@ -89,11 +96,6 @@ func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 // Periods returns the half hours that meet a span.
 func (s *Steward) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
 	return periodsQuestion.ask(ctx, s, span)
-}
-
-// Audit returns the changes numbered above after.
-func (s *Steward) Audit(ctx context.Context, after uint64) ([]fleet.AuditEntry, error) {
-	return auditQuestion.ask(ctx, s, after)
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/archive"
 	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/replica"
@@ -33,6 +34,9 @@ type Shards interface {
 type Config struct {
 	Host   *replica.Host
 	Shards Shards
+	// Shelf holds the audit log, and Fatal is called if it cannot be written.
+	Shelf *archive.Shelf
+	Fatal func(error)
 	// Charter returns the newest that this node holds, or nil.
 	Charter func() *fleet.Charter
 	// Adopt is given committed charters, in any order. It keeps the newest.
@@ -69,7 +73,7 @@ func New(cfg Config) *Steward {
 // Open starts this node's seat of the fleet group.
 func (s *Steward) Open() error {
 	s.reset(true)
-	_, err := s.cfg.Host.Open(topology.Fleet, machine{s}, nil)
+	_, err := s.cfg.Host.Open(topology.Fleet, machine{s}, s.cfg.Shelf)
 	return err
 }
 
@@ -100,13 +104,18 @@ type outcome struct {
 
 type machine struct{ *Steward }
 
-func (m machine) Apply(_, _ uint64, entry []byte) any {
+func (m machine) Apply(index, _ uint64, entry []byte) any {
 	m.mu.Lock()
 	before := m.state.Charter
+	auditedBefore := m.state.LastAudit.Number
 	out := outcome{Refusal: m.state.Apply(entry)}
 	after := m.state.Charter
+	audited := m.state.LastAudit
 	m.dropCommittedNotes()
 	m.mu.Unlock()
+	if audited.Number != auditedBefore {
+		m.archiveAudit(index, audited)
+	}
 	if after != before {
 		m.cfg.Adopt(after)
 	}

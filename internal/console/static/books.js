@@ -54,7 +54,7 @@ function terms({ contract, changing }) {
 }
 
 async function extendAudit(entries = []) {
-  return entries.concat(await get(`v1/audit?after=${entries.at(-1)?.number ?? 0}`)).slice(-AUDIT_SHOWN);
+  return entries.concat(await get(`v1/audit?after=${entries.at(-1)?.number ?? 0}&newest=${AUDIT_SHOWN}`)).slice(-AUDIT_SHOWN);
 }
 
 function audit(entries) {

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"path"
 	"sync/atomic"
 	"time"
@@ -35,8 +37,10 @@ type Config struct {
 	// Listen is where the charger is told to connect: ws://this-box:port/Identity.
 	Listen   string `yaml:"listen"`
 	Identity string `yaml:"identity"`
-	// Password, if set, is the charger's AuthorizationKey.
+	// Password is the charger's AuthorizationKey, and Address the one IP address
+	// that it may dial from. At least one is needed: whoever dials in evicts the charger.
 	Password string `yaml:"password"`
+	Address  string `yaml:"address"`
 	// Connector is 1 if left out.
 	Connector int `yaml:"connector"`
 }
@@ -44,6 +48,7 @@ type Config struct {
 // A Charger is for one goroutine at a time.
 type Charger struct {
 	config  Config
+	allowed netip.Addr // any, if not valid
 	addr    net.Addr
 	server  http.Server
 	current atomic.Pointer[session]
@@ -59,13 +64,20 @@ func Listen(c Config) (*Charger, error) {
 	if c.Listen == "" || c.Identity == "" {
 		return nil, errors.New("give listen, such as :8887, and the charger's identity")
 	}
+	if c.Password == "" && c.Address == "" {
+		return nil, errors.New("give the charger's password, or the address that it dials from: otherwise anyone in the home could take its place")
+	}
+	allowed, err := netip.ParseAddr(c.Address)
+	if c.Address != "" && err != nil {
+		return nil, fmt.Errorf("address %q: give the charger's IP address, such as 192.168.1.30", c.Address)
+	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
 	}
 	c.Connector = max(c.Connector, 1)
-	charger := &Charger{config: c, addr: listener.Addr(), samples: make(chan sample, 1)}
-	charger.server = http.Server{Handler: http.HandlerFunc(charger.accept), ReadHeaderTimeout: 10 * time.Second}
+	charger := &Charger{config: c, allowed: allowed.Unmap(), addr: listener.Addr(), samples: make(chan sample, 1)}
+	charger.server = http.Server{Handler: http.HandlerFunc(charger.accept), ReadTimeout: 10 * time.Second}
 	go charger.server.Serve(listener) //nolint:errcheck // it returns only on Close
 	return charger, nil
 }
@@ -73,11 +85,37 @@ func Listen(c Config) (*Charger, error) {
 // Addr returns where the charger is awaited.
 func (c *Charger) Addr() net.Addr { return c.addr }
 
-func (c *Charger) accept(w http.ResponseWriter, r *http.Request) {
+// isCharger reports whether a request has all that the configuration asks of the charger.
+func (c *Charger) isCharger(r *http.Request) bool {
 	_, password, _ := r.BasicAuth()
-	wrong := c.config.Password != "" && subtle.ConstantTimeCompare([]byte(password), []byte(c.config.Password)) != 1
-	if wrong || path.Base(r.URL.Path) != c.config.Identity {
-		http.Error(w, "unknown charger or wrong password", http.StatusUnauthorized)
+	if c.config.Password != "" && subtle.ConstantTimeCompare([]byte(password), []byte(c.config.Password)) != 1 {
+		return false
+	}
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	if c.allowed.IsValid() && (err != nil || from.Addr().Unmap() != c.allowed) {
+		return false
+	}
+	return path.Base(r.URL.Path) == c.config.Identity
+}
+
+// mayBeWebPage reports whether a request could come from a browser, which always
+// sends its page's origin. Some chargers send this listener's own IP address as
+// theirs, and no page has that origin. A name proves nothing: a page's owner can point it here.
+func mayBeWebPage(r *http.Request) bool {
+	if len(r.Header.Values("Origin")) == 0 {
+		return false
+	}
+	origin, err := url.Parse(r.Header.Get("Origin"))
+	return err != nil || origin.Host != r.Host || net.ParseIP(origin.Hostname()) == nil
+}
+
+func (c *Charger) accept(w http.ResponseWriter, r *http.Request) {
+	if mayBeWebPage(r) {
+		http.Error(w, "this port is for a charger, and not for web pages", http.StatusForbidden)
+		return
+	}
+	if !c.isCharger(r) {
+		http.Error(w, "unknown charger, wrong address or wrong password", http.StatusUnauthorized)
 		return
 	}
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{subprotocol}})

@@ -322,7 +322,7 @@ func rotateKeys(o *operator) error {
 
 // restore puts the backup on the disks of every machine.
 func restore(o *operator) error {
-	backup, err := node.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()))
+	backup, err := node.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()), o.authority)
 	if err != nil {
 		return err
 	}

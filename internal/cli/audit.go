@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+	"prearm/internal/clock"
+)
+
+// auditPollInterval is how far a followed copy may lag the cluster's log.
+const auditPollInterval = time.Second
+
+func auditCommand() *cobra.Command {
+	var after uint64
+	cmd := remote(&cobra.Command{Use: "audit", Short: "List who changed what"}, func(s session, _ []string) error {
+		entries, err := s.Audit(s.ctx, after)
+		if err != nil {
+			return err
+		}
+		return s.show(entries, func(t table) {
+			t.row("NUMBER", "TIME", "WHO", "WHAT")
+			for _, e := range entries {
+				t.row(e.Number, when(e.Time), e.Actor, e.Action)
+			}
+		})
+	})
+	cmd.Flags().Uint64Var(&after, "after", 0, "leave out the changes up to this `NUMBER`")
+	cmd.AddCommand(auditCopyCommand(), auditVerifyCommand())
+	return cmd
+}
+
+func auditCopyCommand() *cobra.Command {
+	var follow bool
+	cmd := remote(&cobra.Command{
+		Use:   "copy FILE",
+		Short: "Bring a copy of the audit log up to date, and check the cluster's against it",
+		Long: `Bring a copy of the audit log up to date, one JSON entry to a line.
+
+Each entry's hash covers all before it. If the cluster's log no longer continues
+the copy, the command leaves the copy as it is and exits with status 1. That is so
+after a restore, which forgets entries: keep that copy, and start another.`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		file, err := os.OpenFile(args[0], os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		c := auditCopy{session: s, file: file}
+		whole, err := client.ReadAudit(file, func(e api.AuditEntry) { c.last = e })
+		if err == nil {
+			err = file.Truncate(whole)
+		}
+		if err == nil {
+			err = c.catchUp()
+		}
+		if err == nil && follow {
+			err = c.follow()
+		}
+		if err != nil {
+			return chainError(args[0], err)
+		}
+		return s.show(c.last, func(t table) { t.line("%s", describeChain(args[0], c.last)) })
+	})
+	cmd.Flags().BoolVar(&follow, "follow", false, "go on copying new entries until interrupted")
+	return cmd
+}
+
+type auditCopy struct {
+	session
+	file *os.File
+	last api.AuditEntry
+}
+
+func (c *auditCopy) catchUp() error {
+	lines := json.NewEncoder(c.file)
+	for {
+		page, err := c.ContinueAudit(c.ctx, c.last)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, entry := range page {
+			if err := lines.Encode(entry); err != nil {
+				return err
+			}
+			c.last = entry
+		}
+		if err := c.file.Sync(); err != nil {
+			return err
+		}
+	}
+}
+
+// follow outlasts the cluster's outages, but not a refusal of its token.
+func (c *auditCopy) follow() error {
+	for clock.Sleep(c.ctx, auditPollInterval) {
+		err := c.catchUp()
+		problem, answered := errors.AsType[*api.Problem](err)
+		_, ofFile := errors.AsType[*os.PathError](err)
+		switch {
+		case err == nil, c.ctx.Err() != nil:
+		case ofFile, errors.Is(err, client.ErrBrokenChain), answered && problem.Status != http.StatusServiceUnavailable:
+			return err
+		default:
+			fmt.Fprintln(c.err, "will try again:", err)
+		}
+	}
+	return nil
+}
+
+func auditVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check the chain of a copy of the audit log, with no cluster",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var last api.AuditEntry
+			if err := readAuditCopy(args[0], func(e api.AuditEntry) { last = e }); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), describeChain(args[0], last))
+			return nil
+		},
+	}
+}
+
+func readAuditCopy(path string, visit func(api.AuditEntry)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = client.ReadAudit(file, visit)
+	return chainError(path, err)
+}
+
+// chainError gives a broken chain its own exit status.
+func chainError(path string, err error) error {
+	if errors.Is(err, client.ErrBrokenChain) {
+		return broken(fmt.Errorf("%s: %w", path, err))
+	}
+	return err
+}
+
+func describeChain(path string, last api.AuditEntry) string {
+	return fmt.Sprintf("%s holds an unbroken chain of %d entries; the last hash is %s", path, last.Number, last.Hash)
+}

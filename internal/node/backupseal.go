@@ -1,0 +1,176 @@
+package node
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+
+	"prearm/internal/mesh"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+// A backup file is a zip of two members. The first is the contents, encrypted
+// with age to the authority. Anyone who knows the public key could make that, so
+// the second is a signature of it by the node that wrote it.
+const (
+	contentsName = "contents.zip.age"
+	sealName     = "seal.json"
+
+	maxSeal = 64 << 10
+)
+
+// backupFormat rises only when a snapshot or the history is laid out anew. A
+// backup holds no log to replay, so it carries a cluster across a rise of mesh.Format.
+const backupFormat = 2
+
+// A Seal is what can be known of a backup without the authority.
+type Seal struct {
+	Format int `json:"format"`
+	// Begun is a time before which everything saved is in the backup.
+	Begun unit.UTC `json:"begun"`
+	// Digest is the SHA-256 of the encrypted contents, in hex. The audit log has it too.
+	Digest    string         `json:"digest"`
+	Signature mesh.Signature `json:"signature"`
+	// Signer is known once the signature has been checked.
+	Signer topology.NodeID `json:"-"`
+}
+
+func (s Seal) message() []byte {
+	return fmt.Appendf(nil, "prearm backup\n%d\n%d\n%s", s.Format, int64(s.Begun), s.Digest)
+}
+
+// writeSealed encrypts and signs what fill writes, and returns its digest.
+func (id Identity) writeSealed(w io.Writer, begun unit.UTC, fill func(io.Writer) error) (digest string, err error) {
+	recipient, err := age.ParseX25519Recipient(id.BackupRecipient)
+	if err != nil {
+		return "", fmt.Errorf("the identity's backup recipient: %w", err)
+	}
+	file, hash := zip.NewWriter(w), sha256.New()
+	member, err := file.CreateHeader(stored(contentsName))
+	if err != nil {
+		return "", err
+	}
+	plain, err := age.Encrypt(io.MultiWriter(member, hash), recipient)
+	if err != nil {
+		return "", err
+	}
+	if err := fill(plain); err != nil {
+		return "", err
+	}
+	if err := plain.Close(); err != nil {
+		return "", err
+	}
+	seal := Seal{Format: backupFormat, Begun: begun, Digest: hex.EncodeToString(hash.Sum(nil))}
+	seal.Signature, err = id.Credentials.Sign(seal.message())
+	if err != nil {
+		return "", err
+	}
+	if err := writeMember(file, sealName, seal); err != nil {
+		return "", err
+	}
+	return seal.Digest, file.Close()
+}
+
+// VerifyBackup reads a backup through, and checks that it is just as a node
+// wrote it. It needs only the authority's certificate, which is public.
+func VerifyBackup(file io.ReaderAt, size int64, authorityCertificate string) (Seal, error) {
+	seal, _, err := verifySealed(file, size, authorityCertificate)
+	return seal, err
+}
+
+func verifySealed(file io.ReaderAt, size int64, authorityCertificate string) (Seal, *io.SectionReader, error) {
+	seal, contents, err := splitSealed(file, size)
+	if err != nil {
+		return Seal{}, nil, damaged(err)
+	}
+	if seal.Format != backupFormat {
+		return Seal{}, nil, fmt.Errorf("the backup has format %d, and this program reads %d: run the version that wrote it", seal.Format, backupFormat)
+	}
+	seal.Signer, err = seal.Signature.Verify(authorityCertificate, seal.message())
+	if err != nil {
+		return Seal{}, nil, fmt.Errorf("the backup is forged, or another fleet's (%w): use the authority.json of the cluster that was backed up", err)
+	}
+	hash := sha256.New()
+	if _, err := io.Copy(hash, contents); err != nil {
+		return Seal{}, nil, damaged(err)
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != seal.Digest {
+		return Seal{}, nil, damaged(errors.New("its contents are not those that were signed"))
+	}
+	return seal, contents, nil
+}
+
+func damaged(err error) error {
+	return fmt.Errorf("the backup is damaged, edited or cut short (%w): take another, or use an earlier one", err)
+}
+
+func splitSealed(file io.ReaderAt, size int64) (seal Seal, contents *io.SectionReader, err error) {
+	members, err := zip.NewReader(file, size)
+	if err != nil {
+		return seal, nil, err
+	}
+	if len(members.File) != 2 || members.File[0].Name != contentsName {
+		return seal, nil, fmt.Errorf("it does not hold just %s and %s", contentsName, sealName)
+	}
+	err = readMember(members, sealName, func(r io.Reader) error { return json.NewDecoder(io.LimitReader(r, maxSeal)).Decode(&seal) })
+	if err != nil {
+		return seal, nil, err
+	}
+	offset, err := members.File[0].DataOffset()
+	return seal, io.NewSectionReader(file, offset, int64(min(members.File[0].CompressedSize64, uint64(size)))), err
+}
+
+// unseal checks a backup and returns its contents, which are decrypted as they are read.
+func (a Authority) unseal(file io.ReaderAt, size int64) (Seal, *zip.Reader, error) {
+	seal, encrypted, err := verifySealed(file, size, a.Root.Certificate)
+	if err != nil {
+		return Seal{}, nil, err
+	}
+	key, err := age.ParseX25519Identity(a.BackupKey)
+	if err != nil {
+		return Seal{}, nil, fmt.Errorf("the authority's backup key: %w", err)
+	}
+	plain, plainSize, err := age.DecryptReaderAt(encrypted, encrypted.Size(), key)
+	if err != nil {
+		return Seal{}, nil, fmt.Errorf("the authority's backup key does not open this backup: %w", err)
+	}
+	members, err := zip.NewReader(plain, plainSize)
+	if err != nil {
+		return Seal{}, nil, damaged(err)
+	}
+	return seal, members, nil
+}
+
+// stored is a member that is not compressed, which would take a core from the devices.
+func stored(name string) *zip.FileHeader { return &zip.FileHeader{Name: name, Method: zip.Store} }
+
+func writeMember(file *zip.Writer, name string, value any) error {
+	member, err := file.CreateHeader(stored(name))
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(member).Encode(value)
+}
+
+// readMember passes a member to use, and then reads on to its checksum.
+func readMember(members *zip.Reader, name string, use func(io.Reader) error) error {
+	member, err := members.Open(name)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	if err = use(member); err == nil {
+		_, err = io.Copy(io.Discard, member)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package steward
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+)
+
+// The audit log is the fleet group's history: one block for each entry, copied
+// to new seats and into backups as a shard's reports are. Where a shard indexes
+// its blocks by minute, these are indexed by the entry's number.
+
+// AuditPage is the most entries that one question returns.
+const AuditPage = 1000
+
+const auditMethod = "fleet.audit"
+
+// An AuditQuery asks for one page of the audit log.
+type AuditQuery struct {
+	// After leaves out the entries up to this number.
+	After uint64
+	// Newest, unless zero, also leaves out all but this many of the latest.
+	Newest uint64
+}
+
+// Audit returns a page of the audit log, oldest first.
+func (s *Steward) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
+	var entries []fleet.AuditEntry
+	err := s.ask(ctx, auditMethod, q, &entries)
+	return entries, err
+}
+
+// archiveAudit stores the audit entry that the log entry at index made.
+func (s *Steward) archiveAudit(index uint64, entry fleet.AuditEntry) {
+	block, err := json.Marshal(entry)
+	if err == nil {
+		err = s.cfg.Shelf.Put(index, block, []int64{int64(entry.Number)})
+	}
+	if err != nil {
+		s.cfg.Fatal(fmt.Errorf("archiving audit entry %d: %w", entry.Number, err))
+	}
+}
+
+func (s *Steward) handleAudit(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
+	var q AuditQuery
+	if err := json.Unmarshal(req, &q); err != nil {
+		return nil, err
+	}
+	if err := s.confirmLeading(); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	last := s.state.LastAudit.Number
+	s.mu.Unlock()
+	after := min(q.After, last)
+	if q.Newest != 0 && q.Newest < last-after {
+		after = last - q.Newest
+	}
+	var blocks []json.RawMessage
+	err := s.cfg.Shelf.Scan(int64(after+1), int64(min(last, after+AuditPage)), math.MaxUint64, func(_ uint64, block []byte) error {
+		blocks = append(blocks, bytes.Clone(block))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(blocks)
+}
