@@ -1,7 +1,7 @@
 # The agent's state on flash
 
 **Problem.** A device syncs each version before acknowledging it: 4,320 times a day, for years, on an SD card, with the power cut
-at any instant. The state is some 30 bytes in calm and up to 40 kB with a backlog of reports.
+at any instant. The state is some 30 bytes in calm and up to 110 kB with a backlog of reports.
 
 ## Options
 
@@ -19,7 +19,7 @@ filled to the last block it started, renewed and took an opt-out. With the disk 
 Not syncing renewals, by reserving a range of versions ahead, would save nearly everything. But after a reboot the device would name
 a version that it never took, and naming a version is the acknowledgement. We did not try it.
 
-**Chosen:** the ring (`internal/flash`): 64 pages, each record checksummed and numbered, never written over the last good one. A property test
+**Chosen:** the ring (`internal/flash`): 128 pages, each record checksummed and numbered, never written over the last good one. A property test
 tears writes sector by sector.
 
 ## Wrong guesses
@@ -36,6 +36,5 @@ a sync that it has not done, can still take the version back.
 
 - **The running activation.** The device files its report at the release, so an agent killed in mid-response would have been settled as `missing`, after delivering. The agent
   now writes the report so far after 1, 2, 4 and 8 s, and then every 8 s. It is never sent by the boot that wrote it, so the finished report can take its number.
-- **Nothing, on a new card.** The cluster ignores request and report numbers that it has seen, so a device counting from 1 again would be shut out in silence.
-  A blank state starts both at the minutes since 2025. This is the one use of the wall clock, and a wrong one does no worse than zero.
+- **Nothing, on a new card.** A blank state once started its counts from the wall clock. Now the cluster [tells it where to go on](old-disks.md).
 - **The opt-out,** as an empty file apart from the ring. Cards often fail by turning read-only, and then the ring cannot be opened but the owner's wish must still be found.

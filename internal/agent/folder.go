@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +28,7 @@ const (
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
 // openState locks and reads the device's state.
-func (f folder) openState(id checkin.DeviceID, wall time.Time) (*flash.Ring, device.State, error) {
+func (f folder) openState(id checkin.DeviceID) (*flash.Ring, device.State, error) {
 	if err := durable.MakeDir(vfs.Default, string(f)); err != nil {
 		return nil, device.State{}, err
 	}
@@ -40,20 +39,13 @@ func (f folder) openState(id checkin.DeviceID, wall time.Time) (*flash.Ring, dev
 		return nil, device.State{}, err
 	}
 	if value == nil {
-		return ring, blankState(wall), nil
+		return ring, device.State{}, nil
 	}
 	var state device.State
 	if err := state.Decode(value); err != nil {
 		return nil, device.State{}, errors.Join(fmt.Errorf("the state in %s is from a later version of prearm: %w", f, err), ring.Close())
 	}
 	return ring, state, nil
-}
-
-// blankState starts its counts at the minutes since 2025. The cluster drops
-// numbers that it has seen, so a new card counting from 1 would be shut out.
-func blankState(wall time.Time) device.State {
-	minutes := max(wall.Sub(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)), 0) / time.Minute
-	return device.State{Boot: uint32(minutes), Filed: checkin.ReportNumber(minutes)}
 }
 
 // optedOut errs on the owner's side if the disk cannot say.

@@ -71,7 +71,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return Findings{}, err
 	}
 	dir := folder(c.State)
-	lock, _, err := dir.openState(credential.ID, time.Now())
+	lock, _, err := dir.openState(credential.ID)
 	if err != nil {
 		return Findings{}, err
 	}

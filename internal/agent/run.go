@@ -35,7 +35,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		book.doors.Store(&enrolled)
 		w.noteDoors = func(*checkin.Doors) {}
 	}
-	ring, state, err := dir.openState(credential.ID, w.clock.Wall())
+	ring, state, err := dir.openState(credential.ID)
 	switch {
 	case errors.Is(err, flash.ErrInUse):
 		return err

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 )
 
 func documentedFiles(t testing.TB) (files []string) {
@@ -117,7 +116,7 @@ func TestAMistakeIsNamed(t *testing.T) {
 func TestAnAgentStartsWithoutItsStateButNotBesideAnother(t *testing.T) {
 	dir := installed(t)
 	state := folder(filepath.Join(dir, "state"))
-	ring, _, err := state.openState(enrolled.ID, time.Now())
+	ring, _, err := state.openState(enrolled.ID)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,14 +129,6 @@ func TestAnAgentStartsWithoutItsStateButNotBesideAnother(t *testing.T) {
 	ring.Close()
 	if err := start(t, dir, batteryFile); err != nil {
 		t.Errorf("with no readable state, no equipment and no network: %v", err)
-	}
-}
-
-func TestANewCardCountsFromAboveTheOld(t *testing.T) {
-	installed := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
-	old, replaced := blankState(installed), blankState(installed.AddDate(0, 0, 1))
-	if replaced.Boot <= old.Boot+1000 || replaced.Filed <= old.Filed+1000 || blankState(time.Unix(0, 0)).Boot != 0 {
-		t.Errorf("from %+v to %+v", old, replaced)
 	}
 }
 

@@ -23,11 +23,22 @@ type Number uint64
 // NewNumber returns the number of the given request of the given boot.
 func NewNumber(boot, sequence uint32) Number { return Number(boot)<<32 | Number(sequence) }
 
+// Boot returns the boot count.
+func (n Number) Boot() uint32 { return uint32(n >> 32) }
+
+// A Nonce is drawn at random at each boot. A disk that was put back from an old
+// copy repeats boot counts and report numbers, but never a nonce.
+type Nonce uint32
+
 // A Request tells the cluster a device's state. The device takes the reply to
 // its newest request and no other, which is why a ledger need remember only
 // two plans for it.
 type Request struct {
 	Number Number
+	// Nonce is the boot's, or zero. It is sent until the boot has had a reply, and
+	// after a request has gone unanswered. Only a request with a nonce is told
+	// that its number cannot be used: any other is taken for a late copy.
+	Nonce Nonce
 
 	// AckOnly asks for the held plan to be recorded, and for no grant.
 	AckOnly bool
@@ -68,8 +79,14 @@ type Reply struct {
 	Confirm bool
 	// Recorded is the version whose acknowledgement the ledger now holds.
 	Recorded plan.Version
-	// Saved says that every report up to this one is on three disks.
+	// Saved says that the request's reports up to this one are on three disks. It
+	// says nothing of any report that the request did not carry.
 	Saved ReportNumber
+	// LastReport, in answer to a nonce, is the number after which to go on counting reports.
+	LastReport ReportNumber
+	// Restart, unless zero, says that the request was not served, because its
+	// number has been used or is too high. It is the boot count to go on with.
+	Restart uint32
 
 	// Time is the cluster's time at a moment between request and reply, and Era its era.
 	Time unit.UTC
@@ -95,8 +112,16 @@ type Doors struct {
 // A ReportNumber counts one device's activations, from 1, across reboots.
 type ReportNumber uint64
 
+// A ReportID tells one device's reports apart. Copies of a report have the same.
+type ReportID struct {
+	Nonce  Nonce
+	Number ReportNumber
+}
+
 // A Report is a device's account of one activation.
 type Report struct {
+	// Nonce is that of the boot in which the activation began.
+	Nonce  Nonce
 	Number ReportNumber
 
 	// Version is the plan that was used, or zero for the fallback.
@@ -124,6 +149,9 @@ type Report struct {
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint
 }
+
+// ID returns the report's identity.
+func (r *Report) ID() ReportID { return ReportID{Nonce: r.Nonce, Number: r.Number} }
 
 // OnFallback reports whether the device acted without a valid plan.
 func (r *Report) OnFallback() bool { return r.Version == 0 }

@@ -1,6 +1,7 @@
 package checkin
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ const format = 2
 
 // lineForm stands for plan.Line where a step's level would be.
 const lineForm = uint64(plan.Deepest) + 1
+
+// MaxVersion is the highest version that a request can name.
+const MaxVersion plan.Version = maxCount
 
 // Versions and times are bounded so that no arithmetic on them can overflow.
 const (
@@ -100,6 +104,7 @@ func (a *Reply) Decode(body []byte) error {
 
 // Append appends the encoded report to b.
 func (p *Report) Append(b []byte) []byte {
+	b = appendNonce(b, p.Nonce)
 	b = wire.Uint(b, p.Number)
 	b = p.appendDating(b)
 	b = wire.Uint(b, p.Version)
@@ -120,6 +125,7 @@ func (p *Report) Append(b []byte) []byte {
 
 // Read replaces p with the next report in r, reusing the memory of p's power.
 func (p *Report) Read(r *wire.Reader) {
+	p.Nonce = readNonce(r)
 	p.Number = ReportNumber(r.UpTo(maxCount))
 	p.readDating(r)
 	p.Version = plan.Version(r.UpTo(maxCount))
@@ -178,6 +184,16 @@ func ReadCurve(r *wire.Reader) plan.Curve {
 		return plan.Curve{Watts: watts, Shape: plan.Line}
 	}
 	return plan.Curve{Watts: watts, Level: plan.Level(form)}
+}
+
+func appendNonce(b []byte, n Nonce) []byte { return binary.BigEndian.AppendUint32(b, uint32(n)) }
+
+func readNonce(r *wire.Reader) Nonce {
+	b := r.Take(4)
+	if b == nil {
+		return 0
+	}
+	return Nonce(binary.BigEndian.Uint32(b))
 }
 
 func appendNumber(b []byte, n Number) []byte {

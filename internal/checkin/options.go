@@ -13,10 +13,16 @@ type optionTag uint8
 
 const endOfOptions = 0
 
+// The options of a request.
+const optionNonce optionTag = 1
+
 // The options of a reply.
 const (
 	optionRekey optionTag = 1
 	optionDoors optionTag = 2
+
+	optionRestart    optionTag = 8
+	optionLastReport optionTag = 9
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -52,13 +58,19 @@ func (o *optionReader) next() bool {
 }
 
 func (q *Request) appendOptions(b []byte) []byte {
+	if q.Nonce != 0 {
+		b = appendOption(b, optionNonce, appendNonce(make([]byte, 0, 4), q.Nonce))
+	}
 	return append(b, endOfOptions)
 }
 
 func (q *Request) readOptions(r *wire.Reader) {
+	q.Nonce = 0
 	options := optionReader{body: r}
 	for options.next() {
-		// A request has no options yet.
+		if options.tag == optionNonce {
+			q.Nonce = readNonce(&options.value)
+		}
 	}
 }
 
@@ -68,6 +80,12 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	}
 	if a.Doors != nil {
 		b = appendOption(b, optionDoors, appendDoors(nil, a.Doors))
+	}
+	if a.Restart != 0 {
+		b = appendOption(b, optionRestart, wire.Uint(nil, a.Restart))
+	}
+	if a.LastReport != 0 {
+		b = appendOption(b, optionLastReport, wire.Uint(nil, a.LastReport))
 	}
 	return append(b, endOfOptions)
 }
@@ -80,6 +98,10 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Rekey = readKeys(&options.value)
 		case optionDoors:
 			a.Doors = readDoors(&options.value)
+		case optionRestart:
+			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
+		case optionLastReport:
+			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
 		}
 	}
 }

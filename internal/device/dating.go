@@ -20,7 +20,7 @@ type waitingReport struct {
 func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Report {
 	a, c := &d.activation, &d.calendar
 	report := a.report(now)
-	report.Number = number
+	report.Nonce, report.Number = d.nonce, number
 	if c.best.known() {
 		setDate(&report, c.best.carriedTo(a.crossed))
 	} else {

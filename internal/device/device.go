@@ -38,7 +38,8 @@ type Config struct {
 	Lease, Sustain time.Duration
 	// Doors is how many addresses the shell has for the cluster; at least one.
 	Doors int
-	// Seed must differ between devices, or they would all restore at once.
+	// Seed must be drawn afresh at each boot. It keeps devices from all restoring
+	// at once, and tells this boot from one that an old disk has forgotten.
 	Seed uint64
 }
 
@@ -80,6 +81,7 @@ type Device struct {
 	response   response
 	activation activation
 
+	nonce    checkin.Nonce
 	exchange exchange
 	retry    retry
 	calendar calendar
@@ -111,6 +113,7 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	d.plan.Lease = config.Lease
 	d.plan.Sustain = min(cmp.Or(state.Sustain, config.Sustain), config.Envelope.Hold)
 	state.Boot++
+	d.nonce = drawNonce(config.Seed, state.Boot, now)
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
 	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))

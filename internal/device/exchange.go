@@ -20,6 +20,12 @@ type exchange struct {
 	frozen  bool
 	offer   unit.Watts
 	holding plan.Curve
+	// carried is the number of its last report, or zero.
+	carried checkin.ReportNumber
+
+	// accepted says that the cluster is known to take this boot's numbers.
+	accepted  bool
+	restarted bool // the last reply said that it does not
 
 	confirm  bool // the plan just taken is to be acknowledged at once
 	pressing bool // the next request is more than a renewal
@@ -131,6 +137,9 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 		// every request will be given up for the next.
 		offer = offer.Percent(modest)
 	}
+	if x.open && now.Sub(x.opened) >= d.requestLife() {
+		x.accepted = false // a forged number may have shut it out
+	}
 	x.sequence++
 	*q = checkin.Request{
 		Number:  d.number(),
@@ -144,17 +153,22 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 		Holding: d.holding(),
 		Reports: fit(d.disk.sendable()),
 	}
+	if !x.accepted {
+		q.Nonce = d.nonce
+	}
+	x.carried = 0
+	if n := len(q.Reports); n > 0 {
+		x.carried = q.Reports[n-1].Number
+	}
 	x.open, x.opened = true, now
 	x.frozen, x.offer, x.holding = q.Frozen, q.Offer, q.Holding
 	x.confirm, x.pressing = false, false
 }
 
-func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot, d.exchange.sequence) }
-
 // fit returns as many of the oldest reports as are sure to fit one request.
 func fit(reports []checkin.Report) []checkin.Report {
 	// The most bytes that each can take once encoded.
-	const request, report, breakpoint = 49, 80, 8
+	const request, report, breakpoint = 55, 84, 8
 	room := checkin.MaxBody - request
 	for i := range reports {
 		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
@@ -173,13 +187,19 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	}
 	x.open, d.due = false, now
 	d.answered(now, door, a.Resend)
+	if a.Restart != 0 {
+		d.restartNumbers(now, a.Restart)
+		return true
+	}
+	x.accepted, x.restarted = true, false
+	d.disk.skipReportsTo(a.LastReport)
 	if a.Rekey != nil && a.Rekey.Generation > d.Keys().Generation {
 		keys := *a.Rekey
 		d.disk.Rekeyed = &keys
 		d.disk.changes++
 	}
 
-	saved := d.disk.forget(a.Saved)
+	saved := d.disk.forget(min(a.Saved, x.carried))
 	dated := d.learnTime(now, a)
 	refused := a.Plan.Version != 0 && !d.take(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
@@ -190,11 +210,12 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	// disagree would talk as fast as the network allows.
 	unsaved := len(d.disk.Reports) > 0
 	next := min(a.Next, d.longestNap(now))
+	overQuota := x.carried != 0 && a.Saved == 0
 	x.pressing = x.confirm || unsaved && (saved || dated) || refused && x.frozen != d.activated
 	switch {
 	case x.pressing:
 		x.next = now
-	case x.rearming || unsaved || refused || a.Next == 0:
+	case (x.rearming || unsaved) && !overQuota, refused, a.Next == 0:
 		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
 	case d.leased(now):
 		x.next = now.Add(min(next, max(d.expires.Sub(now)/2, minResend)))

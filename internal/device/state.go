@@ -11,10 +11,6 @@ import (
 	"prearm/internal/wire"
 )
 
-// MaxBacklog bounds the unsaved reports: some ten weeks of events. When it is
-// full, the oldest of those with the least energy makes way and is counted.
-const MaxBacklog = 64
-
 // State is what a device keeps across a loss of power. A lease is not part of it.
 type State struct {
 	Boot    uint32
@@ -61,31 +57,14 @@ func (d *Device) Synced(now unit.Instant, mark Mark) {
 	d.due = now
 }
 
-// Backlog returns how many reports are not yet saved, and how many were ever dropped.
-func (d *Device) Backlog() (unsaved int, dropped uint64) { return len(d.disk.Reports), d.disk.Dropped }
-
 // file closes the activation into a report.
 func (d *Device) file(now unit.Instant) {
 	k := &d.disk
-	if len(k.Reports) == MaxBacklog {
-		k.dropLeast()
-	}
+	k.makeRoom()
 	k.Filed++
 	k.Reports = append(k.Reports, d.dated(now, k.Filed))
 	d.noteFiled(now, k.Filed)
 	k.changes++
-}
-
-func (k *disk) dropLeast() {
-	least := 0
-	for i := range k.Reports {
-		if k.Reports[i].Energy < k.Reports[least].Energy {
-			least = i
-		}
-	}
-	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool { return w.number == k.Reports[least].Number })
-	k.Reports = slices.Delete(k.Reports, least, least+1)
-	k.Dropped++
 }
 
 // forget drops the reports up to saved, and reports whether there were any.

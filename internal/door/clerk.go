@@ -1,6 +1,7 @@
 package door
 
 import (
+	"hash/crc32"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -11,10 +12,14 @@ import (
 	"prearm/internal/unit"
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // A caller is a request that has been opened, and the way back to its device.
 type caller struct {
 	sender             seal.Sender
 	number             checkin.Number
+	digest             uint32 // of the body
+	hasNonce           bool   // so it is told if its number cannot be used
 	quiet, askDoors    bool
 	reporting, ackOnly bool
 	renewing           bool // it holds a lease, and neither reports nor acknowledges
@@ -118,6 +123,7 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 		return Malformed
 	}
 	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
+	from.digest, from.hasNonce = crc32.Checksum(body, castagnoli), c.request.Nonce != 0
 	from.quiet, from.askDoors = c.request.Quiet, c.request.AskDoors
 	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
 	from.renewing = c.request.Left > 0 && !from.reporting && !from.ackOnly

@@ -190,6 +190,26 @@ func TestCopiesCostTheShardNothing(t *testing.T) {
 	})
 }
 
+func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		first := checkin.Request{Number: checkin.NewNumber(5, 1), Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1}}}
+		r := sealed(home, 0, first)
+		p.send(r, there)
+		p.expect(r, 1)
+
+		for _, number := range []checkin.Number{first.Number, checkin.NewNumber(5, 9), checkin.NewNumber(2, 1), checkin.NewNumber(1<<31, 1)} {
+			r = sealed(home, 0, checkin.Request{Number: number, Nonce: 2, Reports: []checkin.Report{{Nonce: 2, Number: 1}}})
+			p.send(r, other)
+			if a := p.expect(r, 1); a.Restart != 6 || a.Saved != 0 || a.Plan.Version != 0 {
+				t.Errorf("request %x got %+v", number, a)
+			}
+		}
+		r = sealed(home, 0, checkin.Request{Number: checkin.NewNumber(2, 2)})
+		p.send(r, other)
+		p.expect(r, 0)
+	})
+}
+
 func TestOnlyAnAcknowledgementAfterAReportIsResentSoon(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		report := sealed(home, 0, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})

@@ -73,7 +73,9 @@ func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply
 	}
 	v := &l.visitors[i]
 	if outcome := v.admit(c, now); outcome != underway {
-		*before = v.reply
+		if outcome == Repeated {
+			*before = v.replyTo(c)
+		}
 		return outcome
 	}
 	b := l.openBatch(now)
@@ -185,7 +187,12 @@ func (l *lane) match(b *batch, answers shard.Answers) []answered {
 		v.land(c)
 		if len(answers) > 0 {
 			verdict, body, rest := answers.Next()
-			if outcome, answers = v.learn(c, verdict, body, now), rest; outcome == Answered {
+			answers = rest
+			outcome = v.learn(c, verdict, body, now)
+			if verdict == shard.Stale && c.hasNonce {
+				outcome, body = Answered, v.restart(c, nil)
+			}
+			if outcome == Answered {
 				replies = append(replies, answered{caller: c, body: body})
 			}
 			if verdict == shard.Accepted {

@@ -8,7 +8,7 @@ type Outcome uint8
 // The outcomes. Only the first two send a reply.
 const (
 	Answered  Outcome = iota // by its shard
-	Repeated                 // answered as before, by the door
+	Repeated                 // by the door: as before, or to say that its number has been used
 	Merged                   // a copy of a request in flight, or of one just answered
 	Replayed                 // older than the device's newest request
 	Limited                  // from a device that has asked too often

@@ -30,7 +30,10 @@ type visitor struct {
 	newest     checkin.Number
 	generation checkin.Generation
 	reply      keptReply // to newest; empty if another door carried that
-	answered   unit.Instant
+	// digest is that of the request which got the reply. A device with an old disk
+	// can send another under the same number, and the reply would not be true of it.
+	digest   uint32
+	answered unit.Instant
 
 	inFlight checkin.Number
 	flying   bool
@@ -56,9 +59,11 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	switch {
 	case c.sender.Generation < v.generation:
 		return Refused
+	case c.number < v.newest && c.hasNonce:
+		return Repeated
 	case c.number < v.newest:
 		return Replayed
-	case c.number == v.newest && v.reply.size > 0:
+	case c.number == v.newest && c.digest == v.digest && v.reply.size > 0:
 		return v.repeat(c, now)
 	case v.flying && c.number == v.inFlight:
 		return Merged
@@ -68,6 +73,22 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	v.credit = max(v.credit, now).Add(askEvery)
 	v.inFlight, v.flying = c.number, true
 	return underway
+}
+
+// replyTo returns the reply to a request that admit found Repeated.
+func (v *visitor) replyTo(c *caller) (k keptReply) {
+	if c.number == v.newest {
+		return v.reply
+	}
+	k.size = uint8(len(v.restart(c, k.data[:0])))
+	return k
+}
+
+// restart appends the reply that tells a device which boot count to go on with.
+// It is smaller than any request with a nonce, so replaying one gains nothing.
+func (v *visitor) restart(c *caller, b []byte) []byte {
+	reply := checkin.Reply{Number: c.number, Restart: v.newest.Boot() + 1}
+	return reply.Append(b)
 }
 
 func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
@@ -91,6 +112,7 @@ func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.
 	case shard.Accepted, shard.Repeated:
 		if c.number >= v.newest && len(body) <= len(v.reply.data) {
 			v.newest, v.generation = c.number, max(v.generation, c.sender.Generation)
+			v.digest = c.digest
 			v.reply.size = uint8(copy(v.reply.data[:], body))
 			v.answered, v.lastAddr, v.lastSent = now, fingerprint(c.addr), now
 		}
@@ -100,7 +122,9 @@ func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.
 		if newest.Decode(body) == nil && newest.Number > v.newest {
 			v.newest, v.reply.size = newest.Number, 0
 		}
-		v.credit = v.credit.Add(-askEvery)
+		if c.number < v.newest { // this door will not forward it again
+			v.credit = v.credit.Add(-askEvery)
+		}
 		return Replayed
 	case shard.OldKeys:
 		v.generation = max(v.generation, c.sender.Generation+1)

@@ -67,11 +67,25 @@ func Fold(e Event, x shard.Extract) []Record {
 		if absent && len(own) == 0 {
 			continue
 		}
-		slices.SortStableFunc(own, func(a, b *checkin.Report) int { return cmp.Compare(a.Number, b.Number) })
-		own = slices.CompactFunc(own, func(a, b *checkin.Report) bool { return a.Number == b.Number })
-		records = append(records, Record{Member: member, Reports: own})
+		records = append(records, Record{Member: member, Reports: withoutCopies(own)})
 	}
 	return records
+}
+
+// withoutCopies keeps the first of each of one device's reports, in order of time.
+// Boots go by the order of saving, since an old disk repeats numbers.
+func withoutCopies(reports []*checkin.Report) []*checkin.Report {
+	if len(reports) < 2 {
+		return reports
+	}
+	firstSaved := map[checkin.Nonce]int{}
+	for i, r := range slices.Backward(reports) {
+		firstSaved[r.Nonce] = i
+	}
+	slices.SortStableFunc(reports, func(a, b *checkin.Report) int {
+		return cmp.Or(cmp.Compare(firstSaved[a.Nonce], firstSaved[b.Nonce]), cmp.Compare(a.Number, b.Number))
+	})
+	return slices.CompactFunc(reports, func(a, b *checkin.Report) bool { return a.ID() == b.ID() })
 }
 
 // Main returns the first of the activations that decide the record's status,

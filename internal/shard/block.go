@@ -19,8 +19,8 @@ type Block struct {
 // Minute returns the number of the minute that t lies in.
 func Minute(t unit.UTC) int64 { return int64(t) / 60_000 }
 
-func (b *Block) add(id checkin.DeviceID, r *checkin.Report) {
-	b.Data = r.Append(wire.Fixed(b.Data, id))
+func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte) {
+	b.Data = append(wire.Fixed(b.Data, id), encoded...)
 	if i, found := slices.BinarySearch(b.Minutes, Minute(r.Crossing)); !found {
 		b.Minutes = slices.Insert(b.Minutes, i, Minute(r.Crossing))
 	}

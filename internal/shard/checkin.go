@@ -21,14 +21,20 @@ const lull = 50 * time.Millisecond
 // A contact is what it takes to admit a device's next request, and to give its
 // last one the same answer again.
 type contact struct {
-	number     checkin.Number
-	version    plan.Version // the highest that it has been sent, or has named
-	saved      checkin.ReportNumber
+	number checkin.Number
+	// version is the highest that it has been sent or has named, as far as countLimit allows.
+	version    plan.Version
 	heard      unit.UTC
 	next       time.Duration
-	rating     unit.Watts // zero once revoked
+	rating     unit.Watts    // zero once revoked
+	nonce      checkin.Nonce // of the boot that number belongs to, if it has said
 	generation checkin.Generation
 	confirm    bool
+	suspended  bool
+
+	filing     filing
+	breaches   Breaches
+	breachedAt time.Duration // the shard's age at the last
 }
 
 // An arrival is one request of a batch.
@@ -38,6 +44,8 @@ type arrival struct {
 	body       []byte
 	position   int // in the roster, if enrolled
 	enrolled   bool
+	// saved is the last of its reports that is stored, once it has been served.
+	saved checkin.ReportNumber
 }
 
 func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
@@ -54,7 +62,7 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 				word.hear(s.request.Quiet, &s.ledger, s.ledger.Account(a.position))
 			}
 			if answer {
-				reply := s.reply(a.position, verdict)
+				reply := s.reply(&a, verdict)
 				out.Answers = out.Answers.Append(verdict, &reply)
 			}
 		}
@@ -77,7 +85,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	for i := range arrivals {
 		if a := &arrivals[i]; a.enrolled {
 			c, account := &s.contacts[a.position], s.ledger.Account(a.position)
-			s.fetched += uint64(c.number) + uint64(c.generation) + uint64(account.Fallback) + uint64(account.Sent.Version) + uint64(account.Holding.Watts)
+			s.fetched += uint64(c.number) + uint64(c.filing.activeUntil) + uint64(account.Fallback) + uint64(account.Sent.Version) + uint64(account.Holding.Watts)
 		}
 	}
 	return arrivals
@@ -95,19 +103,22 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 		return Malformed
 	case g < c.generation:
 		return OldKeys
-	case q.Number < c.number:
+	case !s.admits(i, q):
 		return Stale
-	case q.Number == c.number && c.heard != 0:
+	}
+	// Even a repeated number has its reports filed: another may have used it first.
+	from.saved = s.fileReports(from, q.Reports, saved)
+	if q.Number == c.number && c.heard != 0 {
 		return Repeated
 	}
-	c.number, c.generation, c.heard, c.version = q.Number, g, s.time, max(c.version, q.Version)
-
-	for j := range q.Reports {
-		if report := &q.Reports[j]; report.Number > c.saved { // promise 4: each is filed once
-			c.saved = report.Number
-			saved.add(id, report)
-			s.reports++
-		}
+	if q.Number.Boot() != c.number.Boot() || c.heard == 0 {
+		c.nonce = q.Nonce
+	}
+	c.number, c.generation, c.heard = q.Number, g, s.time
+	if uint64(q.Version) <= s.countLimit() {
+		c.version = max(c.version, q.Version)
+	} else {
+		s.noteBreach(i, OverCount)
 	}
 	believe(q, c.rating)
 	if q.AckOnly {
@@ -119,6 +130,33 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	})
 	s.appoint(id, c, s.ledger.Account(i), len(q.Reports) > 0)
 	return Accepted
+}
+
+// firstCountLimit is the countLimit of a new shard.
+const firstCountLimit = 1 << 24
+
+// countLimit is the highest boot count that a shard accepts, and the highest
+// version that it counts on from. It rises by one each second, which no honest
+// device keeps up with. So whatever was forged, there is soon a higher number
+// for the true device to go on with.
+func (s *Shard) countLimit() uint64 {
+	return firstCountLimit + uint64(time.Duration(s.ledger.Now.Slow)/time.Second)
+}
+
+// admits reports whether a request's number is the device's newest, or newer.
+func (s *Shard) admits(position int, q *checkin.Request) bool {
+	c := &s.contacts[position]
+	switch boot := q.Number.Boot(); {
+	case uint64(boot) > s.countLimit():
+		s.noteBreach(position, OverCount)
+		return false
+	case c.heard != 0 && boot == c.number.Boot() && q.Nonce != 0 && q.Nonce != c.nonce:
+		return false // another boot had this count before the disk was put back
+	case c.heard != 0 && q.Number == c.number:
+		return q.Version == s.ledger.Account(position).Held.Version // or else it is no copy
+	default:
+		return q.Number >= c.number
+	}
 }
 
 // believe limits what a device says to what its equipment could do, which
@@ -133,6 +171,9 @@ func believe(q *checkin.Request, rating unit.Watts) {
 }
 
 func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
+	if s.request.Version == checkin.MaxVersion {
+		return plan.Plan{}, false // it could not acknowledge another
+	}
 	curve, recall := a.Held.Curve, false
 	if !a.Frozen {
 		curve, recall = planner.Decide(a, others, b, uint32(id), s.time)
@@ -140,10 +181,12 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
 	}
 	c.version++ // promise 3
+	// A device whose own version is beyond countLimit is still granted the next.
+	version := max(c.version, s.request.Version+1)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
 	longer := time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
-	return plan.Plan{Version: c.version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + longer}, recall
+	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + longer}, recall
 }
 
 // appoint decides when the device is to be heard from again.
@@ -169,8 +212,9 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, repo
 	c.next = (earliest + time.Duration(dice.Uint64()%uint64(latest-earliest+1))).Truncate(time.Millisecond)
 }
 
-// reply answers the newest request of the device at position i.
-func (s *Shard) reply(i int, v Verdict) checkin.Reply {
+// reply answers the request that has just been served.
+func (s *Shard) reply(to *arrival, v Verdict) checkin.Reply {
+	i := to.position
 	switch v {
 	case Accepted, Repeated:
 	case Stale:
@@ -179,7 +223,10 @@ func (s *Shard) reply(i int, v Verdict) checkin.Reply {
 		return checkin.Reply{}
 	}
 	c, a := &s.contacts[i], s.ledger.Account(i)
-	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: c.saved, Time: s.time, Next: c.next}
+	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: to.saved, Time: s.time, Next: c.next}
+	if s.request.Nonce != 0 {
+		reply.LastReport = c.filing.count
+	}
 	if a.Sent.Version != a.Held.Version {
 		reply.Plan, reply.Confirm = a.Sent.Plan, c.confirm
 	}

@@ -98,11 +98,11 @@ func (b Batch) Count() (n int, err error) {
 // A Verdict is what became of one request.
 type Verdict uint8
 
-// The verdicts. Only the first two earn the device a reply.
+// The verdicts. Only the first two earn the device a plan, or word that a report is saved.
 const (
 	Accepted  Verdict = iota
 	Repeated          // the device's newest request, seen before
-	Stale             // older than its newest; the reply holds only that one's number
+	Stale             // its number has been used, or is too high; the reply holds only the newest accepted
 	OldKeys           // sealed with keys that the device has since replaced
 	Stranger          // not enrolled, or revoked
 	Malformed         // never from an honest door

@@ -43,7 +43,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.time, Index: s.index}
 			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts)
 			r.add(m)
-			s.contacts = append(s.contacts, contact{rating: a.Rating})
+			s.contacts = append(s.contacts, contact{rating: a.Rating, filing: filing{activeUntil: s.age}})
 		}
 		members[n] = r.members[i]
 	}
@@ -149,7 +149,8 @@ func (s *Shard) device(i int) Device {
 	return Device{
 		Member: s.roster.members[i], Generation: c.generation, Heard: c.heard, Offer: a.Offer,
 		Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
-		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.saved,
+		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
+		Breaches: c.breaches,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"prearm/internal/checkin"
 	"prearm/internal/ledger"
@@ -18,9 +19,11 @@ var ErrDeposed = errors.New("the shard's leader changed")
 
 // A Shard is the state that every replica arrives at from the same log.
 type Shard struct {
-	id     ID
-	index  uint64 // of the last entry applied
-	time   unit.UTC
+	id    ID
+	index uint64 // of the last entry applied
+	time  unit.UTC
+	// age is at least the true time since the shard's first entry. Quotas refill by it.
+	age    time.Duration
 	orders Orders
 
 	roster   roster
@@ -29,17 +32,25 @@ type Shard struct {
 	loans    loans
 	reports  uint64
 	standing Standing
+	// earlierRuns are each device's runs of saved reports before its newest, oldest first.
+	earlierRuns map[int][]run
+	// suspects are the positions of the contacts that have breaches, in the order of their first.
+	suspects []int
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
 
 	// Scratch.
 	request checkin.Request
+	encoded []byte
 	fetched uint64
 }
 
 // New returns a shard to which nothing has been applied.
 func New(id ID) *Shard {
-	return &Shard{id: id, roster: roster{positions: map[checkin.DeviceID]int{}}, loans: loans{self: id}}
+	return &Shard{
+		id: id, loans: loans{self: id},
+		roster: roster{positions: map[checkin.DeviceID]int{}}, earlierRuns: map[int][]run{},
+	}
 }
 
 // An Outcome is what an entry leaves to be done. Nothing in it may reach a
@@ -62,7 +73,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	}
 	before := s.time
 	s.index, s.time = index, max(s.time, e.Time)
-	s.ledger.Advance(e.Stamp)
+	s.advance(e.Stamp, before)
 	if e.Quiet {
 		s.ledger.Quiet(QuietAge)
 	}
@@ -82,6 +93,25 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	}
 	s.checkIns(e.CheckIns, answer, &out)
 	return out
+}
+
+// maxAgeStep bounds what one entry adds to a shard's age, whatever the wall clocks did.
+const maxAgeStep = 30 * 24 * time.Hour
+
+// advance moves the ledger's clock and the shard's age on to an entry. The fast
+// hand misses the time for which the whole cluster was down, and only cluster
+// time knows that. A wrong clock can thus refill a quota early, but never late.
+func (s *Shard) advance(stamp ledger.Stamp, lastEntry unit.UTC) {
+	fast, age := s.ledger.Now.Fast, s.age
+	s.ledger.Advance(stamp)
+	step := s.ledger.Now.Fast.Sub(fast)
+	if lastEntry != 0 {
+		step = max(step, min(s.time, lastEntry.Add(maxAgeStep)).Sub(lastEntry))
+	}
+	s.age += step
+	if s.age/acquitInterval != age/acquitInterval {
+		s.acquit()
+	}
 }
 
 // Orders returns the orders that the shard keeps to.
@@ -128,6 +158,7 @@ func (s *Shard) Summary() Summary {
 		Loans: slices.Clone(s.loans.accounts), Appetite: s.appetite(),
 		Enrolled: len(s.roster.members) - s.roster.revoked,
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
+		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(),
 		Reports: s.reports, Standing: s.standing,
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"prearm/internal/checkin"
 	"prearm/internal/plan"
@@ -13,12 +14,17 @@ import (
 // Snapshot returns the shard's whole state. Saved reports are not part of it:
 // they are in the archive, and would otherwise be rewritten every time.
 func (s *Shard) Snapshot() []byte {
-	b := append(make([]byte, 0, 1024+128*len(s.contacts)), format)
+	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.time), s.reports)
 	b = wire.Int(wire.Int(wire.Uint(b, s.roster.pool), s.unknownUntil), s.loans.shortSince)
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
 	b = wire.List(s.standing.Append(b), s.roster.members, appendMember)
-	return s.ledger.Append(wire.List(b, s.contacts, appendContact))
+	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
+	for position := range s.contacts {
+		b = wire.List(b, s.earlierRuns[position], appendRun)
+	}
+	b = wire.List(b, s.suspects, wire.Uint)
+	return s.ledger.Append(b)
 }
 
 // Restore returns the shard that a snapshot was taken of.
@@ -35,7 +41,14 @@ func Restore(snapshot []byte) (*Shard, error) {
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {
 		s.roster.add(readMember(&r))
 	}
+	s.age = time.Duration(r.Uint())
 	s.contacts = wire.ReadList(&r, readContact)
+	for position := range s.contacts {
+		if runs := wire.ReadList(&r, readRun); runs != nil {
+			s.earlierRuns[position] = runs
+		}
+	}
+	s.suspects = wire.ReadList(&r, func(r *wire.Reader) int { return readPosition(r, len(s.contacts)) })
 	s.ledger.Read(&r)
 	if n := len(s.roster.members); len(s.contacts) != n || s.ledger.Len() != n {
 		r.Fail()
@@ -59,16 +72,46 @@ func readMember(r *wire.Reader) Member {
 }
 
 func appendContact(b []byte, c contact) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.saved), c.heard)
-	return wire.Flags(wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.generation), c.confirm)
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
+	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
+	b = wire.Flags(wire.Uint(b, c.generation), c.confirm, c.suspended)
+	f := c.filing
+	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
+	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
 }
 
 func readContact(r *wire.Reader) contact {
 	c := contact{
-		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), saved: checkin.ReportNumber(r.Uint()),
-		heard: unit.UTC(r.Uint()), next: r.Millis(), rating: unit.Watts(r.Uint()),
+		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), heard: unit.UTC(r.Uint()),
+		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 		generation: checkin.Generation(r.UpTo(math.MaxUint16)),
 	}
-	r.Flags(&c.confirm)
+	r.Flags(&c.confirm, &c.suspended)
+	c.filing = filing{
+		newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
+		quotaFull: time.Duration(r.Int()), activeUntil: time.Duration(r.Int()),
+	}
+	c.breaches = Breaches(r.UpTo(math.MaxUint8))
+	c.breachedAt = time.Duration(r.Int())
 	return c
+}
+
+func appendRun(b []byte, saved run) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, saved.nonce), saved.first), saved.last)
+}
+
+func readRun(r *wire.Reader) run {
+	return run{
+		nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
+		first: checkin.ReportNumber(r.Uint()), last: checkin.ReportNumber(r.Uint()),
+	}
+}
+
+// readPosition reads a position in a roster of the given size.
+func readPosition(r *wire.Reader, members int) int {
+	position := r.Uint()
+	if position >= uint64(members) {
+		r.Fail()
+	}
+	return int(position)
 }

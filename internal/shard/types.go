@@ -74,6 +74,8 @@ type Device struct {
 	Floor, Ceiling unit.Watts
 	Responding     bool
 	Saved          checkin.ReportNumber
+	// Breaches are the bounds that it has lately broken.
+	Breaches Breaches
 }
 
 // A Profile is power at each level of frequency.
@@ -112,6 +114,9 @@ type Summary struct {
 	Pending    int // sent new terms that they have not yet acknowledged
 	Responding int // last said that an activation is running
 	Reports    uint64
+	// Suspects have lately broken a bound. NamedSuspects are the first few of them.
+	Suspects      int
+	NamedSuspects []Suspect
 
 	Standing Standing
 }

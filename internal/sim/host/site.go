@@ -80,7 +80,9 @@ func (l *lane) switchOn(s *site) {
 		return
 	}
 	s.booted = l.now
-	s.device, s.checkpoints = *device.Boot(s.config, state, s.clock(l.now)), device.Checkpoints{}
+	config := s.config
+	config.Seed += uint64(s.lives)
+	s.device, s.checkpoints = *device.Boot(config, state, s.clock(l.now)), device.Checkpoints{}
 	l.record.On(l.now, s.index)
 	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
 	l.advance(s)

@@ -75,11 +75,11 @@ var plants = []plant{
 
 	{
 		"versions start again when a device reboots", "bad-network", "version",
-		in("shard/checkin.go", "c.version++", "c.version = plan.Version(uint32(c.number))"),
+		in("shard/checkin.go", "version := max(c.version, s.request.Version+1)", "version := plan.Version(uint32(c.number))"),
 	},
 	{
 		"a repeated request is granted again", "bad-network", "version",
-		in("shard/checkin.go", "case q.Number == c.number && c.heard != 0:", "case false:"),
+		in("shard/checkin.go", "if q.Number == c.number && c.heard != 0 {", "if false {"),
 	},
 	{
 		"the device does not write its version down", "bad-network", "version",
@@ -100,8 +100,8 @@ var plants = []plant{
 		in("keeper/machine.go", "len(r.Saved.Data) > 0", "false"),
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
-		{"shard/checkin.go", "report.Number > c.saved", "report.Number >= c.saved"},
-		{"settlement/record.go", "return a.Number == b.Number", "return false"},
+		{"shard/reports.go", "if f.newest.holds(id) {", "if f.newest.holds(id) && false {"},
+		{"settlement/record.go", "return a.ID() == b.ID()", "return false"},
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",

@@ -1,0 +1,45 @@
+package device
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"prearm/internal/checkin"
+	"prearm/internal/unit"
+)
+
+// A device cannot tell that its disk is an old copy, or blank. Its boot count and
+// its reports' numbers may then be ones that the cluster has seen. This file has
+// what tells them apart, and how the device catches up.
+
+// drawNonce returns the nonce of a boot, which is never zero.
+func drawNonce(seed uint64, boot uint32, now unit.Instant) checkin.Nonce {
+	random := rand.NewPCG(seed^uint64(now), ^uint64(boot))
+	return checkin.Nonce(1 + random.Uint64()%math.MaxUint32)
+}
+
+func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot, d.exchange.sequence) }
+
+// restartNumbers goes on under the boot count that the cluster has named. The
+// plan and its lease stay, since the clock has not restarted. The first time it
+// asks again at once; after that, someone else may be using its keys.
+func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
+	x := &d.exchange
+	d.disk.Boot = boot
+	d.disk.changes++
+	x.next = now
+	if x.restarted {
+		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
+	}
+	x.sequence = 0
+	x.pressing, x.restarted = true, true
+}
+
+// skipReportsTo numbers the next report after the last that the cluster has
+// saved. Reports already filed keep their numbers: the nonce tells them apart.
+func (k *disk) skipReportsTo(last checkin.ReportNumber) {
+	if last > k.Filed {
+		k.Filed = last
+		k.changes++
+	}
+}

@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/unit"
+)
+
+// What one device may store (promise 8). A report beyond either bound is not yet
+// saved: the device keeps it, and there is room for it once time has passed.
+const (
+	// QuotaBurst is the bytes that a device may store at once. It is more than
+	// the fullest backlog that a device can bring back from years off line.
+	QuotaBurst = 128 << 10
+	// QuotaPerDay is how many bytes of that come back in a day. A year's 300
+	// events, in the greatest detail, need 500.
+	QuotaPerDay = 8 << 10
+	// reportOverhead is charged beside a report's own bytes, for the archive's index.
+	reportOverhead = 32
+	// byteInterval is the time in which a device earns one byte.
+	byteInterval = 24 * time.Hour / QuotaPerDay
+
+	// activeTimeSlack is how far a device's activations, added together, may
+	// outlast the time since it was enrolled.
+	activeTimeSlack = time.Minute
+)
+
+// maxRuns is how many runs of saved reports a shard remembers for one device. A
+// report from before those is stored again, and readers skip the copy by its ID.
+const maxRuns = 8
+
+// A run is reports with consecutive numbers from one boot, all of them saved.
+type run struct {
+	nonce       checkin.Nonce
+	first, last checkin.ReportNumber
+}
+
+func (r run) holds(id checkin.ReportID) bool {
+	return r.nonce == id.Nonce && r.first <= id.Number && id.Number <= r.last
+}
+
+// A filing is what a shard knows of the reports that it has saved for one device.
+type filing struct {
+	// newest is the latest run. Shard.earlierRuns has those before it.
+	newest run
+	// count is the highest number saved, but rises by at most one with each
+	// report, so that a forged number does not carry it away.
+	count checkin.ReportNumber
+	// quotaFull is the shard's age at which the device has its whole burst again.
+	quotaFull time.Duration
+	// activeUntil is the shard's age at the device's enrolment, plus the length
+	// of every activation saved since.
+	activeUntil time.Duration
+}
+
+// fileReports stores those of a request's reports that are new, in order, until
+// one is beyond the device's bounds. It returns the number of the last that is
+// now stored, which is all that the reply may call saved (promise 4).
+func (s *Shard) fileReports(from *arrival, reports []checkin.Report, into *Block) (saved checkin.ReportNumber) {
+	for i := range reports {
+		report := &reports[i]
+		if !s.isSaved(from.position, report.ID()) && !s.fileReport(from, report, into) {
+			break
+		}
+		saved = report.Number
+	}
+	return saved
+}
+
+func (s *Shard) isSaved(position int, id checkin.ReportID) bool {
+	f := &s.contacts[position].filing
+	if f.newest.holds(id) {
+		return true
+	}
+	return slices.ContainsFunc(s.earlierRuns[position], func(r run) bool { return r.holds(id) })
+}
+
+// fileReport stores one report, and reports whether there was room for it.
+func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) bool {
+	c := &s.contacts[from.position]
+	f := &c.filing
+	if clampReport(report, c.rating) {
+		s.noteBreach(from.position, OverRating)
+	}
+	activeUntil := f.activeUntil + report.Duration - 2*plan.Drift(report.Duration)
+	if activeUntil > s.age+activeTimeSlack {
+		s.noteBreach(from.position, OverTime)
+		return false
+	}
+	s.encoded = report.Append(s.encoded[:0])
+	quotaFull := max(f.quotaFull, s.age) + time.Duration(len(s.encoded)+reportOverhead)*byteInterval
+	if quotaFull > s.age+QuotaBurst*byteInterval {
+		s.noteBreach(from.position, OverQuota)
+		return false
+	}
+
+	f.activeUntil, f.quotaFull = activeUntil, quotaFull
+	if report.Number > f.count {
+		f.count++
+	}
+	s.noteSaved(from.position, report.ID())
+	into.add(from.id, report, s.encoded)
+	s.reports++
+	return true
+}
+
+func (s *Shard) noteSaved(position int, id checkin.ReportID) {
+	newest := &s.contacts[position].filing.newest
+	if newest.last != 0 {
+		if id.Nonce == newest.nonce && id.Number == newest.last+1 {
+			newest.last++
+			return
+		}
+		earlier := s.earlierRuns[position]
+		if len(earlier) >= maxRuns-1 {
+			earlier = slices.Delete(earlier, 0, 1)
+		}
+		s.earlierRuns[position] = append(earlier, *newest)
+	}
+	*newest = run{nonce: id.Nonce, first: id.Number, last: id.Number}
+}
+
+// clampReport limits a report to what equipment of the given rating could have
+// done in the report's duration, and reports whether it claimed more.
+func clampReport(r *checkin.Report, rating unit.Watts) (clamped bool) {
+	// The duration was rounded down to the millisecond, and the energy to the nearest joule.
+	most := unit.Joules(int64(rating)*(r.Duration.Milliseconds()+1)/1000 + 1)
+	clamped = r.Energy > most || r.Energy < -most || r.Curve.Watts > rating
+	r.Energy = min(max(r.Energy, -most), most)
+	r.Curve.Watts = min(r.Curve.Watts, rating)
+
+	for i := range r.Power {
+		point := &r.Power[i]
+		if point.After > r.Duration+plan.RestoreWindow {
+			r.Power = r.Power[:i]
+			return true
+		}
+		clamped = clamped || point.Watts > rating || point.Watts < -rating
+		point.Watts = min(max(point.Watts, -rating), rating)
+	}
+	return clamped
+}
