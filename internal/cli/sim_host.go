@@ -16,7 +16,6 @@ import (
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
 )
 
 type simHostFlags struct {
@@ -112,7 +111,7 @@ func (f *simHostFlags) config(path string) (c host.Config, err error) {
 		Count:    f.count,
 		Enroller: cluster,
 		Clock:    clock.NewRuntime(),
-		Listen:   func() (udp.Conn, error) { return udp.Listen(":0") },
+		Listen:   host.Listen,
 		History:  history.Dir(filepath.Join(f.out, "history")),
 	}
 	if len(f.doors) > 0 {

@@ -20,7 +20,6 @@ import (
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/run"
 	"prearm/internal/topology"
-	"prearm/internal/udp"
 )
 
 // These commands play one scenario on many machines. docs/simulator.md has the procedure.
@@ -174,7 +173,7 @@ func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *g
 	defer disk.Close()
 	h, err := host.Start(ctx, host.Config{
 		Scenario: member.Scenario, Index: f.index, Count: member.Hosts, Enroller: cluster, Clock: member, PacketRate: f.packetRate,
-		Listen: func() (udp.Conn, error) { return udp.Listen(":0") }, Disk: disk, History: dir,
+		Listen: host.Listen, Disk: disk, History: dir,
 	})
 	cluster.Close()
 	if err != nil {

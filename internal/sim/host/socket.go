@@ -1,0 +1,30 @@
+package host
+
+import (
+	"time"
+
+	"prearm/internal/udp"
+)
+
+// pollInterval is how often an idle host looks at a socket. On average it adds
+// half of that to every round trip.
+const pollInterval = 2 * time.Millisecond
+
+// Listen opens a real socket for a host's devices. The host polls it, and never
+// sleeps on it. On loopback the sender of a datagram pays for waking a sleeping
+// reader, so the nodes would be charged for the simulator's work:
+// journal/honest-measure.md has the figures.
+func Listen() (udp.Conn, error) {
+	conn, err := udp.Listen(":0")
+	if err != nil {
+		return nil, err
+	}
+	return polled{conn}, nil
+}
+
+type polled struct{ udp.Conn }
+
+func (p polled) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
+	time.Sleep(min(wait, pollInterval))
+	return p.Conn.Receive(batch, 0)
+}
