@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"prearm/internal/contract"
 	"prearm/internal/fleet"
@@ -17,7 +19,8 @@ const patientHearing = 3 * time.Second
 func (s *Server) contractRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
 		func(context.Context, *struct{}) (*body[ContractStatus], error) { return reply(s.contractStatus(), nil) })
-	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Replace the contract and its blocks"}, s.setContract)
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/contract/blocks/{from}", id: "cancel-block", summary: "Cancel a booked block"}, s.cancelBlock)
 }
 
 func (s *Server) contractStatus() ContractStatus {
@@ -33,17 +36,56 @@ func (s *Server) contractStatus() ContractStatus {
 }
 
 func (s *Server) setContract(ctx context.Context, in *body[Contract]) (*body[ContractStatus], error) {
-	schedule, charter := in.Body.schedule(), s.cfg.Charter()
-	if err := schedule.Check(charter.Regions()); err != nil {
-		return nil, invalid("%v", err)
+	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+		given := in.Body.schedule(old)
+		if err := given.Check(s.cfg.Charter().Regions()); err != nil {
+			return given, invalid("%v", err)
+		}
+		old.Standing = given.Standing
+		schedule, err := old.Book(given.Blocks)
+		if err != nil {
+			return schedule, huma.Error409Conflict(err.Error())
+		}
+		return schedule, nil
+	})
+}
+
+type blockPath struct {
+	From time.Time `path:"from" doc:"When the block starts."`
+}
+
+func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[ContractStatus], error) {
+	from := unit.FromTime(in.From)
+	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+		if _, ok := old.Booked(from); !ok {
+			return old, huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))
+		}
+		return old.Without(func(b contract.Block) bool { return b.From == from }), nil
+	})
+}
+
+// amend commits an edit of the schedule. If the charter has changed meanwhile it
+// edits the new one, so that two operators cannot undo each other's blocks.
+func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contract.Schedule, error)) (*body[ContractStatus], error) {
+	for {
+		charter, now := s.cfg.Charter(), s.now()
+		ended := func(b contract.Block) bool { return b.To <= now }
+		schedule, err := edit(charter.Schedule.Without(ended))
+		if err != nil {
+			return nil, err
+		}
+		schedule = schedule.Without(ended)
+		if err := schedule.Check(charter.Regions()); err != nil {
+			return nil, invalid("with the blocks that are booked, %v", err)
+		}
+		if err := s.checkFallbacks(ctx, charter, schedule); err != nil {
+			return nil, err
+		}
+		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: charter.Version})
+		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+			return reply(s.contractStatus(), err)
+		}
 	}
-	now := s.now()
-	schedule.Blocks = slices.DeleteFunc(schedule.Blocks, func(b contract.Block) bool { return b.To <= now })
-	if err := s.checkFallbacks(ctx, charter, schedule); err != nil {
-		return nil, err
-	}
-	err := s.do(ctx, fleet.Command{Amend: &schedule})
-	return reply(s.contractStatus(), err)
 }
 
 // checkFallbacks makes do with old summaries, since a contract must be able to
@@ -76,8 +118,15 @@ func contractOf(c contract.Contract) Contract {
 	}
 }
 
-func (c Contract) schedule() contract.Schedule {
+// schedule takes what the contract leaves out from the old schedule. A check-in
+// period that was the usual one for the old lease follows the new lease.
+func (c Contract) schedule(old contract.Schedule) contract.Schedule {
+	was := old.Standing.Terms
 	terms := contract.NewTerms(c.Product, c.Lease.Duration(), c.Sustain.Duration())
+	terms.Fallback = was.Fallback
+	if was.CheckIn != contract.NewTerms(was.Product, was.Lease, was.Sustain).CheckIn {
+		terms.CheckIn = was.CheckIn
+	}
 	if c.CheckIn != 0 {
 		terms.CheckIn = c.CheckIn.Duration()
 	}
@@ -86,6 +135,9 @@ func (c Contract) schedule() contract.Schedule {
 	}
 	blocks := each(c.Blocks, func(b Block) contract.Block {
 		block := contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Product: c.Product, Shares: b.Shares}
+		if booked, ok := old.Booked(block.From); ok {
+			block.Product = booked.Product
+		}
 		if b.Product != nil {
 			block.Product = *b.Product
 		}

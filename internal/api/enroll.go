@@ -30,22 +30,22 @@ var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
 // CheckApplicants returns the first faults of a list, for a fleet with the given regions.
 func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 	var faults []Fault
-	seen := make(map[[2]string]bool, len(applicants))
+	seen := make(map[string]bool, len(applicants))
 	for i, a := range applicants {
 		fault := func(format string, args ...any) {
 			faults = append(faults, DeviceFault(i, fmt.Sprintf(format, args...)))
 		}
-		switch key := [2]string{a.Region, a.Name}; {
+		switch {
 		case !validDeviceName.MatchString(a.Name):
 			fault("name %q: use 1 to 64 letters, digits and _ . : / @ -, starting with a letter or digit", a.Name)
 		case !slices.Contains(regions, a.Region):
 			fault("unknown region %q: use one of %v", a.Region, regions)
 		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
 			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
-		case seen[key]:
-			fault("%q is listed twice in %s: give each device its own name", a.Name, a.Region)
+		case seen[a.Name]:
+			fault("%q is listed twice: give each device its own name", a.Name)
 		default:
-			seen[key] = true
+			seen[a.Name] = true
 		}
 		if len(faults) == maxFaults {
 			break
@@ -84,11 +84,11 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolm
 		return nil, err
 	}
 	if in.DryRun {
-		return reply(Enrolment{Devices: []Credential{}}, nil)
+		return reply(Enrolment{Devices: []Credential{}}, s.vetNames(ctx, applicants))
 	}
 	// Keys leave the cluster only once the audit log says who asked.
 	note := fmt.Sprintf("enrolled %d devices, from %q to %q", len(applicants), applicants[0].Name, applicants[len(applicants)-1].Name)
-	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+	if err := s.claimNames(ctx, applicants, note); err != nil {
 		return nil, err
 	}
 	credentials := make([]Credential, len(applicants))

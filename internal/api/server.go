@@ -47,6 +47,7 @@ type Fleet interface {
 	Leader() topology.NodeID
 	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
+	Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
 	Audit(ctx context.Context, q steward.AuditQuery) ([]fleet.AuditEntry, error)
 	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
@@ -125,6 +126,8 @@ func humaConfig() huma.Config {
 		bearer:         {Type: "http", Scheme: "bearer"},
 		authorityActor: {Type: "mutualTLS", Description: "A client certificate made from authority.json. It also opens every other route."},
 	}
+	// A misspelt dry_run must not enrol a fleet.
+	config.RejectUnknownQueryParameters = true
 	// The library's own routes would need no token, and its docs page loads from elsewhere.
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)

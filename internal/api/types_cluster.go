@@ -64,19 +64,19 @@ type Seat struct {
 type Contract struct {
 	Product  contract.Product      `json:"product" enum:"static,droop"`
 	Lease    Seconds               `json:"lease_s" doc:"How long a plan lives."`
-	CheckIn  Seconds               `json:"check_in_s,omitempty" doc:"The mean time between renewals; a sixth of the lease unless given."`
+	CheckIn  Seconds               `json:"check_in_s,omitempty" doc:"The mean time between renewals; unless given it stays as it is, or a sixth of the lease if it was that."`
 	Sustain  Seconds               `json:"sustain_s" doc:"How long a device must be able to hold its share."`
-	Fallback *int                  `json:"fallback_percent,omitempty" doc:"The part of a region's share handed out as fallbacks at enrolment; 10 unless given."`
+	Fallback *int                  `json:"fallback_percent,omitempty" doc:"The part of a region's share handed out as fallbacks at enrolment; unless given it stays as it is."`
 	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
-	Blocks   []Block               `json:"blocks,omitempty"`
+	Blocks   []Block               `json:"blocks,omitempty" doc:"To book, or to change those with the same start. Other booked blocks stay."`
 }
 
 // A Block is a period of delivery with shares of its own.
 type Block struct {
 	From    time.Time             `json:"from"`
 	To      time.Time             `json:"to"`
-	Product *contract.Product     `json:"product,omitempty" enum:"static,droop" doc:"The standing product unless given."`
-	Shares  map[string]unit.Watts `json:"shares_w" doc:"A region left out keeps its standing share."`
+	Product *contract.Product     `json:"product,omitempty" enum:"static,droop" doc:"Unless given, the standing product when it is first booked."`
+	Shares  map[string]unit.Watts `json:"shares_w" doc:"A region left out keeps its standing share, or the one already booked."`
 }
 
 // ContractStatus is the contract, and how far it has come into force.

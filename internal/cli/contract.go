@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -59,7 +60,7 @@ func parseContract(text []byte) (api.Contract, error) {
 		return api.Contract{}, err
 	}
 	if f.Product == nil || f.Lease == 0 || f.Sustain == 0 {
-		return api.Contract{}, errors.New("it replaces the whole contract, so it needs product, lease and sustain: start from prearm contract show")
+		return api.Contract{}, errors.New("it sets the standing contract, so it needs product, lease and sustain: start from prearm contract show")
 	}
 	watts := func(mw float64) unit.Watts {
 		if !(math.Abs(mw) <= 2*contract.MaxShare.MW()) {
@@ -94,7 +95,35 @@ func contractCommand() *cobra.Command {
 			fmt.Fprintf(t, "%s", text)
 		})
 	})
-	return commandGroup("contract", "See and change what has been sold", show, contractSetCommand())
+	cancel := remote(&cobra.Command{Use: "cancel FROM", Short: "Cancel the delivery block that starts at a time", Args: cobra.ExactArgs(1)}, func(s session, args []string) error {
+		var from timeFlag
+		if err := from.Set(args[0]); err != nil {
+			return fmt.Errorf("%q: %w", args[0], err)
+		}
+		status, err := s.CancelBlock(s.ctx, from.Time)
+		if err != nil {
+			return err
+		}
+		return s.show(status, func(t table) { printBookings(t, nil, status.Contract.Blocks) })
+	})
+	return commandGroup("contract", "See and change what has been sold", show, contractSetCommand(), cancel)
+}
+
+// printBookings says how the blocks that are booked differ from those that were given.
+func printBookings(t table, given, booked []api.Block) {
+	missingFrom := func(blocks []api.Block, b api.Block) bool {
+		return !slices.ContainsFunc(blocks, func(other api.Block) bool { return unit.FromTime(other.From) == unit.FromTime(b.From) })
+	}
+	for _, b := range given {
+		if missingFrom(booked, b) {
+			t.line("the block from %v has already ended, and was not booked", unit.FromTime(b.From))
+		}
+	}
+	for _, b := range booked {
+		if missingFrom(given, b) {
+			t.line("the block from %v to %v is still booked", unit.FromTime(b.From), unit.FromTime(b.To))
+		}
+	}
 }
 
 const exampleContract = `product: static          # or droop
@@ -109,8 +138,8 @@ func contractSetCommand() *cobra.Command {
 	var wait bool
 	cmd := remote(&cobra.Command{
 		Use:   "set CONTRACT.yaml",
-		Short: "Replace the contract and its delivery blocks",
-		Long:  "Replace the contract and its delivery blocks. Shares shrink first, and grow once\nevery shard has shrunk. Terms that cannot be safe are refused.\n\n" + exampleContract,
+		Short: "Set the contract, and book delivery blocks",
+		Long:  "Set the contract, and book delivery blocks. Shares shrink first, and grow once\nevery shard has shrunk. Terms that cannot be safe are refused. What the file does\nnot mention stays as it is: only prearm contract cancel removes a block.\n\n" + exampleContract,
 		Args:  cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
 		text, err := os.ReadFile(args[0])
@@ -129,6 +158,7 @@ func contractSetCommand() *cobra.Command {
 			return err
 		}
 		return s.show(status, func(t table) {
+			printBookings(t, c.Blocks, status.Contract.Blocks)
 			if status.Changing {
 				t.line("the change has begun; follow it with prearm status")
 			} else {

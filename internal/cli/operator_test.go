@@ -98,7 +98,12 @@ func (o operator) enrols() {
 	o.types("device enroll bad.csv --out keys", exitFailed, "nothing was enrolled",
 		`bad.csv:4: unknown kind "toaster"`, `bad.csv:5: unknown region "moon"`, "bad.csv:6: wrong number of fields", `bad.csv:7: rating_w "5kW"`)
 
-	o.writes("few.csv", "\ufeffrating_w,name,note,kind,region\n5000,home,,battery,north\n3000,home,,water_heater,coast\n")
+	o.writes("bad.csv", "name,region,kind,rating_w,rating_kw\na,north,battery,5,5\n")
+	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:1: column 5, "rating_kw", is unknown`)
+	o.writes("bad.csv", header+"home,north,battery,5000\nhome,coast,water_heater,3000\n")
+	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:3: "home" is listed twice`)
+
+	o.writes("few.csv", "\ufeffrating_w,name,kind,region\n5000,home,battery,north\n3000,tank,water_heater,coast\n")
 	o.types("device enroll few.csv --out keys", exitOK, "enrolled 2 devices")
 	var credential api.Credential
 	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
@@ -118,10 +123,10 @@ func (o operator) enrols() {
 	}
 	o.types("status", exitOK, "north 72.000 0.000 0.000 0.000 0.000 1 1 0")
 
-	o.types("device show home", exitFailed, "choose one with --region")
+	o.types("device show home --region coast", exitFailed, "no device has the name")
 	o.types("device show "+credential.ID.String(), exitOK, "a water_heater of 3000 W in coast", "state new")
-	o.types("device revoke home --region coast", exitOK)
-	o.types("device show home --region coast --json", exitOK, `"state": "revoked"`)
+	o.types("device revoke tank", exitOK)
+	o.types("device show tank --region coast --json", exitOK, `"state": "revoked"`)
 	o.types("__complete device show --region c", exitOK, "coast north")
 }
 
@@ -134,6 +139,12 @@ func (o operator) changesTheContract() {
 	if again := o.types("contract show", exitOK); again != shown {
 		o.Errorf("the contract did not survive being shown and set:\n%s\nwas:\n%s", again, shown)
 	}
+	o.writes("contract.yaml", "{product: static, lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
+	o.types("contract set contract.yaml", exitOK, "the block from 2030-01-01T23:00:00.000Z to 2030-01-02T03:00:00.000Z is still booked")
+	o.types("contract cancel 2030-01-01T23:00:00Z", exitOK)
+	o.types("contract cancel 2030-01-01T23:00:00Z", exitFailed, "no block is booked")
+	o.writes("contract.yaml", exampleContract+"---\nlease: 1m\n")
+	o.types("contract set contract.yaml", exitFailed, "would be ignored")
 	o.writes("contract.yaml", exampleContract+"check_in: 100s\n")
 	o.types("contract set contract.yaml", exitFailed, "use 30s or less")
 	o.writes("contract.yaml", exampleContract+"leese: 1m\n")

@@ -22,7 +22,7 @@ type sheet struct {
 }
 
 // readSheet passes each row to take, with its cells in the order of columns.
-// The file's header must name those columns, and may name others.
+// The file's header must name those columns, in any order, and no others.
 func readSheet(path string, columns []string, take func(cells []string) error) (*sheet, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -38,11 +38,18 @@ func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) er
 	reader.ReuseRecord, reader.TrimLeadingSpace = true, true
 	header, _ := reader.Read() // a header that cannot be read names no column
 	places := make([]int, len(columns))
+	if len(header) > 0 {
+		header[0] = strings.TrimPrefix(header[0], "\ufeff") // spreadsheets start a file with a byte order mark
+	}
 	for i, column := range columns {
-		// Spreadsheets start a file with a byte order mark.
-		places[i] = slices.IndexFunc(header, func(name string) bool { return strings.TrimPrefix(name, "\ufeff") == column })
+		places[i] = slices.Index(header, column)
 		if places[i] < 0 {
 			return fmt.Errorf("%s:1: there is no column %q: start the file with the header %s", s.name, column, strings.Join(columns, ","))
+		}
+	}
+	for i, name := range header {
+		if !slices.Contains(places, i) {
+			return fmt.Errorf("%s:1: column %d, %q, is unknown or repeated, and would be ignored: keep only %s", s.name, i+1, name, strings.Join(columns, ","))
 		}
 	}
 	cells := make([]string, len(columns))

@@ -74,9 +74,15 @@ func (c *Client) Contract(ctx context.Context) (api.ContractStatus, error) {
 	return fetch[api.ContractStatus](ctx, c, quick("/v1/contract"))
 }
 
-// SetContract replaces the contract. It returns once the change has begun.
+// SetContract sets the standing contract, and books or changes blocks. Other
+// booked blocks stay. It returns once the change has begun.
 func (c *Client) SetContract(ctx context.Context, contract api.Contract) (api.ContractStatus, error) {
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract", body: contract})
+}
+
+// CancelBlock cancels the booked block that starts at the given time.
+func (c *Client) CancelBlock(ctx context.Context, from time.Time) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano)})
 }
 
 // Device returns what the cluster knows of a device.

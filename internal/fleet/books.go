@@ -16,6 +16,7 @@ type Books struct {
 	Statements map[settlement.EventID][]settlement.Revision
 	// OldTraces are those that revisions were made from, and that have since been replaced.
 	OldTraces map[settlement.EventID][]settlement.Trace
+	Names     Names
 	Sales     []settlement.Sale // in order of time
 	HalfHours []HalfHour        // in order of time
 }

@@ -28,7 +28,9 @@ type Command struct {
 	Found   *Charter           `json:",omitempty"`
 	Reshape *Reshape           `json:",omitempty"`
 	Amend   *contract.Schedule `json:",omitempty"`
-	Advance *Advance           `json:",omitempty"`
+	// IfVersion, unless zero, is the version of the charter that Amend was worked out from.
+	IfVersion uint64   `json:",omitempty"`
+	Advance   *Advance `json:",omitempty"`
 	// Grant adds a token, and Withdraw ends the one with the given name.
 	Grant    *Token `json:",omitempty"`
 	Withdraw string `json:",omitempty"`
@@ -42,6 +44,8 @@ type Command struct {
 	Revise  *settlement.Revision `json:",omitempty"`
 	Close   *Close               `json:",omitempty"`
 	Account []HalfHour           `json:",omitempty"`
+	// Claim gives devices' names to regions. If it is refused, so is the Note.
+	Claim Names `json:",omitempty"`
 	// Note tells the audit log of a change that is made elsewhere.
 	Note string `json:",omitempty"`
 }

@@ -30,17 +30,26 @@ func (s *State) reshape(r *Reshape) (string, *Refusal) {
 	return r.Why, nil
 }
 
-func (s *State) amend(schedule contract.Schedule) (string, *Refusal) {
+func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refusal) {
+	if version != 0 && version != s.Charter.Version {
+		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
+	}
 	if err := schedule.Check(s.Charter.Regions()); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
 	if err := schedule.Standing.CheckEnvelope(s.Charter.Envelope); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
+	action := fmt.Sprintf("set the contract to %s, with %d blocks", describe(schedule.Standing), len(schedule.Blocks))
+	for _, block := range s.Charter.Schedule.Blocks {
+		if _, kept := schedule.Booked(block.From); !kept && block.To > s.Time {
+			action += fmt.Sprintf(", and cancelled the block from %v to %v", block.From, block.To)
+		}
+	}
 	s.Charter = s.Charter.next()
 	s.Charter.Schedule = schedule
 	s.advance(0)
-	return fmt.Sprintf("set the contract to %s, with %d blocks", describe(schedule.Standing), len(schedule.Blocks)), nil
+	return action, nil
 }
 
 func (s *State) advance(shrunk uint64) string {

@@ -78,7 +78,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Reshape != nil:
 		return s.reshape(c.Reshape)
 	case c.Amend != nil:
-		return s.amend(*c.Amend)
+		return s.amend(*c.Amend, c.IfVersion)
 	case c.Advance != nil:
 		return s.advance(c.Advance.Shrunk), nil
 	case c.Grant != nil:
@@ -99,6 +99,10 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.close(*c.Close)
 	case c.Account != nil:
 		s.account(c.Account)
+	case c.Claim != nil:
+		if refusal := s.claim(c.Claim); refusal != nil {
+			return "", refusal
+		}
 	}
 	return c.Note, nil
 }

@@ -27,6 +27,7 @@ var (
 	caseQuestion      = question[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
 	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
 	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
+	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
 	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
 )
 
@@ -40,6 +41,7 @@ func (s *Steward) handleQuestions() {
 	periodsQuestion.handle(s)
 	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
 	frequencyQuestion.handle(s)
+	takenQuestion.handle(s)
 }
 
 func (q question[Q, A]) handle(s *Steward) {
@@ -91,6 +93,11 @@ func (s *Steward) Case(ctx context.Context, id settlement.EventID) (fleet.Case, 
 // Events is [fleet.Books.Latest].
 func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 	return eventsQuestion.ask(ctx, s, limit)
+}
+
+// Taken is [fleet.Books.Taken].
+func (s *Steward) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
+	return takenQuestion.ask(ctx, s, claim)
 }
 
 // Periods returns the half hours that meet a span.

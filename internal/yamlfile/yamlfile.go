@@ -3,8 +3,10 @@
 package yamlfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"strings"
 	"time"
@@ -15,7 +17,15 @@ import (
 // Decode fills v from text, and refuses a key that v lacks. An error gives the
 // line and column, and none of the lines round them, which may hold a password.
 func Decode(text []byte, v any) error {
-	err := yaml.UnmarshalWithOptions(text, v, yaml.Strict())
+	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
+	err := decoder.Decode(v)
+	var more any
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err == nil && decoder.Decode(&more) == nil && more != nil:
+		return errors.New("what follows --- would be ignored: make the file one document")
+	}
 	bad, ok := errors.AsType[yaml.Error](err)
 	if !ok || bad.GetToken() == nil {
 		return err
