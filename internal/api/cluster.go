@@ -96,6 +96,8 @@ func seatState(s replica.Status) string {
 	switch {
 	case s.Phase == replica.Stopped:
 		return SeatUnknown
+	case s.Phase == replica.Halted:
+		return SeatHalted
 	case s.Phase == replica.Census:
 		return SeatInCensus
 	case s.Phase == replica.Leader:

@@ -147,7 +147,7 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 }
 
 func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], error) {
-	t, d := s.cfg.Charter().Topology, replica.Decision{AcceptLoss: in.Body.AcceptLoss}
+	t, d := s.cfg.Charter().Topology, replica.Decision{AcceptLoss: in.Body.AcceptLoss, Time: s.now()}
 	for _, name := range in.Body.Stopped {
 		n, err := t.Named(name)
 		if err != nil {

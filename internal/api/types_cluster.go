@@ -13,7 +13,7 @@ type Cluster struct {
 	Name       string             `json:"name"`
 	Time       time.Time          `json:"time"`
 	Node       int                `json:"node" doc:"The node that answered."`
-	Epoch      uint64             `json:"epoch" doc:"Rises with each restore from a backup."`
+	Epoch      uint64             `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
 	Generation checkin.Generation `json:"key_generation"`
 	CanLose    int                `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
 
@@ -47,13 +47,14 @@ const (
 	SeatFollowing  = "follower"
 	SeatCatchingUp = "catching_up"
 	SeatInCensus   = "census"
+	SeatHalted     = "halted"
 	SeatUnknown    = "unknown"
 )
 
 // A Seat is one of a group's five places.
 type Seat struct {
 	Node       int    `json:"node" doc:"Zero while the seat is vacant."`
-	State      string `json:"state" enum:"leader,follower,catching_up,census,unknown"`
+	State      string `json:"state" enum:"leader,follower,catching_up,census,halted,unknown"`
 	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
 	Waiting    string `json:"waiting,omitempty" doc:"Why it has not caught up."`
 	WaitingFor []int  `json:"waiting_for,omitempty" doc:"Nodes that must answer before this seat may take part."`

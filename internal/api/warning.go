@@ -49,7 +49,7 @@ func reserveWarnings(c *Capacity, lease time.Duration) []Warning {
 	}
 	if slices.ContainsFunc(c.Shards, func(s ShardReading) bool { return s.Learning }) {
 		w.add("restored", Notice, "", "Nothing: it ends once every forgotten plan has expired.",
-			"The cluster was restored from a backup, and raises no share until it has relearned its devices' plans.")
+			"The cluster was restored or accepted a loss, and raises no share until it has relearned its devices' plans.")
 	}
 	return w.worstFirst()
 }

@@ -19,8 +19,10 @@ import (
 // that it has seen, so none of it needs a quorum. It is never changed in place.
 type Charter struct {
 	Name string
-	// Epoch rises with each restore from a backup, and Version with every change.
+	// Epoch rises with each restore or accepted loss, and Version with every change.
 	Epoch, Version uint64
+	// Losses numbers each group's newest accepted loss for which an epoch has begun.
+	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
 	Topology   topology.Topology
 	Schedule   contract.Schedule
@@ -92,6 +94,7 @@ func (c *Charter) Orders(id shard.ID) shard.Orders {
 	}
 	return shard.Orders{
 		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
+		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
 		Share: share, Devices: (region.Devices + shards - 1) / shards,
 	}
 }

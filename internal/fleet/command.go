@@ -26,6 +26,7 @@ type Command struct {
 
 	// Found starts the charter, or replaces one of an earlier epoch.
 	Found   *Charter           `json:",omitempty"`
+	Loss    *Loss              `json:",omitempty"`
 	Reshape *Reshape           `json:",omitempty"`
 	Amend   *contract.Schedule `json:",omitempty"`
 	// IfVersion, unless zero, is the version of the charter that Amend was worked out from.
@@ -53,7 +54,7 @@ type Command struct {
 // Needs returns the role that a token must have to give the command.
 func (c *Command) Needs() Role {
 	switch {
-	case c.Found != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil, c.Replace != nil:
+	case c.Found != nil, c.Loss != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil, c.Replace != nil:
 		return Authority
 	case c.Grant != nil, c.Withdraw != "", c.Rotate != 0:
 		return Administer

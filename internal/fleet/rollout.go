@@ -22,6 +22,8 @@ type Rollout struct {
 	// Limit holds the shares that bound the plans in force.
 	Limit     map[string]unit.Watts
 	Shrinking bool
+	// Relearning says that no shard may raise a share, even within Ordered, until all have shrunk.
+	Relearning bool `json:",omitempty"`
 }
 
 func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
@@ -30,10 +32,19 @@ func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	return r
 }
 
+// relearn begins an epoch in which the shards have forgotten who lent what.
+func (r Rollout) relearn(now unit.UTC) Rollout {
+	r.Revision++
+	r.Since = now
+	r.Shrinking, r.Relearning = true, true
+	return r
+}
+
 func (r Rollout) finish() Rollout {
-	if !r.Ordered.Equal(r.Due) {
+	if r.Relearning || !r.Ordered.Equal(r.Due) {
 		r.Revision++
 	}
+	r.Relearning = false
 	r.Ordered, r.Limit, r.Shrinking = r.Due, r.Due.Shares, false
 	return r
 }

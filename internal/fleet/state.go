@@ -23,6 +23,8 @@ type State struct {
 	Outcomes []Outcome
 	// LastAudit is the end of the audit log.
 	LastAudit AuditEntry
+	// Loss is the number of the group's newest accepted loss of entries, or zero.
+	Loss uint64 `json:",omitempty"`
 }
 
 // An Outcome is what came of a command.
@@ -75,6 +77,10 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.found(c.Found), nil
 	case s.Charter == nil:
 		return "", refuse(Conflict, "the cluster is still being founded: try again")
+	case c.Loss != nil:
+		return s.answerLoss(c.Loss), nil
+	case s.UnansweredLoss() != 0:
+		return "", refuse(Conflict, "the cluster is beginning a new epoch: try again")
 	case c.Reshape != nil:
 		return s.reshape(c.Reshape)
 	case c.Amend != nil:

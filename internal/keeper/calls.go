@@ -137,9 +137,11 @@ func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) 
 		q.Through = applied
 	}
 	var members []shard.Member
-	s.machine.read(func(state *shard.Shard) { members = state.Members(q) })
+	if err := s.read(ctx, func(state *shard.Shard) { members = state.Members(q) }); err != nil {
+		return nil, err
+	}
 	w := shard.NewExtractWriter(q, members)
-	err := s.machine.shelf.Scan(shard.Minute(q.From), shard.Minute(q.To), q.Through, w.Add)
+	err := s.shelf.Scan(shard.Minute(q.From), shard.Minute(q.To), q.Through, w.Add)
 	return w.Bytes(), err
 }
 
@@ -259,10 +261,12 @@ func (c call[Q, A]) serve(ctx context.Context, s *seat, request []byte) ([]byte,
 		return nil, err
 	}
 	var r response[A]
-	var err error
-	s.machine.read(func(state *shard.Shard) { r.Answer, err = c.answer(state, question, j.result) })
-	if err != nil {
-		r.Refusal, r.NotEnrolled = err.Error(), errors.Is(err, shard.ErrNotEnrolled)
+	var refused error
+	if err := s.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) }); err != nil {
+		return nil, err
+	}
+	if refused != nil {
+		r.Refusal, r.NotEnrolled = refused.Error(), errors.Is(refused, shard.ErrNotEnrolled)
 	}
 	return cbor.Marshal(r)
 }

@@ -26,9 +26,6 @@ type Config struct {
 	// Topology and Orders return the newest that the node knows.
 	Topology func() topology.Topology
 	Orders   func(shard.ID) shard.Orders
-	// Fatal is called, on a goroutine of its own, if a committed entry cannot
-	// be applied or archived. The seat answers nothing from then on.
-	Fatal func(error)
 }
 
 // A Keeper serves one node. It is safe for concurrent use.
@@ -67,13 +64,14 @@ func New(cfg Config) *Keeper {
 
 // Open takes up this node's seat in a shard's group.
 func (k *Keeper) Open(id shard.ID) error {
-	m := &machine{state: shard.New(id), shelf: k.cfg.Archive.Shelf(topology.GroupID(id)), fatal: k.cfg.Fatal}
-	group, err := k.cfg.Host.Open(topology.GroupID(id), m, m.shelf)
+	shelf, leads := k.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
+	newMachine := func() replica.Machine { return &machine{state: shard.New(id), leads: leads} }
+	group, err := k.cfg.Host.Open(topology.GroupID(id), newMachine, shelf)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", id, err)
 	}
 	ctx, leave := context.WithCancel(k.ctx)
-	s := &seat{k: k, id: id, machine: m, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
+	s := &seat{k: k, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.seats[id] = s

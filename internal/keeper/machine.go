@@ -1,26 +1,21 @@
 package keeper
 
 import (
+	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
-	"prearm/internal/archive"
 	"prearm/internal/checkin"
+	"prearm/internal/replica"
 	"prearm/internal/shard"
 )
 
 // A machine is one replica of a shard, as Raft sees it.
 type machine struct {
-	shelf *archive.Shelf
-	fatal func(error)
+	state *shard.Shard
 	// leads is the term in which this replica last proposed an entry. Entries
 	// of other terms have nobody here waiting for their answers.
-	leads atomic.Uint64
-
-	mu     sync.Mutex
-	state  *shard.Shard
-	broken error
+	leads *atomic.Uint64
 }
 
 // A result is what applying an entry gives its proposer.
@@ -30,19 +25,17 @@ type result struct {
 	failed  error // the entry had no effect
 }
 
-func (m *machine) Apply(index, term uint64, data []byte) any {
+func (m *machine) Apply(index, term uint64, data []byte) (replica.Applied, error) {
 	entry, err := decodeEntry(data)
 	if err != nil {
-		return m.fail(fmt.Errorf("log entry %d: %w; is this node older than the others?", index, err))
+		return replica.Applied{}, fmt.Errorf("%w; is this node older than the others?", err)
 	}
 	mine := term == m.leads.Load()
-	r := m.apply(index, term, &entry, mine)
-	if r.failed == nil && len(r.Saved.Data) > 0 {
-		if err := m.shelf.Put(index, r.Saved.Data, r.Saved.Minutes); err != nil {
-			return m.fail(fmt.Errorf("archiving log entry %d: %w", index, err))
-		}
+	r := &result{Outcome: m.state.Apply(index, term, &entry, mine)}
+	if mine {
+		r.summary = m.state.Summary()
 	}
-	return r
+	return replica.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Result: r}, nil
 }
 
 func decodeEntry(data []byte) (shard.Entry, error) {
@@ -53,56 +46,19 @@ func decodeEntry(data []byte) (shard.Entry, error) {
 	return shard.DecodeEntry(plain)
 }
 
-func (m *machine) apply(index, term uint64, entry *shard.Entry, mine bool) *result {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.broken != nil {
-		return &result{failed: m.broken}
-	}
-	r := &result{Outcome: m.state.Apply(index, term, entry, mine)}
-	if mine {
-		r.summary = m.state.Summary()
-	}
-	return r
+func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
+
+func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
+
+func (m *machine) Restore(snapshot []byte) (err error) {
+	m.state, err = shard.Restore(snapshot)
+	return err
 }
 
-func (m *machine) fail(err error) *result {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.broken == nil {
-		m.broken = err
-		go m.fatal(err)
-	}
-	return &result{failed: err}
-}
-
-// Snapshot is empty for a broken replica, so that it can never pass for the
-// state that the log led to.
-func (m *machine) Snapshot() []byte {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.broken != nil {
-		return nil
-	}
-	return m.state.Snapshot()
-}
-
-func (m *machine) Restore(snapshot []byte) error {
-	state, err := shard.Restore(snapshot)
-	if err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.state = state
-	return nil
-}
-
-// read runs f on the state as it is now.
-func (m *machine) read(f func(*shard.Shard)) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	f(m.state)
+// read runs f on the state as it is now, which f must not keep. It fails with
+// [replica.ErrNotLeader] if the seat has halted.
+func (s *seat) read(ctx context.Context, f func(*shard.Shard)) error {
+	return replica.Read(ctx, s.group, func(m *machine) { f(m.state) })
 }
 
 // ReportsIn visits every report that a shard's log entry carries. It is for

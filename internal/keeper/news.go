@@ -48,7 +48,8 @@ func (n *news) note(s shard.Summary, now unit.Instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.heard[s.Shard]
-	if cmp.Or(cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
+	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
+	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
 		n.heard[s.Shard] = bulletin{Summary: s, at: now}
 	}
 }

@@ -3,8 +3,10 @@ package keeper
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"prearm/internal/archive"
 	"prearm/internal/checkin"
 	"prearm/internal/ledger"
 	"prearm/internal/replica"
@@ -40,13 +42,14 @@ var ErrBusy = errors.New("the shard is busy; try again")
 // entry in flight: whatever arrives meanwhile makes up the next, so entries
 // grow with the load and a storm costs few more disk syncs than calm does.
 type seat struct {
-	k       *Keeper
-	id      shard.ID
-	machine *machine
-	group   *replica.Group
-	jobs    chan *job
-	leave   context.CancelFunc
-	left    <-chan struct{}
+	k     *Keeper
+	id    shard.ID
+	shelf *archive.Shelf
+	leads *atomic.Uint64 // shared with its machine
+	group *replica.Group
+	jobs  chan *job
+	leave context.CancelFunc
+	left  <-chan struct{}
 
 	traded unit.Instant  // when an entry last carried the neighbours' word
 	took   time.Duration // to commit the last entry
@@ -173,7 +176,7 @@ func (s *seat) commit(jobs []*job) *result {
 	}
 	entry.CheckIns = s.batch
 
-	s.machine.leads.Store(term)
+	s.leads.Store(term)
 	applied, err := s.group.Propose(pack(entry.Append(make([]byte, 0, 256+len(s.batch))))).Wait()
 	if err != nil {
 		return &result{failed: err}
@@ -204,7 +207,7 @@ func (s *seat) entry(term uint64) shard.Entry {
 	e.Quiet = s.k.watch.quiet(now)
 
 	orders := cfg.Orders(s.id)
-	s.machine.read(func(state *shard.Shard) {
+	_ = s.read(s.k.ctx, func(state *shard.Shard) { // if it fails, so will the proposal
 		if orders.Supersedes(state.Orders()) {
 			e.Orders = orders
 		}

@@ -55,7 +55,7 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	mesh, clock := meshes.Mesh(id), meshes.Clock(id)
 	host := replica.NewHost(replica.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
-		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout, Fatal: fatal,
+		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
 		Orders: func(shard.ID) shard.Orders { return shard.Orders{} },
 	})
 	c.t.Cleanup(func() {

@@ -62,8 +62,9 @@ type Config struct {
 	PacketRate int
 	World      World
 	Log        *slog.Logger
-	// SnapshotEvery is as in [replica.Config].
+	// SnapshotEvery and Intercept are as in [replica.Config].
 	SnapshotEvery uint64
+	Intercept     func(topology.GroupID, []byte) []byte
 }
 
 // A Node is one running coordinator.
@@ -86,6 +87,7 @@ type Node struct {
 	charter, seated  atomic.Pointer[fleet.Charter]
 	adopting         chan struct{} // a lock that may be held across a sync
 	toSeat, toSpread chan struct{}
+	toRefill         chan topology.GroupID
 	witnesses        witnesses
 	dismissals       dismissals
 
@@ -107,6 +109,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
 		adopting: make(chan struct{}, 1), toSeat: make(chan struct{}, 1), toSpread: make(chan struct{}, 1),
+		toRefill: make(chan topology.GroupID),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.fault, n.fail = context.WithCancelCause(context.Background())
@@ -201,17 +204,18 @@ func (n *Node) openDisk() error {
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = replica.NewHost(replica.Config{
 		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
-		Topology: n.topology, Log: n.log, Fatal: n.diskFault, SnapshotEvery: n.cfg.SnapshotEvery,
+		Topology: n.topology, Log: n.log, Fatal: n.diskFault, Refill: n.requestRefill,
+		SnapshotEvery: n.cfg.SnapshotEvery, Intercept: n.cfg.Intercept,
 	})
 	n.onClose(n.host.Shutdown)
 	n.keeper = keeper.New(keeper.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology,
-		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) }, Fatal: n.diskFault,
+		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) },
 	})
 	n.onClose(n.keeper.Close)
 	n.steward = steward.New(steward.Config{
 		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
-		Shelf: n.archive.Shelf(topology.Fleet), Fatal: n.diskFault,
+		Shelf: n.archive.Shelf(topology.Fleet),
 	})
 	n.onClose(n.steward.Close)
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())

@@ -8,20 +8,26 @@ import (
 	"time"
 
 	"prearm/internal/fleet"
+	"prearm/internal/replica"
 	"prearm/internal/shard"
 	"prearm/internal/steward"
 	"prearm/internal/topology"
 )
 
 // followCharter holds the seats that the charter gives this node, and no others.
+// It alone opens and drops them.
 func (n *Node) followCharter() {
 	for {
+		var err error
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-n.toSeat:
+			err = n.takeSeats(n.charter.Load())
+		case g := <-n.toRefill:
+			err = n.refill(g)
 		}
-		if err := n.takeSeats(n.charter.Load()); err != nil {
+		if err != nil {
 			n.diskFault(err)
 			return
 		}
@@ -52,6 +58,27 @@ func (n *Node) takeSeats(c *fleet.Charter) error {
 	n.seated.Store(c)
 	if self, _ := c.Topology.Node(n.self.ID); self.State == topology.Removed {
 		n.removed()
+	}
+	return nil
+}
+
+func (n *Node) requestRefill(g topology.GroupID) {
+	select {
+	case n.toRefill <- g:
+	case <-n.ctx.Done():
+	}
+}
+
+// refill empties a seat that has stepped aside, and opens it again for its peers to fill.
+func (n *Node) refill(g topology.GroupID) error {
+	if seat := n.host.Group(g); seat == nil || seat.Status().Phase != replica.Stopped {
+		return nil // it has moved meanwhile
+	}
+	if err := n.dropSeat(g); err != nil {
+		return err
+	}
+	if err := n.openSeat(g); err != nil && n.topology().Seats(g).Has(n.self.ID) {
+		return fmt.Errorf("%v: %w", g, err)
 	}
 	return nil
 }

@@ -155,12 +155,12 @@ func (h *Host) announce() {
 	h.reroute()
 }
 
-// ownClaims leaves out a group whose disk is slow, so that the others replace
-// its leader. The library would let it lead for ever (hashicorp/raft#503).
+// ownClaims leaves out a group whose disk is slow or whose leader has resigned, so
+// that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
 func (h *Host) ownClaims() claims {
 	led := claims{}
 	for id, g := range h.groups {
-		if r := g.reign.Load(); r != nil && !g.slow() {
+		if r := g.reign.Load(); r != nil && !g.slow() && !r.replaceable.Load() {
 			led[id] = r.term
 		}
 	}

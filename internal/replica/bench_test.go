@@ -37,14 +37,15 @@ type bench struct {
 }
 
 // A shelver's state is the size of a full shard's. It shelves large entries.
-type shelver struct{ shelf *archive.Shelf }
+type shelver struct{}
 
-func (m shelver) Apply(index, _ uint64, entry []byte) any {
+func (shelver) Apply(_, _ uint64, entry []byte) (Applied, error) {
 	if len(entry) < 10_000 {
-		return nil
+		return Applied{}, nil
 	}
-	return m.shelf.Put(index, entry[:len(entry)/3], []int64{0})
+	return Applied{Block: entry[:len(entry)/3], Minutes: []int64{0}}, nil
 }
+func (shelver) NoteLoss(uint64)      {}
 func (shelver) Snapshot() []byte     { return make([]byte, 5<<20) }
 func (shelver) Restore([]byte) error { return nil }
 
@@ -91,7 +92,7 @@ func (c *bench) start(i int, l net.Listener, seed bool) {
 		if seed {
 			check(c, h.Storage.Seed(id))
 		}
-		_, err := h.Open(id, shelver{a.Shelf(id)}, a.Shelf(id))
+		_, err := h.Open(id, func() Machine { return shelver{} }, a.Shelf(id))
 		check(c, err)
 	}
 	c.hosts[i], c.stops[i] = h, sync.OnceFunc(func() { m.Close(); h.Shutdown(); check(c, a.Close()) })

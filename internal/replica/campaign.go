@@ -150,6 +150,7 @@ func (t *transport) solicit(ctx context.Context, seat int, q bid) (verdict, erro
 	if t.raft.Load() == nil || !t.floors.Load().allow(q) {
 		return verdict{}, errNoVote
 	}
+	q.loss = t.store.loss.Load()
 	v, err := t.ask(ctx, seat, methodVote, q.append)
 	if err != nil {
 		return verdict{}, errNoVote

@@ -139,6 +139,9 @@ func (g *Group) count() *floors {
 			g.setWait(w)
 			return nil
 		}
+		if r.cold(Decision{Stopped: decision.Stopped}) != nil {
+			g.store.noteLoss(r.numberLoss(decision))
+		}
 	}
 	g.setWait(nil)
 	f := r.floors()
@@ -169,6 +172,7 @@ func (g *Group) callRoll(timeout time.Duration, enough func(roll) bool) roll {
 		a := <-answers
 		r.answers[a.seat] = a.standing
 	}
+	g.store.noteLoss(r.loss())
 	return r
 }
 
@@ -188,10 +192,11 @@ func (g *Group) standing() standing {
 	// The reign is read on both sides of the log, so that a leader's answer
 	// is of one term.
 	reign := g.reign.Load()
-	s := standing{last: g.store.last(), term: g.store.votes.ballot().term, seats: g.seats()}
+	s := standing{last: g.store.last(), term: g.store.votes.ballot().term, seats: g.seats(), loss: g.store.loss.Load()}
 	s.leading = reign != nil && reign == g.reign.Load() && reign.term == s.term && !g.slow()
+	s.resigned = g.replaceable()
 	s.adrift, s.veteran = g.adrift(), g.veteran()
-	s.fit = s.last.index > 0 && !g.slow()
+	s.fit = s.last.index > 0 && !g.slow() && g.halted.Load() == nil
 	if g.raft.Load() != nil {
 		s.admitted = true
 		s.fit = s.fit && !s.last.before(g.floors.Load().last)

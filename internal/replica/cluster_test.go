@@ -29,7 +29,7 @@ const group GroupID = 1
 var (
 	everyone = []NodeID{1, 2, 3, 4, 5}
 	// tiny makes a few dozen entries enough to fill segments and cut logs.
-	tiny = limits{logBytes: 1 << 20, logEntries: 12, trailing: 4, segment: 1 << 10, piece: 128}
+	tiny = limits{logBytes: 1 << 20, logEntries: 12, trailing: 4, segment: 1 << 10, piece: 128, compareInterval: time.Second}
 	// roomy takes no snapshots within a test.
 	roomy = limitsFor(defaultSnapshotEvery)
 )
@@ -74,6 +74,7 @@ type process struct {
 	archive *archive.Archive
 	fault   atomic.Pointer[func(errorfs.Op) error]
 	fatal   chan error
+	loss    atomic.Uint64     // that its machine was told of
 	owed    map[uint64]string // saved before it started
 }
 
@@ -149,7 +150,10 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 	if p.archive, err = archive.Open(fs, "history", fatal); err != nil {
 		return err
 	}
-	p.Host = newHost(Config{Mesh: p.port, Storage: Storage{fs, "raft"}, Clock: p.clock, Topology: layout, Fatal: fatal}, c.limits)
+	p.Host = newHost(Config{
+		Mesh: p.port, Storage: Storage{fs, "raft"}, Clock: p.clock, Topology: layout, Fatal: fatal,
+		Refill: func(GroupID) { c.t.Errorf("node %d was outvoted", id) },
+	}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
 		index, err := p.Group(id).Propose(entry).Wait()
 		if err != nil {
@@ -162,9 +166,13 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 	c.nodes[id] = p
 	c.mu.Unlock()
 	if layout().Seats(group).Has(id) {
-		_, err = p.Open(group, &chain{cluster: c, process: p}, p.archive.Shelf(group))
+		_, err = c.open(p)
 	}
 	return err
+}
+
+func (c *cluster) open(p *process) (*Group, error) {
+	return p.Open(group, func() Machine { return &chain{cluster: c, process: p} }, p.archive.Shelf(group))
 }
 
 // kill cuts the nodes' power, all at once: what they had not synced is lost.
@@ -239,9 +247,8 @@ type chain struct {
 	digest uint64
 }
 
-func (m *chain) Apply(index, _ uint64, entry []byte) any {
+func (m *chain) Apply(index, _ uint64, entry []byte) (Applied, error) {
 	m.digest = m.digest*1099511628211 + index + uint64(checksum(entry))
-	_ = m.archive.Shelf(group).Put(index, entry, []int64{int64(index / 10)}) // a failure goes to Fatal
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if first, ok := m.digests[index]; !ok && m.port.alive.Err() == nil {
@@ -250,8 +257,10 @@ func (m *chain) Apply(index, _ uint64, entry []byte) any {
 		m.t.Errorf("node %d diverged at entry %d, %q", m.self, index, entry)
 		m.digest = first
 	}
-	return index
+	return Applied{Result: index, Block: entry, Minutes: []int64{int64(index / 10)}}, nil
 }
+
+func (m *chain) NoteLoss(number uint64) { m.loss.Store(number) }
 
 func (m *chain) Snapshot() []byte { return wire.Fixed(nil, m.digest) }
 

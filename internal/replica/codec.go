@@ -80,16 +80,17 @@ func decodeVerdict(b []byte) (verdict, error) {
 type bid struct {
 	term      uint64
 	last      position
-	trial     bool // a pre-vote, which changes nothing
-	canvassed bool // a majority has lost the leader, so none need wait for its own timer
+	loss      uint64 // the newest accepted loss that the candidate knows of
+	trial     bool   // a pre-vote, which changes nothing
+	canvassed bool   // a majority has lost the leader, so none need wait for its own timer
 }
 
 func (q bid) append(b []byte) []byte {
-	return wire.Flags(q.last.append(wire.Uint(b, q.term)), q.trial, q.canvassed)
+	return wire.Flags(wire.Uint(q.last.append(wire.Uint(b, q.term)), q.loss), q.trial, q.canvassed)
 }
 
 func readBid(r *wire.Reader) bid {
-	q := bid{term: r.Uint(), last: readPosition(r)}
+	q := bid{term: r.Uint(), last: readPosition(r), loss: r.Uint()}
 	r.Flags(&q.trial, &q.canvassed)
 	return q
 }
@@ -98,29 +99,31 @@ func readBid(r *wire.Reader) bid {
 type standing struct {
 	term     uint64
 	last     position
+	loss     uint64         // the newest accepted loss that it knows of
 	seats    topology.Seats // as it knows them
 	admitted bool           // past its own census
 	leading  bool
+	resigned bool // it leads only until another can
 	adrift   bool // it hears no leader
 	fit      bool // it could stand for election
 	veteran  bool // it has been at work since it started
 }
 
 func (s standing) encode() []byte {
-	b := s.last.append(wire.Uint(nil, s.term))
+	b := wire.Uint(s.last.append(wire.Uint(nil, s.term)), s.loss)
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
-	return wire.Flags(b, s.admitted, s.leading, s.adrift, s.fit, s.veteran)
+	return wire.Flags(b, s.admitted, s.leading, s.adrift, s.fit, s.veteran, s.resigned)
 }
 
 func decodeStanding(b []byte) (standing, error) {
 	r := wire.NewReader(b)
-	s := standing{term: r.Uint(), last: readPosition(&r)}
+	s := standing{term: r.Uint(), last: readPosition(&r), loss: r.Uint()}
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
-	r.Flags(&s.admitted, &s.leading, &s.adrift, &s.fit, &s.veteran)
+	r.Flags(&s.admitted, &s.leading, &s.adrift, &s.fit, &s.veteran, &s.resigned)
 	return s, r.End()
 }
 

@@ -9,18 +9,22 @@ import (
 // growth is how much log a restart would have to replay.
 type growth struct {
 	bytes, entries atomic.Uint64
+	total          atomic.Uint64 // bytes since the start
+	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
 	seen uint64 // bytes, when compact last looked
 }
 
 func (g *growth) add(size int) {
 	g.bytes.Add(uint64(size))
+	g.total.Add(uint64(size))
 	g.entries.Add(1)
 }
 
 func (g *growth) reset() {
 	g.bytes.Store(0)
 	g.entries.Store(0)
+	g.overdue.Store(false)
 }
 
 // due reports whether to take a snapshot now. In a storm it would only add to
@@ -31,7 +35,7 @@ func (g *growth) due(l limits, seat int) bool {
 	storm := bytes > g.seen+l.logBytes/64
 	g.seen = bytes
 	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
-	return full >= 4 || full >= 1+float64(seat)/8 && !storm
+	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
 }
 
 // compact takes the node's snapshots, one at a time.
@@ -39,7 +43,7 @@ func (h *Host) compact() {
 	for clock.Sleep(h.ctx, 5*beat) {
 		taken := false
 		for _, g := range h.open() {
-			if g.growth.due(h.limits, g.seat) && !taken && g.enter() {
+			if g.growth.due(h.limits, g.seat) && !taken && g.halted.Load() == nil && g.enter() {
 				// A failure of the disk has stopped the node. Any other can wait.
 				_ = g.raft.Load().Snapshot().Error()
 				taken = true

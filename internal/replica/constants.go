@@ -37,6 +37,8 @@ const (
 	// commitNews is how long an idle leader may take to announce a commit.
 	commitNews  = 200 * time.Millisecond
 	callTimeout = 10 * time.Second
+	// applyTimeout is how long the machine may take over one entry before its seat halts.
+	applyTimeout = slowAfter * beat
 )
 
 // Bounds.
@@ -49,15 +51,20 @@ const (
 	entryOverhead = 1 << 10
 )
 
-// limits says when logs are cut.
+// limits says when logs are cut, and states compared.
 type limits struct {
 	logBytes, logEntries uint64 // since the last snapshot, before another is due
 	trailing             uint64 // entries kept for followers that lag
 	segment, piece       int    // bytes in one file of log, and in one message of history
+
+	compareInterval time.Duration // the least time between two checkpoints
 }
 
 const defaultSnapshotEvery = 8192
 
 func limitsFor(entries uint64) limits {
-	return limits{logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, piece: int(entries) << 7}
+	return limits{
+		logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, piece: int(entries) << 7,
+		compareInterval: max(calmWait, time.Minute*time.Duration(entries)/defaultSnapshotEvery),
+	}
 }

@@ -50,8 +50,8 @@ func (g *Group) seek(out *transport) {
 // by messages to itself.
 func (g *Group) stand(term uint64) {
 	node, anonymous := g.raft.Load(), raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
-	if node.State() == raft.Candidate {
-		term++ // only a new term ends a campaign before its timeout
+	if node.State() == raft.Candidate || g.replaceable() {
+		term++ // only a new term ends a campaign before its timeout, or a resigned leader's reign
 	}
 	if term > node.CurrentTerm() {
 		// An append that fits no log carries its term and nothing else.
@@ -84,7 +84,7 @@ func (r roll) shouldStand(group GroupID, patient bool) bool {
 		if a == nil {
 			continue
 		}
-		if a.leading || patient && a.admitted && a.term > own.term {
+		if a.leading && !a.resigned || patient && a.admitted && a.term > own.term {
 			return false
 		}
 		ready := a.admitted && a.adrift

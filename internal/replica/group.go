@@ -20,13 +20,19 @@ import (
 
 // A Group is this node's seat in one Raft group.
 type Group struct {
-	host    *Host
-	id      GroupID
-	seat    int
-	log     *slog.Logger
-	opened  unit.Instant
-	store   *store
-	machine Machine
+	host   *Host
+	id     GroupID
+	seat   int
+	log    *slog.Logger
+	opened unit.Instant
+	store  *store
+
+	newMachine func() Machine
+	applying   chan struct{} // held to use the next two
+	machine    Machine
+	delivered  uint64               // the last index that the library has given to be applied
+	halted     atomic.Pointer[Halt] // nil unless the machine has failed or is overdue
+	skipAhead  atomic.Uint64        // an entry that the log goes on to skip
 
 	// Once ctx ends the seat is silent: nothing is sent, answered or applied.
 	ctx     context.Context
@@ -46,21 +52,24 @@ type Group struct {
 	// orphaned is the instant at which it last lost its leader.
 	orphaned atomic.Int64
 
-	growth growth
-	writes writes
+	growth     growth
+	writes     writes
+	comparison comparison
 
 	mu       sync.Mutex
 	closed   bool
 	applied  position
+	skipped  []span // by the operator, since this start
 	wait     *wait
 	pending  map[uint64]*proposal
 	proposed uint64
 	refused  uint64
 }
 
-func openGroup(h *Host, id GroupID, seat int, m Machine, shelf *archive.Shelf) (*Group, error) {
+func openGroup(h *Host, id GroupID, seat int, newMachine func() Machine, shelf *archive.Shelf) (*Group, error) {
 	g := &Group{
-		host: h, id: id, seat: seat, log: h.Log.With("group", id.String()), opened: h.Clock.Now(), machine: m,
+		host: h, id: id, seat: seat, log: h.Log.With("group", id.String()), opened: h.Clock.Now(),
+		newMachine: newMachine, machine: newMachine(), applying: make(chan struct{}, 1),
 		inbox: make(chan raft.RPC), following: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 		pending: map[uint64]*proposal{},
 	}
@@ -190,6 +199,11 @@ func (g *Group) Status() Status {
 		Term: g.store.votes.ballot().term, Last: g.store.last().index, Snapshot: g.store.snapshotted().index,
 	}
 	s.Leader, _ = g.host.Leader(g.id)
+	s.Halt, s.Divergence = g.halted.Load(), g.host.divergence(g.id)
+	s.Agreed = g.comparison.agreed.Load()
+	if disputed := g.comparison.disputed.Load(); disputed > s.Agreed {
+		s.Disputed = disputed
+	}
 	g.mu.Lock()
 	s.Applied, s.Refused = g.applied.index, g.refused
 	w := g.wait
@@ -197,6 +211,8 @@ func (g *Group) Status() Status {
 	switch {
 	case s.Phase == Stopped:
 		w = &wait{reason: context.Cause(g.ctx).Error()}
+	case s.Halt != nil:
+		w = &wait{reason: fmt.Sprintf("it cannot apply entry %d: %s", s.Halt.Index, s.Halt.Cause)}
 	case s.Phase == Census:
 		w = cmp.Or(w, &wait{reason: "it is starting"})
 	case nobody(s.Leader):
@@ -217,6 +233,8 @@ func (g *Group) phase() Phase {
 		return Stopped
 	case node == nil:
 		return Census
+	case g.halted.Load() != nil:
+		return Halted
 	case node.State() == raft.Leader:
 		return Leader
 	case node.State() == raft.Candidate:

@@ -126,7 +126,7 @@ func TestADroppedSeatStartsAfresh(t *testing.T) {
 		c.must(p.Drop(group))
 		c.must(p.Drop(group))
 		c.must(p.archive.Shelf(group).Cut(0))
-		g, err := p.Open(group, &chain{cluster: c, process: p}, p.archive.Shelf(group))
+		g, err := c.open(p)
 		if c.must(err); g.Status().Last != 0 {
 			t.Errorf("it kept its log:%s", c)
 		}

@@ -36,6 +36,8 @@ type Host struct {
 	groups map[GroupID]*Group
 	peers  map[NodeID]*peer
 	routes map[GroupID]*route
+	// divergences outlive the seats that were refilled.
+	divergences map[GroupID]Divergence
 }
 
 // NewHost starts a host with no seats, which can already find leaders.
@@ -45,9 +47,12 @@ func NewHost(cfg Config) *Host {
 
 func newHost(cfg Config, l limits) *Host {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Intercept == nil {
+		cfg.Intercept = func(_ GroupID, entry []byte) []byte { return entry }
+	}
 	h := &Host{
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, shelving: make(chan struct{}, 1),
-		groups: map[GroupID]*Group{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{},
+		groups: map[GroupID]*Group{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.Mesh.Handle(methodBeat, h.serveBeat)
@@ -57,18 +62,21 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodInstall, (*Group).serveInstall)
 	h.serve(methodHistory, (*Group).serveHistory)
 	h.serve(methodStanding, (*Group).serveStanding)
+	h.serve(methodHash, (*Group).serveHash)
+	h.Mesh.Handle(methodSkip, h.serveSkip)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.pulse)
 	h.work.Go(h.compact)
+	h.work.Go(h.proposeCheckpoints)
 	return h
 }
 
-// Open takes up this node's seat in a group, with an empty machine. It returns
-// once the disk has been read; the census and catching up go on behind it. The
-// shelf is where the machine puts its history, or nil if it keeps none. Calls of
-// Open, Close and Drop for one group must not overlap.
-func (h *Host) Open(id GroupID, m Machine, shelf *archive.Shelf) (*Group, error) {
+// Open takes up this node's seat in a group. It returns once the disk has been
+// read; the census and catching up go on behind it. Each call of newMachine must
+// return an empty machine. The shelf takes the group's history, or is nil if it
+// keeps none. Calls of Open, Close and Drop for one group must not overlap.
+func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf) (*Group, error) {
 	seats := h.Topology().Seats(id)
 	seat := slices.Index(seats[:], h.self)
 	if seat < 0 {
@@ -77,7 +85,7 @@ func (h *Host) Open(id GroupID, m Machine, shelf *archive.Shelf) (*Group, error)
 	if h.Group(id) != nil {
 		return nil, fmt.Errorf("%v is open already", id)
 	}
-	g, err := openGroup(h, id, seat, m, shelf)
+	g, err := openGroup(h, id, seat, newMachine, shelf)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +107,12 @@ func (h *Host) Group(id GroupID) *Group {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.groups[id]
+}
+
+func (h *Host) divergence(id GroupID) Divergence {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.divergences[id]
 }
 
 func (h *Host) open() []*Group {

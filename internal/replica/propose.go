@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -15,6 +13,8 @@ import (
 // ErrBusy refuses a proposal while too many others wait to be committed.
 var ErrBusy = errors.New("too many entries are waiting to be committed")
 
+var errReserved = errors.New("an entry must not begin with a zero byte")
+
 // A reign is one term in which this seat was elected.
 type reign struct {
 	term   uint64
@@ -22,7 +22,14 @@ type reign struct {
 	end    context.CancelFunc
 	ready  chan struct{} // closed once an entry of the term has been applied
 	copies copies
+
+	// resignedAt, unless zero, is the entry at which the seat halted. It serves
+	// nobody for the rest of the term, and once it is replaceable it says so.
+	resignedAt  atomic.Uint64
+	replaceable atomic.Bool
 }
+
+func (r *reign) resigned() bool { return r.resignedAt.Load() != 0 }
 
 func (r *reign) isReady() bool {
 	select {
@@ -45,7 +52,10 @@ func (g *Group) accede(term uint64) {
 	go func() {
 		defer g.work.Done()
 		g.log.Info("elected leader", "term", term)
-		g.Propose(nil)
+		g.proposeRecord(r, record{opening, g.store.loss.Load()})
+		if h := g.halted.Load(); h != nil {
+			g.resign(h.Index)
+		}
 	}()
 }
 
@@ -54,14 +64,19 @@ func (g *Group) accede(term uint64) {
 func (g *Group) abdicate() {
 	g.mu.Lock()
 	r := g.reign.Swap(nil)
-	for ticket, p := range g.pending {
-		delete(g.pending, ticket)
-		p.finish(nil, ErrNotLeader)
-	}
+	g.failPending()
 	g.mu.Unlock()
 	if r != nil {
 		r.end()
 		g.host.announce()
+	}
+}
+
+// failPending needs the seat's lock.
+func (g *Group) failPending() {
+	for ticket, p := range g.pending {
+		delete(g.pending, ticket)
+		p.finish(nil, ErrNotLeader)
 	}
 }
 
@@ -76,7 +91,7 @@ func (g *Group) during(term uint64) (*reign, error) {
 // Leading reports whether this seat leads, with all earlier terms applied. It
 // may have been deposed without knowing: to be sure, commit an entry.
 func (g *Group) Leading() (term uint64, ok bool) {
-	if r := g.reign.Load(); r != nil && r.isReady() && r.ctx.Err() == nil {
+	if r := g.reign.Load(); r != nil && r.isReady() && !r.resigned() && r.ctx.Err() == nil {
 		return r.term, true
 	}
 	return 0, false
@@ -84,7 +99,7 @@ func (g *Group) Leading() (term uint64, ok bool) {
 
 // awaitLeading gives a seat that has just been elected the time to get ready.
 func (g *Group) awaitLeading(ctx context.Context) bool {
-	if r := g.reign.Load(); r != nil {
+	if r := g.reign.Load(); r != nil && !r.resigned() {
 		select {
 		case <-r.ready:
 		case <-r.ctx.Done():
@@ -118,23 +133,39 @@ func (f Future) Wait() (any, error) {
 
 // Propose appends an entry, which must not be changed afterwards, behind those
 // proposed before. It blocks only while the leader's own disk is far behind. An
-// empty entry is a barrier, which the machine never sees.
+// empty entry is a barrier, which the machine never sees. No entry may begin
+// with a zero byte.
 func (g *Group) Propose(entry []byte) Future {
-	p := &proposal{done: make(chan struct{})}
-	ticket, err := g.enlist(p)
-	if err != nil {
-		p.finish(nil, err)
-	} else {
-		// The ticket is neither stored nor sent. It comes back in Apply.
-		g.raft.Load().ApplyLog(raft.Log{Data: entry, Extensions: wire.Fixed(nil, ticket)}, 0)
+	if isRecord(entry) {
+		return failed(errReserved)
 	}
+	return g.propose(g.reign.Load(), entry)
+}
+
+// proposeRecord appends a record, if the reign is not over. A leader that has resigned still may.
+func (g *Group) proposeRecord(r *reign, what record) Future { return g.propose(r, what.encode()) }
+
+func (g *Group) propose(r *reign, entry []byte) Future {
+	p := &proposal{done: make(chan struct{})}
+	ticket, err := g.enlist(r, p, isRecord(entry))
+	if err != nil {
+		return failed(err)
+	}
+	// The ticket is neither stored nor sent. It comes back in Apply.
+	g.raft.Load().ApplyLog(raft.Log{Data: entry, Extensions: wire.Fixed(nil, ticket)}, 0)
 	return Future{p}
 }
 
-func (g *Group) enlist(p *proposal) (ticket uint64, err error) {
+func failed(err error) Future {
+	p := &proposal{done: make(chan struct{})}
+	p.finish(nil, err)
+	return Future{p}
+}
+
+func (g *Group) enlist(r *reign, p *proposal, forRecord bool) (ticket uint64, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.reign.Load() == nil || g.ctx.Err() != nil {
+	if r == nil || r != g.reign.Load() || r.resigned() && !forRecord || g.ctx.Err() != nil {
 		return 0, ErrNotLeader
 	}
 	if len(g.pending) >= maxPending {
@@ -144,78 +175,4 @@ func (g *Group) enlist(p *proposal) (ticket uint64, err error) {
 	g.proposed++
 	g.pending[g.proposed] = p
 	return g.proposed, nil
-}
-
-// applier is the library's view of the machine.
-type applier struct{ *Group }
-
-func (g applier) Apply(entry *raft.Log) any {
-	var result any
-	// It is urgent, but its time says nothing of how long a sync takes.
-	err := g.watch("applying an entry", true, func() error {
-		if len(entry.Data) > 0 {
-			result = g.machine.Apply(entry.Index, entry.Term, entry.Data)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil
-	}
-	g.growth.add(len(entry.Data))
-	g.advance(position{entry.Term, entry.Index})
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if r := g.reign.Load(); r != nil && r.term == entry.Term && !r.isReady() {
-		close(r.ready)
-	}
-	if len(entry.Extensions) > 0 {
-		ticket := binary.BigEndian.Uint64(entry.Extensions)
-		if p := g.pending[ticket]; p != nil {
-			delete(g.pending, ticket)
-			p.finish(result, nil)
-		}
-	}
-	return nil
-}
-
-func (g *Group) advance(to position) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.applied = to
-	if !to.before(g.floors.Load().last) {
-		g.decided.Store(nil)
-	}
-}
-
-func (g applier) Snapshot() (raft.FSMSnapshot, error) {
-	// A silenced seat skips entries, so its state is not what the index says.
-	if g.ctx.Err() != nil {
-		return nil, context.Cause(g.ctx)
-	}
-	g.growth.reset()
-	return image(g.machine.Snapshot()), nil
-}
-
-func (g applier) Restore(source io.ReadCloser) error {
-	state, err := io.ReadAll(source)
-	if err == nil {
-		err = g.machine.Restore(state)
-	}
-	if err != nil {
-		g.fail(fmt.Errorf("restoring the snapshot: %w", err))
-		return err
-	}
-	g.growth.reset()
-	g.advance(g.store.snapshotted())
-	return nil
-}
-
-// An image is a machine's state on its way to the disk.
-type image []byte
-
-func (image) Release() {}
-
-func (i image) Persist(sink raft.SnapshotSink) error {
-	_, err := sink.Write(i)
-	return err
 }

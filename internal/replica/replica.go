@@ -4,8 +4,9 @@
 // to its user: a census at every start, so that an old or empty disk does no
 // harm (census.go); history that is kept apart from snapshots (history.go);
 // quick elections when a node is lost (election.go, campaign.go); commits and
-// timers that suit slow disks (ahead.go, lag.go); and a way to reach any group's
-// leader from any node (leader.go).
+// timers that suit slow disks (ahead.go, lag.go); a way to reach any group's
+// leader from any node (leader.go); and guards against a machine that fails
+// (halt.go, skip.go) or comes to differ from the others (compare.go).
 package replica
 
 import (
@@ -17,6 +18,7 @@ import (
 
 	"prearm/internal/clock"
 	"prearm/internal/topology"
+	"prearm/internal/unit"
 )
 
 // The names of groups and nodes are the topology's.
@@ -28,16 +30,6 @@ type (
 // ErrNotLeader says that this seat does not lead, or stopped leading before an
 // entry was applied. Such an entry may still be committed by the next leader.
 var ErrNotLeader = errors.New("this node does not lead the group")
-
-// A Machine is a group's replicated state. Its methods are called one at a time.
-type Machine interface {
-	// Apply takes a committed entry, which it may keep but must not change.
-	// Indexes rise, with gaps. The result goes to the entry's proposer.
-	Apply(index, term uint64, entry []byte) any
-	Snapshot() []byte
-	// Restore replaces the whole state with a snapshot.
-	Restore(snapshot []byte) error
-}
 
 // Mesh carries calls between nodes. A body belongs to its receiver.
 type Mesh interface {
@@ -65,6 +57,12 @@ type Config struct {
 	// Fatal is called once, on a goroutine of its own, if the disk fails,
 	// stalls or is found corrupt. By then the seat has fallen silent.
 	Fatal func(error)
+	// Refill is called for a seat whose state was outvoted. It must have the seat
+	// dropped and opened again, empty, and must return if the node stops.
+	Refill func(GroupID)
+	// Intercept, unless nil, is given each entry as part of applying it, and returns
+	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
+	Intercept func(group GroupID, entry []byte) []byte
 	// SnapshotEvery is about how many entries pass between snapshots, or zero
 	// for the default. The sizes of files and messages shrink in step, so that
 	// a short simulation meets every case.
@@ -80,6 +78,7 @@ const (
 	Follower  Phase = "follower"
 	Candidate Phase = "candidate"
 	Leader    Phase = "leader"
+	Halted    Phase = "halted"
 	Stopped   Phase = "stopped"
 )
 
@@ -102,6 +101,14 @@ type Status struct {
 	// names the nodes whose return would help.
 	Waiting    string   `json:"waiting,omitempty"`
 	WaitingFor []NodeID `json:"waiting_for,omitempty"`
+
+	// Halt is the entry that the seat cannot apply, if any.
+	Halt *Halt `json:"halt,omitempty"`
+	// Agreed is the last checkpoint at which a majority had this seat's state.
+	// Disputed, unless zero, is a later one at which no state had a majority.
+	Agreed     uint64     `json:"agreed"`
+	Disputed   uint64     `json:"disputed,omitempty"`
+	Divergence Divergence `json:"divergence,omitzero"`
 }
 
 // A Decision is an operator's word to seats that wait. No timer may stand in
@@ -113,4 +120,6 @@ type Decision struct {
 	// AcceptLoss goes on from the best log left, however many disks are gone.
 	// The stopped nodes must come back empty, if at all.
 	AcceptLoss bool `json:"accept_loss"`
+	// Time tells one decision from another.
+	Time unit.UTC `json:"time"`
 }

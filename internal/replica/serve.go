@@ -88,6 +88,7 @@ func (g *Group) serveAppend(ctx context.Context, from int, r *wire.Reader) ([]by
 	// The library would commit as far as its own log goes, checked or not.
 	req.LeaderCommitIndex = min(req.LeaderCommitIndex, req.PrevLogEntry+uint64(len(req.Entries)))
 	g.skipSnapshotted(req)
+	g.watchForSkips(req.Entries)
 	answer, err := g.deliver(ctx, req, nil)
 	if err != nil {
 		return nil, err
@@ -159,7 +160,7 @@ func (g *Group) serveVote(ctx context.Context, from int, r *wire.Reader) ([]byte
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	if f := g.floors.Load(); f == nil || !f.allow(q) {
+	if f := g.floors.Load(); f == nil || !f.allow(q) || q.loss < g.store.loss.Load() {
 		return nil, errNoVote
 	}
 	var command any = &raft.RequestVoteRequest{

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -39,6 +40,8 @@ type store struct {
 	shelf  *archive.Shelf // nil if the group keeps no history
 	lost   uint64         // entries dropped at start as damaged
 
+	loss atomic.Uint64 // the number of the newest accepted loss: see loss.go
+
 	saving   chan struct{} // held to write a snapshot, or to sync the shelf
 	mu       sync.Mutex
 	snapshot position
@@ -61,6 +64,9 @@ func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error
 		return nil, err
 	} else if held < s.snapshot.index {
 		return nil, fmt.Errorf("the report history ends at entry %d but the snapshot is at %d", held, s.snapshot.index)
+	}
+	if err := s.readLoss(); err != nil {
+		return nil, err
 	}
 	if s.votes, err = openVotes(f, g); err != nil {
 		return nil, err
@@ -139,7 +145,7 @@ func (s Storage) Entries(id GroupID, visit func(index uint64, entry []byte) erro
 	}
 	for index := st.snapshot.index + 1; err == nil && st.log.has(index); index++ {
 		var entry raft.Log
-		if err = st.log.read(index, &entry); err == nil && entry.Type == raft.LogCommand && len(entry.Data) > 0 {
+		if err = st.log.read(index, &entry); err == nil && isMachineEntry(&entry) {
 			err = visit(index, entry.Data)
 		}
 	}

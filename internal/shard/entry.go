@@ -142,6 +142,7 @@ func appendOrders(b []byte, o Orders) []byte {
 		return b
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
+	b = wire.Flags(wire.Uint(b, o.Loss), o.Hold)
 	t := o.Terms
 	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
 	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
@@ -152,6 +153,8 @@ func readOrders(r *wire.Reader) (o Orders) {
 		return o
 	}
 	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
+	o.Loss = r.Uint()
+	r.Flags(&o.Hold)
 	t := &o.Terms
 	t.Product, t.Fallback = contract.Product(r.UpTo(uint64(contract.Droop))), int(r.UpTo(100))
 	t.Lease, t.CheckIn, t.Sustain = r.Millis(), r.Millis(), r.Millis()

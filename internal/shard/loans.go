@@ -209,6 +209,6 @@ func (s *Shard) needs() unit.Watts {
 
 func (s *Shard) shrunk() bool {
 	share, borrowed := s.orders.Share, s.loans.borrowed().outstanding
-	return !s.learning() && s.loans.lent().outstanding <= share &&
+	return !s.forgetful() && s.loans.lent().outstanding <= share &&
 		borrowed <= share.Percent(contract.BorrowPercent) && s.needs() <= s.ownBudget()+borrowed
 }

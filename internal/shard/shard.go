@@ -38,6 +38,8 @@ type Shard struct {
 	suspects []int
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
+	// loss is the number of the newest accepted loss of entries, or zero.
+	loss uint64
 
 	// Scratch.
 	request checkin.Request
@@ -127,14 +129,18 @@ func (s *Shard) obey(o Orders) {
 		return
 	}
 	s.ledger.Allow(o.Terms)
-	if o.Epoch != s.orders.Epoch && s.orders.Revision != 0 {
-		s.unknownUntil, s.loans = s.ledger.Forget(), loans{self: s.id}
+	if o.Epoch != s.orders.Epoch && (s.orders.Revision != 0 || s.loss != 0) {
+		s.forget()
 	}
 	s.orders = o
 }
 
-// learning reports whether devices may hold plans that the ledger never saw.
-func (s *Shard) learning() bool { return s.unknownUntil != 0 }
+// learning reports whether devices, here or in another shard, may hold plans that
+// no ledger has seen.
+func (s *Shard) learning() bool { return s.forgetful() || s.orders.Hold }
+
+// forgetful reports whether this shard's own devices may.
+func (s *Shard) forgetful() bool { return s.unknownUntil != 0 || s.awaitsEpoch() }
 
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
@@ -150,7 +156,7 @@ func (s *Shard) Summary() Summary {
 	l := &s.ledger
 	return Summary{
 		Shard: s.id, Index: s.index, Time: s.time, Orders: s.orders,
-		Shrunk: s.shrunk(), Learning: s.learning(),
+		Shrunk: s.shrunk(), Learning: s.learning(), Loss: s.loss,
 		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
 		Planned: l.Planned.Total, Offered: l.Offered,
 		Fallbacks: s.roster.fallbacks, Exposed: l.Exposed,

@@ -17,6 +17,7 @@ func (s *Shard) Snapshot() []byte {
 	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.time), s.reports)
 	b = wire.Int(wire.Int(wire.Uint(b, s.roster.pool), s.unknownUntil), s.loans.shortSince)
+	b = wire.Uint(b, s.loss)
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
 	b = wire.List(s.standing.Append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
@@ -36,6 +37,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s := New(ID(r.Uint()))
 	s.index, s.time, s.reports = r.Uint(), unit.UTC(r.Uint()), r.Uint()
 	s.roster.pool, s.unknownUntil, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int()), unit.Instant(r.Int())
+	s.loss = r.Uint()
 	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
 	s.standing.Read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {

@@ -33,9 +33,13 @@ func Place(name string, shards []ID) checkin.DeviceID {
 type Orders struct {
 	// Revision rises, from 1, with every change; older orders are ignored.
 	Revision uint64
-	// Epoch rises when the cluster is restored from a backup. The shard then
-	// forgets its loans, and raises no share until it has relearned its plans.
+	// Epoch rises after a restore or an accepted loss. The shard then forgets
+	// its loans, and raises no share until it has relearned its plans.
 	Epoch uint64
+	// Hold says that some shard has yet to do so, and that none may raise a share.
+	Hold bool
+	// Loss is the number of the shard's newest loss for which an epoch has begun.
+	Loss  uint64
 	Terms contract.Terms
 	// Share is the shard's standing part of its region's share.
 	Share unit.Watts
@@ -90,8 +94,10 @@ type Summary struct {
 	// Shrunk says that the ceiling and the loans fit within Orders, so that
 	// whatever they took from this shard may be given to another.
 	Shrunk bool
-	// Learning says that the shard was restored less than a lease ago.
+	// Learning says that the shard raises no share, after a restore or an accepted loss.
 	Learning bool
+	// Loss is the number of the shard's newest accepted loss of entries, or zero.
+	Loss uint64
 
 	// Floor is what is surely armed, and Ceiling what might respond. The last
 	// level of Floor is the capacity that is reported.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 
 	"prearm/internal/fleet"
@@ -35,18 +34,7 @@ func (s *Steward) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, 
 	return entries, err
 }
 
-// archiveAudit stores the audit entry that the log entry at index made.
-func (s *Steward) archiveAudit(index uint64, entry fleet.AuditEntry) {
-	block, err := json.Marshal(entry)
-	if err == nil {
-		err = s.cfg.Shelf.Put(index, block, []int64{int64(entry.Number)})
-	}
-	if err != nil {
-		s.cfg.Fatal(fmt.Errorf("archiving audit entry %d: %w", entry.Number, err))
-	}
-}
-
-func (s *Steward) handleAudit(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
+func (s *Steward) handleAudit(ctx context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
 	var q AuditQuery
 	if err := json.Unmarshal(req, &q); err != nil {
 		return nil, err
@@ -54,9 +42,10 @@ func (s *Steward) handleAudit(_ context.Context, _ replica.GroupID, req []byte) 
 	if err := s.confirmLeading(); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	last := s.state.LastAudit.Number
-	s.mu.Unlock()
+	var last uint64
+	if err := s.read(ctx, func(state *fleet.State) { last = state.LastAudit.Number }); err != nil {
+		return nil, err
+	}
 	after := min(q.After, last)
 	if q.Newest != 0 && q.Newest < last-after {
 		after = last - q.Newest

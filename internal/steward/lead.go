@@ -43,8 +43,10 @@ func (s *Steward) whileLeading(ctx context.Context, every time.Duration, step fu
 // govern takes the charter's next step, if one is due.
 func (s *Steward) govern(ctx context.Context) error {
 	c := fleet.Command{Actor: Itself}
-	switch charter := s.committed(); {
-	case s.unfounded():
+	switch charter, loss := s.committed(), s.unansweredLoss(ctx); {
+	case loss != nil:
+		c.Loss = loss
+	case charter == nil || s.unfounded():
 		if c.Found = s.cfg.Charter(); c.Found == nil {
 			return nil
 		}

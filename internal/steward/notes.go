@@ -20,10 +20,12 @@ func (s *Steward) NoteWhenLeading(id uint64, actor, note string) {
 	s.notes = s.notes[max(len(s.notes)-maxWaitingNotes, 0):]
 }
 
-// dropCommittedNotes needs s.mu.
-func (s *Steward) dropCommittedNotes() {
+// dropNotes forgets the notes that have been committed.
+func (s *Steward) dropNotes(outcomes []fleet.Outcome) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.notes = slices.DeleteFunc(s.notes, func(c fleet.Command) bool {
-		return slices.ContainsFunc(s.state.Outcomes, func(o fleet.Outcome) bool { return o.ID == c.ID })
+		return slices.ContainsFunc(outcomes, func(o fleet.Outcome) bool { return o.ID == c.ID })
 	})
 }
 

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,7 +46,7 @@ func (s *Steward) handleQuestions() {
 }
 
 func (q question[Q, A]) handle(s *Steward) {
-	s.cfg.Host.HandleLeader(q.method, func(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
+	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
 		var asked Q
 		if err := json.Unmarshal(req, &asked); err != nil {
 			return nil, err
@@ -53,13 +54,15 @@ func (q question[Q, A]) handle(s *Steward) {
 		if err := s.confirmLeading(); err != nil {
 			return nil, err
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.state.Charter == nil {
-			return nil, replica.ErrNotLeader
-		}
-		value, refusal := q.read(&s.state.Books, asked)
-		return json.Marshal(answer[A]{value, refusal})
+		var reply []byte
+		err := replica.ErrNotLeader // until the cluster has been founded
+		unread := s.read(ctx, func(state *fleet.State) {
+			if state.Charter != nil {
+				value, refusal := q.read(&state.Books, asked)
+				reply, err = json.Marshal(answer[A]{value, refusal})
+			}
+		})
+		return reply, cmp.Or(unread, err)
 	})
 }
 
@@ -108,10 +111,8 @@ func (s *Steward) Periods(ctx context.Context, span settlement.Span) ([]fleet.Pe
 // Frequency returns the meter's recent samples after t. They carry their times,
 // so a node with a seat answers from its own copy, and needs no quorum.
 func (s *Steward) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
-	s.mu.Lock()
-	seated, samples := s.seated, slices.Clone(s.state.Frequency(t))
-	s.mu.Unlock()
-	if seated {
+	var samples settlement.Trace
+	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
 		return samples, nil
 	}
 	return frequencyQuestion.ask(ctx, s, t)

@@ -34,9 +34,8 @@ type Shards interface {
 type Config struct {
 	Host   *replica.Host
 	Shards Shards
-	// Shelf holds the audit log, and Fatal is called if it cannot be written.
+	// Shelf holds the audit log.
 	Shelf *archive.Shelf
-	Fatal func(error)
 	// Charter returns the newest that this node holds, or nil.
 	Charter func() *fleet.Charter
 	// Adopt is given committed charters, in any order. It keeps the newest.
@@ -52,10 +51,8 @@ type Steward struct {
 	stop context.CancelFunc
 	done sync.WaitGroup
 
-	mu     sync.Mutex
-	state  fleet.State
-	seated bool
-	notes  []fleet.Command // waiting for this node to lead
+	mu    sync.Mutex
+	notes []fleet.Command // waiting for this node to lead
 }
 
 // New starts a steward that holds no seat yet.
@@ -72,74 +69,18 @@ func New(cfg Config) *Steward {
 
 // Open starts this node's seat of the fleet group.
 func (s *Steward) Open() error {
-	s.reset(true)
-	_, err := s.cfg.Host.Open(topology.Fleet, machine{s}, s.cfg.Shelf)
+	_, err := s.cfg.Host.Open(topology.Fleet, func() replica.Machine { return &machine{steward: s} }, s.cfg.Shelf)
 	return err
 }
 
 // Release stops the seat. Its disk stays.
-func (s *Steward) Release() {
-	s.cfg.Host.Close(topology.Fleet)
-	s.reset(false)
-}
+func (s *Steward) Release() { s.cfg.Host.Close(topology.Fleet) }
 
 // Close stops the steward, and its seat if it has one.
 func (s *Steward) Close() {
 	s.stop()
 	s.Release()
 	s.done.Wait()
-}
-
-func (s *Steward) reset(seated bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.state, s.seated = fleet.State{}, seated
-}
-
-// An outcome is a command's, with the version of the charter as it stood afterwards.
-type outcome struct {
-	Refusal *fleet.Refusal `json:",omitempty"`
-	Version uint64
-}
-
-type machine struct{ *Steward }
-
-func (m machine) Apply(index, _ uint64, entry []byte) any {
-	m.mu.Lock()
-	before := m.state.Charter
-	auditedBefore := m.state.LastAudit.Number
-	out := outcome{Refusal: m.state.Apply(entry)}
-	after := m.state.Charter
-	audited := m.state.LastAudit
-	m.dropCommittedNotes()
-	m.mu.Unlock()
-	if audited.Number != auditedBefore {
-		m.archiveAudit(index, audited)
-	}
-	if after != before {
-		m.cfg.Adopt(after)
-	}
-	if after != nil {
-		out.Version = after.Version
-	}
-	return out
-}
-
-func (m machine) Snapshot() []byte {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.state.Snapshot()
-}
-
-func (m machine) Restore(snapshot []byte) error {
-	m.mu.Lock()
-	err := m.state.Restore(snapshot)
-	charter := m.state.Charter
-	m.mu.Unlock()
-	if charter != nil {
-		m.cfg.Adopt(charter)
-	}
-	return err
 }
 
 const (
@@ -232,9 +173,9 @@ func (s *Steward) handleCommand(_ context.Context, _ replica.GroupID, req []byte
 	return json.Marshal(out)
 }
 
-// commit proposes a command once the cluster has been founded.
+// commit proposes a command once the cluster has been founded, and its epoch has begun.
 func (s *Steward) commit(c fleet.Command) (outcome, error) {
-	if s.unfounded() {
+	if s.unfounded() || s.unansweredLoss(context.Background()) != nil {
 		return outcome{}, replica.ErrNotLeader // not yet: the asker tries again
 	}
 	return s.propose(c)
@@ -273,10 +214,10 @@ func (s *Steward) leading() *replica.Group {
 	return nil
 }
 
-func (s *Steward) committed() *fleet.Charter {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.state.Charter
+// committed returns the charter as of this node's seat, or nil if it has none that works.
+func (s *Steward) committed() (charter *fleet.Charter) {
+	_ = s.read(context.Background(), func(state *fleet.State) { charter = state.Charter })
+	return charter
 }
 
 // unfounded reports whether the log has yet to take the charter that init, or a

@@ -57,6 +57,8 @@ type cluster struct {
 
 	lives           sync.WaitGroup
 	snapshots, torn atomic.Int64
+	// bugged says that a test has planted a bug, so that seats may halt or differ.
+	bugged atomic.Bool
 
 	mu      sync.Mutex
 	mishaps error
@@ -124,9 +126,9 @@ func (c *cluster) connect(disk vfs.FS) error {
 
 func (c *cluster) logger() *slog.Logger {
 	if c.chatter == io.Discard {
-		return slog.New(slog.DiscardHandler)
+		return slog.New(alarm{c})
 	}
-	return slog.New(slog.NewTextHandler(c.chatter, nil))
+	return slog.New(slog.NewMultiHandler(alarm{c}, slog.NewTextHandler(c.chatter, nil)))
 }
 
 func (c *cluster) mishap(err error) {

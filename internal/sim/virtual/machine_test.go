@@ -35,6 +35,7 @@ type machine struct {
 	ahead  atomic.Int64         // of the wall clock
 	life   *life                // nil while it is down
 	drag   atomic.Pointer[drag] // nil if syncs take no time
+	bug    atomic.Pointer[bug]  // nil if none is planted
 	// doomed says that it ought to stop itself.
 	doomed atomic.Bool
 }
@@ -67,7 +68,7 @@ func (m *machine) Start() (err error) {
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: node.DataPath(folder, m.name),
 		World: node.World{Clock: l, FS: errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
-		Log:   m.logger(), SnapshotEvery: snapshotEvery,
+		Log:   m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
 	})
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ var plants = []plant{
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
 		in("keeper/seat.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
-			s.machine.read(func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
+			_ = s.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
 			return nil
 		}`),
 	},
@@ -97,7 +97,7 @@ var plants = []plant{
 	},
 	{
 		"reports are not archived", "storm", "saved",
-		in("keeper/machine.go", "len(r.Saved.Data) > 0", "false"),
+		in("keeper/machine.go", "Block: r.Saved.Data, ", ""),
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
 		{"shard/reports.go", "if f.newest.holds(id) {", "if f.newest.holds(id) && false {"},

@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"prearm/internal/archive"
+	"prearm/internal/clock"
+	"prearm/internal/wire"
+)
+
+// Raft keeps the logs equal, but a bug or bad memory can still make the states
+// differ. So in calm a leader puts a checkpoint in the log, at which each seat
+// hashes its state and its newest history, and asks the others for their hashes.
+// A seat that three others outvote steps aside and is refilled. Without three
+// equal hashes nobody knows which state is right, so nothing is destroyed.
+
+const methodHash = "replica.hash"
+
+const (
+	// calmWait is how long the log must have grown slowly before a checkpoint.
+	calmWait = 5 * time.Second
+	// longestDeferral, in compare intervals, is how long a checkpoint waits for calm.
+	longestDeferral = 10
+	// hashingRatio stretches the interval for a large state: to so many times what taking it cost.
+	hashingRatio = 2000
+	// A seat asks for the others' hashes so many times, hashPollInterval apart.
+	hashPolls        = 10
+	hashPollInterval = 500 * time.Millisecond
+	// hashesKept is how many of its newest hashes a seat can tell one that lags.
+	hashesKept = 8
+)
+
+// A comparison is one seat's part in comparing states.
+type comparison struct {
+	checkpoint atomic.Uint64 // the index of the newest
+	cost       atomic.Int64  // how long it held up the machine
+	// agreed is the newest checkpoint at which a majority shared this seat's hash.
+	// disputed is the newest at which hashes differed and none had a majority.
+	agreed, disputed atomic.Uint64
+
+	mu     sync.Mutex
+	hashes []stateHash
+
+	// For Host.proposeCheckpoints alone.
+	waited, calm time.Duration
+	seenBytes    uint64
+}
+
+type stateHash struct{ index, sum uint64 }
+
+// A Divergence is what a node remembers of its seats in one group that were outvoted.
+type Divergence struct {
+	Count int       `json:"count"`
+	Index uint64    `json:"index"` // where the last was found
+	Time  time.Time `json:"time"`
+}
+
+func (h *Host) proposeCheckpoints() {
+	for clock.Sleep(h.ctx, time.Second) {
+		for _, g := range h.open() {
+			if _, leading := g.Leading(); g.checkpointDue(time.Second) && leading && g.enter() {
+				// A leader that has seen no checkpoint since it started begins at its snapshot.
+				after := cmp.Or(g.comparison.checkpoint.Load(), g.store.snapshotted().index)
+				g.work.Go(func() { g.proposeRecord(g.reign.Load(), record{checkpoint, after}) })
+				g.work.Done()
+			}
+		}
+	}
+}
+
+// checkpointDue is told how much time has passed since it was last asked.
+func (g *Group) checkpointDue(passed time.Duration) bool {
+	c, limits := &g.comparison, g.host.limits
+	bytes := g.growth.total.Load()
+	c.waited += passed
+	c.calm += passed
+	if bytes-c.seenBytes > limits.logBytes/32 {
+		c.calm = 0
+	}
+	c.seenBytes = bytes
+	interval := max(limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()))
+	due := c.waited >= interval && c.calm >= calmWait || c.waited >= longestDeferral*interval
+	if due {
+		c.waited = 0
+	}
+	return due
+}
+
+// beginComparison takes the state at a checkpoint, which is the end of the span,
+// and leaves the rest to another goroutine. The caller holds g.applying.
+func (g *Group) beginComparison(history span) {
+	c := &g.comparison
+	if history.to <= c.checkpoint.Load() {
+		return // it is being replayed
+	}
+	c.checkpoint.Store(history.to)
+	if !g.caughtUp() {
+		return
+	}
+	var state []byte
+	began := time.Now()
+	err := g.protect(func() error {
+		state = g.machine.Snapshot()
+		return nil
+	})
+	// The time is capped because the process may have been paused.
+	c.cost.Store(int64(min(time.Since(began), applyTimeout)))
+	if err == nil {
+		g.work.Go(func() { g.compare(state, history) })
+	}
+}
+
+func (g *Group) compare(state []byte, history span) {
+	sum, err := g.hash(state, history)
+	if err != nil {
+		return // the archive has failed, and is stopping the node
+	}
+	own := stateHash{history.to, sum}
+	g.comparison.keep(own)
+	disputed := false
+	for range hashPolls {
+		if !clock.Sleep(g.ctx, hashPollInterval) {
+			return
+		}
+		votes := g.countHashes(own)
+		for sum, seats := range votes {
+			switch {
+			case seats <= tolerated:
+				continue
+			case sum == own.sum:
+				g.comparison.agreed.Store(own.index)
+			default:
+				g.stepAside(own.index)
+			}
+			return
+		}
+		disputed = disputed || len(votes) > 1
+	}
+	if disputed {
+		g.comparison.disputed.Store(own.index)
+		g.log.Error("the seats' states differ, and no three agree; all are kept as they are",
+			"index", own.index, "remedy", "see PrearmStatesDisputed in operating.md")
+	}
+}
+
+func (g *Group) hash(state []byte, history span) (uint64, error) {
+	digest := xxhash.New()
+	_, _ = digest.Write(state) // it never fails
+	if g.store.shelf == nil {
+		return digest.Sum64(), nil
+	}
+	var encoded []byte
+	err := g.store.shelf.Blocks(history.from, history.to, func(b archive.Block) error {
+		encoded = piece{blocks: []archive.Block{b}}.append(encoded[:0])
+		_, err := digest.Write(encoded)
+		return err
+	})
+	return digest.Sum64(), err
+}
+
+func (c *comparison) keep(h stateHash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hashes = append(c.hashes, h)
+	c.hashes = c.hashes[max(len(c.hashes)-hashesKept, 0):]
+}
+
+// countHashes returns how many seats within reach have each sum at a checkpoint.
+func (g *Group) countHashes(own stateHash) map[uint64]int {
+	votes := map[uint64]int{own.sum: 1}
+	for _, a := range g.askHashes(g.ctx, own.index) {
+		if a.known {
+			votes[a.sum]++
+		}
+	}
+	return votes
+}
+
+// A hashAnswer is another seat's hash at a checkpoint, and how far it has got.
+type hashAnswer struct {
+	known   bool
+	sum     uint64
+	applied position
+}
+
+// askHashes does not go through Group.call, because a silenced seat asks too.
+func (g *Group) askHashes(ctx context.Context, index uint64) (answers []hashAnswer) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for seat, node := range g.seats() {
+		if seat == g.seat || !g.host.reaches(node) {
+			continue
+		}
+		reply, err := g.host.Mesh.Call(ctx, node, methodHash, wire.Uint(envelope{g.id, g.seat, seat}.append(nil), index))
+		r := wire.NewReader(reply)
+		a := hashAnswer{sum: r.Uint(), applied: readPosition(&r)}
+		r.Flags(&a.known)
+		if err == nil && r.End() == nil {
+			answers = append(answers, a)
+		}
+	}
+	return answers
+}
+
+func (g *Group) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+	index, c := r.Uint(), &g.comparison
+	g.mu.Lock()
+	a := hashAnswer{applied: g.applied}
+	g.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.hashes, func(h stateHash) bool { return h.index == index }); i >= 0 {
+		a.known, a.sum = true, c.hashes[i].sum
+	}
+	return wire.Flags(a.applied.append(wire.Uint(nil, a.sum)), a.known), r.End()
+}
+
+// stepAside silences a seat whose state is wrong, and has it refilled.
+func (g *Group) stepAside(index uint64) {
+	if g.ctx.Err() != nil {
+		return
+	}
+	g.silence(fmt.Errorf("its state at entry %d differs from the majority's, so it is about to be refilled", index))
+	g.abdicate()
+	g.log.Error("this seat's state differs from the majority's; it has stepped aside, and will be refilled",
+		"index", index, "remedy", "see PrearmSeatDiverged in operating.md")
+	h := g.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.divergences[g.id] = Divergence{Count: h.divergences[g.id].Count + 1, Index: index, Time: h.Clock.Wall()}
+	h.work.Go(g.refillOnceCopied)
+}
+
+// refillOnceCopied waits until three other seats hold every entry that this one
+// helped to commit. Emptying it sooner would leave a saved report on two disks (promise 4).
+func (g *Group) refillOnceCopied() {
+	h := g.host
+	for clock.Sleep(h.ctx, hashPollInterval) && h.Group(g.id) == g {
+		last := g.store.last()
+		ahead := slices.DeleteFunc(g.askHashes(h.ctx, 0), func(a hashAnswer) bool { return a.applied.before(last) })
+		if len(ahead) > tolerated {
+			h.Refill(g.id)
+			return
+		}
+	}
+}

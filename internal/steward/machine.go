@@ -1,0 +1,66 @@
+package steward
+
+import (
+	"context"
+	"encoding/json"
+
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+	"prearm/internal/topology"
+)
+
+// A machine is one replica of the fleet group's state, as Raft sees it.
+type machine struct {
+	steward *Steward
+	state   fleet.State
+}
+
+// An outcome is a command's, with the version of the charter as it stood afterwards.
+type outcome struct {
+	Refusal *fleet.Refusal `json:",omitempty"`
+	Version uint64
+}
+
+func (m *machine) Apply(_, _ uint64, entry []byte) (applied replica.Applied, err error) {
+	before := m.state.Charter
+	auditedBefore := m.state.LastAudit.Number
+	out := outcome{Refusal: m.state.Apply(entry)}
+	after := m.state.Charter
+	if after != nil {
+		out.Version = after.Version
+	}
+	if audited := m.state.LastAudit; audited.Number != auditedBefore {
+		applied.Block, err = json.Marshal(audited)
+		applied.Minutes = []int64{int64(audited.Number)}
+	}
+	applied.Result = out
+	applied.Publish = func() {
+		m.steward.dropNotes(m.state.Outcomes)
+		if after != before {
+			m.steward.cfg.Adopt(after)
+		}
+	}
+	return applied, err
+}
+
+func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
+
+func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
+
+func (m *machine) Restore(snapshot []byte) error {
+	err := m.state.Restore(snapshot)
+	if m.state.Charter != nil {
+		m.steward.cfg.Adopt(m.state.Charter)
+	}
+	return err
+}
+
+// read runs f on this node's copy of the state, which f must not keep. It fails
+// with [replica.ErrNotLeader] if the node has no seat, or the seat has halted.
+func (s *Steward) read(ctx context.Context, f func(*fleet.State)) error {
+	group := s.cfg.Host.Group(topology.Fleet)
+	if group == nil {
+		return replica.ErrNotLeader
+	}
+	return replica.Read(ctx, group, func(m *machine) { f(&m.state) })
+}
