@@ -38,6 +38,7 @@ type Observer struct {
 	faults  []history.Fault
 	struck  map[int]int    // a scenario's fault to its place in faults
 	leaders map[string]int // by region
+	meddled error          // the internal errors that a meddle fault met
 }
 
 // New returns an observer that tells its progress to chatter.
@@ -73,6 +74,11 @@ func (o *Observer) Watch(ctx context.Context) {
 	}
 	if len(o.scenario.Amendments) > 0 {
 		all.Go(func() { o.amend(ctx) })
+	}
+	for i, f := range o.scenario.Faults {
+		if f.Do == scenario.Meddle {
+			all.Go(func() { o.meddle(ctx, i) })
+		}
 	}
 	all.Wait()
 }
@@ -134,5 +140,5 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		run.Faults = append(run.Faults, played)
 	}
 	slices.SortStableFunc(run.Faults, func(a, b history.Fault) int { return int(a.From - b.From) })
-	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls))
+	return errors.Join(history.WriteRun(folder, run), history.WriteCalls(folder, o.calls), o.meddled)
 }

@@ -28,11 +28,14 @@ const (
 	RollbackDevices Action = "rollback_devices"
 )
 
-// Meter strikes the reference meter. The observer plays it.
-const Meter Action = "meter"
+// The faults of the reference meter and the operator. The observer plays these.
+const (
+	Meter  Action = "meter"
+	Meddle Action = "meddle"
+)
 
-// OnNodes reports whether the fault strikes nodes rather than devices or the meter.
-func (a Action) OnNodes() bool { return a != CutRegion && a != Meter && !a.CutsPower() }
+// OnNodes reports whether the fault strikes nodes rather than devices, the meter or the operator.
+func (a Action) OnNodes() bool { return a != CutRegion && a != Meter && a != Meddle && !a.CutsPower() }
 
 // CutsPower reports whether the fault switches devices off.
 func (a Action) CutsPower() bool { return a == RebootDevices || a == RollbackDevices }

@@ -112,6 +112,7 @@ var takes = map[Action][]string{
 	RebootDevices:   {"share", "region"},
 	RollbackDevices: {"share", "region", "age"},
 	Meter:           {"by", "hz"},
+	Meddle:          {},
 }
 
 func (s *Scenario) reviewFault(r *review, f Fault, key string) {
