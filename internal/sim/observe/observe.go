@@ -61,6 +61,7 @@ func (o *Observer) Begin(zero time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.zero = zero
+	o.meter.schedule(o.scenario, zero)
 	close(o.begun)
 }
 

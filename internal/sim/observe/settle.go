@@ -34,7 +34,7 @@ func (o *Observer) Settle(ctx context.Context, patience time.Duration) (history.
 
 func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
 	var s history.Settlement
-	if err := o.meter.flush(ctx, o.zero.Add(o.scenario.Duration)); err != nil {
+	if err := o.meter.finish(ctx, o.zero.Add(o.scenario.Duration)); err != nil {
 		return s, fmt.Errorf("post the last of the meter's trace: %w", err)
 	}
 	events, err := o.client.Events(ctx)
