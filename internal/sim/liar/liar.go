@@ -56,6 +56,7 @@ type Liar struct {
 	// grants are the two newest plans that it was sent, newest first.
 	grants    [2]plan.Plan
 	grantedAt unit.UTC
+	era       checkin.Era // of the newest reply
 	// dip is the newest true one, which is still running if it has no length.
 	dip       unit.UTC
 	dipLength time.Duration
@@ -158,6 +159,7 @@ func (l *Liar) Hear(now unit.UTC, reply *checkin.Reply) {
 		l.grants, l.grantedAt = [2]plan.Plan{reply.Plan, l.grants[0]}, now
 	}
 	l.report = max(l.report, reply.Saved)
+	l.era = reply.Era
 	reply.Number = l.cover.Number
 }
 

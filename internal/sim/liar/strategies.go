@@ -151,7 +151,21 @@ func (l *Liar) misdateReports(q *checkin.Request) {
 	r := l.plausibleReport()
 	r.Crossing = pick(l, 0, 1, maxDate, l.now.Add(-24*time.Hour), l.now.Add(10*time.Second), r.Crossing.Add(-3*time.Second))
 	r.Duration = pick(l, 0, r.Duration, 25*time.Hour, maxSpan)
+	l.muddleDating(&r)
 	q.Reports = []checkin.Report{r}
+}
+
+// muddleDating gives a report eras that never were, bounds that are the wrong
+// way round or hold all of time, and a shape that no dip had.
+func (l *Liar) muddleDating(r *checkin.Report) {
+	era := func() checkin.Era { return pick(l, 0, l.era, l.era+1, math.MaxUint32) }
+	moment := func() checkin.Moment { return checkin.Moment{Era: era(), Time: pick(l, 0, 1, l.dip, l.now, maxDate)} }
+	r.Dating = checkin.Dating{
+		Era: era(), Doubt: pick(l, 0, time.Minute, maxSpan), NotBefore: moment(), NotAfter: moment(),
+		Gap: pick(l, 0, time.Millisecond, checkin.MaxGap),
+	}
+	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
+	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
 }
 
 // fillDisks files the most bytes that a request can carry, in reports that are each believable.
@@ -193,6 +207,7 @@ func (l *Liar) babble(q *checkin.Request) {
 		r.Version, r.Curve = pick(l, 0, r.Version, maxCount), curve()
 		r.Baseline, r.ToFull, r.Duration = -watts(), span(), span()
 		r.Power = []checkin.Breakpoint{{After: span(), Watts: watts()}, {After: span(), Watts: -watts()}}
+		l.muddleDating(&r)
 		q.Reports = append(q.Reports, r)
 	}
 }
@@ -203,7 +218,7 @@ func (l *Liar) plausibleReport() checkin.Report {
 	l.report = min(l.report+1, maxCount)
 	r := checkin.Report{
 		Number: l.report, Version: l.grants[0].Version, Curve: l.grants[0].Curve,
-		Crossing: l.now.Add(-10 * time.Second), Duration: 10 * time.Second,
+		Crossing: l.now.Add(-10 * time.Second), Duration: 10 * time.Second, Dating: checkin.Dating{Era: l.era},
 	}
 	if l.dipLength > 0 {
 		r.Crossing, r.Duration = l.dip, l.dipLength
