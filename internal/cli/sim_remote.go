@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/run"
+	"prearm/internal/sim/scenario"
 	"prearm/internal/topology"
 )
 
@@ -88,6 +90,9 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 			if r.Profile, err = client.LoadProfile(profile); err != nil {
 				return err
 			}
+			if r.Profile, err = empowerForMeterFaults(cmd, s, r.Profile); err != nil {
+				return err
+			}
 			if r.Listener, err = net.Listen("tcp", listen); err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
@@ -102,6 +107,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags := cmd.Flags()
 	f.add(flags)
 	flags.StringVar(&profile, "profile", "", "the operator's profile `FILE`")
+	flags.String("authority", "", "for meter faults, the cluster's authority `FILE` (default $PREARM_AUTHORITY, or authority.json beside the profile)")
 	flags.StringVar(&listen, "listen", ":7390", "the `HOST:PORT` at which the hosts join")
 	flags.StringVar((*string)(&r.Out), "out", "", "the `DIR` for the results")
 	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")
@@ -111,6 +117,18 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
 	flags.BoolVar(&r.Disks, "disks", true, "wait for prearm sim disk from every node")
 	return mustGive(cmd, "profile", "out")
+}
+
+// empowerForMeterFaults adds the authority's powers if the observer will have to replace a recording.
+func empowerForMeterFaults(cmd *cobra.Command, s *scenario.Scenario, profile client.Profile) (client.Profile, error) {
+	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Meter }) {
+		return profile, nil
+	}
+	authority, err := loadAuthority(cmd)
+	if err != nil {
+		return profile, fmt.Errorf("after a meter fault the observer imports the true recording, which takes the authority: %w", err)
+	}
+	return authority.Empower(profile)
 }
 
 // memberFlags are those of a machine that reports to an observer.

@@ -90,11 +90,7 @@ func newTrial(test *testing.T, name string) *trial {
 	for _, n := range t.cluster.Nodes {
 		t.victims = append(t.victims, n)
 	}
-	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(t.path("cluster")))
-	t.ok(err)
-	profile, err := authority.Empower(t.cluster.Profile)
-	t.ok(err)
-	t.client, err = client.New(profile)
+	t.client, err = client.New(t.cluster.Empowered)
 	t.must(err)
 	t.Cleanup(t.client.Close)
 	return t

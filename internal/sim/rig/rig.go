@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/internal/client"
 	"prearm/internal/node"
 	"prearm/internal/sim/link"
@@ -39,7 +41,9 @@ type Cluster struct {
 	Profile client.Profile
 	// ProfilePath is the file that holds Profile.
 	ProfilePath string
-	Ports       proc.Ports
+	// Empowered is Profile with the authority's powers too.
+	Empowered client.Profile
+	Ports     proc.Ports
 
 	gates     [][]link.Gate // by sender and receiver
 	links     sync.WaitGroup
@@ -101,6 +105,13 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	if c.Profile, err = client.LoadProfile(c.ProfilePath); err != nil {
+		return err
+	}
+	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(cfg.Dir))
+	if err != nil {
+		return err
+	}
+	if c.Empowered, err = authority.Empower(c.Profile); err != nil {
 		return err
 	}
 	// Proxies cost time, so only a run that needs them pays.

@@ -99,7 +99,7 @@ func (c *conductor) build() error {
 }
 
 func (c *conductor) conduct(ctx context.Context) error {
-	api, err := client.New(c.cluster.Profile)
+	api, err := client.New(c.cluster.Empowered)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,10 @@ import (
 // patience is how long a cluster with no fault may take to form or to settle.
 const patience = 20 * time.Second
 
+// firstDay is when every run begins. Virtual time starts in 2000, before which
+// the API takes no date, so clocks and recordings could not be far behind.
+var firstDay = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // brief begins the name of a scenario that may end once the fleet has recovered.
 const brief = "brief"
 
@@ -59,6 +63,7 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o out
 	}
 	var mishaps error
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay))
 		c, err := newCluster(s, how, logs)
 		must(t, err)
 		err = conduct(t.Context(), s, c, record, story, chores)
