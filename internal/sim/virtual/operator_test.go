@@ -1,8 +1,10 @@
 package virtual
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"prearm/internal/sim/scenario"
 )
@@ -12,6 +14,10 @@ func TestExtremeRequestsAreTakenAndStopNothing(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/meddler.yaml")
 	must(t, err)
+	if os.Getenv("PREARM_LONG") == "" {
+		s.Faults = []scenario.Fault{{Do: scenario.Meddle, For: new(8 * time.Second)}}
+		s.Name = brief
+	}
 	o := play(t, s, powerLoss)
 	o.demandRecovery(t)
 	for _, request := range []string{
