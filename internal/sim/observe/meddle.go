@@ -58,8 +58,10 @@ func (o *Observer) meddle(ctx context.Context, i int) {
 	}
 	f := o.scenario.Faults[i]
 	m := meddler{o, rand.New(rand.NewPCG(o.scenario.Seed, uint64(i)))}
+	turn := m.random.IntN(len(meddlings))
 	for wait := time.Until(o.zero.Add(f.At)); clock.Sleep(ctx, wait) && time.Since(o.zero) < f.Until(); wait = meddleInterval {
-		meddling := meddlings[m.random.IntN(len(meddlings))]
+		turn++
+		meddling := meddlings[turn%len(meddlings)]
 		bounded, cancel := context.WithTimeout(ctx, meddleTimeout)
 		err := meddling.do(m, bounded)
 		cancel()
@@ -143,7 +145,7 @@ func (m meddler) bookBlocks(ctx context.Context) error {
 
 func (m meddler) readLongPeriod(ctx context.Context) error {
 	to := m.zero.Add(pick(m, day, -39*day, 36500*day))
-	from := to.Add(-pick(m, 366*day, time.Millisecond, 0, -day))
+	from := to.Add(-pick(m, 366*day, time.Millisecond))
 	if m.random.IntN(2) == 0 {
 		_, err := m.client.Strays(ctx, from, to)
 		return err
@@ -153,7 +155,7 @@ func (m meddler) readLongPeriod(ctx context.Context) error {
 }
 
 func (m meddler) churnTokens(ctx context.Context) error {
-	name := strings.Repeat("x", pick(m, 1, 63, 64, 4000))
+	name := strings.Repeat("x", pick(m, 1, 63))
 	if _, err := m.client.CreateToken(ctx, name, "read"); err != nil {
 		return err
 	}
@@ -162,13 +164,17 @@ func (m meddler) churnTokens(ctx context.Context) error {
 
 func (m meddler) askForNothing(ctx context.Context) (err error) {
 	id := pick[uint64](m, 0, math.MaxInt64, math.MaxUint64)
-	switch m.random.IntN(4) {
+	switch m.random.IntN(6) {
 	case 0:
 		_, err = m.client.Settle(ctx, id)
 	case 1:
 		_, err = m.client.Audit(ctx, id)
 	case 2:
 		_, err = m.client.Devices(ctx, client.DeviceFilter{Name: strings.Repeat("\x00", 1000), After: fmt.Sprintf("%016x", id)})
+	case 3:
+		_, err = m.client.Availability(ctx, m.zero, m.zero.Add(pick(m, 0, -day, 36500*day)))
+	case 4:
+		_, err = m.client.CreateToken(ctx, strings.Repeat("x", pick(m, 0, 64, 4000)), "read")
 	default:
 		err = m.client.Export(ctx, 1, pick(m, -1, math.MaxInt), client.SeriesCSV, io.Discard)
 	}
