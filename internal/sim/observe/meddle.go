@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"prearm/internal/api"
@@ -22,8 +23,9 @@ import (
 const (
 	day = 24 * time.Hour
 
+	// A meddler waits for no answer before its next request, so up to 100 are open at once.
 	meddleInterval = 200 * time.Millisecond
-	meddleTimeout  = 5 * time.Second
+	meddleTimeout  = 20 * time.Second
 )
 
 // A meddler is an operator whose requests are well formed, and as costly or odd
@@ -57,15 +59,19 @@ func (o *Observer) meddle(ctx context.Context, i int) {
 		return
 	}
 	f := o.scenario.Faults[i]
-	m := meddler{o, rand.New(rand.NewPCG(o.scenario.Seed, uint64(i)))}
-	turn := m.random.IntN(len(meddlings))
+	random := rand.New(rand.NewPCG(o.scenario.Seed, uint64(i)))
+	turn := random.IntN(len(meddlings))
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	for wait := time.Until(o.zero.Add(f.At)); clock.Sleep(ctx, wait) && time.Since(o.zero) < f.Until(); wait = meddleInterval {
 		turn++
 		meddling := meddlings[turn%len(meddlings)]
-		bounded, cancel := context.WithTimeout(ctx, meddleTimeout)
-		err := meddling.do(m, bounded)
-		cancel()
-		o.noteMeddling(meddling.name, err)
+		m := meddler{o, rand.New(rand.NewPCG(random.Uint64(), 0))}
+		requests.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, meddleTimeout)
+			defer cancel()
+			o.noteMeddling(meddling.name, meddling.do(m, ctx))
+		})
 	}
 }
 
