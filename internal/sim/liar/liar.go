@@ -53,6 +53,7 @@ type Liar struct {
 
 	number checkin.Number       // of the newest request
 	report checkin.ReportNumber // of the newest report that it made up
+	nonce  checkin.Nonce        // of the reports that it makes up
 	// grants are the two newest plans that it was sent, newest first.
 	grants    [2]plan.Plan
 	grantedAt unit.UTC
@@ -65,6 +66,7 @@ type Liar struct {
 // New draws a liar. One in three colludes, and three in four are sleepers.
 func New(config Config) *Liar {
 	l := &Liar{config: config, random: rand.New(rand.NewPCG(config.Seed, 0x6c696172))}
+	l.nonce = checkin.Nonce(l.random.Uint32())
 	l.sleeper = !l.oneIn(4)
 	switch {
 	case config.Strategy != "":
@@ -158,8 +160,11 @@ func (l *Liar) Hear(now unit.UTC, reply *checkin.Reply) {
 	if reply.Plan.Version != 0 && reply.Plan.Version != l.grants[0].Version {
 		l.grants, l.grantedAt = [2]plan.Plan{reply.Plan, l.grants[0]}, now
 	}
-	l.report = max(l.report, reply.Saved)
-	l.era = reply.Era
+	if reply.Restart != 0 {
+		l.number = checkin.NewNumber(reply.Restart, 0)
+	} else {
+		l.era = reply.Era
+	}
 	reply.Number = l.cover.Number
 }
 

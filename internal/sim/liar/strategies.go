@@ -17,6 +17,9 @@ const (
 	maxSpan   = 49 * 24 * time.Hour
 )
 
+// countLimit is the highest boot count and version that a new shard believes.
+const countLimit = 1 << 24
+
 // Strategies returns the names of the ways of lying.
 func Strategies() (names []string) {
 	for _, s := range strategies {
@@ -43,6 +46,7 @@ var strategies = [...]strategy{
 	{"inflate_grant", time.Second, (*Liar).inflateGrant},
 	{"never_acknowledge", time.Second, (*Liar).neverAcknowledge},
 	{"abuse_numbers", time.Second, (*Liar).abuseNumbers},
+	{"feign_reboots", floodInterval, (*Liar).feignReboots},
 	{"stay_frozen", 2 * time.Second, (*Liar).stayFrozen},
 	{"keep_holding", 2 * time.Second, (*Liar).keepHolding},
 	{"claim_quiet", floodInterval, (*Liar).claimQuiet},
@@ -90,16 +94,30 @@ func (l *Liar) abuseNumbers(q *checkin.Request) {
 	switch l.random.IntN(40) {
 	case 0:
 		q.Number = math.MaxUint64 // nothing can follow it, so it is rare
-	case 1, 2, 3, 4, 5:
+	case 1:
+		l.number = max(l.number, checkin.NewNumber(countLimit, 0))
+		q.Number = l.number
+	case 2, 3, 4, 5:
 		l.number += checkin.NewNumber(pick[uint32](l, 1, 1<<16), 0) // as after many reboots
 		q.Number = l.number
 	case 6, 7, 8, 9, 10:
 		q.Number -= pick[checkin.Number](l, 1, 2, 1<<32)
 	}
-	q.Version = pick(l, q.Version, 0, 1, maxCount-1, maxCount)
+	q.Version = pick(l, q.Version, 0, 1, countLimit, maxCount-1, maxCount)
+	q.Nonce = pick(l, q.Nonce, l.nonce)
 	report := l.plausibleReport()
 	report.Number = pick(l, report.Number, 1, min(report.Number+1<<20, maxCount), maxCount)
 	q.Reports = []checkin.Report{report}
+}
+
+// feignReboots comes from a new boot each time, with one dip's report under a
+// new identity, and a plan that no boot could have kept.
+func (l *Liar) feignReboots(q *checkin.Request) {
+	l.number = checkin.NewNumber(l.number.Boot()+1, 1)
+	l.nonce, l.report = checkin.Nonce(l.random.Uint32()), 0
+	q.Number, q.Nonce = l.number, l.nonce
+	q.Offer = l.config.Rating
+	q.Reports = []checkin.Report{l.plausibleReport()}
 }
 
 // stayFrozen takes all that it can get, and then asks to renew it for ever.
@@ -168,11 +186,14 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
 }
 
-// fillDisks files the most bytes that a request can carry, in reports that are each believable.
+// fillDisks files the most bytes that a request can carry, in reports that are
+// each believable, and so short that they never add up to more time than has passed.
 func (l *Liar) fillDisks(q *checkin.Request) {
 	q.Reports = nil
 	for range 3 {
 		r := l.plausibleReport()
+		r.Duration = floodInterval / 4
+		l.claimRating(&r)
 		r.Power = make([]checkin.Breakpoint, checkin.MaxBreakpoints)
 		for i := range r.Power {
 			r.Power[i].After = r.Duration * time.Duration(i) / checkin.MaxBreakpoints
@@ -200,6 +221,7 @@ func (l *Liar) babble(q *checkin.Request) {
 	}
 	q.AckOnly, q.Frozen, q.Quiet, q.AskDoors = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
+	q.Nonce = pick(l, q.Nonce, q.Nonce, q.Nonce, math.MaxUint32)
 	q.Offer, q.Curve, q.Left, q.Holding = watts(), curve(), span(), curve()
 	q.Reports = nil
 	for range l.random.IntN(3) {
@@ -217,7 +239,7 @@ func (l *Liar) babble(q *checkin.Request) {
 func (l *Liar) plausibleReport() checkin.Report {
 	l.report = min(l.report+1, maxCount)
 	r := checkin.Report{
-		Number: l.report, Version: l.grants[0].Version, Curve: l.grants[0].Curve,
+		Number: l.report, Nonce: l.nonce, Version: l.grants[0].Version, Curve: l.grants[0].Curve,
 		Crossing: l.now.Add(-10 * time.Second), Duration: 10 * time.Second, Dating: checkin.Dating{Era: l.era},
 	}
 	if l.dipLength > 0 {
