@@ -79,6 +79,9 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolm
 	}
 	intakes := sortIntoShards(applicants, charter.Topology)
 	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
+		if err := s.checkRosterRoom(ctx, id, len(own.applicants)); err != nil {
+			return err
+		}
 		return own.explain(s.cfg.Shards.Vet(ctx, id, own.applicants))
 	}); err != nil {
 		return nil, err

@@ -46,8 +46,9 @@ func (r route) security() []map[string][]string {
 		return []map[string][]string{{bearer: {}}}
 	case fleet.Authority:
 		return []map[string][]string{{authorityActor: {}}}
+	default:
+		return []map[string][]string{{bearer: {r.role.String()}}}
 	}
-	return []map[string][]string{{bearer: {r.role.String()}}}
 }
 
 // A body is an input or an output that has nothing else.

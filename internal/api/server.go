@@ -90,6 +90,7 @@ type Server struct {
 	// Heavy work is bounded, so that operators cannot slow a storm.
 	exports, lookups, enrolments, streams *gate
 
+	allowances   allowances
 	unauthorized atomic.Uint64 // requests refused for their token
 
 	ticks  memo[int64, Capacity]
@@ -100,6 +101,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{
 		cfg: cfg, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
+		allowances: newAllowances(),
 		exports:    newGate("exports", 2, 32),
 		lookups:    newGate("lookups", 2, 64),
 		enrolments: newGate("enrolments", 8, 2048),

@@ -27,6 +27,10 @@ func (s *Server) statementRoutes() {
 	}, s.settle)
 	serve(s, route{role: fleet.Read, pattern: "GET " + one, id: "get-statement", summary: "See a revision's totals", timeout: longTimeout}, s.statement)
 	serve(s, route{role: fleet.Operate, pattern: "POST " + one + "/close", id: "close-statement", summary: "Make the latest revision final"}, s.closeStatement)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/events/{event}/reopen", id: "reopen-statement", summary: "Let a closed statement have new revisions"},
+		func(ctx context.Context, in *EventPath) (*struct{}, error) {
+			return nil, s.do(ctx, fleet.Command{Reopen: in.Event})
+		})
 	serve(s, route{role: fleet.Read, pattern: "GET " + one + "/series", id: "get-series", summary: "Get frequency and power, to plot", timeout: longTimeout}, s.series)
 
 	file := func(name, id, summary, media string) route {

@@ -43,6 +43,7 @@ type world struct {
 	// authority calls as the holder of the authority, with no token.
 	authority *client.Client
 	web       *http.Client
+	clock     *meshtest.Clock // every node's
 	nodes     map[topology.NodeID]*node.Node
 }
 
@@ -56,6 +57,7 @@ func inWorld(t *testing.T, nodes int, test func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, ctx: t.Context(), net: meshtest.NewNetwork(), disk: vfs.NewMem(), nodes: map[topology.NodeID]*node.Node{}}
+		w.clock = meshtest.NewClock()
 		spec := node.Spec{
 			Regions:  []node.RegionSpec{{Name: "north", Devices: 60_000, MW: share.MW()}, {Name: "coast", Devices: 10, MW: share.MW()}},
 			Contract: node.ContractSpec{Lease: lease},
@@ -108,7 +110,7 @@ func (w *world) start(id topology.NodeID) {
 		Identity: must(node.LoadIdentity(w.disk, node.IdentityPath(folder, name))), Data: node.DataPath(folder, name),
 		Log: slog.New(slog.DiscardHandler), SnapshotEvery: 64,
 		World: node.World{
-			Clock: meshtest.NewClock(), FS: w.disk, Listen: host.Listen, Dial: host.Dial,
+			Clock: w.clock, FS: w.disk, Listen: host.Listen, Dial: host.Dial,
 			ListenUDP: udptest.ListenSilent, // homes here use HTTPS
 		},
 	}))

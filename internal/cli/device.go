@@ -23,7 +23,7 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return commandGroup("device", "Enrol, inspect and revoke devices", enrollCommand(), deviceShowCommand(), deviceRevokeCommand())
+	return commandGroup("device", "Enrol, inspect and revoke devices", enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceRevokeCommand(), deviceRevokeListCommand())
 }
 
 // enrolmentRound bounds the credentials that are held in memory.

@@ -15,7 +15,7 @@ import (
 
 type settleFlags struct {
 	revision             int
-	close                bool
+	close, reopen        bool
 	csv, parquet, series string
 }
 
@@ -40,6 +40,7 @@ until it is closed. The exit status is 1 if it lacks a shard.`,
 	flags := cmd.Flags()
 	flags.IntVar(&f.revision, "revision", 0, "use this revision, and make none")
 	flags.BoolVar(&f.close, "close", false, "make the statement final")
+	flags.BoolVar(&f.reopen, "reopen", false, "first reopen the statement, if it is closed; needs --authority")
 	flags.StringVar(&f.csv, "csv", "", "write one record for each device to `FILE`")
 	flags.StringVar(&f.parquet, "parquet", "", "write the same records as Parquet to `FILE`")
 	flags.StringVar(&f.series, "series", "", "write the fleet's power at 20 Hz to `FILE`")
@@ -50,6 +51,11 @@ func (f *settleFlags) run(s session, args []string) error {
 	event, err := s.chooseEvent(args)
 	if err != nil {
 		return err
+	}
+	if f.reopen {
+		if err := s.ReopenStatement(s.ctx, event); err != nil {
+			return err
+		}
 	}
 	statement, err := f.statement(s, event)
 	if err != nil {

@@ -91,11 +91,17 @@ func (c *Client) Device(ctx context.Context, id checkin.DeviceID) (api.Device, e
 }
 
 // A DeviceFilter narrows the roster. Its zero value is the first page of all of it.
-type DeviceFilter struct{ Region, Name, After string }
+type DeviceFilter struct {
+	Region, Name, After string
+	Limit               int // of the page; 100 if zero
+}
 
 // Devices returns a page of the roster.
 func (c *Client) Devices(ctx context.Context, f DeviceFilter) (api.DevicePage, error) {
 	query := url.Values{"region": {f.Region}, "name": {f.Name}, "after": {f.After}}
+	if f.Limit != 0 {
+		query.Set("limit", fmt.Sprint(f.Limit))
+	}
 	return fetch[api.DevicePage](ctx, c, get("/v1/devices?"+query.Encode()))
 }
 
@@ -145,6 +151,11 @@ func (c *Client) Statements(ctx context.Context, event uint64) ([]api.Statement,
 func (c *Client) CloseStatement(ctx context.Context, event uint64, revision int) (api.Statement, error) {
 	path := fmt.Sprintf("/v1/events/%d/statements/%d/close", event, revision)
 	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path})
+}
+
+// ReopenStatement lets a closed statement have new revisions. It needs the authority.
+func (c *Client) ReopenStatement(ctx context.Context, event uint64) error {
+	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/events/%d/reopen", event), nil, nil)
 }
 
 // A File is one of the forms in which a statement is exported.

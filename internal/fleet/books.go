@@ -103,6 +103,16 @@ func (b *Books) close(c Close) (string, *Refusal) {
 	return fmt.Sprintf("closed the statement of event %d at revision %d", c.Event, c.Revision), nil
 }
 
+// reopen lets a statement have new revisions. The one that was closed stays as it is.
+func (b *Books) reopen(id settlement.EventID) (string, *Refusal) {
+	event, refusal := b.event(id)
+	if refusal != nil || !event.Closed {
+		return "", refusal
+	}
+	event.Closed = false
+	return fmt.Sprintf("reopened the statement of event %d", id), nil
+}
+
 func (b *Books) account(halfHours []HalfHour) {
 	for _, h := range halfHours {
 		i, found := b.findHalfHour(h.From)

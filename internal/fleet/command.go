@@ -44,6 +44,7 @@ type Command struct {
 	Replace *Replace             `json:",omitempty"`
 	Revise  *settlement.Revision `json:",omitempty"`
 	Close   *Close               `json:",omitempty"`
+	Reopen  settlement.EventID   `json:",omitempty"`
 	Account []HalfHour           `json:",omitempty"`
 	// Claim gives devices' names to regions. If it is refused, so is the Note.
 	Claim Names `json:",omitempty"`
@@ -51,17 +52,29 @@ type Command struct {
 	Note string `json:",omitempty"`
 }
 
-// Needs returns the role that a token must have to give the command.
+// Needs returns the least role that may give the command. Whatever is not listed
+// here needs the authority, so a new kind of command is closed to tokens until it is.
 func (c *Command) Needs() Role {
-	switch {
-	case c.Found != nil, c.Loss != nil, c.Reshape != nil, c.Advance != nil, c.Account != nil, c.ResetTokens != nil, c.Replace != nil:
-		return Authority
-	case c.Grant != nil, c.Withdraw != "", c.Rotate != 0:
-		return Administer
-	case reflect.DeepEqual(*c, Command{ID: c.ID, Time: c.Time, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}):
-		return Meter // it holds readings and nothing else
+	allowed := Command{ID: c.ID, Time: c.Time, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}
+	if reflect.DeepEqual(*c, allowed) {
+		return Meter
 	}
-	return Operate
+	allowed.Amend = c.Amend
+	allowed.IfVersion = c.IfVersion
+	allowed.Claim = c.Claim
+	allowed.Revise = c.Revise
+	allowed.Close = c.Close
+	allowed.Note = c.Note
+	if reflect.DeepEqual(*c, allowed) {
+		return Operate
+	}
+	allowed.Grant = c.Grant
+	allowed.Withdraw = c.Withdraw
+	allowed.Rotate = c.Rotate
+	if reflect.DeepEqual(*c, allowed) {
+		return Administer
+	}
+	return Authority
 }
 
 // Reshape replaces the topology, if it is still the one that the change was

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"reflect"
+	"strings"
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
@@ -40,16 +41,26 @@ func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refu
 	if err := schedule.Standing.CheckEnvelope(s.Charter.Envelope); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
-	action := fmt.Sprintf("set the contract to %s, with %d blocks", describe(schedule.Standing), len(schedule.Blocks))
+	action := "set the contract to " + describeSchedule(schedule)
 	for _, block := range s.Charter.Schedule.Blocks {
 		if _, kept := schedule.Booked(block.From); !kept && block.To > s.Time {
-			action += fmt.Sprintf(", and cancelled the block from %v to %v", block.From, block.To)
+			action += fmt.Sprintf("; and cancelled the block from %v to %v", block.From, block.To)
 		}
 	}
 	s.Charter = s.Charter.next()
 	s.Charter.Schedule = schedule
 	s.advance(0)
 	return action, nil
+}
+
+// describeSchedule gives all of it, so that the audit log is enough to set it again.
+func describeSchedule(s contract.Schedule) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s, with check-ins every %v, a fallback of %d%% and %d blocks", describe(s.Standing), s.Standing.CheckIn, s.Standing.Fallback, len(s.Blocks))
+	for _, b := range s.Blocks {
+		fmt.Fprintf(&text, "; from %v to %v, %v, watts %v", b.From, b.To, b.Product, b.Shares)
+	}
+	return text.String()
 }
 
 func (s *State) advance(shrunk uint64) string {

@@ -103,6 +103,8 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.revise(*c.Revise)
 	case c.Close != nil:
 		return s.close(*c.Close)
+	case c.Reopen != 0:
+		return s.reopen(c.Reopen)
 	case c.Account != nil:
 		s.account(c.Account)
 	case c.Claim != nil:

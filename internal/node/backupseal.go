@@ -48,7 +48,7 @@ func (s Seal) message() []byte {
 
 // writeSealed encrypts and signs what fill writes, and returns its digest.
 func (id Identity) writeSealed(w io.Writer, begun unit.UTC, fill func(io.Writer) error) (digest string, err error) {
-	recipient, err := age.ParseX25519Recipient(id.BackupRecipient)
+	recipient, err := age.ParseHybridRecipient(id.BackupRecipient)
 	if err != nil {
 		return "", fmt.Errorf("the identity's backup recipient: %w", err)
 	}
@@ -133,7 +133,7 @@ func (a Authority) unseal(file io.ReaderAt, size int64) (Seal, *zip.Reader, erro
 	if err != nil {
 		return Seal{}, nil, err
 	}
-	key, err := age.ParseX25519Identity(a.BackupKey)
+	key, err := age.ParseHybridIdentity(a.BackupKey)
 	if err != nil {
 		return Seal{}, nil, fmt.Errorf("the authority's backup key: %w", err)
 	}

@@ -104,7 +104,7 @@ func newAuthority() (Authority, error) {
 	if err != nil {
 		return Authority{}, err
 	}
-	backupKey, err := age.GenerateX25519Identity()
+	backupKey, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return Authority{}, err
 	}
@@ -167,7 +167,7 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err != nil {
 		return err
 	}
-	backupKey, err := age.ParseX25519Identity(a.BackupKey)
+	backupKey, err := age.ParseHybridIdentity(a.BackupKey)
 	if err != nil {
 		return fmt.Errorf("the authority's backup key: %w", err)
 	}

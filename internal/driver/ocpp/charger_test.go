@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"prearm/internal/driver"
 	"prearm/internal/driver/emulator"
 )
@@ -79,6 +81,45 @@ func TestOnlyTheNamedChargerMayDialIn(t *testing.T) {
 		if response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
 			t.Errorf("%s: %s", url, response.Status)
 		}
+	}
+}
+
+func TestAListenerNeedsAPasswordOrAnAddress(t *testing.T) {
+	for address, want := range map[string]string{"": "password, or the address", "garage.lan": "IP address"} {
+		if _, err := Listen(Config{Listen: "127.0.0.1:0", Identity: "garage", Address: address}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("with the address %q: %v", address, err)
+		}
+	}
+}
+
+func TestNeitherAWebPageNorAnotherAddressCanTakeTheChargersPlace(t *testing.T) {
+	for _, c := range []struct {
+		name, allowed, host, origin string
+		admitted                    bool
+	}{
+		{name: "the charger", allowed: "127.0.0.1", admitted: true},
+		{name: "a charger that gives our address as its origin", allowed: "127.0.0.1", host: "192.168.1.2:8887", origin: "http://192.168.1.2:8887", admitted: true},
+		{name: "another machine", allowed: "127.0.0.2"},
+		{name: "a page", allowed: "127.0.0.1", origin: "http://evil.example"},
+		{name: "a sandboxed page", allowed: "127.0.0.1", origin: "null"},
+		{name: "a page whose name points here", allowed: "127.0.0.1", host: "evil.example:8887", origin: "http://evil.example:8887"},
+	} {
+		charger, err := Listen(Config{Listen: "127.0.0.1:0", Identity: "garage", Address: c.allowed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		options := &websocket.DialOptions{Subprotocols: []string{subprotocol}, Host: c.host, HTTPHeader: http.Header{}}
+		if c.origin != "" {
+			options.HTTPHeader.Set("Origin", c.origin)
+		}
+		socket, _, err := websocket.Dial(t.Context(), "ws://"+charger.Addr().String()+"/garage", options) //nolint:bodyclose // the library closes it
+		if (err == nil) != c.admitted {
+			t.Errorf("%s: %v", c.name, err)
+		}
+		if err == nil {
+			_ = socket.CloseNow()
+		}
+		charger.Close()
 	}
 }
 

@@ -17,12 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/internal/cli/clitest"
 	"prearm/internal/client"
 	"prearm/internal/clock"
-	"prearm/internal/node"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"

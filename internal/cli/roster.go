@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/client"
+)
+
+const (
+	rosterPage = 10_000
+	// revocationsInFlight lets revocations share their commits.
+	revocationsInFlight = 8
+)
+
+func deviceListCommand() *cobra.Command {
+	var since timeFlag
+	cmd := remote(&cobra.Command{Use: "list", Short: "List the devices, one to a line: id, name, region, state, and when enrolled"}, func(s session, _ []string) error {
+		devices := []api.Device{}
+		for filter := (client.DeviceFilter{Limit: rosterPage}); ; {
+			page, err := s.Devices(s.ctx, filter)
+			if err != nil {
+				return err
+			}
+			for _, d := range page.Devices {
+				if !d.Enrolled.Before(since.Time) {
+					devices = append(devices, d)
+				}
+			}
+			if page.Next == "" {
+				break
+			}
+			filter.After = page.Next
+		}
+		return s.show(devices, func(t table) {
+			for _, d := range devices {
+				t.row(d.ID, d.Name, d.Region, d.State, when(d.Enrolled))
+			}
+		})
+	})
+	cmd.Flags().Var(&since, "enrolled-since", "leave out the devices enrolled before this time")
+	return cmd
+}
+
+func deviceRevokeListCommand() *cobra.Command {
+	return byAuthority(&cobra.Command{
+		Use:   "revoke-list FILE",
+		Short: "Shut out for good every device in a file from prearm device list",
+		Args:  cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		ids, err := readDeviceIDs(args[0])
+		if err != nil {
+			return err
+		}
+		calls, ctx := errgroup.WithContext(s.ctx)
+		calls.SetLimit(revocationsInFlight)
+		for _, id := range ids {
+			calls.Go(func() error { return s.Revoke(ctx, id) })
+		}
+		if err := calls.Wait(); err != nil {
+			return fmt.Errorf("%w; some may have been revoked, and repeating the command is harmless", err)
+		}
+		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %d devices", len(ids)) })
+	})
+}
+
+// readDeviceIDs returns the first word of each line that has one.
+func readDeviceIDs(path string) ([]checkin.DeviceID, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	ids := []checkin.DeviceID{}
+	for i, line := range strings.Split(string(text), "\n") {
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		var id checkin.DeviceID
+		if id.UnmarshalText([]byte(words[0])) != nil {
+			return nil, fmt.Errorf("%s:%d: %q is not a device's id, so nothing was revoked: use lines from prearm device list", path, i+1, words[0])
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

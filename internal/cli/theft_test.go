@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/node"
+)
+
+func TestAnOperatorShutsOutAThief(t *testing.T) {
+	o := newOperator(t)
+	o.writes("ours.csv", "name,region,kind,rating_w\nours,north,battery,5000\n")
+	o.types("device enroll ours.csv --out keys", exitOK)
+	secret := strings.TrimSpace(o.types("token create thief --role administer", exitOK))
+	time.Sleep(10 * time.Millisecond)
+	theft := time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(10 * time.Millisecond)
+
+	o.Setenv("PREARM_TOKEN", secret)
+	o.writes("junk.csv", "name,region,kind,rating_w\njunk-1,north,battery,5000\njunk-2,coast,battery,5000\n")
+	o.types("device enroll junk.csv --out junk-keys", exitOK)
+	o.types("token revoke admin", exitOK)
+	o.Setenv("PREARM_TOKEN", "")
+	o.types("status", exitFailed, "revoked")
+
+	o.ok(os.Rename(node.AuthorityPath("."), "safe.json"))
+	o.types("token reset", exitFailed, "needs the cluster's authority")
+	o.types("token reset --authority safe.json", exitOK, "now holds the token admin")
+	o.awaits("the first node knows the new token", func() bool { return execute(o.Context(), []string{"audit"}, io.Discard, io.Discard) == exitOK })
+	o.types("audit", exitOK, "thief enrolled 2", `thief revoked token "admin"`, "authority revoked all 1 tokens")
+	o.writes("junk.txt", o.types("device list --enrolled-since "+theft, exitOK))
+	o.types("device revoke-list junk.csv --authority safe.json", exitFailed, "junk.csv:1", "nothing was revoked")
+	o.types("device revoke-list junk.txt --authority safe.json", exitOK, "revoked 2 devices")
+	o.types("device list", exitOK, "ours north new", "junk-1 north revoked", "junk-2 coast revoked")
+	o.types("cluster browser-ca --authority safe.json", exitOK, "BEGIN CERTIFICATE")
+}
+
+func (o operator) awaits(what string, done func() bool) {
+	o.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			o.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
+	o := newOperator(t)
+	o.types("audit copy early.jsonl", exitOK)
+	ctx, stop := context.WithCancel(o.Context())
+	defer stop()
+	followed := make(chan int, 1)
+	o.writes("audit.jsonl", o.reads("early.jsonl")+`{"number":`) // as a crash might leave it
+	go func() {
+		followed <- execute(ctx, strings.Fields("audit copy audit.jsonl --follow"), io.Discard, io.Discard)
+	}()
+	o.types("token create wall", exitOK)
+	o.types("backup prearm.backup", exitOK)
+	o.awaits("the copy names the backup", func() bool { return strings.Contains(o.reads("audit.jsonl"), "finished the backup") })
+	stop()
+	if status := <-followed; status != exitOK {
+		o.Errorf("following ended with status %d", status)
+	}
+	o.types("audit verify audit.jsonl", exitOK, "unbroken chain of 4 entries")
+
+	lines := strings.SplitAfter(o.reads("audit.jsonl"), "\n")
+	o.writes("edited.jsonl", strings.Replace(o.reads("audit.jsonl"), "wall", "hall", 1))
+	o.types("audit verify edited.jsonl", exitBroken, "broken at line 2")
+	o.writes("cut.jsonl", lines[0]+lines[2])
+	o.types("audit verify cut.jsonl", exitBroken, "broken at line 2")
+
+	// A thief with a node's key could sign a backup, but the copy would not name it.
+	restore := "restore prearm.backup --out restored --authority " + node.AuthorityPath(".")
+	o.types(restore+" --audit early.jsonl", exitFailed, "does not name this backup")
+	o.types(restore+" --audit audit.jsonl", exitOK, "Restored")
+
+	for _, n := range o.nodes {
+		n.Close()
+	}
+	other := newOperator(t)
+	other.writes("audit.jsonl", strings.Join(lines, ""))
+	other.types("audit copy audit.jsonl", exitBroken, "does not hold entry 4")
+}

@@ -1,0 +1,306 @@
+package node
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/json"
+	"encoding/pem"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/clock"
+	"prearm/internal/fleet"
+	"prearm/internal/mesh"
+	"prearm/internal/steward"
+	"prearm/internal/topology"
+	"prearm/internal/wire"
+)
+
+func (b bench) identity(dir, name string) Identity {
+	id, err := LoadIdentity(b.disk, IdentityPath(dir, name))
+	b.must(err)
+	return id
+}
+
+// impostor joins the mesh of the cluster in /first with a node's stolen identity.
+func (b bench) impostor(name string) *mesh.Mesh {
+	id := b.identity("/first", name)
+	_, self, err := id.holder()
+	b.must(err)
+	host := b.net.Host(self.ID)
+	listener, err := host.Listen(self.Mesh)
+	b.must(err)
+	m, err := mesh.New(mesh.Config{
+		Credentials: id.Credentials, Listener: listener, Dial: host.Dial, Clock: clock.NewRuntime(),
+		Log: slog.New(slog.DiscardHandler), Removed: func(mesh.NodeID) {},
+	})
+	b.must(err)
+	m.SetPeers(id.Topology.Nodes)
+	m.Start()
+	b.Cleanup(m.Close)
+	time.Sleep(time.Second)
+	return m
+}
+
+// forgery is the charter with the thief's token in it, newer than any will ever be.
+func forgery(c *fleet.Charter) *fleet.Charter {
+	forged := *c
+	forged.Epoch++
+	forged.Version = 1 << 60
+	forged.Tokens = append(slices.Clone(c.Tokens), fleet.NewToken("ghost", fleet.Administer, "mine", c.Tokens[0].Created))
+	return &forged
+}
+
+func (b bench) marshal(v any) []byte {
+	text, err := json.Marshal(v)
+	b.must(err)
+	return text
+}
+
+// offer sends a charter to each node, three times in case repeats were counted.
+func (b bench) offer(from *mesh.Mesh, c *fleet.Charter, nodes ...*Node) {
+	for _, n := range slices.Repeat(nodes, 3) {
+		_, err := from.Call(b.Context(), n.self.ID, methodCharter, b.marshal(c))
+		b.must(err)
+	}
+	time.Sleep(time.Second)
+}
+
+func (b bench) leader(nodes []*Node) *Node {
+	return nodes[slices.IndexFunc(nodes, func(n *Node) bool { return n.self.ID == n.steward.Leader() })]
+}
+
+func (b bench) demandCharter(want *fleet.Charter, nodes ...*Node) {
+	b.Helper()
+	for _, n := range nodes {
+		if got := n.Charter(); !bytes.Equal(b.marshal(got), b.marshal(want)) {
+			b.Errorf("node %s has the charter %+v", n.self.Name, got)
+		}
+	}
+}
+
+// Node f has no seat in the fleet group.
+func TestTwoStolenNodesCannotReplaceTheCharter(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		nodes[0].Close()
+		nodes[1].Close()
+		nodes = nodes[2:]
+		time.Sleep(5 * time.Second)
+		before := nodes[0].Charter()
+		b.offer(b.impostor("a"), forgery(before), nodes...)
+		b.offer(b.impostor("b"), forgery(before), nodes...)
+		b.demandCharter(before, nodes...)
+
+		leader := b.leader(nodes)
+		b.must(leader.steward.Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
+		time.Sleep(time.Second)
+		if b.demandCharter(leader.Charter(), nodes...); len(leader.Charter().Tokens) != 2 {
+			b.Error("a true change no longer spreads")
+		}
+	})
+}
+
+func TestANodeWithAnEmptyDiskTakesNoCharterFromOnePeer(t *testing.T) {
+	onBench(t, func(b bench) {
+		honest := b.start("/first", "b")
+		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
+		empty := b.start("/first", "f")[0]
+		b.offer(b.impostor("a"), forgery(honest[0].Charter()), empty)
+		b.demandCharter(nil, empty)
+		b.start("/first", "c")
+		b.demandCharter(honest[0].Charter(), empty)
+	})
+}
+
+func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e")
+		thief, leader, before := b.impostor("f"), b.leader(nodes), nodes[0].Charter()
+		drained, err := before.Topology.Drain("a")
+		b.must(err)
+		for _, c := range []fleet.Command{
+			{Found: forgery(before)},
+			{Grant: &forgery(before).Tokens[1]},
+			{ResetTokens: &forgery(before).Tokens[1]},
+			{Reshape: &fleet.Reshape{From: before.Topology, To: drained}},
+			{Note: "did nothing"},
+		} {
+			c.Actor = "authority"
+			request := wire.Bytes(wire.Uint(nil, topology.Fleet), b.marshal(map[string]any{"Command": c}))
+			reply, err := thief.Call(b.Context(), leader.self.ID, "leader.fleet.command", request)
+			if err != nil || !bytes.Contains(reply, []byte("unknown or revoked token")) {
+				b.Errorf("%+v got %q, %v", c, reply, err)
+			}
+		}
+		time.Sleep(time.Second)
+		b.demandCharter(before, nodes...)
+	})
+}
+
+func TestOnePeersWordThatANodeIsRemovedDoesNotStopIt(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e")
+		all := slices.Clone(nodes[0].topology().Nodes)
+		for i := range all {
+			all[i].State = topology.Removed
+		}
+		b.impostor("f").SetPeers(all)
+		time.Sleep(10 * time.Second)
+		for _, n := range nodes {
+			b.must(n.Err())
+		}
+	})
+}
+
+// While f is away, every other node is replaced by one that it has never heard of.
+func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		reshape := func(change func(topology.Topology) (topology.Topology, error)) topology.Topology {
+			leader := b.leader(nodes)
+			to, err := change(leader.topology())
+			b.must(err)
+			b.must(leader.steward.Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.topology(), To: to, Why: "test"}}))
+			return to
+		}
+		reshape(func(t topology.Topology) (topology.Topology, error) { return t.Drain("f") })
+		time.Sleep(10 * time.Second)
+		nodes[5].Close()
+		nodes = nodes[:5]
+		for _, old := range strings.Fields("a b c d e") {
+			nodes[0].Close()
+			nodes = nodes[1:]
+			time.Sleep(5 * time.Second)
+			name := "new-" + old
+			grown := reshape(func(t topology.Topology) (topology.Topology, error) {
+				return t.Replace(old, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+			})
+			b.must(b.authority("/first").WriteIdentity(b.disk, "/first", grown, topology.NodeID(len(grown.Nodes))))
+			nodes = append(nodes, b.start("/first", name)...)
+			time.Sleep(5 * time.Second)
+		}
+		b.demandCharter(b.leader(nodes).Charter(), b.start("/first", "f")...)
+	})
+}
+
+func TestABackupShowsNothingWithoutTheAuthority(t *testing.T) {
+	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
+		for _, plain := range []string{"north", "shard-1", manifestName, fleet.FirstToken} {
+			if bytes.Contains(file, []byte(plain)) {
+				b.Errorf("the backup shows %q", plain)
+			}
+		}
+		authority := b.authority("/first")
+		if strings.Contains(b.read(IdentityPath("/first", "f")), authority.BackupKey) {
+			b.Error("a node holds the key")
+		}
+		authority.BackupKey = b.authority("/second").BackupKey
+		_, err := openBytes(file, authority)
+		says(b.T, err, "does not open this backup")
+	})
+}
+
+// The public key that backups are encrypted to is on every node, so anyone may have it.
+func TestAForgedBackupDoesNotRestore(t *testing.T) {
+	takeBackup(t, func(b bench, nodes []*Node, genuine []byte) {
+		forger := b.identity("/second", "a")
+		forger.BackupRecipient = b.identity("/first", "a").BackupRecipient
+		var file bytes.Buffer
+		_, err := forger.writeSealed(&file, 1, func(plain io.Writer) error { return nodes[0].writeContents(context.Background(), plain) })
+		b.must(err)
+		_, err = openBytes(file.Bytes(), b.authority("/first"))
+		says(b.T, err, "forged")
+
+		// The forger's contents, under the true backup's signature.
+		_, member, err := splitSealed(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		b.must(err)
+		contents, err := io.ReadAll(member)
+		b.must(err)
+		seal, _, err := splitSealed(bytes.NewReader(genuine), int64(len(genuine)))
+		b.must(err)
+		digest := sha256.Sum256(contents)
+		for claimed, want := range map[string]string{seal.Digest: "not those that were signed", hex.EncodeToString(digest[:]): "forged"} {
+			var spliced bytes.Buffer
+			out := zip.NewWriter(&spliced)
+			first, err := out.CreateHeader(stored(contentsName))
+			b.must(err)
+			_, err = first.Write(contents)
+			b.must(err)
+			seal.Digest = claimed
+			b.must(writeMember(out, sealName, seal))
+			b.must(out.Close())
+			_, err = openBytes(spliced.Bytes(), b.authority("/first"))
+			says(b.T, err, want)
+		}
+	})
+}
+
+func TestARestoreContinuesTheAuditLog(t *testing.T) {
+	takeBackup(t, func(b bench, old []*Node, file []byte) {
+		before, err := old[0].steward.Audit(b.Context(), steward.AuditQuery{})
+		b.must(err)
+		for _, n := range old {
+			n.Close()
+		}
+		backup, err := openBytes(file, b.authority("/first"))
+		b.must(err)
+		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
+		after, err := b.start("/third", "a b c d e f")[0].steward.Audit(b.Context(), steward.AuditQuery{})
+		b.must(err)
+		if n := len(before); n == 0 || len(after) <= n || !slices.Equal(after[:n], before) || !after[n].Follows(before[n-1]) {
+			b.Errorf("the log was %+v, and is %+v", before, after)
+		}
+	})
+}
+
+func TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires(t *testing.T) {
+	onBench(t, func(b bench) {
+		authority := b.authority("/first")
+		accepts := func(root, host string, after time.Duration) bool {
+			issued, err := authority.Root.Issue(authority.Cluster, 1, host)
+			b.must(err)
+			block, _ := pem.Decode([]byte(issued.Certificate))
+			leaf, err := x509.ParseCertificate(block.Bytes)
+			b.must(err)
+			roots := x509.NewCertPool()
+			roots.AppendCertsFromPEM([]byte(root))
+			_, err = leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Now().Add(after)})
+			return err == nil
+		}
+		byName := b.read(BrowserRootPath("/first"))
+		byAddress, err := authority.BrowserRoot([]string{"10.0.0.1:8443", "[fd00::1]:8443"})
+		b.must(err)
+		const year = 366 * 24 * time.Hour
+		for _, c := range []struct {
+			root, host string
+			after      time.Duration
+			want       bool
+		}{
+			{byName, "a", 0, true},
+			{byName, "f", year, true},
+			{byName, "a", 2 * year, false},
+			{byName, "bank.example", 0, false},
+			{byName, "10.0.0.1", 0, false},
+			{byName, "fd00::1", 0, false},
+			{byAddress, "10.0.0.1", 0, true},
+			{byAddress, "fd00::1", 0, true},
+			{byAddress, "10.0.0.2", 0, false},
+			{byAddress, "bank.example", 0, false},
+			{authority.Root.Certificate, "a", 250 * year, true},
+			{authority.Root.Certificate, "a", -29 * year, true}, // the nodes' own
+		} {
+			if accepts(c.root, c.host, c.after) != c.want {
+				b.Errorf("%s after %v: accepted should be %v", c.host, c.after, c.want)
+			}
+		}
+	})
+}
