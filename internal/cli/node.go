@@ -19,6 +19,7 @@ import (
 	"prearm/internal/clock"
 	"prearm/internal/mesh"
 	"prearm/internal/node"
+	"prearm/internal/sim/witness"
 )
 
 type nodeFlags struct {
@@ -26,6 +27,7 @@ type nodeFlags struct {
 	bind              string
 	routes            map[string]string
 	pprof, wallOffset string
+	syncLogs          string
 	packetRate        int
 	json, verbose     bool
 }
@@ -53,6 +55,8 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "log more")
 	flags.StringVar(&f.wallOffset, "wall-offset-file", "", "add the duration in this file to the wall clock")
 	cobra.CheckErr(flags.MarkHidden("wall-offset-file"))
+	flags.StringVar(&f.syncLogs, "sync-logs", "", "copy what each sync of a log makes durable, with its time, into this folder")
+	cobra.CheckErr(flags.MarkHidden("sync-logs"))
 	return mustGive(cmd, "identity", "data")
 }
 
@@ -71,6 +75,14 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 	}
 	if f.wallOffset != "" {
 		world.Clock = followOffset(ctx, f.wallOffset)
+	}
+	if f.syncLogs != "" {
+		log, err := witness.CreateLog(f.syncLogs)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		world.FS = witness.Watch(world.FS, log)
 	}
 	if f.pprof != "" {
 		if err := serveProfiles(ctx, f.pprof); err != nil {
@@ -119,7 +131,7 @@ func serveProfiles(ctx context.Context, addr string) error {
 	return nil
 }
 
-// An offsetClock is the simulator's one seam into a node: setting the real
+// An offsetClock is the one seam that a fault has in a node: setting the real
 // clock would move every node on the machine.
 type offsetClock struct {
 	clock.System

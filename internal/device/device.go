@@ -146,6 +146,9 @@ func (d *Device) Activated() bool { return d.activated }
 // is running, or answered the last one. Version zero is the fallback.
 func (d *Device) Answer() (plan.Version, plan.Curve) { return d.activation.version, d.activation.curve }
 
+// Answered reports whether that activation has reached its curve's threshold.
+func (d *Device) Answered() bool { return d.activation.answered }
+
 // Response returns the terms of the response that is running or not yet
 // restored, if there is one. Version zero is the fallback.
 func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {

@@ -46,7 +46,7 @@ func FuzzFolder(f *testing.F) {
 
 		_, _ = LoadIdentity(b.disk, IdentityPath("/first", "b"))
 		_, _ = LoadAuthority(b.disk, AuthorityPath("/first"))
-		_ = Inspect(b.disk, DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber) { t.Error("a report came from nowhere") })
+		_ = Inspect(b.disk, DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
 	})
 }
 

@@ -12,11 +12,13 @@ import (
 	"prearm/internal/keeper"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
+	"prearm/internal/wire"
 )
 
 // Inspect visits every report on a stopped node's disk, in its logs or in its
-// archive. One that is in both is visited twice.
-func Inspect(disk vfs.FS, dir string, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
+// archive. One that is in both is visited twice. Archived is its size in the
+// archive, and zero for a visit to a log.
+func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
 	f := &folder{disk: disk, dir: dir}
 	charter, err := f.loadCharter()
 	if charter == nil || err != nil {
@@ -36,10 +38,15 @@ func Inspect(disk vfs.FS, dir string, visit func(checkin.DeviceID, checkin.Repor
 	return errors.Join(err, f.close())
 }
 
-func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
-	each := func(device checkin.DeviceID, report *checkin.Report) { visit(device, report.Number) }
+func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
+	var encoded []byte
+	each := func(device checkin.DeviceID, report *checkin.Report) {
+		encoded = report.Append(wire.Fixed(encoded[:0], device))
+		visit(device, report.Number, len(encoded))
+	}
+	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
 		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
-		f.storage().Entries(g, func(_ uint64, entry []byte) error { return keeper.ReportsIn(entry, visit) }),
+		f.storage().Entries(g, func(_ uint64, entry []byte) error { return keeper.ReportsIn(entry, logged) }),
 	)
 }

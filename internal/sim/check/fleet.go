@@ -55,7 +55,7 @@ func (f *fleet) summarise() *Summary {
 		}
 	}
 	for _, node := range f.Nodes {
-		s.Nodes = append(s.Nodes, Node(node))
+		s.Nodes = append(s.Nodes, Node{node.CPUSeconds, node.PeakRSSMB})
 	}
 	for _, host := range f.hosts {
 		s.HostLagMSMax = max(s.HostLagMSMax, float64(millis(host.Lag)))

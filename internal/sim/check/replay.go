@@ -170,7 +170,7 @@ func (d *device) advance(t time.Duration) {
 func (d *device) apply(r *history.Record) {
 	switch r.Kind {
 	case history.Introduced, history.Lies: // are in the life itself
-	case history.Claimed, history.Misreads, history.RolledBack: // are not judged yet
+	case history.Claimed, history.Responds, history.Said, history.Filed, history.Misreads, history.RolledBack: // are not judged yet
 	case history.Sent:
 		d.sent(r)
 	case history.Reported:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"prearm/internal/unit"
 )
@@ -24,8 +25,17 @@ type Event struct {
 	End   unit.UTC `json:"end_ms"` // zero if it was still running
 	// Partial says that the statement admitted to lacking a shard.
 	Partial bool `json:"partial,omitempty"`
+	// Response is what the event was scored by. Only a run with liars records it.
+	Response *Response `json:"response,omitempty"`
 	// Rows are as the API gave them, doubles and all.
 	Rows []Row `json:"-"`
+}
+
+// A Response is the fleet's power as a statement gives it, at even steps.
+type Response struct {
+	From  unit.UTC      `json:"from_ms"`
+	Step  time.Duration `json:"step_ns"`
+	Watts []unit.Watts  `json:"watts"`
 }
 
 // A Row is one record of a statement.
@@ -45,9 +55,10 @@ const (
 	NoShare
 	Fallback
 	Delivered
+	Unplaced
 )
 
-var outcomeNames = []string{"missing", "no_share", "fallback", "delivered"}
+var outcomeNames = []string{"missing", "no_share", "fallback", "delivered", "unplaced"}
 
 // ParseOutcome reads an outcome as a statement spells it.
 func ParseOutcome(name string) (Outcome, error) {
@@ -102,12 +113,16 @@ func WriteDisk(folder Folder, node int, reports []ReportID) error {
 
 // ReadDisks returns what each node's disk held.
 func ReadDisks(folder Folder) ([][]ReportID, error) {
-	names, err := folder.Match("disk-*.bin")
-	disks := make([][]ReportID, len(names))
+	return readTables(folder, "disk-*.bin", 2, func(c []uint64) ReportID { return ReportID{c[0], c[1]} })
+}
+
+func readTables[T any](folder Folder, pattern string, width int, join func([]uint64) T) ([][]T, error) {
+	names, err := folder.Match(pattern)
+	tables := make([][]T, len(names))
 	for i := 0; i < len(names) && err == nil; i++ {
-		disks[i], err = readTable(folder, names[i], 2, func(c []uint64) ReportID { return ReportID{c[0], c[1]} })
+		tables[i], err = readTable(folder, names[i], width, join)
 	}
-	return disks, err
+	return tables, err
 }
 
 // writeTable writes the number of rows and then their cells, all as uvarints.

@@ -108,8 +108,7 @@ func (l *Lane) Ended(at Time, i int) { l.write(Ended, at, i) }
 
 // Power records the device's setpoint, zero when the equipment is the owner's,
 // and what the equipment truly delivers against its baseline. Both hold until
-// the next record. Only on a droop line may a change be left out: one of under
-// 2% of the curve's watts that is neither from nor to zero.
+// the next record. No change is left out, since energy is judged by these.
 func (l *Lane) Power(at Time, i int, asked, delivered unit.Watts) {
 	l.write(Power, at, i, int64(asked), int64(delivered))
 }
@@ -195,11 +194,15 @@ const (
 	Claimed
 	Misreads
 	RolledBack
+	Responds
+	Said
+	Filed
 )
 
 var fieldCount = [...]int{
 	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
 	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
+	Responds: 0, Said: 1, Filed: 1,
 }
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.
@@ -216,7 +219,7 @@ type Record struct {
 	Version  uint64        // Sent, Reported, Got, Holds, Began
 	Lease    time.Duration // Got
 	Recorded uint64        // Got
-	Report   uint64        // Reported; for Got, the last that is saved
+	Report   uint64        // Reported, Filed; for Got, the last that is saved
 	Crossing unit.UTC      // Reported
 	Energy   unit.Joules   // Reported
 
@@ -226,4 +229,6 @@ type Record struct {
 	Sensor Sensor
 	// RolledBack also has Version and Report, the newest of each on the old disk.
 	DiskAt Time
+	// Said.
+	Ago time.Duration
 }

@@ -113,7 +113,7 @@ func (l *Life) unpack(packed []byte) {
 			l.From, l.ID, l.Region, l.Switched = at, f.uint(), int(f.next()), f.next() != 0
 			l.Rating, l.Fallback, l.DriftPPM, l.Chatty = unit.Watts(f.next()), unpackCurve(f.next()), int(f.next()), f.next() != 0
 			continue
-		case closed, Ended, Off, On: // have no fields
+		case closed, Ended, Off, On, Responds: // have no fields
 		case Sent:
 			r.Request, r.Version = f.uint(), f.uint()
 		case Reported:
@@ -137,6 +137,10 @@ func (l *Life) unpack(packed []byte) {
 			r.unpackClaim(&f)
 		case Misreads:
 			r.Sensor = Sensor{Stuck: f.next() != 0, Millihertz: unit.Millihertz(f.next())}
+		case Said:
+			r.Ago = time.Duration(f.next())
+		case Filed:
+			r.Report = f.uint()
 		case RolledBack:
 			r.DiskAt, r.Version, r.Report = Time(f.next()), f.uint(), f.uint()
 		}

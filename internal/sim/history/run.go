@@ -86,6 +86,8 @@ type Fault struct {
 type Node struct {
 	CPUSeconds float64 `json:"cpu_s"`
 	PeakRSSMB  float64 `json:"peak_rss_mb"`
+	// Stops has the reason for each time that it ended with no fault to end it.
+	Stops []string `json:"stops,omitempty"`
 }
 
 // WriteRun writes run.json.

@@ -28,6 +28,7 @@ type network struct {
 type flight struct {
 	lands   history.Time
 	way     time.Duration // how long a request takes, and so its reply
+	reached history.Time  // when a reply reached the socket
 	data    []byte
 	site    int32
 	door    int16

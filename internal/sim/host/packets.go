@@ -69,7 +69,7 @@ func (l *lane) arrive(p udp.Packet) {
 	}
 	lands := l.now.Add(s.wayBack)
 	for range l.network.copies(&s.line, toHome, lands) {
-		f := flight{lands: lands, data: sealed, site: int32(i), door: int16(door), port: x.Token[tokenSize-1], inbound: true}
+		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), door: int16(door), port: x.Token[tokenSize-1], inbound: true}
 		if s.wayBack > 0 {
 			l.launch(f)
 		} else {
@@ -143,6 +143,10 @@ func (l *lane) deliver(f flight) {
 		return
 	}
 	l.body = body
+	if l.reply.Saved != s.told.saved {
+		s.told.saved = l.reply.Saved
+		l.record.Said(l.now, s.index, l.now.Sub(f.reached))
+	}
 	l.record.Got(l.now, s.index, &l.reply)
 	if s.liar != nil {
 		s.liar.Hear(utc(l.now), &l.reply)

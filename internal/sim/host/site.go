@@ -50,6 +50,8 @@ type site struct {
 // told is what the history and Stats were last told of a site.
 type told struct {
 	planned, activated, rearming bool
+	responds, unfiled            bool // of the latest activation
+	saved                        checkin.ReportNumber
 	version                      plan.Version
 	curve                        plan.Curve
 	asked, delivered, able       unit.Watts
@@ -196,6 +198,10 @@ func (l *lane) persist(s *site) {
 	due := l.outages && s.checkpoints.Due(&s.device, now)
 	if _, mark, changed := s.device.Unsynced(); changed || due {
 		state, b, start := s.device.Checkpoint(now), l.filling, len(l.filling.data)
+		if s.told.unfiled {
+			s.told.unfiled = false
+			l.record.Filed(l.now, s.index, state.Filed)
+		}
 		b.data = state.Append(b.data)
 		b.writes = append(b.writes, write{s.index, s.lives, mark, extent{int64(start), int64(len(b.data) - start)}})
 	}
@@ -213,6 +219,14 @@ func (l *lane) noteActivation(s *site) {
 		l.record.Began(s.seen, s.index, version, curve)
 	case !activated && s.told.activated:
 		l.record.Ended(s.seen, s.index)
+	}
+	if activated && !s.told.activated {
+		s.told.responds = false
+		s.told.unfiled = true
+	}
+	if activated && !s.told.responds && s.device.Answered() {
+		s.told.responds = true
+		l.record.Responds(s.seen, s.index)
 	}
 	count(&l.stats.Activated, &s.told.activated, activated)
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -75,11 +77,28 @@ func (o *Observer) statement(ctx context.Context, event api.Event) (history.Even
 		return settled, err
 	}
 	settled.Partial = len(statement.Lacking) > 0
+	if o.scenario.Fleet.Hostile.Share > 0 {
+		if settled.Response, err = o.response(ctx, event.ID, statement.Revision); err != nil {
+			return settled, err
+		}
+	}
 	records, w := io.Pipe()
 	defer records.Close()
 	go func() { w.CloseWithError(o.client.Export(ctx, event.ID, statement.Revision, client.RecordsCSV, w)) }()
 	settled.Rows, err = readRecords(records)
 	return settled, err
+}
+
+// response fetches the fleet's power, from which a statement's score is worked out.
+func (o *Observer) response(ctx context.Context, event uint64, revision int) (*history.Response, error) {
+	body, err := o.client.Open(ctx, http.MethodGet, fmt.Sprintf("/v1/events/%d/statements/%d/series", event, revision))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	var series api.Series
+	err = json.NewDecoder(body).Decode(&series)
+	return &history.Response{From: unit.FromTime(series.From), Step: series.Step.Duration(), Watts: series.Response}, err
 }
 
 // readRecords reads a statement's CSV, which is what the buyer is sent.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -26,11 +27,21 @@ type Node struct {
 	// until it is known to have ended.
 	lives   []*proc.Process
 	current *proc.Process
-	crashed error
+	stops   []string
 }
 
 // Data returns the node's data folder.
 func (n *Node) Data() string { return n.data }
+
+// SyncLogs returns the folder of the node's sync logs, which no fault touches.
+func (n *Node) SyncLogs() string { return filepath.Join(filepath.Dir(n.offsetFile), n.name+".syncs") }
+
+// Stops returns how the node's process ended, each time that it did so by itself.
+func (n *Node) Stops() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.stops
+}
 
 // Start starts the node on whatever its folder holds.
 func (n *Node) Start() error {
@@ -54,7 +65,7 @@ func (n *Node) process(last bool) *proc.Process {
 	}
 	select {
 	case <-p.Done():
-		n.crashed = errors.Join(n.crashed, fmt.Errorf("%s ended by itself: %s", n.name, p.Epitaph()))
+		n.stops = append(n.stops, p.Epitaph())
 		p, n.current = nil, nil
 	default:
 	}
@@ -78,9 +89,11 @@ func (n *Node) stop() error {
 	if p := n.process(true); p != nil && p.Stop(stopGrace) != nil {
 		return fmt.Errorf("%s did not stop cleanly: %s", n.name, p.Epitaph())
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.crashed
+	var crashed error
+	for _, epitaph := range n.Stops() {
+		crashed = errors.Join(crashed, fmt.Errorf("%s ended by itself: %s", n.name, epitaph))
+	}
+	return crashed
 }
 
 // Pause sends SIGSTOP.

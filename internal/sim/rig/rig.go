@@ -33,6 +33,8 @@ type Config struct {
 	Cores [][]int
 	// Profiling gives each node a listener for profiles.
 	Profiling bool
+	// Witness has each node's syncs recorded: see package witness.
+	Witness bool
 }
 
 // A Cluster is nodes that are numbered from 0, as in a scenario.
@@ -95,6 +97,9 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		}
 		if cfg.Profiling {
 			n.command.Args = append(n.command.Args, "--pprof", n.Pprof)
+		}
+		if cfg.Witness {
+			n.command.Args = append(n.command.Args, "--sync-logs", n.SyncLogs())
 		}
 		if uses(cfg.Scenario, scenario.Clock) {
 			n.command.Args = append(n.command.Args, "--wall-offset-file", n.offsetFile)

@@ -1,21 +1,25 @@
 package run
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
-	"prearm/internal/node"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/witness"
 )
 
 // RecordDisk adds to the history the reports that a stopped node holds.
 func RecordDisk(folder history.Folder, n int, data string) error {
-	var held []history.ReportID
-	err := node.Inspect(vfs.Default, data, func(device checkin.DeviceID, number checkin.ReportNumber) {
-		held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
-	})
-	if err != nil {
-		return err
+	return witness.RecordDisk(folder, n, vfs.Default, data)
+}
+
+// RecordNode adds to the history what a stopped node holds, and when it synced it.
+func RecordNode(folder history.Folder, n int, node *rig.Node) error {
+	if err := errors.Join(RecordDisk(folder, n, node.Data()), witness.RecordSyncs(folder, n, node.SyncLogs())); err != nil {
+		return fmt.Errorf("read node %d's disk: %w", n, err)
 	}
-	return history.WriteDisk(folder, n, held)
+	return nil
 }

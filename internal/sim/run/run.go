@@ -5,7 +5,6 @@ package run
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"sync"
@@ -93,7 +92,7 @@ func (c *conductor) build() error {
 	c.hostCores = hostCores
 	c.cluster, err = rig.New(rig.Config{
 		Scenario: c.scenario, Program: c.Program, Dir: c.Out.path(clusterDir), Logs: c.Out.path(logsDir),
-		Cores: nodeCores, Profiling: c.Profile,
+		Cores: nodeCores, Profiling: c.Profile, Witness: true,
 	})
 	return err
 }
@@ -197,12 +196,8 @@ func (c *conductor) record() error {
 	var all sync.WaitGroup
 	for i, n := range c.cluster.Nodes {
 		u := n.Usage()
-		used[i] = history.Node{CPUSeconds: u.CPU.Seconds(), PeakRSSMB: megabytes(u.PeakRSS)}
-		all.Go(func() {
-			if err := RecordDisk(c.Out.History(), i, n.Data()); err != nil {
-				errs[i] = fmt.Errorf("read node %d's disk: %w", i, err)
-			}
-		})
+		used[i] = history.Node{CPUSeconds: u.CPU.Seconds(), PeakRSSMB: megabytes(u.PeakRSS), Stops: n.Stops()}
+		all.Go(func() { errs[i] = RecordNode(c.Out.History(), i, n) })
 	}
 	all.Wait()
 	return errors.Join(errors.Join(errs...), c.observer.Write(c.Out.History(), used), c.Out.write(usageFile, c.usage.writeCSV))

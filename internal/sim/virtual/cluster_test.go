@@ -15,13 +15,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
 	"prearm/internal/client"
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/node"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sim/witness"
 	"prearm/internal/topology"
 )
 
@@ -161,11 +161,18 @@ func (c *cluster) blackout() {
 
 func (c *cluster) recordDisks(into history.Folder) (errs error) {
 	for i, m := range c.machines {
-		var held []history.ReportID
-		err := node.Inspect(m.disk, node.DataPath(folder, m.name), func(device checkin.DeviceID, number checkin.ReportNumber) {
-			held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
-		})
-		errs = errors.Join(errs, err, history.WriteDisk(into, i, held))
+		syncs, err := witness.Read(&m.syncLog)
+		errs = errors.Join(errs, err, history.WriteSyncs(into, i, syncs), witness.RecordDisk(into, i, m.disk, node.DataPath(folder, m.name)))
 	}
 	return errs
+}
+
+// nodes returns what the history says of each machine.
+func (c *cluster) nodes() (nodes []history.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.machines {
+		nodes = append(nodes, history.Node{Stops: m.stops})
+	}
+	return nodes
 }

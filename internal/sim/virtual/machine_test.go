@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"prearm/internal/node"
+	"prearm/internal/sim/witness"
 	"prearm/internal/topology"
 	"prearm/internal/udp"
 	"prearm/internal/unit"
@@ -38,6 +40,10 @@ type machine struct {
 	bug    atomic.Pointer[bug]  // nil if none is planted
 	// doomed says that it ought to stop itself.
 	doomed atomic.Bool
+
+	// The cluster's mutex guards these.
+	stops   []string
+	syncLog bytes.Buffer // of all its lives
 }
 
 // A life is one run of the node's process. Goroutines cannot be killed, so
@@ -65,9 +71,10 @@ type life struct {
 func (m *machine) Start() (err error) {
 	l := &life{machine: m, disk: m.disk, born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6, dead: make(chan struct{}), owed: map[string]int{}}
 	m.tcp.Resume(m.id)
+	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: node.DataPath(folder, m.name),
-		World: node.World{Clock: l, FS: errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
+		World: node.World{Clock: l, FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
 		Log:   m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
 	})
 	if err != nil {
@@ -79,12 +86,31 @@ func (m *machine) Start() (err error) {
 		case <-l.dead:
 		case <-l.node.Failed():
 			if l.alive() && !m.doomed.Load() {
-				m.mishap(fmt.Errorf("%s stopped itself: %w", m.name, l.node.Err()))
+				m.stopped(l.node.Err())
 			}
 		}
 		l.node.Close()
 	})
 	return nil
+}
+
+func (m *machine) stopped(why error) {
+	m.mishap(fmt.Errorf("%s stopped itself: %w", m.name, why))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stops = append(m.stops, why.Error())
+}
+
+// A syncLog drops the syncs that follow a death, which reach no disk.
+type syncLog struct{ *life }
+
+func (s syncLog) Write(block []byte) (int, error) {
+	if !s.alive() {
+		return len(block), nil
+	}
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	return s.machine.syncLog.Write(block)
 }
 
 // Kill strikes just before one of the next few syncs. Writes take no virtual
