@@ -9,97 +9,190 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// This file judges promise 4: saved means three disks, and a statement has one
-// record for each device. Promise 6 is these same checks, after faults.
+// This file judges the statements: each has one record for each device (promise
+// 4), and each saved report is in the record of its own event (promise 10).
 
-func (d *device) checkSaved() {
-	for number := uint64(1); number <= d.saved; number++ {
-		d.findings.Saved.Checked++
-		holders := 0
-		for _, disk := range d.disks {
-			_, held := slices.BinarySearchFunc(disk, history.ReportID{Device: d.life.ID, Number: number}, compareReports)
-			holders += count(held)
-		}
-		if holders < diskCount {
-			d.breaks(&d.findings.Saved, d.until, "was told that report %d is saved, but %d disks hold it", number, holders)
-		}
-	}
+func (w *world) sinceZero(unixMilli int64) time.Duration {
+	return time.Duration(unixMilli)*time.Millisecond - time.Duration(w.Zero)
 }
 
 func (w *world) stated(e history.Event) span {
-	since := func(ms int64) time.Duration { return time.Duration(ms)*time.Millisecond - time.Duration(w.Zero) }
 	if e.End == 0 {
-		return span{since(int64(e.Start)), forever}
+		return span{w.sinceZero(int64(e.Start)), forever}
 	}
-	return span{since(int64(e.Start)), since(int64(e.End))}
+	return span{w.sinceZero(int64(e.Start)), w.sinceZero(int64(e.End))}
+}
+
+// rowsIn returns the device's records in a statement, and counts them as having an owner.
+func (d *device) rowsIn(event history.Event) []history.Row {
+	first, _ := slices.BinarySearchFunc(event.Rows, d.life.ID, func(r history.Row, id uint64) int { return cmp.Compare(r.Device, id) })
+	end := first
+	for end < len(event.Rows) && event.Rows[end].Device == d.life.ID {
+		end++
+	}
+	d.findings.rows += end - first
+	return event.Rows[first:end]
 }
 
 func (d *device) checkSettlement() {
 	promise := &d.findings.Settlement
-	folded, energy := 0, int64(0)
-	for _, event := range d.books.Events {
+	d.locate()
+	var unplaced []span // the events in which its record says so
+	for i, event := range d.books.Events {
 		promise.Checked++
-		first, _ := slices.BinarySearchFunc(event.Rows, d.life.ID, func(r history.Row, id uint64) int { return cmp.Compare(r.Device, id) })
-		n := 0
-		for first+n < len(event.Rows) && event.Rows[first+n].Device == d.life.ID {
-			n++
+		rows := d.rowsIn(event)
+		if len(rows) != 1 {
+			d.breaks(promise, d.stated(event).from, "has %d records in the event's statement", len(rows))
+			continue
 		}
-		d.findings.rows += n
-		if n != 1 {
-			d.breaks(promise, d.stated(event).from, "has %d records in the event's statement", n)
-			return
-		}
-		row := event.Rows[first]
-		if !d.checkRow(d.stated(event), row) {
-			return
-		}
-		folded, energy = folded+row.Activations, energy+int64(row.Energy)
-	}
-	// Every saved report is folded into one record, or is listed as fitting no
-	// event. One that was sent but not confirmed may be, too.
-	least, most, sent := 0, 0, int64(0)
-	for _, r := range d.reports {
-		if _, listed := slices.BinarySearchFunc(d.books.Unmatched, history.ReportID{Device: d.life.ID, Number: r.number}, compareReports); !listed {
-			least, most, sent = least+count(r.number <= d.saved), most+1, sent+r.energy
+		d.checkEnergy(i, rows[0], d.checkRow(i, rows[0]))
+		if rows[0].Outcome == history.Unplaced {
+			unplaced = append(unplaced, d.stated(event))
 		}
 	}
-	if folded < least || folded > most {
-		d.breaks(promise, d.until, "has %d activations in statements, from %d reports sent and %d saved", folded, most, least)
-	} else if folded == most && energy != sent {
-		d.breaks(promise, d.until, "is settled for %d J, but reported %d J", energy, sent)
+	for _, event := range unplaced {
+		if !slices.ContainsFunc(d.reports, func(r report) bool { return r.mayBeIn(event) }) {
+			d.breaks(promise, event.from, "is recorded as unplaced, but has no report that is in doubt and could be of this event")
+		}
+	}
+	for i := range d.reports {
+		d.checkStray(&d.reports[i])
+	}
+	d.addUnsettled()
+}
+
+// mayBeIn reports whether a report is a reason for an event's record to say unplaced.
+func (r *report) mayBeIn(event span) bool {
+	return !r.placed && (r.event == noEvent || !r.knowable && r.between.meets(event.widened(actWithin)))
+}
+
+func (d *device) listedAsStray(r *report) bool {
+	_, listed := slices.BinarySearchFunc(d.books.Unmatched, history.ReportID{Device: d.life.ID, Number: r.number}, compareReports)
+	return listed
+}
+
+// checkStray demands that a saved report of no event can still be found.
+func (d *device) checkStray(r *report) {
+	switch promise := &d.findings.Settlement; {
+	case !r.saved() || r.placed || r.event != noEvent || d.listedAsStray(r):
+	case d.books.MoreUnmatched:
+		promise.cannotJudge("a report is of no event, and the API's list of those was too long to give whole")
+	default:
+		d.breaks(promise, d.activations[r.activation].from, "its saved report %d is in no record, and is not listed as fitting no event", r.number)
 	}
 }
 
-// checkRow holds a record to the saved reports of the activations that truly began in its event.
-func (d *device) checkRow(event span, row history.Row) bool {
-	if (row.Outcome == history.Missing) != (row.Activations == 0) {
-		d.breaks(&d.findings.Settlement, event.from, "is recorded as %v, with %d activations", row.Outcome, row.Activations)
+// checkRow holds a record to the reports of its event, and returns those that it holds.
+func (d *device) checkRow(event int, row history.Row) []*report {
+	promise, from := &d.findings.Settlement, d.stated(d.books.Events[event]).from
+	needed, allowed := d.reportsFor(event)
+	held, found := choose(needed, allowed, row)
+	for _, r := range held {
+		r.placed = true
+	}
+	empty := row.Outcome == history.Missing || row.Outcome == history.Unplaced
+	switch {
+	case empty != (row.Activations == 0) && row.Outcome != history.Unplaced:
+		d.breaks(promise, from, "is recorded as %v, with %d activations", row.Outcome, row.Activations)
+	case row.Activations < len(needed):
+		d.breaks(promise, from, "its saved report %d could be placed, but is not in its event's record, which says %v",
+			needed[row.Activations].number, row.Outcome)
+	case row.Activations > len(needed)+len(allowed):
+		d.breaks(promise, from, "is recorded with %d activations, but reported %d in this event", row.Activations, len(needed)+len(allowed))
+	case !found:
+		d.breaks(promise, from, "is settled for %d J in %d activations, which is not what it reported of this event", row.Energy, row.Activations)
+	default:
+		d.checkOutcome(event, row, held)
+	}
+	return held
+}
+
+// reportsFor returns the reports that an event's record must hold, and the others that it may.
+func (d *device) reportsFor(event int) (needed, allowed []*report) {
+	near := d.stated(d.books.Events[event]).widened(actWithin)
+	for i := range d.reports {
+		r := &d.reports[i]
+		a := &d.activations[r.activation]
+		// Nothing tells the report of a faulty sensor from a true one, if it has no date.
+		mistakable := a.to > d.misreadsFrom && !r.timed && r.between.meets(near)
+		switch {
+		case r.event == event && r.knowable:
+			needed = append(needed, r)
+		case r.placed || d.listedAsStray(r):
+		case r.event == event, r.event == noEvent && (a.meets(near) || mistakable):
+			allowed = append(allowed, r)
+		}
+	}
+	return needed, allowed
+}
+
+// choose finds the reports that add up to a record: all that are needed, and some
+// that are allowed. If there are none, it returns those that are needed.
+func choose(needed, allowed []*report, row history.Row) (held []*report, found bool) {
+	type dead struct {
+		next, reports int
+		energy        int64
+	}
+	var deadEnds map[dead]bool
+	var search func(next, reports int, energy int64) bool
+	search = func(next, reports int, energy int64) bool {
+		left := len(needed) + len(allowed) - next
+		if left == 0 || reports < 0 || reports > left || energy < 0 || deadEnds[dead{next, reports, energy}] || len(deadEnds) > maxDeadEnds {
+			return left == 0 && reports == 0 && energy == 0
+		}
+		var r *report
+		if next < len(needed) {
+			r = needed[next]
+		} else {
+			r = allowed[next-len(needed)]
+		}
+		if search(next+1, reports-1, energy-r.energy) || r.checkpoint != r.energy && search(next+1, reports-1, energy-r.checkpoint) {
+			held = append(held, r)
+			return true
+		}
+		if next >= len(needed) && search(next+1, reports, energy) {
+			return true
+		}
+		if deadEnds == nil {
+			deadEnds = map[dead]bool{}
+		}
+		deadEnds[dead{next, reports, energy}] = true
 		return false
 	}
-	if d.clocksOutvoted() {
-		return true
+	if !search(0, row.Activations, int64(row.Energy)) {
+		return needed, false
 	}
-	own := 0
-	for _, a := range d.activations {
-		r := d.report(a.report)
-		if !event.has(a.from) || r == nil || r.number > d.saved || !r.dated {
-			continue
-		}
-		if own++; own > row.Activations {
-			d.breaks(&d.findings.Settlement, a.from, "its saved report %d is not in its event's record, which says %v", r.number, row.Outcome)
-			return false
-		}
-		if want, sure := outcome(a, r); sure && row.Activations == 1 && row.Outcome != want {
-			d.breaks(&d.findings.Settlement, a.from, "is recorded as %v, but its report %d shows %v", row.Outcome, r.number, want)
-			return false
+	return held, true
+}
+
+// maxDeadEnds bounds that search. It is enough for 16 doubtful reports in one record.
+const maxDeadEnds = 1 << 17
+
+func (d *device) checkOutcome(event int, row history.Row, held []*report) {
+	promise := &d.findings.Settlement
+	for i := range d.reports {
+		r := &d.reports[i]
+		from := d.activations[r.activation].from
+		switch {
+		case r.event != event || !r.saved():
+		case r.placed && d.listedAsStray(r):
+			d.breaks(promise, from, "its report %d is in its event's record, and is also listed as fitting no event", r.number)
+		case !r.placed && row.Outcome == history.Missing:
+			d.breaks(promise, from, "its saved report %d could not be placed, but its event's record says missing", r.number)
 		}
 	}
-	return true
+	if len(held) == 1 && row.Outcome != history.Unplaced {
+		r := held[0]
+		a := &d.activations[r.activation]
+		if want, sure := outcome(a, r); sure && row.Outcome != want {
+			d.breaks(promise, a.from, "is recorded as %v, but its report %d shows %v", row.Outcome, r.number, want)
+		}
+	}
 }
 
 // outcome returns what a record of this activation alone must say. A share
 // that delivered nothing may be recorded either way.
-func outcome(a activation, r *report) (_ history.Outcome, sure bool) {
+func outcome(a *activation, r *report) (_ history.Outcome, sure bool) {
 	switch {
 	case r.version == 0:
 		return history.Fallback, true
@@ -108,18 +201,6 @@ func outcome(a activation, r *report) (_ history.Outcome, sure bool) {
 	default:
 		return history.Delivered, r.energy > 0
 	}
-}
-
-// clocksOutvoted reports whether enough wall clocks jumped to move cluster
-// time, in which case a report may be dated outside its event.
-func (w *world) clocksOutvoted() bool {
-	var jumped []int
-	for _, f := range w.Faults {
-		if f.Do == "clock" {
-			jumped = append(jumped, f.Nodes...)
-		}
-	}
-	return slices.ContainsFunc(jumped, func(node int) bool { return node != jumped[0] })
 }
 
 // checkEvents holds the statements' events to those of the true frequency.

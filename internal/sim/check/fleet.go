@@ -24,10 +24,13 @@ func (f *fleet) summarise() *Summary {
 	s := &Summary{
 		Name: f.Name, ActMS: spread(found.acts), Events: len(f.books.Events), Storms: []Storm{},
 		LapsedDevices: found.lapsed, UnleasedAtEnd: found.unleased, UnsavedAtEnd: found.unsaved,
+		Liars: found.liars, FaultySensors: found.faultySensors,
 		SwitchesMax: found.switchesMax, FalseTrips: found.falseTrips, Duty: map[string]Duty{},
 	}
 	f.checkEvents()
 	f.checkCapacity()
+	f.checkContained()
+	s.Statements = f.checkStatementsEnergy()
 	whole := true
 	for i, region := range f.Regions {
 		s.Devices += region.Devices
@@ -52,6 +55,7 @@ func (f *fleet) summarise() *Summary {
 		s.Records += len(event.Rows)
 		for _, row := range event.Rows {
 			s.MissingRecords += count(row.Outcome == history.Missing)
+			s.UnplacedRecords += count(row.Outcome == history.Unplaced)
 		}
 	}
 	for _, node := range f.Nodes {
@@ -65,17 +69,21 @@ func (f *fleet) summarise() *Summary {
 	return s
 }
 
-// checkCapacity judges promise 2.
+// checkCapacity judges promise 2. A liar counts at its rating (promise 8).
 func (f *fleet) checkCapacity() {
 	promise := &f.findings.Capacity
 	for c, call := range f.calls {
 		for i, said := range call.regions {
 			promise.Checked++
-			if truth := f.totals.regions[i].acknowledged[c]; int64(said.Armed) > truth {
-				promise.breaks(func() string {
-					return fmt.Sprintf("asked from %s to %s, node %d reported %d W armed in %s, whose acknowledged, unexpired plans came to %d W",
-						seconds(call.from), seconds(call.to), call.node, said.Armed, f.Regions[i].Name, truth)
-				})
+			truth, liars := f.totals.regions[i].acknowledged[c], int64(f.findings.regions[i].liars)
+			if int64(said.Armed) <= truth+liars {
+				continue
+			}
+			example := fmt.Sprintf("asked from %s to %s, node %d reported %d W armed in %s, whose acknowledged, unexpired plans came to %d W",
+				seconds(call.from), seconds(call.to), call.node, said.Armed, f.Regions[i].Name, truth)
+			promise.breaks(func() string { return example })
+			if liars > 0 {
+				f.findings.Contained.breaks(func() string { return fmt.Sprintf("%s, and whose liars are rated at %d W", example, liars) })
 			}
 		}
 	}

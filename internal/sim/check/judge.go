@@ -42,7 +42,7 @@ func judgeLanes(folder history.Folder, w *world, totals *totals) (*findings, err
 	for _, host := range w.hosts {
 		for lane := range host.Lanes {
 			judging.Go(func() error {
-				d := device{world: w, totals: totals, findings: newFindings(w), host: host}
+				d := device{truth: w, totals: totals, findings: newFindings(w), host: host}
 				var bad error
 				err := history.ReadLane(folder, host.Index, lane, func(life *history.Life) {
 					if life.Region < 0 || life.Region >= len(w.Regions) {
@@ -67,20 +67,23 @@ func judgeLanes(folder history.Folder, w *world, totals *totals) (*findings, err
 // findings are what is learnt from devices one at a time, other than sums over time.
 type findings struct {
 	Promises
-	regions []regionFindings
-	storms  [][]wait
-	dips    []Dip // only OnPlan and OnFallback
-	cuts    []cutFindings
-	acts    []Millis
-	duty    [2][]float64 // batteries', and switched loads'
+	regions    []regionFindings
+	storms     [][]wait
+	dips       []Dip // only OnPlan and OnFallback
+	cuts       []cutFindings
+	statements []Statement
+	acts       []Millis
+	duty       [2][]float64 // batteries', and switched loads'
 
 	lapsed, unleased, unsaved, falseTrips, switchesMax int
+	liars, faultySensors                               int
 	rows                                               int // of statements, that belong to a device
 }
 
 type regionFindings struct {
 	devices int
 	rating  float64 // the largest
+	liars   float64 // their ratings, summed
 }
 
 type cutFindings struct{ plan, saved []Millis }
@@ -91,6 +94,8 @@ func newFindings(w *world) *findings {
 		storms:  make([][]wait, len(w.releases)),
 		dips:    make([]Dip, len(w.events)),
 		cuts:    make([]cutFindings, len(w.cuts)),
+
+		statements: make([]Statement, len(w.books.Events)),
 	}
 }
 
@@ -100,8 +105,15 @@ func (f *findings) add(o *findings) {
 		p.add(theirs[i].Tally)
 	}
 	for i, r := range o.regions {
-		f.regions[i] = regionFindings{f.regions[i].devices + r.devices, max(f.regions[i].rating, r.rating)}
+		f.regions[i] = regionFindings{f.regions[i].devices + r.devices, max(f.regions[i].rating, r.rating), f.regions[i].liars + r.liars}
 	}
+	for i, s := range o.statements {
+		f.statements[i].SettledJ += s.SettledJ
+		f.statements[i].DeliveredJ += s.DeliveredJ
+		f.statements[i].UnknownJ += s.UnknownJ
+	}
+	f.liars += o.liars
+	f.faultySensors += o.faultySensors
 	for i, waits := range o.storms {
 		f.storms[i] = append(f.storms[i], waits...)
 	}
@@ -133,7 +145,19 @@ func (t *Tally) breaks(example func() string) {
 	}
 }
 
+func (t *Tally) cannotJudge(why string) { t.addUnjudged(why, 1) }
+
+func (t *Tally) addUnjudged(why string, cases int) {
+	if t.Unjudged == nil {
+		t.Unjudged = map[string]int{}
+	}
+	t.Unjudged[why] += cases
+}
+
 func (t *Tally) add(o *Tally) {
+	for why, cases := range o.Unjudged {
+		t.addUnjudged(why, cases)
+	}
 	t.Checked += o.Checked
 	t.Broken += o.Broken
 	t.Examples = append(t.Examples, o.Examples...)

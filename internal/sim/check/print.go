@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -22,6 +24,9 @@ func (p *Promises) named() []namedTally {
 		{"settlement", &p.Settlement},
 		{"overshoot", &p.Overshoot},
 		{"owner", &p.Owner},
+		{"contained", &p.Contained},
+		{"envelope", &p.Envelope},
+		{"energy", &p.Energy},
 	}
 }
 
@@ -54,7 +59,8 @@ func (f Fleet) Freshness() string {
 func (s *Summary) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	line := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
-	line("%s: %d devices, %d events, %d records (%d missing), %d devices lapsed", s.Name, s.Devices, s.Events, s.Records, s.MissingRecords, s.LapsedDevices)
+	line("%s: %d devices, %d events, %d records (%d missing, %d unplaced), %d devices lapsed",
+		s.Name, s.Devices, s.Events, s.Records, s.MissingRecords, s.UnplacedRecords, s.LapsedDevices)
 	line("\npromise\tchecked\tbroken")
 	for _, p := range s.Promises.named() {
 		line("%s\t%d\t%d", p.name, p.Checked, p.Broken)
@@ -80,6 +86,9 @@ func (s *Summary) Print(w io.Writer) {
 	for _, p := range s.Promises.named() {
 		for _, example := range p.Examples {
 			line("%s: %s", p.name, example)
+		}
+		for _, why := range slices.Sorted(maps.Keys(p.Unjudged)) {
+			line("%s, not judged in %d cases: %s", p.name, p.Unjudged[why], why)
 		}
 	}
 	switch {

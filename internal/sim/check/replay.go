@@ -11,7 +11,11 @@ import (
 // A device is one device's life, replayed. One value serves a whole lane, so
 // that its slices are reused.
 type device struct {
+	// world is as the device's sensor shows it. That is truth, until misreadsFrom.
 	*world
+	truth        *world
+	misreadsFrom time.Duration
+
 	totals   *totals
 	findings *findings
 	host     history.Host
@@ -25,14 +29,19 @@ type device struct {
 	activations []activation
 	moments     []moment
 	shares      []shareChange
+	clues       []clues
 
 	// The state as of the record being replayed.
 	now         moment
 	held, acked grant
-	saved       uint64
-	expected    uint64 // the number of the newest report, sent or not
-	doubtful    []int  // the activations whose reports may have been lost with the power
-	lapsed      bool
+	saved       uint64        // the highest report that it was told is saved
+	highestSent uint64        // and that it has sent
+	replyAge    time.Duration // how long the next reply has been on its way
+	booted      time.Duration
+	// erased is the time that its disk forgot when it was last rolled back, to oldVersion.
+	erased     span
+	oldVersion uint64
+	lapsed     bool
 }
 
 type request struct {
@@ -42,32 +51,33 @@ type request struct {
 
 // A grant is a plan as the cluster sent it.
 type grant struct {
-	version, request uint64
-	curve            history.Curve
-	asked, expiry    time.Duration // its lease, in true time
-	held             span          // until it was replaced, or power was lost
-}
-
-type report struct {
-	number, version uint64
-	dated           bool
-	energy          int64
-	crossing        time.Duration // as it is dated
+	version       uint64
+	request       int // its place in requests
+	curve         history.Curve
+	asked, expiry time.Duration // its lease, in true time
+	held          span          // until it was replaced, or power was lost
 }
 
 // A telling is a reply to the request that was open.
 type telling struct {
-	at              time.Duration
+	at, asked       time.Duration
 	recorded, saved uint64
 }
 
 type activation struct {
-	span            // to is forever while it runs
-	report   uint64 // zero if none is known of
-	cutShort bool   // by a loss of power
-	version  uint64
-	curve    history.Curve
-	switches int
+	span // to is forever while it runs
+	// report is the number that must be saved for it: zero while it runs, or if it may have gone with the power.
+	report  uint64
+	filed   uint64 // the number under which it went to the device's disk, at filedAt
+	filedAt time.Duration
+	// recorded is how far its report must go: to its end, or its last checkpoint.
+	recorded time.Duration
+	// The boot that it happened in ran between these.
+	booted, powerLost time.Duration
+	cutShort          bool // by a loss of power
+	version           uint64
+	curve             history.Curve
+	switches          int
 }
 
 // A moment is a device's state, which lasts until the next moment.
@@ -82,19 +92,28 @@ type moment struct {
 	// earlier activation's, while the device still gives more than follows asks.
 	plan, follows, carried    history.Curve
 	fallback, carriedFallback bool
+	version                   uint64        // of follows
+	owes                      history.Curve // is follows, or that of a plan which it has taken since
+	planned                   int32         // the share of its latest plan, valid or not
 	asked, delivered, able    int32
 	acked                     int32 // the share of its latest acknowledged plan, if unexpired
 	activation                int   // the latest, or -1
 }
 
 func (d *device) judge(life *history.Life) {
-	d.replay(life)
+	d.world = d.truth
 	region := &d.findings.regions[life.Region]
 	region.devices++
 	region.rating = max(region.rating, float64(life.Rating))
+	if life.Liar {
+		d.judgeLiar(life)
+		return
+	}
 
+	d.replay(life)
 	d.checkActs()
 	d.checkOwner()
+	d.world = d.truth
 	d.checkSaved()
 	d.checkSettlement()
 	d.measureWaits()
@@ -103,6 +122,8 @@ func (d *device) judge(life *history.Life) {
 	d.addPower()
 	d.addFreshPower()
 	d.addAcknowledged()
+	d.addPlanned()
+	d.addSettledPower()
 }
 
 func (d *device) breaks(promise *Tally, at time.Duration, format string, args ...any) {
@@ -114,11 +135,17 @@ func (d *device) breaks(promise *Tally, at time.Duration, format string, args ..
 func (d *device) replay(life *history.Life) {
 	from := life.From.Sub(d.Zero)
 	*d = device{
-		world: d.world, totals: d.totals, findings: d.findings, host: d.host,
+		world: d.truth, truth: d.truth, misreadsFrom: forever, booted: from, erased: span{-forever, -forever},
+		totals: d.totals, findings: d.findings, host: d.host,
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],
-		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0],
+		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0], clues: d.clues,
 		now: moment{span: span{from: from}, on: true, settled: from, activation: -1},
+	}
+	if i := slices.IndexFunc(life.Records, func(r history.Record) bool { return r.Kind == history.Misreads }); i >= 0 {
+		d.misreadsFrom = life.Records[i].At.Sub(d.Zero)
+		d.world = d.truth.readBy(life.Records[i].Sensor, d.misreadsFrom)
+		d.findings.faultySensors++
 	}
 	for i := range life.Records {
 		r := &life.Records[i]
@@ -128,7 +155,7 @@ func (d *device) replay(life *history.Life) {
 	d.advance(d.until)
 	if d.now.on && !d.cutOff(life.Region, d.until, 0) {
 		d.findings.unleased += count(!d.now.leased)
-		d.findings.unsaved += count(d.saved < d.expected)
+		d.findings.unsaved += count(d.awaitsSaving())
 	}
 	d.findings.lapsed += count(d.lapsed)
 }
@@ -170,7 +197,16 @@ func (d *device) advance(t time.Duration) {
 func (d *device) apply(r *history.Record) {
 	switch r.Kind {
 	case history.Introduced, history.Lies: // are in the life itself
-	case history.Claimed, history.Responds, history.Said, history.Filed, history.Misreads, history.RolledBack: // are not judged yet
+	case history.Claimed: // comes only from a liar
+	case history.Misreads: // was looked for first
+	case history.RolledBack:
+		d.rolledBack(r)
+	case history.Responds:
+		d.responds()
+	case history.Said:
+		d.replyAge = r.Ago
+	case history.Filed:
+		d.filed(r)
 	case history.Sent:
 		d.sent(r)
 	case history.Reported:
@@ -192,26 +228,19 @@ func (d *device) apply(r *history.Record) {
 	case history.Off:
 		d.off()
 	case history.On:
-		d.now.on, d.now.settled = true, d.now.from
+		d.now.on = true
+		d.now.settled, d.booted = d.now.from, d.now.from
 	}
 }
 
 func (d *device) off() {
 	now := &d.now
-	if now.active {
-		// It may have left a checkpoint, which turns up as a report after the boot.
-		a := &d.activations[now.activation]
-		a.to, a.cutShort, d.doubtful = now.from, true, append(d.doubtful, now.activation)
-	} else if now.activation >= 0 {
-		// Power may fail before a report reaches the device's own disk. Then its
-		// number is used again, unless it turns up after the boot.
-		if a := &d.activations[now.activation]; a.report > d.lastReport() && now.from < a.to+syncWithin {
-			a.report, d.doubtful = 0, append(d.doubtful, now.activation)
-			d.expected--
-		}
+	d.losePower()
+	for i := range d.activations {
+		d.activations[i].powerLost = min(d.activations[i].powerLost, now.from)
 	}
 	d.drop()
-	*now = moment{span: now.span, limits: now.limits, able: now.able, acked: now.acked, activation: now.activation}
+	*now = moment{span: now.span, limits: now.limits, able: now.able, acked: now.acked, planned: now.planned, activation: now.activation}
 }
 
 // drop notes that the held plan is held no more.
@@ -229,11 +258,4 @@ func (d *device) grant(version uint64) *grant {
 		}
 	}
 	return nil
-}
-
-func (d *device) lastReport() uint64 {
-	if len(d.reports) == 0 {
-		return 0
-	}
-	return d.reports[len(d.reports)-1].number
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -17,14 +18,17 @@ func (d *device) began(r *history.Record) {
 	if now.active {
 		now.settled = now.from
 	} else {
-		d.activations = append(d.activations, activation{span: span{now.from, forever}, version: r.Version, curve: r.Curve})
+		d.activations = append(d.activations, activation{
+			span: span{now.from, forever}, version: r.Version, curve: r.Curve, recorded: forever, booted: d.booted, powerLost: forever,
+		})
 		now.active, now.started, now.activation = true, false, len(d.activations)-1
 		d.countActivation(r)
 	}
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
 		now.carried, now.carriedFallback = now.follows, now.fallback
 	}
-	now.follows, now.fallback = r.Curve, r.Version == 0
+	now.follows, now.owes = r.Curve, r.Curve
+	now.version, now.fallback = r.Version, r.Version == 0
 	// Where the threshold is the trigger itself the response starts now, though
 	// its setpoint may round to nothing, or be less than an earlier one's.
 	now.started = now.started || r.Curve.Level == 0 && r.Curve.Watts > 0
@@ -45,16 +49,16 @@ func (d *device) checkLease(r *history.Record) {
 	at, promise := d.now.from, &d.findings.Lease
 	promise.Checked++
 	// The device reads the crossing a little after it happens, and either moment will do.
-	crossed := at
-	if i := d.storm(at); i >= 0 {
-		crossed = max(at-actWithin, d.storms[i].from)
+	crossed := d.crossing(triggerHz, at)
+	if d.now.active {
+		crossed = d.crossing(thresholdHz(int(r.Curve.Level)), at)
 	}
 	if r.Version == 0 {
 		// A device ends its lease early, by its margin and its clock's own error.
 		doubt := d.Lease/1000 + 100*time.Millisecond
 		if r.Curve != d.life.Fallback {
 			d.breaks(promise, at, "fell back to %+v, but its published fallback is %+v", r.Curve, d.life.Fallback)
-		} else if d.now.leased && d.held.held.from < crossed && at < d.held.expiry-doubt {
+		} else if d.now.leased && d.held.held.from < d.crossing(triggerHz+d.margin, at) && at < d.held.expiry-doubt {
 			d.breaks(promise, at, "used its fallback, though version %d was valid until %s", d.held.version, seconds(d.held.expiry))
 		}
 		return
@@ -62,10 +66,46 @@ func (d *device) checkLease(r *history.Record) {
 	switch g := d.grant(r.Version); {
 	case g == nil || g.curve != r.Curve:
 		d.breaks(promise, at, "acted on version %d of %d W, which it was not granted", r.Version, r.Curve.Watts)
-	case g.expiry <= crossed:
-		d.breaks(promise, at, "acted on version %d, whose lease had ended at %s", r.Version, seconds(g.expiry))
+	case g.expiry <= max(crossed, g.held.from):
+		d.breaks(promise, at, "acted on version %d, whose lease had ended at %s, before its crossing at %s",
+			r.Version, seconds(g.expiry), seconds(max(crossed, g.held.from)))
 	case g.held.to == 0 || g.held.to < crossed:
 		d.breaks(promise, at, "acted on version %d, which it did not hold", r.Version)
+	}
+}
+
+// crossing returns when the frequency crossed a level that a device read as crossed
+// at a time: the true crossing of the second before, or else that time itself.
+// So noise that trips a device early is no offence, and a slow filter is no excuse.
+func (w *world) crossing(hz float64, read time.Duration) time.Duration {
+	f := w.trace
+	for i := min(f.after(read), len(f)-1); i > 0 && f[i].At > read-actWithin; i-- {
+		if a, b := f[i-1], f[i]; a.Hz >= hz && b.Hz < hz {
+			if t := passing(a, b, hz); read-actWithin < t && t <= read {
+				return t
+			}
+		}
+	}
+	return read
+}
+
+// responds judges the lease at the device's own threshold, which on a step deep
+// in the staircase may be reached long after 49.8 Hz was.
+func (d *device) responds() {
+	now := &d.now
+	if !now.active || now.started {
+		return
+	}
+	now.started = true
+	g := d.grant(now.version)
+	if g == nil {
+		return // it is on its fallback, or its plan has been found false already
+	}
+	d.findings.Lease.Checked++
+	crossed := max(d.crossing(thresholdHz(int(g.curve.Level)), now.from), g.held.from)
+	if g.expiry <= crossed {
+		d.breaks(&d.findings.Lease, now.from, "reached its threshold at %s, after its lease had ended at %s, and used the plan",
+			seconds(crossed), seconds(g.expiry))
 	}
 }
 
@@ -80,8 +120,9 @@ func (d *device) ended() {
 		return
 	}
 	a := &d.activations[now.activation]
-	d.expected++
-	a.to, a.report, now.active = now.from, d.expected, false
+	a.to, a.recorded = now.from, now.from
+	a.report = cmp.Or(a.filed, neverFiled)
+	now.active = false
 	// A filter delays what the device sees, so only the middle of the dwell is sure.
 	if low, _ := d.trace.extremes(a.to-releaseDwell*9/10, a.to-releaseDwell/2); low < releaseHz-d.margin && a.to-a.from < d.Sustain {
 		d.breaks(&d.findings.Act, a.to, "ended its activation within a second of %.3f Hz", low)
@@ -101,11 +142,8 @@ func (d *device) power(r *history.Record) {
 			d.findings.switchesMax = max(d.findings.switchesMax, a.switches)
 		}
 	}
-	if r.Asked > now.asked && now.active && !now.started {
-		// A step deep in the staircase may be reached long after 49.8 Hz was.
-		if now.started = true; !now.fallback && d.held.expiry < now.from-actWithin/2 && d.activations[now.activation].from < d.held.expiry {
-			d.breaks(&d.findings.Lease, now.from, "reached its threshold after its lease had ended at %s, and used the plan", seconds(d.held.expiry))
-		}
+	if r.Asked > now.asked {
+		d.responds()
 	}
 	now.asked, now.delivered = r.Asked, r.Watts
 	d.restored()
@@ -163,7 +201,7 @@ func (d *device) acting(m *moment, owing span, able int32) bool {
 		return false
 	}
 	owing.to = min(owing.to, d.activations[m.activation].from+d.Sustain-actWithin)
-	curve := m.follows
+	curve := m.owes
 	if !m.started && !m.leased {
 		curve = d.life.Fallback
 	}

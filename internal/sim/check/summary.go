@@ -3,9 +3,12 @@ package check
 // A Summary is the verdict on a run, and its summary.json. docs/promises.md
 // says how each figure is worked out.
 type Summary struct {
-	Name     string   `json:"name"`
-	Devices  int      `json:"devices"`
-	Promises Promises `json:"promises"`
+	Name    string `json:"name"`
+	Devices int    `json:"devices"`
+	// Liars and FaultySensors are among the devices.
+	Liars         int      `json:"liars"`
+	FaultySensors int      `json:"faulty_sensors"`
+	Promises      Promises `json:"promises"`
 	// Counts says that the waits count: no promise was broken, and every
 	// region's deliverable power stayed at 97% or within one device of it.
 	Counts bool `json:"waits_count"`
@@ -25,9 +28,11 @@ type Summary struct {
 	// UnsavedAtEnd have both, and a report that they have not been told is saved.
 	UnsavedAtEnd int `json:"unsaved_at_end"`
 
-	Events         int `json:"events"`
-	Records        int `json:"records"`
-	MissingRecords int `json:"missing_records"`
+	Events          int         `json:"events"`
+	Records         int         `json:"records"`
+	MissingRecords  int         `json:"missing_records"`
+	UnplacedRecords int         `json:"unplaced_records"`
+	Statements      []Statement `json:"statements"`
 
 	// RestoreRateMax is the fastest that load came back on a 10 s mean, as a
 	// part of the contract a second, once frequency was back above 49.8 Hz.
@@ -62,6 +67,9 @@ type Promises struct {
 	Settlement Tally `json:"settlement"`
 	Overshoot  Tally `json:"overshoot"`
 	Owner      Tally `json:"owner"`
+	Contained  Tally `json:"contained"`
+	Envelope   Tally `json:"envelope"`
+	Energy     Tally `json:"energy"`
 }
 
 // A Tally counts the cases of one promise, with the first few broken ones.
@@ -69,6 +77,18 @@ type Tally struct {
 	Checked  int      `json:"checked"`
 	Broken   int      `json:"broken"`
 	Examples []string `json:"examples,omitempty"`
+	// Unjudged counts the cases that could not be judged, or only in part, by the reason.
+	Unjudged map[string]int `json:"unjudged,omitempty"`
+}
+
+// A Statement sets one event's settled energy against its honest homes' physics.
+type Statement struct {
+	AtS        float64 `json:"at_s"`
+	SettledJ   float64 `json:"settled_j"`
+	DeliveredJ float64 `json:"delivered_j"`
+	// UnknownJ is the part of DeliveredJ that no statement could hold, for the
+	// reasons that the tally of energy gives.
+	UnknownJ float64 `json:"unknown_j"`
 }
 
 // A Spread describes times in milliseconds. Where a rank falls on a device

@@ -23,9 +23,14 @@ const (
 	eventGap      = 5 * time.Second
 	afterCut      = 30 * time.Second
 
-	ceiling   = 1.05
-	enough    = 0.97
-	diskCount = 3
+	readingInterval    = 50 * time.Millisecond
+	firstCheckpoint    = time.Second
+	checkpointInterval = 8 * time.Second
+
+	energyWithin = 0.02
+	ceiling      = 1.05
+	enough       = 0.97
+	diskCount    = 3
 )
 
 // Readings are noisy, so no device can be held to the true frequency exactly.
@@ -35,6 +40,22 @@ const (
 	sureSigmas  = 4
 	neverSigmas = 6
 )
+
+// What the checker allows for, and docs/promises.md justifies.
+const (
+	// clockError is the time in which a device's clock may gain or lose one unit.
+	clockError = 1000
+	// processClockDoubt is how far apart two processes of one machine may date one moment.
+	processClockDoubt = 250 * time.Microsecond
+	// Two dips cannot be told apart if their lengths or depths differ by less than these.
+	lengthDoubt  = 1500 * time.Millisecond
+	depthDoubtHz = 0.02
+	// usable is the part of what homes could give now that they could still promise a lease later.
+	usable = 0.8
+)
+
+// quota returns the bytes that one device may have had archived in a time.
+func quota(time.Duration) int { return math.MaxInt }
 
 // forever is later than any run ends, with room to add to it.
 const forever = time.Duration(math.MaxInt64 / 4)

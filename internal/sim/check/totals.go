@@ -33,6 +33,7 @@ type totals struct {
 	start   time.Duration // of the first tick; at most zero
 	ticks   int
 	waiting sum
+	settled sum // the honest homes' power that statements must show
 	regions []regionTotals
 }
 
@@ -42,6 +43,8 @@ type regionTotals struct {
 	shed                         sum // the switched loads' part of delivered
 	// What a new dip would add to delivered, at those two levels.
 	freshAtTrigger, freshAtFull sum
+	// The shares of the latest plans, valid or not, and what the homes could give.
+	planned, able sum
 	// inForce is what each judged level adds to the one above it.
 	inForce []sum
 	// acknowledged is by call: each device's share at its largest during the call.
@@ -68,12 +71,13 @@ func (w *world) judgedLevels() (first, n int) {
 func newTotals(w *world) *totals {
 	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickEvery), regions: make([]regionTotals, len(w.Regions))}
 	t.ticks = t.tick(w.Duration)
-	t.waiting = make(sum, t.ticks)
+	t.waiting, t.settled = make(sum, t.ticks), make(sum, t.ticks)
 	_, levels := w.judgedLevels()
 	for i := range t.regions {
 		r := &t.regions[i]
 		r.atTrigger, r.atFull = make(sum, t.ticks), make(sum, t.ticks)
 		r.freshAtTrigger, r.freshAtFull = make(sum, t.ticks), make(sum, t.ticks)
+		r.planned, r.able = make(sum, t.ticks), make(sum, t.ticks)
 		r.delivered, r.shed, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
@@ -89,8 +93,9 @@ func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(t
 
 func (t *totals) accumulate() {
 	t.waiting.accumulate()
+	t.settled.accumulate()
 	for _, r := range t.regions {
-		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.acknowledged}, r.inForce...) {
+		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged}, r.inForce...) {
 			s.accumulate()
 		}
 	}

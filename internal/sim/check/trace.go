@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -14,6 +15,8 @@ type span struct{ from, to time.Duration }
 func (s span) has(t time.Duration) bool { return s.from <= t && t < s.to }
 
 func (s span) meets(o span) bool { return max(s.from, o.from) < min(s.to, o.to) }
+
+func (s span) widened(by time.Duration) span { return span{s.from - by, s.to + by} }
 
 func anyHas(spans []span, t time.Duration) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return s.has(t) })
@@ -52,6 +55,24 @@ func (f trace) extremes(from, to time.Duration) (low, high float64) {
 	return low, high
 }
 
+// passing returns when the line from a to b passes a frequency.
+func passing(a, b history.Point, hz float64) time.Duration {
+	return a.At + time.Duration(float64(b.At-a.At)*(hz-a.Hz)/(b.Hz-a.Hz))
+}
+
+// readBy returns the trace as it is read by a sensor that fails at a time.
+func (f trace) readBy(sensor history.Sensor, from time.Duration) trace {
+	i, failing := f.after(from), history.Point{At: from, Hz: f.at(from)}
+	read := slices.Concat(f[:i], trace{failing, failing}, f[i:])
+	for j := i + 1; j < len(read); j++ {
+		if sensor.Stuck {
+			read[j].Hz = 0
+		}
+		read[j].Hz = math.Round(read[j].Hz*1e6+float64(sensor.Millihertz)*1e3) / 1e6
+	}
+	return read
+}
+
 // below returns the stays under a frequency, in order.
 func (f trace) below(hz float64) (stays []span) {
 	for i := 1; i < len(f); i++ {
@@ -59,7 +80,7 @@ func (f trace) below(hz float64) (stays []span) {
 		if (a.Hz < hz) == (b.Hz < hz) {
 			continue
 		}
-		t := a.At + time.Duration(float64(b.At-a.At)*(hz-a.Hz)/(b.Hz-a.Hz))
+		t := passing(a, b, hz)
 		if b.Hz < hz {
 			stays = append(stays, span{t, forever})
 		} else if len(stays) > 0 {

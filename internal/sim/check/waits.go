@@ -18,7 +18,7 @@ func (d *device) measureWaits() {
 	seen := -1
 	for _, a := range d.activations {
 		s := d.storm(a.from)
-		if s < 0 || !d.storms[s].has(a.from) {
+		if s < 0 || !d.storms[s].has(a.from) || d.storms[s].to > d.misreadsFrom {
 			continue
 		}
 		d.missedStorms(seen+1, s)
@@ -42,7 +42,7 @@ func (d *device) missedStorms(from, to int) {
 		storm := d.storms[s]
 		clearDip := slices.ContainsFunc(d.demands[0], func(m demand) bool { return m.meets(storm) })
 		excused := slices.ContainsFunc(d.during(storm), func(m moment) bool { return !m.on || m.active })
-		if clearDip && !excused && storm.to < d.until {
+		if clearDip && !excused && storm.to < min(d.until, d.misreadsFrom) {
 			d.addWait(s, storm.to, forever, forever)
 		}
 	}

@@ -17,7 +17,10 @@ type world struct {
 	history.Run
 	hosts []history.Host
 	books history.Settlement
-	disks [][]history.ReportID // each sorted
+	// These are by node, and each is sorted.
+	disks  [][]history.ReportID
+	syncs  [][]history.Sync
+	stored [][]history.Stored
 
 	contracts []contract // in order
 	trace     trace
@@ -25,7 +28,8 @@ type world struct {
 	demands   [deepest + 1][]demand
 	events    []span
 	// storms are the widest activations that noise could explain.
-	storms []span
+	storms      []span
+	dipsInOrder []dip
 	// releases are the true frequency's, in order. Waits are reported by these.
 	releases []time.Duration
 
@@ -50,12 +54,14 @@ type cut struct {
 func readWorld(folder history.Folder) (*world, error) {
 	var w world
 	var calls []history.Call
-	var errs [5]error
+	var errs [7]error
 	w.Run, errs[0] = history.ReadRun(folder)
 	w.hosts, errs[1] = history.ReadHosts(folder)
 	w.books, errs[2] = history.ReadSettlement(folder)
 	w.disks, errs[3] = history.ReadDisks(folder)
 	calls, errs[4] = history.ReadCalls(folder)
+	w.syncs, errs[5] = history.ReadSyncs(folder)
+	w.stored, errs[6] = history.ReadStored(folder)
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
@@ -66,13 +72,28 @@ func readWorld(folder history.Folder) (*world, error) {
 		return nil, err
 	}
 	w.sortBooks()
-	w.trace, w.margin = newTrace(w.Frequency), 0.001+neverSigmas*w.NoiseHz
-	w.events, w.storms = w.trace.events(triggerHz, eventGap), w.trace.activations(w.margin)
+	w.margin = 0.001 + neverSigmas*w.NoiseHz
+	w.follow(newTrace(w.Frequency))
+	w.events = w.trace.events(triggerHz, eventGap)
 	w.findReleases()
-	for level := range w.demands {
-		w.demands[level] = w.trace.demands(level, w.NoiseHz)
-	}
+	w.findDips()
 	return &w, nil
+}
+
+// follow works out what a trace asks of a device.
+func (w *world) follow(f trace) {
+	w.trace = f
+	w.storms = f.activations(w.margin)
+	for level := range w.demands {
+		w.demands[level] = f.demands(level, w.NoiseHz)
+	}
+}
+
+// readBy returns the world as it seems to a home whose sensor fails at a time.
+func (w *world) readBy(sensor history.Sensor, from time.Duration) *world {
+	seen := *w
+	seen.follow(w.trace.readBy(sensor, from))
+	return &seen
 }
 
 func (w *world) region(name string) (int, error) {
@@ -145,6 +166,14 @@ func (w *world) sortBooks() {
 	var sorting sync.WaitGroup
 	for _, disk := range w.disks {
 		sorting.Go(func() { slices.SortFunc(disk, compareReports) })
+	}
+	for _, syncs := range w.syncs {
+		sorting.Go(func() { slices.SortFunc(syncs, compareSyncs) })
+	}
+	for _, archive := range w.stored {
+		sorting.Go(func() {
+			slices.SortFunc(archive, func(a, b history.Stored) int { return cmp.Compare(a.Device, b.Device) })
+		})
 	}
 	for _, event := range w.books.Events {
 		sorting.Go(func() {

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/sim/history"
 )
 
 // A sync log has one block for each sync: the time at which the sync returned
@@ -26,11 +28,21 @@ const blockHeader = 16
 // Watch returns fs with a witness that appends a block to log before each sync
 // returns. So a node cannot act on a sync that the log lacks, even if it is
 // killed. The log must take concurrent writes whole, as a file does.
-func Watch(fs vfs.FS, log io.Writer) vfs.FS { return watchedFS{fs, log} }
+func Watch(fs vfs.FS, log io.Writer) vfs.FS {
+	return watchedFS{fs, &syncLog{log, time.Now()}}
+}
+
+type syncLog struct {
+	io.Writer
+	opened time.Time
+}
+
+// now is time as a history keeps it: one reading of the wall clock, carried on by the monotonic one.
+func (l *syncLog) now() history.Time { return history.At(l.opened).Add(time.Since(l.opened)) }
 
 type watchedFS struct {
 	vfs.FS
-	log io.Writer
+	log *syncLog
 }
 
 // isShardLog reports whether a file is a segment of a shard's log. Group 0 is the fleet's, and holds no reports.
@@ -63,7 +75,7 @@ func (fs watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, o
 
 type watchedFile struct {
 	vfs.File
-	log io.Writer
+	log *syncLog
 
 	mu    sync.Mutex
 	block []byte // room for the header, and then what is not yet synced
@@ -94,7 +106,7 @@ func (f *watchedFile) witness(sync func() error) error {
 	if end == blockHeader {
 		return nil
 	}
-	binary.BigEndian.PutUint64(f.block, uint64(time.Now().UnixNano()))
+	binary.BigEndian.PutUint64(f.block, uint64(f.log.now()))
 	binary.BigEndian.PutUint64(f.block[8:], uint64(end-blockHeader))
 	_, err := f.log.Write(f.block[:end])
 	f.block = append(f.block[:blockHeader], f.block[end:]...)

@@ -1,0 +1,168 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file judges promise 8: a liar changes the reported capacity, other homes'
+// plans, a statement's energy and the fleet's score by no more than its rating
+// could, and stores no more than its quota; and no request stops a node. Nothing
+// that a liar sends is believed here, and it is in no other check or measure.
+
+func (d *device) judgeLiar(life *history.Life) {
+	d.life, d.until = life, life.Until.Sub(d.Zero)
+	promise := &d.findings.Contained
+	d.findings.liars++
+	d.findings.regions[life.Region].liars += float64(life.Rating)
+	for _, event := range d.books.Events {
+		promise.Checked++
+		rows, stated := d.rowsIn(event), d.stated(event)
+		// An activation lasts until the release, which may be read a second late.
+		limit := float64(life.Rating) * (min(stated.to, d.until) - stated.from + releaseDwell + actWithin).Seconds()
+		switch {
+		case len(rows) > 1:
+			d.breaks(promise, stated.from, "lies, and has %d records in the event's statement", len(rows))
+		case len(rows) == 1 && (rows[0].Energy < 0 || float64(rows[0].Energy) > math.Ceil(limit)):
+			d.breaks(promise, stated.from, "lies, and is settled for %d J, where its rating could give %.0f J", rows[0].Energy, limit)
+		}
+	}
+	d.checkQuota()
+}
+
+func (d *device) checkQuota() {
+	promise := &d.findings.Contained
+	if len(d.stored) == 0 {
+		promise.cannotJudge("the history does not say how much of the archives a liar took")
+		return
+	}
+	promise.Checked++
+	limit := quota(d.until - d.life.From.Sub(d.Zero))
+	for node, archive := range d.stored {
+		i, found := slices.BinarySearchFunc(archive, d.life.ID, func(s history.Stored, id uint64) int { return cmp.Compare(s.Device, id) })
+		if found && archive[i].Bytes > limit {
+			d.breaks(promise, d.until, "lies, and has %d bytes in node %d's archive, where its quota is %d", archive[i].Bytes, node, limit)
+			return
+		}
+	}
+}
+
+// addPlanned adds the share of an honest home's latest plan, and what the home could give, to its region's sums.
+func (d *device) addPlanned() {
+	region := &d.totals.regions[d.life.Region]
+	var planned, able int32
+	for i := range d.moments {
+		m := &d.moments[i]
+		tick, could := d.totals.tick(m.from-d.host.Offset), m.able*int32(count(m.on && m.limits == 0))
+		region.planned.add(tick, int64(m.planned-planned))
+		region.able.add(tick, int64(could-able))
+		planned, able = m.planned, could
+	}
+}
+
+func (f *fleet) checkContained() {
+	promise := &f.findings.Contained
+	for i, node := range f.Nodes {
+		promise.Checked++
+		for _, why := range node.Stops {
+			promise.breaks(func() string { return fmt.Sprintf("node %d stopped unbidden: %s", i, why) })
+		}
+	}
+	var liars float64
+	for i, region := range f.findings.regions {
+		if region.liars > 0 {
+			f.checkHonestPlans(i)
+		}
+		liars += region.liars
+	}
+	if liars > 0 {
+		for _, event := range f.books.Events {
+			f.checkResponse(event, liars)
+		}
+	}
+}
+
+// checkHonestPlans judges, at each answer of the API, what liars may have taken
+// from their region: from the honest homes' plans, or from the reported capacity.
+// What they may have added is judged with promises 2 and 5.
+func (f *fleet) checkHonestPlans(i int) {
+	promise, found, sums := &f.findings.Contained, f.findings.regions[i], &f.totals.regions[i]
+	disturbed := f.disturbed(i)
+	for c, call := range f.calls {
+		if call.from < 0 || call.to >= f.Duration-tickEvery {
+			continue
+		}
+		if slices.ContainsFunc(disturbed, span{call.from, call.to + 1}.meets) {
+			promise.cannotJudge("a dip, a fault or a new contract could explain a shortfall as well as a liar could")
+			continue
+		}
+		promise.Checked++
+		tick, said := f.totals.tick(call.from), call.regions[i]
+		// With no liars the region would have its share, if its homes could spare it.
+		due := min(enough*f.share(i, call.from), float64(sums.able[tick])*usable)
+		slack := found.liars + found.rating
+		switch planned, acknowledged := float64(sums.planned[tick]), float64(sums.acknowledged[c]); {
+		case planned < due-slack:
+			promise.breaks(func() string {
+				return fmt.Sprintf("at %s the honest homes of %s were planned for %.0f W of %.0f W, though its liars are rated at %.0f W",
+					seconds(call.from), f.Regions[i].Name, planned, due, found.liars)
+			})
+		case !said.Partial && float64(said.Armed) < min(due, enough*acknowledged)-slack:
+			promise.breaks(func() string {
+				return fmt.Sprintf("at %s %d W were reported in %s, whose honest homes had acknowledged %.0f W, and whose liars are rated at %.0f W",
+					seconds(call.from), said.Armed, f.Regions[i].Name, acknowledged, found.liars)
+			})
+		}
+	}
+}
+
+// disturbed returns the times at which a region may be short with no liar to blame.
+func (f *fleet) disturbed(region int) []span {
+	spans := f.excused(region)
+	for _, fault := range f.Faults {
+		if s := f.lasting(fault); len(fault.Nodes) > 0 {
+			spans = append(spans, span{s.from, s.to + afterCut})
+		}
+	}
+	for _, c := range f.contracts[1:] {
+		spans = append(spans, span{c.from, c.from + 2*f.Lease})
+	}
+	return spans
+}
+
+// checkResponse holds the power by which an event is scored to what the honest
+// homes delivered within a second of each moment, plus the liars' ratings.
+func (f *fleet) checkResponse(event history.Event, liars float64) {
+	promise, stated := &f.findings.Contained, f.stated(event)
+	if event.Response == nil {
+		promise.cannotJudge("the history lacks the power by which an event was scored")
+		return
+	}
+	promise.Checked++
+	first := f.sinceZero(int64(event.Response.From))
+	for i, watts := range event.Response.Watts {
+		at := first + time.Duration(i)*event.Response.Step
+		if !stated.has(at) || at+actWithin >= f.Duration {
+			continue
+		}
+		least, most := math.Inf(1), 0.0
+		for t := at - actWithin; t <= at+actWithin; t += tickEvery {
+			least = min(least, float64(f.totals.settled[f.totals.tick(t)]))
+			most = max(most, f.over(t, delivered))
+		}
+		least *= 1 - energyWithin
+		most = most*(1+energyWithin) + liars
+		if float64(watts) < least || float64(watts) > most {
+			promise.breaks(func() string {
+				return fmt.Sprintf("at %s the fleet is scored on %d W, but its honest homes and its liars' ratings allow %.0f to %.0f W",
+					seconds(at), watts, least, most)
+			})
+			return
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file holds settled energy to the homes' physics (promise 10). A home's
+// delivery in an event is its true power against its baseline, from the start
+// to the end of each activation. Checks of promises 1 and 7 hold those two
+// moments to the true frequency.
+
+// joules returns what the home delivered in a span, and how far a sound device's
+// figure may be from that. A device sees a step in power up to one reading late,
+// later still if its host lags, and its clock may be out by a thousandth.
+func (d *device) joules(s span) (delivered, doubt float64) {
+	var last, steps int32
+	for _, m := range d.during(s) {
+		delivered += float64(m.delivered) * (min(m.to, s.to) - max(m.from, s.from)).Seconds()
+		steps += max(m.delivered-last, last-m.delivered)
+		last = m.delivered
+	}
+	steps += last
+	return delivered, float64(steps)*(readingInterval+d.host.Lag).Seconds() + delivered/clockError + 1
+}
+
+// checkEnergy judges one home's record in one event, and adds it to the event's sums.
+func (d *device) checkEnergy(event int, row history.Row, held []*report) {
+	promise, sums := &d.findings.Energy, &d.findings.statements[event]
+	promise.Checked++
+	var least, most, doubt float64
+	for _, r := range held {
+		a := &d.activations[r.activation]
+		whole, wholeDoubt := d.joules(a.span)
+		recorded := whole
+		if a.recorded < a.to {
+			recorded, _ = d.joules(span{a.from, a.recorded})
+		}
+		least += recorded
+		most += whole
+		doubt += wholeDoubt
+	}
+	settled := float64(row.Energy)
+	if settled < least-doubt || settled > most+doubt {
+		d.breaks(promise, d.stated(d.books.Events[event]).from, "is settled for %.0f J, but delivered %.0f J, give or take %.0f", settled, most, doubt)
+	}
+	sums.SettledJ += settled
+	sums.DeliveredJ += most
+	if lost := most - max(settled, least); lost > 0 {
+		sums.UnknownJ += lost
+		promise.cannotJudge("a home lost power or its disk in mid-response, so nothing knows what it gave after its last checkpoint")
+	}
+}
+
+// addUnsettled adds to each event the energy of the activations that no record holds.
+func (d *device) addUnsettled() {
+	for i := range d.activations {
+		a, r := &d.activations[i], d.reportOf(i)
+		event := d.eventOf(a)
+		if event == noEvent || r != nil && r.placed {
+			continue
+		}
+		delivered, _ := d.joules(span{a.from, min(a.to, d.until)})
+		sums := &d.findings.statements[event]
+		sums.DeliveredJ += delivered
+		if why := d.whyUnsettled(a, r); why != "" && delivered > 0 {
+			sums.UnknownJ += delivered
+			d.findings.Energy.cannotJudge(why)
+		}
+	}
+}
+
+// whyUnsettled returns why no statement could hold an activation, or nothing if one should.
+func (d *device) whyUnsettled(a *activation, r *report) string {
+	switch {
+	case r != nil && r.saved() && r.knowable:
+		return ""
+	case r != nil && r.saved():
+		return "more than one event fits a report, or none, so its energy is in no statement"
+	case a.to == forever || r != nil || a.report > d.saved:
+		return "a report was not yet saved when the run ended, so its statement is not final"
+	case a.report == 0 && (a.recorded == a.from || d.erased.to > a.from):
+		return "a home lost power before its first checkpoint, or lost its disk, so it has no report"
+	case a.report == 0 && a.filed > d.saved:
+		return "a checkpoint was not yet sent when the run ended, so its statement is not final"
+	default:
+		return ""
+	}
+}
+
+// checkStatementsEnergy judges each event's sum over its honest homes.
+func (f *fleet) checkStatementsEnergy() []Statement {
+	statements := f.findings.statements
+	for i := range statements {
+		s := &statements[i]
+		from := f.stated(f.books.Events[i]).from
+		s.AtS, s.DeliveredJ, s.UnknownJ = round(from.Seconds()), math.Round(s.DeliveredJ), math.Round(s.UnknownJ)
+		f.findings.Energy.Checked++
+		if known := s.DeliveredJ - s.UnknownJ; math.Abs(s.SettledJ-known) > energyWithin*known+1 {
+			f.findings.Energy.breaks(func() string {
+				return fmt.Sprintf("the event at %s is settled for %.0f J, but its honest homes delivered %.0f J", seconds(from), s.SettledJ, known)
+			})
+		}
+	}
+	return statements
+}
+
+// addSettledPower adds the home's power, as far as its records must show it, to the fleet's.
+func (d *device) addSettledPower() {
+	for _, r := range d.reports {
+		if a := &d.activations[r.activation]; r.placed {
+			for _, m := range d.during(span{a.from, a.recorded}) {
+				d.totals.settled.add(d.totals.tick(max(m.from, a.from)), int64(m.delivered))
+				d.totals.settled.add(d.totals.tick(min(m.to, a.recorded)), -int64(m.delivered))
+			}
+		}
+	}
+}
+
+// eventOf returns the statement of the event in which an activation began. A device
+// reads a crossing a little late, which may be after a brief dip is over.
+func (w *world) eventOf(a *activation) int {
+	for i, event := range w.books.Events {
+		if w.stated(event).meets(span{a.from - actWithin/2, a.from + time.Nanosecond}) {
+			return i
+		}
+	}
+	return noEvent
+}

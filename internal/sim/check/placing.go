@@ -1,0 +1,189 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file works out in which event each report truly happened, and whether the
+// system could have known that (promise 10). It goes by the truth, and never by
+// the date that a report claims.
+
+// noEvent is the event of a dip that only noise or a faulty sensor could take for one.
+const noEvent = -1
+
+// A placement says where a report belongs, and where it was found.
+type placement struct {
+	event int // the statement of the event in which it began, or noEvent
+	// knowable says that nothing but that event fits what the system could know.
+	knowable bool
+	// between runs from the last time heard before it to the first time heard after.
+	between span
+	timed   bool // the device heard the time in the same boot, and could count from it
+	placed  bool // some record holds it
+}
+
+// A dip is a time in which a sound device may begin an activation.
+type dip struct {
+	span
+	event int
+	// An activation that runs its whole course has a length between these.
+	shortest, longest time.Duration
+	nadirHz           float64
+}
+
+// findDips lists the dips in order, with one for each event that a storm meets.
+func (w *world) findDips() {
+	sure, crossings := w.trace.activations(-w.margin), w.trace.below(triggerHz+w.margin)
+	for _, storm := range w.storms {
+		whole := dip{span: storm, event: noEvent, longest: storm.to - storm.from}
+		whole.nadirHz, _ = w.trace.extremes(storm.from, storm.to)
+		if i := slices.IndexFunc(sure, storm.meets); i >= 0 {
+			another := func(c span) bool { return c.meets(storm) && !c.meets(sure[i]) }
+			once := i+1 == len(sure) || !sure[i+1].meets(storm)
+			if once && !slices.ContainsFunc(crossings, another) {
+				whole.shortest = sure[i].to - sure[i].from
+			}
+		}
+		before := len(w.dipsInOrder)
+		for i, event := range w.books.Events {
+			if stated := w.stated(event); stated.meets(storm) {
+				part := whole
+				part.span, part.event = stated, i
+				w.dipsInOrder = append(w.dipsInOrder, part)
+			}
+		}
+		if len(w.dipsInOrder) == before {
+			w.dipsInOrder = append(w.dipsInOrder, whole)
+		}
+	}
+}
+
+// clues are all that the system could know of one activation.
+type clues struct {
+	*report
+	began  span // it began within this
+	length time.Duration
+	whole  bool // neither a boot nor a loss of power made it shorter
+	level  int  // that the frequency must have reached, to ask for the power that it gave
+}
+
+func (c *clues) fit(d *dip, margin float64) bool {
+	switch {
+	case !c.began.meets(d.widened(actWithin)):
+		return false
+	case c.timed:
+		return true
+	case c.length > d.longest+lengthDoubt, c.whole && c.length < d.shortest-lengthDoubt:
+		return false
+	default:
+		return d.nadirHz <= thresholdHz(c.level)+margin+depthDoubtHz
+	}
+}
+
+// locate fills in each report's placement.
+func (d *device) locate() {
+	d.clues = d.clues[:0]
+	for i := range d.activations {
+		r, a := d.reportOf(i), &d.activations[i]
+		if r == nil {
+			continue
+		}
+		r.event = d.eventOf(a)
+		c := d.gatherClues(r, a)
+		// The length and depth that a faulty sensor reads need fit no true dip.
+		if r.saved() && (r.timed || a.to <= d.misreadsFrom) {
+			d.clues = append(d.clues, c)
+		}
+	}
+	earliest, latest := d.keepOrder(+1), d.keepOrder(-1)
+	for i := range d.clues {
+		c := &d.clues[i]
+		own, others := false, false
+		for j := earliest[i]; j <= latest[i]; j++ {
+			if dip := &d.dipsInOrder[j]; c.fit(dip, d.margin) {
+				own = own || dip.event == c.event
+				others = others || dip.event != c.event
+			}
+		}
+		c.knowable = (own || c.timed) && !others
+	}
+}
+
+// keepOrder returns for each report the first dip that it can be of, given the
+// reports before it; or with a step of -1 the last, given those after it.
+func (d *device) keepOrder(step int) []int {
+	dips, bounds := d.dipsInOrder, make([]int, len(d.clues))
+	i, from := 0, 0
+	if step < 0 {
+		i, from = len(d.clues)-1, len(dips)-1
+	}
+	var neighbour time.Duration // the length of the last report that was put at from
+	for ; 0 <= i && i < len(d.clues); i += step {
+		c := &d.clues[i]
+		bounds[i] = from
+		for j := from; 0 <= j && j < len(dips); j += step {
+			crowded := j == from && !c.timed && c.length+neighbour > dips[j].longest+lengthDoubt
+			if !crowded && c.fit(&dips[j], d.margin) {
+				bounds[i], from, neighbour = j, j, c.length
+				break
+			}
+		}
+	}
+	return bounds
+}
+
+func (d *device) gatherClues(r *report, a *activation) clues {
+	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && a.from > a.booted+actWithin}
+	r.between = span{-forever, forever}
+	doubt := forever
+	for _, t := range d.told {
+		if d.timeUnknowable(t.at) {
+			continue
+		}
+		if t.at <= a.from {
+			r.between.from = t.asked
+		} else if t.at >= a.to {
+			r.between.to = min(r.between.to, t.at)
+		}
+		// A time heard later dates the report only if it gets onto the disk, and stays there.
+		kept := t.at <= a.from || t.at+syncWithin < a.powerLost && !d.erased.has(t.at) && t.at <= r.said+actWithin
+		if t.at >= a.booted && kept {
+			doubt = min(doubt, t.at-t.asked+(t.at-a.from).Abs()/clockError)
+		}
+	}
+	c.began = r.between
+	r.timed = doubt < forever
+	if c.timed {
+		c.began = span{a.from, a.from}.widened(doubt + 1)
+	}
+	c.level = d.levelShown(a)
+	return c
+}
+
+// timeUnknowable reports whether both of the cluster's sources of time were
+// wrong: its nodes' clocks, and the reference meter's.
+func (w *world) timeUnknowable(at time.Duration) bool {
+	running := func(do string) bool {
+		return slices.ContainsFunc(w.Faults, func(f history.Fault) bool { return f.Do == do && w.lasting(f).has(at) })
+	}
+	return running("meter") && running("clock")
+}
+
+// levelShown returns the deepest level that an activation's power bears witness to.
+func (d *device) levelShown(a *activation) (level int) {
+	for i, m := range d.during(span{a.from, a.recorded}) {
+		switch curve := m.follows; {
+		case i == 0 && m.delivered > 0:
+			return 0 // the load was still off from an earlier dip
+		case m.delivered == 0 || curve.Watts == 0:
+		case curve.Line:
+			level = max(level, int(min(m.delivered, curve.Watts)*deepest/curve.Watts))
+		default:
+			level = max(level, int(curve.Level))
+		}
+	}
+	return level
+}

@@ -1,0 +1,206 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file follows each report from its activation to the nodes' disks, and
+// judges the first half of promise 4: saved means synced by three nodes.
+// Promise 6 is these same checks, after faults.
+
+// neverFiled stands for the number of a report that a device owes and has not made.
+const neverFiled = math.MaxUint64
+
+// A report is one that the device has sent.
+type report struct {
+	number, version uint64
+	activation      int
+	energy          int64
+	// checkpoint is the energy of an earlier form of it, which a disk that was
+	// rolled back sent in its place. Otherwise it equals energy.
+	checkpoint int64
+	sent       time.Duration
+	said       time.Duration // when "saved" first left the cluster, or forever
+
+	placement
+}
+
+func (r *report) saved() bool { return r.said < forever }
+
+func (d *device) filed(r *history.Record) {
+	if d.now.activation < 0 {
+		d.breaks(&d.findings.Saved, d.now.from, "made report %d before any activation", r.Report)
+		return
+	}
+	a := &d.activations[d.now.activation]
+	a.filed = r.Report
+	a.filedAt = d.now.from
+	if a.report == neverFiled {
+		a.report = r.Report
+	}
+}
+
+// filedAs returns the activation whose report the device's disk now has under a
+// number, or -1. A number that never reached the disk may be used again.
+func (d *device) filedAs(number uint64) int {
+	for i, a := range slices.Backward(d.activations) {
+		if a.filed == number && !d.erased.has(a.filedAt) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (d *device) reportOf(activation int) *report {
+	if i := slices.IndexFunc(d.reports, func(r report) bool { return r.activation == activation }); i >= 0 {
+		return &d.reports[i]
+	}
+	return nil
+}
+
+func (d *device) reported(r *history.Record) {
+	at, energy := d.now.from, int64(r.Energy)
+	d.highestSent = max(d.highestSent, r.Report)
+	i := d.filedAs(r.Report)
+	if i < 0 {
+		d.breaks(&d.findings.Saved, at, "sent report %d, which is of no activation", r.Report)
+		return
+	}
+	d.activations[i].report = r.Report
+	switch first := d.reportOf(i); {
+	case first == nil:
+		d.reports = append(d.reports, report{
+			number: r.Report, version: r.Version, activation: i, energy: energy, checkpoint: energy, sent: at, said: forever,
+		})
+	case d.erased.has(first.sent):
+		if !first.saved() {
+			first.checkpoint = energy
+		}
+	case first.version != r.Version || first.energy != energy:
+		// The cluster keeps the first copy that it hears, which may be any of them.
+		d.breaks(&d.findings.Saved, at, "sent a different report under the number %d", r.Report)
+	}
+}
+
+// toldSaved takes a reply's word that every report up to a number is saved.
+func (d *device) toldSaved(number uint64, said time.Duration) {
+	if number > d.highestSent {
+		d.breaks(&d.findings.Saved, d.now.from, "was told that report %d is saved, but has sent only %d", number, d.highestSent)
+		return
+	}
+	d.saved = max(d.saved, number)
+	for i := range d.reports {
+		if r := &d.reports[i]; r.number <= number && !r.saved() {
+			r.said = said
+		}
+	}
+}
+
+// losePower notes which reports may go with a device's memory.
+func (d *device) losePower() {
+	if d.now.activation < 0 {
+		return
+	}
+	at, a := d.now.from, &d.activations[d.now.activation]
+	switch {
+	case d.now.active:
+		// It may have left a checkpoint, which turns up as a report after the boot.
+		a.to = at
+		a.cutShort = true
+		a.recorded = a.lastCheckpoint(at)
+	case at < a.to+syncWithin && d.reportOf(d.now.activation) == nil:
+		a.report = 0
+		a.recorded = min(a.recorded, a.lastCheckpoint(at))
+	}
+}
+
+// lastCheckpoint returns how much of an activation is sure to be on the device's
+// disk at a time. Checkpoints are due at 1, 2, 4 and 8 s, and then every 8 s.
+func (a *activation) lastCheckpoint(at time.Duration) time.Duration {
+	var last time.Duration
+	for next := firstCheckpoint; a.from+next+syncWithin <= at; next += min(next, checkpointInterval) {
+		last = next
+	}
+	return min(a.from+last, a.to)
+}
+
+// rolledBack forgets what the device's disk has forgotten.
+func (d *device) rolledBack(r *history.Record) {
+	d.erased = span{r.DiskAt.Sub(d.Zero), d.now.from + 1}
+	d.oldVersion = r.Version
+	for i := range d.activations {
+		a := &d.activations[i]
+		sent := d.reportOf(i)
+		if a.to+syncWithin < d.erased.from || sent != nil && sent.saved() {
+			continue
+		}
+		a.report = 0 // unless it turns up
+		a.recorded = min(a.recorded, a.lastCheckpoint(d.erased.from))
+	}
+}
+
+// awaitsSaving reports whether the device still has a report to get saved.
+func (d *device) awaitsSaving() bool {
+	for i := range d.activations {
+		if r := d.reportOf(i); d.activations[i].report != 0 && (r == nil || !r.saved()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *device) checkSaved() {
+	promise := &d.findings.Saved
+	for i, a := range d.activations {
+		r := d.reportOf(i)
+		switch {
+		case r != nil && r.saved():
+			promise.Checked++
+			d.checkDisks(r)
+		case r == nil && a.report != 0 && a.report <= d.saved:
+			promise.Checked++
+			d.breaks(promise, a.to, "was told that report %d is saved, but never sent it", a.report)
+		}
+	}
+}
+
+func (d *device) checkDisks(r *report) {
+	promise, id := &d.findings.Saved, history.ReportID{Device: d.life.ID, Number: r.number}
+	holders := 0
+	for _, disk := range d.disks {
+		_, held := slices.BinarySearchFunc(disk, id, compareReports)
+		holders += count(held)
+	}
+	if holders < diskCount {
+		d.breaks(promise, d.until, "was told that report %d is saved, but %d disks hold it", r.number, holders)
+		return
+	}
+	if len(d.syncs) < len(d.disks) {
+		promise.cannotJudge("nobody watched the nodes' syncs, so only their final disks are judged")
+		return
+	}
+	// A sync from before the report was sent is of another report with its number.
+	doubt := d.host.Uncertainty + processClockDoubt
+	from := history.Sync{ReportID: id, At: d.Zero.Add(r.sent - d.host.Offset - doubt)}
+	said := d.Zero.Add(r.said - d.host.Offset + doubt)
+	synced := 0
+	for _, node := range d.syncs {
+		i, _ := slices.BinarySearchFunc(node, from, compareSyncs)
+		synced += count(i < len(node) && node[i].ReportID == id && node[i].At <= said)
+	}
+	if synced < diskCount {
+		d.breaks(promise, r.said, "was told that report %d is saved, when %d nodes had synced it", r.number, synced)
+	}
+}
+
+func compareSyncs(a, b history.Sync) int {
+	if order := compareReports(a.ReportID, b.ReportID); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.At, b.At)
+}
