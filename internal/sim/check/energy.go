@@ -66,7 +66,7 @@ func (d *device) addUnsettled() {
 		delivered, _ := d.joules(span{a.from, min(a.to, d.until)})
 		sums := &d.findings.statements[event]
 		sums.DeliveredJ += delivered
-		if why := d.whyUnsettled(a, r); why != "" && delivered > 0 {
+		if why := d.whyUnsettled(i); why != "" && delivered > 0 {
 			sums.UnknownJ += delivered
 			d.findings.Energy.cannotJudge(why)
 		}
@@ -74,20 +74,17 @@ func (d *device) addUnsettled() {
 }
 
 // whyUnsettled returns why no statement could hold an activation, or nothing if one should.
-func (d *device) whyUnsettled(a *activation, r *report) string {
+func (d *device) whyUnsettled(activation int) string {
+	a, r := &d.activations[activation], d.reportOf(activation)
 	switch {
-	case r != nil && r.saved() && r.knowable:
+	case r != nil && r.saved() && r.knowable, d.passedOver(activation):
 		return ""
 	case r != nil && r.saved():
 		return "more than one event fits a report, or none, so its energy is in no statement"
-	case a.to == forever || r != nil || a.report > d.saved:
-		return "a report was not yet saved when the run ended, so its statement is not final"
-	case a.report == 0 && (a.recorded == a.from || d.erased.to > a.from):
-		return "a home lost power before its first checkpoint, or lost its disk, so it has no report"
-	case a.report == 0 && a.filed > d.saved:
-		return "a checkpoint was not yet sent when the run ended, so its statement is not final"
+	case r == nil && a.report == 0 && a.to < forever:
+		return "a home lost power or its disk, and no report of its activation turned up"
 	default:
-		return ""
+		return "a report was not yet saved when the run ended, so its statement is not final"
 	}
 }
 

@@ -16,6 +16,7 @@ func (d *device) sent(r *history.Record) {
 	if n := len(d.requests); n > 0 && r.Request <= d.requests[n-1].number && !d.erased.has(d.requests[n-1].sent) {
 		d.breaks(promise, at, "sent request %x after request %x", r.Request, d.requests[n-1].number)
 	}
+	d.checkSilence()
 	d.requests = append(d.requests, request{r.Request, at})
 	switch g := d.grant(r.Version); {
 	case r.Version == d.acked.version:
@@ -56,9 +57,10 @@ func (d *device) got(r *history.Record) {
 	if r.Recorded > max(d.acked.version, d.oldVersion) {
 		d.breaks(promise, at, "was told that version %d is recorded, but has acknowledged only %d", r.Recorded, d.acked.version)
 	}
-	d.toldSaved(r.Report, said)
+	d.toldSaved(i, r.Report, said)
 	asked := d.requests[i].sent
 	if i == len(d.requests)-1 {
+		d.silentFrom = min(d.silentFrom, at)
 		d.told = append(d.told, telling{at: at, asked: asked, recorded: r.Recorded, saved: r.Report})
 	}
 	if r.Version != 0 {
@@ -97,11 +99,15 @@ func (d *device) holds(r *history.Record) {
 	case r.Version == d.held.version && g.held.to < forever:
 		d.breaks(&d.findings.Lease, at, "still holds version %d after losing power", r.Version)
 	case r.Version > d.held.version:
+		d.checkPlanFits(g)
 		d.drop()
-		if d.now.active && at < g.expiry && (g.curve != d.now.owes || !d.now.started && !d.now.leased) {
-			// A plan that is taken in mid-dip is a new crossing.
-			d.now.owes = g.curve
+		// A plan that is taken in mid-dip is a new crossing.
+		valid := at < g.expiry
+		if d.now.active && (valid && g.curve != d.now.owes || valid != d.now.leased && !d.now.started) {
 			d.now.settled = at
+			if valid {
+				d.now.owes = g.curve
+			}
 		}
 		d.now.planned = g.curve.Watts
 		g.held = span{at, forever}

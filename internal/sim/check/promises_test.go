@@ -14,7 +14,7 @@ import (
 )
 
 // A doctoring changes the faultless story, mostly its first home. It must break
-// just the named promise, with an example that says so, or none at all.
+// just the named promises, with an example that says so, or none at all.
 type doctoring struct {
 	name, promise, says string
 	doctor              func(s *story, h *home)
@@ -24,7 +24,7 @@ func onFallback(s *story, h *home) {
 	report := activationReport
 	report.Version = 0
 	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(11.3, 67)
-	h.facts["report"] = sent(19.26, 3, 10, report)
+	h.facts["report"] = h.reports(19.26, 3, 10, report)
 	s.books.Events[0].Rows[0].Outcome = history.Fallback
 }
 
@@ -53,6 +53,7 @@ func glitch(s *story, edge, lasts float64) {
 
 func cutShort(h *home) {
 	h.forget(19.25, 19.251)
+	h.move("filed", 12.1)
 	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{19, (*history.Lane).On}
 }
 
@@ -60,11 +61,12 @@ func cutShort(h *home) {
 func cutShortTwice(s *story, h *home) {
 	glitch(s, 0, 0.5)
 	invent(s)
+	h.move("filed", 12.1)
 	h.forget(15, 80)
 	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{40.9, (*history.Lane).On}
 	h.facts["began again"] = began(41.1, 0, fallback)
 	h.facts["off again"], h.facts["on again"] = fact{41.3, (*history.Lane).Off}, fact{50, (*history.Lane).On}
-	h.facts["report"] = sent(50.5, 3, 10, activationReport)
+	h.facts["report"] = h.reports(50.5, 3, 10, activationReport)
 	h.facts["saved"] = got(50.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 1})
 }
 
@@ -118,7 +120,7 @@ var doctorings = []doctoring{
 		h.arm(plan.Curve{Watts: 1, Shape: plan.Line}, 19)
 		delete(h.facts, "full")
 	}},
-	{"uses a plan that ended above its step", "lease", "reached its threshold after", func(_ *story, h *home) {
+	{"uses a plan that ended above its step", "lease", "after its lease had ended at 11.150 s", func(_ *story, h *home) {
 		h.arm(plan.Curve{Watts: 1000, Level: 15}, 16.15)
 		h.move("full", 11.9)
 	}},
@@ -135,7 +137,7 @@ var doctorings = []doctoring{
 	}},
 	{"holds what it was not granted", "lease", "not granted", func(_ *story, h *home) { h.facts["extra"] = holds(30, 21, kilowatt) }},
 	{"gives more than its plan", "lease", "asked for 2000 W", func(_ *story, h *home) { h.facts["full"] = power(11.3, 2000) }},
-	{"responds in calm", "lease", "outside any activation", func(_ *story, h *home) { h.facts["a"], h.facts["b"] = power(2, 900), power(3, 0) }},
+	{"responds in calm", "lease envelope", "outside any activation", func(_ *story, h *home) { h.facts["a"], h.facts["b"] = power(2, 900), power(3, 0) }},
 
 	{"reports all that is acknowledged", "", "", func(s *story, _ *home) { s.answer(5, 5.1, 100_000) }},
 	{"reports a watt more", "capacity", "came to 100000 W", func(s *story, _ *home) { s.answer(5, 5.1, 100_001) }},
@@ -181,24 +183,24 @@ var doctorings = []doctoring{
 	{"a stranger's record", "settlement", "do not exist", func(s *story, _ *home) {
 		s.books.Events[0].Rows = append(s.books.Events[0].Rows, history.Row{Device: 999})
 	}},
-	{"a saved report is missing", "settlement", "says missing", func(s *story, _ *home) { s.books.Events[0].Rows[0] = history.Row{Device: 1} }},
-	{"it is listed as a stray, after one clock jumped twice", "settlement", "says missing", func(s *story, _ *home) {
+	{"a saved report is missing", "settlement energy", "says missing", func(s *story, _ *home) { s.books.Events[0].Rows[0] = history.Row{Device: 1} }},
+	{"it is listed as a stray, after one clock jumped twice", "settlement energy", "says missing", func(s *story, _ *home) {
 		jump := history.Fault{Do: "clock", From: at(5), Nodes: []int{2}}
 		s.run.Faults = []history.Fault{jump, jump}
 		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, []history.ReportID{{Device: 1, Number: 1}}
 	}},
 	{"a response is cut short, and its checkpoint is settled", "", "", func(_ *story, h *home) { cutShort(h) }},
-	{"or is listed as a stray", "settlement", "says missing", func(s *story, h *home) {
+	{"or is listed as a stray", "settlement energy", "says missing", func(s *story, h *home) {
 		cutShort(h)
 		s.books.Events[0].Rows[0], s.books.Unmatched = history.Row{Device: 1}, s.disks[0][:1]
 	}},
 	{"two are cut short, and the first is settled", "", "", cutShortTwice},
-	{"or is settled in the second's event", "settlement", "says missing", func(s *story, h *home) {
+	{"or is settled in the second's event", "settlement energy", "says missing", func(s *story, h *home) {
 		cutShortTwice(s, h)
 		s.books.Events[0].Rows[0], s.books.Events[1].Rows[0] = s.books.Events[1].Rows[0], s.books.Events[0].Rows[0]
 	}},
 	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
-	{"its energy is counted twice", "settlement", "16000 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy *= 2 }},
+	{"its energy is counted twice", "settlement energy", "15900 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy = 15_900 }},
 	{"the wrong outcome", "settlement", "as no_share", func(s *story, _ *home) { s.books.Events[0].Rows[0].Outcome = history.NoShare }},
 	{"the event is not settled", "settlement", "0 statements", func(s *story, _ *home) {
 		s.books.Events, s.books.Unmatched = nil, s.disks[0]
@@ -266,11 +268,16 @@ var doctorings = []doctoring{
 	}},
 	{"is never handed back", "owner", "handed back", func(_ *story, h *home) { delete(h.facts, "restored") }},
 	{"outlasts the sustain time", "owner", "handed back", func(s *story, h *home) { s.run.Sustain = 3 * time.Second; h.move("restored", 62) }},
-	{"never sees the release", "owner", "still activated", func(_ *story, h *home) { delete(h.facts, "ended") }},
+	{"never sees the release", "owner", "still activated", func(s *story, h *home) {
+		h.forget(19.25, 19.27)
+		h.facts["request"], h.facts["fresh grant"] = sent(19.26, 3, 10), got(19.45, granting(3, 20, kilowatt, 120))
+		delete(h.facts, "recorded")
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+	}},
 }
 
 func TestDoctoredHistories(t *testing.T) {
-	for _, d := range doctorings {
+	for _, d := range slices.Concat(doctorings, lateLeases, earlySavings, energies, placings, liars, envelopes, faultyHomes) {
 		t.Run(d.name, func(t *testing.T) {
 			s := faultless()
 			d.doctor(s, s.homes[0])

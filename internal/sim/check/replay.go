@@ -30,14 +30,16 @@ type device struct {
 	moments     []moment
 	shares      []shareChange
 	clues       []clues
+	carried     []carrying
 
 	// The state as of the record being replayed.
 	now         moment
 	held, acked grant
-	saved       uint64        // the highest report that it was told is saved
-	highestSent uint64        // and that it has sent
+	highestSent uint64        // of its reports
 	replyAge    time.Duration // how long the next reply has been on its way
 	booted      time.Duration
+	bootVersion uint64
+	silentFrom  time.Duration // its last reply, or forever if it has sent a request since
 	// erased is the time that its disk forgot when it was last rolled back, to oldVersion.
 	erased     span
 	oldVersion uint64
@@ -71,7 +73,8 @@ type activation struct {
 	filed   uint64 // the number under which it went to the device's disk, at filedAt
 	filedAt time.Duration
 	// recorded is how far its report must go: to its end, or its last checkpoint.
-	recorded time.Duration
+	recorded  time.Duration
+	responded time.Duration // when it reached its own threshold, or forever
 	// The boot that it happened in ran between these.
 	booted, powerLost time.Duration
 	cutShort          bool // by a loss of power
@@ -113,6 +116,7 @@ func (d *device) judge(life *history.Life) {
 	d.replay(life)
 	d.checkActs()
 	d.checkOwner()
+	d.checkHolds()
 	d.world = d.truth
 	d.checkSaved()
 	d.checkSettlement()
@@ -135,11 +139,11 @@ func (d *device) breaks(promise *Tally, at time.Duration, format string, args ..
 func (d *device) replay(life *history.Life) {
 	from := life.From.Sub(d.Zero)
 	*d = device{
-		world: d.truth, truth: d.truth, misreadsFrom: forever, booted: from, erased: span{-forever, -forever},
+		world: d.truth, truth: d.truth, misreadsFrom: forever, booted: from, silentFrom: forever, erased: span{-forever, -forever},
 		totals: d.totals, findings: d.findings, host: d.host,
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],
-		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0], clues: d.clues,
+		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0], clues: d.clues, carried: d.carried[:0],
 		now: moment{span: span{from: from}, on: true, settled: from, activation: -1},
 	}
 	if i := slices.IndexFunc(life.Records, func(r history.Record) bool { return r.Kind == history.Misreads }); i >= 0 {
@@ -153,6 +157,7 @@ func (d *device) replay(life *history.Life) {
 		d.apply(r)
 	}
 	d.advance(d.until)
+	d.checkSilence()
 	if d.now.on && !d.cutOff(life.Region, d.until, 0) {
 		d.findings.unleased += count(!d.now.leased)
 		d.findings.unsaved += count(d.awaitsSaving())
@@ -196,7 +201,7 @@ func (d *device) advance(t time.Duration) {
 
 func (d *device) apply(r *history.Record) {
 	switch r.Kind {
-	case history.Introduced, history.Lies: // are in the life itself
+	case history.Introduced, history.Bounded, history.Lies: // are in the life itself
 	case history.Claimed: // comes only from a liar
 	case history.Misreads: // was looked for first
 	case history.RolledBack:
@@ -229,12 +234,14 @@ func (d *device) apply(r *history.Record) {
 		d.off()
 	case history.On:
 		d.now.on = true
+		d.bootVersion = d.held.version
 		d.now.settled, d.booted = d.now.from, d.now.from
 	}
 }
 
 func (d *device) off() {
 	now := &d.now
+	d.checkSilence()
 	d.losePower()
 	for i := range d.activations {
 		d.activations[i].powerLost = min(d.activations[i].powerLost, now.from)

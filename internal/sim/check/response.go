@@ -19,7 +19,7 @@ func (d *device) began(r *history.Record) {
 		now.settled = now.from
 	} else {
 		d.activations = append(d.activations, activation{
-			span: span{now.from, forever}, version: r.Version, curve: r.Curve, recorded: forever, booted: d.booted, powerLost: forever,
+			span: span{now.from, forever}, version: r.Version, curve: r.Curve, responded: forever, recorded: forever, booted: d.booted, powerLost: forever,
 		})
 		now.active, now.started, now.activation = true, false, len(d.activations)-1
 		d.countActivation(r)
@@ -93,8 +93,18 @@ func (w *world) crossing(hz float64, read time.Duration) time.Duration {
 // in the staircase may be reached long after 49.8 Hz was.
 func (d *device) responds() {
 	now := &d.now
-	if !now.active || now.started {
+	if !now.active {
+		d.checkStart()
 		return
+	}
+	a := &d.activations[now.activation]
+	if a.responded < forever {
+		return
+	}
+	a.responded = now.from
+	d.checkStart()
+	if now.started {
+		return // its threshold is the trigger, where its lease has been judged
 	}
 	now.started = true
 	g := d.grant(now.version)
@@ -142,6 +152,7 @@ func (d *device) power(r *history.Record) {
 			d.findings.switchesMax = max(d.findings.switchesMax, a.switches)
 		}
 	}
+	d.checkPowerFits(r)
 	if r.Asked > now.asked {
 		d.responds()
 	}

@@ -30,6 +30,9 @@ type report struct {
 	placement
 }
 
+// A carrying says that a request had a report in it. Both are given by their places.
+type carrying struct{ request, report int }
+
 func (r *report) saved() bool { return r.said < forever }
 
 func (d *device) filed(r *history.Record) {
@@ -85,20 +88,32 @@ func (d *device) reported(r *history.Record) {
 		// The cluster keeps the first copy that it hears, which may be any of them.
 		d.breaks(&d.findings.Saved, at, "sent a different report under the number %d", r.Report)
 	}
+	place := slices.IndexFunc(d.reports, func(r report) bool { return r.activation == i })
+	d.carried = append(d.carried, carrying{len(d.requests) - 1, place})
 }
 
-// toldSaved takes a reply's word that every report up to a number is saved.
-func (d *device) toldSaved(number uint64, said time.Duration) {
+// toldSaved takes a reply's word that its request's reports are saved, up to a number.
+func (d *device) toldSaved(request int, number uint64, said time.Duration) {
 	if number > d.highestSent {
 		d.breaks(&d.findings.Saved, d.now.from, "was told that report %d is saved, but has sent only %d", number, d.highestSent)
 		return
 	}
-	d.saved = max(d.saved, number)
-	for i := range d.reports {
-		if r := &d.reports[i]; r.number <= number && !r.saved() {
+	for _, c := range slices.Backward(d.carried) {
+		if c.request < request {
+			break
+		}
+		if r := &d.reports[c.report]; c.request == request && r.number <= number && !r.saved() {
 			r.said = said
 		}
 	}
+}
+
+// passedOver reports whether the device never sent a report that its disk must
+// have held, although it sent a later one.
+func (d *device) passedOver(activation int) bool {
+	a := &d.activations[activation]
+	held := a.report != 0 || a.recorded > a.from && !d.erased.meets(span{a.from, forever})
+	return held && d.reportOf(activation) == nil && slices.ContainsFunc(d.reports, func(r report) bool { return r.activation > activation })
 }
 
 // losePower notes which reports may go with a device's memory.
@@ -120,10 +135,11 @@ func (d *device) losePower() {
 }
 
 // lastCheckpoint returns how much of an activation is sure to be on the device's
-// disk at a time. Checkpoints are due at 1, 2, 4 and 8 s, and then every 8 s.
+// disk at a time. Checkpoints are due at 1, 2, 4 and 8 s, and then every 8 s,
+// and each is made when the device next looks at its equipment.
 func (a *activation) lastCheckpoint(at time.Duration) time.Duration {
 	var last time.Duration
-	for next := firstCheckpoint; a.from+next+syncWithin <= at; next += min(next, checkpointInterval) {
+	for next := firstCheckpoint; a.from+next+observeInterval+syncWithin <= at; next += min(next, checkpointInterval) {
 		last = next
 	}
 	return min(a.from+last, a.to)
@@ -162,9 +178,9 @@ func (d *device) checkSaved() {
 		case r != nil && r.saved():
 			promise.Checked++
 			d.checkDisks(r)
-		case r == nil && a.report != 0 && a.report <= d.saved:
+		case d.passedOver(i):
 			promise.Checked++
-			d.breaks(promise, a.to, "was told that report %d is saved, but never sent it", a.report)
+			d.breaks(promise, a.to, "never sent its report %d, though it sent later ones", a.filed)
 		}
 	}
 }

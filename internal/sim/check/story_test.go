@@ -2,7 +2,9 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,11 +25,17 @@ type story struct {
 	calls []history.Call
 	books history.Settlement
 	disks [5][]history.ReportID
+	// lateSyncs is by how many seconds each node's syncs are late.
+	lateSyncs [5]float64
+	unwatched bool
+	stored    []history.Stored
 }
 
 type home struct {
 	history.Device
-	facts map[string]fact // by a name, so that a test can change one
+	energy unit.Joules // see measured
+	liar   bool
+	facts  map[string]fact // by a name, so that a test can change one
 }
 
 type fact struct {
@@ -46,6 +54,7 @@ func utc(s float64) unit.UTC    { return unit.UTC(at(s) / 1e6) }
 var (
 	kilowatt = plan.Curve{Watts: 1000}
 	fallback = plan.Curve{Watts: 100, Shape: plan.Line}
+	envelope = plan.Envelope{Trigger: 49_800, Fallback: 200, Lease: 5 * time.Minute, Hold: time.Hour, Silence: 2 * time.Minute, Jump: 1000}
 )
 
 func sent(s float64, n checkin.Number, v plan.Version, reports ...checkin.Report) fact {
@@ -68,6 +77,10 @@ func holds(s float64, v plan.Version, c plan.Curve) fact {
 
 func began(s float64, v plan.Version, c plan.Curve) fact {
 	return fact{s, func(l *history.Lane, at history.Time, i int) { l.Began(at, i, v, c) }}
+}
+
+func filed(s float64, number checkin.ReportNumber) fact {
+	return fact{s, func(l *history.Lane, at history.Time, i int) { l.Filed(at, i, number) }}
 }
 
 func power(s float64, w unit.Watts) fact {
@@ -105,7 +118,73 @@ func (h *home) forget(from, to float64) {
 	}
 }
 
-var activationReport = checkin.Report{Number: 1, Version: 10, Crossing: utc(11.1), Energy: 8000}
+// measured, as the energy of a report or a record, stands for what the home's
+// facts say that it delivered in its first activation.
+const measured unit.Joules = -1
+
+var activationReport = checkin.Report{Number: 1, Version: 10, Crossing: utc(11.1), Energy: measured}
+
+func (h *home) reports(s float64, n checkin.Number, v plan.Version, reports ...checkin.Report) fact {
+	return fact{s, func(l *history.Lane, at history.Time, i int) {
+		own := slices.Clone(reports)
+		for j := range own {
+			if own[j].Energy == measured {
+				own[j].Energy = h.energy
+			}
+		}
+		sent(s, n, v, own...).write(l, at, i)
+	}}
+}
+
+// measure fills in every energy that is to be measured.
+func (s *story) measure(t *testing.T) {
+	folder := new(history.Memory)
+	writeLane(t, folder, 0, s.homes, zero.Add(s.run.Duration))
+	err := history.ReadLane(folder, 0, 0, func(life *history.Life) {
+		var joules float64
+		var last history.Record
+		for _, r := range life.Records {
+			if r.Kind != history.Power && r.Kind != history.Ended && r.Kind != history.Off || r.At < at(11) {
+				continue
+			}
+			joules += float64(last.Watts) * r.At.Sub(last.At).Seconds()
+			last = r
+			if r.Kind != history.Power {
+				break
+			}
+		}
+		s.homes[life.ID-1].energy = unit.Joules(joules)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, event := range s.books.Events {
+		for i, row := range event.Rows {
+			if row.Energy == measured {
+				event.Rows[i].Energy = s.homes[row.Device-1].energy
+			}
+		}
+	}
+}
+
+func writeLane(t *testing.T, folder history.Folder, n int, homes []*home, until history.Time) {
+	lane, err := history.NewLane(folder, 0, n)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, h := range homes {
+		lane.Device(at(-10), i, h.Device)
+		if h.liar {
+			lane.Lies(at(-10), i, 0)
+		}
+		for _, f := range slices.SortedFunc(maps.Values(h.facts), func(a, b fact) int { return cmp.Compare(a.at, b.at) }) {
+			f.write(lane, at(f.at), i)
+		}
+	}
+	if err := lane.Close(until); err != nil {
+		t.Fatal(err)
+	}
+}
 
 func faultless() *story {
 	s := &story{host: history.Host{Lanes: 2}, run: history.Run{
@@ -117,21 +196,22 @@ func faultless() *story {
 	}
 	event := history.Event{Start: utc(10.75), End: utc(18.25)}
 	for i := range 100 {
-		h := &home{Device: history.Device{ID: checkin.DeviceID(1 + i), Rating: 2000, Fallback: fallback}, facts: map[string]fact{
+		h := &home{Device: history.Device{ID: checkin.DeviceID(1 + i), Rating: 2000, Fallback: fallback, Envelope: envelope}, facts: map[string]fact{
 			"able":      able(-6, 2000),
 			"hello":     sent(-5, 1, 0),
 			"first ack": sent(-4.8, 2, 10),
 			"full":      power(11.3, 1000),
 			"ended":     {19.25, (*history.Lane).Ended},
-			"report":    sent(19.26, 3, 10, activationReport),
+			"filed":     filed(19.255, 1),
 			"fresh ack": sent(19.46, 4, 20),
 			"recorded":  got(19.65, checkin.Reply{Number: 4, Recorded: 20, Saved: 1}),
 			"restored":  power(20+0.4*float64(i), 0),
 		}}
+		h.facts["report"] = h.reports(19.26, 3, 10, activationReport)
 		h.arm(kilowatt, 120)
 		h.rearm(kilowatt)
 		s.homes = append(s.homes, h)
-		event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID), Outcome: history.Delivered, Activations: 1, Energy: 8000})
+		event.Rows = append(event.Rows, history.Row{Device: uint64(h.ID), Outcome: history.Delivered, Activations: 1, Energy: measured})
 		for node := range 3 {
 			s.disks[node] = append(s.disks[node], history.ReportID{Device: uint64(h.ID), Number: 1})
 		}
@@ -155,30 +235,33 @@ func (s *story) write(t *testing.T) *history.Memory {
 			t.Fatal(err)
 		}
 	}
-	for n, homes := range [][]*home{s.homes[:40], s.homes[40:]} {
-		lane, err := history.NewLane(folder, 0, n)
-		must(err)
-		for i, h := range homes {
-			lane.Device(at(-10), i, h.Device)
-			var facts []fact
-			for _, f := range h.facts {
-				facts = append(facts, f)
-			}
-			slices.SortFunc(facts, func(a, b fact) int { return cmp.Compare(a.at, b.at) })
-			for _, f := range facts {
-				f.write(lane, at(f.at), i)
-			}
-		}
-		must(lane.Close(zero.Add(s.run.Duration)))
-	}
+	s.measure(t)
+	writeLane(t, folder, 0, s.homes[:40], zero.Add(s.run.Duration))
+	writeLane(t, folder, 1, s.homes[40:], zero.Add(s.run.Duration))
 	for node, disk := range s.disks {
 		must(history.WriteDisk(folder, node, disk))
+		must(history.WriteStored(folder, node, s.stored))
+		if !s.unwatched {
+			must(history.WriteSyncs(folder, node, s.syncs(node)))
+		}
 	}
 	must(history.WriteRun(folder, s.run))
 	must(history.WriteHost(folder, s.host))
 	must(history.WriteCalls(folder, s.calls))
 	must(history.WriteSettlement(folder, s.books))
 	return folder
+}
+
+// syncs has a node sync all that its disk holds just after each of its home's facts named "report".
+func (s *story) syncs(node int) (syncs []history.Sync) {
+	for _, id := range s.disks[node] {
+		for name, f := range s.homes[id.Device-1].facts {
+			if strings.HasPrefix(name, "report") {
+				syncs = append(syncs, history.Sync{ReportID: id, At: at(f.at + 0.01 + s.lateSyncs[node])})
+			}
+		}
+	}
+	return syncs
 }
 
 func (s *story) judge(t *testing.T) *Summary {

@@ -24,6 +24,7 @@ const (
 	afterCut      = 30 * time.Second
 
 	readingInterval    = 50 * time.Millisecond
+	observeInterval    = time.Second // between a device's looks at equipment that is steady
 	firstCheckpoint    = time.Second
 	checkpointInterval = 8 * time.Second
 
@@ -55,7 +56,7 @@ const (
 )
 
 // quota returns the bytes that one device may have had archived in a time.
-func quota(time.Duration) int { return math.MaxInt }
+func quota(enrolled time.Duration) int { return 128<<10 + int(math.Ceil(enrolled.Hours()/24*(8<<10))) }
 
 // forever is later than any run ends, with room to add to it.
 const forever = time.Duration(math.MaxInt64 / 4)

@@ -58,9 +58,10 @@ const (
 	Fallback
 	Delivered
 	Unplaced
+	Excluded // by the operator
 )
 
-var outcomeNames = []string{"missing", "no_share", "fallback", "delivered", "unplaced"}
+var outcomeNames = []string{"missing", "no_share", "fallback", "delivered", "unplaced", "excluded"}
 
 // ParseOutcome reads an outcome as a statement spells it.
 func ParseOutcome(name string) (Outcome, error) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/unit"
 )
 
 // Responds records that the device read the crossing of its curve's own
@@ -18,4 +19,21 @@ func (l *Lane) Said(at Time, i int, ago time.Duration) { l.write(Said, at, i, in
 // first hands it to its disk, whether finished or as a checkpoint.
 func (l *Lane) Filed(at Time, i int, number checkin.ReportNumber) {
 	l.write(Filed, at, i, int64(number))
+}
+
+// An Envelope is what a device's credential allows a server to ask of it.
+type Envelope struct {
+	Trigger              unit.Millihertz
+	Fallback             unit.Watts
+	Lease, Hold, Silence time.Duration
+	Jump                 uint64
+}
+
+func (e *Envelope) unpack(f *varints) {
+	e.Trigger = unit.Millihertz(f.next())
+	e.Fallback = unit.Watts(f.next())
+	for _, limit := range []*time.Duration{&e.Lease, &e.Hold, &e.Silence} {
+		*limit = time.Duration(f.next()) * time.Millisecond
+	}
+	e.Jump = f.uint()
 }

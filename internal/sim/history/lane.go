@@ -24,7 +24,8 @@ type Device struct {
 	Kind     checkin.Kind
 	Rating   unit.Watts
 	Fallback plan.Curve // as published at enrolment
-	DriftPPM int        // how fast its monotonic clock runs
+	Envelope plan.Envelope
+	DriftPPM int // how fast its monotonic clock runs
 	Chatty   bool
 }
 
@@ -71,6 +72,8 @@ func (l *Lane) Close(at Time) error {
 func (l *Lane) Device(at Time, i int, d Device) {
 	l.write(Introduced, at, i, int64(d.ID), int64(d.Region), int64(d.Kind), int64(d.Rating),
 		packCurve(d.Fallback), int64(d.DriftPPM), flag(d.Chatty))
+	e := &d.Envelope
+	l.write(Bounded, at, i, int64(e.Trigger), int64(e.Fallback), e.Lease.Milliseconds(), e.Hold.Milliseconds(), e.Silence.Milliseconds(), int64(e.Jump))
 }
 
 // Sent records that a request first left the device, before the network could
@@ -172,7 +175,7 @@ func unpackCurve(v int64) Curve {
 }
 
 // Kind says what a record tells. Each is written by the Lane method of the
-// same name, but Introduced by Device and Reported by Sent.
+// same name, but Introduced and Bounded by Device and Reported by Sent.
 type Kind uint8
 
 // The kinds of record.
@@ -197,12 +200,13 @@ const (
 	Responds
 	Said
 	Filed
+	Bounded
 )
 
 var fieldCount = [...]int{
 	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
 	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
-	Responds: 0, Said: 1, Filed: 1,
+	Responds: 0, Said: 1, Filed: 1, Bounded: 6,
 }
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.

@@ -18,6 +18,7 @@ type Life struct {
 	Switched bool // a water heater or a charger, and not a battery
 	Rating   unit.Watts
 	Fallback Curve
+	Envelope Envelope
 	DriftPPM int
 	Chatty   bool
 	// Liar says that its requests are forged. Its records of them are claims, not facts.
@@ -137,6 +138,9 @@ func (l *Life) unpack(packed []byte) {
 			r.unpackClaim(&f)
 		case Misreads:
 			r.Sensor = Sensor{Stuck: f.next() != 0, Millihertz: unit.Millihertz(f.next())}
+		case Bounded:
+			l.Envelope.unpack(&f)
+			continue
 		case Said:
 			r.Ago = time.Duration(f.next())
 		case Filed:

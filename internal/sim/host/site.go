@@ -69,7 +69,7 @@ func (l *lane) introduce(s *site) {
 	s.wake = l.now.Add(time.Duration(l.random.Int64N(int64(bootSpread))))
 	l.record.Device(l.now, s.index, history.Device{
 		ID: s.id, Region: s.region, Kind: s.home.Kind, Rating: s.home.Rating,
-		Fallback: s.config.Fallback, DriftPPM: s.driftPPM, Chatty: s.chatty,
+		Fallback: s.config.Fallback, Envelope: s.config.Envelope, DriftPPM: s.driftPPM, Chatty: s.chatty,
 	})
 	l.drawFlaws(s)
 	l.record.Off(l.now, s.index)
