@@ -81,7 +81,7 @@ func newTrial(test *testing.T, name string) *trial {
 		t.Faults[i].At += time.Duration(dice.IntN(100)) * time.Millisecond
 	}
 	t.must(run.Folder(t.dir).Begin(t.Scenario))
-	t.cluster, err = rig.New(rig.Config{Scenario: t.Scenario, Program: t.program, Dir: t.path("cluster"), Logs: t.path("logs")})
+	t.cluster, err = rig.New(rig.Config{Scenario: t.Scenario, Program: t.program, Dir: t.path("cluster"), Logs: t.path("logs"), Witness: true})
 	t.must(err)
 	t.Cleanup(t.killNodes)
 	for _, n := range t.cluster.Nodes {
@@ -152,7 +152,7 @@ func (t *trial) play() *check.Summary {
 		t.Error(err)
 	}
 	for i, n := range t.cluster.Nodes {
-		t.must(run.RecordDisk(t.history(), i, n.Data()))
+		t.must(run.RecordNode(t.history(), i, n))
 	}
 	t.must(errors.Join(history.WriteSettlement(t.history(), books), observer.Write(t.history(), nil)))
 	if t.amend != nil {
