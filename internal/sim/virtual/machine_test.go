@@ -110,7 +110,7 @@ func (s syncLog) Write(block []byte) (int, error) {
 	}
 	s.cluster.mu.Lock()
 	defer s.cluster.mu.Unlock()
-	return s.machine.syncLog.Write(block)
+	return s.syncLog.Write(block)
 }
 
 // Kill strikes just before one of the next few syncs. Writes take no virtual
