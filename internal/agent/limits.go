@@ -58,7 +58,7 @@ type outlook struct {
 
 // room returns how far the equipment may be moved and, if it has nothing to offer, why.
 func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string) {
-	e = device.Equipment{Draw: s.Draw, Least: device.OffLimits, Lasting: device.OffLimits}
+	e = device.Equipment{Draw: s.Draw, Least: device.OffLimits, Lasting: device.OffLimits, Idle: s.Idle}
 	var now, lasting bool
 	switch o.kind {
 	case checkin.Battery:

@@ -55,6 +55,9 @@ type Equipment struct {
 	// Lasting is the lowest draw that it could keep to for the sustain time,
 	// were it to start at the end of a new lease. See [Device.Terms].
 	Lasting unit.Watts
+	// Idle says that a load is known to want no power, as when the car has left.
+	// Keeping it off then delivers nothing.
+	Idle bool
 }
 
 // OffLimits, as Least or Lasting, says that the equipment must be left alone.
@@ -77,6 +80,9 @@ type Device struct {
 	equipment Equipment
 	baseline  unit.Watts
 	settled   unit.Instant // until then the draw still shows the last response
+	// resumed says that the draw has moved since the equipment was handed back.
+	// Whatever it then lacks of the baseline is the home's own doing.
+	resumed bool
 
 	response   response
 	activation activation

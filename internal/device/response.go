@@ -18,6 +18,8 @@ const (
 	hysteresis  unit.Millihertz = 7
 	firstDwell                  = 300 * time.Millisecond
 	dwellGrowth                 = 12
+	// Once it has been shed maxSheds times, it stays off until the release.
+	maxSheds = 3
 )
 
 // A response follows one curve, which no later plan can change.
@@ -30,6 +32,7 @@ type response struct {
 	released bool
 
 	followed unit.Millihertz // where on the line a battery stands
+	sheds    int
 	dwell    time.Duration
 	shedTo   unit.Instant // a load on the staircase stays off until then
 }
@@ -56,9 +59,12 @@ func (r *response) onLine(f unit.Millihertz) unit.Watts {
 func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 	step := r.curve.Threshold()
 	switch shed := now < r.shedTo; {
+	case r.sheds == maxSheds:
+		return r.curve.Watts
 	case shed && f <= step+hysteresis:
 		r.shedTo = now.Add(r.dwell)
 	case f <= step:
+		r.sheds++
 		r.dwell = max(firstDwell, r.dwell*dwellGrowth)
 		r.shedTo = now.Add(r.dwell)
 	}

@@ -25,6 +25,8 @@ type State struct {
 	Celsius *float64
 	// Charged is what a car has taken since it was plugged in, as far as is known.
 	Charged unit.Joules
+	// Idle says that a load is known to want no power, as when the car has left.
+	Idle bool
 }
 
 // WattHour is the unit in which equipment counts energy.

@@ -55,8 +55,10 @@ type Charger struct {
 	samples chan sample // the newest only
 
 	transaction int
-	firstEnergy *unit.Joules // the meter when we first saw this transaction
-	heldUntil   time.Time    // the end of the last profile that the charger accepted
+	// namesTransactions says that the charger has named one, so that a sample without means no car.
+	namesTransactions bool
+	firstEnergy       *unit.Joules // the meter when we first saw this transaction
+	heldUntil         time.Time    // the end of the last profile that the charger accepted
 }
 
 // Listen starts to wait for the charger.
@@ -154,8 +156,9 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	if m.transaction != c.transaction || c.firstEnergy == nil {
 		c.transaction, c.firstEnergy = m.transaction, m.energy
 	}
+	c.namesTransactions = c.namesTransactions || m.transaction != 0
 	left := max(time.Until(c.heldUntil), 0)
-	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left}
+	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left, Idle: c.namesTransactions && m.transaction == 0}
 	if m.energy != nil {
 		s.Charged = max(*m.energy-*c.firstEnergy, 0)
 	}

@@ -160,12 +160,15 @@ func (h *Home) least(wait, hold time.Duration) unit.Watts {
 // Equipment is what the home's own controller can tell its device.
 func (h *Home) Equipment(lease, sustain time.Duration) device.Equipment {
 	const reaction = 5 * time.Second // time enough to be handed back
-	return device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain)}
+	return device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain), Idle: h.idle()}
 }
+
+// idle reports whether a load would draw nothing even if it were left alone.
+func (h *Home) idle() bool { return h.Kind.Switched() && h.appliance.wants() == 0 }
 
 // Delivered is the true response, against the baseline.
 func (h *Home) Delivered() unit.Watts {
-	if h.actuator.applied == 0 {
+	if h.actuator.applied == 0 || h.idle() {
 		return 0
 	}
 	return max(h.baseline-h.draw(), 0)

@@ -125,6 +125,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 	}
 	l.noteActivation(s)
 	if s.wake <= l.now {
+		l.command(s) // first, so that the home takes the baseline that the device saw
 		l.advance(s)
 	}
 	l.serve(s)
@@ -175,12 +176,7 @@ func (l *lane) serve(s *site) {
 	}
 	send, door := s.device.Tick(s.clock(l.now), &l.request)
 	l.noteActivation(s)
-	if asked := s.device.Setpoint(); asked != s.told.asked {
-		s.told.asked = asked
-		s.home.Ask(l.now, asked)
-		s.awaitActuator(l.now)
-		l.record.Power(l.now, s.index, asked, s.told.delivered)
-	}
+	l.command(s)
 	if send == device.SendNew {
 		l.seal(s)
 	}
@@ -189,6 +185,16 @@ func (l *lane) serve(s *site) {
 	}
 	l.persist(s)
 	count(&l.stats.Rearming, &s.told.rearming, s.device.Rearming())
+}
+
+// command passes a new setpoint on to the equipment.
+func (l *lane) command(s *site) {
+	if asked := s.device.Setpoint(); asked != s.told.asked && s.liar == nil {
+		s.told.asked = asked
+		s.home.Ask(l.now, asked)
+		s.awaitActuator(l.now)
+		l.record.Power(l.now, s.index, asked, s.told.delivered)
+	}
 }
 
 // persist writes what an agent would. Checkpoints are left out where no power

@@ -1,0 +1,57 @@
+package device
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+)
+
+// armedLoad returns a charger of 3 kW that holds a plan for all of it.
+func armedLoad(level plan.Level) *rig {
+	r := newRig(1)
+	r.natural = Equipment{Draw: 3000}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000, Level: level}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Plan: grant, Next: time.Minute, Resend: time.Second})
+	r.serve()
+	return r
+}
+
+func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
+	for name, then := range map[string]Equipment{
+		"the car has left":            {Idle: true},
+		"it resumes at a lower power": {Draw: 1000},
+	} {
+		r := armedLoad(0)
+		r.run(3*time.Second, 49_600)
+		r.natural = then
+		r.natural.Least, r.natural.Lasting = OffLimits, OffLimits
+		r.observe()
+		r.run(6*time.Second, 49_600)
+		r.run(2*time.Second, plan.Nominal)
+		if got := r.stored().Reports[0].Energy; got < 8400 || got > 9000 {
+			t.Errorf("%s after 3 s at 3 kW, and the report says %d J", name, got)
+		}
+	}
+}
+
+func TestALoadIsShedAtMostThreeTimesInAnActivation(t *testing.T) {
+	r, sheds := armedLoad(10), 0
+	for range 6 {
+		before := r.Setpoint()
+		r.run(time.Second, 49_690)
+		if r.Setpoint() != 3000 {
+			t.Fatal("the load is on below its step")
+		}
+		if before == 0 {
+			sheds++
+		}
+		r.run(time.Minute, 49_750)
+	}
+	if sheds != 3 {
+		t.Errorf("the load was shed %d times", sheds)
+	}
+}
