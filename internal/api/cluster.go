@@ -33,7 +33,7 @@ func (s *Server) clusterRoutes() {
 // which is when a rolling upgrade may go on to the next node.
 func (s *Server) ready(ctx context.Context) bool {
 	charter := s.cfg.Charter()
-	if charter == nil || s.cfg.Time() == 0 {
+	if charter == nil || s.cfg.Clocks().Cluster == 0 {
 		return false
 	}
 	for _, g := range s.cluster(ctx).Groups {
@@ -50,14 +50,14 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 	statuses := s.cfg.Survey(ctx)
 	charter := s.cfg.Charter()
 	c := Cluster{
-		Name: charter.Name, Time: s.now().Time(), Node: int(s.cfg.Self),
+		Name: charter.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
 		Epoch: charter.Epoch, Generation: charter.Generation, CanLose: topology.Voters - majority,
 	}
 	for _, n := range charter.Topology.Members() {
 		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, Node{
 			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door,
-			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version,
+			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, ClockAhead: wallAhead(status.Clocks),
 		})
 	}
 	for id := range charter.Topology.Groups {

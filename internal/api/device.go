@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"prearm/internal/checkin"
 	"prearm/internal/fleet"
 	"prearm/internal/plan"
-	"prearm/internal/settlement"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
 )
@@ -174,21 +172,11 @@ func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[
 	if _, err := s.device(brief, in.id()); err != nil {
 		return nil, err
 	}
-	cases, err := s.cfg.Fleet.Events(brief, 0)
+	events, err := s.eventsAround(ctx, span)
 	if err != nil {
 		return nil, err
 	}
-	reports, err := s.reports(ctx, in.id().Shard(), in.id(), span)
-	activations := each(reports, func(f shard.Filed) Activation { return activationOf(&f, cases) })
+	activations := []Activation{}
+	err = s.eachActivation(ctx, in.id().Shard(), in.id(), span, events, func(a Activation) { activations = append(activations, a) })
 	return reply(activations, err)
-}
-
-// reports returns what a shard has saved of a span, and all that is undated.
-func (s *Server) reports(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span) ([]shard.Filed, error) {
-	undated, err := s.extract(ctx, id, shard.Query{Device: only, NoMembers: true})
-	if err != nil {
-		return nil, err
-	}
-	dated, err := s.extract(ctx, id, shard.Query{From: span.From, To: span.To, Device: only, NoMembers: true})
-	return slices.Concat(undated.Reports, dated.Reports), err
 }

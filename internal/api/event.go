@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sort"
 	"time"
 
 	"prearm/internal/fleet"
 	"prearm/internal/settlement"
-	"prearm/internal/shard"
 	"prearm/internal/unit"
 )
 
@@ -44,6 +42,7 @@ func (s *Server) postMeter(ctx context.Context, in *body[Trace]) (*struct{}, err
 	if len(in.Body.Samples) == 0 {
 		return nil, invalid("0 samples: send 1 to %d at a time", MaxSamples)
 	}
+	s.cfg.HearMeter(in.Body.Samples[len(in.Body.Samples)-1].Time) // even if it is refused as in the future
 	trace, err := s.traceOf(in.Body.Samples)
 	if err != nil {
 		return nil, err
@@ -76,7 +75,7 @@ func (s *Server) traceOf(samples []Sample) (settlement.Trace, error) {
 	if len(samples) > MaxSamples {
 		return nil, invalid("%d samples: send 1 to %d at a time", len(samples), MaxSamples)
 	}
-	if i, err := CheckSamples(samples, s.now().Time()); err != nil {
+	if i, err := CheckSamples(samples, s.latestNow().Time()); err != nil {
 		return nil, invalid("sample %d: %v", i+1, err)
 	}
 	return each(samples, func(s Sample) settlement.Sample {
@@ -183,74 +182,4 @@ func (s *Server) availability(ctx context.Context, in *Period) (*body[[]HalfHour
 	return reply(each(periods, func(p fleet.Period) HalfHour {
 		return HalfHour{From: p.From.Time(), Share: p.Share, Mean: p.Mean, Lowest: p.Lowest}
 	}), err)
-}
-
-type straysQuery struct {
-	Period
-	Limit int `query:"limit" default:"10000" minimum:"0" maximum:"250000"`
-}
-
-func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[Strays], error) {
-	span, err := in.span(s.now(), day)
-	if err != nil {
-		return nil, err
-	}
-	brief, cancel := context.WithTimeout(ctx, usualTimeout)
-	defer cancel()
-	cases, err := s.cfg.Fleet.Events(brief, 0)
-	if err != nil {
-		return nil, err
-	}
-	strays := Strays{Activations: []Activation{}, Lacking: []shard.ID{}}
-	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
-		if !r.heard || s.findStrays(ctx, r.Shard, span, cases, in.Limit, &strays) != nil {
-			strays.Lacking = append(strays.Lacking, r.Shard)
-		}
-	}
-	return reply(strays, ctx.Err())
-}
-
-// findStrays reads a day at a time, since a year of reports would not fit in memory.
-func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, cases []fleet.Case, limit int, strays *Strays) error {
-	queries := []shard.Query{{NoMembers: true}} // the undated
-	for from := span.From; from <= span.To; from = from.Add(day) + 1 {
-		queries = append(queries, shard.Query{From: from, To: min(from.Add(day), span.To), NoMembers: true})
-	}
-	for _, q := range queries {
-		x, err := s.extract(ctx, id, q)
-		if err != nil {
-			return err
-		}
-		for i := range x.Reports {
-			if a := activationOf(&x.Reports[i], cases); a.Stray != "" {
-				if strays.Total++; len(strays.Activations) < limit {
-					strays.Activations = append(strays.Activations, a)
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func activationOf(f *shard.Filed, cases []fleet.Case) Activation {
-	r := &f.Report
-	a := Activation{
-		Device: f.Device, Number: r.Number, Version: r.Version, Curve: curveOf(r.Curve), Crossing: timeOf(r.Crossing),
-		Baseline: r.Baseline, ToFull: InSeconds(r.ToFull), Duration: InSeconds(r.Duration), Energy: r.Energy,
-	}
-	i := sort.Search(len(cases), func(i int) bool { return cases[i].Event.Window.To >= r.Crossing })
-	switch {
-	case r.Crossing == 0:
-		a.Stray = "undated"
-	case i == len(cases) || !cases[i].Event.Window.Holds(r.Crossing):
-		a.Stray = "no_event"
-	default:
-		c := &cases[i]
-		if a.Event = uint64(c.Event.ID); c.Event.Closed {
-			if cut, _ := c.Revisions[len(c.Revisions)-1].Cut(f.Device.Shard()); f.Index > cut.Through {
-				a.Stray = "late"
-			}
-		}
-	}
-	return a
 }

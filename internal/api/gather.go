@@ -55,11 +55,13 @@ func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard
 type portion struct {
 	cut     settlement.Cut
 	records []settlement.Record
-	err     error
+	// reach holds the times at which events were looked for.
+	reach settlement.Span
+	err   error
 }
 
 // gather visits each shard's portion, in order. A cut through zero is made now.
-func (s *Server) gather(ctx context.Context, e settlement.Event, cuts []settlement.Cut, visit func(portion) error) error {
+func (s *Server) gather(ctx context.Context, e settlement.Event, around settlement.Surroundings, cuts []settlement.Cut, visit func(portion) error) error {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,9 +73,9 @@ func (s *Server) gather(ctx context.Context, e settlement.Event, cuts []settleme
 			cut, arrival := cuts[0], make(chan portion, 1)
 			coming = append(coming, arrival)
 			fetching.Go(func() {
-				x, err := s.extract(ctx, cut.Shard, shard.Query{From: e.Window.From, To: e.Window.To, Through: cut.Through})
-				records := settlement.Fold(e, x)
-				arrival <- portion{settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records)}, records, err}
+				x, err := s.extract(ctx, cut.Shard, shard.Query{From: e.Reports().From, To: e.Reports().To, Through: cut.Through})
+				records, reach := settlement.Fold(e, around, x)
+				arrival <- portion{settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records)}, records, reach, err}
 			})
 		}
 		if err := visit(<-coming[0]); err != nil {
@@ -86,7 +88,7 @@ func (s *Server) gather(ctx context.Context, e settlement.Event, cuts []settleme
 
 // replay visits the portions that a revision was made from, or fails.
 func (s *Server) replay(ctx context.Context, r *settlement.Revision, visit func(portion) error) error {
-	return s.gather(ctx, r.Event, r.Cuts, func(p portion) error {
+	return s.gather(ctx, r.Event, r.Around, r.Cuts, func(p portion) error {
 		if p.err != nil {
 			return p.err
 		}
@@ -106,6 +108,12 @@ type drawn struct {
 // draft settles an event as things stand, without the shards that cannot be heard.
 func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 	r := settlement.Revision{Made: s.now(), Event: c.Event, Trace: c.Trace.Sum(), Sale: c.Sale}
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	around, err := s.cfg.Fleet.Surroundings(brief, c.Event.Shown())
+	if err != nil {
+		return drawn{}, err
+	}
 	var cuts []settlement.Cut
 	for _, reading := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
 		if reading.heard {
@@ -115,16 +123,19 @@ func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 		}
 	}
 	series := settlement.NewSeries(c.Event)
-	err := s.gather(ctx, c.Event, cuts, func(p portion) error {
+	reach := c.Event.Shown()
+	err = s.gather(ctx, c.Event, around, cuts, func(p portion) error {
 		if p.err != nil {
 			r.Lacking = append(r.Lacking, p.cut.Shard)
 			return ctx.Err()
 		}
 		r.Cuts = append(r.Cuts, p.cut)
+		reach = reach.Hull(p.reach)
 		series.Add(p.records)
 		return nil
 	})
 	slices.Sort(r.Lacking)
+	r.Around = around.Within(reach)
 	chart := series.Chart(c.Trace, c.Sale)
 	r.Score, r.Lenient, r.Peak = chart.Score(c.Event), chart.LenientScore(c.Event), slices.Max(chart.Response)
 	return drawn{r, chart}, err

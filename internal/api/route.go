@@ -157,7 +157,7 @@ func invalid(format string, args ...any) error {
 // now is the cluster's time. A node that has heard too few others to know it
 // labels its answers by its own clock.
 func (s *Server) now() unit.UTC {
-	if t := s.cfg.Time(); t != 0 {
+	if t := s.cfg.Clocks().Cluster; t != 0 {
 		return t
 	}
 	return unit.FromTime(time.Now())

@@ -19,6 +19,7 @@ import (
 	"prearm/internal/door"
 	"prearm/internal/fleet"
 	"prearm/internal/keeper"
+	"prearm/internal/mesh"
 	"prearm/internal/replica"
 	"prearm/internal/seal"
 	"prearm/internal/settlement"
@@ -48,6 +49,7 @@ type Fleet interface {
 	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
 	Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error)
+	Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
 	Audit(ctx context.Context, q steward.AuditQuery) ([]fleet.AuditEntry, error)
 	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
@@ -57,6 +59,7 @@ type Fleet interface {
 type NodeStatus struct {
 	Version string
 	Seats   []replica.Status
+	Clocks  mesh.Clocks
 }
 
 // Config is the node that a Server speaks for.
@@ -69,8 +72,9 @@ type Config struct {
 
 	// Charter returns the newest that the node holds, or nil.
 	Charter func() *fleet.Charter
-	// Time is the cluster's, or zero while that is unknown.
-	Time func() unit.UTC
+	// Clocks reads the node's clocks, and HearMeter is told the time of each post's newest sample.
+	Clocks    func() mesh.Clocks
+	HearMeter func(newest time.Time)
 	// Survey asks every node, this one too, and returns the answers that have
 	// come when ctx ends.
 	Survey func(ctx context.Context) map[topology.NodeID]NodeStatus

@@ -86,7 +86,7 @@ func (s *Server) settle(ctx context.Context, in *EventPath) (*body[Statement], e
 		return nil, huma.Error409Conflict(fmt.Sprintf("event %d was withdrawn, so its revisions can only be read: see prearm events", in.Event))
 	}
 	if !c.Event.Closed {
-		if c.Event.Crossing > s.now() {
+		if c.Event.Crossing > s.latestNow() {
 			return nil, huma.Error409Conflict("by the cluster's clock the event has not begun: wait, and check the meter's clock")
 		}
 		draft, err := s.draft(ctx, &c)

@@ -53,15 +53,17 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 		for _, h := range homes[3:] {
 			w.checkIn(h, h.report(1, crossing))
 		}
-		w.checkIn(lost, lost.report(1, time.Time{}), lost.report(2, crossing.Add(-time.Minute)))
+		tooShort := lost.report(1, time.Time{})
+		tooShort.Duration = 2 * time.Second
+		w.checkIn(lost, tooShort, lost.report(2, crossing.Add(-time.Minute)))
 
 		var draft api.Statement
 		w.ok(w.Call(w.ctx, http.MethodGet, "/v1/events/1/statements/draft", nil, &draft))
-		if events := must(w.Events(w.ctx)); draft.Revision != 0 || draft.Missing != 3 || events[0].State != "unsettled" {
+		if events := must(w.Events(w.ctx)); draft.Revision != 0 || draft.Missing != 2 || draft.Unplaced != 1 || events[0].State != "unsettled" {
 			w.Errorf("the draft is %+v, and the events %+v", draft, events)
 		}
 		first := must(w.Settle(w.ctx, 1))
-		if again := must(w.At(1).Settle(w.ctx, 1)); first.Records != 9 || first.Missing != 3 || first.Share != 2*share || again.Revision != 1 {
+		if again := must(w.At(1).Settle(w.ctx, 1)); first.Records != 9 || first.Missing != 2 || first.Share != 2*share || again.Revision != 1 {
 			w.Errorf("settling gave %+v, and again %+v", first, again)
 		}
 		files := map[client.File]string{client.RecordsCSV: "", client.RecordsParquet: "", client.SeriesCSV: ""}
@@ -73,14 +75,14 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 		w.ok(w.authority.Revoke(w.ctx, homes[4].ID))
 		must(w.Enroll(w.ctx, applicants("coast", 4), nil))
 		second := must(w.Settle(w.ctx, 1))
-		if second.Revision != 2 || second.Records != 9 || second.Missing != 2 || strings.Count(w.export(w.Client, 2, client.RecordsCSV), late.ID.String()) != 1 {
+		if second.Revision != 2 || second.Records != 9 || second.Missing != 1 || strings.Count(w.export(w.Client, 2, client.RecordsCSV), late.ID.String()) != 1 {
 			w.Errorf("after a late report the statement is %+v", second)
 		}
 		_, err := w.CloseStatement(w.ctx, 1, 1)
 		w.refused(err, 409, "only the latest")
 		must(w.CloseStatement(w.ctx, 1, 2))
 		w.checkIn(later, later.report(1, crossing))
-		if final := must(w.Settle(w.ctx, 1)); !final.Closed || final.Revision != 2 || final.Missing != 2 {
+		if final := must(w.Settle(w.ctx, 1)); !final.Closed || final.Revision != 2 || final.Missing != 1 {
 			w.Errorf("a closed statement became %+v", final)
 		}
 
@@ -88,7 +90,7 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 		for _, a := range must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations {
 			strays = append(strays, fmt.Sprint(a.Stray, " ", a.Device))
 		}
-		if slices.Sort(strays); !slices.Equal(strays, []string{"late " + later.ID.String(), "no_event " + lost.ID.String(), "undated " + lost.ID.String()}) {
+		if slices.Sort(strays); !slices.Equal(strays, []string{"late " + later.ID.String(), "no_event " + lost.ID.String(), "no_event " + lost.ID.String()}) {
 			w.Errorf("strays = %q", strays)
 		}
 		if own := must(w.Activations(w.ctx, late.ID)); len(own) != 1 || own[0].Event != 1 || own[0].Stray != "" {

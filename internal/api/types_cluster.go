@@ -12,6 +12,7 @@ import (
 type Cluster struct {
 	Name       string             `json:"name"`
 	Time       time.Time          `json:"time"`
+	Clock      Clock              `json:"clock"`
 	Node       int                `json:"node" doc:"The node that answered."`
 	Epoch      uint64             `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
 	Generation checkin.Generation `json:"key_generation"`
@@ -24,13 +25,14 @@ type Cluster struct {
 
 // A Node is one coordinator.
 type Node struct {
-	ID        int    `json:"id"`
-	Name      string `json:"name"`
-	API       string `json:"api"`
-	Door      string `json:"door"`
-	Reachable bool   `json:"reachable"`
-	Draining  bool   `json:"draining,omitempty"`
-	Version   string `json:"version,omitempty" doc:"Of its program."`
+	ID         int     `json:"id"`
+	Name       string  `json:"name"`
+	API        string  `json:"api"`
+	Door       string  `json:"door"`
+	Reachable  bool    `json:"reachable"`
+	Draining   bool    `json:"draining,omitempty"`
+	Version    string  `json:"version,omitempty" doc:"Of its program."`
+	ClockAhead Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
 }
 
 // A Group is one Raft group: the fleet group, which is 0, or a shard.

@@ -92,6 +92,7 @@ func clusterWarnings(c *Cluster) []Warning {
 		w.add("node_unreachable", Degraded, "", "Start it or mend its network. If the machine is gone for good, use prearm cluster replace.",
 			"Node %s does not answer.", n.Name)
 	}
+	w.clocks(c)
 	var leaderless, behind []int
 	for _, g := range c.Groups {
 		if g.Leader == nil {

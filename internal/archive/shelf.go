@@ -132,19 +132,26 @@ func (s *Shelf) verify(db *pebble.DB) error {
 // through that concern a minute from fromMinute to toMinute inclusive. A block's
 // bytes are valid only during its visit.
 func (s *Shelf) Scan(fromMinute, toMinute int64, through uint64, visit func(index uint64, block []byte) error) error {
-	if fromMinute > toMinute {
-		return nil
-	}
+	return s.ScanRanges([][2]int64{{fromMinute, toMinute}}, through, visit)
+}
+
+// ScanRanges is Scan over several ranges of minutes, which may overlap.
+func (s *Shelf) ScanRanges(minutes [][2]int64, through uint64, visit func(index uint64, block []byte) error) error {
 	var indexes []uint64
-	from, to := s.key(kindMinute, ordered(fromMinute)), s.key(kindMinute, ordered(toMinute), math.MaxUint64)
-	err := s.each(from, to, func(index uint64, _ []byte) error {
-		if index <= through {
-			indexes = append(indexes, index)
+	for _, r := range minutes {
+		if r[0] > r[1] {
+			continue
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		from, to := s.key(kindMinute, ordered(r[0])), s.key(kindMinute, ordered(r[1]), math.MaxUint64)
+		err := s.each(from, to, func(index uint64, _ []byte) error {
+			if index <= through {
+				indexes = append(indexes, index)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
 	slices.Sort(indexes)
 	for _, index := range slices.Compact(indexes) {

@@ -189,7 +189,7 @@ func overPeriod(cmd *cobra.Command, run func(s session, from, to time.Time) erro
 }
 
 func straysCommand() *cobra.Command {
-	return overPeriod(&cobra.Command{Use: "strays", Short: "List saved activations that are undated, fit no event, or came after closing"}, func(s session, from, to time.Time) error {
+	return overPeriod(&cobra.Command{Use: "strays", Short: "List saved activations that fit several events or none, or came after closing"}, func(s session, from, to time.Time) error {
 		strays, err := s.Strays(s.ctx, from, to)
 		if err != nil {
 			return err

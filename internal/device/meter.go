@@ -17,10 +17,6 @@ const (
 	// StaleAfter is how long a device goes without a reading before it
 	// withdraws its offer: it could no longer promise to act within a second.
 	StaleAfter = time.Second
-
-	// blindLimit is how long an activation outlives the last reading. A short
-	// fault should not drop a response, and a dead meter must not hold one.
-	blindLimit = 10 * time.Second
 )
 
 // A meter is the median of the last five readings, so that two wild ones in a
@@ -81,5 +77,5 @@ func (m *meter) blindAt() unit.Instant {
 	if m.staleAt != never {
 		return never
 	}
-	return m.doubted.Add(blindLimit)
+	return m.doubted.Add(plan.BlindTimeout)
 }

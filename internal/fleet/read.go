@@ -63,6 +63,11 @@ func (b *Books) Latest(limit int) []Case {
 	return cases
 }
 
+// Surroundings returns the events among which the reports of a span are placed.
+func (b *Books) Surroundings(s settlement.Span) settlement.Surroundings {
+	return b.Meter.Surroundings(s)
+}
+
 // Frequency returns the meter's recent samples after t.
 func (b *Books) Frequency(t unit.UTC) settlement.Trace { return b.Meter.Latest(t) }
 

@@ -18,7 +18,7 @@ const remembered = 2048
 type State struct {
 	Charter *Charter
 	Books
-	// Time is the latest that any command has carried.
+	// Time is what the last command carried. It goes back if a wrong clock is put right.
 	Time     unit.UTC
 	Outcomes []Outcome
 	// LastAudit is the end of the audit log.
@@ -44,7 +44,7 @@ func (s *State) Apply(entry []byte) *Refusal {
 	if i := slices.IndexFunc(s.Outcomes, func(o Outcome) bool { return o.ID == c.ID }); i >= 0 {
 		return s.Outcomes[i].Refusal
 	}
-	s.Time = max(s.Time, c.Time)
+	s.Time = cmp.Or(c.Time, s.Time)
 	action, refusal := s.doIfAuthorized(&c)
 	if action != "" {
 		s.LastAudit = s.LastAudit.Next(s.Time, c.Actor, action)

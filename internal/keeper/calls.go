@@ -136,12 +136,12 @@ func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) 
 	if applied := barrier.result.summary.Index; q.Through == 0 || q.Through > applied {
 		q.Through = applied
 	}
-	var members []shard.Member
-	if err := s.read(ctx, func(state *shard.Shard) { members = state.Members(q) }); err != nil {
+	var begun shard.Extract
+	if err := s.read(ctx, func(state *shard.Shard) { begun = state.BeginExtract(q) }); err != nil {
 		return nil, err
 	}
-	w := shard.NewExtractWriter(q, members)
-	err := s.shelf.Scan(shard.Minute(q.From), shard.Minute(q.To), q.Through, w.Add)
+	w := shard.NewExtractWriter(q, begun)
+	err := s.shelf.ScanRanges(w.Minutes(), q.Through, w.Add)
 	return w.Bytes(), err
 }
 

@@ -196,13 +196,15 @@ func (s *seat) commit(jobs []*job) *result {
 // entry begins an entry with what the leader knows now.
 func (s *seat) entry(term uint64) shard.Entry {
 	cfg := &s.k.cfg
-	e := shard.Entry{Stamp: ledger.Stamp{Term: term}, Time: cfg.Mesh.Time()}
+	e := shard.Entry{Stamp: ledger.Stamp{Term: term}}
 	for _, node := range cfg.Topology().Seats(topology.GroupID(s.id)) {
 		if process, at, ok := cfg.Mesh.Heard(node); ok && node != cfg.Mesh.Self() {
 			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Process: process, At: at})
 		}
 	}
-	now := cfg.Clock.Now() // after the others' readings, which must not be later than it
+	clocks := cfg.Mesh.Clocks() // after the others' readings, which must not be later than it
+	now := clocks.At
+	e.Time, e.Meter = clocks.Cluster, clocks.Meter
 	e.Stamp.Leader = ledger.Reading{Process: cfg.Mesh.Incarnation(), At: now}
 	e.Quiet = s.k.watch.quiet(now)
 

@@ -252,7 +252,7 @@ func pingAs(c *meshtest.Cluster, credentials mesh.Credentials) error {
 		InsecureSkipVerify:   true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil },
 	})
-	if _, err := conn.Write(append([]byte{0: 1, 13: 10}, make([]byte, 10)...)); err != nil {
+	if _, err := conn.Write(append([]byte{0: 1, 13: 12}, make([]byte, 12)...)); err != nil {
 		return err
 	}
 	_, err = conn.Read(make([]byte, 1))
@@ -365,22 +365,65 @@ func TestClusterTimeIgnoresOneWrongClock(t *testing.T) {
 	}
 }
 
-func TestClusterTimeFollowsMostClocksBackWithoutGoingBack(t *testing.T) {
+func jumpAll(c *meshtest.Cluster, by time.Duration) {
+	for _, n := range c.Nodes {
+		c.Clock(n.ID).Jump(by)
+	}
+}
+
+// postMeter has a meter whose clock is ahead by the given time post to one node for 3 s.
+func postMeter(c *meshtest.Cluster, ahead time.Duration) {
+	for range 6 {
+		c.Mesh(2).HearMeter(time.Now().Add(ahead))
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func expectAhead(t *testing.T, c *meshtest.Cluster, ahead, stepped time.Duration, when string) {
+	t.Helper()
+	time.Sleep(time.Second)
+	for _, n := range c.Nodes {
+		got := c.Mesh(n.ID).Clocks()
+		if off := got.Cluster.Sub(unit.FromTime(time.Now())); (off-ahead).Abs() > time.Millisecond || got.Stepped.Round(time.Second) != stepped {
+			t.Fatalf("%s: %s is %v ahead and has stepped by %v, want %v and %v", when, n.Name, off, got.Stepped, ahead, stepped)
+		}
+	}
+}
+
+func TestClusterTimeFollowsClocksThatNoMeterHasConfirmed(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
-		last := c.Mesh(1).Time()
-		for _, n := range c.Nodes {
-			c.Clock(n.ID).Jump(-10 * time.Second)
-		}
-		for range 250 {
-			time.Sleep(100 * time.Millisecond)
-			now := c.Mesh(1).Time()
-			if now <= last {
-				t.Fatalf("%v came after %v", now, last)
+		jumpAll(c, 24*time.Hour)
+		expectAhead(t, c, 24*time.Hour, 24*time.Hour, "after the jump")
+		jumpAll(c, -24*time.Hour)
+		expectAhead(t, c, 0, 0, "once the clocks are right")
+	})
+}
+
+func TestClusterTimeHoldsWhileTheMeterSidesWithIt(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
+		postMeter(c, 0)
+		jumpAll(c, -time.Minute)
+		postMeter(c, 0)
+		expectAhead(t, c, 0, 0, "after all clocks jumped")
+		postMeter(c, time.Hour)
+		expectAhead(t, c, 0, 0, "with a meter that agrees with nobody")
+		c.Mesh(2).HearMeter(time.Now().Add(-time.Minute))
+		expectAhead(t, c, 0, 0, "after an import that happens to end at the clocks' time")
+		postMeter(c, -time.Minute)
+		expectAhead(t, c, -time.Minute, 0, "once the meter agrees with the clocks")
+	})
+}
+
+func TestPingsThatWereHeldUpMoveNoTime(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
+		c.Net.Pause(3)
+		time.Sleep(1500 * time.Millisecond)
+		c.Net.Heal()
+		for range 1000 {
+			time.Sleep(time.Millisecond)
+			if off := c.Mesh(3).Time().Sub(unit.FromTime(time.Now())); off.Abs() > 5*time.Millisecond {
+				t.Fatalf("the time is %v out", off)
 			}
-			last = now
-		}
-		if want := unit.FromTime(c.Clock(1).Wall()); last != want {
-			t.Errorf("the time is %v, and every clock says %v", last, want)
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"prearm/internal/plan"
+	"prearm/internal/timeline"
 	"prearm/internal/unit"
 	"prearm/internal/wire"
 )
@@ -13,16 +15,19 @@ import (
 type stamp struct {
 	incarnation uint64
 	reading     unit.Instant
-	wall        int64 // nanoseconds since 1970
+	vote        int64 // its steadied wall clock, in nanoseconds since 1970
+	meter       meterClock
 }
 
 func (s stamp) encode() []byte {
-	return wire.Int(wire.Int(wire.Fixed(make([]byte, 0, 28), s.incarnation), s.reading), s.wall)
+	b := wire.Int(wire.Int(wire.Fixed(make([]byte, 0, 48), s.incarnation), s.reading), s.vote)
+	return wire.Int(wire.Int(b, s.meter.offset), s.meter.seen)
 }
 
 func decodeStamp(b []byte) (stamp, error) {
 	r := wire.NewReader(b)
-	s := stamp{incarnation: r.Fixed(), reading: unit.Instant(r.Int()), wall: r.Int()}
+	s := stamp{incarnation: r.Fixed(), reading: unit.Instant(r.Int()), vote: r.Int()}
+	s.meter = meterClock{offset: time.Duration(r.Int()), seen: unit.Instant(r.Int())}
 	return s, r.End()
 }
 
@@ -33,40 +38,70 @@ const (
 	staleAfter = 5 * time.Second
 )
 
-// A timekeeper works out cluster time: the median of the nodes' wall clocks,
-// carried between pings on this node's monotonic clock.
+// A timekeeper works out cluster time: the median of the nodes' steadied wall
+// clocks, carried between pings on this node's monotonic clock. Every offset
+// here runs from that monotonic clock to some idea of UTC.
 type timekeeper struct {
-	mu     sync.Mutex
-	heard  map[NodeID]arrival // this node's own stamps too
+	mu    sync.Mutex
+	heard map[NodeID]arrival // this node's own stamps too
+	wall  steadyClock
+	meter meterClock
+	// lastPost is the meter's clock by the last post to this node, live or not.
+	lastPost meterClock
+
 	known  bool
-	offset int64 // from the monotonic clock to the median wall clock
-	// What was last told, and when.
-	told   int64
-	toldAt unit.Instant
+	offset time.Duration // to cluster time
+	// stepped sums the steps of cluster time that the meter has not confirmed.
+	stepped   time.Duration
+	steppedAt unit.Instant
 }
 
 type arrival struct {
 	stamp
-	at unit.Instant
+	// made is when the stamp was made, by this node's clock, at the latest.
+	made unit.Instant
 }
 
 func (t *timekeeper) hear(from NodeID, s stamp, now unit.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// Stamps come on two connections, so an older one may come second.
-	if last := t.heard[from]; last.incarnation == s.incarnation && last.reading > s.reading {
-		return
+	made := now
+	if last := t.heard[from]; last.incarnation == s.incarnation {
+		if last.reading > s.reading {
+			return // stamps come on two connections, so an older one may come second
+		}
+		// A stamp that was held up must not pass for a clock that is slow.
+		elapsed := s.reading.Sub(last.reading)
+		made = min(now, last.made.Add(elapsed+2*plan.Drift(elapsed)))
 	}
-	t.heard[from] = arrival{s, now}
-	offsets := make([]int64, 0, 16)
+	t.heard[from] = arrival{s, made}
+	if meter := s.meter.shifted(made.Sub(s.reading)); meter.live(now) && (!t.meter.live(now) || meter.seen > t.meter.seen) {
+		t.meter = meter
+	}
+	t.elect(now)
+}
+
+// elect moves cluster time to the median of the votes, if there are enough.
+func (t *timekeeper) elect(now unit.Instant) {
+	offsets := make([]time.Duration, 0, 16)
 	for _, a := range t.heard {
-		if now.Sub(a.at) < staleAfter {
-			offsets = append(offsets, a.wall-int64(a.at))
+		if now.Sub(a.made) < staleAfter {
+			offsets = append(offsets, time.Duration(a.vote-int64(a.made)))
 		}
 	}
-	if len(offsets) >= minClocks {
-		slices.Sort(offsets)
-		t.offset, t.known = offsets[(len(offsets)-1)/2], true
+	if len(offsets) < minClocks {
+		return
+	}
+	slices.Sort(offsets)
+	median := offsets[(len(offsets)-1)/2]
+	if step := median - t.offset; t.known && step.Abs() > timeline.StepTolerance {
+		t.stepped += step
+		t.steppedAt = now
+	}
+	t.offset = median
+	t.known = true
+	if t.meter.agrees(now, median) || t.stepped.Abs() <= timeline.StepTolerance || now.Sub(t.steppedAt) > holdoverTimeout {
+		t.stepped = 0
 	}
 }
 
@@ -77,25 +112,25 @@ func (t *timekeeper) last(from NodeID) (arrival, bool) {
 	return a, ok
 }
 
-// tell returns cluster time. When the median has gone back, time runs at half
-// speed until the median catches up, so that events keep their order.
-func (t *timekeeper) tell(now unit.Instant) unit.UTC {
+func (m *Mesh) stamp() stamp {
+	t := &m.time
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.known {
-		return 0
+	now := m.clock.Now()
+	offset := t.wall.read(now, offsetOf(m.clock.Wall(), now), t.meter)
+	s := stamp{incarnation: m.incarnation, reading: now, vote: int64(now.Add(offset))}
+	if t.meter.direct {
+		s.meter = t.meter
 	}
-	now = max(now, t.toldAt)
-	least := t.told
-	if t.told != 0 {
-		least += int64(now-t.toldAt) / 2
-	}
-	t.told, t.toldAt = max(int64(now)+t.offset, least), now
-	return unit.UTC(t.told / int64(time.Millisecond))
+	return s
 }
 
-func (m *Mesh) stamp() stamp {
-	return stamp{incarnation: m.incarnation, reading: m.clock.Now(), wall: m.clock.Wall().UnixNano()}
+func offsetOf(t time.Time, now unit.Instant) time.Duration {
+	return time.Duration(t.UnixNano() - int64(now))
+}
+
+func utc(now unit.Instant, offset time.Duration) unit.UTC {
+	return unit.UTC(now.Add(offset) / unit.Instant(time.Millisecond))
 }
 
 func (m *Mesh) ping() message { return message{kind: kindPing, body: m.stamp().encode()} }
@@ -122,6 +157,51 @@ func (m *Mesh) Heard(node NodeID) (incarnation uint64, reading unit.Instant, ok 
 	return a.incarnation, a.reading, ok
 }
 
-// Time returns cluster time, which never goes back. It is zero until two peers
-// have been heard: before that, this node's wall clock could be the wrong one.
-func (m *Mesh) Time() unit.UTC { return m.time.tell(m.clock.Now()) }
+// Time returns cluster time. It can step either way, when the clocks that it
+// followed turn out to be wrong. It is zero until two peers have been heard:
+// before that, this node's wall clock could be the wrong one.
+func (m *Mesh) Time() unit.UTC { return m.Clocks().Cluster }
+
+// Clocks are the times that one node knows of, at one moment.
+type Clocks struct {
+	// Cluster is as [Mesh.Time] gives it, and Wall is the machine's own clock.
+	Cluster, Wall unit.UTC
+	// Meter is the reference meter's time, or zero if it is not posting live.
+	Meter unit.UTC
+	// Stepped is how far cluster time has leapt in the last hour, unless the
+	// meter has confirmed it since.
+	Stepped time.Duration
+	// At is the monotonic clock.
+	At unit.Instant
+}
+
+// Clocks reads every clock.
+func (m *Mesh) Clocks() Clocks {
+	t := &m.time
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := m.clock.Now()
+	c := Clocks{Wall: unit.FromTime(m.clock.Wall()), Stepped: t.stepped, At: now}
+	if t.known {
+		c.Cluster = utc(now, t.offset)
+	}
+	if t.meter.live(now) {
+		c.Meter = utc(now, t.meter.offset)
+	}
+	return c
+}
+
+// HearMeter takes the time of the newest sample of a post that has just arrived.
+// Only a meter whose posts keep pace with the monotonic clock is telling the
+// time: an import, or a backlog, is not.
+func (m *Mesh) HearMeter(newest time.Time) {
+	t := &m.time
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := m.clock.Now()
+	post := meterClock{offset: offsetOf(newest, now), seen: now, direct: true}
+	if post.keepsPaceWith(t.lastPost) {
+		t.meter = post
+	}
+	t.lastPost = post
+}

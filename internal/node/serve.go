@@ -58,7 +58,7 @@ func (n *Node) serveAPI(listener net.Listener) error {
 func (n *Node) routes() http.Handler {
 	server := api.New(api.Config{
 		Self: n.self.ID, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Fleet: n.steward, Keeping: n,
-		Charter: n.Charter, Time: n.mesh.Time, Survey: n.survey, Door: n.door.Stats, Log: n.log,
+		Charter: n.Charter, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 	})
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.door)

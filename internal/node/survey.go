@@ -86,7 +86,7 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
-	return json.Marshal(status{api.NodeStatus{Version: Version(), Seats: n.host.Status()}, seated})
+	return json.Marshal(status{api.NodeStatus{Version: Version(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
 }
 
 // Version returns the program's version, as the Go toolchain stamped it.

@@ -22,6 +22,10 @@ const (
 	// ReleaseDwell is how long frequency must stay above Release.
 	ReleaseDwell = time.Second
 
+	// BlindTimeout is how long an activation outlives the last reading. A short
+	// fault should not drop a response, and a dead meter must not hold one.
+	BlindTimeout = 10 * time.Second
+
 	// RestoreWindow is the longest that load stays off after a response ends.
 	// Spread over it, 105% of the contract comes back at under 2.5% a second.
 	RestoreWindow = 45 * time.Second

@@ -7,14 +7,8 @@ import (
 	"prearm/internal/unit"
 )
 
-const (
-	// mergeGap is the least time between two stays that are not one.
-	mergeGap = 5 * time.Second
-
-	// Tolerance is how far outside an event a device may date its crossing. It
-	// is told the time at some moment of a request's life, and its reading is noisy.
-	Tolerance = plan.RequestLife
-)
+// mergeGap is the least time between two stays that are not one.
+const mergeGap = 5 * time.Second
 
 // An EventID numbers events, from 1, in the order that they became known.
 type EventID uint64
@@ -27,14 +21,14 @@ type Event struct {
 	Nadir                unit.Millihertz
 	// Over says that the trace runs on for long enough to rule out a merge.
 	Over bool
-	// Window holds the crossings of the event's activations. No two windows
-	// overlap, so an activation belongs to one event at most.
-	Window Span
 	// Closed says that the statement is final, and nothing here changes again.
 	Closed bool
 }
 
 func (e Event) stay() Span { return Span{e.Start, e.End} }
+
+// Reports returns the times for which to ask a shard for the event's reports.
+func (e Event) Reports() Span { return ReportsFor(e.stay()) }
 
 // Shown returns the time that the event's series covers.
 func (e Event) Shown() Span { return e.stay().widened(mergeGap) }
@@ -76,31 +70,4 @@ func (tr Trace) passing(i int, level unit.Millihertz) unit.UTC {
 	}
 	a, b := tr[i-1], tr[i]
 	return a.At + (b.At-a.At)*unit.UTC(level-a.Frequency)/unit.UTC(b.Frequency-a.Frequency)
-}
-
-// frame gives event i its window. Neighbours that would overlap meet half way,
-// unless one is closed and so keeps what it has.
-func frame(events []Event, i int) {
-	e := &events[i]
-	if e.Closed {
-		return
-	}
-	e.Window = e.stay().widened(Tolerance)
-	if i > 0 {
-		e.Window.From = max(e.Window.From, border(&events[i-1], e)+1)
-	}
-	if i+1 < len(events) {
-		e.Window.To = min(e.Window.To, border(e, &events[i+1]))
-	}
-}
-
-// border returns the last moment that the earlier of two neighbours may claim.
-func border(before, after *Event) unit.UTC {
-	switch {
-	case before.Closed:
-		return before.Window.To
-	case after.Closed:
-		return after.Window.From - 1
-	}
-	return (before.End + after.Start) / 2
 }

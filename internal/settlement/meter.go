@@ -222,12 +222,6 @@ func (m *Meter) replaceEvents(spans []Span, found []Event) {
 	}
 	slices.SortFunc(events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 	m.Events = splice(m.Events, spans, events, Event.stay)
-	for _, s := range spans {
-		from, to := bounds(m.Events, s.widened(2*Tolerance), Event.stay)
-		for i := from; i < to; i++ {
-			frame(m.Events, i)
-		}
-	}
 }
 
 // appendThinned appends those of a run's samples that are worth keeping, and

@@ -53,7 +53,7 @@ func metered(traces ...Trace) *Meter {
 
 var (
 	dip         = corners(0, 50, 20, 50, 22, 49.6, 28, 49.6, 30, 50, 40, 50)
-	onlyItsStay = cmpopts.IgnoreFields(Event{}, "ID", "Window")
+	onlyItsStay = cmpopts.IgnoreFields(Event{}, "ID")
 )
 
 func TestWhatMakesAnEvent(t *testing.T) {
@@ -163,8 +163,8 @@ func TestTheOrderOfImportsDoesNotMatter(t *testing.T) {
 			t.Fatalf("(-whole +in pieces)\n%s", diff)
 		}
 		for i, e := range m.Events {
-			if !e.Window.Holds(e.Start) || !e.Window.Holds(e.End) || i > 0 && m.Events[i-1].Window.To >= e.Window.From {
-				t.Fatalf("event %d has the window %v", i, e.Window)
+			if i > 0 && m.Events[i-1].End >= e.Start {
+				t.Fatalf("event %d overlaps the one before", i)
 			}
 			if kept := m.Trace.Around(e.Shown()); len(kept.runs()) != 1 || kept[0].At > max(e.Shown().From, trace[0].At) {
 				t.Fatalf("the trace round event %d was not kept", i)
@@ -208,8 +208,8 @@ func TestAClosedEventNeverChanges(t *testing.T) {
 	if m.Events[0] != closed || m.Trace.Around(closed.Shown()).Sum() != sum {
 		t.Errorf("the closed event became %v, with the trace %v", m.Events[0], m.Trace.Around(closed.Shown()))
 	}
-	if len(m.Events) != 2 || m.Events[1].Window.From != closed.Window.To+1 {
-		t.Errorf("events = %v, want a second whose window starts where the first's ends", m.Events)
+	if len(m.Events) != 2 || m.Events[1].Start <= closed.End {
+		t.Errorf("events = %v, want a second after the first", m.Events)
 	}
 }
 

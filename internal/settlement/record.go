@@ -1,9 +1,6 @@
 package settlement
 
 import (
-	"cmp"
-	"slices"
-
 	"prearm/internal/checkin"
 	"prearm/internal/shard"
 	"prearm/internal/unit"
@@ -49,43 +46,29 @@ type Record struct {
 }
 
 // Fold returns exactly one record for each device of a shard that was enrolled
-// during the event (promise 4). The records point into the extract.
-func Fold(e Event, x shard.Extract) []Record {
-	reports := make(map[checkin.DeviceID][]*checkin.Report, len(x.Members))
-	for i := range x.Reports {
-		if filed := &x.Reports[i]; e.Window.Holds(filed.Report.Crossing) {
-			reports[filed.Device] = append(reports[filed.Device], &filed.Report)
-		}
-	}
-	records := make([]Record, 0, len(x.Members))
+// during the event (promise 4), and the times at which it looked for events.
+// The records point into the extract, whose placed reports get their true crossings.
+func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reach Span) {
+	placer, reports := NewPlacer(around, &x), ByDevice(&x)
+	records = make([]Record, 0, len(x.Members))
 	for i := range x.Members {
-		member := &x.Members[i]
-		own := reports[member.ID]
-		// A revocation after the start changes nothing, so that a statement's
-		// bytes do not depend on when it is read.
-		absent := member.Enrolled > e.End || member.Revoked != 0 && member.Revoked < e.Start
-		if absent && len(own) == 0 {
+		record := Record{Member: &x.Members[i]}
+		for _, p := range placer.Place(reports[record.ID]) {
+			switch {
+			case p.Event == e.ID:
+				p.Report.Crossing = p.Crossing
+				record.Reports = append(record.Reports, &p.Report)
+			case p.Event == 0 && placer.mayBeIn(&p, e):
+				record.Unplaced = true
+			}
+		}
+		absent := record.Enrolled > e.End || record.Revoked != 0 && record.Revoked < e.Start
+		if absent && len(record.Reports) == 0 {
 			continue
 		}
-		records = append(records, Record{Member: member, Reports: withoutCopies(own)})
+		records = append(records, record)
 	}
-	return records
-}
-
-// withoutCopies keeps the first of each of one device's reports, in order of time.
-// Boots go by the order of saving, since an old disk repeats numbers.
-func withoutCopies(reports []*checkin.Report) []*checkin.Report {
-	if len(reports) < 2 {
-		return reports
-	}
-	firstSaved := map[checkin.Nonce]int{}
-	for i, r := range slices.Backward(reports) {
-		firstSaved[r.Nonce] = i
-	}
-	slices.SortStableFunc(reports, func(a, b *checkin.Report) int {
-		return cmp.Or(cmp.Compare(firstSaved[a.Nonce], firstSaved[b.Nonce]), cmp.Compare(a.Number, b.Number))
-	})
-	return slices.CompactFunc(reports, func(a, b *checkin.Report) bool { return a.ID() == b.ID() })
+	return records, placer.Reach
 }
 
 // Main returns the first of the activations that decide the record's status,

@@ -26,6 +26,8 @@ type Revision struct {
 	Event Event
 	Trace uint32 // a Trace.Sum
 	Sale  Sale
+	// Around holds the events among which its reports were placed.
+	Around Surroundings
 
 	Cuts    []Cut      // in order of shard
 	Lacking []shard.ID // could not be heard

@@ -21,6 +21,14 @@ func (s Span) widened(d time.Duration) Span { return Span{s.From.Add(-d), s.To.A
 
 func (s Span) length() time.Duration { return s.To.Sub(s.From) }
 
+func (s Span) shifted(d time.Duration) Span { return Span{s.From.Add(d), s.To.Add(d)} }
+
+// overlap returns the times in both spans. If there are none, it ends before it begins.
+func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
+
+// Hull returns the least span that holds both.
+func (s Span) Hull(other Span) Span { return Span{min(s.From, other.From), max(s.To, other.To)} }
+
 // union sorts spans, and joins those that are at most gap apart.
 func union(spans []Span, gap time.Duration) []Span {
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })

@@ -25,6 +25,13 @@ import (
 // theDip crosses at 21 s, and is over at 29.25 s.
 var theDip = metered(dip).Events[0]
 
+var aroundTheDip = metered(dip).Surroundings(theDip.Shown())
+
+func fold(x shard.Extract) []Record {
+	records, _ := Fold(theDip, aroundTheDip, x)
+	return records
+}
+
 // step reports a response that rises in 100 ms, after the given delay.
 func step(number checkin.ReportNumber, version plan.Version, watts unit.Watts, crossing float64, delay time.Duration) checkin.Report {
 	r := checkin.Report{Number: number, Version: version, Curve: plan.Curve{Watts: watts}, Baseline: 700, Crossing: at(crossing), Duration: 9 * time.Second}
@@ -50,6 +57,7 @@ func street() shard.Extract {
 	const prompt = 200 * time.Millisecond
 	undated := step(1, 7, 3000, 21, prompt)
 	undated.Crossing = 0
+	undated.Dating = checkin.Dating{NotBefore: checkin.Moment{Time: at(100)}, NotAfter: checkin.Moment{Time: at(200)}}
 
 	var x extract
 	x.device("armed", step(4, 7, 3000, 21, prompt))
@@ -72,8 +80,8 @@ const streetCSV = `event,revision,device,name,region,kind,status,activations,rep
 1,2,0001000000000003,cut-off,north,battery,fallback,1,1,0,80,700,2027-01-15T08:00:21.000Z,300,9000,80,640,640
 1,2,0001000000000004,silent,north,battery,missing,0,,,,,,,,,,
 1,2,0001000000000005,twice,north,battery,delivered,2,2 3,9,2000,700,2027-01-15T08:00:28.000Z,300,18000,2000,16640,640
-1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:12.000Z,300,9000,3000,24000,0
-1,2,0001000000000007,other-dip,north,battery,missing,0,,,,,,,,,,
+1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:20.725Z,300,9000,3000,24000,0
+1,2,0001000000000007,other-dip,north,battery,unplaced,0,,,,,,,,,,
 1,2,0001000000000008,undated,north,battery,missing,0,,,,,,,,,,
 1,2,000100000000000b,revoked-after,north,battery,missing,0,,,,,,,,,,
 `
@@ -90,19 +98,19 @@ func export(t testing.TB, newTable func(io.Writer) Table, rows []Row) []byte {
 }
 
 func TestEveryEnrolledDeviceHasOneRecord(t *testing.T) {
-	records := Fold(theDip, street())
+	records := fold(street())
 	rows := Rows(&Revision{Number: 2, Event: theDip}, "north", records)
 	if diff := cmp.Diff(streetCSV, string(export(t, NewCSV, rows))); diff != "" {
 		t.Errorf("(-want +got)\n%s", diff)
 	}
-	want := Totals{Devices: [...]int{Missing: 4, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
+	want := Totals{Devices: [...]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
 	if got := Total(records); got != want {
 		t.Errorf("totals = %+v, want %+v", got, want)
 	}
 }
 
 func TestParquetHoldsTheSameRecordsWithMissingAsNull(t *testing.T) {
-	rows := Rows(&Revision{Number: 2, Event: theDip}, "north", Fold(theDip, street()))
+	rows := Rows(&Revision{Number: 2, Event: theDip}, "north", fold(street()))
 	file := export(t, NewParquet, rows)
 	read, err := parquet.Read[Row](bytes.NewReader(file), int64(len(file)))
 	if diff := cmp.Diff(rows, read); err != nil || diff != "" {
@@ -139,7 +147,9 @@ func TestTheSeriesIsTheSumOfTheReports(t *testing.T) {
 			x.device("", r)
 		}
 		series := NewSeries(theDip)
-		series.Add(Fold(theDip, x.Extract))
+		for i := range x.Reports {
+			series.Add([]Record{{Member: &x.Members[i], Reports: []*checkin.Report{&x.Reports[i].Report}}})
+		}
 		for i, got := range series.Response() {
 			var want float64
 			for j := range x.Reports {
@@ -156,7 +166,7 @@ func chartOf(product contract.Product, report checkin.Report) *Chart {
 	var x extract
 	x.device("", report)
 	series := NewSeries(theDip)
-	series.Add(Fold(theDip, x.Extract))
+	series.Add(fold(x.Extract))
 	return series.Chart(dip, Sale{Product: product, Share: unit.Megawatt})
 }
 
@@ -224,7 +234,7 @@ func BenchmarkShard(b *testing.B) {
 	for name, newTable := range map[string]func(io.Writer) Table{"csv": NewCSV, "parquet": NewParquet} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				file := export(b, newTable, Rows(&Revision{Event: theDip}, "north", Fold(theDip, x.Extract)))
+				file := export(b, newTable, Rows(&Revision{Event: theDip}, "north", fold(x.Extract)))
 				b.ReportMetric(float64(len(file))/shard.Size, "bytes/record")
 			}
 		})
@@ -244,7 +254,7 @@ func FuzzReport(f *testing.F) {
 		report.Crossing = theDip.Crossing + unit.UTC(late)
 		x := extract{street()}
 		x.device("liar", report)
-		records := Fold(theDip, x.Extract)
+		records := fold(x.Extract)
 		rows := Rows(&Revision{Number: 2, Event: theDip}, "north", records)
 		if text := string(export(t, NewCSV, rows)); !strings.HasPrefix(text, streetCSV) || strings.Count(text[len(streetCSV):], "\n") != 1 {
 			t.Error(text)

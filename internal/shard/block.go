@@ -1,28 +1,64 @@
 package shard
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/timeline"
 	"prearm/internal/unit"
 	"prearm/internal/wire"
 )
+
+const (
+	// MaxDoubt is the most doubt that a report's date can have and not be vague.
+	MaxDoubt = 10 * time.Second
+	// maxCarry is how far a device can carry a time before its doubt is MaxDoubt.
+	maxCarry = 6 * time.Hour
+
+	// VagueMinutes is added to the minute in which a vague report was saved, to
+	// index it. Such a report may be of any event before then.
+	VagueMinutes = 1 << 40
+)
+
+// Vague reports whether a report's date is too poor to look it up by.
+func Vague(r *checkin.Report) bool { return r.Crossing == 0 || r.Dating.Doubt > MaxDoubt }
 
 // A Block is the reports that one log entry saved. They are archived together,
 // which makes a storm a few hundred writes instead of one for each device.
 type Block struct {
 	Data []byte
-	// Minutes are those in which the reports' crossings lie.
+	// Minutes are those in which the reports' crossings lie, as they were told,
+	// and for vague reports, the minute of saving plus VagueMinutes.
 	Minutes []int64
 }
 
 // Minute returns the number of the minute that t lies in.
 func Minute(t unit.UTC) int64 { return int64(t) / 60_000 }
 
-func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte) {
+func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, now unit.UTC) {
 	b.Data = append(wire.Fixed(b.Data, id), encoded...)
-	if i, found := slices.BinarySearch(b.Minutes, Minute(r.Crossing)); !found {
-		b.Minutes = slices.Insert(b.Minutes, i, Minute(r.Crossing))
+	minute := Minute(r.Crossing)
+	if Vague(r) {
+		minute = VagueMinutes + Minute(now)
+	}
+	if i, found := slices.BinarySearch(b.Minutes, minute); !found {
+		b.Minutes = slices.Insert(b.Minutes, i, minute)
+	}
+}
+
+// bound gives a report with no date the bounds that its device could not: it
+// came after the enrolment, and before now.
+func (s *Shard) bound(r *checkin.Report, position int) {
+	if r.Crossing != 0 {
+		return
+	}
+	if m := &s.roster.members[position]; r.Dating.NotBefore.Time == 0 {
+		r.Dating.NotBefore = checkin.Moment{Era: s.timeline.EraOf(m.Index), Time: m.Enrolled}
+	}
+	if r.Dating.NotAfter.Time == 0 {
+		r.Dating.NotAfter = checkin.Moment{Era: s.timeline.Era(), Time: s.timeline.Now}
 	}
 }
 
@@ -42,23 +78,52 @@ func ReadBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report)) error
 
 // An ExtractWriter encodes an Extract as its blocks are read.
 type ExtractWriter struct {
-	query Query
-	data  []byte
+	query       Query
+	timeline    timeline.Timeline
+	corrections timeline.Corrections
+	data        []byte
 }
 
-// NewExtractWriter starts the answer to q, from what [Shard.Members] returned.
-func NewExtractWriter(q Query, members []Member) *ExtractWriter {
-	return &ExtractWriter{query: q, data: wire.List(wire.Uint(nil, q.Through), members, appendMember)}
+// BeginExtract returns all of the answer to q but its reports, which are in the
+// archive. The query's Through must be set.
+func (s *Shard) BeginExtract(q Query) Extract {
+	return Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q)}
+}
+
+// NewExtractWriter starts the answer to q, from what [Shard.BeginExtract] returned.
+func NewExtractWriter(q Query, x Extract) *ExtractWriter {
+	w := &ExtractWriter{query: q, timeline: x.Timeline, corrections: x.Timeline.Corrections()}
+	for i := range x.Members {
+		x.Members[i].correct(&w.timeline, w.corrections.Of, x.Through)
+	}
+	w.data = wire.List(w.timeline.Append(wire.Uint(nil, x.Through)), x.Members, appendMember)
+	return w
+}
+
+// Minutes returns the ranges of the index, both ends included, under which lie
+// the blocks to be added.
+func (w *ExtractWriter) Minutes() (ranges [][2]int64) {
+	w.timeline.Told(w.query.From, w.query.To, maxCarry, func(from, to unit.UTC) {
+		ranges = append(ranges, [2]int64{Minute(from), Minute(to)})
+	})
+	return append(ranges, [2]int64{VagueMinutes + Minute(w.timeline.LeastSince(w.query.From)), math.MaxInt64})
 }
 
 // Add adds those of a block's reports that the query asks for.
 func (w *ExtractWriter) Add(index uint64, block []byte) error {
-	q := w.query
 	return ReadBlock(block, func(id checkin.DeviceID, r *checkin.Report) {
-		if q.From <= r.Crossing && r.Crossing <= q.To && (q.Device == 0 || q.Device == id) {
+		if w.wants(id, r) {
 			w.data = r.Append(wire.Fixed(wire.Uint(w.data, index), id))
 		}
 	})
+}
+
+func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) bool {
+	q := &w.query
+	if q.Device != 0 && q.Device != id {
+		return false
+	}
+	return Vague(r) || w.corrections.Of(r.Dating.Era).MayLie(r.Crossing, q.From, q.To)
 }
 
 // Bytes returns the encoded extract.
@@ -67,7 +132,9 @@ func (w *ExtractWriter) Bytes() []byte { return w.data }
 // DecodeExtract reads what an ExtractWriter wrote.
 func DecodeExtract(data []byte) (Extract, error) {
 	r := wire.NewReader(data)
-	x := Extract{Through: r.Uint(), Members: wire.ReadList(&r, readMember)}
+	x := Extract{Through: r.Uint()}
+	x.Timeline.Read(&r)
+	x.Members = wire.ReadList(&r, readMember)
 	x.Reports = make([]Filed, 0, len(x.Members))
 	for r.More() {
 		f := Filed{Index: r.Uint(), Device: checkin.DeviceID(r.Fixed())}
@@ -75,4 +142,15 @@ func DecodeExtract(data []byte) (Extract, error) {
 		x.Reports = append(x.Reports, f)
 	}
 	return x, r.End()
+}
+
+// correct leaves out a revocation that came after a log entry, and makes the
+// member's times true. Where that is in doubt, it errs towards a longer membership.
+func (m *Member) correct(t *timeline.Timeline, of func(checkin.Era) timeline.Correction, through uint64) {
+	m.Enrolled = of(t.EraOf(m.Index)).Earliest(m.Enrolled)
+	if m.Revoked == 0 || m.RevokedIndex > through {
+		m.Revoked, m.RevokedIndex = 0, 0
+		return
+	}
+	m.Revoked = of(t.EraOf(m.RevokedIndex)).Latest(m.Revoked)
 }

@@ -114,7 +114,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	if q.Number.Boot() != c.number.Boot() || c.heard == 0 {
 		c.nonce = q.Nonce
 	}
-	c.number, c.generation, c.heard = q.Number, g, s.time
+	c.number, c.generation, c.heard = q.Number, g, s.timeline.Now
 	if uint64(q.Version) <= s.countLimit() {
 		c.version = max(c.version, q.Version)
 	} else {
@@ -176,7 +176,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	}
 	curve, recall := a.Held.Curve, false
 	if !a.Frozen {
-		curve, recall = planner.Decide(a, others, b, uint32(id), s.time)
+		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
 	} else if s.request.Left == 0 {
 		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
 	}
@@ -223,7 +223,7 @@ func (s *Shard) reply(to *arrival, v Verdict) checkin.Reply {
 		return checkin.Reply{}
 	}
 	c, a := &s.contacts[i], s.ledger.Account(i)
-	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: to.saved, Time: s.time, Next: c.next}
+	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: to.saved, Time: s.timeline.Now, Era: s.timeline.Era(), Next: c.next}
 	if s.request.Nonce != 0 {
 		reply.LastReport = c.filing.count
 	}

@@ -30,6 +30,8 @@ func UntilBeat(now unit.UTC) time.Duration { return Beat - now.Sub(0)%Beat }
 type Entry struct {
 	Stamp ledger.Stamp
 	Time  unit.UTC
+	// Meter is the reference meter's time at that moment, or zero if it is silent.
+	Meter unit.UTC
 	// Quiet says that devices elsewhere vouch that no response is running.
 	Quiet bool
 
@@ -44,6 +46,7 @@ type Entry struct {
 // Append appends the encoded entry to b.
 func (e *Entry) Append(b []byte) []byte {
 	b = wire.Uint(e.Stamp.Append(append(b, format)), e.Time)
+	b = wire.Uint(b, e.Meter)
 	b = appendOrders(wire.Flags(b, e.Quiet), e.Orders)
 	b = wire.List(b, e.Neighbours, appendNeighbour)
 	b = wire.List(b, e.Enroll, appendApplicant)
@@ -57,6 +60,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 		r.Fail()
 	}
 	e.Stamp, e.Time = ledger.ReadStamp(&r), unit.UTC(r.Uint())
+	e.Meter = unit.UTC(r.Uint())
 	r.Flags(&e.Quiet)
 	e.Orders = readOrders(&r)
 	e.Neighbours = wire.ReadList(&r, readNeighbour)

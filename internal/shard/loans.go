@@ -138,8 +138,7 @@ func (s *Shard) lendOrRecall(neighbours []Neighbour) {
 // mayLend rules out gaps that only seem so: while the first devices arrive,
 // and while an event has frozen their terms.
 func (s *Shard) mayLend() bool {
-	members := s.roster.members
-	return len(members) > 0 && s.time.Sub(members[0].Enrolled) >= s.orders.Terms.Lease &&
+	return len(s.roster.members) > 0 && s.ledger.Now.Slow.Sub(s.roster.openedAt) >= s.orders.Terms.Lease &&
 		s.ledger.Frozen <= s.ledger.Sure/10 && s.loans.borrowed().outstanding == 0
 }
 

@@ -90,6 +90,7 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		s.noteBreach(from.position, OverTime)
 		return false
 	}
+	s.bound(report, from.position)
 	s.encoded = report.Append(s.encoded[:0])
 	quotaFull := max(f.quotaFull, s.age) + time.Duration(len(s.encoded)+reportOverhead)*byteInterval
 	if quotaFull > s.age+QuotaBurst*byteInterval {
@@ -102,7 +103,7 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		f.count++
 	}
 	s.noteSaved(from.position, report.ID())
-	into.add(from.id, report, s.encoded)
+	into.add(from.id, report, s.encoded, s.timeline.Now)
 	s.reports++
 	return true
 }

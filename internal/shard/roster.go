@@ -27,6 +27,8 @@ type roster struct {
 	fallbacks unit.Watts
 	// pool is the fallback allowance that switched loads have not yet used.
 	pool unit.Watts
+	// openedAt is when, on the slow hand, the first device was enrolled.
+	openedAt unit.Instant
 }
 
 // enroll admits all of the applicants or none. One that is already a member on
@@ -36,11 +38,14 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 		return nil, err
 	}
 	r := &s.roster
+	if len(r.members) == 0 {
+		r.openedAt = s.ledger.Now.Slow
+	}
 	members := make([]Member, len(applicants))
 	for n, a := range applicants {
 		i, known := r.positions[a.ID]
 		if !known {
-			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.time, Index: s.index}
+			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
 			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts)
 			r.add(m)
 			s.contacts = append(s.contacts, contact{rating: a.Rating, filing: filing{activeUntil: s.age}})
@@ -119,7 +124,8 @@ func (s *Shard) revoke(id checkin.DeviceID) error {
 		return ErrNotEnrolled
 	}
 	if m := &s.roster.members[i]; m.Revoked == 0 {
-		m.Revoked, s.contacts[i].rating = s.time, 0
+		m.Revoked, m.RevokedIndex = s.timeline.Now, s.index
+		s.contacts[i].rating = 0
 		s.roster.revoked++
 		s.roster.fallbacks -= m.Fallback.Watts
 		s.ledger.Close(i)
@@ -146,16 +152,18 @@ func (s *Shard) Devices(from uint64, limit int) (devices []Device) {
 
 func (s *Shard) device(i int) Device {
 	c, a := &s.contacts[i], s.ledger.Account(i)
+	member := s.roster.members[i]
+	member.correct(&s.timeline, s.timeline.Correction, s.index)
 	return Device{
-		Member: s.roster.members[i], Generation: c.generation, Heard: c.heard, Offer: a.Offer,
+		Member: member, Generation: c.generation, Heard: c.heard, Offer: a.Offer,
 		Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
 		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
 		Breaches: c.breaches,
 	}
 }
 
-// Members returns the members that a query asks for. Its Through must be set.
-func (s *Shard) Members(q Query) (members []Member) {
+// members returns copies of the members that a query asks for. Its Through must be set.
+func (s *Shard) members(q Query) (members []Member) {
 	all := s.roster.members
 	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
 	switch i, ok := s.roster.positions[q.Device]; {

@@ -9,6 +9,7 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/ledger"
 	"prearm/internal/planner"
+	"prearm/internal/timeline"
 	"prearm/internal/unit"
 )
 
@@ -19,19 +20,19 @@ var ErrDeposed = errors.New("the shard's leader changed")
 
 // A Shard is the state that every replica arrives at from the same log.
 type Shard struct {
-	id    ID
-	index uint64 // of the last entry applied
-	time  unit.UTC
+	id       ID
+	index    uint64 // of the last entry applied
+	timeline timeline.Timeline
 	// age is at least the true time since the shard's first entry. Quotas refill by it.
 	age    time.Duration
 	orders Orders
 
-	roster   roster
-	contacts []contact // by position in the roster, as are the ledger's accounts
-	ledger   ledger.Ledger
-	loans    loans
-	reports  uint64
-	standing Standing
+	roster       roster
+	contacts     []contact // by position in the roster, as are the ledger's accounts
+	ledger       ledger.Ledger
+	loans        loans
+	reports      uint64
+	availability availability
 	// earlierRuns are each device's runs of saved reports before its newest, oldest first.
 	earlierRuns map[int][]run
 	// suspects are the positions of the contacts that have breaches, in the order of their first.
@@ -73,14 +74,13 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	if e.Stamp.Term != term {
 		return Outcome{Err: ErrDeposed}
 	}
-	before := s.time
-	s.index, s.time = index, max(s.time, e.Time)
-	s.advance(e.Stamp, before)
+	s.index = index
+	gap := s.advance(e)
 	if e.Quiet {
 		s.ledger.Quiet(QuietAge)
 	}
 	s.obey(e.Orders)
-	s.standing.stand(before, s.time, s.ledger.Floor.Total, s.orders.Terms.Lease)
+	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
 	if s.learning() && s.ledger.Over(s.unknownUntil) {
 		s.unknownUntil = 0
 	}
@@ -100,20 +100,25 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 // maxAgeStep bounds what one entry adds to a shard's age, whatever the wall clocks did.
 const maxAgeStep = 30 * 24 * time.Hour
 
-// advance moves the ledger's clock and the shard's age on to an entry. The fast
+// advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast
 // hand misses the time for which the whole cluster was down, and only cluster
 // time knows that. A wrong clock can thus refill a quota early, but never late.
-func (s *Shard) advance(stamp ledger.Stamp, lastEntry unit.UTC) {
-	fast, age := s.ledger.Now.Fast, s.age
-	s.ledger.Advance(stamp)
-	step := s.ledger.Now.Fast.Sub(fast)
+func (s *Shard) advance(e *Entry) timeline.Gap {
+	before, lastEntry, age := s.ledger.Now, s.timeline.Now, s.age
+	s.ledger.Advance(e.Stamp)
+	step := s.ledger.Now.Fast.Sub(before.Fast)
+	gap := s.timeline.Advance(timeline.Reading{
+		Index: s.index, Time: e.Time, Meter: e.Meter,
+		Least: s.ledger.Now.Slow.Sub(before.Slow), Most: step,
+	})
 	if lastEntry != 0 {
-		step = max(step, min(s.time, lastEntry.Add(maxAgeStep)).Sub(lastEntry))
+		step = max(step, min(s.timeline.Now, lastEntry.Add(maxAgeStep)).Sub(lastEntry))
 	}
 	s.age += step
 	if s.age/acquitInterval != age/acquitInterval {
 		s.acquit()
 	}
+	return gap
 }
 
 // Orders returns the orders that the shard keeps to.
@@ -155,7 +160,7 @@ func (s *Shard) budget() planner.Budget {
 func (s *Shard) Summary() Summary {
 	l := &s.ledger
 	return Summary{
-		Shard: s.id, Index: s.index, Time: s.time, Orders: s.orders,
+		Shard: s.id, Index: s.index, Time: s.timeline.Now, Orders: s.orders,
 		Shrunk: s.shrunk(), Learning: s.learning(), Loss: s.loss,
 		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
 		Planned: l.Planned.Total, Offered: l.Offered,
@@ -165,6 +170,6 @@ func (s *Shard) Summary() Summary {
 		Enrolled: len(s.roster.members) - s.roster.revoked,
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(),
-		Reports: s.reports, Standing: s.standing,
+		Reports: s.reports, Standing: s.availability.Standing,
 	}
 }

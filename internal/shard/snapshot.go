@@ -15,11 +15,12 @@ import (
 // they are in the archive, and would otherwise be rewritten every time.
 func (s *Shard) Snapshot() []byte {
 	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.time), s.reports)
+	b = wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.reports)
+	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = wire.Int(wire.Int(wire.Uint(b, s.roster.pool), s.unknownUntil), s.loans.shortSince)
 	b = wire.Uint(b, s.loss)
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
-	b = wire.List(s.standing.Append(b), s.roster.members, appendMember)
+	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
 	for position := range s.contacts {
 		b = wire.List(b, s.earlierRuns[position], appendRun)
@@ -35,11 +36,13 @@ func Restore(snapshot []byte) (*Shard, error) {
 		r.Fail()
 	}
 	s := New(ID(r.Uint()))
-	s.index, s.time, s.reports = r.Uint(), unit.UTC(r.Uint()), r.Uint()
+	s.index, s.reports = r.Uint(), r.Uint()
+	s.timeline.Read(&r)
+	s.roster.openedAt = unit.Instant(r.Int())
 	s.roster.pool, s.unknownUntil, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int()), unit.Instant(r.Int())
 	s.loss = r.Uint()
 	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
-	s.standing.Read(&r)
+	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {
 		s.roster.add(readMember(&r))
 	}
@@ -63,13 +66,13 @@ func Restore(snapshot []byte) (*Shard, error) {
 
 func appendMember(b []byte, m Member) []byte {
 	b = checkin.AppendCurve(appendApplicant(b, m.Applicant), m.Fallback)
-	return wire.Uint(wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked), m.Index)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked), m.Index), m.RevokedIndex)
 }
 
 func readMember(r *wire.Reader) Member {
 	return Member{
 		Applicant: readApplicant(r), Fallback: checkin.ReadCurve(r),
-		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(),
+		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(), RevokedIndex: r.Uint(),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
 	"prearm/internal/plan"
+	"prearm/internal/timeline"
 	"prearm/internal/unit"
 )
 
@@ -61,8 +62,8 @@ type Member struct {
 	Fallback plan.Curve
 	Enrolled unit.UTC
 	Revoked  unit.UTC // zero unless it has been
-	// Index is the log entry that enrolled it.
-	Index uint64
+	// Index is the log entry that enrolled it, and RevokedIndex the one that revoked it.
+	Index, RevokedIndex uint64
 }
 
 // A Device is what a shard knows of one member now.
@@ -147,7 +148,8 @@ type Filed struct {
 
 // A Query asks for a shard's saved reports.
 type Query struct {
-	// From and To bound the crossings, inclusively. Undated reports lie at zero.
+	// From and To are true times. The extract has each report whose crossing can
+	// lie between them, whatever the clocks did, and each vague one saved since.
 	From, To unit.UTC
 	// Through, unless zero, leaves out whatever a later log entry added.
 	Through uint64
@@ -158,9 +160,11 @@ type Query struct {
 }
 
 // An Extract answers a Query. The same Through gives the same extract on every
-// replica, but for the members' Revoked.
+// replica.
 type Extract struct {
 	Through uint64
-	Members []Member // in order of enrolment
-	Reports []Filed  // in order of saving
+	// Timeline corrects the reports' times. The members' are corrected already.
+	Timeline timeline.Timeline
+	Members  []Member // in order of enrolment
+	Reports  []Filed  // in order of saving
 }

@@ -111,7 +111,7 @@ func halfHours(summaries []shard.Summary) []fleet.HalfHour {
 			sum := sums[stood.From]
 			sum.From = stood.From
 			sum.Mean += unit.Watts(stood.WattMillis / shard.Period.Milliseconds())
-			if summary.Time >= stood.From.Add(shard.Period) {
+			if stood.Whole() {
 				sum.Lowest += stood.Lowest
 			}
 			sums[stood.From] = sum

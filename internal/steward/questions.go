@@ -29,6 +29,7 @@ var (
 	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
 	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
 	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
+	aroundQuestion    = question[settlement.Span, settlement.Surroundings]{"fleet.surroundings", sure((*fleet.Books).Surroundings)}
 	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
 )
 
@@ -40,6 +41,7 @@ func (s *Steward) handleQuestions() {
 	caseQuestion.handle(s)
 	eventsQuestion.handle(s)
 	periodsQuestion.handle(s)
+	aroundQuestion.handle(s)
 	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
 	frequencyQuestion.handle(s)
 	takenQuestion.handle(s)
@@ -101,6 +103,11 @@ func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 // Taken is [fleet.Books.Taken].
 func (s *Steward) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
 	return takenQuestion.ask(ctx, s, claim)
+}
+
+// Surroundings returns the events among which the reports of a span are placed.
+func (s *Steward) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
+	return aroundQuestion.ask(ctx, s, span)
 }
 
 // Periods returns the half hours that meet a span.

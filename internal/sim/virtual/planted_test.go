@@ -101,11 +101,11 @@ var plants = []plant{
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
 		{"shard/reports.go", "if f.newest.holds(id) {", "if f.newest.holds(id) && false {"},
-		{"settlement/record.go", "return a.ID() == b.ID()", "return false"},
+		{"settlement/place.go", "return a.Report.ID() == b.Report.ID()", "return false"},
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",
-		in("settlement/record.go", "absent && len(own) == 0", "absent || len(own) == 0"),
+		in("settlement/record.go", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
 	},
 
 	{

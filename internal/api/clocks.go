@@ -1,0 +1,66 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	"prearm/internal/mesh"
+	"prearm/internal/timeline"
+	"prearm/internal/unit"
+)
+
+// A Clock is how the cluster's time compares with what can check it.
+type Clock struct {
+	Stepped    Seconds  `json:"stepped_s" doc:"How far it has leapt in the last hour, unless the meter has confirmed it since."`
+	MeterAhead *Seconds `json:"meter_ahead_s,omitempty" doc:"How far the reference meter's clock is ahead of it, while the meter posts live."`
+}
+
+func clockOf(c mesh.Clocks) Clock {
+	clock := Clock{Stepped: InSeconds(c.Stepped.Round(time.Millisecond))}
+	if c.Meter != 0 && c.Cluster != 0 {
+		clock.MeterAhead = new(InSeconds(c.Meter.Sub(c.Cluster)))
+	}
+	return clock
+}
+
+// wallAhead returns how far a node's wall clock is ahead of cluster time.
+func wallAhead(c mesh.Clocks) Seconds {
+	if c.Cluster == 0 {
+		return 0
+	}
+	return InSeconds(c.Wall.Sub(c.Cluster))
+}
+
+func (w *warnings) clocks(c *Cluster) {
+	var wrong []string
+	var worst time.Duration
+	for _, n := range c.Nodes {
+		if ahead := n.ClockAhead.Duration(); ahead.Abs() > timeline.StepTolerance {
+			wrong = append(wrong, n.Name)
+			worst = max(worst, ahead.Abs())
+		}
+	}
+	if len(wrong) > 0 {
+		w.add("clock_wrong", Degraded, "", "Check NTP on those machines. Cluster time does not follow them unless the meter does, or an hour passes without it.",
+			"The clocks of %s are up to %v from cluster time.", strings.Join(wrong, ", "), worst.Round(time.Second))
+	}
+	if stepped := c.Clock.Stepped.Duration(); stepped != 0 {
+		w.add("time_stepped", Degraded, "", "Check NTP on every node. If the new time is right, this ends when the meter posts, or in an hour.",
+			"Cluster time has leapt by %v, and no meter confirms it.", stepped.Round(time.Second))
+	}
+	if ahead := c.Clock.MeterAhead; ahead != nil && ahead.Duration().Abs() > timeline.MeterTolerance {
+		w.add("meter_clock_differs", Degraded, "", "Find which is wrong, and set it. If it was the meter, replace its recording with prearm meter import --replace.",
+			"The reference meter's clock is %v ahead of cluster time.", ahead.Duration().Round(time.Second))
+	}
+}
+
+func (m sheet) clock(c Clock) {
+	m.gauge("time_stepped_seconds", "How far cluster time has leapt in the last hour, unless the meter has confirmed it since.", float64(c.Stepped))
+	if c.MeterAhead != nil {
+		m.gauge("meter_clock_offset_seconds", "How far the live reference meter's clock is ahead of cluster time.", float64(*c.MeterAhead))
+	}
+}
+
+// latestNow is the later of cluster time and this node's clock. Nothing is
+// refused for lying in the future unless both say so.
+func (s *Server) latestNow() unit.UTC { return max(s.now(), s.cfg.Clocks().Wall) }

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"prearm/internal/checkin"
+	"prearm/internal/fleet"
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+)
+
+type straysQuery struct {
+	Period
+	Limit int `query:"limit" default:"10000" minimum:"0" maximum:"250000"`
+}
+
+func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[Strays], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	events, err := s.eventsAround(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	strays := Strays{Activations: []Activation{}, Lacking: []shard.ID{}}
+	note := func(a Activation) {
+		if a.Stray == "" {
+			return
+		}
+		strays.Total++
+		if len(strays.Activations) < in.Limit {
+			strays.Activations = append(strays.Activations, a)
+		}
+	}
+	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if !r.heard || s.findStrays(ctx, r.Shard, span, events, note) != nil {
+			strays.Lacking = append(strays.Lacking, r.Shard)
+		}
+	}
+	return reply(strays, ctx.Err())
+}
+
+// findStrays reads a day at a time, since a year of reports would not fit in memory.
+func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, events knownEvents, visit func(Activation)) error {
+	for from := span.From; from <= span.To; from = from.Add(day) + 1 {
+		if err := s.eachActivation(ctx, id, 0, settlement.Span{From: from, To: min(from.Add(day), span.To)}, events, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// knownEvents are what it takes to say which statement holds a report.
+type knownEvents struct {
+	around settlement.Surroundings
+	// closed are the final revisions.
+	closed map[settlement.EventID]*settlement.Revision
+}
+
+func (s *Server) eventsAround(ctx context.Context, span settlement.Span) (knownEvents, error) {
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	events := knownEvents{closed: map[settlement.EventID]*settlement.Revision{}}
+	cases, err := s.cfg.Fleet.Events(ctx, 0)
+	if err != nil {
+		return events, err
+	}
+	for _, c := range slices.DeleteFunc(cases, func(c fleet.Case) bool { return !c.Event.Closed }) {
+		events.closed[c.Event.ID] = &c.Revisions[len(c.Revisions)-1]
+	}
+	events.around, err = s.cfg.Fleet.Surroundings(ctx, span)
+	return events, err
+}
+
+// eachActivation visits the activations in a span that a shard has saved: one
+// device's, or with zero, all. One with no date counts as of the latest that it can have been.
+func (s *Server) eachActivation(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span, events knownEvents, visit func(Activation)) error {
+	asked := settlement.ReportsFor(span)
+	x, err := s.extract(ctx, id, shard.Query{From: asked.From, To: asked.To, Device: only, NoMembers: true})
+	if err != nil {
+		return err
+	}
+	placer, reports := settlement.NewPlacer(events.around, &x), settlement.ByDevice(&x)
+	for _, device := range slices.Sorted(maps.Keys(reports)) {
+		for _, p := range placer.Place(reports[device]) {
+			if span.Holds(p.Crossing) {
+				visit(events.activationOf(&p))
+			}
+		}
+	}
+	return nil
+}
+
+func (events knownEvents) activationOf(p *settlement.Placement) Activation {
+	r := &p.Report
+	a := Activation{
+		Device: p.Device, Number: r.Number, Event: uint64(p.Event), Version: r.Version, Curve: curveOf(r.Curve),
+		Baseline: r.Baseline, ToFull: InSeconds(r.ToFull), Duration: InSeconds(r.Duration), Energy: r.Energy,
+	}
+	if p.Event != 0 || r.Crossing != 0 {
+		a.Crossing = p.Crossing.Time()
+	}
+	switch final := events.closed[p.Event]; {
+	case p.Ambiguous():
+		a.Stray = "several_events"
+	case p.Event == 0:
+		a.Stray = "no_event"
+	case final != nil:
+		if cut, _ := final.Cut(p.Device.Shard()); p.Index > cut.Through {
+			a.Stray = "late"
+		}
+	}
+	return a
+}

@@ -1,0 +1,285 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/shard"
+	"prearm/internal/timeline"
+	"prearm/internal/unit"
+)
+
+// This file decides in which event each report happened (promise 10). A report
+// starts with a list of options: the dips that its time, length and depth fit.
+// The device's other reports then rule some out. It is placed if the options
+// that are left are all in one event. No other device's reports play any part.
+
+const (
+	// dateMargin is how far a date may miss its event, beyond its own doubt.
+	dateMargin = 500 * time.Millisecond
+	// Tolerance is how far it may miss if nothing fits better, and its length
+	// and depth fit. That allows for a meter whose clock is a few seconds out.
+	Tolerance = 10 * time.Second
+	// nearby is how close to an event a report that fits none must be to make
+	// the device's record there Unplaced.
+	nearby = 30 * time.Second
+)
+
+// A Placement is where one saved report belongs.
+type Placement struct {
+	*shard.Filed
+	// Event is the one event that fits, or zero.
+	Event EventID
+	// Crossing is the best guess at its true time. For a report with neither a date
+	// nor an event, it is the latest that it can have been.
+	Crossing unit.UTC
+
+	// options are the ways in which it may have happened.
+	options []option
+	// run numbers the reports whose distances in time are known; this one came
+	// sinceRun after the run's first, give or take runDoubt.
+	run                int
+	sinceRun, runDoubt time.Duration
+}
+
+// An option is a stretch in which a report's crossing would fit an event. Event
+// zero stands for those beyond the horizon.
+type option struct {
+	event    EventID
+	crossing Span
+	best     unit.UTC
+}
+
+// Ambiguous reports whether more than one event fits.
+func (p *Placement) Ambiguous() bool { return p.Event == 0 && len(p.options) > 0 }
+
+// A Placer places the reports of one shard.
+type Placer struct {
+	around      Surroundings
+	corrections timeline.Corrections
+	// Reach holds every time at which it has looked for an event.
+	Reach Span
+}
+
+// NewPlacer returns a placer for an extract's reports.
+func NewPlacer(around Surroundings, x *shard.Extract) *Placer {
+	return &Placer{around: around, corrections: x.Timeline.Corrections(), Reach: Span{endOfTime, 0}}
+}
+
+// ByDevice returns each device's reports, once each, in the order that they happened.
+func ByDevice(x *shard.Extract) map[checkin.DeviceID][]*shard.Filed {
+	reports := make(map[checkin.DeviceID][]*shard.Filed, len(x.Members))
+	for i := range x.Reports {
+		f := &x.Reports[i]
+		reports[f.Device] = append(reports[f.Device], f)
+	}
+	for device, own := range reports {
+		if len(own) > 1 {
+			reports[device] = withoutCopies(own)
+		}
+	}
+	return reports
+}
+
+// withoutCopies keeps the first of each of one device's reports, in order of time.
+// Boots go by the order of saving, since an old disk repeats numbers.
+func withoutCopies(reports []*shard.Filed) []*shard.Filed {
+	firstSaved := map[checkin.Nonce]int{}
+	for i, f := range slices.Backward(reports) {
+		firstSaved[f.Report.Nonce] = i
+	}
+	slices.SortStableFunc(reports, func(a, b *shard.Filed) int {
+		return cmp.Or(cmp.Compare(firstSaved[a.Report.Nonce], firstSaved[b.Report.Nonce]), cmp.Compare(a.Report.Number, b.Report.Number))
+	})
+	return slices.CompactFunc(reports, func(a, b *shard.Filed) bool { return a.Report.ID() == b.Report.ID() })
+}
+
+// Place places one device's reports, which are in the order that they happened.
+func (p *Placer) Place(reports []*shard.Filed) []Placement {
+	placements := make([]Placement, len(reports))
+	var chain []*Placement // those that fit any event
+	for i, f := range reports {
+		next := &placements[i]
+		*next = Placement{Filed: f, options: p.options(&f.Report), run: i}
+		if i > 0 {
+			next.follow(&placements[i-1])
+		}
+		if len(next.options) > 0 {
+			chain = append(chain, next)
+		}
+	}
+	for i := 1; i < len(chain); i++ {
+		least, most := distance(chain[i-1], chain[i])
+		chain[i].narrow(chain[i-1], least, most)
+	}
+	for i := len(chain) - 1; i > 0; i-- {
+		least, most := distance(chain[i-1], chain[i])
+		chain[i-1].narrow(chain[i], -most, -least)
+	}
+	for i := range placements {
+		p.decide(&placements[i])
+	}
+	return placements
+}
+
+// options lists the ways in which a report fits the events, taken alone.
+func (p *Placer) options(r *checkin.Report) []option {
+	if r.Crossing == 0 {
+		return p.fits(nil, r, p.bounds(r).widened(dateMargin), 0)
+	}
+	correction := p.corrections.Of(r.Dating.Era)
+	if correction.Sure() && !shard.Vague(r) {
+		// A good date needs no help, and so serves for a faulty sensor too.
+		date := correction.Earliest(r.Crossing)
+		when := Span{date, date}.widened(r.Dating.Doubt + dateMargin)
+		if dips := p.look(when); len(dips) > 0 && dips[0].Event == dips[len(dips)-1].Event {
+			return []option{{dips[0].Event, when, date}}
+		}
+	}
+	var options []option
+	for _, margin := range []time.Duration{dateMargin, Tolerance} {
+		for _, offset := range correction.Likely {
+			date := r.Crossing.Add(offset)
+			options = p.fits(options, r, Span{date, date}.widened(r.Dating.Doubt+margin), date)
+		}
+		if len(options) > 0 {
+			break
+		}
+	}
+	return options
+}
+
+// bounds returns the times between which a report with no date began.
+func (p *Placer) bounds(r *checkin.Report) Span {
+	from, to := r.Dating.NotBefore, r.Dating.NotAfter
+	return Span{p.corrections.Of(from.Era).Earliest(from.Time), p.corrections.Of(to.Era).Latest(to.Time)}
+}
+
+// look returns the dips of the events that meet a span.
+func (p *Placer) look(when Span) []Dip {
+	p.Reach = p.Reach.Hull(when)
+	return p.around.meeting(when)
+}
+
+// fits appends an option for each dip that a report fits if it began at some
+// time in when. Its date, if it has one, is the best guess.
+func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.UTC) []option {
+	for _, dip := range p.look(when.widened(timeMargin)) {
+		crossing := dip.crossingOf(r).overlap(when)
+		if crossing.From > crossing.To {
+			continue
+		}
+		best := min(max(date, crossing.From), crossing.To)
+		if date == 0 || shard.Vague(r) {
+			best = (crossing.From + crossing.To) / 2
+		}
+		options = append(options, option{dip.Event, crossing, best})
+	}
+	if horizon := p.around.Horizon; when.From < horizon.From {
+		options = append(options, option{crossing: Span{when.From, horizon.From}})
+	}
+	if horizon := p.around.Horizon; when.To > horizon.To {
+		options = append(options, option{crossing: Span{horizon.To, when.To}})
+	}
+	return options
+}
+
+// crossingOf returns when a report must have begun to be of this dip. The span
+// is empty if its length or depth rule that out.
+func (d Dip) crossingOf(r *checkin.Report) Span {
+	begins, ends, minDepth := d.Begins, d.Ends, d.MinDepth
+	if r.LateStart {
+		begins.To = d.Stay.To
+		minDepth = 0
+	}
+	if r.EarlyEnd {
+		ends = Span{0, ends.To.Add(plan.BlindTimeout)}
+		minDepth = 0
+	}
+	if r.Depth != 0 && (r.Depth < minDepth || r.Depth > d.MaxDepth) {
+		return Span{1, 0}
+	}
+	return begins.overlap(ends.shifted(-r.Duration))
+}
+
+// follow puts a report in the run of the one before, if their distance is known.
+func (p *Placement) follow(before *Placement) {
+	r, b := &p.Report, &before.Report
+	var gap, doubt time.Duration
+	switch {
+	case r.Dating.Gap > 0 && r.Nonce == b.Nonce && r.Number == b.Number+1:
+		gap, doubt = r.Dating.Gap, plan.Drift(r.Dating.Gap)
+	case r.Crossing != 0 && b.Crossing != 0 && r.Dating.Era == b.Dating.Era:
+		gap, doubt = r.Crossing.Sub(b.Crossing), r.Dating.Doubt+b.Dating.Doubt
+	default:
+		return
+	}
+	p.run = before.run
+	p.sinceRun = before.sinceRun + gap
+	p.runDoubt = before.runDoubt + doubt
+}
+
+// distance bounds the time from one report's crossing to a later one's.
+func distance(first, second *Placement) (least, most time.Duration) {
+	if first.run != second.run {
+		const century = 100 * 365 * 24 * time.Hour
+		return first.Report.Duration - timeMargin, century
+	}
+	gap := second.sinceRun - first.sinceRun
+	doubt := second.runDoubt - first.runDoubt + dateMargin
+	return gap - doubt, gap + doubt
+}
+
+// narrow keeps what lies from least to most after some option of another
+// report. If nothing does, one of the two is not what it seems, and neither
+// tells on the other.
+func (p *Placement) narrow(other *Placement, least, most time.Duration) {
+	allowed := make([]Span, len(other.options))
+	for i, o := range other.options {
+		allowed[i] = Span{o.crossing.From.Add(least), o.crossing.To.Add(most)}
+	}
+	allowed = union(allowed, 0)
+	var kept []option
+	for _, o := range p.options {
+		if spans := spansMeeting(allowed, o.crossing); len(spans) > 0 {
+			o.crossing = o.crossing.overlap(Span{spans[0].From, spans[len(spans)-1].To})
+			kept = append(kept, o)
+		}
+	}
+	if len(kept) > 0 {
+		p.options = kept
+	}
+}
+
+func (p *Placer) decide(placement *Placement) {
+	options := placement.options
+	if len(options) > 0 && options[0].event != 0 && !slices.ContainsFunc(options, func(o option) bool { return o.event != options[0].event }) {
+		placement.Event = options[0].event
+		placement.Crossing = options[0].best
+	} else if r := &placement.Report; r.Crossing != 0 {
+		placement.Crossing = p.corrections.Of(r.Dating.Era).Earliest(r.Crossing)
+	} else {
+		placement.Crossing = p.bounds(r).To
+	}
+}
+
+// mayBeIn reports whether a report that is not placed may be an event's: it
+// fits that event among others, or it fits none and some clock puts it nearby.
+func (p *Placer) mayBeIn(placement *Placement, e Event) bool {
+	if placement.Ambiguous() {
+		return slices.ContainsFunc(placement.options, func(o option) bool { return o.event == e.ID })
+	}
+	r, near := &placement.Report, e.stay().widened(nearby)
+	if r.Crossing == 0 {
+		return p.bounds(r).meets(near)
+	}
+	near = near.widened(r.Dating.Doubt)
+	return p.corrections.Of(r.Dating.Era).MayLie(r.Crossing, near.From, near.To)
+}
+
+// ReportsFor returns the times for which to ask a shard, in order to place all
+// the reports that may have happened in a span.
+func ReportsFor(s Span) Span { return s.widened(nearby + shard.MaxDoubt) }

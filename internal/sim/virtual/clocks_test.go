@@ -1,0 +1,162 @@
+package virtual
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/unit"
+)
+
+// twinDips has two dips of one shape, 30 s apart, so that a date which is 30 s
+// out fits the wrong one perfectly.
+const twinDips = `
+name: twin-dips
+duration: 90s
+contract: {lease: 12s}
+regions: [{name: north, devices: 60, mw: 0.035}, {name: south, devices: 40, mw: 0.02}]
+frequency: {points: [[0s, 50], [30s, 50], [31s, 49.6], [34s, 49.6], [34.4s, 50], [60s, 50], [61s, 49.6], [64s, 49.6], [64.4s, 50]]}
+`
+
+var everyMachine = []int{0, 1, 2, 3, 4}
+
+func setClocks(ahead time.Duration, machines ...int) chore {
+	return on(func(m *machine) error { return m.SetClock(ahead) }, machines...)
+}
+
+// expectWarnings fails unless the warnings about clocks are just the given ones.
+func expectWarnings(want ...string) chore {
+	return func(o *operator) error {
+		cluster, err := o.client.Cluster(o.ctx)
+		var got []string
+		for _, w := range cluster.Warnings {
+			if slices.Contains([]string{"clock_wrong", "time_stepped", "meter_clock_differs"}, w.Code) {
+				got = append(got, w.Code)
+			}
+		}
+		if slices.Sort(got); err == nil && !slices.Equal(got, want) {
+			return fmt.Errorf("at %v the warnings about clocks are %v, want %v", time.Since(o.zero), got, want)
+		}
+		return err
+	}
+}
+
+// expectOneActivationEach fails unless every record of every event holds one activation.
+func expectOneActivationEach(events int) chore {
+	return func(o *operator) error {
+		found, err := o.client.Events(o.ctx)
+		if err == nil && len(found) != events {
+			return fmt.Errorf("there are %d events, want %d", len(found), events)
+		}
+		for _, e := range found {
+			s, err := o.client.Settle(o.ctx, e.ID)
+			if err != nil {
+				return err
+			}
+			if s.Records == 0 || s.Activations != s.Records || s.Missing+s.Unplaced > 0 {
+				return fmt.Errorf("event %d is settled as %+v", e.ID, s.Totals)
+			}
+		}
+		return err
+	}
+}
+
+func TestReportsArePlacedWhateverTheClocksDo(t *testing.T) {
+	const day = 24 * time.Hour
+	restartAll := []chore{on(kill, everyMachine...), on(start, everyMachine...)}
+	for name, c := range map[string]struct {
+		faults string
+		chores [][]chore
+	}{
+		"three clocks are a day fast for two seconds": {chores: [][]chore{
+			{at(5 * time.Second), setClocks(day, 0, 1, 2), at(7 * time.Second), setClocks(0, 0, 1, 2), at(10 * time.Second)}, restartAll,
+		}},
+		"two of the three that run are fast": {chores: [][]chore{
+			{at(2 * time.Second), setClocks(day, 0, 1), on(kill, 3, 4), at(9 * time.Second), setClocks(0, 0, 1), on(start, 3, 4)},
+		}},
+		"all step back before a dip, for good": {faults: `[{at: 25s, do: clock, node: all, by: -30s}]`},
+		"all start with slow clocks, which are set between the dips": {chores: [][]chore{
+			{at(5 * time.Second), setClocks(-30*time.Second, everyMachine...)}, restartAll, {at(45 * time.Second), setClocks(0, everyMachine...)},
+		}},
+		"all start with fast clocks, which are set after both dips": {chores: [][]chore{
+			{at(5 * time.Second), setClocks(30*time.Second, everyMachine...)}, restartAll, {at(75 * time.Second), setClocks(0, everyMachine...)},
+		}},
+		"all start a day fast, and stay so": {chores: [][]chore{{at(5 * time.Second), setClocks(day, everyMachine...)}, restartAll}},
+		"all start a day slow, and are set in the middle of a dip": {chores: [][]chore{
+			{at(5 * time.Second), setClocks(-day, everyMachine...)}, restartAll, {at(62 * time.Second), setClocks(0, everyMachine...)},
+		}},
+		"all start fast, and are set while they are down": {chores: [][]chore{
+			{at(5 * time.Second), setClocks(30*time.Second, everyMachine...)}, restartAll,
+			{at(42 * time.Second), on(kill, everyMachine...), setClocks(0, everyMachine...), on(start, everyMachine...)},
+		}},
+		"homes that are cut off reboot before and after both dips": {faults: `[{at: 10s, do: cut_region, region: north, for: 62s},
+			{at: 15s, do: reboot_devices, share: 1, region: north, for: 2s}, {at: 68s, do: reboot_devices, share: 1, region: north, for: 2s}]`},
+		"homes that are cut off reboot between the dips too": {faults: `[{at: 10s, do: cut_region, region: north, for: 62s},
+			{at: 15s, do: reboot_devices, share: 1, region: north, for: 2s}, {at: 45s, do: reboot_devices, share: 1, region: north, for: 2s},
+			{at: 68s, do: reboot_devices, share: 1, region: north, for: 2s}]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := twinDips
+			if c.faults != "" {
+				text += "faults: " + c.faults
+			}
+			o := play(t, parsed(t, text), crash, append(slices.Concat(c.chores...), at(88*time.Second), expectOneActivationEach(2))...)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+			o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
+		})
+	}
+}
+
+func TestWrongClocksRaiseAnAlarmUntilTheyAreRight(t *testing.T) {
+	t.Parallel()
+	play(t, parsed(t, `{name: alarm, duration: 45s, contract: {lease: 12s}, regions: [{name: north, devices: 20, mw: 0.01}]}`), crash,
+		at(5*time.Second), expectWarnings(),
+		setClocks(time.Minute, 3), at(7*time.Second), expectWarnings("clock_wrong"),
+		setClocks(time.Minute, everyMachine...), at(10*time.Second), expectWarnings("clock_wrong"),
+		setClocks(0, everyMachine...), at(12*time.Second), expectWarnings(),
+		on(kill, everyMachine...), setClocks(time.Hour, everyMachine...), on(start, everyMachine...),
+		at(30*time.Second), expectWarnings("meter_clock_differs"),
+		setClocks(0, everyMachine...), at(33*time.Second), expectWarnings())
+}
+
+func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	book := func(o *operator) error {
+		c, err := o.client.Contract(o.ctx)
+		if err == nil {
+			c.Contract.Blocks = []api.Block{{From: time.Now().Add(10 * time.Second), To: time.Now().Add(time.Hour), Shares: map[string]unit.Watts{"north": 40_000}}}
+			_, err = o.client.SetContract(o.ctx, c.Contract)
+		}
+		return err
+	}
+	play(t, parsed(t, `{name: blocks, duration: 125s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}]}`), crash,
+		at(2*time.Second), on(kill, everyMachine...), setClocks(day, everyMachine...), on(start, everyMachine...),
+		at(50*time.Second), setClocks(0, everyMachine...), at(55*time.Second), book, at(120*time.Second),
+		func(o *operator) error {
+			capacity, err := o.client.Capacity(o.ctx)
+			if err == nil && capacity.Fleet.Share != 40_000 {
+				return fmt.Errorf("the block asks for 40000 W, and %d W is due", capacity.Fleet.Share)
+			}
+			return err
+		},
+		func(o *operator) error {
+			periods, err := o.client.Availability(o.ctx, o.zero, o.zero.Add(2*day))
+			var today, tomorrow unit.Watts
+			for _, p := range periods {
+				if p.From.Before(time.Now()) {
+					today += p.Mean
+				} else {
+					tomorrow += p.Mean
+				}
+			}
+			// 35 kW was armed for all but the restart and the last account's 15 s.
+			if least := unit.Watts(35_000 * 90 / 1800); err == nil && (today < least || tomorrow > 0) {
+				return fmt.Errorf("the half hours' means add up to %d W today and %d W tomorrow, want %d W and none", today, tomorrow, least)
+			}
+			return err
+		})
+}
