@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -15,15 +16,15 @@ import (
 	"prearm/internal/fleet"
 	"prearm/internal/replica"
 	"prearm/internal/topology"
+	"prearm/internal/unit"
 )
 
 // Keeping is what the upkeep of a cluster needs of the node that is asked.
 type Keeping interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
-	// Decide tells every node within reach, and returns those that heard. The
-	// note enters the audit log as soon as one of them leads the fleet group.
-	Decide(ctx context.Context, d replica.Decision, note string) []topology.NodeID
+	// Decide tells this node's seats. The note enters the audit log once there is a quorum.
+	Decide(d replica.Decision, note fleet.Command)
 	// Backup returns the digest of what it wrote.
 	Backup(ctx context.Context, w io.Writer) (digest string, err error)
 }
@@ -41,10 +42,11 @@ type Admission struct {
 	Topology topology.Topology `json:"topology"`
 }
 
-// A Decision is the operator's word to the seats that are waiting in a census.
+// A Decision is the operator's word to the seats that are waiting in a census. Each node must be sent it.
 type Decision struct {
-	Stopped    []string `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
-	AcceptLoss bool     `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
+	Stopped    []string  `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
+	AcceptLoss bool      `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
+	Time       time.Time `json:"time" doc:"The cluster's time, which names the decision: send each node the same."`
 }
 
 // Told lists the nodes that heard a Decision.
@@ -65,7 +67,7 @@ func (s *Server) nodeRoutes() {
 	serve(s, byAuthority("POST /v1/nodes", "add-node", "Add a node, or replace a dead one"), s.addNode)
 	serve(s, byAuthority("POST /v1/nodes/{name}/drain", "drain-node", "Begin to move a node's seats to the others"), s.drainNode)
 	serve(s, byAuthority("DELETE /v1/nodes/{name}", "remove-node", "Shut out a node that has been drained"), s.removeNode)
-	decide := byAuthority("POST /v1/decisions", "decide", "Tell waiting seats to go on; needs no quorum")
+	decide := byAuthority("POST /v1/decisions", "decide", "Tell this node's waiting seats to go on; needs no quorum")
 	decide.anyNode = true
 	serve(s, decide, s.decide)
 	serve(s, route{
@@ -147,7 +149,7 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 }
 
 func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], error) {
-	t, d := s.cfg.Charter().Topology, replica.Decision{AcceptLoss: in.Body.AcceptLoss, Time: s.now()}
+	t, d := s.cfg.Charter().Topology, replica.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
 	for _, name := range in.Body.Stopped {
 		n, err := t.Named(name)
 		if err != nil {
@@ -155,18 +157,21 @@ func (s *Server) decide(ctx context.Context, in *body[Decision]) (*body[Told], e
 		}
 		d.Stopped = append(d.Stopped, n.ID)
 	}
+	if d.Time <= 0 {
+		return nil, invalid("a decision needs a time: give the one from /v1/cluster")
+	}
 	if len(d.Stopped) == 0 && !d.AcceptLoss {
 		return nil, invalid("that decides nothing: name the nodes that are stopped, or accept the loss")
 	}
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	note := fmt.Sprintf("passed on the authority's decision: nodes %q are stopped; the loss of saved data is accepted: %v", in.Body.Stopped, d.AcceptLoss)
-	told := Told{each(s.cfg.Keeping.Decide(ctx, d, note), func(id topology.NodeID) string {
-		n, _ := t.Node(id)
-		return n.Name
-	})}
-	return reply(told, nil)
+	s.cfg.Keeping.Decide(d, fleet.Command{
+		ID: uint64(d.Time), Actor: caller(ctx).Name,
+		Note: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
+	})
+	self, _ := t.Node(s.cfg.Self)
+	return reply(Told{Nodes: []string{self.Name}}, nil)
 }
 
 // BackupFinished returns the audit log's words for the backup with the given digest.

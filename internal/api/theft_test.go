@@ -291,7 +291,7 @@ func TestADecisionMadeWithNoQuorumReachesTheAuditLog(t *testing.T) {
 		must(w.authority.Decide(w.ctx, api.Decision{Stopped: []string{"n5"}}))
 		time.Sleep(5 * time.Second)
 		log := must(w.Audit(w.ctx, 1))
-		if len(log) != 2 || !strings.Contains(log[0].Action, `["n5"] are stopped`) {
+		if len(log) != 2 || !strings.Contains(log[0].Action, `["n5"] stopped`) || log[0].Actor != "authority" {
 			w.Errorf("the audit log is %+v", log)
 		}
 	})

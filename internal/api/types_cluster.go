@@ -115,7 +115,7 @@ type Keys struct {
 type AuditEntry struct {
 	Number uint64    `json:"number"`
 	Time   time.Time `json:"time"`
-	Actor  string    `json:"actor" doc:"A token's name, authority, a node that passed on a decision, or prearm itself."`
+	Actor  string    `json:"actor" doc:"A token's name, authority, or prearm itself."`
 	Action string    `json:"action"`
 	Hash   string    `json:"hash" doc:"SHA-256, in hex, of five lines: the hash before, number, time in Unix milliseconds, actor, action."`
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 
 	"prearm/internal/api"
 )
@@ -24,9 +26,33 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil, nil)
 }
 
-// Decide gives the operator's word to the seats that are waiting.
+// Decide gives the authority's word to the waiting seats of every node within
+// reach. It calls each itself, as no node takes a decision from another.
 func (c *Client) Decide(ctx context.Context, d api.Decision) (api.Told, error) {
-	return fetch[api.Told](ctx, c, request{method: http.MethodPost, path: "/v1/decisions", body: d})
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return api.Told{}, err
+	}
+	d.Time = cluster.Time
+	failures := make([]error, len(cluster.Nodes))
+	var calls sync.WaitGroup
+	for i, n := range cluster.Nodes {
+		if n.Reachable {
+			one := &Client{nodes: []string{n.API}, token: c.token, http: c.http}
+			calls.Go(func() { failures[i] = one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
+		}
+	}
+	calls.Wait()
+	var told api.Told
+	for i, n := range cluster.Nodes {
+		if n.Reachable && failures[i] == nil {
+			told.Nodes = append(told.Nodes, n.Name)
+		}
+	}
+	if len(told.Nodes) == 0 {
+		return told, cmp.Or(failures...)
+	}
+	return told, nil
 }
 
 // Backup copies a backup to w. If it fails, what w got is not whole.

@@ -185,6 +185,17 @@ var (
 	}
 )
 
+// fromFleetLeader guards a call that cannot be undone. Only the authority may ask
+// for one, and it always asks the fleet group's leader, so no other node has cause to.
+func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]byte, error)) func(context.Context, *seat, []byte) ([]byte, error) {
+	return func(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+		if leader, ok := k.cfg.Host.Leader(topology.Fleet); !ok || leader != replica.Asker(ctx) {
+			return nil, errors.New("only the fleet group's leader may ask that of a shard")
+		}
+		return serve(ctx, s, request)
+	}
+}
+
 func (k *Keeper) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
 		methodCheckIn:      serveCheckIn,
@@ -192,7 +203,7 @@ func (k *Keeper) handleCalls() {
 		summaryCall.method: summaryCall.serve,
 		enrollCall.method:  enrollCall.serve,
 		vetCall.method:     vetCall.serve,
-		revokeCall.method:  revokeCall.serve,
+		revokeCall.method:  k.fromFleetLeader(revokeCall.serve),
 		deviceCall.method:  deviceCall.serve,
 		membersCall.method: membersCall.serve,
 	} {

@@ -233,7 +233,6 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.onClose(n.door.Close)
 	n.mesh.Handle(methodCharter, n.hearCharter)
 	n.mesh.Handle(methodSurvey, n.answerSurvey)
-	n.mesh.Handle(methodDecide, n.hearDecision)
 }
 
 func (n *Node) onClose(f func()) { n.closers = append(n.closers, f) }

@@ -3,21 +3,18 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/fleet"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
-	"prearm/internal/steward"
 )
 
 const (
 	methodSurvey = "node.survey"
-	methodDecide = "node.decide"
 
 	// askWithin is how long one slow node may hold up a question to all.
 	askWithin = time.Second
@@ -97,29 +94,13 @@ var Version = sync.OnceValue(func() string {
 	return "unknown"
 })
 
-// A decision comes with its entry for the audit log, which needs the very quorum
-// that the decision is to bring back. So every node keeps the entry until then.
-type decision struct {
-	replica.Decision
-	NoteID uint64
-	Note   string
-}
-
-// Decide gives an operator's decision to every node within reach, and returns
-// those that heard it.
-func (n *Node) Decide(ctx context.Context, d replica.Decision, note string) []mesh.NodeID {
-	return slices.Sorted(maps.Keys(n.ask(ctx, n.reachable(), methodDecide, decision{d, steward.NewCommandID(), note})))
-}
-
-func (n *Node) hearDecision(_ context.Context, from mesh.NodeID, request []byte) ([]byte, error) {
-	var d decision
-	if err := json.Unmarshal(request, &d); err != nil {
-		return nil, err
-	}
+// Decide gives the authority's decision to this node's seats. No node passes a
+// decision on, or a stolen one could have the others accept a loss.
+//
+// The note for the audit log needs the very quorum that the decision is to
+// bring back, so it waits until then.
+func (n *Node) Decide(d replica.Decision, note fleet.Command) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
-	// This node has only its peer's word for it, so the audit log names the peer.
-	peer, _ := n.topology().Node(from)
-	n.steward.NoteWhenLeading(d.NoteID, "node "+peer.Name, d.Note)
-	n.host.Decide(d.Decision)
-	return nil, nil
+	n.steward.NoteWhenLeading(note)
+	n.host.Decide(d)
 }

@@ -16,9 +16,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
 	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/mesh"
+	"prearm/internal/shard"
 	"prearm/internal/steward"
 	"prearm/internal/topology"
 	"prearm/internal/wire"
@@ -143,6 +147,24 @@ func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		b.demandCharter(before, nodes...)
+	})
+}
+
+func TestAStolenNodeCanNeitherRevokeADeviceNorAcceptALoss(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		nodes[5].Close()
+		time.Sleep(5 * time.Second)
+		thief := b.impostor("f")
+		leader, _ := nodes[0].host.Leader(1)
+		device, err := cbor.Marshal(shard.Place("home", []shard.ID{1}))
+		b.must(err)
+		reply, err := thief.Call(b.Context(), leader, "leader.shard/revoke", wire.Bytes(wire.Uint(nil, 1), device))
+		if err != nil || !bytes.Contains(reply, []byte("only the fleet group's leader")) {
+			b.Errorf("a revocation got %q, %v", reply, err)
+		}
+		_, err = thief.Call(b.Context(), leader, "node.decide", []byte(`{"accept_loss":true}`))
+		says(b.T, err, "has no method")
 	})
 }
 
@@ -303,4 +325,23 @@ func TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires(t *testing.T) {
 			}
 		}
 	})
+}
+
+func BenchmarkSealingABackup(b *testing.B) {
+	disk := vfs.NewMem()
+	if err := InitOn(disk, spec(), "/first"); err != nil {
+		b.Fatal(err)
+	}
+	id, _ := LoadIdentity(disk, IdentityPath("/first", "a"))
+	contents := make([]byte, 64<<20)
+	b.SetBytes(int64(len(contents)))
+	for b.Loop() {
+		_, err := id.writeSealed(io.Discard, 1, func(plain io.Writer) error {
+			_, err := plain.Write(contents)
+			return err
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
 }

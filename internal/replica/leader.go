@@ -106,10 +106,18 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+type askerKey struct{}
+
+// Asker returns the node whose request a handler of [Host.HandleLeader] is serving.
+func Asker(ctx context.Context) NodeID {
+	node, _ := ctx.Value(askerKey{}).(NodeID)
+	return node
+}
+
 // HandleLeader serves AskLeader for the groups that this node leads. A request
 // may arrive twice. If the handler's error is [ErrNotLeader], it is asked again.
 func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id GroupID, req []byte) ([]byte, error)) {
-	h.Mesh.Handle("leader."+method, func(ctx context.Context, _ NodeID, req []byte) ([]byte, error) {
+	h.Mesh.Handle("leader."+method, func(ctx context.Context, from NodeID, req []byte) ([]byte, error) {
 		r := wire.NewReader(req)
 		id, body := readGroup(&r), r.Bytes()
 		if err := r.End(); err != nil {
@@ -119,7 +127,7 @@ func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id 
 		if g == nil || !g.awaitLeading(ctx) {
 			return []byte{replyNotLeader}, nil
 		}
-		switch reply, err := handler(ctx, id, body); {
+		switch reply, err := handler(context.WithValue(ctx, askerKey{}, from), id, body); {
 		case err == nil:
 			return slices.Concat([]byte{replyDone}, reply), nil
 		case errors.Is(err, ErrNotLeader), ctx.Err() != nil:

@@ -12,11 +12,11 @@ import (
 const maxWaitingNotes = 64
 
 // NoteWhenLeading keeps a note for the audit log until this node leads the fleet
-// group, or some leader has committed a note with the same id.
-func (s *Steward) NoteWhenLeading(id uint64, actor, note string) {
+// group, or some leader has committed a note with the same ID.
+func (s *Steward) NoteWhenLeading(note fleet.Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notes = append(s.notes, fleet.Command{ID: id, Actor: actor, Note: note})
+	s.notes = append(s.notes, note)
 	s.notes = s.notes[max(len(s.notes)-maxWaitingNotes, 0):]
 }
 

@@ -103,9 +103,7 @@ type forwarded struct {
 // the leader. An error that is a *fleet.Refusal means that nothing changed;
 // after any other, the command may yet take effect.
 func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
-	if c.ID == 0 {
-		c.ID = NewCommandID()
-	}
+	c.ID = rand.Uint64() | 1
 	c.Actor = actor
 	var out outcome
 	var err error
@@ -125,9 +123,6 @@ func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
 	}
 	return nil
 }
-
-// NewCommandID returns a random ID that is not zero.
-func NewCommandID() uint64 { return rand.Uint64() | 1 }
 
 // awaitCharter lets this node's next answer show a change. The charter does not
 // come with the outcome, which is the word of only one peer.
