@@ -242,6 +242,9 @@ func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 		t := f.totals.time(tick)
 		watts, share := float64(f.totals.regions[i].deliverable(f.droopAt(t))[tick]), f.share(i, t)
 		r.DeliverableEnd, r.DeviceRating = part(watts, share), part(rating, share)
+		if liars := f.findings.regions[i].liars; liars > 0 {
+			r.LiarsRating = part(liars, share)
+		}
 		if !anyHas(excused, t) {
 			r.DeliverableMin, kept = min(r.DeliverableMin, r.DeliverableEnd), kept && watts >= enough*share-rating
 		}

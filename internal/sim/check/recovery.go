@@ -16,7 +16,7 @@ func (s *Summary) Unrecovered() (lacks []string) {
 	note(s.UnleasedAtEnd, "devices hold no valid plan")
 	note(s.UnsavedAtEnd, "devices hold an unsaved report")
 	for _, r := range s.Regions {
-		if least := min(r.ReportedEnd, r.DeliverableEnd); r.MW > 0 && least+r.DeviceRating < 0.97 {
+		if least := min(r.ReportedEnd, r.DeliverableEnd); r.MW > 0 && least+r.DeviceRating+r.LiarsRating < 0.97 {
 			lacks = append(lacks, fmt.Sprintf("%s is at %.1f%% of its share", r.Name, 100*least))
 		}
 	}

@@ -151,6 +151,8 @@ type Region struct {
 	DeliverableEnd float64 `json:"deliverable_end"`
 	// DeviceRating is its largest device's: what it may be short or over by.
 	DeviceRating float64 `json:"device_rating"`
+	// LiarsRating is that of its liars together, which may take shares and deliver nothing (promise 8).
+	LiarsRating float64 `json:"liars_rating,omitempty"`
 }
 
 // Fleet has the whole fleet's figures, as parts of the contract, with no time left out.

@@ -232,7 +232,7 @@ func (o outcome) demandRecovery(t *testing.T) {
 		o.demand(t, storm.Unfinished == 0, "not recovered: %d devices still wait since %v s", storm.Unfinished, storm.AtS)
 	}
 	for _, r := range o.Regions {
-		o.demand(t, min(r.ReportedEnd, r.DeliverableEnd) >= 0.97-r.DeviceRating,
+		o.demand(t, min(r.ReportedEnd, r.DeliverableEnd) >= 0.97-r.DeviceRating-r.LiarsRating,
 			"not recovered: %s is reported at %v of its share, and could deliver %v", r.Name, r.ReportedEnd, r.DeliverableEnd)
 	}
 }
