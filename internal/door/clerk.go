@@ -20,7 +20,7 @@ type caller struct {
 	number             checkin.Number
 	digest             uint32 // of the body
 	hasNonce           bool   // so it is told if its number cannot be used
-	quiet, askDoors    bool
+	askDoors           bool
 	reporting, ackOnly bool
 	renewing           bool // it holds a lease, and neither reports nor acknowledges
 	iv                 seal.IV
@@ -124,7 +124,7 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	}
 	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
 	from.digest, from.hasNonce = crc32.Checksum(body, castagnoli), c.request.Nonce != 0
-	from.quiet, from.askDoors = c.request.Quiet, c.request.AskDoors
+	from.askDoors = c.request.AskDoors
 	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
 	from.renewing = c.request.Left > 0 && !from.reporting && !from.ackOnly
 

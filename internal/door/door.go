@@ -37,8 +37,6 @@ const (
 // Shards is where a door sends what it has opened.
 type Shards interface {
 	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error)
-	// Vouch passes on how many new requests there were, and how many said Quiet.
-	Vouch(now unit.Instant, quiet, all int)
 	Time() unit.UTC
 }
 

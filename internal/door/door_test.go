@@ -85,8 +85,7 @@ func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch, _ bool) (s
 	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
 }
 
-func (p *porch) Vouch(unit.Instant, int, int) {}
-func (p *porch) Time() unit.UTC               { return unit.FromTime(time.Now()) }
+func (p *porch) Time() unit.UTC { return unit.FromTime(time.Now()) }
 
 type socket struct{ *porch }
 

@@ -177,7 +177,6 @@ func (l *lane) forward(b *batch) {
 // match pairs a batch with its answers, and returns the replies to send.
 func (l *lane) match(b *batch, answers shard.Answers) []answered {
 	var outcomes tally
-	var quiet, fresh int
 	now := l.d.cfg.Clock.Now()
 	replies := make([]answered, 0, len(b.callers))
 
@@ -195,11 +194,6 @@ func (l *lane) match(b *batch, answers shard.Answers) []answered {
 			if outcome == Answered {
 				replies = append(replies, answered{caller: c, body: body})
 			}
-			if verdict == shard.Accepted {
-				if fresh++; c.quiet {
-					quiet++
-				}
-			}
 		}
 		if outcome != Answered {
 			outcomes[outcome]++
@@ -209,8 +203,5 @@ func (l *lane) match(b *batch, answers shard.Answers) []answered {
 	l.mu.Unlock()
 
 	l.d.counts.addAll(&outcomes)
-	if now.Sub(b.begun) <= patience {
-		l.d.cfg.Shards.Vouch(now, quiet, fresh)
-	}
 	return replies
 }

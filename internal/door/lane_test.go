@@ -25,10 +25,9 @@ func newBench(t *testing.T) *bench {
 	return b
 }
 
-func (b *bench) Now() unit.Instant            { return b.now }
-func (b *bench) Wall() time.Time              { return time.Time{} }
-func (b *bench) Time() unit.UTC               { return 0 }
-func (b *bench) Vouch(unit.Instant, int, int) {}
+func (b *bench) Now() unit.Instant { return b.now }
+func (b *bench) Wall() time.Time   { return time.Time{} }
+func (b *bench) Time() unit.UTC    { return 0 }
 
 func (b *bench) CheckIn(context.Context, shard.ID, shard.Batch, bool) (shard.Answers, error) {
 	b.now = b.now.Add(b.slow)

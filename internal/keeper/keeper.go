@@ -30,9 +30,8 @@ type Config struct {
 
 // A Keeper serves one node. It is safe for concurrent use.
 type Keeper struct {
-	cfg   Config
-	news  news
-	watch watch
+	cfg  Config
+	news news
 
 	entries, checkIns, turnedAway atomic.Uint64
 

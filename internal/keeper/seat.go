@@ -206,7 +206,7 @@ func (s *seat) entry(term uint64) shard.Entry {
 	now := clocks.At
 	e.Time, e.Meter = clocks.Cluster, clocks.Meter
 	e.Stamp.Leader = ledger.Reading{Process: cfg.Mesh.Incarnation(), At: now}
-	e.Quiet = s.k.watch.quiet(now)
+	e.Quiet = s.k.news.quiet(now, e.Time)
 
 	orders := cfg.Orders(s.id)
 	_ = s.read(s.k.ctx, func(state *shard.Shard) { // if it fails, so will the proposal

@@ -12,25 +12,29 @@ import (
 // The rest of this package is exercised by whole clusters, in sim/virtual.
 
 func TestWhoseWordOfCalmIsTaken(t *testing.T) {
-	const start = unit.Instant(time.Hour)
+	const start, date = unit.Instant(time.Hour), unit.UTC(1e12)
+	calm := shard.Votes{Polled: 100, PolledQuiet: 70, Expected: 100, Present: 2000, PresentQuiet: 1200}
 	for name, c := range map[string]struct {
-		quiet, all int
-		after      time.Duration
+		votes      shard.Votes
+		after, age time.Duration
 		want       bool
 	}{
-		"most devices":           {60, 100, watchWindow, true},
-		"stuck meters in a dip":  {3, 100, watchWindow, false},
-		"one device":             {1, 1, watchWindow, false},
-		"before all have spoken": {60, 100, watchWindow - 1, false},
-		"too long ago":           {60, 100, 2 * watchWindow, false},
+		"most devices":          {votes: calm, want: true},
+		"stuck meters in a dip": {votes: shard.Votes{Polled: 100, PolledQuiet: 3, Expected: 100, Present: 2000, PresentQuiet: 2000}},
+		"liars in one poll":     {votes: shard.Votes{Polled: 400, PolledQuiet: 300, Expected: 100, Present: 2000, PresentQuiet: 300}},
+		"liars alone in a cut":  {votes: shard.Votes{Polled: 5, PolledQuiet: 5, Expected: 100, Present: 5, PresentQuiet: 5}},
+		"one device":            {votes: shard.Votes{Polled: 1, PolledQuiet: 1, Present: 1, PresentQuiet: 1}},
+		"too long ago":          {votes: calm, after: maxVotesAge + 1},
+		"long on its way":       {votes: calm, age: maxVotesAge + time.Millisecond},
 	} {
-		var k Keeper
-		k.Vouch(start, c.quiet, c.all)
-		if got := k.watch.quiet(start.Add(c.after)); got != c.want {
+		n := news{heard: map[shard.ID]bulletin{}}
+		n.note(shard.Summary{Shard: 1, Index: 1, Time: date, Votes: c.votes}, start)
+		n.note(shard.Summary{Shard: 2, Index: 1, Time: date}, start)
+		if got := n.quiet(start.Add(c.after), date.Add(c.age)); got != c.want {
 			t.Errorf("%s: quiet is %v", name, got)
 		}
 	}
-	if oldest := 2*watchWindow + plan.RequestLife; oldest >= shard.QuietAge {
+	if oldest := maxVotesAge + 3*shard.PollInterval + plan.RequestLife; oldest >= shard.QuietAge {
 		t.Errorf("word may be %v old before any delay, and the ledger allows for %v", oldest, shard.QuietAge)
 	}
 }

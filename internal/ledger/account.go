@@ -3,7 +3,6 @@ package ledger
 import (
 	"time"
 
-	"prearm/internal/checkin"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
@@ -22,21 +21,29 @@ type Account struct {
 	// Holding is a response still running, which may be under an older plan.
 	Holding plan.Curve
 	Frozen  bool
+	// Refuted says that it goes on claiming to respond, though the grid has been
+	// quiet since it began. Its offer counts for nothing, and its plan is not renewed.
+	Refuted bool
 	// Recalled says that the device has been asked to come back soon.
 	Recalled bool
+	quiet    bool // its last request said that the grid is
+	state    state
 
 	// sureUntil, on the fast hand, is the earliest that Held or Sent could
 	// expire. It is zero once the account has left the floor.
 	sureUntil unit.Instant
 	// expires, on the slow hand, is the latest that either could.
 	expires unit.Instant
-	state   state
+	// respondingSince, on the slow hand, is when it first claimed to respond; or zero.
+	respondingSince unit.Instant
 }
 
 // A Grant is a plan, and when it was first sent.
 type Grant struct {
 	plan.Plan
 	at unit.Instant // on the fast hand; zero if this ledger did not send it
+	// ends, on the slow hand, is the latest that its lease could.
+	ends unit.Instant
 }
 
 type state uint8
@@ -49,6 +56,10 @@ const (
 
 // Sure reports whether the device surely holds a valid plan.
 func (a *Account) Sure() bool { return a.sureUntil != 0 }
+
+// HeldSince returns when, on the fast hand, the plan that the device last
+// acknowledged was first sent; or zero if that is not known.
+func (a *Account) HeldSince() unit.Instant { return a.Held.at }
 
 // Floor returns what the device surely owes and can deliver.
 func (a *Account) Floor() plan.Curve {
@@ -67,37 +78,10 @@ func (a *Account) Ceiling() plan.Curve {
 	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
 }
 
-// hear takes in a request, which was made no later than now.
-func (a *Account) hear(q *checkin.Request, now *Clock, longest time.Duration) {
-	// A request can arrive after the plan that it names has left the ceiling,
-	// and its room has gone to another. So it may claim no more than is counted.
-	counted := a.Ceiling()
-	curve, holding := least(q.Curve, counted), least(q.Holding, counted)
-	switch q.Version {
-	case a.Held.Version:
-	case a.Sent.Version:
-		a.Held, a.sureUntil = a.Sent, 0
-	default: // granted after the backup that this ledger came from
-		a.Held, a.sureUntil = Grant{Plan: plan.Plan{Version: q.Version}}, 0
-		curve, holding = q.Curve, q.Holding
-	}
-	if q.Left == 0 || curve != a.Held.Curve {
-		a.Held.Curve, a.Held.at, a.sureUntil = curve, 0, 0
-	}
-	if a.Held.at != 0 {
-		// The request was made after the plan was sent, and that is all we know
-		// of when: it may have been any time on its way (promise 2).
-		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.Left, a.Held.Lease))))
-	}
-	a.Sent = a.Held
-	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen
-	a.expires, a.state = now.Slow.Add(longestOf(min(q.Left, longest))), leased
-}
-
 // grant notes a plan about to be sent.
 func (a *Account) grant(p plan.Plan, now *Clock) {
-	a.Sent = Grant{Plan: p, at: now.Fast}
-	a.expires = max(a.expires, now.Slow.Add(longestOf(p.Lease)))
+	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(longestOf(p.Lease))}
+	a.expires = max(a.expires, a.Sent.ends)
 	// Its lease starts with the request, and so after the held plan was sent.
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
 }

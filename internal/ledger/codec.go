@@ -14,7 +14,9 @@ func (l *Ledger) Append(b []byte) []byte {
 	for _, t := range l.instants() {
 		b = wire.Int(b, *t)
 	}
-	b = wire.Int(wire.Int(b, l.lease), l.sustain)
+	for _, t := range []times{l.terms, l.longest} {
+		b = wire.Int(wire.Int(b, t.lease), t.sustain)
+	}
 	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.witnesses)
 	b = wire.Uint(b, len(l.accounts))
 	for i := range l.accounts {
@@ -29,7 +31,9 @@ func (l *Ledger) Read(r *wire.Reader) {
 	for _, t := range l.instants() {
 		*t = unit.Instant(r.Int())
 	}
-	l.lease, l.sustain = time.Duration(r.Int()), time.Duration(r.Int())
+	for _, t := range []*times{&l.terms, &l.longest} {
+		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int())}
+	}
 	l.Now.term, l.Now.witnesses = r.Uint(), readReadings(r)
 	l.accounts = make([]Account, r.Count())
 	for i := range l.accounts {
@@ -42,27 +46,32 @@ func (l *Ledger) Read(r *wire.Reader) {
 func (l *Ledger) Len() int { return len(l.accounts) }
 
 func (l *Ledger) instants() []*unit.Instant {
-	return []*unit.Instant{&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.quiet, &l.dueFast, &l.dueSlow}
+	return []*unit.Instant{
+		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.dueFast, &l.dueSlow,
+	}
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Switched, a.Frozen, a.Recalled)
+	b = wire.Flags(b, a.Switched, a.Frozen, a.Refuted, a.Recalled, a.quiet)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
-	return wire.Int(wire.Int(b, a.sureUntil), a.expires)
+	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Switched, &a.Frozen, &a.Recalled)
+	r.Flags(&a.Switched, &a.Frozen, &a.Refuted, &a.Recalled, &a.quiet)
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())
+	a.respondingSince = unit.Instant(r.Int())
 }
 
-func (g *Grant) append(b []byte) []byte { return wire.Int(checkin.AppendPlan(b, g.Plan), g.at) }
+func (g *Grant) append(b []byte) []byte {
+	return wire.Int(wire.Int(checkin.AppendPlan(b, g.Plan), g.at), g.ends)
+}
 
 func readGrant(r *wire.Reader) Grant {
-	return Grant{Plan: checkin.ReadPlan(r), at: unit.Instant(r.Int())}
+	return Grant{Plan: checkin.ReadPlan(r), at: unit.Instant(r.Int()), ends: unit.Instant(r.Int())}
 }
 
 // Append appends the stamp to b.

@@ -25,12 +25,22 @@ type Ledger struct {
 	Now Clock
 
 	accounts []Account
-	// The longest lease and sustain time ever allowed for.
-	lease, sustain time.Duration
+	// terms are the present ones. longest also cover earlier terms, until outlived:
+	// the moment on the slow hand by which every response under those has ended.
+	terms, longest times
+	outlived       unit.Instant
+	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
+	unknownUntil unit.Instant
 	// quiet is a moment, on the slow hand, when no response was running.
-	quiet unit.Instant
+	// From quietSince until then there was no dip.
+	quiet, quietSince unit.Instant
 	// Nothing expires before these, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
+}
+
+// times are how long a plan lasts, and a response under it.
+type times struct {
+	lease, sustain time.Duration
 }
 
 // Open adds an account, and returns its position.
@@ -46,33 +56,36 @@ func (l *Ledger) Account(i int) *Account { return &l.accounts[i] }
 // SureFor returns how much longer the account surely holds a valid plan.
 func (l *Ledger) SureFor(a *Account) time.Duration { return max(0, a.sureUntil.Sub(l.Now.Fast)) }
 
-// HeldFor returns the most time that can have passed, on either hand, since the
-// plan that the account last acknowledged was first sent.
-func (l *Ledger) HeldFor(a *Account) (d time.Duration, known bool) {
-	return l.Now.Fast.Sub(a.Held.at), a.Held.at != 0
-}
-
 // Allow must be called before any plan is granted under new terms.
 func (l *Ledger) Allow(t contract.Terms) {
-	l.lease, l.sustain = max(l.lease, t.Lease), max(l.sustain, t.Sustain)
+	next := times{lease: t.Lease, sustain: t.Sustain}
+	if next == l.terms {
+		return
+	}
+	l.outlived = max(l.outlived, l.Now.Slow.Add(longestOf(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
+	l.terms = next
+	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain)}
 }
 
 // Advance moves time on to a log entry's stamp, and expires what is due.
 func (l *Ledger) Advance(s Stamp) {
-	l.Now.advance(s, l.lease+time.Second)
+	l.Now.advance(s, l.longest.lease+time.Second)
+	if l.Learning() && l.Over(l.unknownUntil) {
+		l.unknownUntil = 0
+	}
+	if l.Now.Slow >= l.outlived {
+		l.longest = l.terms
+	}
 	if l.Now.Fast >= l.dueFast || l.Now.Slow >= l.dueSlow {
 		l.sweep()
 	}
 }
 
-// Quiet notes word that, at most ago, no response was running anywhere.
-func (l *Ledger) Quiet(ago time.Duration) { l.quiet = max(l.quiet, l.Now.Slow.Add(-ago)) }
-
 // Over reports whether every response has ended that could have started by the
 // given moment on the slow hand. No plan's sustain time is a whole
 // plan.RestoreWindow longer than the contract's.
 func (l *Ledger) Over(t unit.Instant) bool {
-	return t <= l.quiet || l.Now.Slow >= t.Add(longestOf(l.sustain+plan.RestoreWindow))
+	return t <= l.quiet || l.Now.Slow >= t.Add(longestOf(l.longest.sustain+plan.RestoreWindow))
 }
 
 // A Decider chooses a device's next plan, or none. It sees the device's account
@@ -81,10 +94,11 @@ func (l *Ledger) Over(t unit.Instant) bool {
 type Decider func(a *Account, others *Totals) (p plan.Plan, recall bool)
 
 // CheckIn takes in a device's request and, unless decide is nil, its next plan.
-func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) {
+// It reports whether the request claimed a plan that was never granted.
+func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGranted bool) {
 	a := &l.accounts[i]
 	l.add(a, -1)
-	a.hear(q, &l.Now, l.lease)
+	neverGranted = l.hear(a, q)
 	if decide != nil {
 		var p plan.Plan
 		if p, a.Recalled = decide(a, &l.Totals); p.Version != 0 {
@@ -93,6 +107,7 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) {
 	}
 	l.expire(a, l.Now.Fast)
 	l.add(a, +1)
+	return neverGranted
 }
 
 // Room returns the largest share of the given form that a may be granted, if
@@ -121,14 +136,26 @@ func (l *Ledger) Close(i int) {
 	l.add(a, +1)
 }
 
-// Forget is for a ledger restored from a backup, which cannot know what was
-// granted since. It empties the floor, and returns the moment on the slow hand
-// by which every unknown plan has expired.
-func (l *Ledger) Forget() unit.Instant {
-	l.Now.Fast = l.Now.Fast.Add(l.lease + time.Second)
-	l.sweep()
-	return l.Now.Slow.Add(longestOf(l.lease))
+// Withdraw takes a device's offer, and so its share, out of the floor.
+func (l *Ledger) Withdraw(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	a.Offer = 0
+	l.add(a, +1)
 }
+
+// Forget is for a ledger restored from a backup, which cannot know what was
+// granted since. It empties the floor, and learns until every such plan has
+// expired. Those had the backup's terms or later ones, so it takes the longest
+// lease of those; a longer one from before the backup is in the accounts.
+func (l *Ledger) Forget(lease time.Duration) {
+	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
+	l.sweep()
+	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestOf(lease)))
+}
+
+// Learning reports whether devices may hold plans that the ledger never saw.
+func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
 
 func (l *Ledger) sweep() {
 	horizon := l.Now.Fast.Add(sweepEvery)

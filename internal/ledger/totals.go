@@ -21,6 +21,8 @@ type Totals struct {
 	Exposed unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
+	// Present devices may hold a valid plan. PresentQuiet last said that the grid is quiet.
+	Present, PresentQuiet int
 }
 
 // add counts an account in, or with a sign of -1 out again.
@@ -42,8 +44,10 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 		return
 	}
 	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
-	count(&t.Frozen, a.Frozen)
-	count(&t.Holding, a.Holding.Watts > 0)
+	count(&t.Frozen, a.Frozen && !a.Refuted)
+	count(&t.Holding, a.Holding.Watts > 0 && !a.Refuted)
+	count(&t.Present, true)
+	count(&t.PresentQuiet, a.quiet)
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.Offered += sign * a.Offer

@@ -135,6 +135,9 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 	case d.Product == contract.Static:
 	case !d.a.Switched:
 		form.Shape = plan.Line
+	case d.keep.Level > 0 && want > d.keep.Watts && d.keep.Level < d.shallowest(want):
+		// Or a load could take a shallow step with one watt, and then grow on it.
+		return d.keep
 	case d.keep.Level > 0:
 		form.Level = d.flatten(want)
 	default:
@@ -145,8 +148,23 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 		return form.WithWatts(want)
 	case room >= d.keep.Watts && !d.a.Switched:
 		return form.WithWatts(room)
+	case !Suits(d.keep, d.a.Switched, d.Product):
+		return plan.Curve{}
 	default:
 		return d.keep.WithWatts(min(want, d.keep.Watts))
+	}
+}
+
+// Suits reports whether a curve may be kept under a product. Under droop any
+// form but the planner's own would bend the line, and take far more room than its watts.
+func Suits(c plan.Curve, switched bool, product contract.Product) bool {
+	switch {
+	case c.Watts == 0 || product == contract.Static:
+		return true
+	case switched:
+		return c.Level > 0
+	default:
+		return c.Shape == plan.Line
 	}
 }
 

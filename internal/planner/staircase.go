@@ -6,10 +6,9 @@ import (
 	"prearm/internal/unit"
 )
 
-// stair finds a switched load its step on the droop line: the emptiest level
-// that keeps the staircase under a line of its own. That leaves the batteries
-// the same room at every level.
-func (d *decision) stair(watts unit.Watts) plan.Curve {
+// shallowest returns the first level from which a step keeps the staircase under
+// a line of its own. That leaves the batteries the same room at every level.
+func (d *decision) shallowest(watts unit.Watts) plan.Level {
 	steps := &d.others.Planned.Steps
 	offered := d.others.Offered + d.a.Offer
 	// In parts per thousand, since a product of two powers can overflow.
@@ -18,10 +17,18 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 
 	first, sum := plan.Level(1), watts
 	for level := first; level < plan.Deepest; level++ {
-		if sum += steps[level]; sum*unit.Watts(plan.Deepest) > height*unit.Watts(level) {
+		sum += steps[level]
+		if sum*unit.Watts(plan.Deepest) > height*unit.Watts(level) {
 			first = level + 1
 		}
 	}
+	return first
+}
+
+// stair finds a switched load its step on the droop line: the emptiest level
+// that is deep enough.
+func (d *decision) stair(watts unit.Watts) plan.Curve {
+	steps, first := &d.others.Planned.Steps, d.shallowest(watts)
 	// Ties go by the device's lot and the time, so no home is always first.
 	choices := uint64(plan.Deepest-first) + 1
 	start := uint64(d.lot) + uint64(d.now)/uint64(rota.Milliseconds())
@@ -36,7 +43,7 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 			return form.WithWatts(watts)
 		}
 	}
-	return d.keep
+	return plan.Curve{}
 }
 
 // flatten returns the step for a load that has one: the same, unless the

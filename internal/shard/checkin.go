@@ -32,6 +32,7 @@ type contact struct {
 	confirm    bool
 	suspended  bool
 
+	voter      voter
 	filing     filing
 	breaches   Breaches
 	breachedAt time.Duration // the shard's age at the last
@@ -54,20 +55,17 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	}
 	budget, r := s.budget(), wire.NewReader(batch)
 	var room [32]arrival
-	var word calm
+	s.calm.turn(s.ledger.Now.Fast)
 	for r.More() {
 		for _, a := range s.fetch(&r, room[:0]) {
 			verdict := s.checkIn(&a, budget, &out.Saved)
-			if verdict == Accepted {
-				word.hear(s.request.Quiet, &s.ledger, s.ledger.Account(a.position))
-			}
 			if answer {
 				reply := s.reply(&a, verdict)
 				out.Answers = out.Answers.Append(verdict, &reply)
 			}
 		}
 	}
-	word.tell(&s.ledger)
+	s.weighCalm()
 }
 
 // fetch reads the next few requests, and touches what serving them will need.
@@ -93,7 +91,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 
 // checkIn serves one request.
 func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
-	id, g, i := from.id, from.generation, from.position
+	g, i := from.generation, from.position
 	if !from.enrolled || s.contacts[i].rating == 0 {
 		return Stranger
 	}
@@ -120,17 +118,45 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	} else {
 		s.noteBreach(i, OverCount)
 	}
-	believe(q, c.rating)
-	if q.AckOnly {
-		s.ledger.CheckIn(i, q, nil)
-		return Accepted
-	}
-	s.ledger.CheckIn(i, q, func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
-		return s.grant(id, c, a, others, b)
-	})
-	s.appoint(id, c, s.ledger.Account(i), len(q.Reports) > 0)
+	s.serve(from, b)
 	return Accepted
 }
+
+// serve puts a new request in the ledger, and decides what it is granted.
+func (s *Shard) serve(from *arrival, b planner.Budget) {
+	i, q := from.position, &s.request
+	c, a := &s.contacts[i], s.ledger.Account(i)
+	if clampRequest(q, c.rating) {
+		s.noteBreach(i, OverRating)
+	}
+	if c.suspended {
+		q.Offer, q.Quiet = 0, false
+	}
+	var decide ledger.Decider
+	if !q.AckOnly {
+		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
+			return s.grant(from.id, c, a, others, b)
+		}
+	}
+	if s.ledger.CheckIn(i, q, decide) {
+		s.noteBreach(i, NeverGranted)
+	}
+	if !q.AckOnly {
+		s.appoint(from.id, c, a, len(q.Reports) > 0)
+	}
+	if a.Refuted {
+		s.noteBreach(i, FalseResponse)
+		if s.wantsRoom() {
+			s.ledger.Flatten(i)
+		}
+	}
+	if !c.suspended {
+		s.vote(&c.voter, q.Quiet, a)
+	}
+}
+
+// wantsRoom reports whether a change of contract or a loan may be waiting for the ceiling to shrink.
+func (s *Shard) wantsRoom() bool { return !s.shrunk() || s.loans.shortSince != 0 }
 
 // firstCountLimit is the countLimit of a new shard.
 const firstCountLimit = 1 << 24
@@ -159,15 +185,26 @@ func (s *Shard) admits(position int, q *checkin.Request) bool {
 	}
 }
 
-// believe limits what a device says to what its equipment could do, which
-// bounds the harm of a faulty or stolen one.
-func believe(q *checkin.Request, rating unit.Watts) {
+// clampRequest limits what a device says to what its equipment could do, and
+// reports whether it offered more.
+func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
 	if q.Left == 0 || q.Version == 0 {
 		q.Curve, q.Left = plan.Curve{}, 0
 	}
+	clamped = q.Offer > rating
 	q.Offer = min(q.Offer, rating)
 	q.Curve.Watts = min(q.Curve.Watts, rating)
 	q.Holding.Watts = min(q.Holding.Watts, rating)
+	return clamped
+}
+
+// renewable reports whether a frozen device's plan may be renewed as it is.
+func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
+	if s.request.Left == 0 || a.Refuted || c.suspended {
+		return false
+	}
+	// A plan that was only learnt after a restore may be a lie.
+	return a.HeldSince() != 0 || planner.Suits(a.Held.Curve, a.Switched, s.orders.Terms.Product)
 }
 
 func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
@@ -177,7 +214,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	curve, recall := a.Held.Curve, false
 	if !a.Frozen {
 		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
-	} else if s.request.Left == 0 {
+	} else if !s.renewable(c, a) {
 		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
 	}
 	c.version++ // promise 3

@@ -38,9 +38,10 @@ type Entry struct {
 	Orders     Orders
 	Neighbours []Neighbour
 
-	Enroll   []Applicant
-	Revoke   checkin.DeviceID
-	CheckIns Batch
+	Enroll     []Applicant
+	Revoke     checkin.DeviceID
+	Suspension Suspension
+	CheckIns   Batch
 }
 
 // Append appends the encoded entry to b.
@@ -50,6 +51,7 @@ func (e *Entry) Append(b []byte) []byte {
 	b = appendOrders(wire.Flags(b, e.Quiet), e.Orders)
 	b = wire.List(b, e.Neighbours, appendNeighbour)
 	b = wire.List(b, e.Enroll, appendApplicant)
+	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
 	return wire.Bytes(wire.Uint(b, e.Revoke), e.CheckIns)
 }
 
@@ -65,6 +67,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	e.Orders = readOrders(&r)
 	e.Neighbours = wire.ReadList(&r, readNeighbour)
 	e.Enroll = wire.ReadList(&r, readApplicant)
+	e.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
 	e.Revoke, e.CheckIns = checkin.DeviceID(r.Uint()), r.Bytes()
 	return e, r.End()
 }

@@ -1,5 +1,7 @@
 package shard
 
+import "time"
+
 // NoteLoss says that the shard's log may lack entries that were committed, so
 // devices may hold plans, and neighbours loans, that it knows nothing of. It
 // empties the floor (promise 2) and raises no share (promise 5) until its orders
@@ -7,14 +9,15 @@ package shard
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
 		s.loss = number
-		s.forget()
+		s.forget(s.orders.Terms.Lease)
 	}
 }
 
 // awaitsEpoch reports whether there has been a loss for which no epoch has begun.
 func (s *Shard) awaitsEpoch() bool { return s.loss > s.orders.Loss }
 
-func (s *Shard) forget() {
-	s.unknownUntil = s.ledger.Forget()
+// forget takes the longest lease that a forgotten plan can have.
+func (s *Shard) forget(lease time.Duration) {
+	s.ledger.Forget(lease)
 	s.loans = loans{self: s.id}
 }

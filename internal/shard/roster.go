@@ -55,6 +55,9 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 	return members, nil
 }
 
+// enrolled returns how many members are not revoked.
+func (s *Shard) enrolled() int { return len(s.roster.members) - s.roster.revoked }
+
 func (r *roster) add(m Member) {
 	r.positions[m.ID] = len(r.members)
 	r.members = append(r.members, m)
@@ -129,6 +132,8 @@ func (s *Shard) revoke(id checkin.DeviceID) error {
 		s.roster.revoked++
 		s.roster.fallbacks -= m.Fallback.Watts
 		s.ledger.Close(i)
+		s.setSuspended(i, false)
+		s.acquit()
 	}
 	return nil
 }
@@ -158,7 +163,7 @@ func (s *Shard) device(i int) Device {
 		Member: member, Generation: c.generation, Heard: c.heard, Offer: a.Offer,
 		Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
 		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
-		Breaches: c.breaches,
+		Breaches: c.breaches, Suspended: c.suspended,
 	}
 }
 

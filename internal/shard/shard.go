@@ -10,7 +10,6 @@ import (
 	"prearm/internal/ledger"
 	"prearm/internal/planner"
 	"prearm/internal/timeline"
-	"prearm/internal/unit"
 )
 
 // ErrDeposed is the outcome of an entry that was stamped in one term and
@@ -36,9 +35,9 @@ type Shard struct {
 	// earlierRuns are each device's runs of saved reports before its newest, oldest first.
 	earlierRuns map[int][]run
 	// suspects are the positions of the contacts that have breaches, in the order of their first.
-	suspects []int
-	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
-	unknownUntil unit.Instant
+	suspects  []int
+	suspended int // how many contacts are
+	calm      calm
 	// loss is the number of the newest accepted loss of entries, or zero.
 	loss uint64
 
@@ -61,7 +60,7 @@ func New(id ID) *Shard {
 type Outcome struct {
 	Answers Answers
 	// Enrolled are the entry's applicants as members. Err says why there are
-	// none, or why a device could not be revoked.
+	// none, or why a device could not be revoked or suspended.
 	Enrolled []Member
 	Err      error
 	// Saved are the reports that the entry saved, to be archived.
@@ -81,9 +80,6 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	}
 	s.obey(e.Orders)
 	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
-	if s.learning() && s.ledger.Over(s.unknownUntil) {
-		s.unknownUntil = 0
-	}
 	if len(e.Neighbours) > 0 && !s.learning() {
 		s.trade(e.Neighbours)
 	}
@@ -92,6 +88,8 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 		out.Enrolled, out.Err = s.enroll(e.Enroll)
 	case e.Revoke != 0:
 		out.Err = s.revoke(e.Revoke)
+	case e.Suspension.Action != 0:
+		out.Err = s.applySuspension(e.Suspension)
 	}
 	s.checkIns(e.CheckIns, answer, &out)
 	return out
@@ -135,7 +133,7 @@ func (s *Shard) obey(o Orders) {
 	}
 	s.ledger.Allow(o.Terms)
 	if o.Epoch != s.orders.Epoch && (s.orders.Revision != 0 || s.loss != 0) {
-		s.forget()
+		s.forget(max(s.orders.Terms.Lease, o.Terms.Lease))
 	}
 	s.orders = o
 }
@@ -145,7 +143,7 @@ func (s *Shard) obey(o Orders) {
 func (s *Shard) learning() bool { return s.forgetful() || s.orders.Hold }
 
 // forgetful reports whether this shard's own devices may.
-func (s *Shard) forgetful() bool { return s.unknownUntil != 0 || s.awaitsEpoch() }
+func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch() }
 
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
@@ -167,9 +165,10 @@ func (s *Shard) Summary() Summary {
 		Fallbacks: s.roster.fallbacks, Exposed: l.Exposed,
 		Lent: s.loans.lent().outstanding, Borrowed: s.loans.borrowed().outstanding,
 		Loans: slices.Clone(s.loans.accounts), Appetite: s.appetite(),
-		Enrolled: len(s.roster.members) - s.roster.revoked,
+		Enrolled: s.enrolled(),
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
-		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(),
+		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
+		Votes:   s.votes(),
 		Reports: s.reports, Standing: s.availability.Standing,
 	}
 }

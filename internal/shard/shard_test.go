@@ -79,40 +79,37 @@ func TestFrozenTermsAreOnlyRenewed(t *testing.T) {
 	}
 }
 
-// The first home falls silent with a share, and two others vouch for calm.
+// The first home falls silent with a share, and others vouch for calm.
 func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
-	w := newWorld(t, 1, static, 10)
-	r := w.regions[0]
-	w.quiet = false
-	w.ask(0, checkin.Request{Number: 1, Offer: 2000})
-	var number checkin.Number
-	held := map[*home]plan.Version{}
-	vouch := func(quiet ...bool) unit.Watts {
-		var e shard.Entry
-		number++
-		for i, h := range r.homes[1 : 1+len(quiet)] {
-			q := checkin.Request{Number: number, Quiet: quiet[i], Version: held[h], Left: time.Second}
-			e.CheckIns, held[h] = e.CheckIns.Append(h.ID, 0, q.Append(nil)), held[h]+1
-		}
-		w.commit(r, e)
-		w.now += time.Second
-		w.commit(r, shard.Entry{})
-		return r.Summary().Ceiling[0]
-	}
-	vouch(true, true)
-	w.now += 3 * time.Minute
-	for _, step := range []struct {
-		word    string
-		quiet   []bool
+	for word, c := range map[string]struct {
+		// quiet is what each of the others says, in every request.
+		quiet []bool
+		// stale requests go on naming a plan from before the lease ended.
+		stale   bool
 		ceiling unit.Watts
 	}{
-		{"that may date from before the lease ended", []bool{true, true}, 2000},
-		{"from one meter", []bool{true}, 2000},
-		{"from a minority", []bool{true, true, false, false, false}, 2000},
-		{"that is surely newer than the lease", []bool{true, true}, 0},
+		"that may date from before the lease ended": {quiet: []bool{true, true}, stale: true, ceiling: 2000},
+		"from one meter":                      {quiet: []bool{true}, ceiling: 2000},
+		"from a minority":                     {quiet: []bool{true, true, false, false, false}, ceiling: 2000},
+		"that is surely newer than the lease": {quiet: []bool{true, true}},
 	} {
-		if got := vouch(step.quiet...); got != step.ceiling {
-			t.Fatalf("after word %s the ceiling is %d W", step.word, got)
+		w := newWorld(t, 1, static, 10)
+		w.quiet = false
+		w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+		var others []*liar
+		for i := range c.quiet {
+			others = append(others, w.liar(1+i))
+		}
+		for range 180 {
+			for i, l := range others {
+				q := claiming(l.held, 0)
+				q.Quiet, q.AckOnly = c.quiet[i], c.stale && l.sequence > 100
+				l.ask(q)
+			}
+			w.now += time.Second
+		}
+		if got := w.regions[0].Summary().Ceiling[0]; got != c.ceiling {
+			t.Errorf("after word %s the ceiling is %d W", word, got)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func (s *Shard) Snapshot() []byte {
 	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
 	b = wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.reports)
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
-	b = wire.Int(wire.Int(wire.Uint(b, s.roster.pool), s.unknownUntil), s.loans.shortSince)
+	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = wire.Uint(b, s.loss)
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
@@ -39,7 +39,8 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.index, s.reports = r.Uint(), r.Uint()
 	s.timeline.Read(&r)
 	s.roster.openedAt = unit.Instant(r.Int())
-	s.roster.pool, s.unknownUntil, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int()), unit.Instant(r.Int())
+	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
+	s.calm.read(&r)
 	s.loss = r.Uint()
 	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
@@ -51,6 +52,9 @@ func Restore(snapshot []byte) (*Shard, error) {
 	for position := range s.contacts {
 		if runs := wire.ReadList(&r, readRun); runs != nil {
 			s.earlierRuns[position] = runs
+		}
+		if s.contacts[position].suspended {
+			s.suspended++
 		}
 	}
 	s.suspects = wire.ReadList(&r, func(r *wire.Reader) int { return readPosition(r, len(s.contacts)) })
@@ -80,6 +84,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
 	b = wire.Flags(wire.Uint(b, c.generation), c.confirm, c.suspended)
+	b = wire.Int(wire.Int(b, c.voter.polled), c.voter.vouched)
 	f := c.filing
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
@@ -92,6 +97,7 @@ func readContact(r *wire.Reader) contact {
 		generation: checkin.Generation(r.UpTo(math.MaxUint16)),
 	}
 	r.Flags(&c.confirm, &c.suspended)
+	c.voter = voter{polled: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
 	c.filing = filing{
 		newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
 		quotaFull: time.Duration(r.Int()), activeUntil: time.Duration(r.Int()),

@@ -89,3 +89,61 @@ func (s *Shard) namedSuspects() (named []Suspect) {
 	}
 	return named
 }
+
+// A Suspension is an operator's order to suspend a device or to bring it back.
+// A suspended device is given no share and has no vote. Its reports are still saved.
+type Suspension struct {
+	Action SuspensionAction
+	Device checkin.DeviceID // not for ResumeAll
+}
+
+// A SuspensionAction is what a Suspension does. Zero is nothing.
+type SuspensionAction uint8
+
+// The actions.
+const (
+	Suspend SuspensionAction = 1 + iota
+	Resume
+	ResumeAll
+)
+
+func (s *Shard) applySuspension(order Suspension) error {
+	if order.Action == ResumeAll {
+		for position := range s.contacts {
+			s.setSuspended(position, false)
+		}
+		return nil
+	}
+	position, ok := s.roster.positions[order.Device]
+	if !ok || s.contacts[position].rating == 0 {
+		return ErrNotEnrolled
+	}
+	s.setSuspended(position, order.Action == Suspend)
+	s.acquit()
+	return nil
+}
+
+func (s *Shard) setSuspended(position int, suspended bool) {
+	c := &s.contacts[position]
+	if c.suspended == suspended {
+		return
+	}
+	c.suspended = suspended
+	if suspended {
+		s.suspended++
+		s.ledger.Withdraw(position)
+	} else {
+		s.suspended--
+	}
+}
+
+// Suspects returns up to limit devices that are suspects or suspended, in order of enrolment.
+func (s *Shard) Suspects(limit int) (devices []Device) {
+	for position := range s.contacts {
+		c := &s.contacts[position]
+		if (c.breaches != 0 || c.suspended) && len(devices) < limit {
+			devices = append(devices, s.device(position))
+		}
+	}
+	return devices
+}

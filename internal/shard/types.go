@@ -80,7 +80,8 @@ type Device struct {
 	Responding     bool
 	Saved          checkin.ReportNumber
 	// Breaches are the bounds that it has lately broken.
-	Breaches Breaches
+	Breaches  Breaches
+	Suspended bool
 }
 
 // A Profile is power at each level of frequency.
@@ -124,6 +125,9 @@ type Summary struct {
 	// Suspects have lately broken a bound. NamedSuspects are the first few of them.
 	Suspects      int
 	NamedSuspects []Suspect
+	Suspended     int
+
+	Votes Votes
 
 	Standing Standing
 }

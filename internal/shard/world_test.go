@@ -74,6 +74,7 @@ type home struct {
 	ppm            int64 // how fast its clock runs
 	// A void plan was lost in a reboot, but promise 2 goes by its lease. A dark home has no power.
 	void, dark     bool
+	lying          bool
 	open           []byte
 	opened, next   time.Duration
 	confirm        bool
@@ -137,8 +138,14 @@ func (w *world) failover(r *region, gap time.Duration, restarted bool) {
 	}
 }
 
-// commit applies an entry as a replica would get it: through its bytes.
 func (w *world) commit(r *region, e shard.Entry) shard.Outcome {
+	e = w.stamped(r, e)
+	r.index++
+	return r.Apply(r.index, r.term, &e, true)
+}
+
+// stamped completes an entry, and returns it as a replica would get it: through its bytes.
+func (w *world) stamped(r *region, e shard.Entry) shard.Entry {
 	e.Stamp = ledger.Stamp{Term: r.term, Leader: r.clocks[r.leader].read(w.now)}
 	for _, c := range r.clocks {
 		e.Stamp.Heard = append(e.Stamp.Heard, c.read(w.now-w.upTo(200*time.Millisecond)))
@@ -148,8 +155,7 @@ func (w *world) commit(r *region, e shard.Entry) shard.Outcome {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	r.index++
-	return r.Apply(r.index, r.term, &decoded, true)
+	return decoded
 }
 
 func (w *world) run(d time.Duration, each ...func()) {
@@ -313,6 +319,11 @@ func (w *world) deliverable(r *region) float64 {
 func (w *world) audit(r *region) {
 	w.t.Helper()
 	s := r.Summary()
+	for _, suspect := range s.NamedSuspects {
+		if h := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return h.ID == suspect.ID })]; !h.lying {
+			w.t.Fatalf("%v: an honest home is a suspect: %+v", w.now, suspect)
+		}
+	}
 	r.shrinking = r.shrinking && !s.Shrunk
 	level := plan.Deepest
 	if w.dice.IntN(2) == 0 {
@@ -326,6 +337,9 @@ func (w *world) audit(r *region) {
 	var leased unit.Watts
 	for _, h := range r.homes {
 		leased += h.leased(w.now).At(level.Frequency())
+		if h.lying {
+			leased += h.Rating // promise 8
+		}
 	}
 	if s.Floor[level] > leased+rounding || truth > s.Ceiling[level]+rounding && !s.Learning {
 		w.t.Fatalf("%v, region %d, level %d: floor %d, leased %d, in force %d, ceiling %d", w.now, r.id, level, s.Floor[level], leased, truth, s.Ceiling[level])
