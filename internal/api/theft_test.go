@@ -91,6 +91,17 @@ func TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother(t *testing.T) {
 	})
 }
 
+func TestClocksThatWereWrongForAWhileExpireNoToken(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.jump(10 * 366 * day)
+		w.refused(w.whoami(w.Client), 401, "expired")
+		must(w.authority.CreateToken(w.ctx, "meanwhile", "read")) // so the log holds the wrong time
+		w.jump(-10 * 366 * day)
+		w.await("the token works again", func() bool { return w.whoami(w.Client) == nil })
+		w.ok(w.RevokeToken(w.ctx, "meanwhile"))
+	})
+}
+
 func TestTheAuthorityShutsOutAThiefWhoHasRevokedEveryOtherToken(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		thief := w.token("thief", "administer")
