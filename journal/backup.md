@@ -12,16 +12,21 @@ they hold plans, versions, request numbers and keys that the backup never saw.
   names a position in each shard's log, so the fleet group is copied first and the shards reach at least that far. A loan is in
   two shards' books, so a restore forgets all loans.
 
-The file is a plain zip: a member for each group, then a manifest with the charter. Zip streams, checksums each member, cannot be
+The contents are a zip: a member for each group, then a manifest with the charter. Zip streams, checksums each member, cannot be
 opened if cut short, and lets five nodes' folders be seeded from one member without unpacking. `prearm backup` reads the file back
-before giving it its name. It holds no key, but it does hold every home's name and reports.
+before giving it its name.
+
+**Sealing it.** It holds every home's name and reports, and at first it was in the clear: we edited one to add a token, and it restored.
+It is now encrypted with age, to a post-quantum key that only the authority has, since backups are kept for years. That alone proves nothing, as every node has the public key.
+A MAC under a key on the nodes could be checked only by those who could also forge it, so the node signs with its own key, and `prearm backup` checks that with no secret.
+A stolen node can still sign, so each backup's digest also goes into the audit log, and `restore --audit` demands it there. Sealing runs at 705 MB/s on one core (`BenchmarkSealingABackup`).
 
 **Restoring** makes a *new* cluster, as `init` does, on the same machines or others. We never restore into running nodes: to the
 census that would be five old disks, the one thing that it cannot see.
 
 | what the devices have moved past | what a restore does |
 |---|---|
-| Keys | They derive from the fleet secret, which comes from the operator's authority file. The manifest has its fingerprint, so the wrong file is refused and does not lock the fleet out. |
+| Keys | They derive from the fleet secret, which comes from the operator's authority file. The wrong file does not open the backup, and so cannot lock the fleet out. |
 | Plan versions | A grant is always above the version that the request says the device holds. |
 | Plans in force that the ledger never saw | The charter's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
 | A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |

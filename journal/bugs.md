@@ -238,3 +238,39 @@
 - **Fix.** The seat's number sets its limit, as it does the size of its segments. The test, unchanged, then passed 297 times of 297. The seats' periods differ, so
   much later, or after a storm has put them all off, three may still meet, at the cost of that one slow commit.
 - **Kept out by** `replica.TestSeatsTakeTurnsAtSnapshots`.
+
+## One node could replace the charter
+
+- **Symptom.** With one stolen identity, a forged charter reached every node in a second. Its token worked, was in no audit entry, and could not be revoked.
+- **Cause.** A node took any newer charter from any peer. Our tests had nodes that crash, and none that lie.
+- **Fix.** [Three peers must offer the same one.](access.md#getting-a-charter-to-a-node) Five more cases of believing one peer went with it.
+- **Kept out by** `node.TestTwoStolenNodesCannotReplaceTheCharter` and its neighbours.
+
+## An edited backup restored
+
+- **Symptom.** A backup showed the homes' names, and restored with a token that had been added to it.
+- **Cause.** It had only checksums. The test flipped bits, as a disk would, and did not mend the checksum, as a thief would.
+- **Fix.** [It is encrypted and signed.](backup.md)
+- **Kept out by** `node.TestAForgedBackupDoesNotRestore` and `TestABackupShowsNothingWithoutTheAuthority`.
+
+## The audit log could be flushed
+
+- **Symptom.** After 60,000 harmless requests the log began at entry 10,002.
+- **Cause.** It was a ring, to keep snapshots small, and no test asked who could turn it.
+- **Fix.** [It is a chain in the group's history.](access.md#the-audit-log)
+- **Kept out by** `fleet.TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot` and `api.TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages`.
+
+## Strangers could hold on
+
+- **Symptom.** A web page took the charger's place. A request with no token and no body was still open after 15 s.
+- **Cause.** The charger's password was optional, and a page whose name points at the home passes for the same origin; every test set a password.
+  Go reads a request's body before it sends a refusal, and only routes that wanted a body had a deadline.
+- **Fix.** The listener needs a password or an address, and refuses any origin that is a name. Every request has 10 s until it shows a token.
+- **Kept out by** `ocpp.TestNeitherAWebPageNorAnotherAddressCanTakeTheChargersPlace` and `api.TestAStrangersStalledRequestIsHungUpOn`.
+
+## Tokens and the browsers' root were for ever
+
+- **Symptom.** A token never expired, and a browser that trusted our root would believe its holder about any site, until the year 9999.
+- **Cause.** We feared wrong clocks, and took "never" as the only safe date. Nothing tested for it, as it was meant.
+- **Fix.** [Both expire](access.md), in ways that a wrong clock cannot make last.
+- **Kept out by** `api.TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother` and `node.TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires`.

@@ -68,7 +68,9 @@ func TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother(t *testing.T) {
 		w.refused(err, 422, "366 days")
 		warned := func(want ...string) {
 			w.Helper()
-			if got := codes(must(w.authority.Cluster(w.ctx)).Warnings); !slices.Equal(got, want) {
+			all := codes(must(w.authority.Cluster(w.ctx)).Warnings) // the jumps are warned of too
+			got := slices.DeleteFunc(all, func(code string) bool { return !strings.HasPrefix(code, "token_") })
+			if !slices.Equal(got, want) {
 				w.Errorf("the warnings are %q, want %q", got, want)
 			}
 		}
