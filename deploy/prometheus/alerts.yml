@@ -80,6 +80,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up, and does not count towards a majority."
 
+      - alert: PrearmSeatHalted
+        expr: max by (group) (prearm_seat_halted_index) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.group }} cannot apply log entry {{ $value | printf "%.0f" }}. prearm status gives the cause and the remedy.'
+
+      - alert: PrearmSeatDiverged
+        expr: increase(prearm_seat_divergences_total[1d]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The state of {{ $labels.group }} on {{ $labels.instance }} differed from the majority's, and was refilled.
+
+      - alert: PrearmStatesDisputed
+        expr: max by (group) (prearm_seat_disputed) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The seats of {{ $labels.group }} differ, and no three agree. Its answers may be wrong.
+
       - alert: PrearmDoorDropping
         expr: |
           sum by (instance) (rate(prearm_door_packets_total{outcome=~"overflow|unheard"}[1m]))

@@ -109,7 +109,12 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) Capacity {
 	c := Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(charter, readings)}
 	c.Fleet = reserve(charter, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range charter.Regions() {
-		c.Regions = append(c.Regions, Region{name, reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)})
+		region := Region{name, reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		// A new epoch forgets the loans, while plans that rest on them are still in force (promise 5).
+		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
+			region.Borrowed = max(region.Borrowed, region.ShareLimit.Percent(contract.BorrowPercent))
+		}
+		c.Regions = append(c.Regions, region)
 	}
 	if rollout.Shrinking {
 		c.Change = &Change{Since: rollout.Since.Time(), Waiting: []shard.ID{}}

@@ -82,6 +82,7 @@ func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topolo
 			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting
 			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
 			slices.Sort(seat.WaitingFor)
+			seat.describeState(status)
 			// A deposed leader may not know it yet.
 			if status.Phase == replica.Leader && status.Term >= term {
 				g.Leader, term = new(int(holder)), status.Term

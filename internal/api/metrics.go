@@ -111,6 +111,7 @@ func (m sheet) cluster(c Cluster) {
 				m.flag("seat_leading", "Whether this node leads the group.", seat.State == SeatLeading, "group", group)
 				m.flag("seat_caught_up", "Whether this node's seat has caught up.", seat.counts(), "group", group)
 				m.gauge("seat_applied_index", "The last log entry that this node's seat applied.", float64(seat.Applied), "group", group)
+				m.seatState(seat, group)
 			}
 		}
 	}

@@ -26,6 +26,8 @@ type Keeping interface {
 	// Decide tells this node's seats. The note enters the audit log once there is a quorum.
 	Decide(d replica.Decision, note fleet.Command)
 	// Backup returns the digest of what it wrote.
+	// Skip has a halted group leave out an entry, and then keeps the note as Decide does.
+	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
 	Backup(ctx context.Context, w io.Writer) (digest string, err error)
 }
 
@@ -70,6 +72,7 @@ func (s *Server) nodeRoutes() {
 	decide := byAuthority("POST /v1/decisions", "decide", "Tell this node's waiting seats to go on; needs no quorum")
 	decide.anyNode = true
 	serve(s, decide, s.decide)
+	s.skipRoute()
 	serve(s, route{
 		role: fleet.Administer, pattern: "GET /v1/backup", id: "get-backup", summary: "Download a backup",
 		timeout: -1, gate: s.exports, media: zipMedia, audited: true,

@@ -47,7 +47,7 @@ type Reserve struct {
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`
 
 	Lent     unit.Watts `json:"lent_w" doc:"Budget that other regions cover."`
-	Borrowed unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions."`
+	Borrowed unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions. While a region relearns its plans in a new epoch, the most that this can be."`
 
 	Devices Headcount `json:"devices"`
 	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`

@@ -60,6 +60,11 @@ type Seat struct {
 	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
 	Waiting    string `json:"waiting,omitempty" doc:"Why it has not caught up."`
 	WaitingFor []int  `json:"waiting_for,omitempty" doc:"Nodes that must answer before this seat may take part."`
+
+	Halt       *Halt       `json:"halt,omitempty" doc:"The log entry that it cannot apply."`
+	Agreed     uint64      `json:"agreed" doc:"The last log entry at which a majority had this seat's state."`
+	Disputed   uint64      `json:"disputed,omitempty" doc:"A later entry at which the states differed, and none had a majority."`
+	Divergence *Divergence `json:"divergence,omitempty" doc:"When its state was last outvoted, and refilled."`
 }
 
 // A Contract is what has been sold: terms, standing shares, and blocks of time

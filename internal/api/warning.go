@@ -95,6 +95,7 @@ func clusterWarnings(c *Cluster) []Warning {
 	w.clocks(c)
 	var leaderless, behind []int
 	for _, g := range c.Groups {
+		w.states(c, g)
 		if g.Leader == nil {
 			leaderless = append(leaderless, g.ID)
 		} else if slices.ContainsFunc(g.Seats, func(s Seat) bool { return s.State == SeatInCensus || s.State == SeatCatchingUp }) {

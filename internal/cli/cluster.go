@@ -18,7 +18,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	return commandGroup("cluster", "Add, drain, remove and replace nodes",
-		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand(), browserRootCommand())
+		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand(), skipCommand(), browserRootCommand())
 }
 
 // joining is what the commands that bring in a node have in common.
@@ -204,7 +204,10 @@ back soon, make sure that it is off, and not merely paused or cut off, and name 
 
 Nothing saved is lost while the stopped nodes and the old or empty disks number two
 at most. Beyond that the nodes still wait, unless you add --accept-loss; the stopped
-nodes must then come back with empty data folders, if at all.`,
+nodes must then come back with empty data folders, if at all. The fleet then begins a
+new epoch: for about a lease no share is raised and no loan is made.
+
+If three machines are gone with their identities, see prearm recover.`,
 	}
 	cmd.Flags().StringSliceVar(&d.Stopped, "stopped", nil, "the `NAME` of a node that is certainly not running; may be repeated")
 	cmd.Flags().BoolVar(&d.AcceptLoss, "accept-loss", false, "go on from the best disk left, even if saved reports are lost")

@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"prearm/internal/api"
 )
@@ -34,15 +36,7 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.Told, error) {
 		return api.Told{}, err
 	}
 	d.Time = cluster.Time
-	failures := make([]error, len(cluster.Nodes))
-	var calls sync.WaitGroup
-	for i, n := range cluster.Nodes {
-		if n.Reachable {
-			one := &Client{nodes: []string{n.API}, token: c.token, http: c.http}
-			calls.Go(func() { failures[i] = one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
-		}
-	}
-	calls.Wait()
+	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
 	var told api.Told
 	for i, n := range cluster.Nodes {
 		if n.Reachable && failures[i] == nil {
@@ -55,6 +49,19 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.Told, error) {
 	return told, nil
 }
 
+// callEach calls every node within reach at once, and returns their errors in the order of the nodes.
+func (c *Client) callEach(cluster api.Cluster, call func(one *Client) error) []error {
+	failures := make([]error, len(cluster.Nodes))
+	var calls sync.WaitGroup
+	for i, n := range cluster.Nodes {
+		if n.Reachable {
+			calls.Go(func() { failures[i] = call(&Client{nodes: []string{n.API}, token: c.token, http: c.http}) })
+		}
+	}
+	calls.Wait()
+	return failures
+}
+
 // Backup copies a backup to w. If it fails, what w got is not whole.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	body, err := c.Open(ctx, http.MethodGet, "/v1/backup")
@@ -64,4 +71,28 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	defer body.Close()
 	_, err = io.Copy(w, body)
 	return err
+}
+
+// Skip has a halted group leave out the entry that it cannot apply.
+func (c *Client) Skip(ctx context.Context, skip api.Skip) error {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	// Only the group's leader can refuse, and the others would wait for it in vain.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var done atomic.Bool
+	failures := c.callEach(cluster, func(one *Client) error {
+		err := one.Call(ctx, http.MethodPost, "/v1/skips", skip, nil)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusConflict {
+			stop(err)
+		}
+		done.CompareAndSwap(false, err == nil)
+		return err
+	})
+	if done.Load() {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), cmp.Or(failures...))
 }

@@ -18,6 +18,11 @@ type machine struct {
 	leads *atomic.Uint64
 }
 
+// NewMachine returns an empty shard, for replaying the log of a stopped node.
+func NewMachine(id shard.ID) replica.Machine {
+	return &machine{state: shard.New(id), leads: new(atomic.Uint64)}
+}
+
 // A result is what applying an entry gives its proposer.
 type result struct {
 	shard.Outcome

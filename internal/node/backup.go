@@ -82,8 +82,10 @@ func OpenBackup(file io.ReaderAt, size int64, authority Authority) (*Backup, err
 }
 
 // Sites returns the nodes that the cluster had.
-func (b *Backup) Sites() (sites []topology.Site) {
-	for _, n := range b.Charter.Topology.Members() {
+func (b *Backup) Sites() []topology.Site { return sitesOf(b.Charter) }
+
+func sitesOf(c *fleet.Charter) (sites []topology.Site) {
+	for _, n := range c.Topology.Members() {
 		sites = append(sites, n.Site)
 	}
 	return sites
@@ -95,16 +97,21 @@ func (b *Backup) Sites() (sites []topology.Site) {
 // It keeps the fleet secret and the root of trust, so the devices need no
 // change. It has a new cluster id, so no node of the old cluster can join it.
 func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site, dir string) error {
-	t, err := topology.New(sites, b.Charter.Topology.Regions)
+	return refound(disk, dir, authority, b.Charter, sites, b.seed)
+}
+
+// refound writes the folders of a cluster that takes over from an old one, in a new epoch.
+func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Charter, sites []topology.Site, seed seeder) error {
+	t, err := topology.New(sites, old.Topology.Regions)
 	if err != nil {
 		return err
 	}
 	authority.Cluster = newClusterID()
-	token, charter := api.NewSecret(), b.Charter.Restored(t)
+	token, charter := api.NewSecret(), old.Restored(t)
 	// The operator's own token may be newer than the backup.
 	name := fmt.Sprint("restore-", charter.Epoch)
 	charter.Tokens = append(slices.Clip(charter.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
-	return founding{disk, dir, authority, charter, token}.write(b.seed)
+	return founding{disk, dir, authority, charter, token}.write(seed)
 }
 
 func (b *Backup) seed(f *folder, groups []topology.GroupID) error {

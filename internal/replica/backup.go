@@ -66,7 +66,7 @@ func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte
 		return nil, ErrNotLeader // it raced with another snapshot, or is stopping
 	}
 	at, state, err := g.store.loadSnapshot()
-	return wire.Bytes(at.append(wire.Uint(nil, id)), state), err
+	return encodeHead(id, at, state), err
 }
 
 func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]byte, error) {
@@ -138,6 +138,10 @@ func (s *store) restoreHistory(backup io.Reader, through uint64) error {
 		after = p.through
 	}
 	return nil
+}
+
+func encodeHead(id GroupID, at position, state []byte) []byte {
+	return wire.Bytes(at.append(wire.Uint(nil, id)), state)
 }
 
 func decodeHead(frame []byte) (id GroupID, at position, state []byte, err error) {

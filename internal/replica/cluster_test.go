@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -56,6 +57,9 @@ type cluster struct {
 	layout atomic.Pointer[topology.Topology]
 	// onSaved, unless nil, is called as soon as a client is told.
 	onSaved func(index uint64, entry string)
+	// bug, unless nil, runs as each node applies each entry. misled says that the nodes may differ.
+	bug    atomic.Pointer[func(NodeID, []byte) []byte]
+	misled atomic.Bool
 
 	mu      sync.Mutex
 	disks   map[NodeID]*vfs.MemFS
@@ -152,7 +156,13 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 	}
 	p.Host = newHost(Config{
 		Mesh: p.port, Storage: Storage{fs, "raft"}, Clock: p.clock, Topology: layout, Fatal: fatal,
-		Refill: func(GroupID) { c.t.Errorf("node %d was outvoted", id) },
+		Refill: func(GroupID) { c.refill(p) },
+		Intercept: func(_ GroupID, entry []byte) []byte {
+			if bug := c.bug.Load(); bug != nil {
+				return (*bug)(id, entry)
+			}
+			return entry
+		},
 	}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
 		index, err := p.Group(id).Propose(entry).Wait()
@@ -173,6 +183,16 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 
 func (c *cluster) open(p *process) (*Group, error) {
 	return p.Open(group, func() Machine { return &chain{cluster: c, process: p} }, p.archive.Shelf(group))
+}
+
+func (c *cluster) refill(p *process) {
+	if !c.misled.Load() {
+		c.t.Errorf("node %d was outvoted", p.self)
+	}
+	err := errors.Join(p.Drop(group), p.archive.Shelf(group).Cut(0))
+	if _, opened := c.open(p); errors.Join(err, opened) != nil {
+		c.t.Errorf("refilling node %d: %v", p.self, errors.Join(err, opened))
+	}
 }
 
 // kill cuts the nodes' power, all at once: what they had not synced is lost.
@@ -253,7 +273,7 @@ func (m *chain) Apply(index, _ uint64, entry []byte) (Applied, error) {
 	defer m.mu.Unlock()
 	if first, ok := m.digests[index]; !ok && m.port.alive.Err() == nil {
 		m.digests[index] = m.digest
-	} else if ok && first != m.digest {
+	} else if ok && first != m.digest && !m.misled.Load() {
 		m.t.Errorf("node %d diverged at entry %d, %q", m.self, index, entry)
 		m.digest = first
 	}

@@ -3,7 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,7 @@ type comparison struct {
 	// agreed is the newest checkpoint at which a majority shared this seat's hash.
 	// disputed is the newest at which hashes differed and none had a majority.
 	agreed, disputed atomic.Uint64
+	outvoted         atomic.Bool
 
 	mu     sync.Mutex
 	hashes []stateHash
@@ -176,7 +178,7 @@ func (c *comparison) keep(h stateHash) {
 // countHashes returns how many seats within reach have each sum at a checkpoint.
 func (g *Group) countHashes(own stateHash) map[uint64]int {
 	votes := map[uint64]int{own.sum: 1}
-	for _, a := range g.askHashes(g.ctx, own.index) {
+	for _, a := range g.askHashes(own.index) {
 		if a.known {
 			votes[a.sum]++
 		}
@@ -191,15 +193,12 @@ type hashAnswer struct {
 	applied position
 }
 
-// askHashes does not go through Group.call, because a silenced seat asks too.
-func (g *Group) askHashes(ctx context.Context, index uint64) (answers []hashAnswer) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func (g *Group) askHashes(index uint64) (answers []hashAnswer) {
 	for seat, node := range g.seats() {
 		if seat == g.seat || !g.host.reaches(node) {
 			continue
 		}
-		reply, err := g.host.Mesh.Call(ctx, node, methodHash, wire.Uint(envelope{g.id, g.seat, seat}.append(nil), index))
+		reply, err := g.call(g.ctx, seat, methodHash, func(b []byte) []byte { return wire.Uint(b, index) })
 		r := wire.NewReader(reply)
 		a := hashAnswer{sum: r.Uint(), applied: readPosition(&r)}
 		r.Flags(&a.known)
@@ -223,32 +222,48 @@ func (g *Group) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, err
 	return wire.Flags(a.applied.append(wire.Uint(nil, a.sum)), a.known), r.End()
 }
 
-// stepAside silences a seat whose state is wrong, and has it refilled.
+// stepAside halts a seat whose state is wrong, and has it refilled. Its log is
+// still good, so until then it copies entries and votes.
 func (g *Group) stepAside(index uint64) {
-	if g.ctx.Err() != nil {
+	if g.comparison.outvoted.Swap(true) {
 		return
 	}
-	g.silence(fmt.Errorf("its state at entry %d differs from the majority's, so it is about to be refilled", index))
-	g.abdicate()
+	g.halted.Store(&Halt{Index: index, Cause: "its state differs from the majority's, and it waits to be refilled"})
+	g.resign(math.MaxUint64) // it may have confirmed any entry
 	g.log.Error("this seat's state differs from the majority's; it has stepped aside, and will be refilled",
 		"index", index, "remedy", "see PrearmSeatDiverged in operating.md")
 	h := g.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.divergences[g.id] = Divergence{Count: h.divergences[g.id].Count + 1, Index: index, Time: h.Clock.Wall()}
-	h.work.Go(g.refillOnceCopied)
+	h.work.Go(func() {
+		for g.ctx.Err() == nil {
+			// The first look holds up nobody, should the group need this seat for its majority.
+			if g.isCopied(g.store.last()) && g.silenceIfCopied() {
+				h.Refill(g.id)
+			}
+		}
+	})
 }
 
-// refillOnceCopied waits until three other seats hold every entry that this one
-// helped to commit. Emptying it sooner would leave a saved report on two disks (promise 4).
-func (g *Group) refillOnceCopied() {
-	h := g.host
-	for clock.Sleep(h.ctx, hashPollInterval) && h.Group(g.id) == g {
-		last := g.store.last()
-		ahead := slices.DeleteFunc(g.askHashes(h.ctx, 0), func(a hashAnswer) bool { return a.applied.before(last) })
-		if len(ahead) > tolerated {
-			h.Refill(g.id)
-			return
-		}
+// isCopied waits a moment, and reports whether three other seats have applied the log up to a position.
+func (g *Group) isCopied(last position) bool {
+	clock.Sleep(g.ctx, hashPollInterval)
+	ahead := slices.DeleteFunc(g.askHashes(0), func(a hashAnswer) bool { return a.applied.before(last) })
+	return len(ahead) > tolerated
+}
+
+// silenceIfCopied stops the seat, if three others hold every entry that it helped
+// to commit. Emptying it sooner would leave a saved report on two disks (promise 4).
+func (g *Group) silenceIfCopied() bool {
+	if g.hold(g.ctx, g.following) != nil { // so that it takes no more entries
+		return false
 	}
+	defer func() { <-g.following }()
+	last := g.store.last()
+	if !g.isCopied(last) || g.reign.Load() != nil || g.store.last() != last {
+		return false
+	}
+	g.silence(errors.New("its state differed from the majority's, and is being thrown away"))
+	return true
 }

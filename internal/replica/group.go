@@ -206,6 +206,9 @@ func (g *Group) Status() Status {
 	}
 	g.mu.Lock()
 	s.Applied, s.Refused = g.applied.index, g.refused
+	if n := len(g.skipped); n > 0 {
+		s.Skipped = g.skipped[n-1].from
+	}
 	w := g.wait
 	g.mu.Unlock()
 	switch {

@@ -19,12 +19,16 @@ var errPieceFull = errors.New("the piece is full")
 
 // readHistory returns a piece of bounded size that starts after the given index.
 func (g *Group) readHistory(after, through uint64) (piece, error) {
+	return readHistory(g.store.shelf, after, through, g.host.limits.piece)
+}
+
+func readHistory(shelf *archive.Shelf, after, through uint64, fullSize int) (piece, error) {
 	p, size := piece{after: after, through: through}, 0
-	if g.store.shelf == nil {
+	if shelf == nil {
 		return p, nil
 	}
-	err := g.store.shelf.Blocks(after, through, func(b archive.Block) error {
-		if size >= g.host.limits.piece {
+	err := shelf.Blocks(after, through, func(b archive.Block) error {
+		if size >= fullSize {
 			p.through = b.Index - 1
 			return errPieceFull
 		}

@@ -63,7 +63,6 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodHistory, (*Group).serveHistory)
 	h.serve(methodStanding, (*Group).serveStanding)
 	h.serve(methodHash, (*Group).serveHash)
-	h.Mesh.Handle(methodSkip, h.serveSkip)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.pulse)

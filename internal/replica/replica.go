@@ -104,6 +104,8 @@ type Status struct {
 
 	// Halt is the entry that the seat cannot apply, if any.
 	Halt *Halt `json:"halt,omitempty"`
+	// Skipped is the entry that it last left out, since it started.
+	Skipped uint64 `json:"skipped,omitempty"`
 	// Agreed is the last checkpoint at which a majority had this seat's state.
 	// Disputed, unless zero, is a later one at which no state had a majority.
 	Agreed     uint64     `json:"agreed"`

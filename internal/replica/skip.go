@@ -1,15 +1,11 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/hashicorp/raft"
-
-	"prearm/internal/clock"
-	"prearm/internal/wire"
 )
 
 // A skip is the way out for a group whose seats cannot apply an entry. It is a
@@ -17,54 +13,24 @@ import (
 // meets it, however late. It leaves out the entry and those queued behind it,
 // none of which was confirmed: their proposers were told to try again.
 
-const methodSkip = "replica.skip"
-
 // A span is the part of a log between two indexes.
 type span struct{ from, to uint64 }
 
-// Skip has a halted group leave out the entry at an index. It works from any
-// node, and tries until ctx ends. A [Refusal] says why that would not be safe.
-func (h *Host) Skip(ctx context.Context, id GroupID, index uint64) error {
-	request := wire.Uint(wire.Uint(nil, id), index)
-	for {
-		// A halted leader claims no group, so every seat is asked.
-		for _, node := range h.Topology().Seats(id) {
-			if node != h.self && !h.reaches(node) {
-				continue
-			}
-			switch reply, err := h.Mesh.Call(ctx, node, methodSkip, request); {
-			case err != nil || len(reply) == 0 || reply[0] == replyNotLeader:
-			case reply[0] == replyDone:
-				return nil
-			default:
-				return Refusal(reply[1:])
-			}
-		}
-		if !clock.Sleep(ctx, beat) {
-			return fmt.Errorf("a skip takes three of the five seats of %v: %w", id, ctx.Err())
-		}
-	}
-}
+func (s span) covers(index uint64) bool { return s.from <= index && index < s.to }
 
-func (h *Host) serveSkip(_ context.Context, _ NodeID, request []byte) ([]byte, error) {
-	r := wire.NewReader(request)
-	id, index := readGroup(&r), r.Uint()
-	if err := r.End(); err != nil {
-		return nil, err
-	}
+// Skip has a halted group leave out the entry at an index, if this node holds its
+// leader. Any error but [ErrNotLeader] is a [Refusal], which says why it must not.
+func (h *Host) Skip(id GroupID, index uint64) error {
 	g := h.Group(id)
 	if g == nil || !g.enter() {
-		return []byte{replyNotLeader}, nil
+		return ErrNotLeader
 	}
 	defer g.work.Done()
-	switch err := g.proposeSkip(index); {
-	case err == nil:
-		return []byte{replyDone}, nil
-	case errors.Is(err, ErrNotLeader):
-		return []byte{replyNotLeader}, nil
-	default:
-		return append([]byte{replyRefused}, err.Error()...), nil
+	err := g.proposeSkip(index)
+	if err != nil && !errors.Is(err, ErrNotLeader) {
+		return Refusal(err.Error())
 	}
+	return err
 }
 
 func (g *Group) proposeSkip(index uint64) error {
@@ -156,7 +122,7 @@ func (g *Group) rewind(from uint64) (at position, snapshot []byte, err error) {
 func (g *Group) isSkipped(index uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.ContainsFunc(g.skipped, func(s span) bool { return s.from <= index && index < s.to })
+	return slices.ContainsFunc(g.skipped, func(s span) bool { return s.covers(index) })
 }
 
 // watchForSkips spares a seat that is catching up from trying an entry that is

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -135,19 +134,17 @@ func (s Storage) fill(id GroupID, shelf *archive.Shelf, write func(*store) error
 // Entries visits the entries after the snapshot in the log of a node that is
 // not running, committed or not. It recovers the log as a start would.
 func (s Storage) Entries(id GroupID, visit func(index uint64, entry []byte) error) error {
-	f := s.folder(id)
-	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
-		return nil
+	r, err := s.Remains(id, nil)
+	if r == nil {
+		return err
 	}
-	st, err := openStore(f, nil, unguarded{}, limitsFor(defaultSnapshotEvery))
-	if err != nil {
-		return f.explain(err)
-	}
-	for index := st.snapshot.index + 1; err == nil && st.log.has(index); index++ {
-		var entry raft.Log
-		if err = st.log.read(index, &entry); err == nil && isMachineEntry(&entry) {
-			err = visit(index, entry.Data)
+	for _, entry := range r.entries {
+		if !isMachineEntry(entry) {
+			continue
+		}
+		if err := visit(entry.Index, entry.Data); err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, st.close())
+	return nil
 }

@@ -11,8 +11,16 @@ import (
 
 // A machine is one replica of the fleet group's state, as Raft sees it.
 type machine struct {
-	steward *Steward
-	state   fleet.State
+	state fleet.State
+	adopt func(*fleet.Charter)
+	// committed is told of the latest commands.
+	committed func([]fleet.Outcome)
+}
+
+// NewMachine returns an empty state, for replaying the log of a stopped node.
+// Each charter that it meets is given to adopt.
+func NewMachine(adopt func(*fleet.Charter)) replica.Machine {
+	return &machine{adopt: adopt, committed: func([]fleet.Outcome) {}}
 }
 
 // An outcome is a command's, with the version of the charter as it stood afterwards.
@@ -35,9 +43,9 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied replica.Applied, err
 	}
 	applied.Result = out
 	applied.Publish = func() {
-		m.steward.dropNotes(m.state.Outcomes)
+		m.committed(m.state.Outcomes)
 		if after != before {
-			m.steward.cfg.Adopt(after)
+			m.adopt(after)
 		}
 	}
 	return applied, err
@@ -50,7 +58,7 @@ func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
 func (m *machine) Restore(snapshot []byte) error {
 	err := m.state.Restore(snapshot)
 	if m.state.Charter != nil {
-		m.steward.cfg.Adopt(m.state.Charter)
+		m.adopt(m.state.Charter)
 	}
 	return err
 }

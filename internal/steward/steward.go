@@ -69,7 +69,8 @@ func New(cfg Config) *Steward {
 
 // Open starts this node's seat of the fleet group.
 func (s *Steward) Open() error {
-	_, err := s.cfg.Host.Open(topology.Fleet, func() replica.Machine { return &machine{steward: s} }, s.cfg.Shelf)
+	newMachine := func() replica.Machine { return &machine{adopt: s.cfg.Adopt, committed: s.dropNotes} }
+	_, err := s.cfg.Host.Open(topology.Fleet, newMachine, s.cfg.Shelf)
 	return err
 }
 

@@ -13,6 +13,7 @@ function nodeState(node, groups) {
   const seats = groups.flatMap((group) => group.seats).filter((seat) => seat.node === node.id);
   const any = (state) => seats.some((seat) => seat.state === state);
   if (!node.reachable) return ["down", "alarm"];
+  if (any("halted")) return ["halted", "warning"];
   if (any("census")) return ["in census", "warning"];
   if (any("catching_up")) return [groups.some((group) => group.leader) ? "catching up" : "no leader", "warning"];
   if (node.draining) return ["draining", "warning"];

@@ -330,6 +330,11 @@ func restore(o *operator) error {
 	if err := backup.Restore(disk, o.authority, backup.Sites(), folder); err != nil {
 		return err
 	}
+	return o.install(disk)
+}
+
+// install gives every machine its folder of a new cluster.
+func (o *operator) install(disk *vfs.MemFS) (err error) {
 	for _, m := range o.machines {
 		m.disk = m.image(disk, 0)
 		if m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name)); err != nil {

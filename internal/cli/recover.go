@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/node"
+	"prearm/internal/topology"
+)
+
+func skipCommand() *cobra.Command {
+	return byAuthority(&cobra.Command{
+		Use:   "skip GROUP INDEX",
+		Short: "Leave out a log entry that has halted its group",
+		Long: `Leave out a log entry that has halted its group. prearm status names both.
+
+The entries queued behind it go too. The group refuses unless its log proves that
+none of them was confirmed: whoever sent one got an error, and devices send again.`,
+		Args: cobra.ExactArgs(2),
+	}, func(s session, args []string) error {
+		index, err := strconv.ParseUint(args[1], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not the index of a log entry: see prearm status", args[1])
+		}
+		skip := api.Skip{Group: args[0], Index: index}
+		if err := s.Skip(s.ctx, skip); err != nil {
+			return err
+		}
+		return s.show(skip, func(t table) {
+			t.line("%s goes on without entry %d. The same request would halt it again: report the bug.", skip.Group, skip.Index)
+		})
+	})
+}
+
+type recoverFlags struct{ authority, nodes, out string }
+
+func recoverCommand() *cobra.Command {
+	var f recoverFlags
+	cmd := &cobra.Command{
+		Use:   "recover FOLDER... --authority FILE --out DIR",
+		Short: "Make the folders of a new cluster from the data folders that are left",
+		Long: `Make the folders of a new cluster from the data folders that are left of an old one,
+when three or more of a group's machines are gone for good.
+
+Stop every node that is left, and give a copy of each one's data folder. All that any
+of them holds is kept. What was saved only on the lost machines is lost.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.OutOrStdout(), args) },
+	}
+	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
+	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the folders")
+	mustGive(cmd, "authority")
+	outFlag(cmd, &f.out)
+	return cmd
+}
+
+func (f recoverFlags) run(w io.Writer, folders []string) error {
+	authority, err := node.LoadAuthority(vfs.Default, f.authority)
+	if err != nil {
+		return err
+	}
+	var spec node.Spec
+	if f.nodes != "" {
+		if spec, err = node.LoadSpec(f.nodes); err != nil {
+			return err
+		}
+	}
+	var survivors []node.Survivor
+	for _, dir := range folders {
+		survivors = append(survivors, node.Survivor{Disk: vfs.Default, Dir: dir})
+	}
+	recovery, err := node.Recover(survivors, vfs.Default, authority, spec.Nodes, f.out)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "Recovered %q.\n", recovery.Charter.Name)
+	for id, g := range recovery.Groups {
+		verdict := "Anything saved later is lost"
+		if g.Complete() {
+			verdict = "Nothing saved is lost, unless one of them is old"
+		}
+		fmt.Fprintf(w, "  %v is from node %s, the best of %d copies, and ends at %s. %s.\n",
+			topology.GroupID(id), g.Node, g.Copies, when(g.Until.Time()), verdict)
+	}
+	fmt.Fprintln(w, "Enrol, revoke, set and settle again whatever was after those times.")
+	printFolders(w, f.out, recovery.Sites)
+	return nil
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/archive"
+	"prearm/internal/fleet"
+	"prearm/internal/keeper"
+	"prearm/internal/mesh"
+	"prearm/internal/replica"
+	"prearm/internal/shard"
+	"prearm/internal/steward"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+// A Survivor is the data folder of a stopped node, or a copy of it.
+type Survivor struct {
+	Disk vfs.FS
+	Dir  string
+}
+
+// A Recovery is the best that the surviving disks of a cluster hold of each group.
+type Recovery struct {
+	Charter *fleet.Charter
+	Groups  []RecoveredGroup // by id
+	// Sites are the nodes of the new cluster.
+	Sites []topology.Site
+}
+
+// A RecoveredGroup says how much of one group is kept.
+type RecoveredGroup struct {
+	// Node names the disk that was furthest on, of so many Copies.
+	Node   string
+	Copies int
+	// Until is the cluster's time at the last entry. What was saved later is lost.
+	Until unit.UTC
+
+	remains *replica.Remains
+}
+
+// Complete reports whether nothing saved can be missing: whatever was saved is on
+// three of a group's five disks, so any three include one of those.
+func (g RecoveredGroup) Complete() bool { return g.Copies > topology.Voters/2 }
+
+// Recover makes a new cluster under dir from the disks that are left of an old
+// one, as [Backup.Restore] does from a backup. With no sites, it keeps the old ones.
+func Recover(survivors []Survivor, disk vfs.FS, authority Authority, sites []topology.Site, dir string) (*Recovery, error) {
+	r := &Recovery{Sites: sites}
+	err := r.read(survivors, authority, map[topology.NodeID]bool{}, func() error {
+		if err := r.replay(); err != nil {
+			return err
+		}
+		if r.Sites == nil {
+			r.Sites = sitesOf(r.Charter)
+		}
+		return refound(disk, dir, authority, r.Charter, r.Sites, r.seed)
+	})
+	return r, err
+}
+
+// read takes in each survivor, and calls then while all their archives are open.
+func (r *Recovery) read(survivors []Survivor, authority Authority, seen map[topology.NodeID]bool, then func() error) error {
+	if len(survivors) == 0 {
+		return then()
+	}
+	f := &folder{disk: survivors[0].Disk, dir: survivors[0].Dir}
+	var found owner
+	if err := readJSON(f.disk, f.path(ownerFile), &found); err != nil {
+		return fmt.Errorf("%s is no data folder: %w", f.dir, err)
+	}
+	switch {
+	case found.Format != mesh.Format:
+		return fmt.Errorf("%s has format %d, and this program reads %d: run the version that wrote it", f.dir, found.Format, mesh.Format)
+	case found.Cluster != authority.Cluster:
+		return fmt.Errorf("%s is of cluster %s, and the authority of %s: use the authority.json from that cluster's init or latest restore",
+			f.dir, found.Cluster, authority.Cluster)
+	case seen[found.Node]:
+		return fmt.Errorf("%s is a second folder of node %s: give each node's once", f.dir, found.Name)
+	}
+	seen[found.Node] = true
+	if err := f.takeLock(); err != nil {
+		return err
+	}
+	err := f.withArchive(func(history *archive.Archive) error {
+		if err := r.readFolder(f, found.Name, history); err != nil {
+			return fmt.Errorf("%s: %w; if it is damaged, leave it out", f.dir, err)
+		}
+		return r.read(survivors[1:], authority, seen, then)
+	})
+	return errors.Join(err, f.close())
+}
+
+func (r *Recovery) readFolder(f *folder, name string, history *archive.Archive) error {
+	charter, err := f.loadCharter()
+	if charter == nil || err != nil {
+		return err // a node with no charter has taken no seat
+	}
+	r.adopt(charter)
+	if r.Groups == nil {
+		r.Groups = make([]RecoveredGroup, len(charter.Topology.Groups))
+	}
+	for i := range r.Groups {
+		id, group := topology.GroupID(i), &r.Groups[i]
+		remains, err := f.storage().Remains(id, history.Shelf(id))
+		if err != nil {
+			return err
+		}
+		if remains == nil {
+			continue
+		}
+		group.Copies++
+		if remains.Newer(group.remains) {
+			group.Node, group.remains = name, remains
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) adopt(c *fleet.Charter) {
+	if c.Newer(r.Charter) {
+		r.Charter = c
+	}
+}
+
+// replay applies each group's log. The fleet group's may end in a charter that no node had saved.
+func (r *Recovery) replay() error {
+	if r.Charter == nil {
+		return errors.New("the folders are empty: restore a backup")
+	}
+	for i := range r.Groups {
+		id, group := topology.GroupID(i), &r.Groups[i]
+		if group.remains == nil {
+			return fmt.Errorf("none of the folders holds %v: give every folder that is left, or restore a backup", id)
+		}
+		var err error
+		if group.Until, err = r.replayGroup(id, group.remains); err != nil {
+			return fmt.Errorf("%v on node %s: %w", id, group.Node, err)
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) replayGroup(id topology.GroupID, remains *replica.Remains) (until unit.UTC, err error) {
+	if id == topology.Fleet {
+		snapshot, err := remains.Replay(steward.NewMachine(r.adopt))
+		if err != nil {
+			return 0, err
+		}
+		var state fleet.State
+		err = state.Restore(snapshot)
+		return state.Time, err
+	}
+	snapshot, err := remains.Replay(keeper.NewMachine(shard.ID(id)))
+	if err != nil {
+		return 0, err
+	}
+	state, err := shard.Restore(snapshot)
+	if err != nil {
+		return 0, err
+	}
+	return state.Summary().Time, nil
+}
+
+func (r *Recovery) seed(f *folder, groups []topology.GroupID) error {
+	return f.withArchive(func(history *archive.Archive) error {
+		for _, g := range groups {
+			backup, w := io.Pipe()
+			written := make(chan struct{})
+			go func() {
+				defer close(written)
+				w.CloseWithError(r.Groups[g].remains.Backup(w))
+			}()
+			err := f.storage().Restore(g, history.Shelf(g), backup, nil)
+			backup.CloseWithError(err)
+			<-written
+			if err != nil {
+				return fmt.Errorf("%v: %w", g, err)
+			}
+		}
+		return nil
+	})
+}

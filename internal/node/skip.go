@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"prearm/internal/clock"
+	"prearm/internal/fleet"
+	"prearm/internal/replica"
+	"prearm/internal/topology"
+)
+
+const skipPollInterval = 200 * time.Millisecond
+
+// Skip returns once a halted group has left out an entry. The authority asks
+// every node, as it does for a decision: the one that holds the group's halted
+// leader acts, and each keeps the note for the audit log, whose own group may be
+// the one that is halted.
+func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error {
+	for !n.hasSkipped(ctx, group, index) {
+		if err := n.host.Skip(group, index); err != nil && !errors.Is(err, replica.ErrNotLeader) {
+			return err
+		}
+		if !clock.Sleep(ctx, skipPollInterval) {
+			return fmt.Errorf("a skip takes three of the five seats of %v: %w", group, ctx.Err())
+		}
+	}
+	n.steward.NoteWhenLeading(note)
+	return nil
+}
+
+func (n *Node) hasSkipped(ctx context.Context, group topology.GroupID, index uint64) bool {
+	for _, status := range n.statuses(ctx) {
+		if slices.ContainsFunc(status.Seats, func(s replica.Status) bool { return s.Group == group && s.Skipped == index }) {
+			return true
+		}
+	}
+	return false
+}

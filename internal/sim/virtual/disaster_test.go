@@ -1,0 +1,127 @@
+package virtual
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/api"
+	"prearm/internal/node"
+	"prearm/internal/unit"
+)
+
+func setShare(region string, share unit.Watts) chore {
+	return func(o *operator) error {
+		status, err := o.client.Contract(o.ctx)
+		if err != nil {
+			return err
+		}
+		status.Contract.Shares[region] = share
+		_, err = o.client.SetContract(o.ctx, status.Contract)
+		return err
+	}
+}
+
+// inForce demands that the fleet's share is the given one, and is armed, with no change under way.
+func inForce(share unit.Watts) chore {
+	return func(o *operator) error {
+		c, err := o.client.Capacity(o.ctx)
+		if f := c.Fleet; err == nil && (f.Share != share || f.Armed < share.Percent(97) || f.Armed > share.Percent(105) || c.Change != nil) {
+			err = fmt.Errorf("%d W were confirmed; %d W are due, %d W are armed, and the change is %+v", share, f.Share, f.Armed, c.Change)
+		}
+		return err
+	}
+}
+
+func acceptLoss(o *operator) error {
+	_, err := o.client.Decide(o.ctx, api.Decision{AcceptLoss: true})
+	return err
+}
+
+func pass(d time.Duration) chore {
+	return func(*operator) error {
+		time.Sleep(d)
+		return nil
+	}
+}
+
+// Nodes 0 to 4 hold the fleet group. The two that are left never saw the last
+// two contracts, which the shard's nodes still hold.
+func TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce(t *testing.T) {
+	t.Parallel()
+	s := parsed(t, `{name: lost-charter, duration: 85s, cluster: {nodes: 10}, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}]}`)
+	o := play(t, s, powerLoss,
+		at(time.Second), on(kill, 3, 4), at(3*time.Second), setShare("north", 170_000), at(13*time.Second), setShare("north", 160_000),
+		at(23*time.Second), on(destroy, 0, 1, 2), on(start, allFive...), pass(5*time.Second), acceptLoss,
+		at(55*time.Second), inForce(160_000), setShare("north", 120_000),
+		at(80*time.Second), inForce(120_000), audited(1, "began epoch 2, because fleet"))
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+}
+
+// Nodes 5 to 9 hold the north's shard, and 10 to 14 the south's. Two nodes are down
+// while the south lends to the north, and then the other three disks are lost.
+func TestAfterAShardLosesEntriesNoLoanIsSpentTwice(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]int{"the borrower": 5, "the lender": 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if first == 5 && os.Getenv("PREARM_LONG") == "" {
+				t.Skip("set PREARM_LONG to run this")
+			}
+			s := parsed(t, `{name: lost-loan, duration: 105s, cluster: {nodes: 15}, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 300, mw: 0.18}],
+  faults: [{at: 4s, do: cut_region, region: south, for: 60s}]}`)
+			lent := func(o *operator) error {
+				c, err := o.client.Capacity(o.ctx)
+				if err == nil && c.Regions[1].Lent == 0 {
+					err = fmt.Errorf("the south has lent nothing, and its ceiling is %d W", c.Regions[1].Ceiling)
+				}
+				return err
+			}
+			play(t, s, powerLoss,
+				at(time.Second), on(kill, first+3, first+4), at(60*time.Second), lent,
+				on(destroy, first, first+1, first+2), on(start, first, first+1, first+2, first+3, first+4), pass(5*time.Second), acceptLoss,
+				at(103*time.Second), inForce(360_000), audited(1, "began epoch"),
+			).demandRecovery(t)
+		})
+	}
+}
+
+// recoverFrom makes a new cluster from some machines' disks, and puts it on every machine.
+func recoverFrom(machines ...int) chore {
+	return func(o *operator) error {
+		var survivors []node.Survivor
+		for _, i := range machines {
+			survivors = append(survivors, node.Survivor{Disk: o.machines[i].disk, Dir: node.DataPath(folder, site(i).Name)})
+		}
+		disk := vfs.NewCrashableMem()
+		recovery, err := node.Recover(survivors, disk, o.authority, nil, folder)
+		if err != nil {
+			return err
+		}
+		for id, g := range recovery.Groups {
+			if g.Complete() || g.Node != site(machines[len(machines)-1]).Name {
+				return fmt.Errorf("group %d was recovered as %+v", id, g)
+			}
+		}
+		return o.install(disk)
+	}
+}
+
+// Three machines are gone, with their identities. Of the two disks left, one
+// missed the first storm and a change of contract.
+func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
+	t.Parallel()
+	s := upkeep("recover")
+	s.Duration = time.Minute
+	play(t, s, powerLoss,
+		at(time.Second), on(kill, 3),
+		at(7*time.Second), setShare("north", 69_000),
+		at(9*time.Second), on(destroy, 0, 1, 2), on(kill, 4), recoverFrom(3, 4), on(start, allFive...),
+		at(58*time.Second), inForce(109_000), audited(1, "set the contract"),
+	).demandHistory(t)
+}
