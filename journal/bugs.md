@@ -274,3 +274,12 @@
 - **Cause.** We feared wrong clocks, and took "never" as the only safe date. Nothing tested for it, as it was meant.
 - **Fix.** [Both expire](access.md), in ways that a wrong clock cannot make last.
 - **Kept out by** `api.TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother` and `node.TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires`.
+
+## A checkpoint lacked its last second
+
+- **Symptom.** Homes that lost power in mid-response were settled for 3 s of energy, from a checkpoint that said it was 4 s long.
+- **Found by** the `energy` check, in drawn schedules that reboot homes in a dip.
+- **Cause.** A checkpoint's duration ran to the moment of writing, but its energy only to the last look at the equipment, up to a second before.
+- **Fix.** A checkpoint is measured up to its end, as a finished report is.
+- **Missed because** the one test of it allowed the fleet 3.5 to 5 s, and no check compared a record with the home's physics.
+- **Kept out by** `device.TestACheckpointHoldsTheEnergyOfItsWholeDuration`, which failed before.

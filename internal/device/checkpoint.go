@@ -45,7 +45,11 @@ func (d *Device) Checkpoint(now unit.Instant) State {
 	}
 	state.Filed++
 	state.Passed = d.calendar.earliest(now)
-	report := d.dated(now, state.Filed)
+	// A copy is brought up to now, as at a release, so that the running activation gains no point.
+	ending := *d
+	ending.activation.power.points = slices.Clone(d.activation.power.points)
+	ending.activation.measure(now, d.delivered(now), d.setpoint)
+	report := ending.dated(now, state.Filed)
 	report.EarlyEnd = true
 	state.Reports = append(slices.Clip(state.Reports), report)
 	return state
