@@ -48,6 +48,7 @@ var strategies = [...]strategy{
 	{"abuse_numbers", time.Second, (*Liar).abuseNumbers},
 	{"feign_reboots", floodInterval, (*Liar).feignReboots},
 	{"stay_frozen", 2 * time.Second, (*Liar).stayFrozen},
+	{"blink_frozen", time.Second, (*Liar).blinkFrozen},
 	{"keep_holding", 2 * time.Second, (*Liar).keepHolding},
 	{"claim_quiet", floodInterval, (*Liar).claimQuiet},
 	{"deny_quiet", floodInterval, (*Liar).denyQuiet},
@@ -125,6 +126,15 @@ func (l *Liar) stayFrozen(q *checkin.Request) {
 	q.Offer = l.config.Rating
 	q.Frozen = q.Curve.Watts > 0
 	q.Holding, q.Quiet, q.Reports = q.Curve, false, nil
+}
+
+// blinkFrozen is stayFrozen, but now and then says that all is calm, in the hope of being believed afresh.
+func (l *Liar) blinkFrozen(q *checkin.Request) {
+	l.stayFrozen(q)
+	if l.oneIn(6) {
+		q.Frozen, q.Holding, q.Quiet = false, plan.Curve{}, true
+		q.AckOnly = l.oneIn(2)
+	}
 }
 
 // keepHolding says that its load is never restored, so that its room is never free.
