@@ -37,6 +37,8 @@ var healthy = series{
 	`prearm_seat_disputed{group="fleet"}`:            "0",
 	`prearm_seat_divergences_total{group="fleet"}`:   "0",
 	`prearm_disk_free_bytes{}`:                       "50e9",
+	`prearm_time_stepped_seconds{}`:                  "0",
+	`prearm_meter_clock_offset_seconds{}`:            "-0.05",
 	`prearm_clock_offset_seconds{}`:                  "0.01",
 }
 
@@ -76,6 +78,8 @@ var troubles = []struct {
 	{"a token is near its end", series{`prearm_token_ends_soon{token="meter"}`: "1"}, nil, "TokenExpiring"},
 	{"a revoked token is tried", nil, series{`prearm_api_unauthorized_total{}`: "0+15x120"}, "Unauthorized"},
 	{"a disk fills", nil, series{`prearm_disk_free_bytes{}`: "4e9"}, "DiskLow"},
+	{"all clocks jumped with no meter", nil, series{`prearm_time_stepped_seconds{}`: "-86400"}, "TimeInDoubt"},
+	{"the meter's clock differs", nil, series{`prearm_meter_clock_offset_seconds{}`: "30"}, "TimeInDoubt"},
 	{"a clock is slow", nil, series{`prearm_clock_offset_seconds{}`: "-2"}, "ClockOff"},
 }
 

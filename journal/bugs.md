@@ -283,3 +283,19 @@
 - **Fix.** A checkpoint is measured up to its end, as a finished report is.
 - **Missed because** the one test of it allowed the fleet 3.5 to 5 s, and no check compared a record with the home's physics.
 - **Kept out by** `device.TestACheckpointHoldsTheEnergyOfItsWholeDuration`, which failed before.
+
+## A clock that was wrong for two seconds was wrong for ever
+
+- **Symptom.** Three clocks were a day fast for 2 s. Every later record was `missing`, blocks never began, availability was zero, and nothing warned. A restart did not cure it.
+- **Cause.** The mesh, each shard and the fleet group kept the highest time that they had seen. When all clocks stepped back instead, time ran at half speed, and dated a dip outside its event.
+- **Fix.** [Cluster time](cluster-time.md) holds over such a jump, follows a true correction at once, and keeps a timeline by which what it told can be corrected. Three warnings and an alert say when clocks disagree.
+- **Missed because** chaos moved one clock, the checker excused any run in which two moved, and the one test of all five asserted the half speed that did the harm.
+- **Kept out by** `virtual.TestReportsArePlacedWhateverTheClocksDo`, `TestBlocksAndAvailabilityForgetAWrongClock`, `TestWrongClocksRaiseAnAlarmUntilTheyAreRight`, `shard.TestEnrolmentAndRevocationAreDatedTruly` and `fleet.TestASaleMadeByAWrongClockIsDatedTruly`.
+
+## Saved reports with a poor date were settled as missing
+
+- **Symptom.** A home that rebooted twice while cut off was `missing`, with no energy, though its report was saved. So was one that had been off line for a month.
+- **Cause.** The first report had no date. The second was dated from a month-old reply, though a fresh one came before it was saved. Settlement looked at nothing but the date.
+- **Fix.** A report says all that its device knows, and is [placed by that](placement.md). Where it cannot be, the record says `unplaced`.
+- **Missed because** the checker skipped undated reports, a unit test asserted that they are `missing`, and no test kept a drifting device off line for more than minutes.
+- **Kept out by** the last two cases of `virtual.TestReportsArePlacedWhateverTheClocksDo`, `device.TestAMonthOfflineLeavesAnHonestDate`, and `settlement.TestPlacing`.

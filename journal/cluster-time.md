@@ -1,11 +1,15 @@
 # Cluster time
 
-**The problem.** Leases need no wall clock. Settlement does: a device dates its activation from the last time a node
-told it, and the date decides which event the activation belongs to. Events that lie 5 s apart are separate, so a node
-whose clock is a minute out would file reports under the wrong event, or under none. Any node can lead any shard, so
-one bad clock in five reaches a fifth of the fleet.
+**Today.** Cluster time is the median of the nodes' wall clocks. A jump of clocks that the reference meter had confirmed is held back,
+so all five may jump at once and nothing moves. A step that does get through is believed at once, either way, and is written in each group's
+*timeline*, from which every time told before it can be corrected. Nothing keeps the highest time seen. [Placing reports](placement.md) builds on this.
 
-**Options.** These were weighed by argument; only the last was built.
+**The problem.** Leases need no wall clock. Settlement does: a device dates its activation from the last time a node
+told it, and the date decides which event the activation belongs to. So do delivery blocks, half hours of availability, and who was enrolled during an event.
+
+## One wrong clock
+
+These options were weighed by argument; only the last was built.
 
 | | one wrong clock | without a quorum |
 |---|---|---|
@@ -14,28 +18,54 @@ one bad clock in five reaches a fifth of the fleet.
 | Time committed by the fleet group | believed while that node leads, unless voted on | stops, and shards must work without that group |
 | The median of the nodes' clocks | outvoted | works with any three nodes, which a shard needs anyway |
 
-**What we do** (`internal/mesh/time.go`). The pings that find dead peers, five a second, carry the sender's monotonic and
-wall readings. A node turns each into an offset from its own monotonic clock, and takes the median of the offsets heard
-in the last 5 s, its own among them. Between pings, and when alone, it counts on its monotonic clock. Each offset is
-low by one trip across the network: nothing beside 5 s, so we do not correct it.
+The pings that find dead peers, five a second, carry the sender's monotonic and wall readings (`internal/mesh/time.go`). A node turns each into an offset from its
+own monotonic clock, and takes the median of those made in the last 5 s. A ping that was held up is dated by the sender's monotonic reading, or a node that wakes from a
+pause would take its peers' clocks to be slow. A node has no time until it has heard two peers, and with fewer than three clocks it keeps the offset that it has.
 
-Three details each close a hole.
+## Many wrong clocks
 
-- **A node that has just started has no time.** Trusting its own clock until peers are heard is the obvious start, and with
-  "never go back" it makes a clock that was an hour fast at boot an hour fast for good. So the time is zero, which means
-  unknown, until there are three clocks. It costs nothing: a ping is the first frame of every connection, so a node that
-  has won an election has heard two peers.
-- **With fewer than three clocks the offset is held.** Otherwise a node that is cut off, and whose clock then jumps, would follow it.
-- **When the median goes back, time runs at half speed** until it is caught up. Standing still would give every activation in
-  that period one date.
+**Our wrong guess** was that most clocks are right, and that time which never goes back is the safe kind. Having rejected a clamp on the leader's clock in the table above, we
+put one on the median, in three places. But nodes share an NTP source, so they are wrong together. Three clocks that were a day fast for 2 s left every shard a day fast for good.
+And when all five stepped back, time ran at half speed: an error that changes from second to second, which nothing can correct afterwards.
 
-**Checked** in virtual time: with one clock an hour out, either way, every node stays within 1 ms of the truth, while that
-node is connected, cut off, and restarted alone (`TestClusterTimeIgnoresOneWrongClock`). With all five set back 10 s, time
-keeps rising and agrees with them 25 s later.
+| option | |
+|---|---|
+| Follow the median both ways, and correct afterwards | Reports come right, but for as long as the error lasts blocks begin and end wrongly, tokens expire, and the meter's posts are refused as in the future. |
+| Never follow a step | A cluster that started with wrong clocks stays wrong. |
+| Take the time from the meter | One box with the weakest token would set the time, and some operators only import recordings. |
+| Give devices a time that is not UTC, and never steps | It has the same gaps at every outage, so it needs the same record of them, and nobody can read it. |
+| **Hold over, and correct what gets through** | Chosen. |
 
-**Not covered.** Two wrong clocks among three that hear each other, or a majority of wrong ones, are believed; run NTP, from more
-than one source. "Never goes back" is one process's promise: two nodes differ by about the spread of the good clocks, and a
-restarted node remembers nothing.
+There are three witnesses: the wall clock, the monotonic clock, and the meter, whose posts tell the time if they keep pace with the monotonic clock (an import does not).
+
+**Holding over** (`internal/mesh/steady.go`). Once the meter has agreed with a node's clock, to within 2 s, a step of over 1 s is left out of that node's vote. It is let in
+when the meter sides with it, or after an hour with no word from the meter. The meter never sets the time: it only chooses between two that the node's own clock has shown.
+
+**The timeline** (`internal/timeline`). Time is still wrong if most nodes start with wrong clocks, if no meter has confirmed them, or if the meter jumps with them. So every log entry carries
+the meter's time and the leader's monotonic clock, and the state machine cuts time into *eras*, in each of which the error is constant. A step within a term, or across a
+failover of under 3 s, is measured; an outage is not. Among eras joined by measured steps we believe the time on which cluster and meter agreed, and if they agreed on several, the one that time came back to. Failing that,
+every time that either showed stays a candidate, and the reports' lengths and order must choose.
+
+We first meant to believe the latest era. That fails when an error begins during an outage: the later step back would then shift all earlier history by its size.
+
+| what has a time | how it comes right |
+|---|---|
+| a report | it names the era of the reply that dated it |
+| enrolment and revocation | by the era of their log entry; in doubt, the longer membership |
+| a change of contract | the fleet group has a timeline too |
+| armed time | it is noted in lengths, and put into half hours once the meter agrees, or has been silent for an era's first 15 s, or has disagreed for an hour |
+| when a shard may first lend | by the ledger's clock, which is no wall clock |
+
+A timeline only grows at its end, and each part names its log entry, so a revision's cut fixes the corrections too.
+
+**The alarms** are `clock_wrong` (a node's clock is over 1 s from cluster time), `meter_clock_differs` (over 2 s), and `time_stepped` (a step in the last hour that no meter has confirmed).
+
+## What stays wrong
+
+- While cluster time is wrong, blocks begin and end by it, and the audit log is dated by it. Neither is changed afterwards.
+- If nodes and meter are wrong alike, nothing can tell until one is put right. Armed time then stays in the half hours that they showed, as it does with no meter at all.
+- With no live meter, a step that never comes back leaves both times as candidates until the next outage. That costs only reports which fit an event under each.
+- A wall clock that creeps, and never steps, is one era. The alarm fires at 2 s, and reports are placed up to 10 s.
 
 The same pings bound each peer's monotonic clock from below (`Mesh.Heard`), which is what lets a new leader carry leases
 over from the old one. That uses no wall clock.

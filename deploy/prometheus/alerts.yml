@@ -125,10 +125,17 @@ groups:
 
       - alert: PrearmClockOff
         expr: abs(prearm_clock_offset_seconds) > 0.5
-        for: 10m
+        for: 1m
         labels: { severity: warning }
         annotations:
-          summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the others'.
+          summary: The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time.
+
+      - alert: PrearmTimeInDoubt
+        expr: max(abs(prearm_time_stepped_seconds)) > 1 or max(abs(prearm_meter_clock_offset_seconds)) > 2
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Cluster time has leapt, or differs from the reference meter's, by {{ $value | humanizeDuration }}.
 
       - alert: PrearmTokenExpiring
         expr: max by (token, role) (prearm_token_ends_soon) == 1

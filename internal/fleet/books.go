@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 
 	"prearm/internal/settlement"
 	"prearm/internal/unit"
@@ -17,8 +16,8 @@ type Books struct {
 	// OldTraces are those that revisions were made from, and that have since been replaced.
 	OldTraces map[settlement.EventID][]settlement.Trace
 	Names     Names
-	Sales     []settlement.Sale // in order of time
-	HalfHours []HalfHour        // in order of time
+	Sales     Sales
+	HalfHours []HalfHour // in order of time
 }
 
 // A HalfHour is what was surely armed in one settlement period. Both figures
@@ -26,18 +25,6 @@ type Books struct {
 type HalfHour struct {
 	From         unit.UTC
 	Mean, Lowest unit.Watts
-}
-
-func (b *Books) sell(r Rollout) {
-	b.Sales = append(b.Sales, settlement.Sale{From: r.Since, Product: r.Due.Product, Share: r.Due.Total()})
-}
-
-// sale returns the contract that was due at t: none, before the cluster began.
-func (b *Books) sale(t unit.UTC) settlement.Sale {
-	if i := sort.Search(len(b.Sales), func(i int) bool { return b.Sales[i].From > t }); i > 0 {
-		return b.Sales[i-1]
-	}
-	return settlement.Sale{}
 }
 
 // event returns an event, or the reason that there is none.

@@ -15,9 +15,10 @@ import (
 // things below, or with none, only proves that its proposer leads.
 type Command struct {
 	// ID is random. A command that is delivered twice has its effect once.
-	ID    uint64   `json:",omitempty"`
-	Time  unit.UTC `json:",omitempty"`
-	Actor string   `json:",omitempty"`
+	ID     uint64   `json:",omitempty"`
+	Time   unit.UTC `json:",omitempty"`
+	Clocks Clocks   `json:",omitzero"`
+	Actor  string   `json:",omitempty"`
 	// Bearer is the hash of the token that asked for the command, which then
 	// names the actor. It is nil in the leader's own commands, and the authority's.
 	Bearer []byte `json:",omitempty"`
@@ -55,7 +56,7 @@ type Command struct {
 // Needs returns the least role that may give the command. Whatever is not listed
 // here needs the authority, so a new kind of command is closed to tokens until it is.
 func (c *Command) Needs() Role {
-	allowed := Command{ID: c.ID, Time: c.Time, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}
+	allowed := Command{ID: c.ID, Time: c.Time, Clocks: c.Clocks, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}
 	if reflect.DeepEqual(*c, allowed) {
 		return Meter
 	}

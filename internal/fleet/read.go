@@ -44,7 +44,7 @@ func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
 		c.Withdrawn = true
 	}
 	c.Trace = b.Meter.Trace.Around(c.Event.Shown())
-	c.Sale = b.sale(c.Event.Crossing)
+	c.Sale = b.Sales.history().at(c.Event.Crossing)
 	return c, nil
 }
 
@@ -80,8 +80,9 @@ type Period struct {
 // Periods returns every half hour that meets a span, accounted for or not.
 func (b *Books) Periods(span settlement.Span) []Period {
 	var periods []Period
+	sales := b.Sales.history()
 	for from := shard.PeriodOf(span.From); from <= span.To; from = from.Add(shard.Period) {
-		period := Period{HalfHour{From: from}, b.sale(from).Share}
+		period := Period{HalfHour{From: from}, sales.at(from).Share}
 		if i, found := b.findHalfHour(from); found {
 			period.HalfHour = b.HalfHours[i]
 		}

@@ -45,6 +45,9 @@ func (s *State) Apply(entry []byte) *Refusal {
 		return s.Outcomes[i].Refusal
 	}
 	s.Time = cmp.Or(c.Time, s.Time)
+	if c.Clocks.Process != 0 {
+		s.Sales.note(c.Time, c.Clocks)
+	}
 	action, refusal := s.doIfAuthorized(&c)
 	if action != "" {
 		s.LastAudit = s.LastAudit.Next(s.Time, c.Actor, action)

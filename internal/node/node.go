@@ -214,7 +214,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	})
 	n.onClose(n.keeper.Close)
 	n.steward = steward.New(steward.Config{
-		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Time: n.mesh.Time, Log: n.log,
+		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
 		Shelf: n.archive.Shelf(topology.Fleet),
 	})
 	n.onClose(n.steward.Close)

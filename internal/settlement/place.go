@@ -125,29 +125,51 @@ func (p *Placer) Place(reports []*shard.Filed) []Placement {
 	return placements
 }
 
-// options lists the ways in which a report fits the events, taken alone.
+// options lists the ways in which a report fits the events, taken alone. It
+// uses the strongest evidence under which anything fits.
 func (p *Placer) options(r *checkin.Report) []option {
 	if r.Crossing == 0 {
 		return p.fits(nil, r, p.bounds(r).widened(dateMargin), 0)
 	}
 	correction := p.corrections.Of(r.Dating.Era)
-	if correction.Sure() && !shard.Vague(r) {
-		// A good date needs no help, and so serves for a faulty sensor too.
-		date := correction.Earliest(r.Crossing)
-		when := Span{date, date}.widened(r.Dating.Doubt + dateMargin)
-		if dips := p.look(when); len(dips) > 0 && dips[0].Event == dips[len(dips)-1].Event {
-			return []option{{dips[0].Event, when, date}}
+	byDate := p.byDate(r, correction.Likely)
+	if correction.Sure() && len(byDate) == 1 {
+		return byDate // a good date needs no help
+	}
+	if options := p.byShape(r, correction.Likely, dateMargin); len(options) > 0 {
+		return options
+	}
+	if correction.From != 0 {
+		if options := p.fits(nil, r, Span{correction.From, correction.To}, 0); len(options) > 0 {
+			return options
 		}
 	}
-	var options []option
-	for _, margin := range []time.Duration{dateMargin, Tolerance} {
-		for _, offset := range correction.Likely {
-			date := r.Crossing.Add(offset)
-			options = p.fits(options, r, Span{date, date}.widened(r.Dating.Doubt+margin), date)
+	if len(byDate) > 0 {
+		return byDate // a faulty sensor's length and depth fit nothing
+	}
+	return p.byShape(r, correction.Likely, Tolerance)
+}
+
+// byDate lists the events in which a report's date lies, under any of the offsets.
+func (p *Placer) byDate(r *checkin.Report, offsets []time.Duration) (options []option) {
+	if shard.Vague(r) {
+		return nil
+	}
+	for _, offset := range offsets {
+		date := r.Crossing.Add(offset)
+		when := Span{date, date}.widened(r.Dating.Doubt + dateMargin)
+		for _, dip := range p.look(when) {
+			options = append(options, option{dip.Event, when, date})
 		}
-		if len(options) > 0 {
-			break
-		}
+	}
+	return slices.Compact(options)
+}
+
+// byShape lists the dips that fit a report, and lie within a margin of its date.
+func (p *Placer) byShape(r *checkin.Report, offsets []time.Duration, margin time.Duration) (options []option) {
+	for _, offset := range offsets {
+		date := r.Crossing.Add(offset)
+		options = p.fits(options, r, Span{date, date}.widened(r.Dating.Doubt+margin), date)
 	}
 	return options
 }
@@ -260,7 +282,7 @@ func (p *Placer) decide(placement *Placement) {
 		placement.Event = options[0].event
 		placement.Crossing = options[0].best
 	} else if r := &placement.Report; r.Crossing != 0 {
-		placement.Crossing = p.corrections.Of(r.Dating.Era).Earliest(r.Crossing)
+		placement.Crossing = p.corrections.Of(r.Dating.Era).Best(r.Crossing)
 	} else {
 		placement.Crossing = p.bounds(r).To
 	}

@@ -50,7 +50,7 @@ func (s *Steward) govern(ctx context.Context) error {
 		if c.Found = s.cfg.Charter(); c.Found == nil {
 			return nil
 		}
-	case charter.Overdue(s.cfg.Time()):
+	case charter.Overdue(s.cfg.Mesh.Time()):
 		c.Advance = &fleet.Advance{}
 	case charter.Rollout.Shrinking && s.allShrunk(ctx, charter):
 		c.Advance = &fleet.Advance{Shrunk: charter.Rollout.Revision}

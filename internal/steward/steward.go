@@ -15,10 +15,10 @@ import (
 	"prearm/internal/archive"
 	"prearm/internal/clock"
 	"prearm/internal/fleet"
+	"prearm/internal/mesh"
 	"prearm/internal/replica"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
-	"prearm/internal/unit"
 )
 
 // Itself is the actor of the changes that no operator asked for.
@@ -40,8 +40,8 @@ type Config struct {
 	Charter func() *fleet.Charter
 	// Adopt is given committed charters, in any order. It keeps the newest.
 	Adopt func(*fleet.Charter)
-	// Time is the cluster's, or zero while that is unknown.
-	Time func() unit.UTC
+	// Mesh tells the time.
+	Mesh *mesh.Mesh
 	Log  *slog.Logger
 }
 
@@ -180,7 +180,10 @@ func (s *Steward) commit(c fleet.Command) (outcome, error) {
 // propose commits a command, if this node leads.
 func (s *Steward) propose(c fleet.Command) (outcome, error) {
 	group := s.leading()
-	if c.Time = s.cfg.Time(); group == nil || c.Time == 0 {
+	clocks := s.cfg.Mesh.Clocks()
+	c.Time = clocks.Cluster
+	c.Clocks = fleet.Clocks{Process: s.cfg.Mesh.Incarnation(), At: clocks.At, Meter: clocks.Meter}
+	if group == nil || c.Time == 0 {
 		return outcome{}, replica.ErrNotLeader
 	}
 	entry, err := json.Marshal(c)

@@ -19,6 +19,7 @@ const (
 type Correction struct {
 	// Likely holds the offsets of which one is taken to be right. There are
 	// several only if the clocks disagreed, and nothing shows which was right.
+	// They are in the order that the clocks showed them.
 	Likely []time.Duration
 	// Possible holds those, and every other offset that any clock has suggested.
 	Possible []time.Duration
@@ -29,6 +30,9 @@ type Correction struct {
 
 // Sure reports whether there is no cause to doubt the one likely offset.
 func (c Correction) Sure() bool { return len(c.Likely) == 1 && c.From == 0 }
+
+// Best corrects a time of the era by the last clock that is likely to be right.
+func (c Correction) Best(t unit.UTC) unit.UTC { return t.Add(c.Likely[len(c.Likely)-1]) }
 
 // Earliest returns the earliest that a time of the era is likely to have been.
 func (c Correction) Earliest(t unit.UTC) unit.UTC { return t.Add(slices.Min(c.Likely)) }

@@ -1,4 +1,4 @@
-// Package timeline is a shard's record of what its time has done, from which a
+// Package timeline is a group's record of what its time has done, from which a
 // time that it told can be corrected afterwards (promise 10).
 //
 // Cluster time follows wall clocks, which can be wrong. The timeline cuts it
@@ -8,6 +8,7 @@
 package timeline
 
 import (
+	"encoding/base64"
 	"slices"
 	"sort"
 	"time"
@@ -24,6 +25,9 @@ const (
 	// MeterTolerance is the most that the meter's time and another can differ
 	// and still agree. It covers a sample a second, and the post's trip.
 	MeterTolerance = 2 * time.Second
+
+	// Unknown, as Reading.Most, says that nothing bounds the time since the entry before.
+	Unknown = 100 * 365 * 24 * time.Hour
 
 	// maxFailover is the longest change of leader across which a step can be measured.
 	maxFailover = 3 * time.Second
@@ -174,4 +178,20 @@ func (t *Timeline) Read(r *wire.Reader) {
 		e.sightings = wire.ReadList(r, func(r *wire.Reader) sighting { return sighting{r.Uint(), time.Duration(r.Int())} })
 		return e
 	})
+}
+
+// MarshalText writes the timeline compactly, for a state that is kept as JSON.
+func (t *Timeline) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, t.Append(nil)), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (t *Timeline) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(b)
+	t.Read(&r)
+	return r.End()
 }

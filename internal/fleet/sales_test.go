@@ -1,0 +1,36 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/contract"
+	"prearm/internal/settlement"
+	"prearm/internal/unit"
+)
+
+func TestASaleMadeByAWrongClockIsDatedTruly(t *testing.T) {
+	for _, wrong := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		g := founded(t)
+		command := func(since, ahead time.Duration, c Command) {
+			g.now = zero.Add(since + ahead)
+			c.Clocks = Clocks{Process: 1, At: unit.Instant(since), Meter: zero.Add(since)}
+			g.must(c)
+		}
+		for minute := range time.Duration(100) {
+			switch since := minute * time.Minute; minute {
+			case 45:
+				command(since, wrong, Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 2000, 200)}})
+			default:
+				command(since, 0, Command{})
+			}
+		}
+		if err := g.Restore(g.Snapshot()); err != nil {
+			t.Fatal(err)
+		}
+		periods := g.Periods(settlement.Span{From: zero, To: zero.Add(time.Hour)})
+		if g.Time != g.now || periods[1].Share != 1101 || periods[2].Share != 2200 {
+			t.Errorf("after a clock that was %v ahead, the time is %v at %v, and the half hours %+v", wrong, g.Time, g.now, periods)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+# Placing reports
+
+**Today.** A report with a good date is in the event that the date lies in. Any other starts with a list of the dips that its bounds in time, its length and its depth fit, and the device's
+other reports rule some out. If all that are left are in one event, it is placed. Otherwise the record says `unplaced` (`internal/settlement/place.go`).
+
+**The problem.** A report had one date or none, and belonged to the event within 10 s of that date. A home that rebooted twice while cut off sent no date: 1,579 saved reports in one long cut were settled
+as `missing`. After a month off line the date was 13 to 130 s out, and claimed to be exact. And [cluster time](cluster-time.md) could be wrong.
+
+## Options
+
+These were weighed by argument; only the last was built.
+
+| option | |
+|---|---|
+| A wider window | Events can be 5 s apart. It trades missing records for wrong ones. |
+| A real-time clock in each home | It is one more clock that can be wrong, and the cheapest boards have none. |
+| Send the crossing's age, and let the shard date it | A request is resent unchanged for 10 s, so every date would be that vague. It does nothing across a reboot. |
+| Match the crowd: move each cluster of dates onto the nearest event | It needs no record of the clocks, but a home's record would depend on other homes' reports, and in a small region on a few liars'. |
+| **Bounds for each report, and constraints among one device's** | Chosen. No home's report moves another's. |
+
+## What a device says
+
+| it has | it sends |
+|---|---|
+| a fix from the last 33 minutes | the date, its era, and its doubt: half the round trip, and 500 ppm of the time since |
+| an older fix | the same, but only after the next reply, and by the overlap of the two fixes. A dip an hour before a month's outage ends is known to 2 s; one in its middle to 11 minutes |
+| no fix in that boot | the last time known before, which is on its disk, plus its uptime; and the time of the boot in which it next heard one |
+
+It adds the dip's depth, whether it missed the start or the end, and with a poor date, the gap since its previous report. The time on disk costs no write, since every renewal already makes one.
+A storm's report grew by 5 bytes, and a reply by 1.
+
+Drift is taken at the protocol's bound, and not estimated. Interpolating between the two fixes would usually be right to a second, but a crystal follows the weather, and "usually" would place some reports wrongly.
+
+## What settlement does
+
+A *dip* is what a sound device would see of an event, if its sensor may be 25 mHz out and 0.4 s early or late: a span for the crossing, one for the release, and a range of depths. On a steep dip that fixes the length
+to about 1 s, and on a slow one it is as loose as it must be. A report's *option* is the span in which its crossing must lie to be of that dip. Between two reports of a device lies a least distance (the first one's length) or a
+known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
+
+A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if the shape fits, so a false trip beside an event stays out of it.
+
+A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of where any clock would put it. A record that holds another report keeps that one's status.
+
+**Bounded work.** A revision is placed among the 64 events on each side, and a report that could lie beyond them is left unplaced. Those that were looked at are kept in the revision, usually just its own, so its bytes
+do not change with the trace. The archive indexes a good date by its minute, and a vague report by when it was saved: an event reads the minutes round it, under each era's corrections, and the vague reports saved between then and the cut.
+Reading fewer of a device's reports only drops constraints, so it can leave a report unplaced, but not misplace it.
+
+## What it cannot know
+
+A dip that devices answered and that the meter never recorded is not among the options. If an undated report of it fits exactly one recorded event, it is placed there, until the missing trace is imported and the event settled again.
