@@ -65,4 +65,4 @@ The chain has no key. A key would sit on the nodes, beside the log, so it would 
 ## The browsers' root
 
 The nodes' root must never expire, and must allow hosts that are not yet known. A second root would mean a second certificate on each node. Instead the same name and key are
-certified again, for two years and the present hosts. Only browsers get that one. We have checked it with Go's verifier, and with no browser.
+certified again, for two years and the present hosts. Only browsers get that one. A test checks it with Go's verifier. By hand, Chromium loaded a node's page under it, and refused the same node under one made for another address.
