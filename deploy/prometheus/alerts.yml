@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the devices in {{ $labels.region }} may have no plan."
 
+      - alert: PrearmSuspectDevices
+        expr: max by (region) (prearm_region_suspect_devices) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} devices in {{ $labels.region }} have broken a bound."
+
       - alert: PrearmContractStuck
         expr: min(prearm_contract_changing) == 1
         for: 20m

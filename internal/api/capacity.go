@@ -131,7 +131,7 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) Capacity {
 			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
 		}
 	}
-	c.Warnings = reserveWarnings(&c, rollout.Ordered.Lease)
+	c.Warnings = reserveWarnings(&c, readings, rollout.Ordered.Lease)
 	return c
 }
 
@@ -196,6 +196,8 @@ func (h *Headcount) add(s *shard.Summary) {
 	h.Fallback += max(s.Enrolled-s.Leased, 0)
 	h.Pending += s.Pending
 	h.Responding += s.Responding
+	h.Suspect += s.Suspects
+	h.Suspended += s.Suspended
 }
 
 // loans lists the loans between regions. A loan raises a ceiling, so it is

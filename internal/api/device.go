@@ -55,14 +55,18 @@ func deviceOf(d shard.Device, region string) Device {
 		State: stateOf(&d), Fallback: curveOf(d.Fallback), Generation: d.Generation,
 		Enrolled: timeOf(d.Enrolled), Revoked: timeOf(d.Revoked), Heard: timeOf(d.Heard),
 		Offer: d.Offer, Held: planOf(d.Held), Sent: planOf(d.Sent), LeaseLeft: InSeconds(d.Left.Truncate(time.Millisecond)),
-		Armed: d.Floor, Ceiling: d.Ceiling, Saved: d.Saved,
+		Armed: d.Floor, Ceiling: d.Ceiling, Saved: d.Saved, Breaches: d.Breaches.Names(),
 	}
 }
+
+const stateSuspended = "suspended"
 
 func stateOf(d *shard.Device) string {
 	switch {
 	case d.Revoked != 0:
 		return "revoked"
+	case d.Suspended:
+		return stateSuspended
 	case d.Heard == 0:
 		return "new"
 	case d.Left <= 0:

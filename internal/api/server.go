@@ -36,6 +36,8 @@ type Shards interface {
 	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error
 	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)
 	Revoke(ctx context.Context, id checkin.DeviceID) error
+	Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error
+	Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error)
 	Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error)
 	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 	Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error)
@@ -117,6 +119,7 @@ func New(cfg Config) *Server {
 	s.nodeRoutes()
 	s.contractRoutes()
 	s.deviceRoutes()
+	s.suspensionRoutes()
 	s.eventRoutes()
 	s.statementRoutes()
 	s.accessRoutes()

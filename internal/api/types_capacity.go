@@ -64,6 +64,8 @@ type Headcount struct {
 	Fallback   int `json:"fallback" doc:"May be on their fallback: enrolled and not leased."`
 	Pending    int `json:"pending" doc:"Were sent new terms, and have not yet acknowledged them."`
 	Responding int `json:"responding" doc:"Last said that an activation is running."`
+	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
+	Suspended  int `json:"suspended"`
 }
 
 // LastKnown holds old figures, apart from current ones.

@@ -118,7 +118,7 @@ func (c Curve) Plan() plan.Curve {
 type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
-	State      string             `json:"state" enum:"new,armed,standby,responding,fallback,revoked" doc:"A device on standby holds a plan with no share."`
+	State      string             `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
 	Fallback   Curve              `json:"fallback"`
 	Enrolled   time.Time          `json:"enrolled"`
 	Revoked    time.Time          `json:"revoked,omitzero"`
@@ -132,6 +132,8 @@ type Device struct {
 	Armed     unit.Watts           `json:"armed_w"`
 	Ceiling   unit.Watts           `json:"ceiling_w"`
 	Saved     checkin.ReportNumber `json:"reports_saved"`
+
+	Breaches []string `json:"breaches,omitempty" doc:"The bounds that it has broken in the last hour: never_granted, false_response, over_rating, over_time, over_quota or over_count."`
 }
 
 // A Plan is a leased curve.

@@ -30,7 +30,7 @@ func (w warnings) worstFirst() []Warning {
 	return w
 }
 
-func reserveWarnings(c *Capacity, lease time.Duration) []Warning {
+func reserveWarnings(c *Capacity, readings []reading, lease time.Duration) []Warning {
 	w := warnings{}
 	if f := c.Fleet; f.Armed < f.Share.Percent(coveredPercent) {
 		w.add("contract_short", Critical, "",
@@ -40,6 +40,7 @@ func reserveWarnings(c *Capacity, lease time.Duration) []Warning {
 	for _, r := range c.Regions {
 		w.region(r)
 	}
+	w.suspects(c.Fleet.Devices, readings)
 	if c.Change != nil {
 		severity, remedy := Notice, "Nothing: shares grow once every shard has shrunk."
 		if c.Time.Sub(c.Change.Since) > 2*lease {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -23,7 +24,9 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return commandGroup("device", "Enrol, inspect and revoke devices", enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceRevokeCommand(), deviceRevokeListCommand())
+	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", enrollCommand(), deviceShowCommand(), deviceListCommand(),
+		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(),
+		deviceRevokeCommand(), deviceRevokeListCommand())
 }
 
 // enrolmentRound bounds the credentials that are held in memory.
@@ -185,6 +188,9 @@ func deviceShowCommand() *cobra.Command {
 		return s.show(map[string]any{"device": d, "activations": activations}, func(t table) {
 			t.row("device", fmt.Sprintf("%s (%v), a %v of %d W in %s", d.Name, d.ID, d.Kind, d.Rating, d.Region))
 			t.row("state", d.State)
+			if len(d.Breaches) > 0 {
+				t.row("breaches", strings.Join(d.Breaches, ", "))
+			}
 			t.row("last heard", fmt.Sprintf("%s, offering %d W", when(d.Heard), d.Offer))
 			if d.Held != nil {
 				t.row("plan held", fmt.Sprintf("version %d: %v, surely valid for %.0f s more", d.Held.Version, d.Held.Curve.Plan(), d.LeaseLeft))

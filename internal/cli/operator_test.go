@@ -125,6 +125,10 @@ func (o operator) enrols() {
 
 	o.types("device show home --region coast", exitFailed, "no device has the name")
 	o.types("device show "+credential.ID.String(), exitOK, "a water_heater of 3000 W in coast", "state new")
+	o.types("device suspend tank", exitOK, "suspended tank")
+	o.types("device suspects", exitOK, "tank coast suspended")
+	o.types("device resume tank", exitOK, "resumed tank")
+	o.types("device resume-all", exitOK)
 	o.types("device revoke tank", exitOK)
 	o.types("device show tank --region coast --json", exitOK, `"state": "revoked"`)
 	o.types("__complete device show --region c", exitOK, "coast north")

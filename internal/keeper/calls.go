@@ -99,6 +99,17 @@ func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	return err
 }
 
+// Suspend has a shard suspend a device or bring devices back, or returns [shard.ErrNotEnrolled].
+func (k *Keeper) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
+	_, err := suspendCall.ask(ctx, k, id, order)
+	return err
+}
+
+// Suspects returns up to limit of a shard's devices that are suspects or suspended.
+func (k *Keeper) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
+	return suspectsCall.ask(ctx, k, id, min(limit, MaxPage))
+}
+
 // Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
 func (k *Keeper) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
 	return deviceCall.ask(ctx, k, id.Shard(), id)
@@ -173,6 +184,15 @@ var (
 		submit: func(j *job, id checkin.DeviceID) { j.revoke = id },
 		answer: func(_ *shard.Shard, _ checkin.DeviceID, r *result) (struct{}, error) { return struct{}{}, r.Err },
 	}
+	suspendCall = call[shard.Suspension, struct{}]{
+		method: "shard/suspend",
+		submit: func(j *job, order shard.Suspension) { j.suspension = order },
+		answer: func(_ *shard.Shard, _ shard.Suspension, r *result) (struct{}, error) { return struct{}{}, r.Err },
+	}
+	suspectsCall = call[int, []shard.Device]{
+		method: "shard/suspects",
+		answer: func(s *shard.Shard, limit int, _ *result) ([]shard.Device, error) { return s.Suspects(limit), nil },
+	}
 	deviceCall = call[checkin.DeviceID, shard.Device]{
 		method: "shard/device",
 		answer: func(s *shard.Shard, id checkin.DeviceID, _ *result) (shard.Device, error) { return s.Device(id) },
@@ -198,14 +218,16 @@ func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]b
 
 func (k *Keeper) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
-		methodCheckIn:      serveCheckIn,
-		methodExtract:      serveExtract,
-		summaryCall.method: summaryCall.serve,
-		enrollCall.method:  enrollCall.serve,
-		vetCall.method:     vetCall.serve,
-		revokeCall.method:  k.fromFleetLeader(revokeCall.serve),
-		deviceCall.method:  deviceCall.serve,
-		membersCall.method: membersCall.serve,
+		methodCheckIn:       serveCheckIn,
+		methodExtract:       serveExtract,
+		summaryCall.method:  summaryCall.serve,
+		enrollCall.method:   enrollCall.serve,
+		vetCall.method:      vetCall.serve,
+		revokeCall.method:   k.fromFleetLeader(revokeCall.serve),
+		suspendCall.method:  suspendCall.serve,
+		suspectsCall.method: suspectsCall.serve,
+		deviceCall.method:   deviceCall.serve,
+		membersCall.method:  membersCall.serve,
 	} {
 		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
 			s := k.seat(shard.ID(id))

@@ -59,10 +59,11 @@ type seat struct {
 // A job is a caller's part of an entry. An empty one just waits for a commit,
 // which shows that this seat still leads.
 type job struct {
-	batch  shard.Batch
-	count  int
-	enroll []shard.Applicant
-	revoke checkin.DeviceID
+	batch      shard.Batch
+	count      int
+	enroll     []shard.Applicant
+	revoke     checkin.DeviceID
+	suspension shard.Suspension
 	// An urgent job waits for no other, and a patient one for the next beat.
 	urgent, patient bool
 
@@ -72,7 +73,7 @@ type job struct {
 }
 
 // closes reports whether the job needs the entry's one error to itself.
-func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 }
+func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0 }
 
 // do waits until the job's entry is committed and applied.
 func (s *seat) do(ctx context.Context, j *job) error {
@@ -172,7 +173,7 @@ func (s *seat) commit(jobs []*job) *result {
 	s.batch = s.batch[:0]
 	for _, j := range jobs {
 		s.batch, count = append(s.batch, j.batch...), count+j.count
-		entry.Enroll, entry.Revoke = j.enroll, j.revoke // only the last can have either
+		entry.Enroll, entry.Revoke, entry.Suspension = j.enroll, j.revoke, j.suspension // only the last can have any
 	}
 	entry.CheckIns = s.batch
 

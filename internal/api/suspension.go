@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"prearm/internal/fleet"
+	"prearm/internal/shard"
+)
+
+// maxSuspects bounds the devices that one shard adds to the list of suspects.
+const maxSuspects = 1000
+
+func (s *Server) suspensionRoutes() {
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/suspects", id: "list-suspects",
+		summary: "List the devices that have lately broken a bound, or are suspended; up to 1,000 of each shard",
+	}, s.listSuspects)
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return nil, s.setSuspended(ctx, in, true)
+		})
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return nil, s.setSuspended(ctx, in, false)
+		})
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"}, s.resumeAll)
+}
+
+func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]Device], error) {
+	suspects := []Device{}
+	for _, region := range s.cfg.Charter().Topology.Regions {
+		for _, id := range region.Shards {
+			devices, err := s.cfg.Shards.Suspects(ctx, id, maxSuspects)
+			if err != nil {
+				return nil, err
+			}
+			for _, d := range devices {
+				suspects = append(suspects, deviceOf(d, region.Name))
+			}
+		}
+	}
+	return reply(suspects, nil)
+}
+
+func (s *Server) setSuspended(ctx context.Context, in *DevicePath, suspend bool) error {
+	d, err := s.device(ctx, in.id())
+	if err != nil {
+		return err
+	}
+	if !d.Revoked.IsZero() {
+		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
+	}
+	if suspend == (d.State == stateSuspended) {
+		return nil
+	}
+	verb, action := "resumed", shard.Resume
+	if suspend {
+		verb, action = "suspended", shard.Suspend
+	}
+	note := fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
+	if len(d.Breaches) > 0 {
+		note += ", after " + strings.Join(d.Breaches, ", ")
+	}
+	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+		return err
+	}
+	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID})
+}
+
+func (s *Server) resumeAll(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device"}); err != nil {
+		return nil, err
+	}
+	for _, id := range s.cfg.Charter().Topology.Shards() {
+		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll}); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// suspects warns of the devices that have broken a bound, and names a few.
+func (w *warnings) suspects(fleet Headcount, readings []reading) {
+	const mostNamed = 5
+	var named []string
+	for i := range readings {
+		for _, suspect := range readings[i].NamedSuspects {
+			if readings[i].heard && len(named) < mostNamed {
+				named = append(named, fmt.Sprintf("%s (%s)", suspect.Name, strings.Join(suspect.Breaches.Names(), ", ")))
+			}
+		}
+	}
+	if more := fleet.Suspect - len(named); more > 0 {
+		named = append(named, fmt.Sprintf("and %d more", more))
+	}
+	if fleet.Suspect > 0 {
+		w.add("suspect_devices", Notice, "", "See prearm device suspects. Suspend a device until its sensor is mended, or revoke it if it is stolen.",
+			"Devices have broken a bound in the last hour, and were not believed: %s.", strings.Join(named, ", "))
+	}
+	if fleet.Suspended > 0 {
+		w.add("suspended_devices", Notice, "", "Bring them back with prearm device resume.",
+			"Suspended devices get no share, and there are %d.", fleet.Suspended)
+	}
+}
