@@ -192,7 +192,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 		return true
 	}
 	x.accepted, x.restarted = true, false
-	d.disk.skipReportsTo(a.LastReport)
+	d.skipReportsTo(a.LastReport)
 	if a.Rekey != nil && a.Rekey.Generation > d.Keys().Generation {
 		keys := *a.Rekey
 		d.disk.Rekeyed = &keys

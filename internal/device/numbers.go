@@ -35,11 +35,14 @@ func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 	x.pressing, x.restarted = true, true
 }
 
-// skipReportsTo numbers the next report after the last that the cluster has
-// saved. Reports already filed keep their numbers: the nonce tells them apart.
-func (k *disk) skipReportsTo(last checkin.ReportNumber) {
-	if last > k.Filed {
-		k.Filed = last
+// skipReportsTo numbers later activations after the last report that the cluster
+// has saved. Earlier ones keep their numbers, and the nonce tells them apart. So
+// does one that is running, since a checkpoint may already have given it one.
+func (d *Device) skipReportsTo(last checkin.ReportNumber) {
+	k := &d.disk
+	k.skipTo = max(k.skipTo, last)
+	if k.skipTo > k.Filed && !d.activated {
+		k.Filed = k.skipTo
 		k.changes++
 	}
 }

@@ -166,6 +166,21 @@ func TestAnOldOrBlankDiskRecoversByItself(t *testing.T) {
 	}
 }
 
+func TestARunningActivationKeepsTheNumberOfItsCheckpoint(t *testing.T) {
+	h := newServed(t)
+	h.dips(2)
+	h.offline = true
+	h.bootFrom(nil)
+	h.live(5*time.Second, 49_600)
+	checkpoint := h.Checkpoint(h.now)
+	h.offline = false
+	h.live(10*time.Second, 49_600)
+	h.dips(1)
+	h.bootFrom(checkpoint.Append(nil))
+	h.dips(1)
+	h.expect(5)
+}
+
 func TestTheTrueDeviceOutlivesAForgedRequest(t *testing.T) {
 	const highest = 1<<53 - 1
 	for name, forge := range map[string]func(*checkin.Request){

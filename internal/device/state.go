@@ -34,6 +34,8 @@ type Mark uint64
 type disk struct {
 	State
 	changes, handed, synced Mark
+	// skipTo is the last report that the cluster has said it holds from earlier boots.
+	skipTo checkin.ReportNumber
 
 	waiting     []waitingReport
 	lastCrossed unit.Instant // of the newest report of this boot, or never
