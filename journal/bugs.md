@@ -299,3 +299,54 @@
 - **Fix.** A report says all that its device knows, and is [placed by that](placement.md). Where it cannot be, the record says `unplaced`.
 - **Missed because** the checker skipped undated reports, a unit test asserted that they are `missing`, and no test kept a drifting device off line for more than minutes.
 - **Kept out by** the last two cases of `virtual.TestReportsArePlacedWhateverTheClocksDo`, `device.TestAMonthOfflineLeavesAnHonestDate`, and `settlement.TestPlacing`.
+
+## An old card was told "saved" for reports that were thrown away
+
+- **Symptom.** After a card was put back from an image, ten reports of ten were confirmed and not stored. One forged report number did the same.
+- **Cause.** The shard kept only the highest number, and said that everything up to it was saved.
+- **Missed because** every simulated device's disk was perfect, and the one test of a new card checked only that its counts started high.
+- **Fix.** [A report has an identity, and a reply speaks only of its request's reports](old-disks.md).
+- **Kept out by** `device.TestAnOldOrBlankDiskRecoversByItself`, `TestTheTrueDeviceOutlivesAForgedRequest` and `door.TestADeviceWithAnOldDiskIsToldWhereToGoOn`.
+
+## A device dropped its 65th unsaved report
+
+- **Missed because** a test asserted it, and the docs called it a limit.
+- **Fix.** It gives up [older reports' detail](old-disks.md#months-off-line), and keeps 1,024.
+- **Kept out by** `device.TestYearsOffLineCostDetailButNoReport`.
+
+## One stuck sensor jammed the contract
+
+- **Symptom.** With one home reading 49.7 Hz, a change to droop had not ended after ten leases, and another region stayed at 68%.
+- **Cause.** A frozen plan was renewed for as long as its device said that it was frozen.
+- **Missed because** all simulated sensors read the same grid, so every activation ended.
+- **Fix.** [The claim is refuted](belief.md#a-stuck-sensor) once the fleet has been quiet since it was made.
+- **Kept out by** `shard.TestNoHomeHoldsUpAChangeOfContract`.
+
+## A plan that was never granted was believed
+
+- **Symptom.** One forged watt took a droop region to 40%.
+- **Cause.** An unknown version was taken for one that a restore had forgotten, whether or not there had been a restore. [Four other lies](belief.md#claims) did as much.
+- **Missed because** the fuzz test looked only at the deepest level, where a watt is a watt, and at one request.
+- **Kept out by** `shard.TestOnlyWhatWasGrantedIsBelieved`, `TestAStepDoesNotGrowBeyondTheStaircase` and `TestALieToldAfterARestoreEndsWithTheLearning`.
+
+## A shard stored whatever a home reported
+
+- **Symptom.** A home of 3 kW stored 2.4 GB a day, in reports of a terajoule each.
+- **Missed because** the rating was held against offers and plans, and no test sent a report that a device had not made.
+- **Fix.** [Reports are cut to the rating, and there is a quota](belief.md#reports).
+- **Kept out by** `shard.TestAReportIsCutToTheRating` and `TestReportsBeyondTheBoundsAreNotYetSaved`.
+
+## A lease of long ago lengthened every restore
+
+- **Symptom.** The lease had been 20 minutes for one second. A restore then left the fleet unarmed for 20 minutes.
+- **Cause.** The ledger kept the longest lease that it had ever allowed for.
+- **Missed because** one test changed leases and another restored, and none did both.
+- **Kept out by** `shard.TestARestoreDoesNotWaitOutALeaseOfLongAgo`.
+
+## A few homes could vote that a dip was over
+
+- **Symptom.** Fifty homes of 1,000, saying "quiet" ten times a second, took silent homes out of the ceiling while those were responding.
+- **Cause.** Doors and shards counted requests.
+- **Missed because** the tests gave the vote its counts ready-made, and a chatty device only repeats one request.
+- **Fix.** [Shards count devices](belief.md#the-vote).
+- **Kept out by** `shard.TestLiarsCannotVoteADipAway`.

@@ -56,7 +56,7 @@ minute. A lease leaves the floor up to 250 ms early, and the ceiling up to 250 m
 Its lease is over, but a response that began in time may run on for 15 minutes. Waiting that out would leave a cut-off
 region uncovered for most of a 20-minute partition. The design offers the reference meter, but its trace is dated in
 cluster time, which must play no part in leases, and it is one box. So devices vouch: a request says *quiet* if its
-meter has read above the release level for longer than any load stays off. When most new requests at a door say so, the
+meter has read above the release level for longer than any load stays off. When [most devices](belief.md#the-vote) say so, the
 leader marks its entries, and accounts that expired over 20 s earlier leave. This assumes one synchronous grid, and
 that most packets arrive within a few seconds; without such word the ledger waits out the sustain time.
 
@@ -65,9 +65,9 @@ that: with a quarter of a region dark, 79% could be delivered when the excuse ra
 age, and a request that names a plan was made after that plan was granted. So a shard also dates its own devices' word by the
 plans that they name, with no assumption about delay, and allows a second for one meter to see a dip before another. While there is
 a gap, recalled devices come every second, so the word is fresh just when it is needed. The same run now holds 100%, and so does one
-with 40% dark. A region that is wholly cut off has no witnesses of its own, and still waits 20 s for the doors' word.
+with 40% dark. A region that is wholly cut off has no witnesses of its own, and still waits 20 s for the other regions' word.
 
 **What the slack had hidden.** The property test failed at once (seed 6). A request made just before its lease ended arrived
 after the account had left the ceiling, and the ledger believed it and renewed a plan whose room was another's by then. Only the
-20 s being longer than a request lives had prevented that. Now a request cannot raise its account's ceiling, unless it names a
-plan that a restore forgot. Our first fix ignored only a request to an *absent* account, which a second late request gets round.
+20 s being longer than a request lives had prevented that. Now a request cannot raise its account's ceiling, unless the ledger is
+[learning after a restore](belief.md). Our first fix ignored only a request to an *absent* account, which a second late request gets round.
