@@ -40,7 +40,7 @@ func main() {
 	for _, n := range id.Topology.Members() {
 		doors = append(doors, netip.MustParseAddrPort(n.Door))
 	}
-	packets := forge(s, id)
+	packets := forge(s, id, must(node.ReadSecrets(vfs.Default, node.DataPath(*out+"/cluster", "node-0")))[0])
 
 	// A device checks in six times a lease, and the chatty repeat themselves.
 	calm := float64(s.Devices()) * 6 / s.Contract.Lease.Seconds() * (1 + s.Fleet.Chatty.Share*float64(s.Fleet.Chatty.Factor-1))
@@ -58,14 +58,15 @@ func main() {
 }
 
 // forge returns, for each device, noise, a forgery and two replays.
-func forge(s *scenario.Scenario, id node.Identity) (packets [][]byte) {
-	keyring := seal.NewKeyring(seal.Secret(id.Secret))
+func forge(s *scenario.Scenario, id node.Identity, secret seal.Secret) (packets [][]byte) {
+	keyring := seal.NewKeyring(secret)
 	old := checkin.Request{Number: checkin.NewNumber(0, 1)}
 	for _, r := range s.Regions {
 		region, _ := id.Topology.Region(r.Name)
 		for n := range r.Devices {
-			from := seal.Sender{Device: shard.Place(host.Name(r.Name, n), region.Shards), Generation: 1}
-			sealed, _ := seal.AppendRequest(nil, from, seal.Expand(keyring.Up(from)), old.Append(nil))
+			from := seal.Sender{Device: shard.Place(host.Name(r.Name, n), region.Shards), Epoch: secret.Epoch}
+			key, _ := keyring.Key(from)
+			sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(), old.Append(nil))
 			replay, forged := seal.AppendPost(nil, seal.Exchange{}, sealed), seal.AppendPost(nil, seal.Exchange{}, sealed)
 			forged[len(forged)-1]++
 			noise := make([]byte, len(replay))

@@ -14,6 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/node"
 	"prearm/internal/api"
 	"prearm/internal/client"
 	"prearm/internal/sim/home"
@@ -63,7 +66,7 @@ func main() {
 		crossings = append(crossings, began.Add(-time.Duration(*events-i)*apart).Truncate(time.Second))
 		must(0, c.PostMeter(ctx, trace(crossings[i])))
 	}
-	report(must(c.Enroll(ctx, applicants(s), nil)), crossings)
+	report(must(c.Enroll(ctx, applicants(s), nil)), crossings, must(node.ReadSecrets(vfs.Default, cluster.Nodes[0].Data()))[0])
 	var settling sync.WaitGroup
 	for n := range cluster.Nodes {
 		settling.Go(func() {
@@ -114,8 +117,9 @@ func trace(crossing time.Time) (samples []api.Sample) {
 func applicants(s *scenario.Scenario) (all []api.Applicant) {
 	for _, region := range s.Regions {
 		for n := range region.Devices {
-			h := home.New(s.Fleet, mix(mix(s.Seed, 0), uint64(len(all))), 0)
-			all = append(all, api.Applicant{Name: host.Name(region.Name, n), Region: region.Name, Kind: h.Kind, Rating: h.Rating})
+			seed := mix(mix(s.Seed, 0), uint64(len(all)))
+			h := home.New(s.Fleet, seed, 0)
+			all = append(all, api.Applicant{Name: host.Name(region.Name, n), Region: region.Name, Kind: h.Kind, Rating: h.Rating, PublicKey: host.Key(seed).Public()})
 		}
 	}
 	return all

@@ -25,7 +25,7 @@ const (
 )
 
 // report has every device report every event, as many to a request as fit.
-func report(devices []api.Credential, crossings []time.Time) {
+func report(devices []api.Credential, crossings []time.Time, secret seal.Secret) {
 	doors := must(host.Resolve(devices[0].Doors))
 	sockets := map[int]udp.Conn{}
 	for first := 0; first < len(crossings); first += checkin.MaxReports {
@@ -40,7 +40,7 @@ func report(devices []api.Credential, crossings []time.Time) {
 				sockets[i] = must(udp.Listen("127.0.0.1:0"))
 			}
 			conn := sockets[i]
-			all.Go(func() { exchange(conn, doors, some, q) })
+			all.Go(func() { exchange(conn, doors, some, q, secret) })
 		}
 		all.Wait()
 		time.Sleep(200 * time.Millisecond) // a door limits each device to five requests a second
@@ -48,15 +48,17 @@ func report(devices []api.Credential, crossings []time.Time) {
 }
 
 // exchange returns once each of the devices has had a reply.
-func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q checkin.Request) {
+func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q checkin.Request, secret seal.Secret) {
+	keyring := seal.NewKeyring(secret)
 	q.Reports = slices.Clone(q.Reports)
 	open := map[uint16]udp.Packet{}
 	for i, d := range devices {
 		for j := range q.Reports {
 			deliver(&q.Reports[j], d.Rating/2+unit.Watts((i*31+j*17)%500))
 		}
-		keys := d.Keys()
-		sealed, _ := seal.AppendRequest(nil, seal.Sender{Device: d.ID, Generation: keys.Generation}, seal.Expand(keys.Up), q.Append(nil))
+		from := seal.Sender{Device: d.ID, Epoch: secret.Epoch}
+		key, _ := keyring.Key(from)
+		sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(), q.Append(nil))
 		x := seal.Exchange{MessageID: uint16(i), TokenSize: 8}
 		binary.BigEndian.PutUint64(x.Token[:], uint64(q.Number))
 		open[x.MessageID] = udp.Packet{Data: seal.AppendPost(nil, x, sealed), Addr: doors[i%len(doors)]}

@@ -17,6 +17,7 @@ import (
 	"prearm/internal/clock"
 	"prearm/internal/device"
 	"prearm/internal/driver"
+	"prearm/internal/handshake"
 	"prearm/internal/unit"
 )
 
@@ -46,7 +47,7 @@ type world struct {
 	sensor     Sensor
 	equipment  Equipment
 	udp, https carrier
-	noteDoors  func(*checkin.Doors) // may wait for the disk
+	saveKept   func(handshake.Kept) error
 	save       func(state []byte) error
 	saveOptOut func(out bool) error
 }
@@ -54,6 +55,9 @@ type world struct {
 // A setup is what an agent knows when it starts.
 type setup struct {
 	credential api.Credential
+	key        handshake.DeviceKey
+	kept       handshake.Kept
+	fixedDoors bool
 	limits     Limits
 	state      device.State
 	optedOut   bool
@@ -74,7 +78,7 @@ type agent struct {
 	events   chan func(now unit.Instant)
 	writes   chan write // the newest only
 	commands chan command
-	courier  courier
+	courier  *courier
 	// lines wait for a log that may block. One that finds no room is counted in the next.
 	lines    chan func()
 	unlogged int
@@ -104,18 +108,15 @@ func newAgent(w world, s setup) *agent {
 		lines: make(chan func(), 16),
 		seen:  observation{silence: errors.New("the equipment has not been read yet")},
 	}
-	a.courier = courier{udp: w.udp, https: w.https, deliver: func(ctx context.Context, d delivery) {
+	a.courier = newCourier(w, s, func(ctx context.Context, d delivery) {
 		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
-		if d.Doors != nil {
-			a.noteDoors(d.Doors)
-		}
-	}}
+	})
 	if s.state.Sustain == 0 {
 		s.state.Sustain = s.credential.Sustain.Duration()
 	}
 	a.device = device.Boot(device.Config{
-		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(), Keys: s.credential.Keys(),
-		Envelope: s.credential.Envelope.Plan(), Doors: len(s.credential.Doors), Seed: s.seed,
+		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
+		Envelope: s.credential.Envelope.Plan(), Doors: min(len(s.credential.Doors), len(checkin.Doors{})), Seed: s.seed,
 	}, s.state, w.clock.Now())
 	return a
 }
@@ -134,6 +135,7 @@ func (a *agent) run(ctx context.Context) {
 		})
 	})
 	workers.Go(func() { a.keepWriting(ctx) })
+	workers.Go(func() { a.courier.keepSaving(ctx) })
 	workers.Go(func() {
 		for line := range a.lines {
 			line()
@@ -188,10 +190,10 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 		replace(a.commands, wanted)
 	}
 	if send == device.SendNew {
-		a.courier.open(ctx, a.credential.ID, a.device.Keys(), &a.request)
+		a.courier.open(ctx, &a.request)
 	}
 	if send != device.SendNothing {
-		a.courier.send(door, send == device.SendNew && a.onlyRenews())
+		a.courier.send(ctx, door, send == device.SendNew && a.onlyRenews())
 	}
 	a.persist(now)
 	a.logChange(now)

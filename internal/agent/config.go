@@ -44,6 +44,8 @@ type Config struct {
 	// has a Profile instead, with a token that may post its trace.
 	Credential string `yaml:"credential"`
 	Profile    string `yaml:"profile"`
+	// Key is the device's own, from prearm device keygen: device.key beside the credential, unless set.
+	Key string `yaml:"key"`
 	// State is a folder that the agent may write.
 	State string `yaml:"state"`
 	// FixedDoors keeps to the credential's addresses whatever the cluster says,
@@ -79,7 +81,7 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&c.Credential, &c.Profile, &c.State}
+	paths := []*string{&c.Credential, &c.Key, &c.Profile, &c.State}
 	if c.Frequency.Lines != nil {
 		paths = append(paths, &c.Frequency.Lines.Path)
 	}
@@ -138,6 +140,8 @@ func (c Config) loadCredential() (api.Credential, error) {
 		return credential, fmt.Errorf("%s is not one device's credential (%w): give one line of what prearm device enroll wrote", c.Credential, err)
 	case credential.ID == 0 || credential.Rating <= 0 || len(credential.Doors) == 0:
 		return credential, fmt.Errorf("%s lacks an id, a rating or doors: use the file from prearm device enroll", c.Credential)
+	case credential.Authority == checkin.PublicKey{} || credential.Envelope.Silence <= 0:
+		return credential, fmt.Errorf("%s lacks an authority or an envelope: use the file from prearm device enroll", c.Credential)
 	case credential.Kind != kind:
 		return credential, fmt.Errorf("%s is for a %v, and this agent has a %v: enrol it as one", c.Credential, credential.Kind, kind)
 	}

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/directory"
+	"prearm/internal/handshake"
 	"prearm/internal/plan"
 	"prearm/internal/seal"
 )
@@ -21,9 +23,12 @@ import (
 // whole fleet making handshakes.
 const httpsAfter = 3
 
-// A carrier takes a sealed request to a door. It offers what comes back to
-// accept, until that returns true or ctx ends. A failure is a lost packet.
-type carrier func(ctx context.Context, door int, sealed []byte, accept func(sealed []byte) bool)
+// helloTimeout is how long the answer to a hello is listened for.
+const helloTimeout = 5 * time.Second
+
+// A carrier takes a message to a node. It offers what comes back to accept,
+// until that returns true or ctx ends. A failure is a lost packet.
+type carrier func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
 
 // A delivery is a reply that has been opened.
 type delivery struct {
@@ -35,52 +40,107 @@ type delivery struct {
 // A courier sends the device's one open request. Each send has a goroutine,
 // which ends with the request, so that no lookup or handshake holds up the device.
 type courier struct {
-	udp, https carrier // https is nil if there is nowhere to post
-	deliver    func(context.Context, delivery)
-	running    sync.WaitGroup
+	world
+	deliver func(context.Context, delivery)
+	// fixed, unless nil, are used whatever the directory says.
+	fixed   []*directory.Node
+	running sync.WaitGroup
+	unsaved chan struct{} // the client has something new to keep
 
-	sealed []byte
-	iv     seal.IV
-	down   [32]byte
-	ctx    context.Context
-	cancel context.CancelFunc
+	mu      sync.Mutex
+	client  *handshake.Client
+	request context.Context // ends with the open request
+	cancel  context.CancelFunc
 
 	unanswered int
 	blocked    bool // the last answer came by HTTPS
 	worked     bool // it came by UDP
 }
 
-// open seals a request in place of the one before.
-func (c *courier) open(ctx context.Context, id checkin.DeviceID, keys *checkin.Keys, q *checkin.Request) {
+func newCourier(w world, s setup, deliver func(context.Context, delivery)) *courier {
+	config := s.credential.Handshake(s.key)
+	c := &courier{world: w, deliver: deliver, unsaved: make(chan struct{}, 1), client: handshake.NewClient(config, s.kept)}
+	if s.fixedDoors {
+		c.fixed = config.Doors
+	}
+	return c
+}
+
+// open puts a request in place of the one before.
+func (c *courier) open(ctx context.Context, q *checkin.Request) {
 	c.drop()
-	c.sealed, c.iv = seal.AppendRequest(nil, seal.Sender{Device: id, Generation: keys.Generation}, seal.Expand(keys.Up), q.Append(nil))
-	c.down = keys.Down
-	c.ctx, c.cancel = context.WithTimeout(ctx, 2*plan.RequestLife)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.client.Open(q)
+	c.request, c.cancel = context.WithTimeout(ctx, 2*plan.RequestLife)
 }
 
 // send always tries UDP. The first send of a renewal, which can afford to be
 // lost, goes by UDP alone: that is how a blocked path is found to be open again.
-func (c *courier) send(door int, renewal bool) {
-	c.carry(c.udp, delivery{door: door})
+func (c *courier) send(ctx context.Context, door int, renewal bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	message := c.client.Send(nil, door)
+	c.carry(ctx, delivery{door: door}, message)
 	silent := c.unanswered >= 2*httpsAfter || c.unanswered >= httpsAfter && !c.worked
 	if c.https != nil && (c.blocked && !renewal || silent) {
-		c.carry(c.https, delivery{door: door, https: true})
+		c.carry(ctx, delivery{door: door, https: true}, message)
 	}
 	c.unanswered++
 }
 
-func (c *courier) carry(by carrier, d delivery) {
-	ctx, sealed, iv, down := c.ctx, c.sealed, c.iv, c.down
+// carry sends one message, with c.mu held. A hello outlives the request: the
+// door that answered that may be the very one that the device is to leave.
+func (c *courier) carry(ctx context.Context, way delivery, message []byte) {
+	by, to := c.udp, c.client.Door(way.door)
+	if way.https {
+		by = c.https
+	}
+	if c.fixed != nil {
+		to = c.fixed[way.door%len(c.fixed)]
+	}
+	listening, stop := c.request, func() {}
+	if handshake.IsHello(message) {
+		listening, stop = context.WithTimeout(ctx, helloTimeout)
+	}
 	c.running.Go(func() {
-		by(ctx, d.door, sealed, func(reply []byte) bool {
-			body, err := seal.OpenReply(nil, seal.Expand(down), iv, reply)
-			if err != nil || d.Decode(body) != nil {
-				return false
-			}
-			c.deliver(ctx, d)
-			return true
-		})
+		defer stop()
+		by(listening, to, message, func(answer []byte) bool { return c.receive(ctx, way, answer) })
 	})
+}
+
+// receive reports whether a door's answer meant anything.
+func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
+	c.mu.Lock()
+	result := c.client.Receive(answer, d.door, &d.Reply)
+	if result.Send != nil {
+		c.carry(ctx, delivery{door: d.door, https: d.https}, result.Send)
+	}
+	if result.Changed {
+		replace(c.unsaved, struct{}{})
+	}
+	c.mu.Unlock()
+	if result.Replied {
+		c.deliver(ctx, d)
+	}
+	return result.Replied || result.Changed || result.Send != nil
+}
+
+// keepSaving writes down each new key and directory.
+func (c *courier) keepSaving(ctx context.Context) {
+	for {
+		select {
+		case <-c.unsaved:
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		kept := c.client.Kept()
+		c.mu.Unlock()
+		if err := c.saveKept(kept); err != nil {
+			c.log.Warn("the cluster's new key and addresses will be forgotten at a restart", "why", err)
+		}
+	}
 }
 
 func (c *courier) answered(d delivery) {
@@ -96,28 +156,24 @@ func (c *courier) drop() {
 
 // overUDP uses a new socket for each send, so that a home router's lost
 // mapping or a changed address costs one packet.
-func overUDP(book *addressBook) carrier {
-	return func(ctx context.Context, door int, sealed []byte, accept func([]byte) bool) {
-		doors := book.doors.Load().UDP
-		conn, err := new(net.Dialer).DialContext(ctx, "udp", doors[door%len(doors)])
+func overUDP(ctx context.Context, to *directory.Node, message []byte, accept func([]byte) bool) {
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", to.UDP)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	exchange := seal.Exchange{MessageID: uint16(rand.Uint32())}
+	if _, err := conn.Write(seal.AppendPost(nil, exchange, message)); err != nil {
+		return
+	}
+	for packet := make([]byte, seal.MaxDatagram); ; {
+		n, err := conn.Read(packet)
 		if err != nil {
 			return
 		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		// The cipher's tag is as good as random, and the same in every resend.
-		exchange := seal.Exchange{MessageID: binary.BigEndian.Uint16(sealed[len(sealed)-2:])}
-		if _, err := conn.Write(seal.AppendPost(nil, exchange, sealed)); err != nil {
+		if _, answer, err := seal.ParseAck(packet[:n]); err == nil && accept(answer) {
 			return
-		}
-		for packet := make([]byte, seal.MaxDatagram); ; {
-			n, err := conn.Read(packet)
-			if err != nil {
-				return
-			}
-			if _, reply, err := seal.ParseAck(packet[:n]); err == nil && accept(reply) {
-				return
-			}
 		}
 	}
 }
@@ -125,10 +181,7 @@ func overUDP(book *addressBook) carrier {
 // overHTTPS uses TLS only to get through a firewall. The bytes are the ones
 // that UDP carries in the open, and the seal proves who sent them. So the
 // certificate is not checked, which a box that boots in 1970 could not do.
-func overHTTPS(book *addressBook) carrier {
-	if len(book.doors.Load().HTTPS) == 0 {
-		return nil
-	}
+func overHTTPS() carrier {
 	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
@@ -139,9 +192,8 @@ func overHTTPS(book *addressBook) carrier {
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return func(ctx context.Context, door int, sealed []byte, accept func([]byte) bool) {
-		nodes := book.doors.Load().HTTPS
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+nodes[door%len(nodes)]+"/c", bytes.NewReader(sealed))
+	return func(ctx context.Context, to *directory.Node, message []byte, accept func([]byte) bool) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.HTTPS+"/c", bytes.NewReader(message))
 		if err != nil {
 			return
 		}

@@ -80,7 +80,9 @@ func newField(t *testing.T, homes []*home) *field {
 		h.field = f
 		region := fmt.Sprint("street-", i)
 		s.Regions = append(s.Regions, scenario.Region{Name: region, Devices: 1, MW: shares[h.kind].MW()})
-		applicants = append(applicants, api.Applicant{Name: h.name(), Region: region, Kind: h.kind, Rating: ratings[h.kind]})
+		key, err := agent.MakeKey(f.path(h.name() + ".key"))
+		f.must(err)
+		applicants = append(applicants, api.Applicant{Name: h.name(), Region: region, Kind: h.kind, Rating: ratings[h.kind], PublicKey: key.Public()})
 	}
 	var err error
 	f.cluster, err = rig.New(rig.Config{Scenario: s, Program: os.Args[0], Dir: f.path("cluster"), Logs: f.dir})
@@ -193,7 +195,7 @@ func (h *home) install(credential api.Credential) {
 		return
 	}
 
-	config := fmt.Sprintf("credential: %s.json\nstate: %[1]s\npage: {listen: %q}\n", h.name(), h.page)
+	config := fmt.Sprintf("credential: %s.json\nkey: %[1]s.key\nstate: %[1]s\npage: {listen: %q}\n", h.name(), h.page)
 	config += fmt.Sprintf("fixed_doors: %v\n", h.is(cutOff, noUDP, isolated)) // or it would learn a way round its router
 	switch h.kind {
 	case checkin.Battery:

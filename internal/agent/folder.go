@@ -22,7 +22,7 @@ type folder string
 const (
 	optOutFile = "opted-out"
 	probeFile  = "probe.json"
-	doorsFile  = "doors.json"
+	keysFile   = "keys.json"
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }

@@ -12,9 +12,11 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/device"
+	"prearm/internal/directory"
 	"prearm/internal/driver"
+	"prearm/internal/handshake"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/plan"
-	"prearm/internal/seal"
 	"prearm/internal/unit"
 )
 
@@ -51,6 +53,8 @@ type facts struct {
 	disk     []byte
 	writes   int
 	optedOut bool
+	kept     handshake.Kept
+	hellos   int
 
 	noUDP, noHTTPS bool
 	posts          int
@@ -128,10 +132,16 @@ func (h *home) status() Status {
 	return s
 }
 
-var enrolled = api.Credential{
-	ID: 1<<48 | 7, Applicant: api.Applicant{Name: "garage", Kind: checkin.Battery, Rating: rating},
-	Up: api.Key{1}, Down: api.Key{2}, Fallback: api.Curve{Watts: fallback, Shape: "line"}, Sustain: 900, Doors: []string{"a", "b"},
-}
+var (
+	cluster  = handshaketest.New("a", "b")
+	ownKey   = handshaketest.DeviceKey("garage")
+	enrolled = api.Credential{
+		ID: 1<<48 | 7, Applicant: api.Applicant{Name: "garage", Kind: checkin.Battery, Rating: rating, PublicKey: ownKey.Public()},
+		Authority: cluster.Authority.Public(), Serial: 1, Doors: []string{"a", "b"},
+		Fallback: api.Curve{Watts: fallback, Shape: "line"}, Sustain: 900,
+		Envelope: api.Envelope{Trigger: plan.Trigger, Fallback: fallback, Lease: 3600, Hold: 3600, Silence: 40, Jump: plan.UsualJump},
+	}
+)
 
 func (h *home) start() {
 	var state device.State
@@ -141,11 +151,16 @@ func (h *home) start() {
 		}
 	}
 	h.set(func(*facts) { h.dead = false })
+	cluster.Enroll(enrolled.ID, enrolled.PublicKey)
 	a := newAgent(world{
 		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h,
 		udp: h.carrier(false), https: h.carrier(true), save: h.save,
+		saveKept:   func(kept handshake.Kept) error { return h.act(func(f *facts) bool { f.kept = kept; return true }) },
 		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
-	}, setup{credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: 200 * time.Millisecond})
+	}, setup{
+		key: ownKey, kept: h.now().kept,
+		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: 200 * time.Millisecond,
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { a.run(ctx) })
@@ -242,31 +257,39 @@ func (h *home) save(state []byte) error {
 
 // carrier leads to a cluster that grants the same share to any offer that covers it.
 func (h *home) carrier(https bool) carrier {
-	return func(_ context.Context, _ int, sealed []byte, accept func([]byte) bool) {
-		keys := enrolled.Keys()
-		envelope, _ := seal.ParseRequest(sealed)
-		body, _ := envelope.Open(nil, seal.Expand(keys.Up))
-		var q checkin.Request
-		if err := q.Decode(body); err != nil {
-			h.t.Error(err)
-		}
-		var reply checkin.Reply
+	return func(_ context.Context, _ *directory.Node, message []byte, accept func([]byte) bool) {
+		var answer []byte
 		err := h.act(func(f *facts) bool {
-			h.checkSynced(&q)
 			if https {
 				f.posts++
 			}
-			if https && f.noHTTPS || !https && f.noUDP {
-				return false
+			if handshake.IsHello(message) {
+				f.hellos++
 			}
-			reply = f.serve(q)
-			return true
+			blocked := https && f.noHTTPS || !https && f.noUDP
+			var err error
+			answer, err = cluster.Answer(message, func(_ checkin.DeviceID, body []byte) []byte {
+				var q checkin.Request
+				if err := q.Decode(body); err != nil {
+					h.t.Error(err)
+				}
+				h.checkSynced(&q)
+				if blocked {
+					return nil
+				}
+				reply := f.serve(q)
+				return reply.Append(nil)
+			})
+			if err != nil {
+				h.t.Error(err)
+			}
+			return !blocked
 		})
 		if h.pass(20 * time.Millisecond); err == nil {
 			if accept([]byte("noise")) {
 				h.t.Error("noise was taken for a reply")
 			}
-			accept(seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, reply.Append(nil)))
+			accept(answer)
 		}
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"net/http"
 	"time"
 
-	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/flash"
+	"prearm/internal/handshake"
 )
 
 // Run runs a device until ctx ends. Only a mistake in its files stops it from
@@ -28,12 +28,14 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	enrolled := checkin.Doors{UDP: credential.Doors, HTTPS: credential.HTTPS}
-	book := openAddressBook(dir, enrolled, log)
-	w := world{clock: clock.System{}, log: log, udp: overUDP(book), https: overHTTPS(book), noteDoors: book.note, saveOptOut: dir.setOptedOut}
-	if c.FixedDoors {
-		book.doors.Store(&enrolled)
-		w.noteDoors = func(*checkin.Doors) {}
+	key, err := c.loadKey(credential)
+	if err != nil {
+		return err
+	}
+	w := world{clock: clock.System{}, log: log, udp: overUDP, saveOptOut: dir.setOptedOut}
+	w.saveKept = func(kept handshake.Kept) error { return dir.saveKept(credential, kept) }
+	if len(credential.HTTPS) > 0 {
+		w.https = overHTTPS()
 	}
 	ring, state, err := dir.openState(credential.ID)
 	switch {
@@ -57,6 +59,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	a := newAgent(w, setup{
+		key: key, kept: dir.loadKept(credential), fixedDoors: c.FixedDoors,
 		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
 		seed: rand.Uint64(), actuation: probed.actuation(),
 	})

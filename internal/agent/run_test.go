@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -63,6 +64,7 @@ func installed(t *testing.T, refusals ...string) string {
 		text, _ := json.Marshal(v)
 		put(t, filepath.Join(dir, name), string(text))
 	}
+	put(t, filepath.Join(dir, "device.key"), fmt.Sprintf("%x\n", ownKey[:]))
 	return dir
 }
 

@@ -30,7 +30,6 @@ func (s *Server) accessRoutes() {
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/token-resets", id: "reset-tokens", summary: "End every token, and make one that may administer"}, s.resetTokens)
-	serve(s, route{role: fleet.Administer, pattern: "PUT /v1/keys", id: "rotate-keys", summary: "Raise the generation of the devices' keys by one"}, s.rotateKeys)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read up to 1,000 entries of the audit log, oldest first"}, s.audit)
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/openapi.json", id: "get-openapi", summary: "Get this description"},
 		func(context.Context, *struct{}) (*body[json.RawMessage], error) {
@@ -102,13 +101,6 @@ type tokenPath struct {
 
 func (s *Server) revokeToken(ctx context.Context, in *tokenPath) (*struct{}, error) {
 	return nil, s.do(ctx, fleet.Command{Withdraw: in.Name})
-}
-
-func (s *Server) rotateKeys(ctx context.Context, in *body[Keys]) (*body[Keys], error) {
-	if in.Body.Generation == 0 {
-		return nil, invalid("generations only rise: ask for %d", s.cfg.Charter().Generation+1)
-	}
-	return reply(in.Body, s.do(ctx, fleet.Command{Rotate: in.Body.Generation}))
 }
 
 type auditQuery struct {

@@ -100,17 +100,15 @@ func TestChangesAreAuditedAndReachANodeWithNoFleetSeat(t *testing.T) {
 		device := must(ops.Enroll(w.ctx, applicants("coast", 1), nil))[0]
 		w.ok(w.authority.Revoke(w.ctx, device.ID))
 		w.ok(w.authority.Revoke(w.ctx, device.ID))
-		for range 2 { // as when an answer is lost
-			w.ok(last.Call(w.ctx, http.MethodPut, "/v1/keys", api.Keys{Generation: 1}, nil))
+		if keys := must(last.RotateKeys(w.ctx, api.Rotation{})); len(keys.Secrets) != 2 {
+			w.Errorf("after a rotation the secrets are %v", keys.Secrets)
 		}
-		if again := must(ops.Enroll(w.ctx, applicants("north", 1), nil))[0]; again.Generation != 1 {
-			w.Errorf("a new device has keys of generation %d", again.Generation)
-		}
+		must(ops.Enroll(w.ctx, applicants("north", 1), nil))
 		var log []string
 		for _, entry := range must(last.Audit(w.ctx, 1)) {
 			log = append(log, entry.Actor+" "+strings.Join(strings.Fields(entry.Action)[:2], " "))
 		}
-		if want := []string{"admin made token", "ops enrolled 1", "authority revoked device", "admin rotated the", "ops enrolled 1"}; !slices.Equal(log, want) {
+		if want := []string{"admin made token", "ops enrolled 1", "authority revoked device", "admin asked for", "prearm made the", "ops enrolled 1"}; !slices.Equal(log, want) {
 			w.Errorf("the audit log is %q, want %q", log, want)
 		}
 		w.ok(w.PostMeter(w.ctx, []api.Sample{{Time: time.Now(), Hz: 50.01}}))

@@ -51,7 +51,7 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 	charter := s.cfg.Charter()
 	c := Cluster{
 		Name: charter.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
-		Epoch: charter.Epoch, Generation: charter.Generation, CanLose: topology.Voters - majority,
+		Epoch: charter.Epoch, KeyEpoch: charter.Keys.Epoch, CanLose: topology.Voters - majority,
 	}
 	for _, n := range charter.Topology.Members() {
 		status, reachable := statuses[n.ID]
@@ -66,6 +66,7 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 		c.CanLose = min(c.CanLose, g.caughtUp()-majority)
 	}
 	c.Warnings = clusterWarnings(&c)
+	c.Warnings = append(c.Warnings, directoryWarnings(charter)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)
 	return c
 }

@@ -51,8 +51,8 @@ func (s *Server) device(ctx context.Context, id checkin.DeviceID) (Device, error
 
 func deviceOf(d shard.Device, region string) Device {
 	return Device{
-		ID: d.ID, Applicant: Applicant{Name: d.Name, Region: region, Kind: d.Kind, Rating: d.Rating},
-		State: stateOf(&d), Fallback: curveOf(d.Fallback), Generation: d.Generation,
+		ID: d.ID, Applicant: Applicant{Name: d.Name, Region: region, Kind: d.Kind, Rating: d.Rating, PublicKey: d.PublicKey},
+		State: stateOf(&d), Fallback: curveOf(d.Fallback),
 		Enrolled: timeOf(d.Enrolled), Revoked: timeOf(d.Revoked), Heard: timeOf(d.Heard),
 		Offer: d.Offer, Held: planOf(d.Held), Sent: planOf(d.Sent), LeaseLeft: InSeconds(d.Left.Truncate(time.Millisecond)),
 		Armed: d.Floor, Ceiling: d.Ceiling, Saved: d.Saved, Breaches: d.Breaches.Names(),

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/internal/checkin"
+	"prearm/internal/directory"
 	"prearm/internal/fleet"
-	"prearm/internal/seal"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
 )
@@ -42,6 +42,8 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 			fault("unknown region %q: use one of %v", a.Region, regions)
 		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
 			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
+		case a.PublicKey == checkin.PublicKey{}:
+			fault("%q has no public key: prearm device keygen makes one, on the device", a.Name)
 		case seen[a.Name]:
 			fault("%q is listed twice: give each device its own name", a.Name)
 		default:
@@ -89,17 +91,19 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolm
 	if in.DryRun {
 		return reply(Enrolment{Devices: []Credential{}}, s.vetNames(ctx, applicants))
 	}
-	// Keys leave the cluster only once the audit log says who asked.
+	listed, err := charter.Keys.OpenDirectory()
+	if err != nil {
+		return nil, err
+	}
 	note := fmt.Sprintf("enrolled %d devices, from %q to %q", len(applicants), applicants[0].Name, applicants[len(applicants)-1].Name)
 	if err := s.claimNames(ctx, applicants, note); err != nil {
 		return nil, err
 	}
 	credentials := make([]Credential, len(applicants))
-	err := inParallel(intakes, func(id shard.ID, own *intake) error {
+	err = inParallel(intakes, func(id shard.ID, own *intake) error {
 		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
-		issuer := issuer{charter, seal.NewKeyring(s.cfg.Secret)}
 		for i := range members {
-			credentials[own.rows[i]] = issuer.credential(applicants[own.rows[i]], &members[i])
+			credentials[own.rows[i]] = credential(charter, listed, applicants[own.rows[i]], &members[i])
 		}
 		return own.explain(err)
 	})
@@ -116,7 +120,7 @@ func sortIntoShards(applicants []Applicant, t topology.Topology) map[shard.ID]*i
 			own = &intake{}
 			intakes[id.Shard()] = own
 		}
-		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating})
+		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey})
 		own.rows = append(own.rows, row)
 	}
 	return intakes
@@ -143,19 +147,16 @@ func (own *intake) explain(err error) error {
 	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]Fault{DeviceFault(own.rows[i], reason)})...)
 }
 
-// An issuer makes credentials. It is not safe for concurrent use.
-type issuer struct {
-	charter *fleet.Charter
-	keyring *seal.Keyring
-}
-
-func (i issuer) credential(a Applicant, m *shard.Member) Credential {
-	keys := i.keyring.Keys(seal.Sender{Device: m.ID, Generation: i.charter.Generation})
-	doors := i.charter.Topology.Doors(m.ID)
-	terms := i.charter.Rollout.Ordered.Terms
-	return Credential{
-		ID: m.ID, Applicant: a, Generation: keys.Generation, Up: keys.Up, Down: keys.Down, Fallback: curveOf(m.Fallback),
-		Envelope: envelopeOf(i.charter.Envelope, m.Fallback),
-		Lease:    InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain), Doors: doors.UDP, HTTPS: doors.HTTPS,
+func credential(charter *fleet.Charter, listed *directory.Directory, a Applicant, m *shard.Member) Credential {
+	terms := charter.Rollout.Ordered.Terms
+	c := Credential{
+		ID: m.ID, Applicant: a, Authority: charter.Keys.Authority, Serial: listed.Serial,
+		Fallback: curveOf(m.Fallback), Envelope: envelopeOf(charter.Envelope, m.Fallback),
+		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain),
 	}
+	for _, n := range listed.Choose(charter.Topology.Doors(m.ID), m.ID) {
+		c.Doors = append(c.Doors, n.UDP)
+		c.HTTPS = append(c.HTTPS, n.HTTPS)
+	}
+	return c
 }

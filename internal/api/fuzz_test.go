@@ -16,7 +16,7 @@ func FuzzBodies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		inWorld(t, 5, func(w *world) {
 			for _, route := range []string{
-				"PUT /v1/contract", "POST /v1/devices", "POST /v1/meter", "POST /v1/tokens", "PUT /v1/keys", "POST /v1/nodes", "POST /v1/decisions", "POST /c",
+				"PUT /v1/contract", "POST /v1/devices", "POST /v1/meter", "POST /v1/tokens", "POST /v1/keys/rotations", "PUT /v1/keys/directory", "POST /v1/nodes", "POST /v1/decisions", "POST /c",
 				"POST /v1/events/1/statements", "GET /v1/events", "GET /v1/contract", "GET /v1/capacity",
 			} {
 				method, path, _ := strings.Cut(route, " ")

@@ -95,7 +95,7 @@ func (m sheet) traffic(s *Server) {
 func (m sheet) cluster(c Cluster) {
 	m.gauge("cluster_spare_nodes", "How many more nodes may fail with every group still working.", float64(c.CanLose))
 	m.clock(c.Clock)
-	m.gauge("key_generation", "The generation of the devices' keys.", float64(c.Generation))
+	m.gauge("key_epoch", "The epoch of the newest secret behind the devices' traffic keys.", float64(c.KeyEpoch))
 	for _, n := range c.Nodes {
 		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
 		if n.ID == c.Node {

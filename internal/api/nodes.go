@@ -36,6 +36,7 @@ type Newcomer struct {
 	topology.Site
 	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
 	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own."`
+	Stolen   bool   `json:"stolen,omitempty" doc:"The node that is replaced may still be running."`
 }
 
 // An Admission is what a new node's identity is made from.
@@ -113,7 +114,11 @@ func (s *Server) addNode(ctx context.Context, in *body[Newcomer]) (*body[Admissi
 	if id := s.cfg.Keeping.Cluster(); n.Cluster != id {
 		return nil, conflict("the authority is of cluster %s, and this is %s: use the authority.json from this cluster's init or latest restore", n.Cluster, id)
 	}
-	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead one is replaced", n.Name, n.Replaces); err != nil {
+	mustBeStopped := []string{n.Name, n.Replaces}
+	if n.Stolen {
+		mustBeStopped = nil
+	}
+	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead or stolen one is replaced", mustBeStopped...); err != nil {
 		return nil, err
 	}
 	if dead, err := t.Named(n.Replaces); err == nil {

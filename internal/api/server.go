@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"prearm/internal/checkin"
+	"prearm/internal/directory"
 	"prearm/internal/door"
 	"prearm/internal/fleet"
 	"prearm/internal/keeper"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
-	"prearm/internal/seal"
 	"prearm/internal/settlement"
 	"prearm/internal/shard"
 	"prearm/internal/steward"
@@ -67,7 +67,6 @@ type NodeStatus struct {
 // Config is the node that a Server speaks for.
 type Config struct {
 	Self    topology.NodeID
-	Secret  seal.Secret
 	Shards  Shards
 	Fleet   Fleet
 	Keeping Keeping
@@ -123,6 +122,7 @@ func New(cfg Config) *Server {
 	s.eventRoutes()
 	s.statementRoutes()
 	s.accessRoutes()
+	s.keyRoutes()
 	s.metricsRoutes()
 	return s
 }
@@ -148,6 +148,9 @@ func schemaName(t reflect.Type, hint string) string {
 	name := huma.DefaultSchemaNamer(t, hint)
 	if t == reflect.TypeFor[topology.Node]() || t == reflect.TypeFor[topology.Region]() {
 		return "Topology" + name
+	}
+	if t == reflect.TypeFor[directory.Node]() {
+		return "Directory" + name
 	}
 	return name
 }

@@ -73,7 +73,7 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 
 		w.checkIn(late, late.report(1, crossing))
 		w.ok(w.authority.Revoke(w.ctx, homes[4].ID))
-		must(w.Enroll(w.ctx, applicants("coast", 4), nil))
+		w.homes("coast", 4)
 		second := must(w.Settle(w.ctx, 1))
 		if second.Revision != 2 || second.Records != 9 || second.Missing != 1 || strings.Count(w.export(w.Client, 2, client.RecordsCSV), late.ID.String()) != 1 {
 			w.Errorf("after a late report the statement is %+v", second)

@@ -5,18 +5,19 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
+	"prearm/internal/directory"
 	"prearm/internal/unit"
 )
 
 // Cluster is the nodes and their groups, as one node sees them. It needs no quorum.
 type Cluster struct {
-	Name       string             `json:"name"`
-	Time       time.Time          `json:"time"`
-	Clock      Clock              `json:"clock"`
-	Node       int                `json:"node" doc:"The node that answered."`
-	Epoch      uint64             `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
-	Generation checkin.Generation `json:"key_generation"`
-	CanLose    int                `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
+	Name     string        `json:"name"`
+	Time     time.Time     `json:"time"`
+	Clock    Clock         `json:"clock"`
+	Node     int           `json:"node" doc:"The node that answered."`
+	Epoch    uint64        `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
+	KeyEpoch checkin.Epoch `json:"key_epoch"`
+	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
 
 	Nodes    []Node    `json:"nodes"`
 	Groups   []Group   `json:"groups"`
@@ -111,9 +112,29 @@ type TokenRequest struct {
 	Life Seconds `json:"life_s,omitempty" doc:"How long it lasts: 90 days unless given, and 366 at most."`
 }
 
-// Keys is the generation of the devices' keys.
+// Keys is the public side of what protects the devices' traffic.
 type Keys struct {
-	Generation checkin.Generation `json:"generation"`
+	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory."`
+	Directory []byte            `json:"directory" doc:"The authority's signed list of nodes, as homes are given it."`
+	Serial    uint64            `json:"serial" doc:"The directory's."`
+	Nodes     []directory.Node  `json:"nodes" doc:"What the directory lists."`
+	Secrets   []Secret          `json:"secrets" doc:"Those that are good now, oldest first."`
+}
+
+// A Secret names one of those from which traffic keys are derived. No route gives its value.
+type Secret struct {
+	Epoch checkin.Epoch `json:"epoch"`
+	Made  time.Time     `json:"made"`
+}
+
+// A Rotation asks for a new secret.
+type Rotation struct {
+	Discard bool `json:"discard,omitempty" doc:"Destroy the old secrets now, and not in 12 hours. Every home must then make a handshake before its next check-in."`
+}
+
+// A Publication is a new directory.
+type Publication struct {
+	Directory []byte `json:"directory"`
 }
 
 // An AuditEntry is one change, and who asked for it.

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/directory"
+	"prearm/internal/handshake"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
@@ -16,10 +16,11 @@ const MaxEnrolment = 10_000
 
 // An Applicant is a device to be enrolled. Its name and region fix its id.
 type Applicant struct {
-	Name   string       `json:"name"`
-	Region string       `json:"region"`
-	Kind   checkin.Kind `json:"kind" enum:"battery,water_heater,ev_charger"`
-	Rating unit.Watts   `json:"rating_w"`
+	Name      string            `json:"name"`
+	Region    string            `json:"region"`
+	Kind      checkin.Kind      `json:"kind" enum:"battery,water_heater,ev_charger"`
+	Rating    unit.Watts        `json:"rating_w"`
+	PublicKey checkin.PublicKey `json:"public_key" doc:"The public half of the X25519 key that the device made for itself."`
 }
 
 // Applications is a request to enrol devices.
@@ -32,19 +33,18 @@ type Enrolment struct {
 	Devices []Credential `json:"devices"`
 }
 
-// A Credential is all that a device is given at enrolment. It is secret.
+// A Credential is all that a device is given at enrolment. It holds no secret.
 type Credential struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
-	Generation checkin.Generation `json:"key_generation"`
-	Up         Key                `json:"up_key"`
-	Down       Key                `json:"down_key"`
-	Fallback   Curve              `json:"fallback"`
-	Envelope   Envelope           `json:"envelope"`
-	Lease      Seconds            `json:"lease_s"`
-	Sustain    Seconds            `json:"sustain_s"`
-	Doors      []string           `json:"doors" doc:"UDP addresses of some nodes."`
-	HTTPS      []string           `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
+	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory of nodes."`
+	Serial    uint64            `json:"directory_serial" doc:"That of the oldest directory to believe."`
+	Fallback  Curve             `json:"fallback"`
+	Envelope  Envelope          `json:"envelope"`
+	Lease     Seconds           `json:"lease_s"`
+	Sustain   Seconds           `json:"sustain_s"`
+	Doors     []string          `json:"doors" doc:"UDP addresses of some nodes."`
+	HTTPS     []string          `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
 }
 
 // An Envelope is the most that any server can ask of a device, besides its rating.
@@ -72,24 +72,21 @@ func (e Envelope) Plan() plan.Envelope {
 	}
 }
 
-// Keys returns the device's keys.
-func (c *Credential) Keys() checkin.Keys {
-	return checkin.Keys{Generation: c.Generation, Up: c.Up, Down: c.Down}
+// Handshake returns what the device with the credential and its own key needs to get a traffic key.
+func (c *Credential) Handshake(key handshake.DeviceKey) *handshake.Config {
+	return &handshake.Config{Device: c.ID, Key: key, Authority: c.Authority, Serial: c.Serial, Doors: c.Addresses()}
 }
 
-// A Key is 32 bytes, written in hex.
-type Key [32]byte
-
-// MarshalText writes the key in hex.
-func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (k *Key) UnmarshalText(text []byte) error {
-	if len(text) != hex.EncodedLen(len(k)) {
-		return errors.New("a key is 64 hex digits")
+// Addresses returns the doors at which the device is to start.
+func (c *Credential) Addresses() []*directory.Node {
+	doors := make([]*directory.Node, len(c.Doors))
+	for i, udp := range c.Doors {
+		doors[i] = &directory.Node{UDP: udp}
+		if i < len(c.HTTPS) {
+			doors[i].HTTPS = c.HTTPS[i]
+		}
 	}
-	_, err := hex.Decode(k[:], text)
-	return err
+	return doors
 }
 
 // A Curve is the power owed at each frequency.
@@ -118,12 +115,11 @@ func (c Curve) Plan() plan.Curve {
 type Device struct {
 	ID checkin.DeviceID `json:"id"`
 	Applicant
-	State      string             `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
-	Fallback   Curve              `json:"fallback"`
-	Enrolled   time.Time          `json:"enrolled"`
-	Revoked    time.Time          `json:"revoked,omitzero"`
-	Heard      time.Time          `json:"heard,omitzero"`
-	Generation checkin.Generation `json:"key_generation"`
+	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
+	Fallback Curve     `json:"fallback"`
+	Enrolled time.Time `json:"enrolled"`
+	Revoked  time.Time `json:"revoked,omitzero"`
+	Heard    time.Time `json:"heard,omitzero"`
 
 	Offer     unit.Watts           `json:"offer_w"`
 	Held      *Plan                `json:"held,omitempty" doc:"The plan that it last acknowledged."`

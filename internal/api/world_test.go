@@ -22,10 +22,11 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/client"
+	"prearm/internal/handshake"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/node"
 	"prearm/internal/plan"
-	"prearm/internal/seal"
 	"prearm/internal/topology"
 	"prearm/internal/udp/udptest"
 	"prearm/internal/unit"
@@ -182,6 +183,7 @@ func (w *world) request(method, path, token string, body []byte) (*http.Response
 // A home is a battery that does just what the test says.
 type home struct {
 	api.Credential
+	client  *handshake.Client
 	number  checkin.Number
 	plan    plan.Plan
 	expires time.Time
@@ -191,13 +193,19 @@ func applicants(region string, n int) []api.Applicant {
 	list := make([]api.Applicant, n)
 	for i := range list {
 		list[i] = api.Applicant{Name: fmt.Sprintf("%s-%d", region, i), Region: region, Rating: share}
+		list[i].PublicKey = handshaketest.UnusedKey(list[i].Name)
 	}
 	return list
 }
 
 func (w *world) homes(region string, n int) (homes []*home) {
-	for _, credential := range must(w.Enroll(w.ctx, applicants(region, n), nil)) {
-		homes = append(homes, &home{Credential: credential})
+	list := applicants(region, n)
+	for i := range list {
+		list[i].PublicKey = handshaketest.DeviceKey(list[i].Name).Public()
+	}
+	for _, c := range must(w.Enroll(w.ctx, list, nil)) {
+		client := handshake.NewClient(c.Handshake(handshaketest.DeviceKey(c.Name)), handshake.Kept{})
+		homes = append(homes, &home{Credential: c, client: client})
 	}
 	return homes
 }
@@ -212,20 +220,23 @@ func (w *world) checkIn(h *home, reports ...checkin.Report) {
 	w.exchange(h, checkin.Request{AckOnly: true})
 }
 
-func (w *world) exchange(h *home, q checkin.Request) (reply checkin.Reply) {
+func (w *world) exchange(h *home, q checkin.Request) checkin.Reply {
 	w.Helper()
 	h.number++
 	q.Number, q.Offer, q.Version, q.Quiet = h.number, h.Rating, h.plan.Version, true
 	if left := time.Until(h.expires); left > 0 {
 		q.Curve, q.Left = h.plan.Curve, left
 	}
-	keys := h.Keys()
-	sealed, iv := seal.AppendRequest(nil, seal.Sender{Device: h.ID, Generation: keys.Generation}, seal.Expand(keys.Up), q.Append(nil))
-	resp, body := w.request(http.MethodPost, "/c", "", sealed)
-	if resp.StatusCode != http.StatusOK {
-		w.Fatalf("%s got %s", h.Name, resp.Status)
+	reply, ok := handshaketest.CheckIn(h.client, q, func(message []byte) []byte {
+		resp, body := w.request(http.MethodPost, "/c", "", message)
+		if resp.StatusCode != http.StatusOK {
+			w.Fatalf("%s got %s", h.Name, resp.Status)
+		}
+		return body
+	})
+	if !ok {
+		w.Fatalf("%s got no reply", h.Name)
 	}
-	w.ok(reply.Decode(must(seal.OpenReply(nil, seal.Expand(keys.Down), iv, body))))
 	return reply
 }
 

@@ -96,17 +96,10 @@ type Reply struct {
 	// Resend is how long to wait for a reply before a request's first resend.
 	Resend time.Duration
 
-	// Rekey, if set, replaces the device's keys once it has synced them.
-	Rekey *Keys
-	// Doors, if set, replace the addresses that the device has.
-	Doors *Doors
-}
-
-// Doors are a device's ways into the cluster, as host:port.
-type Doors struct {
-	UDP []string `json:"doors"`
-	// HTTPS are the same nodes', for where UDP is blocked.
-	HTTPS []string `json:"https"`
+	// Renew asks the device to fetch a new traffic key. The old one stays good for hours.
+	Renew bool
+	// Doors, unless zero, replace the nodes at which the device checks in.
+	Doors Doors
 }
 
 // A ReportNumber counts one device's activations, from 1, across reboots.

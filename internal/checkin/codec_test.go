@@ -25,8 +25,7 @@ var (
 	reply = checkin.Reply{
 		Number: request.Number, Plan: plan.Plan{Version: 13, Curve: line, Lease: 2 * time.Minute, Sustain: 15 * time.Minute},
 		Confirm: true, Recorded: 12, Saved: 5, Time: 1_800_000_009_000, Next: 20 * time.Second, Resend: time.Second,
-		Doors: &checkin.Doors{UDP: []string{"a:1", "b:1"}, HTTPS: []string{"a:2", "b:2"}},
-		Rekey: &checkin.Keys{Generation: 2, Up: [32]byte{1}, Down: [32]byte{31: 2}},
+		Renew: true, Doors: checkin.Doors{3, 4, 5, 6, 300},
 	}
 )
 
@@ -85,7 +84,7 @@ func TestOptions(t *testing.T) {
 		"unknown tags are skipped": {"\x70\x02hi\x71\x00\x00", true},
 		"tags out of order":        {"\x71\x00\x70\x00\x00", false},
 		"a tag twice":              {"\x70\x00\x70\x00\x00", false},
-		"a known value cut short":  {"\x01\x01\x02\x00", false},
+		"a known value cut short":  {"\x02\x01\x02\x00", false},
 		"no end":                   {"\x70\x00", false},
 	} {
 		var got checkin.Reply

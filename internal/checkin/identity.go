@@ -66,12 +66,3 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	}
 	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
 }
-
-// A Generation counts how often the fleet's keys have been rotated.
-type Generation uint16
-
-// Keys are one device's AES-256 keys, one for each direction.
-type Keys struct {
-	Generation Generation
-	Up, Down   [32]byte
-}

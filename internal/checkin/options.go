@@ -18,7 +18,7 @@ const optionNonce optionTag = 1
 
 // The options of a reply.
 const (
-	optionRekey optionTag = 1
+	optionRenew optionTag = 1
 	optionDoors optionTag = 2
 
 	optionRestart    optionTag = 8
@@ -75,11 +75,11 @@ func (q *Request) readOptions(r *wire.Reader) {
 }
 
 func (a *Reply) appendOptions(b []byte) []byte {
-	if a.Rekey != nil {
-		b = appendOption(b, optionRekey, appendKeys(nil, a.Rekey))
+	if a.Renew {
+		b = appendOption(b, optionRenew, nil)
 	}
-	if a.Doors != nil {
-		b = appendOption(b, optionDoors, appendDoors(nil, a.Doors))
+	if a.Doors != (Doors{}) {
+		b = appendOption(b, optionDoors, appendDoors(make([]byte, 0, 16), a.Doors))
 	}
 	if a.Restart != 0 {
 		b = appendOption(b, optionRestart, wire.Uint(nil, a.Restart))
@@ -94,8 +94,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {
-		case optionRekey:
-			a.Rekey = readKeys(&options.value)
+		case optionRenew:
+			a.Renew = true
 		case optionDoors:
 			a.Doors = readDoors(&options.value)
 		case optionRestart:
@@ -106,37 +106,16 @@ func (a *Reply) readOptions(r *wire.Reader) {
 	}
 }
 
-func appendKeys(b []byte, k *Keys) []byte {
-	b = wire.Uint(b, k.Generation)
-	b = append(b, k.Up[:]...)
-	return append(b, k.Down[:]...)
-}
-
-func readKeys(r *wire.Reader) *Keys {
-	k := &Keys{Generation: Generation(r.UpTo(math.MaxUint16))}
-	copy(k.Up[:], r.Take(len(k.Up)))
-	copy(k.Down[:], r.Take(len(k.Down)))
-	return k
-}
-
-func appendDoors(b []byte, d *Doors) []byte {
-	b = wire.List(b, d.UDP, wire.Bytes)
-	return wire.List(b, d.HTTPS, wire.Bytes)
-}
-
-func readDoors(r *wire.Reader) *Doors {
-	d := &Doors{UDP: readAddresses(r), HTTPS: readAddresses(r)}
-	if len(d.UDP) == 0 || len(d.HTTPS) != len(d.UDP) {
-		r.Fail()
+func appendDoors(b []byte, doors Doors) []byte {
+	for _, node := range doors {
+		b = wire.Uint(b, node)
 	}
-	return d
+	return b
 }
 
-// readAddresses does without wire.ReadList, whose callback would move every
-// body's reader to the heap.
-func readAddresses(r *wire.Reader) (addresses []string) {
-	for n := r.Count(); n > 0 && !r.Failed(); n-- {
-		addresses = append(addresses, string(r.Bytes()))
+func readDoors(r *wire.Reader) (doors Doors) {
+	for i := range doors {
+		doors[i] = uint16(r.UpTo(math.MaxUint16))
 	}
-	return addresses
+	return doors
 }

@@ -104,19 +104,3 @@ func (s session) saveToken(path string, token api.Token) error {
 		t.line("%s now holds the token %s, which has the role %s until %s", path, token.Name, token.Role, when(token.Expires))
 	})
 }
-
-func keysCommand() *cobra.Command {
-	rotate := remote(&cobra.Command{
-		Use:   "rotate",
-		Short: "Give every device new keys at its next check-in",
-		Long: `Give every device new keys at its next check-in. The new keys travel under the
-old, so this does not shut out someone who has a device's keys: revoke that device.`,
-	}, func(s session, _ []string) error {
-		keys, err := s.RotateKeys(s.ctx)
-		if err != nil {
-			return err
-		}
-		return s.show(keys, func(t table) { t.line("the keys are at generation %d", keys.Generation) })
-	})
-	return commandGroup("keys", "Manage the devices' keys", rotate)
-}

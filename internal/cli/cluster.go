@@ -58,11 +58,15 @@ func replaceCommand() *cobra.Command {
 		Long: `Shut out a dead machine for good, and write the folder of its successor, which has
 the same name and addresses unless others are given.
 
+With --stolen the machine may still be running, and every secret that it held is
+destroyed. Follow "When a node is stolen" in operating.md.
+
 A node that has lost only its data needs none of this: start it with an empty folder.`,
 		Args: cobra.ExactArgs(1),
 	}
 	j := newJoining(cmd)
 	cmd.Flags().StringVar(&j.Name, "name", "", "the new node's `NAME`")
+	cmd.Flags().BoolVar(&j.Stolen, "stolen", false, "someone else has the machine, or a copy of its files")
 	return byAuthority(cmd, func(s session, args []string) error {
 		j.Replaces, j.Name = args[0], cmp.Or(j.Name, args[0])
 		return j.join(s)
@@ -77,13 +81,9 @@ func (j *joining) join(s session) error {
 	if err := node.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
-	j.Cluster = authority.Cluster
-	admission, err := s.AddNode(s.ctx, j.Newcomer)
+	admission, err := authority.Admit(s.ctx, s.Client, j.Newcomer, vfs.Default, j.out)
 	if err != nil {
 		return err
-	}
-	if err := authority.WriteIdentity(vfs.Default, j.out, admission.Topology, admission.Node); err != nil {
-		return fmt.Errorf("the node was added, but its identity could not be written: %w; ask for it again with prearm cluster add", err)
 	}
 	added, _ := admission.Topology.Node(admission.Node)
 	editProfile(j.cmd, func(nodes []string) []string {
@@ -179,13 +179,17 @@ were given that address go on to their other ones.`,
 		if err != nil {
 			return err
 		}
-		if err := s.RemoveNode(s.ctx, args[0]); err != nil {
+		authority, err := loadAuthority(cmd)
+		if err != nil {
+			return err
+		}
+		if err := authority.Dismiss(s.ctx, s.Client, args[0]); err != nil {
 			return err
 		}
 		n := nodeNamed(cluster, args[0])
 		editProfile(cmd, func(nodes []string) []string { return without(nodes, n.API) })
 		return s.show(n, func(t table) {
-			t.line("%s is removed. Its identity file holds the fleet secret: destroy it.", args[0])
+			t.line("%s is removed. Its data folder holds a secret that is good for 12 hours more: wipe it.", args[0])
 		})
 	})
 }

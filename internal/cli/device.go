@@ -24,7 +24,7 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", enrollCommand(), deviceShowCommand(), deviceListCommand(),
+	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", keygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand())
 }
@@ -40,12 +40,12 @@ func enrollCommand() *cobra.Command {
 		Short:   "Enrol devices, and write their credentials",
 		Long: `Enrol devices, and write their credentials: one line of JSON each, in the same
 order. A line on its own is the credential file of prearm agent. Enrolling again
-gives the same credentials, so after a failure just repeat the command.
+gives the same credentials, so after a failure just repeat the command. Each public
+key is the 64 hex digits that prearm device keygen printed on that device.
 
-name,region,kind,rating_w
-home-1,north,battery,5000
-home-2,coast,water_heater,3000
-home-3,north,ev_charger,7400`,
+name,region,kind,rating_w,public_key
+home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a
+home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
 		applicants, sheet, err := s.readApplicants(args[0])
@@ -56,7 +56,7 @@ home-3,north,ev_charger,7400`,
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
-			t.line("enrolled %s; keep %s secret", english.Plural(len(applicants), "device", ""), out)
+			t.line("enrolled %s; their credentials are in %s", english.Plural(len(applicants), "device", ""), out)
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
@@ -68,7 +68,7 @@ func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
 	return slices.Sorted(maps.Keys(status.Contract.Shares)), err
 }
 
-var applicantColumns = []string{"name", "region", "kind", "rating_w"}
+var applicantColumns = []string{"name", "region", "kind", "rating_w", "public_key"}
 
 func parseApplicant(cells []string) (api.Applicant, error) {
 	a := api.Applicant{Name: cells[0], Region: cells[1]}
@@ -77,6 +77,9 @@ func parseApplicant(cells []string) (api.Applicant, error) {
 		return a, fmt.Errorf("rating_w %q: give whole watts", cells[3])
 	}
 	a.Rating = unit.Watts(rating)
+	if err := a.PublicKey.UnmarshalText([]byte(cells[4])); err != nil {
+		return a, fmt.Errorf("public_key: %w, from prearm device keygen", err)
+	}
 	return a, a.Kind.UnmarshalText([]byte(cells[2]))
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/api"
+	"prearm/internal/checkin"
 	"prearm/internal/node"
 	"prearm/internal/sim/proc"
 	"prearm/internal/topology"
@@ -93,21 +94,27 @@ func TestAnOperatorsDay(t *testing.T) {
 }
 
 func (o operator) enrols() {
+	key := strings.TrimSpace(o.types("device keygen device.key", exitOK))
+	if again := strings.TrimSpace(o.types("device keygen device.key", exitOK)); again != key || strings.Contains(o.reads("device.key"), key) {
+		o.Errorf("the key was %s, and is now %s", key, again)
+	}
 	const header = "name,region,kind,rating_w\n"
-	o.writes("bad.csv", header+"a,north,battery,5000\n\nb,north,toaster,900\nc,moon,battery,1\nd,north\ne,north,battery,5kW\n")
+	o.writes("bad.csv", header+"a,north,battery,5000\n")
+	o.types("device enroll bad.csv --out keys", exitFailed, "public_key")
+	o.writesDevices("bad.csv", header+"a,north,battery,5000\n\nb,north,toaster,900\nc,moon,battery,1\nd,north\ne,north,battery,5kW\n")
 	o.types("device enroll bad.csv --out keys", exitFailed, "nothing was enrolled",
 		`bad.csv:4: unknown kind "toaster"`, `bad.csv:5: unknown region "moon"`, "bad.csv:6: wrong number of fields", `bad.csv:7: rating_w "5kW"`)
 
-	o.writes("bad.csv", "name,region,kind,rating_w,rating_kw\na,north,battery,5,5\n")
+	o.writesDevices("bad.csv", "name,region,kind,rating_w,rating_kw\na,north,battery,5,5\n")
 	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:1: column 5, "rating_kw", is unknown`)
-	o.writes("bad.csv", header+"home,north,battery,5000\nhome,coast,water_heater,3000\n")
+	o.writesDevices("bad.csv", header+"home,north,battery,5000\nhome,coast,water_heater,3000\n")
 	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:3: "home" is listed twice`)
 
-	o.writes("few.csv", "\ufeffrating_w,name,kind,region\n5000,home,battery,north\n3000,tank,water_heater,coast\n")
+	o.writesDevices("few.csv", "\ufeffrating_w,name,kind,region\n5000,home,battery,north\n3000,tank,water_heater,coast\n")
 	o.types("device enroll few.csv --out keys", exitOK, "enrolled 2 devices")
 	var credential api.Credential
 	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
-	if credential.Region != "coast" || len(credential.Doors) != 5 || len(credential.HTTPS) != 5 || credential.Up == credential.Down {
+	if credential.Region != "coast" || len(credential.Doors) != 5 || len(credential.HTTPS) != 5 || credential.PublicKey == (checkin.PublicKey{}) {
 		o.Errorf("the second credential is %+v", credential)
 	}
 
@@ -116,7 +123,7 @@ func (o operator) enrols() {
 	for i := range api.MaxEnrolment {
 		fmt.Fprintf(&many, "new-%d,north,battery,5000\n", i)
 	}
-	o.writes("many.csv", header+many.String()+"home,north,battery,1\n")
+	o.writesDevices("many.csv", header+many.String()+"home,north,battery,1\n")
 	o.types("device enroll many.csv --out more-keys", exitFailed, "nothing was enrolled", `many.csv:10002: "home" is already a battery of 5000 W`)
 	if _, err := os.Stat("more-keys"); err == nil {
 		o.Error("a failed enrolment left a file")
@@ -132,6 +139,20 @@ func (o operator) enrols() {
 	o.types("device revoke tank", exitOK)
 	o.types("device show tank --region coast --json", exitOK, `"state": "revoked"`)
 	o.types("__complete device show --region c", exitOK, "coast north")
+}
+
+// writesDevices writes a CSV file, with a column of public keys added.
+func (o operator) writesDevices(name, text string) {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		switch {
+		case i == 0:
+			lines[i] += ",public_key"
+		case line != "":
+			lines[i] += "," + strings.Repeat("ab", 32)
+		}
+	}
+	o.writes(name, strings.Join(lines, "\n"))
 }
 
 func (o operator) changesTheContract() {
@@ -178,14 +199,15 @@ func (o operator) settles() {
 
 func (o operator) sharesAccess() {
 	secret := strings.TrimSpace(o.types("token create wall", exitOK))
-	o.types("keys rotate", exitOK, "generation 1")
+	o.types("keys rotate", exitOK, "EPOCH SECRET MADE 1 ")
+	o.types("keys show", exitOK, "NODE DOOR HTTPS 1 ")
 	o.Setenv("PREARM_TOKEN", secret)
 	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
 	o.types("token list", exitFailed, `token "wall" has the role read`)
 }
 
 func FuzzSheet(f *testing.F) {
-	f.Add("name,region,kind,rating_w\na,north,battery,5\n\"b\n,,\n")
+	f.Add("name,region,kind,rating_w,public_key\na,north,battery,5,ab\n\"b\n,,\n")
 	f.Add("t,seconds,hz\n2027-01-04T12:00:00Z,1e300,NaN\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		var applicants []api.Applicant

@@ -13,7 +13,7 @@ import (
 
 func TestAnOperatorShutsOutAThief(t *testing.T) {
 	o := newOperator(t)
-	o.writes("ours.csv", "name,region,kind,rating_w\nours,north,battery,5000\n")
+	o.writesDevices("ours.csv", "name,region,kind,rating_w\nours,north,battery,5000\n")
 	o.types("device enroll ours.csv --out keys", exitOK)
 	secret := strings.TrimSpace(o.types("token create thief --role administer", exitOK))
 	time.Sleep(10 * time.Millisecond)
@@ -21,7 +21,7 @@ func TestAnOperatorShutsOutAThief(t *testing.T) {
 	time.Sleep(10 * time.Millisecond)
 
 	o.Setenv("PREARM_TOKEN", secret)
-	o.writes("junk.csv", "name,region,kind,rating_w\njunk-1,north,battery,5000\njunk-2,coast,battery,5000\n")
+	o.writesDevices("junk.csv", "name,region,kind,rating_w\njunk-1,north,battery,5000\njunk-2,coast,battery,5000\n")
 	o.types("device enroll junk.csv --out junk-keys", exitOK)
 	o.types("token revoke admin", exitOK)
 	o.Setenv("PREARM_TOKEN", "")

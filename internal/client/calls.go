@@ -225,11 +225,17 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil, nil)
 }
 
-// RotateKeys raises the generation of the devices' keys by one.
-func (c *Client) RotateKeys(ctx context.Context) (api.Keys, error) {
-	cluster, err := c.Cluster(ctx)
-	if err != nil {
-		return api.Keys{}, err
-	}
-	return fetch[api.Keys](ctx, c, request{method: http.MethodPut, path: "/v1/keys", body: api.Keys{Generation: cluster.Generation + 1}})
+// Keys returns the signed directory, and the epochs of the secrets.
+func (c *Client) Keys(ctx context.Context) (api.Keys, error) {
+	return fetch[api.Keys](ctx, c, get("/v1/keys"))
+}
+
+// RotateKeys returns once there is a new secret behind the devices' traffic keys.
+func (c *Client) RotateKeys(ctx context.Context, r api.Rotation) (api.Keys, error) {
+	return fetch[api.Keys](ctx, c, request{method: http.MethodPost, path: "/v1/keys/rotations", body: r})
+}
+
+// Publish gives the cluster a newer directory that the authority has signed.
+func (c *Client) Publish(ctx context.Context, directory []byte) error {
+	return c.Call(ctx, http.MethodPut, "/v1/keys/directory", api.Publication{Directory: directory}, nil)
 }

@@ -32,7 +32,6 @@ type Config struct {
 	// Envelope bounds all that a server can ask. Left zero, it allows any
 	// contract, and the fallback given here.
 	Envelope plan.Envelope
-	Keys     checkin.Keys
 	// Lease and Sustain are the contract's, and serve until a plan says
 	// otherwise. Zero means two minutes and fifteen.
 	Lease, Sustain time.Duration
@@ -174,14 +173,6 @@ func (d *Device) Rearming() bool { return d.exchange.rearming }
 // Due returns when Tick must next be called. A Sample that changes anything
 // brings it forward to the present.
 func (d *Device) Due() unit.Instant { return min(d.due, d.meter.staleAt) }
-
-// Keys returns the keys that seal the open request and open its reply.
-func (d *Device) Keys() *checkin.Keys {
-	if d.disk.Rekeyed != nil {
-		return d.disk.Rekeyed
-	}
-	return &d.config.Keys
-}
 
 // leased is the one test of a lease. It is made where a plan is used, so a
 // timer that never fires cannot stretch one (promise 1).

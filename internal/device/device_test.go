@@ -203,7 +203,7 @@ func TestCalmCostsOneCacheLineAndNoAllocation(t *testing.T) {
 func FuzzState(f *testing.F) {
 	r := armedRig(1, plan.Curve{Watts: 1000})
 	r.swing(time.Second)
-	r.answer(checkin.Reply{Rekey: &checkin.Keys{Generation: 3, Up: [32]byte{1}, Down: [32]byte{2}}})
+	r.answer(checkin.Reply{Plan: usualPlan(2)})
 	if got := r.stored(); !reflect.DeepEqual(got, r.Device.disk.State) {
 		f.Fatalf("read back %+v, want %+v", got, r.Device.disk.State)
 	}

@@ -193,11 +193,6 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	}
 	x.accepted, x.restarted = true, false
 	d.skipReportsTo(a.LastReport)
-	if a.Rekey != nil && a.Rekey.Generation > d.Keys().Generation {
-		keys := *a.Rekey
-		d.disk.Rekeyed = &keys
-		d.disk.changes++
-	}
 
 	saved := d.disk.forget(min(a.Saved, x.carried))
 	dated := d.learnTime(now, a)

@@ -16,7 +16,6 @@ type State struct {
 	Boot    uint32
 	Version plan.Version  // the newest taken, so that none is taken twice (promise 3)
 	Sustain time.Duration // of that plan; it also bounds the fallback
-	Rekeyed *checkin.Keys // nil while the keys of enrolment are in use
 
 	Filed   checkin.ReportNumber // the number of the newest report
 	Dropped uint64               // reports lost to a full backlog
@@ -88,10 +87,6 @@ const stateFormat = 1
 func (s *State) Append(b []byte) []byte {
 	b = wire.Uint(append(b, stateFormat), s.Boot)
 	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)
-	b = wire.Flags(b, s.Rekeyed != nil)
-	if k := s.Rekeyed; k != nil {
-		b = append(append(wire.Uint(b, k.Generation), k.Up[:]...), k.Down[:]...)
-	}
 	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
 	b = s.Passed.Append(b)
 	b = wire.Uint(b, len(s.Reports))
@@ -108,12 +103,6 @@ func (s *State) Decode(b []byte) error {
 		r.Fail()
 	}
 	*s = State{Boot: uint32(r.UpTo(math.MaxUint32)), Version: plan.Version(r.Uint()), Sustain: r.Millis()}
-	var rekeyed bool
-	if r.Flags(&rekeyed); rekeyed {
-		s.Rekeyed = &checkin.Keys{Generation: checkin.Generation(r.UpTo(math.MaxUint16))}
-		copy(s.Rekeyed.Up[:], r.Take(len(s.Rekeyed.Up)))
-		copy(s.Rekeyed.Down[:], r.Take(len(s.Rekeyed.Down)))
-	}
 	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
 	s.Passed = checkin.ReadMoment(&r)
 	for range r.UpTo(MaxBacklog) {

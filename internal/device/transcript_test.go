@@ -44,7 +44,6 @@ type story struct {
 		activated, rearming bool
 		setpoint            unit.Watts
 		version             plan.Version
-		generation          checkin.Generation
 	}
 }
 
@@ -100,9 +99,6 @@ func (s *story) reply(a args) *checkin.Reply {
 	if a.has("line") {
 		reply.Plan.Curve.Shape = plan.Line
 	}
-	if a.has("rekey") {
-		reply.Rekey = &checkin.Keys{Generation: checkin.Generation(a.number("rekey", 0))}
-	}
 	return reply
 }
 
@@ -114,9 +110,6 @@ func (s *story) describeChanges() {
 	was := &s.was
 	if p, expires := s.Plan(); p.Version > was.version {
 		s.say("holds v%d, %v, until %.2f", p.Version, p.Curve, time.Duration(expires).Seconds())
-	}
-	if g := s.Keys().Generation; g != was.generation {
-		s.say("has keys of generation %d", g)
 	}
 	switch version, _ := s.Answer(); {
 	case s.Activated() && !was.activated:
@@ -131,7 +124,7 @@ func (s *story) describeChanges() {
 		s.say("re-armed")
 	}
 	was.activated, was.rearming, was.setpoint = s.Activated(), s.Rearming(), s.Setpoint()
-	was.version, was.generation = s.plan.Version, s.Keys().Generation
+	was.version = s.plan.Version
 }
 
 func (s *story) describeSend(send Send, door int) {

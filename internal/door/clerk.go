@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"prearm/internal/checkin"
+	"prearm/internal/handshake"
 	"prearm/internal/seal"
 	"prearm/internal/udp"
 	"prearm/internal/unit"
@@ -23,18 +24,46 @@ type caller struct {
 	askDoors           bool
 	reporting, ackOnly bool
 	renewing           bool // it holds a lease, and neither reports nor acknowledges
+	frozen             bool
 	iv                 seal.IV
+	key                seal.Key
+	size               int // of the sealed request
 
+	returnPath
+}
+
+// A returnPath is the way back to whoever sent a message.
+type returnPath struct {
 	exchange seal.Exchange
 	addr     netip.AddrPort
-	// web, if set, takes the reply instead of the socket; nil if there is none.
+	// web, if set, takes the answer instead of the socket; nil if there is none.
 	web chan<- []byte
+}
+
+// deliver hands an answer to its HTTPS request, or else appends its datagram to out.
+func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
+	if to.web != nil {
+		to.web <- slices.Clone(answer)
+		return out
+	}
+	// Growing into the old capacity reuses that packet's memory.
+	out = slices.Grow(out, 1)[:len(out)+1]
+	p := &out[len(out)-1]
+	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, answer), to.addr
+	return out
+}
+
+func (to *returnPath) turnAway() {
+	if to.web != nil {
+		to.web <- nil
+	}
 }
 
 // A clerk opens requests or seals replies, one at a time, in its own memory.
 type clerk struct {
 	d       *Door
-	keyring *seal.Keyring
+	keys    *Keys
+	keyring *seal.Keyring // of those keys
 	request checkin.Request
 	body    []byte
 	sealed  []byte
@@ -43,7 +72,15 @@ type clerk struct {
 }
 
 func (d *Door) newClerk() *clerk {
-	return &clerk{d: d, keyring: seal.NewKeyring(d.cfg.Secret)}
+	return &clerk{d: d}
+}
+
+// refreshKeys must be called before each batch of packets is taken.
+func (c *clerk) refreshKeys() {
+	if keys := c.d.cfg.Keys(); keys != c.keys {
+		c.keys = keys
+		c.keyring = seal.NewKeyring(keys.Secrets...)
+	}
 }
 
 // open takes packets from the inbox to the lanes. It never waits for a paced
@@ -77,14 +114,10 @@ func (c *clerk) send(from *backlog[answered]) {
 		return
 	}
 	var outcomes tally
-	notice := c.d.cfg.Notice()
-	for _, a := range from.take(c.d.cfg.Clock.Now(), notice.Resend) {
-		c.reply(a.caller, a.body, notice)
-		if a.repeated {
-			outcomes[Repeated]++
-		} else {
-			outcomes[Answered]++
-		}
+	notice, now := c.d.cfg.Notice(), c.d.cfg.Clock.Now()
+	c.refreshKeys()
+	for _, a := range from.take(now, notice.Resend) {
+		outcomes[c.reply(a, notice, now)]++
 	}
 	c.d.counts.addAll(&outcomes)
 	c.d.cfg.Conn.Send(c.out)
@@ -95,28 +128,42 @@ func (c *clerk) send(from *backlog[answered]) {
 func (c *clerk) takePackets(packets []udp.Packet) {
 	var outcomes tally
 	now := c.d.cfg.Clock.Now()
+	c.refreshKeys()
 	for _, p := range packets {
 		exchange, sealed, err := seal.ParsePost(p.Data)
 		if err != nil {
 			outcomes[Malformed]++
 			continue
 		}
-		outcomes[c.take(caller{exchange: exchange, addr: p.Addr}, sealed, now)]++
+		outcomes[c.take(returnPath{exchange: exchange, addr: p.Addr}, sealed, now)]++
 	}
 	c.d.counts.addAll(&outcomes)
 	c.d.post(c.repeats)
 	c.repeats = nil
 }
 
-// take opens one request, and forwards it or answers it as before.
-func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
+// take opens one request, and forwards it or answers it as before. It passes a hello on.
+func (c *clerk) take(path returnPath, sealed []byte, now unit.Instant) Outcome {
+	switch {
+	case len(c.keys.Secrets) == 0:
+		return Unheard // a notice would only send the device into a handshake
+	case handshake.IsHello(sealed):
+		return c.d.greet(path, sealed, c.keys, now)
+	}
 	envelope, err := seal.ParseRequest(sealed)
 	if err != nil {
 		return Malformed
 	}
-	key := c.keyring.Up(envelope.Sender)
-	body, err := envelope.Open(c.body[:0], seal.Expand(key))
+	key, known := c.keyring.Key(envelope.Sender)
+	if !known {
+		c.d.sendPaced(path, handshake.AppendNotice(nil, envelope.IV.Request()))
+		return Expired
+	}
+	from := caller{returnPath: path, key: seal.Expand(key), size: len(sealed)}
+	body, err := envelope.Open(c.body[:0], from.key)
 	if err != nil {
+		// The device may be honest, with a key that a stolen node gave it.
+		c.d.sendPaced(path, handshake.AppendNotice(nil, envelope.IV.Request()))
 		return Forged
 	}
 	if c.body = body; c.request.Decode(body) != nil {
@@ -126,60 +173,59 @@ func (c *clerk) take(from caller, sealed []byte, now unit.Instant) Outcome {
 	from.digest, from.hasNonce = crc32.Checksum(body, castagnoli), c.request.Nonce != 0
 	from.askDoors = c.request.AskDoors
 	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
+	from.frozen = c.request.Frozen
 	from.renewing = c.request.Left > 0 && !from.reporting && !from.ackOnly
 
 	var before keptReply
 	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, now, &before)
-	if outcome != Repeated {
+	switch outcome {
+	case Repeated:
+		to := from // a copy, so that only this path allocates
+		c.repeats = append(c.repeats, answered{caller: &to, body: slices.Clone(before.bytes()), repeated: true})
+		return underway
+	case outdated:
+		// A replay looks just the same, so this counts against the door's limit and not the device's.
+		if !c.d.sendPaced(path, seal.AppendReply(nil, from.key, from.iv.Request(), before.bytes())) {
+			return Limited
+		}
+		return Repeated
+	default:
 		return outcome
 	}
-	to := from // a copy, so that only this path allocates
-	c.repeats = append(c.repeats, answered{&to, slices.Clone(before.bytes()), true})
-	return underway
 }
 
 // reply adds the door's own word to a shard's reply, and seals it.
-func (c *clerk) reply(to *caller, body []byte, notice *Notice) {
+func (c *clerk) reply(to answered, notice *Notice, now unit.Instant) Outcome {
 	var reply checkin.Reply
-	if reply.Decode(body) != nil {
+	if reply.Decode(to.body) != nil {
 		to.turnAway()
-		return
+		return Malformed
 	}
 	reply.Resend = notice.Resend
 	if to.reporting && reply.Plan.Version != 0 {
 		reply.Resend = notice.AckResend // the reply to that acknowledgement sets it back
 	}
-	if to.sender.Generation < notice.Generation {
-		keys := c.keyring.Keys(seal.Sender{Device: to.sender.Device, Generation: notice.Generation})
-		reply.Rekey = &keys
-	}
+	reply.Renew = c.asksToRenew(to.caller, now)
 	if to.askDoors {
-		if doors := notice.Topology.Doors(to.sender.Device); len(doors.UDP) > 0 {
-			reply.Doors = &doors
-		}
+		reply.Doors = notice.Topology.Doors(to.sender.Device)
 	}
-	if c.body = reply.Append(c.body[:0]); len(c.body) > checkin.MaxBody {
-		reply.Doors = nil // names this long must be kept true in the DNS
-		c.body = reply.Append(c.body[:0])
+	c.body = reply.Append(c.body[:0])
+	c.sealed = seal.AppendReply(c.sealed[:0], to.key, to.iv.Request(), c.body)
+	if !to.first && to.web == nil && len(c.sealed) > to.size {
+		return Limited // a replay from a forged address draws no more than it carries
 	}
-	key := c.keyring.Down(to.sender)
-	if to.web != nil {
-		to.web <- seal.AppendReply(nil, seal.Expand(key), to.iv, c.body)
-		return
+	c.out = to.deliver(c.out, c.sealed)
+	if to.repeated {
+		return Repeated
 	}
-	c.sealed = seal.AppendReply(c.sealed[:0], seal.Expand(key), to.iv, c.body)
-
-	// Growing into the old capacity reuses that packet's memory.
-	if len(c.out) == cap(c.out) {
-		c.out = append(c.out, udp.Packet{})[:len(c.out)]
-	}
-	c.out = c.out[:len(c.out)+1]
-	p := &c.out[len(c.out)-1]
-	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, c.sealed), to.addr
+	return Answered
 }
 
-func (to *caller) turnAway() {
-	if to.web != nil {
-		to.web <- nil
+// asksToRenew reports whether a device is to fetch a newer key. Only a plain
+// renewal in calm is asked, which keeps handshakes out of a storm's path.
+func (c *clerk) asksToRenew(to *caller, now unit.Instant) bool {
+	if !to.renewing || to.frozen || len(c.keys.Secrets) == 0 || to.sender.Epoch == c.keys.newest().Epoch {
+		return false
 	}
+	return c.d.invitesHellos(to.sender.Device.Shard(), now)
 }

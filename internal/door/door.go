@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/seal"
 	"prearm/internal/shard"
@@ -37,6 +38,8 @@ const (
 // Shards is where a door sends what it has opened.
 type Shards interface {
 	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error)
+	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
+	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
 	Time() unit.UTC
 }
 
@@ -45,8 +48,9 @@ type Config struct {
 	// Conn is the door's to close.
 	Conn udp.Conn
 	// Paced says that Conn holds senders to a rate, as [udp.Pace] does.
-	Paced  bool
-	Secret seal.Secret
+	Paced bool
+	// Keys returns the present ones.
+	Keys func() *Keys
 	// Notice returns what devices are to be told now.
 	Notice func() *Notice
 	Shards Shards
@@ -63,6 +67,10 @@ type Door struct {
 	// stormUntil is that of the lane that saw a storm last.
 	stormUntil atomic.Int64
 
+	greetings sync.Map      // shard.ID to chan greeting
+	welcoming chan struct{} // holds a token for each core that makes welcomes, or rests from it
+	paced     chan udp.Packet
+
 	ctx   context.Context
 	stop  context.CancelFunc
 	mu    sync.Mutex // orders the start of a lane with Close
@@ -73,8 +81,12 @@ type Door struct {
 func Open(cfg Config) *Door {
 	d := &Door{cfg: cfg, inbox: newBacklog[udp.Packet](), outbox: newOutbox()}
 	d.ctx, d.stop = context.WithCancel(context.Background())
+	cores := min(runtime.GOMAXPROCS(0), maxClerks)
+	d.welcoming = make(chan struct{}, cores)
+	d.paced = make(chan udp.Packet, maxPaced)
 	d.tasks.Go(d.read)
-	for range min(runtime.GOMAXPROCS(0), maxClerks) {
+	d.tasks.Go(d.pace)
+	for range cores {
 		d.tasks.Go(d.newClerk().open)
 		d.tasks.Go(d.newClerk().answer)
 	}
@@ -104,13 +116,15 @@ func (d *Door) read() {
 		d.counts.add(Overflow, len(d.inbox.put(compact(batch[:n]), d.cfg.Clock.Now())))
 		switch {
 		case n == batchSize:
-		case d.cfg.Clock.Now() < unit.Instant(d.stormUntil.Load()):
+		case d.inStorm(d.cfg.Clock.Now()):
 			time.Sleep(stormNap)
 		default:
 			time.Sleep(calmNap)
 		}
 	}
 }
+
+func (d *Door) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
 
 // post queues replies. Each is counted when it is sent, or dropped.
 func (d *Door) post(replies []answered) {

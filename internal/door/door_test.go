@@ -17,18 +17,22 @@ import (
 	"prearm/internal/clock"
 	"prearm/internal/contract"
 	"prearm/internal/door"
+	"prearm/internal/handshake"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/ledger"
 	"prearm/internal/seal"
 	"prearm/internal/shard"
+	"prearm/internal/topology"
 	"prearm/internal/udp"
 	"prearm/internal/unit"
 )
 
 var (
-	secret = seal.Secret{1}
-	home   = shard.Place("home", []shard.ID{1})
-	there  = netip.MustParseAddrPort("192.0.2.1:1000")
-	other  = netip.MustParseAddrPort("192.0.2.2:1000")
+	cluster = handshaketest.New("a:1", "b:1", "c:1", "d:1", "e:1")
+	ownKey  = handshaketest.DeviceKey("home")
+	home    = shard.Place("home", []shard.ID{1})
+	there   = netip.MustParseAddrPort("192.0.2.1:1000")
+	other   = netip.MustParseAddrPort("192.0.2.2:1000")
 )
 
 // A porch is a door between a socket and a shard that are both the test's.
@@ -38,11 +42,11 @@ type porch struct {
 	in, out chan udp.Packet
 	closed  chan struct{}
 
-	mu         sync.Mutex
-	shard      *shard.Shard
-	entries    uint64
-	down       bool
-	generation checkin.Generation
+	mu      sync.Mutex
+	shard   *shard.Shard
+	entries uint64
+	down    bool
+	keys    *door.Keys
 }
 
 func withPorch(t *testing.T, test func(*porch)) { withPacedPorch(t, false, test) }
@@ -52,13 +56,19 @@ func withPacedPorch(t *testing.T, paced bool, test func(*porch)) {
 		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
 			Orders: shard.Orders{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
-			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000}},
+			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
 		})
-		p.Door = door.Open(door.Config{Conn: socket{p}, Paced: paced, Secret: secret, Shards: p, Clock: clock.NewRuntime(), Notice: func() *door.Notice {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			return &door.Notice{Generation: p.generation, Resend: 3 * time.Second, AckResend: time.Second}
-		}})
+		p.hold(cluster.Secret)
+		notice := &door.Notice{Resend: 3 * time.Second, AckResend: time.Second}
+		notice.Topology.Regions = []topology.Region{{Shards: []shard.ID{1}}}
+		p.Door = door.Open(door.Config{
+			Conn: socket{p}, Paced: paced, Shards: p, Clock: clock.NewRuntime(),
+			Notice: func() *door.Notice { return notice },
+			Keys: func() (keys *door.Keys) {
+				p.with(func() { keys = p.keys })
+				return keys
+			},
+		})
 		defer p.Close()
 		test(p)
 	})
@@ -68,6 +78,20 @@ func (p *porch) with(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
+}
+
+// hold gives the door its secrets.
+func (p *porch) hold(secrets ...seal.Secret) {
+	p.with(func() { p.keys = &door.Keys{Secrets: secrets, Directory: cluster.Directory, Signer: cluster.Signer} })
+}
+
+func (p *porch) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []checkin.PublicKey, _ error) {
+	p.with(func() {
+		for _, id := range devices {
+			keys = append(keys, p.shard.PublicKey(id))
+		}
+	})
+	return keys, nil
 }
 
 func (p *porch) apply(e shard.Entry) shard.Outcome {
@@ -113,13 +137,22 @@ func (s socket) Send(batch []udp.Packet) {
 type request struct {
 	sealed []byte
 	iv     seal.IV
-	keys   checkin.Keys
+	from   seal.Sender
+	key    seal.Key
+	body   []byte
 }
 
-func sealed(id checkin.DeviceID, g checkin.Generation, q checkin.Request) request {
-	from := seal.Sender{Device: id, Generation: g}
-	r := request{keys: seal.NewKeyring(secret).Keys(from)}
-	r.sealed, r.iv = seal.AppendRequest(nil, from, seal.Expand(r.keys.Up), q.Append(nil))
+func sealed(id checkin.DeviceID, q checkin.Request) request {
+	key := cluster.Key(id)
+	r := request{iv: seal.NewIV(), from: seal.Sender{Device: id, Epoch: key.Epoch}, key: seal.Expand(key.Value), body: q.Append(nil)}
+	r.sealed = seal.AppendRequest(nil, r.from, r.key, r.iv, r.body)
+	return r
+}
+
+// again returns the device's own next attempt.
+func (r request) again() request {
+	r.iv = r.iv.Next()
+	r.sealed = seal.AppendRequest(nil, r.from, r.key, r.iv, r.body)
 	return r
 }
 
@@ -129,7 +162,7 @@ func (p *porch) send(r request, from netip.AddrPort) {
 
 func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
 	p.t.Helper()
-	body, err := seal.OpenReply(nil, seal.Expand(r.keys.Down), r.iv, sealed)
+	body, err := seal.OpenReply(nil, r.key, r.iv.Request(), sealed)
 	if err = errors.Join(err, a.Decode(body)); err != nil {
 		p.t.Fatal(err)
 	}
@@ -163,7 +196,7 @@ func (p *porch) counted(o door.Outcome, want uint64) {
 
 func TestCopiesCostTheShardNothing(t *testing.T) {
 	withPorch(t, func(p *porch) {
-		r := sealed(home, 0, checkin.Request{Number: 1, Offer: 900})
+		r := sealed(home, checkin.Request{Number: 1, Offer: 900}).again() // a first attempt is too short to be answered twice
 		for range 20 {
 			p.send(r, there)
 		}
@@ -192,18 +225,18 @@ func TestCopiesCostTheShardNothing(t *testing.T) {
 func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		first := checkin.Request{Number: checkin.NewNumber(5, 1), Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1}}}
-		r := sealed(home, 0, first)
+		r := sealed(home, first)
 		p.send(r, there)
 		p.expect(r, 1)
 
 		for _, number := range []checkin.Number{first.Number, checkin.NewNumber(5, 9), checkin.NewNumber(2, 1), checkin.NewNumber(1<<31, 1)} {
-			r = sealed(home, 0, checkin.Request{Number: number, Nonce: 2, Reports: []checkin.Report{{Nonce: 2, Number: 1}}})
+			r = sealed(home, checkin.Request{Number: number, Nonce: 2, Reports: []checkin.Report{{Nonce: 2, Number: 1}}})
 			p.send(r, other)
 			if a := p.expect(r, 1); a.Restart != 6 || a.Saved != 0 || a.Plan.Version != 0 {
 				t.Errorf("request %x got %+v", number, a)
 			}
 		}
-		r = sealed(home, 0, checkin.Request{Number: checkin.NewNumber(2, 2)})
+		r = sealed(home, checkin.Request{Number: checkin.NewNumber(2, 2)})
 		p.send(r, other)
 		p.expect(r, 0)
 	})
@@ -211,10 +244,10 @@ func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
 
 func TestOnlyAnAcknowledgementAfterAReportIsResentSoon(t *testing.T) {
 	withPorch(t, func(p *porch) {
-		report := sealed(home, 0, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})
+		report := sealed(home, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})
 		p.send(report, there)
 		granted := p.expect(report, 1)
-		ack := sealed(home, 0, checkin.Request{Number: 2, Offer: 900, AckOnly: true, Version: granted.Plan.Version})
+		ack := sealed(home, checkin.Request{Number: 2, Offer: 900, AckOnly: true, Version: granted.Plan.Version})
 		p.send(ack, there)
 		if done := p.expect(ack, 1); granted.Resend != time.Second || done.Resend != 3*time.Second {
 			t.Errorf("told to resend after %v, and then after %v", granted.Resend, done.Resend)
@@ -230,15 +263,22 @@ func TestPiledUpRepliesHoldBackRequestsUnlessTheSocketIsPaced(t *testing.T) {
 				p.with(func() { reports = p.shard.Summary().Reports })
 				return reports
 			}
-			r := sealed(home, 0, checkin.Request{Number: 1})
+			r := sealed(home, checkin.Request{Number: 1})
 			p.send(r, there)
 			p.expect(r, 1)
-			for port := range uint16(5000) { // each is answered, and nobody empties the socket
-				if p.send(r, netip.AddrPortFrom(other.Addr(), port)); port%100 == 99 {
-					time.Sleep(30 * time.Millisecond)
+			for number := range checkin.Number(20) { // each resend is answered, and nobody empties the socket
+				r = sealed(home, checkin.Request{Number: 2 + number})
+				p.send(r, there)
+				time.Sleep(2 * shard.Beat)
+				for resends := range 250 {
+					r = r.again()
+					p.send(r, there)
+					if resends%50 == 49 {
+						time.Sleep(30 * time.Millisecond)
+					}
 				}
 			}
-			p.send(sealed(home, 0, checkin.Request{Number: 2, Reports: []checkin.Report{{Number: 1}}}), there)
+			p.send(sealed(home, checkin.Request{Number: 100, Reports: []checkin.Report{{Number: 1}}}), there)
 			before := saved()
 			for ; len(p.out) > 0; synctest.Wait() {
 				for range len(p.out) {
@@ -254,16 +294,19 @@ func TestPiledUpRepliesHoldBackRequestsUnlessTheSocketIsPaced(t *testing.T) {
 
 func TestBadPacketsAreDroppedAndCounted(t *testing.T) {
 	withPorch(t, func(p *porch) {
-		good := sealed(home, 0, checkin.Request{Number: 9})
+		good := sealed(home, checkin.Request{Number: 9})
 		forged := request{sealed: bytes.Clone(good.sealed)}
 		forged.sealed[len(forged.sealed)-1] ^= 1
 		p.in <- udp.Packet{Data: []byte("hello")}
 		p.send(request{sealed: []byte("hello")}, there)
-		p.send(forged, there)
-		p.send(sealed(home+1, 0, checkin.Request{Number: 1}), there)
+		p.send(sealed(home+1, checkin.Request{Number: 1}), there)
 		p.send(good, there)
 		p.expect(good, 1)
 		p.counted(door.Malformed, 2)
+		p.send(forged, there)
+		if answers := p.answers(); len(answers) != 1 || !bytes.Equal(answers[0], handshake.AppendNotice(nil, good.iv.Request())) {
+			t.Errorf("a forgery drew %x", answers)
+		}
 		p.counted(door.Forged, 1)
 		p.counted(door.Refused, 1)
 	})
@@ -273,15 +316,15 @@ func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		// Another door has carried the device this far.
 		p.with(func() {
-			p.apply(shard.Entry{CheckIns: shard.Batch{}.Append(home, 0, (&checkin.Request{Number: 100}).Append(nil))})
+			p.apply(shard.Entry{CheckIns: shard.Batch{}.Append(home, (&checkin.Request{Number: 100}).Append(nil))})
 		})
 		for range 2 {
 			for n := range checkin.Number(50) {
-				p.send(sealed(home, 0, checkin.Request{Number: n}), other)
+				p.send(sealed(home, checkin.Request{Number: n}), other)
 			}
 			p.expect(request{}, 0)
 		}
-		r := sealed(home, 0, checkin.Request{Number: 101})
+		r := sealed(home, checkin.Request{Number: 101})
 		p.send(r, there)
 		p.expect(r, 1)
 	})
@@ -290,7 +333,7 @@ func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
 func TestAChattyDeviceIsLimited(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		for n := range checkin.Number(50) {
-			p.send(sealed(home, 0, checkin.Request{Number: n + 1}), there)
+			p.send(sealed(home, checkin.Request{Number: n + 1}), there)
 			time.Sleep(time.Millisecond) // far too little to earn another
 		}
 		time.Sleep(time.Second)
@@ -300,7 +343,7 @@ func TestAChattyDeviceIsLimited(t *testing.T) {
 
 func TestAResendIsServedAfterAnOutage(t *testing.T) {
 	withPorch(t, func(p *porch) {
-		r := sealed(home, 0, checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}})
+		r := sealed(home, checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}})
 		p.with(func() { p.down = true })
 		p.send(r, there)
 		p.expect(r, 0)
@@ -313,29 +356,6 @@ func TestAResendIsServedAfterAnOutage(t *testing.T) {
 	})
 }
 
-func TestReplacedKeysGainNothing(t *testing.T) {
-	withPorch(t, func(p *porch) {
-		p.with(func() { p.generation = 1 })
-		r := sealed(home, 0, checkin.Request{Number: 1})
-		p.send(r, there)
-		rekey := p.expect(r, 1).Rekey
-		r = sealed(home, 1, checkin.Request{Number: 2})
-		if rekey == nil || *rekey != r.keys {
-			t.Fatalf("new keys: %v", rekey)
-		}
-		p.send(r, there)
-		p.expect(r, 1)
-
-		// A thief can neither fetch the new keys nor run the numbers out.
-		p.send(sealed(home, 0, checkin.Request{Number: 2}), other)
-		p.send(sealed(home, 0, checkin.Request{Number: 1 << 60}), other)
-		p.expect(r, 0)
-		r = sealed(home, 1, checkin.Request{Number: 3})
-		p.send(r, there)
-		p.expect(r, 1)
-	})
-}
-
 func TestTheSameBytesGoOverHTTP(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		post := func(body []byte) *httptest.ResponseRecorder {
@@ -343,7 +363,7 @@ func TestTheSameBytesGoOverHTTP(t *testing.T) {
 			p.ServeHTTP(w, httptest.NewRequestWithContext(p.t.Context(), http.MethodPost, "/c", bytes.NewReader(body)))
 			return w
 		}
-		r := sealed(home, 0, checkin.Request{Number: 1, Offer: 900})
+		r := sealed(home, checkin.Request{Number: 1, Offer: 900})
 		for range 2 {
 			if a := p.open(r, post(r.sealed).Body.Bytes()); a.Plan.Version != 1 {
 				t.Errorf("got %+v", a)
@@ -352,7 +372,7 @@ func TestTheSameBytesGoOverHTTP(t *testing.T) {
 		if code := post([]byte("hello")).Code; code != http.StatusBadRequest {
 			t.Errorf("garbage got status %d", code)
 		}
-		if code := post(sealed(home+1, 0, checkin.Request{}).sealed).Code; code != http.StatusServiceUnavailable {
+		if code := post(sealed(home+1, checkin.Request{}).sealed).Code; code != http.StatusServiceUnavailable {
 			t.Errorf("a stranger got status %d", code)
 		}
 	})

@@ -73,7 +73,7 @@ func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply
 	}
 	v := &l.visitors[i]
 	if outcome := v.admit(c, now); outcome != underway {
-		if outcome == Repeated {
+		if outcome == Repeated || outcome == outdated {
 			*before = v.replyTo(c)
 		}
 		return outcome
@@ -83,7 +83,7 @@ func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply
 		v.land(c)
 		return Overflow
 	}
-	b.requests = b.requests.Append(c.sender.Device, c.sender.Generation, body)
+	b.requests = b.requests.Append(c.sender.Device, body)
 	b.callers, b.positions = append(b.callers, *c), append(b.positions, i)
 
 	crowded := len(b.callers) >= crowd
@@ -192,7 +192,7 @@ func (l *lane) match(b *batch, answers shard.Answers) []answered {
 				outcome, body = Answered, v.restart(c, nil)
 			}
 			if outcome == Answered {
-				replies = append(replies, answered{caller: c, body: body})
+				replies = append(replies, answered{caller: c, body: body, first: verdict == shard.Accepted})
 			}
 		}
 		if outcome != Answered {

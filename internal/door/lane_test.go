@@ -29,6 +29,10 @@ func (b *bench) Now() unit.Instant { return b.now }
 func (b *bench) Wall() time.Time   { return time.Time{} }
 func (b *bench) Time() unit.UTC    { return 0 }
 
+func (b *bench) PublicKeys(context.Context, shard.ID, []checkin.DeviceID) ([]checkin.PublicKey, error) {
+	return nil, nil
+}
+
 func (b *bench) CheckIn(context.Context, shard.ID, shard.Batch, bool) (shard.Answers, error) {
 	b.now = b.now.Add(b.slow)
 	return nil, nil

@@ -3,14 +3,11 @@ package door
 import (
 	"time"
 
-	"prearm/internal/checkin"
 	"prearm/internal/topology"
 )
 
 // A Notice is what a door adds to the shards' replies.
 type Notice struct {
-	// Generation is that of the keys that devices should be using.
-	Generation checkin.Generation
 	// Resend must outlast a storm's queue. AckResend is for the acknowledgement
 	// that follows a report, whose reply passes that queue.
 	Resend, AckResend time.Duration
@@ -32,7 +29,7 @@ const (
 
 // NewNotice returns the notice for a node with the given number of cores and,
 // unless that is zero, limit on its packets a second.
-func NewNotice(t topology.Topology, generation checkin.Generation, cores, packetRate int) *Notice {
+func NewNotice(t topology.Topology, cores, packetRate int) *Notice {
 	devices := 0
 	for _, region := range t.Regions {
 		devices += region.Devices
@@ -45,5 +42,5 @@ func NewNotice(t topology.Topology, generation checkin.Generation, cores, packet
 	}
 	bound := func(d time.Duration) time.Duration { return min(max(d, opening, leastResend), mostResend) }
 	// An acknowledgement still meets the reports on their way in, which are a third of the packets.
-	return &Notice{Generation: generation, Resend: bound(sending), AckResend: bound(sending / 3), Topology: t}
+	return &Notice{Resend: bound(sending), AckResend: bound(sending / 3), Topology: t}
 }

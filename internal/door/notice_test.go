@@ -24,7 +24,7 @@ func TestAResendWaitsForTheSlowerOfCoresAndNetwork(t *testing.T) {
 		for range c.nodes {
 			layout.Nodes = append(layout.Nodes, topology.Node{State: topology.Active})
 		}
-		if n := NewNotice(layout, 0, 4, c.packetRate); n.Resend.Round(ms) != c.report || n.AckResend.Round(ms) != c.ack {
+		if n := NewNotice(layout, 4, c.packetRate); n.Resend.Round(ms) != c.report || n.AckResend.Round(ms) != c.ack {
 			t.Errorf("%+v: got %v and %v", c, n.Resend, n.AckResend)
 		}
 	}

@@ -16,6 +16,8 @@ type answered struct {
 	body []byte
 	// repeated is set if the door has the body from an earlier time.
 	repeated bool
+	// first is set if the shard had not seen the request before.
+	first bool
 }
 
 // An outbox holds replies until the network can take them. Those to

@@ -23,7 +23,7 @@ func TestAcknowledgementsAreAnsweredBeforeReportsAndCopies(t *testing.T) {
 
 func TestAFullOutboxReleasesAWaitingPost(t *testing.T) {
 	o, web := newOutbox(), make(chan []byte, 1)
-	dropped := o.put([]answered{{caller: &caller{web: web}}}, 0)
+	dropped := o.put([]answered{{caller: &caller{returnPath: returnPath{web: web}}}}, 0)
 	for range backlogBatches {
 		batch := make([]answered, batchSize)
 		for i := range batch {

@@ -5,25 +5,30 @@ import "sync/atomic"
 // An Outcome is what became of a packet. Each packet has exactly one.
 type Outcome uint8
 
-// The outcomes. Only the first two send a reply.
+// The outcomes. The first four are answered, and the next two draw a notice.
 const (
 	Answered  Outcome = iota // by its shard
 	Repeated                 // by the door: as before, or to say that its number has been used
+	Welcomed                 // a hello, with a traffic key
+	Directed                 // a hello, with a piece of the directory
+	Expired                  // sealed in an epoch whose secret the door does not hold
+	Forged                   // not sealed with the device's key
 	Merged                   // a copy of a request in flight, or of one just answered
 	Replayed                 // older than the device's newest request
-	Limited                  // from a device that has asked too often
-	Refused                  // from a stranger, a revoked device or replaced keys
-	Forged                   // not sealed with the device's key
+	Limited                  // from a device that has asked too often, or a replay beyond its limits
+	Refused                  // from a stranger or a revoked device
 	Malformed                // not a check-in
 	Overflow                 // a queue was full
 	Unheard                  // its shard did not answer in time
 
 	underway // not yet known
+	outdated // older than the device's newest request, but to be told so
 )
 
 func (o Outcome) String() string {
 	return [...]string{
-		"answered", "repeated", "merged", "replayed", "limited", "refused", "forged", "malformed", "overflow", "unheard",
+		"answered", "repeated", "welcomed", "directed", "expired", "forged",
+		"merged", "replayed", "limited", "refused", "malformed", "overflow", "unheard",
 	}[o]
 }
 

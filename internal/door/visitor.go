@@ -18,6 +18,9 @@ const (
 	// echo is how long after a reply a copy of its request, from the same
 	// address, is taken for chatter rather than for a sign of loss.
 	echo = leastResend
+	// maxReplays is how many copies of each attempt are answered. One is the
+	// device's own, if someone has raced it to the door.
+	maxReplays = 2
 	// replyLife is how long a reply is kept. By then its device has moved on.
 	replyLife = 2 * plan.RequestLife
 )
@@ -25,15 +28,17 @@ const (
 // A visitor is what a door remembers of one device. It only saves work: the
 // shard makes every one of these checks again.
 type visitor struct {
-	// newest and generation come from the shard's answers alone, or a holder of
-	// stolen and replaced keys could lock the device out.
-	newest     checkin.Number
-	generation checkin.Generation
-	reply      keptReply // to newest; empty if another door carried that
+	// newest comes from the shard's answers alone, since only the shard can tell
+	// whether a number is to be believed.
+	newest checkin.Number
+	reply  keptReply // to newest; empty if another door carried that
 	// digest is that of the request which got the reply. A device with an old disk
 	// can send another under the same number, and the reply would not be true of it.
 	digest   uint32
 	answered unit.Instant
+	// attempt is the latest of that request to be answered, and replays counts the
+	// copies of it and of earlier ones that have been answered since.
+	attempt, replays uint8
 
 	inFlight checkin.Number
 	flying   bool
@@ -57,10 +62,8 @@ func (k *keptReply) bytes() []byte { return k.data[:k.size] }
 // limit, so that they cannot use up the true device's allowance.
 func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	switch {
-	case c.sender.Generation < v.generation:
-		return Refused
 	case c.number < v.newest && c.hasNonce:
-		return Repeated
+		return outdated
 	case c.number < v.newest:
 		return Replayed
 	case c.number == v.newest && c.digest == v.digest && v.reply.size > 0:
@@ -75,7 +78,7 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	return underway
 }
 
-// replyTo returns the reply to a request that admit found Repeated.
+// replyTo returns the reply to a request that admit found Repeated or outdated.
 func (v *visitor) replyTo(c *caller) (k keptReply) {
 	if c.number == v.newest {
 		return v.reply
@@ -91,13 +94,23 @@ func (v *visitor) restart(c *caller, b []byte) []byte {
 	return reply.Append(b)
 }
 
+// repeat decides whether a request that has been answered is answered again. Only
+// the device can seal a later attempt, so that always is, from any address and
+// whatever a replayer has used up.
 func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
 	case now.Sub(v.answered) > replyLife:
 		return Replayed
+	case c.iv.Attempt() > v.attempt:
+		v.attempt = c.iv.Attempt()
+		v.replays = 0
 	case addr == v.lastAddr && now.Sub(v.lastSent) < echo && c.web == nil:
 		return Merged
+	case v.replays == maxReplays:
+		return Limited
+	default:
+		v.replays++
 	}
 	v.lastAddr, v.lastSent = addr, now
 	return Repeated
@@ -111,7 +124,9 @@ func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.
 	switch verdict {
 	case shard.Accepted, shard.Repeated:
 		if c.number >= v.newest && len(body) <= len(v.reply.data) {
-			v.newest, v.generation = c.number, max(v.generation, c.sender.Generation)
+			v.newest = c.number
+			v.attempt = c.iv.Attempt()
+			v.replays = 0
 			v.digest = c.digest
 			v.reply.size = uint8(copy(v.reply.data[:], body))
 			v.answered, v.lastAddr, v.lastSent = now, fingerprint(c.addr), now
@@ -126,10 +141,6 @@ func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.
 			v.credit = v.credit.Add(-askEvery)
 		}
 		return Replayed
-	case shard.OldKeys:
-		v.generation = max(v.generation, c.sender.Generation+1)
-		v.credit = v.credit.Add(-askEvery)
-		return Refused
 	case shard.Stranger:
 		return Refused
 	default:

@@ -18,13 +18,14 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, outcome := make(chan []byte, 1), Malformed
 	if sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, seal.MaxDatagram)); err == nil {
 		c := d.newClerk()
-		outcome = c.take(caller{web: reply}, sealed, d.cfg.Clock.Now())
+		c.refreshKeys()
+		outcome = c.take(returnPath{web: reply}, sealed, d.cfg.Clock.Now())
 		d.post(c.repeats)
 	}
 	d.counts.add(outcome, 1)
 
 	var sealed []byte
-	if outcome == underway {
+	if outcome == underway || len(reply) > 0 {
 		select {
 		case sealed = <-reply:
 		case <-r.Context().Done():
@@ -32,7 +33,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	switch {
-	case outcome == Malformed || outcome == Forged:
+	case outcome == Malformed:
 		http.Error(w, "not a sealed check-in; see docs/protocol.md", http.StatusBadRequest)
 	case sealed == nil:
 		http.Error(w, "no reply; send it again, to another node", http.StatusServiceUnavailable)

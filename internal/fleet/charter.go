@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"slices"
 
-	"prearm/internal/checkin"
 	"prearm/internal/contract"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
@@ -24,11 +23,11 @@ type Charter struct {
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
 	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
-	Topology   topology.Topology
-	Schedule   contract.Schedule
-	Rollout    Rollout
-	Tokens     []Token
-	Generation checkin.Generation
+	Topology topology.Topology
+	Schedule contract.Schedule
+	Rollout  Rollout
+	Tokens   []Token
+	Keys     Keys
 	// Envelope goes into every credential, so it is fixed when the cluster is founded.
 	Envelope plan.Envelope
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"reflect"
 
-	"prearm/internal/checkin"
 	"prearm/internal/contract"
 	"prearm/internal/settlement"
 	"prearm/internal/topology"
@@ -37,9 +36,11 @@ type Command struct {
 	Grant    *Token `json:",omitempty"`
 	Withdraw string `json:",omitempty"`
 	// ResetTokens ends every token, and leaves only this one.
-	ResetTokens *Token `json:",omitempty"`
-	// Rotate raises the generation of the devices' keys to the given one.
-	Rotate checkin.Generation `json:",omitempty"`
+	ResetTokens *Token  `json:",omitempty"`
+	Rekey       *Rekey  `json:",omitempty"`
+	Rotate      *Rotate `json:",omitempty"`
+	// Publish replaces the directory with a newer one that the authority has signed.
+	Publish []byte `json:",omitempty"`
 
 	Measure settlement.Trace     `json:",omitempty"`
 	Replace *Replace             `json:",omitempty"`
@@ -71,7 +72,7 @@ func (c *Command) Needs() Role {
 	}
 	allowed.Grant = c.Grant
 	allowed.Withdraw = c.Withdraw
-	allowed.Rotate = c.Rotate
+	allowed.Rekey = c.Rekey
 	if reflect.DeepEqual(*c, allowed) {
 		return Administer
 	}

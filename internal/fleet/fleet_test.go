@@ -203,7 +203,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	g.refuses(Command{Withdraw: FirstToken}, "last token that may administer")
 	g.refuses(Command{Withdraw: "nobody"}, "no token named")
 	g.refuses(Command{Grant: &Token{Name: FirstToken}}, "already a token")
-	g.refuses(Command{Rotate: 2}, "ask for 1")
+	g.refuses(Command{Rotate: &Rotate{Revision: 2}}, "changed meanwhile")
 	g.refuses(Command{Reshape: &Reshape{From: drained}}, "changed meanwhile")
 	g.refuses(Command{Amend: &contract.Schedule{}}, "lease")
 	g.refuses(Command{Close: &Close{Event: 1, Revision: 1}}, "no event 1")
@@ -212,8 +212,8 @@ func TestRefusalsChangeNothing(t *testing.T) {
 func TestOnlyALaterEpochRefounds(t *testing.T) {
 	g := founded(t)
 	original := g.Charter
-	g.must(Command{Rotate: 1})
-	if g.must(Command{Found: original}); g.Charter.Generation != 1 || original.Generation != 0 {
+	g.must(Command{Rekey: &Rekey{}})
+	if g.must(Command{Found: original}); !g.Charter.Keys.Wanted || original.Keys.Wanted {
 		t.Fatal("the founding charter came back, or was changed in place")
 	}
 	restored := original.Restored(original.Topology)

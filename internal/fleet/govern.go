@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"strings"
 
-	"prearm/internal/checkin"
 	"prearm/internal/contract"
 )
 
@@ -80,17 +79,4 @@ func (s *State) advance(shrunk uint64) string {
 
 func describe(c contract.Contract) string {
 	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares)
-}
-
-func (s *State) rotate(to checkin.Generation) (string, *Refusal) {
-	switch now := s.Charter.Generation; to {
-	case now:
-		return "", nil
-	case now + 1:
-		s.Charter = s.Charter.next()
-		s.Charter.Generation = to
-		return fmt.Sprintf("rotated the devices' keys to generation %d", to), nil
-	default:
-		return "", refuse(Conflict, "the keys are at generation %d: ask for %d", now, now+1)
-	}
 }

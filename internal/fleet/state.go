@@ -96,8 +96,12 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.withdraw(c.Withdraw)
 	case c.ResetTokens != nil:
 		return s.resetTokens(*c.ResetTokens), nil
-	case c.Rotate != 0:
-		return s.rotate(c.Rotate)
+	case c.Rekey != nil:
+		return s.rekey(*c.Rekey), nil
+	case c.Rotate != nil:
+		return s.rotate(*c.Rotate)
+	case c.Publish != nil:
+		return s.publish(c.Publish)
 	case c.Measure != nil:
 		return s.measure(c.Measure)
 	case c.Replace != nil:

@@ -27,7 +27,7 @@ func TestEntriesAreReadPackedOrNot(t *testing.T) {
 	var e shard.Entry
 	for id := range checkin.DeviceID(devices) {
 		q := checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}}
-		e.CheckIns = e.CheckIns.Append(id, 0, q.Append(nil))
+		e.CheckIns = e.CheckIns.Append(id, q.Append(nil))
 	}
 	plain := e.Append(nil)
 	small := pack(plain)

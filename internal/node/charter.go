@@ -77,7 +77,7 @@ func (n *Node) adopt(c *fleet.Charter) {
 	n.charter.Store(c)
 	n.dialPeers()
 	n.log.Info("took a new charter", "epoch", c.Epoch, "version", c.Version)
-	for _, changed := range []chan struct{}{n.toSeat, n.toSpread} {
+	for _, changed := range []chan struct{}{n.toSeat, n.toSpread, n.toKeep} {
 		select {
 		case changed <- struct{}{}:
 		default:

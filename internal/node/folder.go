@@ -22,6 +22,7 @@ const (
 	lockFile    = "LOCK"
 	ownerFile   = "owner.json"
 	charterFile = "charter.json"
+	secretsFile = "secrets.json"
 	raftDir     = "raft"
 	archiveDir  = "archive"
 )

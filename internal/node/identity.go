@@ -14,8 +14,8 @@ import (
 
 	"prearm/internal/client"
 	"prearm/internal/durable"
+	"prearm/internal/handshake"
 	"prearm/internal/mesh"
-	"prearm/internal/seal"
 	"prearm/internal/topology"
 )
 
@@ -37,25 +37,12 @@ func AuthorityPath(dir string) string { return filepath.Join(dir, operatorFolder
 // BrowserRootPath is where Init, given dir, writes the certificate for browsers to trust.
 func BrowserRootPath(dir string) string { return filepath.Join(dir, operatorFolder, "browser-ca.pem") }
 
-// A secret is the fleet secret, written in hex.
-type secret seal.Secret
-
-func (s secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
-
-func (s *secret) UnmarshalText(text []byte) error {
-	b, err := hex.DecodeString(string(text))
-	if err != nil || len(b) != len(s) {
-		return errors.New("the fleet secret is not 64 hex digits")
-	}
-	*s = secret(b)
-	return nil
-}
-
 // An Identity is all that a node needs besides its data folder, which it can
 // lose. It never changes, and it is secret.
 type Identity struct {
 	Credentials mesh.Credentials `json:"credentials"`
-	Secret      secret           `json:"fleet_secret"`
+	// SigningKey speaks to homes, for as long as the directory lists this node.
+	SigningKey handshake.SigningKey `json:"signing_key"`
 	// BackupRecipient is the public key, in age's form, to which backups are encrypted.
 	BackupRecipient string `json:"backup_recipient"`
 	// Topology is the cluster as it was when this node joined. It gives the
@@ -82,19 +69,20 @@ func (id Identity) holder() (cluster string, self topology.Node, err error) {
 		return "", self, err
 	}
 	self, ok := id.Topology.Node(number)
-	if !ok || id.Secret == (secret{}) {
-		return "", self, errors.New("it lacks the fleet secret or the node's addresses")
+	if !ok || id.SigningKey == (handshake.SigningKey{}) {
+		return "", self, errors.New("it lacks the node's signing key or its addresses")
 	}
 	return cluster, self, nil
 }
 
-// An Authority makes identities, opens backups, and does what no token may.
+// An Authority makes identities, signs the directory, opens backups, and does what no token may.
 // The daily work does not need it, so it can be kept off line.
 type Authority struct {
 	// Cluster changes with each restore, which shuts out the nodes from before.
 	Cluster string         `json:"cluster"`
 	Root    mesh.Authority `json:"root"`
-	Secret  secret         `json:"fleet_secret"`
+	// SigningKey signs the directory, and is all that homes trust.
+	SigningKey handshake.SigningKey `json:"signing_key"`
 	// BackupKey is the private key, in age's form, that alone opens a backup.
 	BackupKey string `json:"backup_key"`
 }
@@ -109,7 +97,7 @@ func newAuthority() (Authority, error) {
 		return Authority{}, err
 	}
 	a := Authority{Cluster: newClusterID(), Root: root, BackupKey: backupKey.String()}
-	rand.Read(a.Secret[:])
+	rand.Read(a.SigningKey[:])
 	return a, nil
 }
 
@@ -175,5 +163,5 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err := durable.MakeDir(disk, disk.PathDir(path)); err != nil {
 		return err
 	}
-	return writeSecret(disk, path, Identity{Credentials: credentials, Secret: a.Secret, BackupRecipient: backupKey.Recipient().String(), Topology: t})
+	return writeSecret(disk, path, Identity{Credentials: credentials, SigningKey: a.nodeKey(n.ID), BackupRecipient: backupKey.Recipient().String(), Topology: t})
 }

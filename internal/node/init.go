@@ -68,8 +68,13 @@ func (f founding) write(seed seeder) error {
 	if err := CheckAbsent(f.disk, f.dir, names...); err != nil {
 		return err
 	}
+	keys, err := f.authority.foundKeys(f.charter)
+	if err != nil {
+		return err
+	}
+	f.charter.Keys = keys
 	errs := make([]error, len(f.charter.Topology.Nodes))
-	err := f.writeOperator()
+	err = f.writeOperator()
 	if err == nil {
 		var nodes sync.WaitGroup
 		for i, n := range f.charter.Topology.Nodes {

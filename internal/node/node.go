@@ -22,7 +22,6 @@ import (
 	"prearm/internal/keeper"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
-	"prearm/internal/seal"
 	"prearm/internal/shard"
 	"prearm/internal/steward"
 	"prearm/internal/topology"
@@ -87,6 +86,8 @@ type Node struct {
 	charter, seated  atomic.Pointer[fleet.Charter]
 	adopting         chan struct{} // a lock that may be held across a sync
 	toSeat, toSpread chan struct{}
+	toKeep           chan struct{}
+	doorKeys         atomic.Pointer[door.Keys]
 	toRefill         chan topology.GroupID
 	witnesses        witnesses
 	dismissals       dismissals
@@ -109,6 +110,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
 		adopting: make(chan struct{}, 1), toSeat: make(chan struct{}, 1), toSpread: make(chan struct{}, 1),
+		toKeep:   make(chan struct{}, 1),
 		toRefill: make(chan topology.GroupID),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
@@ -133,6 +135,10 @@ func (n *Node) start() (err error) {
 	if err := n.openDisk(); err != nil {
 		return err
 	}
+	secrets, err := n.newSecretKeeper()
+	if err != nil {
+		return explain(err)
+	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
 		Clock: n.cfg.World.Clock, Log: n.log, Removed: n.hearDismissal,
@@ -148,6 +154,7 @@ func (n *Node) start() (err error) {
 	n.tasks.Go(n.followCharter)
 	n.tasks.Go(n.spreadCharter)
 	n.tasks.Go(n.moveSeats)
+	n.tasks.Go(secrets.run)
 	n.onClose(n.tasks.Wait)
 	return n.serveAPI(ports.api)
 }
@@ -224,14 +231,14 @@ func (n *Node) assemble(socket udp.Conn) {
 	}
 	n.door = door.Open(door.Config{
 		Conn: socket, Paced: n.cfg.PacketRate > 0,
-		Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Clock: n.cfg.World.Clock,
+		Keys: n.doorKeys.Load, Shards: n.keeper, Clock: n.cfg.World.Clock,
 		Notice: func() *door.Notice {
-			c := n.charter.Load()
-			return door.NewNotice(c.Topology, c.Generation, cores, n.cfg.PacketRate)
+			return door.NewNotice(n.topology(), cores, n.cfg.PacketRate)
 		},
 	})
 	n.onClose(n.door.Close)
 	n.mesh.Handle(methodCharter, n.hearCharter)
+	n.mesh.Handle(methodSecrets, n.giveSecrets)
 	n.mesh.Handle(methodSurvey, n.answerSurvey)
 }
 

@@ -127,7 +127,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		b.start("/first", "a")
 		_, err := b.net.Host(0).Listen("b:3")
 		b.must(err)
-		b.edit(IdentityPath("/first", "d"), `"fleet_secret"`, `"fleet_secert"`)
+		b.edit(IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
 		b.edit("/first/e/data/charter.json", `"Version": 1`, `"Version": 9`)
 		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
 		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 999`)
@@ -137,7 +137,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			{"c", "/first/b/data", "belongs to node 2 (b), not node 3 (c)"},
 			{"c", "/second/c/data", "belongs to another cluster"},
 			{"c", "/first/c", "is no data folder"},
-			{"d", "/first/d/data", `unknown field "fleet_secert"`},
+			{"d", "/first/d/data", `unknown field "singing_key"`},
 			{"e", "/first/e/data", "fails its checksum"},
 			{"f", "/first/f/data", "has format 1"},
 			{"f", "/second/f/data", "has format 999"},

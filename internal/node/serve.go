@@ -12,7 +12,6 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/console"
-	"prearm/internal/seal"
 )
 
 const (
@@ -57,7 +56,7 @@ func (n *Node) serveAPI(listener net.Listener) error {
 
 func (n *Node) routes() http.Handler {
 	server := api.New(api.Config{
-		Self: n.self.ID, Secret: seal.Secret(n.cfg.Identity.Secret), Shards: n.keeper, Fleet: n.steward, Keeping: n,
+		Self: n.self.ID, Shards: n.keeper, Fleet: n.steward, Keeping: n,
 		Charter: n.Charter, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 	})
 	server.Metrics().MustRegister(n.metrics()...)

@@ -19,7 +19,7 @@ const prefix = "prearm/internal/"
 var cores = []string{"device", "ledger", "planner", "shard", "settlement", "fleet", "topology"}
 
 // harmless are the other packages that a core may import. Think before adding one.
-var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/sha256 crypto/subtle encoding/base64
+var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/ed25519 crypto/sha256 crypto/subtle encoding/base64
 	encoding/binary encoding/csv encoding/hex encoding/json errors hash/crc32 io iter maps math math/bits
 	reflect regexp slices sort strconv strings unicode unicode/utf8 github.com/parquet-go/parquet-go`)
 

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,8 +26,39 @@ type Key struct{ gcm cipher.AEAD }
 // Expand makes a key ready.
 func Expand(key [32]byte) Key { return Key{must(cipher.NewGCM(must(aes.NewCipher(key[:]))))} }
 
-// An IV is a message's random nonce. A request's also binds the reply to it.
+// An IV is a message's nonce. A reply's is random. A request's is a random
+// RequestID and then a count of attempts, which tells a resend from a replay:
+// only the device can seal an attempt that has not been seen.
 type IV [12]byte
+
+// A RequestID is the same in every attempt at a request, and binds the reply to it.
+type RequestID [len(IV{}) - 1]byte
+
+// NewIV returns the IV of a request's first attempt.
+func NewIV() (iv IV) {
+	rand.Read(iv[:len(RequestID{})])
+	return iv
+}
+
+// Request returns the part of a request's IV that its attempts share.
+func (iv IV) Request() RequestID { return RequestID(iv[:]) }
+
+// Attempt returns how many attempts came before this one.
+func (iv IV) Attempt() uint8 { return iv[len(iv)-1] }
+
+// Next returns the IV of the next attempt. The count stops at 255, which is
+// safe because every attempt seals the same bytes.
+func (iv IV) Next() IV {
+	if iv.Attempt() < math.MaxUint8 {
+		iv[len(iv)-1]++
+	}
+	return iv
+}
+
+// ResendSize is the least size of a sealed request after its first attempt. A
+// door repeats no reply that is longer than the request that draws it, and no
+// reply is longer than this.
+const ResendSize = 160
 
 // The fixed parts of a message, in CBOR.
 const (
@@ -57,40 +89,45 @@ type Envelope struct {
 	ciphertext []byte
 }
 
-// AppendRequest seals body as a request, appends it to b, and returns the IV
-// that will open the reply.
-func AppendRequest(b []byte, from Sender, up Key, body []byte) ([]byte, IV) {
-	return appendSealed(from.appendKID(append(b, requestHead...)), up, body, nil)
+// AppendRequest seals one attempt at a request, and appends it to b.
+func AppendRequest(b []byte, from Sender, key Key, iv IV, body []byte) []byte {
+	start := len(b)
+	b = appendSealed(from.appendKID(append(b, requestHead...)), key, iv, body, nil)
+	if iv.Attempt() > 0 {
+		b = append(b, make([]byte, max(0, start+ResendSize-len(b)))...)
+	}
+	return b
 }
 
-// AppendReply seals body as the reply to the request with the given IV.
-func AppendReply(b []byte, down Key, request IV, body []byte) []byte {
-	b, _ = appendSealed(append(b, replyHead...), down, body, request[:])
-	return b
+// AppendReply seals body as the reply to a request. One key serves both ways: a
+// reply cannot pass for a request, since their associated data differ.
+func AppendReply(b []byte, key Key, to RequestID, body []byte) []byte {
+	var iv IV
+	rand.Read(iv[:])
+	return appendSealed(append(b, replyHead...), key, iv, body, to[:])
 }
 
 // ParseRequest finds out who claims to have sent a request.
 func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, requestHead, kidSize) }
 
 // Open appends the body of a request to b.
-func (e *Envelope) Open(b []byte, up Key) ([]byte, error) { return e.open(b, up, nil) }
+func (e *Envelope) Open(b []byte, key Key) ([]byte, error) { return e.open(b, key, nil) }
 
-// OpenReply appends to b the body of the reply to the request with the given IV.
-func OpenReply(b []byte, down Key, request IV, sealed []byte) ([]byte, error) {
+// OpenReply appends to b the body of the reply to a request.
+func OpenReply(b []byte, key Key, to RequestID, sealed []byte) ([]byte, error) {
 	e, err := parse(sealed, replyHead, 0)
 	if err != nil {
 		return nil, err
 	}
-	return e.open(b, down, request[:])
+	return e.open(b, key, to[:])
 }
 
-func appendSealed(b []byte, key Key, body, external []byte) ([]byte, IV) {
-	b = append(append(b, ivHead...), make([]byte, len(IV{}))...)
-	iv := b[len(b)-len(IV{}):]
-	rand.Read(iv)
+func appendSealed(b []byte, key Key, iv IV, body, external []byte) []byte {
+	b = append(append(b, ivHead...), iv[:]...)
+	nonce := b[len(b)-len(iv):] // which keeps iv off the heap
 	b = appendLength(b, len(body)+tagSize)
 	b, aad := lend(b, len(body)+tagSize, external)
-	return key.gcm.Seal(b, iv, body, aad), IV(iv)
+	return key.gcm.Seal(b, nonce, body, aad)
 }
 
 func (e *Envelope) open(b []byte, key Key, external []byte) ([]byte, error) {
@@ -143,19 +180,33 @@ func cutPlain(sealed []byte, head string, kidSize int) (m encrypt0, ok bool) {
 	m.Header.KID = r.Take(kidSize)
 	ok = ok && string(r.Take(len(ivHead))) == ivHead
 	m.Header.IV = r.Take(len(IV{}))
-	rest := sealed[min(len(sealed), len(head)+kidSize+len(ivHead)+len(IV{})):]
-	for size := 1; ok && size <= min(3, len(rest)); size++ {
-		if bytes.Equal(rest[:size], appendLength(make([]byte, 0, 3), len(rest)-size)) {
-			m.Ciphertext = rest[size:]
-			return m, true
-		}
+	m.Ciphertext = r.Take(readLength(&r))
+	return m, ok && !r.Failed() // whatever follows is padding
+}
+
+// readLength reads what appendLength wrote.
+func readLength(r *wire.Reader) (n int) {
+	var size []byte
+	switch head := r.Take(1); {
+	case len(head) == 0:
+	case head[0] >= 0x40 && head[0] < 0x58:
+		return int(head[0] - 0x40)
+	case head[0] == 0x58:
+		size = r.Take(1)
+	case head[0] == 0x59:
+		size = r.Take(2)
+	default:
+		r.Fail()
 	}
-	return m, false
+	for _, b := range size {
+		n = n<<8 | int(b)
+	}
+	return n
 }
 
 // decode takes apart a message in any other valid layout.
 func decode(sealed []byte) (m encrypt0, ok bool) {
-	err := cbor.Unmarshal(bytes.TrimPrefix(sealed, []byte(tagEncrypt0)), &m)
+	_, err := cbor.UnmarshalFirst(bytes.TrimPrefix(sealed, []byte(tagEncrypt0)), &m)
 	return m, err == nil && string(m.Protected) == algA256GCM && len(m.Header.IV) == len(IV{})
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/directory"
+	"prearm/internal/handshake"
 	"prearm/internal/plan"
 	"prearm/internal/seal"
 )
@@ -21,10 +23,8 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 		}
 	}
 
-	sender := seal.Sender{Device: 0x0003a1b2c3d4e5f6, Generation: 1}
-	keyring := seal.NewKeyring(seal.Secret(v["secret"]))
-	keys, next := keyring.Keys(sender), keyring.Keys(seal.Sender{Device: sender.Device, Generation: 2})
-	same("keys", [][]byte{keys.Up[:], keys.Down[:], next.Up[:], next.Down[:]}, [][]byte{v["up"], v["down"], v["next_up"], v["next_down"]}, nil)
+	sender := seal.Sender{Device: 0x0003a1b2c3d4e5f6, Epoch: 1}
+	key := seal.Expand([32]byte(v["traffic_key"]))
 
 	step := plan.Curve{Watts: 1500}
 	request := checkin.Request{
@@ -39,13 +39,13 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 	reply := checkin.Reply{
 		Number: request.Number, Confirm: true, Recorded: 41, Saved: 3, Time: 1_767_225_620_150, Era: 2, Next: 20_000 * ms, Resend: 1000 * ms,
 		Plan:  plan.Plan{Version: 42, Curve: plan.Curve{Watts: 1800, Shape: plan.Line}, Lease: 120_000 * ms, Sustain: 900_000 * ms},
-		Rekey: &next,
+		Renew: true, Doors: checkin.Doors{1, 2, 3, 4, 5},
 	}
 	if *update {
-		requestIV, replyIV := countingIV(0x00), countingIV(0x10)
+		requestIV, replyIV := append(countingIV(0x00)[:11], 0), countingIV(0x10)
 		v["request"], v["reply"] = request.Append(nil), reply.Append(nil)
-		v["sealed_request"] = encrypt0(t, v["up"], []byte("\x00\x03\xa1\xb2\xc3\xd4\xe5\xf6\x00\x01"), requestIV, nil, v["request"])
-		v["sealed_reply"] = encrypt0(t, v["down"], nil, replyIV, requestIV, v["reply"])
+		v["sealed_request"] = encrypt0(t, v["traffic_key"], []byte("\x00\x03\xa1\xb2\xc3\xd4\xe5\xf6\x00\x01"), requestIV, nil, v["request"])
+		v["sealed_reply"] = encrypt0(t, v["traffic_key"], nil, replyIV, requestIV[:11], v["reply"])
 		writeVectors(t, v)
 	}
 	same("request", request.Append(nil), v["request"], nil)
@@ -53,13 +53,15 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 
 	envelope, err := seal.ParseRequest(v["sealed_request"])
 	same("sender", envelope.Sender, sender, err)
-	body, err := envelope.Open(nil, seal.Expand(keys.Up))
+	body, err := envelope.Open(nil, key)
 	same("opened request", body, v["request"], err)
-	body, err = seal.OpenReply(nil, seal.Expand(keys.Down), envelope.IV, v["sealed_reply"])
+	body, err = seal.OpenReply(nil, key, envelope.IV.Request(), v["sealed_reply"])
 	same("opened reply", body, v["reply"], err)
 
-	// Our IVs are random, so only what comes before one can be compared.
-	if ours := seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
+	same("sealed request", seal.AppendRequest(nil, sender, key, envelope.IV, v["request"]), v["sealed_request"], nil)
+
+	// Our replies' IVs are random, so only what comes before one can be compared.
+	if ours := seal.AppendReply(nil, key, envelope.IV.Request(), v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
 		t.Errorf("a sealed reply begins %.9x", ours)
 	}
 
@@ -69,8 +71,9 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 }
 
 func TestTheProtocolDocumentStatesTheConstants(t *testing.T) {
-	stated := []any{1232, 1100, 8, 64, 500, 50 * time.Second, 45 * time.Second, 10 * time.Second, time.Second}
+	stated := []any{160, 600, 16384, 1232, 1100, 8, 64, 500, 50 * time.Second, 45 * time.Second, 10 * time.Second, time.Second}
 	actual := []any{
+		seal.ResendSize, handshake.HelloSize, directory.MaxSize,
 		seal.MaxDatagram, checkin.MaxBody, checkin.MaxReports, checkin.MaxBreakpoints, plan.DriftPPM,
 		plan.QuietAfter, plan.RestoreWindow, plan.RequestLife, plan.ReleaseDwell,
 	}

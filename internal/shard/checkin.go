@@ -23,14 +23,13 @@ const lull = 50 * time.Millisecond
 type contact struct {
 	number checkin.Number
 	// version is the highest that it has been sent or has named, as far as countLimit allows.
-	version    plan.Version
-	heard      unit.UTC
-	next       time.Duration
-	rating     unit.Watts    // zero once revoked
-	nonce      checkin.Nonce // of the boot that number belongs to, if it has said
-	generation checkin.Generation
-	confirm    bool
-	suspended  bool
+	version   plan.Version
+	heard     unit.UTC
+	next      time.Duration
+	rating    unit.Watts    // zero once revoked
+	nonce     checkin.Nonce // of the boot that number belongs to, if it has said
+	confirm   bool
+	suspended bool
 
 	voter      voter
 	filing     filing
@@ -40,11 +39,10 @@ type contact struct {
 
 // An arrival is one request of a batch.
 type arrival struct {
-	id         checkin.DeviceID
-	generation checkin.Generation
-	body       []byte
-	position   int // in the roster, if enrolled
-	enrolled   bool
+	id       checkin.DeviceID
+	body     []byte
+	position int // in the roster, if enrolled
+	enrolled bool
 	// saved is the last of its reports that is stored, once it has been served.
 	saved checkin.ReportNumber
 }
@@ -73,8 +71,8 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 // for memory overlap.
 func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	for r.More() && len(arrivals) < cap(arrivals) {
-		id, generation, body := readCheckIn(r)
-		arrivals = append(arrivals, arrival{id: id, generation: generation, body: body})
+		id, body := readCheckIn(r)
+		arrivals = append(arrivals, arrival{id: id, body: body})
 	}
 	for i := range arrivals {
 		a := &arrivals[i]
@@ -91,7 +89,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 
 // checkIn serves one request.
 func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
-	g, i := from.generation, from.position
+	i := from.position
 	if !from.enrolled || s.contacts[i].rating == 0 {
 		return Stranger
 	}
@@ -99,8 +97,6 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	switch {
 	case q.Decode(from.body) != nil:
 		return Malformed
-	case g < c.generation:
-		return OldKeys
 	case !s.admits(i, q):
 		return Stale
 	}
@@ -112,7 +108,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	if q.Number.Boot() != c.number.Boot() || c.heard == 0 {
 		c.nonce = q.Nonce
 	}
-	c.number, c.generation, c.heard = q.Number, g, s.timeline.Now
+	c.number, c.heard = q.Number, s.timeline.Now
 	if uint64(q.Version) <= s.countLimit() {
 		c.version = max(c.version, q.Version)
 	} else {

@@ -75,19 +75,19 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 // A Batch is requests that a door has opened. Batches may be joined end to end.
 type Batch []byte
 
-// Append adds a request's body, sealed under the given generation of keys.
-func (b Batch) Append(id checkin.DeviceID, g checkin.Generation, body []byte) Batch {
-	return wire.Bytes(wire.Uint(wire.Fixed(b, id), g), body)
+// Append adds a request's body.
+func (b Batch) Append(id checkin.DeviceID, body []byte) Batch {
+	return wire.Bytes(wire.Fixed(b, id), body)
 }
 
-func readCheckIn(r *wire.Reader) (checkin.DeviceID, checkin.Generation, []byte) {
-	return checkin.DeviceID(r.Fixed()), checkin.Generation(r.UpTo(math.MaxUint16)), r.Bytes()
+func readCheckIn(r *wire.Reader) (checkin.DeviceID, []byte) {
+	return checkin.DeviceID(r.Fixed()), r.Bytes()
 }
 
 // Bodies yields each request's device and body.
 func (b Batch) Bodies(yield func(checkin.DeviceID, []byte) bool) {
 	for r := wire.NewReader(b); r.More(); {
-		if id, _, body := readCheckIn(&r); r.Failed() || !yield(id, body) {
+		if id, body := readCheckIn(&r); r.Failed() || !yield(id, body) {
 			return
 		}
 	}
@@ -110,7 +110,6 @@ const (
 	Accepted  Verdict = iota
 	Repeated          // the device's newest request, seen before
 	Stale             // its number has been used, or is too high; the reply holds only the newest accepted
-	OldKeys           // sealed with keys that the device has since replaced
 	Stranger          // not enrolled, or revoked
 	Malformed         // never from an honest door
 )
@@ -136,7 +135,7 @@ func (a Answers) Cut(n int) (first, rest Answers) {
 	return a[:len(a)-len(rest)], rest
 }
 
-// Append adds an answer. A reply without keys is well under 256 bytes.
+// Append adds an answer. A reply is well under 256 bytes.
 func (a Answers) Append(v Verdict, reply *checkin.Reply) Answers {
 	start := len(a) + 2
 	a = reply.Append(append(a, byte(v), 0))
@@ -169,14 +168,17 @@ func readOrders(r *wire.Reader) (o Orders) {
 }
 
 func appendApplicant(b []byte, a Applicant) []byte {
-	return wire.Uint(wire.Uint(wire.Bytes(wire.Fixed(b, a.ID), a.Name), a.Kind), a.Rating)
+	b = wire.Uint(wire.Uint(wire.Bytes(wire.Fixed(b, a.ID), a.Name), a.Kind), a.Rating)
+	return append(b, a.PublicKey[:]...)
 }
 
 func readApplicant(r *wire.Reader) Applicant {
-	return Applicant{
+	a := Applicant{
 		ID: checkin.DeviceID(r.Fixed()), Name: string(r.Bytes()),
 		Kind: checkin.Kind(r.UpTo(math.MaxUint8)), Rating: unit.Watts(r.Uint()),
 	}
+	copy(a.PublicKey[:], r.Take(len(a.PublicKey)))
+	return a
 }
 
 func appendNeighbour(b []byte, n Neighbour) []byte {

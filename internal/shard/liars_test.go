@@ -33,7 +33,7 @@ func (w *world) liar(position int) *liar {
 func (l *liar) ask(q checkin.Request) (reply checkin.Reply, out shard.Outcome) {
 	l.sequence++
 	q.Number = l.number()
-	out = l.w.commit(l.w.regions[0], shard.Entry{CheckIns: shard.Batch{}.Append(l.ID, 0, q.Append(nil))})
+	out = l.w.commit(l.w.regions[0], shard.Entry{CheckIns: shard.Batch{}.Append(l.ID, q.Append(nil))})
 	_, body, _ := out.Answers.Next()
 	if err := reply.Decode(body); err != nil {
 		l.w.t.Fatal(err)
@@ -336,7 +336,7 @@ func TestLiesDoNotPartTheReplicas(t *testing.T) {
 				known, _ := r.Device(h.ID)
 				q := w.babble(known)
 				q.Number = checkin.NewNumber(n/100, n)
-				e.CheckIns = e.CheckIns.Append(h.ID, 0, q.Append(nil))
+				e.CheckIns = e.CheckIns.Append(h.ID, q.Append(nil))
 			}
 			e = w.stamped(r, e)
 			r.index++

@@ -82,7 +82,7 @@ func (s *Shard) vet(applicants []Applicant) error {
 		old, known := fresh[a.ID]
 		if i, ok := s.roster.positions[a.ID]; ok {
 			if s.roster.members[i].Revoked != 0 {
-				return fmt.Errorf("%q was revoked; enrol it under a new name, which gives it new keys", a.Name)
+				return fmt.Errorf("%q was revoked; enrol it under a new name, with a new key", a.Name)
 			}
 			old, known = s.roster.members[i].Applicant, true
 		}
@@ -95,6 +95,8 @@ func (s *Shard) vet(applicants []Applicant) error {
 			fresh[a.ID] = a
 		case old.Name != a.Name:
 			return fmt.Errorf("%q would get the same id as %q; choose another name", a.Name, old.Name)
+		case old.PublicKey != a.PublicKey:
+			return fmt.Errorf("%q is already enrolled with another key; revoke it, and enrol the new key under a new name", a.Name)
 		case old != a:
 			return fmt.Errorf("%q is already a %v of %d W; revoke it, and enrol the new equipment under a new name", a.Name, old.Kind, old.Rating)
 		}
@@ -147,6 +149,16 @@ func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
 	return s.device(i), nil
 }
 
+// PublicKey returns the key that a device was enrolled with, or zero if it is
+// unknown or revoked.
+func (s *Shard) PublicKey(id checkin.DeviceID) checkin.PublicKey {
+	i, ok := s.roster.positions[id]
+	if !ok || s.roster.members[i].Revoked != 0 {
+		return checkin.PublicKey{}
+	}
+	return s.roster.members[i].PublicKey
+}
+
 // Devices returns up to limit members, in order of enrolment, from a position.
 func (s *Shard) Devices(from uint64, limit int) (devices []Device) {
 	for i := from; i < uint64(len(s.roster.members)) && len(devices) < limit; i++ {
@@ -160,7 +172,7 @@ func (s *Shard) device(i int) Device {
 	member := s.roster.members[i]
 	member.correct(&s.timeline, s.timeline.Correction, s.index)
 	return Device{
-		Member: member, Generation: c.generation, Heard: c.heard, Offer: a.Offer,
+		Member: member, Heard: c.heard, Offer: a.Offer,
 		Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
 		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
 		Breaches: c.breaches, Suspended: c.suspended,

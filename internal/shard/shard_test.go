@@ -17,9 +17,9 @@ import (
 )
 
 // ask commits one request from the region's first home, a battery.
-func (w *world) ask(g checkin.Generation, q checkin.Request) (shard.Verdict, checkin.Reply, shard.Outcome) {
+func (w *world) ask(q checkin.Request) (shard.Verdict, checkin.Reply, shard.Outcome) {
 	r := w.regions[0]
-	out := w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(r.homes[0].ID, g, q.Append(nil))})
+	out := w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(r.homes[0].ID, q.Append(nil))})
 	verdict, body, _ := out.Answers.Next()
 	var reply checkin.Reply
 	if err := reply.Decode(body); err != nil {
@@ -31,19 +31,19 @@ func (w *world) ask(g checkin.Generation, q checkin.Request) (shard.Verdict, che
 func TestARequestIsServedOnce(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	first := checkin.Request{Number: 5, Offer: 2000, Reports: []checkin.Report{{Number: 1, Crossing: 61_000}}}
-	_, granted, out := w.ask(0, first)
+	_, granted, out := w.ask(first)
 	if granted.Saved != 1 || granted.Plan.Curve.Watts != 2000 || !granted.Confirm || !cmp.Equal(out.Saved.Minutes, []int64{1}) {
 		t.Fatalf("got %+v, and saved %+v", granted, out.Saved)
 	}
-	if verdict, again, out := w.ask(0, first); verdict != shard.Repeated || again != granted || out.Saved.Data != nil {
+	if verdict, again, out := w.ask(first); verdict != shard.Repeated || again != granted || out.Saved.Data != nil {
 		t.Errorf("the same request got %v, %+v", verdict, again)
 	}
-	if verdict, reply, _ := w.ask(0, checkin.Request{Number: 4}); verdict != shard.Stale || reply.Number != 5 {
+	if verdict, reply, _ := w.ask(checkin.Request{Number: 4}); verdict != shard.Stale || reply.Number != 5 {
 		t.Errorf("an older request got %v, %+v", verdict, reply)
 	}
 
 	// The reply was lost, so the next request carries the first report again.
-	_, _, out = w.ask(0, checkin.Request{Number: 6, Reports: []checkin.Report{{Number: 1}, {Number: 2}}})
+	_, _, out = w.ask(checkin.Request{Number: 6, Reports: []checkin.Report{{Number: 1}, {Number: 2}}})
 	var filed []checkin.ReportNumber
 	err := shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) { filed = append(filed, r.Number) })
 	if err != nil || !cmp.Equal(filed, []checkin.ReportNumber{2}) {
@@ -53,10 +53,10 @@ func TestARequestIsServedOnce(t *testing.T) {
 
 func TestALateAcknowledgementLengthensNothing(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
-	_, a, _ := w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+	_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
 	ack := checkin.Request{Number: 2, AckOnly: true, Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: 119 * time.Second}
 	w.now += 100 * time.Second
-	if _, a, _ := w.ask(0, ack); a.Recorded != ack.Version || a.Plan.Version != 0 || w.regions[0].floor() == 0 {
+	if _, a, _ := w.ask(ack); a.Recorded != ack.Version || a.Plan.Version != 0 || w.regions[0].floor() == 0 {
 		t.Fatalf("the acknowledgement got %+v", a)
 	}
 	w.now += 20 * time.Second
@@ -67,14 +67,14 @@ func TestALateAcknowledgementLengthensNothing(t *testing.T) {
 
 func TestFrozenTermsAreOnlyRenewed(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
-	_, a, _ := w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+	_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
 	q := checkin.Request{Number: 2, Frozen: true, Offer: 500, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Minute, Holding: a.Plan.Curve}
-	_, b, _ := w.ask(0, q)
+	_, b, _ := w.ask(q)
 	if b.Plan.Curve != a.Plan.Curve || b.Plan.Version <= a.Plan.Version {
 		t.Errorf("held %+v, and got %+v", a.Plan, b.Plan)
 	}
 	q.Number, q.Version, q.Curve, q.Left = 3, b.Plan.Version, plan.Curve{}, 0
-	if _, c, _ := w.ask(0, q); c.Plan.Version != 0 || w.regions[0].Summary().Ceiling[0] != 2000 {
+	if _, c, _ := w.ask(q); c.Plan.Version != 0 || w.regions[0].Summary().Ceiling[0] != 2000 {
 		t.Errorf("a response that outlived its lease got %+v, with a ceiling of %v", c.Plan, w.regions[0].Summary().Ceiling[0])
 	}
 }
@@ -95,7 +95,7 @@ func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
 	} {
 		w := newWorld(t, 1, static, 10)
 		w.quiet = false
-		w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+		w.ask(checkin.Request{Number: 1, Offer: 2000})
 		var others []*liar
 		for i := range c.quiet {
 			others = append(others, w.liar(1+i))
@@ -117,7 +117,7 @@ func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
 func TestALateRequestDoesNotWinBackRoomThatWasGivenAway(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	r := w.regions[0]
-	_, a, _ := w.ask(0, checkin.Request{Number: 1, Offer: 2000})
+	_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
 	for _, h := range r.homes[1:] {
 		h.offer = h.Rating
 	}
@@ -126,7 +126,7 @@ func TestALateRequestDoesNotWinBackRoomThatWasGivenAway(t *testing.T) {
 
 	late := checkin.Request{Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Second, Holding: a.Plan.Curve}
 	for late.Number = 2; late.Number < 4; late.Number++ {
-		if _, b, _ := w.ask(0, late); w.inForce(r, plan.Full)+b.Plan.Curve.Watts > r.orders.Share.Percent(contract.CeilingPercent) {
+		if _, b, _ := w.ask(late); w.inForce(r, plan.Full)+b.Plan.Curve.Watts > r.orders.Share.Percent(contract.CeilingPercent) {
 			t.Errorf("with %d W of %d in force, it was granted %v", w.inForce(r, plan.Full), r.orders.Share, b.Plan.Curve)
 		}
 	}
@@ -135,16 +135,13 @@ func TestALateRequestDoesNotWinBackRoomThatWasGivenAway(t *testing.T) {
 func TestWhoIsTurnedAway(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	r := w.regions[0]
-	if _, a, _ := w.ask(1, checkin.Request{Number: 1, Offer: checkin.MaxWatts}); a.Plan.Curve.Watts != r.homes[0].Rating {
+	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: checkin.MaxWatts}); a.Plan.Curve.Watts != r.homes[0].Rating {
 		t.Errorf("an offer beyond the rating got %v", a.Plan.Curve)
-	}
-	if verdict, _, _ := w.ask(0, checkin.Request{Number: 2}); verdict != shard.OldKeys {
-		t.Errorf("replaced keys got verdict %v", verdict)
 	}
 	if err := w.commit(r, shard.Entry{Revoke: r.homes[0].ID}).Err; err != nil {
 		t.Fatal(err)
 	}
-	if verdict, _, _ := w.ask(1, checkin.Request{Number: 3}); verdict != shard.Stranger || r.Summary().Ceiling[0] == 0 {
+	if verdict, _, _ := w.ask(checkin.Request{Number: 3}); verdict != shard.Stranger || r.Summary().Ceiling[0] == 0 {
 		t.Errorf("a revoked device got verdict %v, or left the ceiling before its lease ended", verdict)
 	}
 	if err := w.commit(r, shard.Entry{Revoke: 1}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
@@ -186,7 +183,7 @@ func FuzzCheckIn(f *testing.F) {
 		r := w.regions[0]
 		w.run(2 * time.Second)
 		before := r.Summary()
-		w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(r.homes[0].ID, 0, body)})
+		w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(r.homes[0].ID, body)})
 		after, rating := r.Summary(), r.homes[0].Rating
 		if after.Floor[plan.Deepest] > before.Floor[plan.Deepest]+rating || after.Ceiling[plan.Deepest] > before.Ceiling[plan.Deepest]+rating {
 			t.Errorf("one device moved the ledger by more than its rating: %+v", after)
@@ -239,7 +236,7 @@ func BenchmarkStorm(b *testing.B) {
 							q.Reports = []checkin.Report{{Number: checkin.ReportNumber(h.sequence), Crossing: unit.UTC(1 << 40), Power: make([]checkin.Breakpoint, 3)}}
 						}
 						q.Version = h.plan.Version
-						e.CheckIns = e.CheckIns.Append(h.ID, 0, q.Append(nil))
+						e.CheckIns = e.CheckIns.Append(h.ID, q.Append(nil))
 					}
 					b.StartTimer()
 					w.commit(r, e)

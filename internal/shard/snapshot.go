@@ -83,7 +83,7 @@ func readMember(r *wire.Reader) Member {
 func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
-	b = wire.Flags(wire.Uint(b, c.generation), c.confirm, c.suspended)
+	b = wire.Flags(b, c.confirm, c.suspended)
 	b = wire.Int(wire.Int(b, c.voter.polled), c.voter.vouched)
 	f := c.filing
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
@@ -94,7 +94,6 @@ func readContact(r *wire.Reader) contact {
 	c := contact{
 		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), heard: unit.UTC(r.Uint()),
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
-		generation: checkin.Generation(r.UpTo(math.MaxUint16)),
 	}
 	r.Flags(&c.confirm, &c.suspended)
 	c.voter = voter{polled: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}

@@ -54,6 +54,8 @@ type Applicant struct {
 	Name   string
 	Kind   checkin.Kind
 	Rating unit.Watts
+	// PublicKey is what the device's traffic keys are sealed to.
+	PublicKey checkin.PublicKey
 }
 
 // A Member is an enrolled device.
@@ -69,9 +71,8 @@ type Member struct {
 // A Device is what a shard knows of one member now.
 type Device struct {
 	Member
-	Generation checkin.Generation
-	Heard      unit.UTC // zero if it has never checked in
-	Offer      unit.Watts
+	Heard unit.UTC // zero if it has never checked in
+	Offer unit.Watts
 	// Held is the plan that it last acknowledged, and Sent the last one granted.
 	Held, Sent plan.Plan
 	// Left is how much longer Held is surely valid.

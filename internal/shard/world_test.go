@@ -281,7 +281,7 @@ func (w *world) receive(h *home, body []byte) {
 func (w *world) serve(r *region) {
 	var e shard.Entry
 	for _, p := range r.inbox {
-		e.CheckIns = e.CheckIns.Append(p.home.ID, 0, p.body)
+		e.CheckIns = e.CheckIns.Append(p.home.ID, p.body)
 	}
 	for _, other := range w.regions {
 		if other != r && w.now%(5*tick) == 0 && w.dice.Float64() >= w.loss {

@@ -197,15 +197,13 @@ func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
 }
 
-// Doors returns a device's ways in: as many active nodes as a group has seats,
-// which leaves it one for as long as any group has a majority.
-func (t Topology) Doors(id checkin.DeviceID) (d checkin.Doors) {
+// Doors returns the active nodes at which a device is asked to check in.
+func (t Topology) Doors(id checkin.DeviceID) (doors checkin.Doors) {
 	active := t.active()
-	for i := range min(len(active), Voters) {
-		n := t.Nodes[active[(uint64(id)+uint64(i))%uint64(len(active))]-1]
-		d.UDP, d.HTTPS = append(d.UDP, n.Door), append(d.HTTPS, n.API)
+	for i := range min(len(active), len(doors)) {
+		doors[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
 	}
-	return d
+	return doors
 }
 
 // Named returns the member with the given name.

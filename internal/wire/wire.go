@@ -133,6 +133,9 @@ func (r *Reader) Take(n int) []byte {
 	return b
 }
 
+// Len returns how many bytes are left to read.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // More reports whether anything is left to read.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 

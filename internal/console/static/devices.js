@@ -94,7 +94,7 @@ function planSummary(d) {
     el("div", { id: "plans" }, table(["", "<Curve", "Version", "Lease", "Sustain"], [
       d.held && row("Held", d.held), d.sent && row("Last sent", d.sent), ["Fallback", describe(d.fallback), "–", "–", "–"],
     ].filter(Boolean))),
-    el("p.note", "Id ", el("code", d.id), `, key generation ${d.key_generation}, enrolled ${dateTime(d.enrolled)}`,
+    el("p.note", "Id ", el("code", d.id), `, enrolled ${dateTime(d.enrolled)}`,
       d.revoked && `, revoked ${dateTime(d.revoked)}`),
   ];
 }

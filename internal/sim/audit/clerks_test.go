@@ -17,6 +17,7 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/client"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/unit"
 )
 
@@ -149,6 +150,7 @@ func (t *trial) registrar() clerk {
 		c := api.Credential{Applicant: api.Applicant{
 			Name: fmt.Sprint("guest-", len(enrolled)), Region: t.Regions[d.dice.IntN(len(t.Regions))].Name, Rating: 100,
 		}}
+		c.PublicKey = handshaketest.UnusedKey(c.Name)
 		if !d.insist("enrol "+c.Name, func(ctx context.Context, node *client.Client) error {
 			got, err := node.Enroll(ctx, []api.Applicant{c.Applicant}, nil)
 			if err == nil {
@@ -224,27 +226,24 @@ func (t *trial) locksmith() clerk {
 	var keys api.Keys
 	step := func(d *desk) bool {
 		time.Sleep(time.Duration(d.dice.IntN(6000)) * time.Millisecond)
-		keys.Generation++
-		return d.insist(fmt.Sprint("rotate to ", keys.Generation), func(ctx context.Context, node *client.Client) error {
-			return node.Call(ctx, http.MethodPut, "/v1/keys", keys, nil)
+		return d.insist("rotate the keys", func(ctx context.Context, node *client.Client) (err error) {
+			keys, err = node.RotateKeys(ctx, api.Rotation{})
+			return err
 		})
 	}
 	return clerk{"locksmith", step, func(ctx context.Context, node *client.Client) error {
-		cluster, err := node.Cluster(ctx)
-		if err != nil || cluster.Generation != keys.Generation {
-			return errors.Join(err, fmt.Errorf("the keys are at generation %d, not %d", cluster.Generation, keys.Generation))
+		now, err := node.Keys(ctx)
+		if err != nil {
+			return err
 		}
-		for after := ""; ; {
-			page, err := node.Devices(ctx, client.DeviceFilter{After: after})
-			for _, device := range page.Devices {
-				if !t.isGuest(uint64(device.ID)) && device.Generation != keys.Generation {
-					return fmt.Errorf("%s still uses generation %d, not %d", device.Name, device.Generation, keys.Generation)
-				}
-			}
-			if after = page.Next; after == "" {
-				return err
-			}
+		newest := now.Secrets[len(now.Secrets)-1].Epoch
+		if len(keys.Secrets) > 0 && newest < keys.Secrets[len(keys.Secrets)-1].Epoch {
+			return fmt.Errorf("the secrets went back from %v to %v", keys.Secrets, now.Secrets)
 		}
+		if epochs := t.devices.Epochs(); epochs[newest] != t.Devices() {
+			return fmt.Errorf("the devices' keys are of the epochs %v, and not all of %d", epochs, newest)
+		}
+		return nil
 	}}
 }
 

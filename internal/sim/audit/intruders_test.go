@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,8 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/fleet"
+	"prearm/internal/handshake"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/node"
 	"prearm/internal/seal"
 	"prearm/internal/sim/proc"
@@ -101,53 +102,71 @@ func (t *trial) flood(ctx context.Context, tap *tap) {
 	t.Logf("the flood was %d packets, and the devices' own %d", sent, t.devices.Stats().Sent)
 }
 
-// knock sends a request to every door, and returns how many answered.
-func (t *trial) knock(c api.Credential, as checkin.DeviceID, number uint32) (answers int) {
-	request := checkin.Request{Number: checkin.NewNumber(1, number)}
-	sealed, _ := seal.AppendRequest(nil, seal.Sender{Device: as, Generation: c.Generation}, seal.Expand(c.Up), request.Append(nil))
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if !t.ok(err) {
-		return 0
-	}
-	defer conn.Close()
+// knock asks every door for a check-in, and returns how many gave a reply. It
+// claims to be the given device, with the keys of another if that is not its own.
+func (t *trial) knock(c api.Credential, as checkin.DeviceID, kept handshake.Kept, number uint32) (replies int, learned handshake.Kept) {
+	config := c.Handshake(handshaketest.DeviceKey(c.Name))
+	config.Device = as
+	var knocks sync.WaitGroup
+	var mu sync.Mutex
 	for _, door := range c.Doors {
-		_, err := conn.WriteTo(seal.AppendPost(nil, seal.Exchange{}, sealed), net.UDPAddrFromAddrPort(netip.MustParseAddrPort(door)))
-		t.ok(err)
+		knocks.Go(func() {
+			conn, err := net.Dial("udp", door)
+			if !t.ok(err) {
+				return
+			}
+			defer conn.Close()
+			t.ok(conn.SetReadDeadline(time.Now().Add(1500 * time.Millisecond)))
+			client := handshake.NewClient(config, kept)
+			_, replied := handshaketest.CheckIn(client, checkin.Request{Number: checkin.NewNumber(1, number)}, func(message []byte) []byte {
+				packet := make([]byte, seal.MaxDatagram)
+				_, _ = conn.Write(seal.AppendPost(nil, seal.Exchange{}, message))
+				n, _ := conn.Read(packet) // a door may be dead
+				_, answer, _ := seal.ParseAck(packet[:n])
+				return answer
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if replied {
+				replies++
+				learned = client.Kept()
+			}
+		})
 	}
-	t.ok(conn.SetReadDeadline(time.Now().Add(1500 * time.Millisecond)))
-	for ; ; answers++ {
-		if _, _, err := conn.ReadFrom(make([]byte, seal.MaxDatagram)); err != nil {
-			return answers
-		}
-	}
+	knocks.Wait()
+	return replies, learned
 }
 
-// forge uses a device's keys for another, once they are replaced, and once it is revoked.
+// forge uses a device's keys for another, and once it is revoked.
 func (t *trial) forge(ctx context.Context) {
 	enrol := func(name string) api.Credential {
-		got, err := t.client.Enroll(ctx, []api.Applicant{{Name: name, Region: "north", Rating: 100}}, nil)
+		applicant := api.Applicant{Name: name, Region: "north", Rating: 100, PublicKey: handshaketest.DeviceKey(name).Public()}
+		got, err := t.client.Enroll(ctx, []api.Applicant{applicant}, nil)
 		if !t.ok(err) {
 			return api.Credential{}
 		}
 		t.guests.Store(uint64(got[0].ID), nil)
 		return got[0]
 	}
-	expect := func(who string, answered bool, answers int) {
-		if answers > 0 != answered {
-			t.Errorf("%s got %d answers", who, answers)
+	thief, victim := enrol("thief"), enrol("victim")
+	var kept handshake.Kept
+	expect := func(who string, answered bool, as checkin.DeviceID, number uint32) {
+		replies, learned := t.knock(thief, as, kept, number)
+		if replies > 0 != answered {
+			t.Errorf("%s got %d replies", who, replies)
+		}
+		if replies > 0 {
+			kept = learned
 		}
 	}
-	old, victim := enrol("thief"), enrol("victim")
-	expect("a device", true, t.knock(old, old.ID, 1))
-	expect("one that spoke for another", false, t.knock(old, victim.ID, 1))
+	expect("a device", true, thief.ID, 1)
+	expect("one that spoke for another", false, victim.ID, 1)
 	t.until(12 * time.Second)
-	fresh := enrol("thief")
-	expect("its new keys", true, t.knock(fresh, fresh.ID, 2))
-	expect("its replaced keys", false, t.knock(old, old.ID, 3))
-	t.ok(t.client.Revoke(ctx, fresh.ID))
-	expect("a revoked device", false, t.knock(fresh, fresh.ID, 4))
-	if got, err := t.client.Enroll(ctx, []api.Applicant{fresh.Applicant}, nil); err == nil {
-		expect("a revoked device that enrolled again", false, t.knock(got[0], fresh.ID, 5))
+	expect("the device, some rotations later,", true, thief.ID, 2)
+	t.ok(t.client.Revoke(ctx, thief.ID))
+	expect("a revoked device", false, thief.ID, 4)
+	if _, err := t.client.Enroll(ctx, []api.Applicant{thief.Applicant}, nil); err == nil {
+		expect("a revoked device that enrolled again", false, thief.ID, 5)
 	}
 }
 
@@ -188,7 +207,8 @@ func (t *trial) blunder(ctx context.Context) {
 		return map[string]any{"product": "static", "lease_s": lease, "sustain_s": 900, "shares_w": shares}
 	}
 	devices := func(bad api.Applicant) api.Applications {
-		return api.Applications{Devices: []api.Applicant{{Name: "innocent", Region: "north", Rating: 100}, bad}}
+		bad.PublicKey = handshaketest.UnusedKey(bad.Name)
+		return api.Applications{Devices: []api.Applicant{{Name: "innocent", Region: "north", Rating: 100, PublicKey: bad.PublicKey}, bad}}
 	}
 	samples := func(at time.Duration, hz float64) api.Trace {
 		return api.Trace{Samples: []api.Sample{{Time: time.Now().Add(at), Hz: hz}}}
@@ -212,7 +232,7 @@ func (t *trial) blunder(ctx context.Context) {
 		{"POST /v1/meter", "future", samples(24*time.Hour, 49)},
 		{"POST /v1/meter", "Hz", samples(-time.Hour, 0)},
 		{"POST /v1/events/99/statements", "no event 99", nil},
-		{"PUT /v1/keys", "generation", api.Keys{Generation: 999}},
+		{"PUT /v1/keys/directory", "signature", api.Publication{Directory: make([]byte, 200)}},
 		{"DELETE /v1/tokens/admin", "last token", nil},
 		{"DELETE /v1/devices/ffffffffffffffff", "enrolled", nil},
 		{"DELETE /v1/nodes/node-1", "drain", nil},

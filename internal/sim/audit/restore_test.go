@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/api"
 	"prearm/internal/node"
 	"prearm/internal/sim/rig"
 )
@@ -29,7 +30,7 @@ func TestARestore(test *testing.T) {
 		if !t.ok(command(t.program, "backup", backup, "--profile", t.cluster.ProfilePath)) {
 			return
 		}
-		_, err := t.client.RotateKeys(ctx)
+		_, err := t.client.RotateKeys(ctx, api.Rotation{})
 		t.ok(err)
 		t.until(30 * time.Second)
 		t.killNodes()
@@ -45,14 +46,17 @@ func TestARestore(test *testing.T) {
 	t.play()
 }
 
-// holdNoSecret searches files for the fleet's secret and the operator's token.
+// holdNoSecret searches files for the oldest secret in use and the operator's
+// token. The one file that a node keeps its secrets in is passed over.
 func (t *trial) holdNoSecret(roots ...string) {
-	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(t.path("cluster")))
-	t.ok(err)
-	secret := authority.Secret[:]
+	secrets, err := node.ReadSecrets(vfs.Default, t.cluster.Nodes[0].Data())
+	if !t.ok(err) {
+		return
+	}
+	secret := secrets[0].Value[:]
 	for _, root := range roots {
 		t.ok(filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
+			if err != nil || entry.IsDir() || entry.Name() == "secrets.json" {
 				return err
 			}
 			data, err := os.ReadFile(path)

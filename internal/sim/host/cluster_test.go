@@ -11,6 +11,7 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/contract"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/ledger"
 	"prearm/internal/plan"
 	"prearm/internal/seal"
@@ -20,20 +21,17 @@ import (
 	"prearm/internal/unit"
 )
 
-var (
-	secret = seal.Secret{1}
-	doors  = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
-)
+var doors = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
 
 // A cluster is one real shard behind five doors, with no log and no delay. Each
 // device is told of three of them.
 type cluster struct {
-	mutex   sync.Mutex
-	clock   clock.Clock
-	keyring *seal.Keyring
-	shard   *shard.Shard
-	orders  shard.Orders
-	index   uint64
+	mutex  sync.Mutex
+	clock  clock.Clock
+	keys   *handshaketest.Cluster
+	shard  *shard.Shard
+	orders shard.Orders
+	index  uint64
 
 	packets map[netip.AddrPort]int
 	reports map[checkin.DeviceID]int
@@ -43,7 +41,7 @@ func newCluster(s *scenario.Scenario) *cluster {
 	terms := contract.NewTerms(s.Contract.Product, s.Contract.Lease, s.Contract.Sustain)
 	return &cluster{
 		clock:   clock.NewRuntime(),
-		keyring: seal.NewKeyring(secret),
+		keys:    handshaketest.New(doors...),
 		shard:   shard.New(1),
 		orders:  shard.Orders{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
 		packets: map[netip.AddrPort]int{},
@@ -67,13 +65,14 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 		if out.Err != nil {
 			return nil, out.Err
 		}
-		keys, curve := c.keyring.Keys(seal.Sender{Device: id}), out.Enrolled[0].Fallback
+		c.keys.Enroll(id, a.PublicKey)
+		curve := out.Enrolled[0].Fallback
 		fallback := api.Curve{Watts: curve.Watts, Level: curve.Level}
 		if curve.Shape == plan.Line {
 			fallback.Shape = "line"
 		}
 		credentials = append(credentials, api.Credential{
-			ID: id, Applicant: a, Up: keys.Up, Down: keys.Down, Fallback: fallback,
+			ID: id, Applicant: a, Authority: c.keys.Authority.Public(), Fallback: fallback,
 			Doors: slices.Repeat(doors, 2)[id%5:][:3],
 		})
 	}
@@ -87,14 +86,18 @@ func (c *cluster) answer(p udp.Packet) []byte {
 	c.packets[p.Addr]++
 	x, sealed, err := seal.ParsePost(p.Data)
 	must(err)
-	envelope, err := seal.ParseRequest(sealed)
+	answer, err := c.keys.Answer(sealed, c.serve)
 	must(err)
-	keys := c.keyring.Keys(envelope.Sender)
-	body, err := envelope.Open(nil, seal.Expand(keys.Up))
-	must(err)
+	if answer == nil {
+		return nil
+	}
+	return seal.AppendAck(nil, x, answer)
+}
+
+func (c *cluster) serve(id checkin.DeviceID, body []byte) []byte {
 	must(new(checkin.Request).Decode(body))
 
-	out := c.apply(shard.Entry{CheckIns: shard.Batch(nil).Append(envelope.Sender.Device, 0, body)})
+	out := c.apply(shard.Entry{CheckIns: shard.Batch(nil).Append(id, body)})
 	if len(out.Saved.Data) > 0 {
 		must(shard.ReadBlock(out.Saved.Data, func(id checkin.DeviceID, _ *checkin.Report) { c.reports[id]++ }))
 	}
@@ -102,7 +105,7 @@ func (c *cluster) answer(p udp.Packet) []byte {
 	if verdict == shard.Stale {
 		return nil
 	}
-	return seal.AppendAck(nil, x, seal.AppendReply(nil, seal.Expand(keys.Down), envelope.IV, reply))
+	return reply
 }
 
 func (c *cluster) summary() shard.Summary {

@@ -1,18 +1,18 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"strings"
-	"sync"
 
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/device"
+	"prearm/internal/handshake"
 	"prearm/internal/sim/home"
 )
 
@@ -27,7 +27,7 @@ type member struct {
 	seed     uint64
 	driftPPM int
 	chatty   bool
-	doors    []netip.AddrPort
+	keys     handshake.Config
 	config   device.Config
 	home     home.Home
 	line     line
@@ -57,26 +57,29 @@ func mix(seed, n uint64) uint64 {
 // enroll makes the slice's homes and enrols their devices.
 func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 	members, applicants := h.populate()
+	makeKeys(members, applicants)
 	credentials, err := h.config.Enroller.Enroll(ctx, applicants, nil)
 	if err != nil {
 		return nil, fmt.Errorf("enrolling %d devices: %w", len(applicants), err)
 	}
+	openDirectory := h.addressBook.openDirectory
 	for i, m := range members {
 		c := &credentials[i]
-		m.id, m.doors = c.ID, h.config.Doors
-		if len(m.doors) == 0 {
-			if m.doors, err = h.directory.resolve(c.Doors); err != nil {
-				return nil, err
-			}
+		m.id = c.ID
+		if m.keys.Doors, err = h.addressBook.share(c); err != nil {
+			return nil, err
 		}
+		m.keys.Device = c.ID
+		m.keys.Authority = c.Authority
+		m.keys.Serial = c.Serial
+		m.keys.OpenDirectory = openDirectory
 		m.config = device.Config{
 			Rating:   c.Rating,
 			Fallback: c.Fallback.Plan(),
 			Envelope: c.Envelope.Plan(),
-			Keys:     c.Keys(),
 			Lease:    h.config.Scenario.Contract.Lease,
 			Sustain:  h.config.Scenario.Contract.Sustain,
-			Doors:    len(m.doors),
+			Doors:    cmp.Or(len(h.config.Doors), len(c.Doors)),
 			Seed:     m.seed,
 		}
 	}
@@ -106,21 +109,6 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 		}
 	}
 	return members, applicants
-}
-
-// A directory looks each list of doors up once, for all the devices that have it.
-type directory struct{ lists sync.Map }
-
-func (d *directory) resolve(doors []string) ([]netip.AddrPort, error) {
-	list := strings.Join(doors, " ")
-	if addrs, known := d.lists.Load(list); known {
-		return addrs.([]netip.AddrPort), nil
-	}
-	addrs, err := Resolve(doors)
-	if err == nil {
-		d.lists.Store(list, addrs)
-	}
-	return addrs, err
 }
 
 // Resolve looks up doors given as host:port.

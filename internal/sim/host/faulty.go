@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/device"
+	"prearm/internal/handshake"
 	"prearm/internal/plan"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/liar"
@@ -103,6 +104,9 @@ func (l *lane) rollBack(s *site, to history.Time) {
 		return
 	}
 	l.store(s, old)
+	if old.size == 0 { // a blank disk has no traffic key either
+		s.client = *handshake.NewClient(&s.keys, handshake.Kept{})
+	}
 	l.record.RolledBack(l.now, s.index, to, state.Version, state.Filed)
 }
 
@@ -120,7 +124,7 @@ func (l *lane) serveLiar(s *site) {
 		s.liar.Cover(&l.request)
 	case s.liar.Due(now):
 		// Each gateway has its own limit on a device's rate, so it uses them all.
-		send, door = device.SendNew, l.random.IntN(len(s.doors))
+		send, door = device.SendNew, l.random.IntN(s.config.Doors)
 	}
 	if send == device.SendNew {
 		s.liar.Forge(now, &l.request)

@@ -13,6 +13,7 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/clock"
+	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/plan"
 	"prearm/internal/seal"
 	"prearm/internal/sim/history"
@@ -37,11 +38,13 @@ func BenchmarkFloor(b *testing.B) {
 		file, err := os.Create(filepath.Join(dir, "disk"))
 		must(err)
 		h, err := Start(b.Context(), Config{
-			Scenario: s, Count: 1, Enroller: enroller, Doors: yesDoors(b), Clock: clock.NewRuntime(),
+			Scenario: s, Count: 1, Enroller: enroller, Doors: yesDoors(b, enroller.keys), Clock: clock.NewRuntime(),
 			Listen: func() (udp.Conn, error) { return udp.Listen("127.0.0.1:0") }, Disk: file, History: history.Dir(dir),
 		})
 		must(err)
-		time.Sleep(2 * bootSpread)
+		for h.Stats().Planned < s.Devices() {
+			time.Sleep(bootSpread)
+		}
 		h.SetZero(time.Now())
 		time.Sleep(release)
 		before := cpuTime()
@@ -87,47 +90,44 @@ func cpuTime() time.Duration {
 }
 
 // yesDoors opens as many doors as five nodes of four cores have cores.
-func yesDoors(b *testing.B) (addrs []netip.AddrPort) {
+func yesDoors(b *testing.B, keys *handshaketest.Cluster) (addrs []netip.AddrPort) {
 	for range 20 {
 		conn, err := udp.ListenWide("127.0.0.1:0")
 		must(err)
 		b.Cleanup(func() { must(conn.Close()) })
 		addrs = append(addrs, conn.LocalAddr())
-		go sayYes(conn)
+		go sayYes(conn, keys)
 	}
 	return addrs
 }
 
-func sayYes(conn udp.Conn) {
-	keyring, batch := seal.NewKeyring(secret), udp.NewBatch(burst, seal.MaxDatagram)
+func sayYes(conn udp.Conn, keys *handshaketest.Cluster) {
+	batch := udp.NewBatch(burst, seal.MaxDatagram)
 	var q checkin.Request
-	var body, reply []byte
+	var reply []byte
+	grant := func(_ checkin.DeviceID, body []byte) []byte {
+		must(q.Decode(body))
+		a := checkin.Reply{Number: q.Number, Recorded: q.Version, Time: unit.FromTime(time.Now()), Next: time.Minute}
+		for _, report := range q.Reports {
+			a.Saved = report.Number
+		}
+		if !q.AckOnly {
+			a.Plan = plan.Plan{Version: q.Version + 1, Curve: plan.Curve{Watts: q.Offer}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+		}
+		reply = a.Append(reply[:0])
+		return reply
+	}
 	for {
 		n, err := conn.Receive(batch, time.Second)
 		if err != nil {
 			return
 		}
-		now := unit.FromTime(time.Now())
 		for i, p := range batch[:n] {
-			x, sealed, err := seal.ParsePost(p.Data)
+			x, message, err := seal.ParsePost(p.Data)
 			must(err)
-			envelope, err := seal.ParseRequest(sealed)
+			answer, err := keys.Answer(message, grant)
 			must(err)
-			keys := keyring.Keys(envelope.Sender)
-			body, err = envelope.Open(body[:0], seal.Expand(keys.Up))
-			must(err)
-			must(q.Decode(body))
-
-			a := checkin.Reply{Number: q.Number, Recorded: q.Version, Time: now, Next: time.Minute}
-			for _, report := range q.Reports {
-				a.Saved = report.Number
-			}
-			if !q.AckOnly {
-				a.Plan = plan.Plan{Version: q.Version + 1, Curve: plan.Curve{Watts: q.Offer}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
-			}
-			body = a.Append(body[:0])
-			reply = seal.AppendReply(reply[:0], seal.Expand(keys.Down), envelope.IV, body)
-			batch[i].Data = seal.AppendAck(p.Data[:0], x, reply)
+			batch[i].Data = seal.AppendAck(p.Data[:0], x, answer)
 		}
 		conn.Send(batch[:n])
 	}

@@ -68,10 +68,10 @@ const (
 
 // A Host is a running slice of the fleet. Its methods are safe for concurrent use.
 type Host struct {
-	config    Config
-	lanes     []*lane
-	journal   *journal
-	directory directory
+	config      Config
+	lanes       []*lane
+	journal     *journal
+	addressBook addressBook
 
 	// One pair of readings ties the monotonic clock to true time.
 	began   history.Time
@@ -226,6 +226,8 @@ type Stats struct {
 	// Sent and Received count datagrams, and Shed those lost because too many
 	// were on their way through the network model.
 	Sent, Received, Shed uint64
+	// Hellos counts the messages of handshakes among those that devices sent.
+	Hellos uint64
 	// Lag is the latest that any reading was taken, from time zero on.
 	Lag time.Duration
 }
@@ -241,6 +243,7 @@ func (h *Host) Stats() (total Stats) {
 		total.Delivered += s.Delivered
 		total.Sent += s.Sent
 		total.Received += s.Received
+		total.Hellos += s.Hellos
 		total.Shed += s.Shed
 		total.Lag = max(total.Lag, s.Lag)
 	}

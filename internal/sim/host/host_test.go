@@ -167,11 +167,16 @@ func TestStormOverHomeNetwork(t *testing.T) {
 		var trips []time.Duration
 		r.finish(func(life *history.Life) {
 			var sent history.Record
+			keyed := false // the first request also waits for a handshake
 			for _, record := range life.Records {
 				if record.Kind == history.Sent {
 					sent = record
 				} else if record.Kind == history.Got && record.Request == sent.Request {
-					trips, sent.Request = append(trips, record.At.Sub(sent.At)), 0
+					if keyed {
+						trips = append(trips, record.At.Sub(sent.At))
+					}
+					sent.Request = 0
+					keyed = true
 				}
 			}
 		})

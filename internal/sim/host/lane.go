@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,6 +13,8 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/device"
+	"prearm/internal/directory"
+	"prearm/internal/handshake"
 	"prearm/internal/seal"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
@@ -63,29 +66,34 @@ type lane struct {
 	request      checkin.Request
 	reply        checkin.Reply
 	body, sealed []byte
+	packet       []byte
+	addresses    map[*directory.Node]netip.AddrPort
 
 	stats   Stats
 	failure error
 
 	showing sync.Mutex
 	shown   Stats
+	epochs  map[checkin.Epoch]int
 }
 
 func newLane(h *Host, index int, members []*member) (*lane, error) {
 	s := h.config.Scenario
 	l := &lane{
-		host:     h,
-		sites:    make([]site, len(members)),
-		random:   rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Index)), uint64(index))),
-		now:      h.now(),
-		cut:      make([]bool, len(s.Regions)),
-		struck:   make([]bool, len(s.Faults)),
-		outages:  slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.CutsPower() }),
-		in:       udp.NewBatch(burst, seal.MaxDatagram),
-		out:      udp.NewBatch(burst, seal.MaxDatagram)[:0],
-		filling:  newBatch(),
-		flushing: newBatch(),
-		stats:    Stats{Devices: len(members)},
+		host:      h,
+		sites:     make([]site, len(members)),
+		random:    rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Index)), uint64(index))),
+		now:       h.now(),
+		cut:       make([]bool, len(s.Regions)),
+		struck:    make([]bool, len(s.Faults)),
+		outages:   slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.CutsPower() }),
+		in:        udp.NewBatch(burst, seal.MaxDatagram),
+		out:       udp.NewBatch(burst, seal.MaxDatagram)[:0],
+		epochs:    make(map[checkin.Epoch]int),
+		addresses: make(map[*directory.Node]netip.AddrPort),
+		filling:   newBatch(),
+		flushing:  newBatch(),
+		stats:     Stats{Devices: len(members)},
 	}
 	l.shown = l.stats
 	l.network = newNetwork(s.Network, l.random, 16*len(members)*max(s.Fleet.Chatty.Factor, 1))
@@ -102,9 +110,9 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		return nil, errors.Join(err, l.record.Close(l.now))
 	}
 
-	packets := udp.NewBatch(len(members), usualDatagram)
 	for i, m := range members {
-		l.sites[i] = site{member: m, index: i, packet: packets[i].Data}
+		l.sites[i] = site{member: m, index: i}
+		l.sites[i].client = *handshake.NewClient(&m.keys, handshake.Kept{})
 		l.introduce(&l.sites[i])
 	}
 	return l, nil

@@ -2,8 +2,8 @@ package host
 
 import (
 	"encoding/binary"
-	"slices"
 
+	"prearm/internal/handshake"
 	"prearm/internal/seal"
 	"prearm/internal/udp"
 )
@@ -11,40 +11,39 @@ import (
 // A CoAP token holds the device's place in its lane, in four bytes. Homes share a
 // socket, so a fifth stands for the home's public port: a reply comes back with
 // the token of the copy that it answers.
-const (
-	tokenSize = 5
-	// portOffset is that byte's place in a datagram, after CoAP's header of four.
-	portOffset = 4 + tokenSize - 1
-)
+const tokenSize = 5
 
 // seal turns the lane's request into the site's open one.
 func (l *lane) seal(s *site) {
 	l.record.Sent(l.now, s.index, &l.request)
-	keys := s.device.Keys()
-	if s.up == (seal.Key{}) || s.generation != keys.Generation {
-		s.up, s.down, s.generation = seal.Expand(keys.Up), seal.Expand(keys.Down), keys.Generation
-	}
-	l.body = l.request.Append(l.body[:0])
-	l.sealed, s.iv = seal.AppendRequest(l.sealed[:0], seal.Sender{Device: s.id, Generation: keys.Generation}, s.up, l.body)
+	s.client.Open(&l.request)
+}
 
+// transmit puts the next attempt at the site's open request on the network.
+func (l *lane) transmit(s *site, door int) {
+	l.sealed = s.client.Send(l.sealed[:0], door)
+	l.post(s, door, l.sealed)
+}
+
+// post puts one of a site's messages on the network.
+func (l *lane) post(s *site, door int, message []byte) {
+	if handshake.IsHello(message) {
+		l.stats.Hellos++
+	}
+	s.door = door
 	s.messageID++
 	x := seal.Exchange{MessageID: s.messageID, TokenSize: tokenSize}
 	binary.BigEndian.PutUint32(x.Token[:], uint32(s.index))
-	s.packet = seal.AppendPost(s.packet[:0], x, l.sealed)
-}
-
-// transmit puts the site's open request on the network.
-func (l *lane) transmit(s *site, door int) {
-	s.door = door
+	x.Token[tokenSize-1] = l.network.port(&s.line, l.now)
+	l.packet = seal.AppendPost(l.packet[:0], x, message)
 	times := 1
 	if s.chatty {
 		times = l.host.config.Scenario.Fleet.Chatty.Factor
 	}
-	s.packet[portOffset] = l.network.port(&s.line, l.now)
 	for range times {
 		for range l.network.copies(&s.line, toCluster, l.now) {
 			way := l.network.oneWay(&s.line)
-			f := flight{lands: l.now.Add(way), way: way, data: s.packet, site: int32(s.index), door: int16(door)}
+			f := flight{lands: l.now.Add(way), way: way, data: l.packet, site: int32(s.index), door: int16(door)}
 			if way > 0 && !l.cut[s.region] {
 				l.launch(f)
 			} else {
@@ -59,14 +58,11 @@ func (l *lane) arrive(p udp.Packet) {
 	l.stats.Received++
 	x, sealed, err := seal.ParseAck(p.Data)
 	i := int(binary.BigEndian.Uint32(x.Token[:]))
-	if err != nil || x.TokenSize != tokenSize || i >= len(l.sites) || x.MessageID != l.sites[i].messageID {
-		return // the device has forgotten how to open it
+	if err != nil || x.TokenSize != tokenSize || i >= len(l.sites) {
+		return
 	}
 	s := &l.sites[i]
-	door := slices.Index(s.doors, p.Addr)
-	if door < 0 {
-		door = s.door // a node with several addresses may answer from another
-	}
+	door := l.doorAt(s, p.Addr)
 	lands := l.now.Add(s.wayBack)
 	for range l.network.copies(&s.line, toHome, lands) {
 		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), door: int16(door), port: x.Token[tokenSize-1], inbound: true}
@@ -118,7 +114,7 @@ func (l *lane) depart(f flight) {
 	}
 	l.out = l.out[:len(l.out)+1]
 	p := &l.out[len(l.out)-1]
-	p.Data, p.Addr = append(p.Data[:0], f.data...), s.doors[int(f.door)%len(s.doors)]
+	p.Data, p.Addr = append(p.Data[:0], f.data...), l.address(s, int(f.door))
 }
 
 func (l *lane) sendQueued() {
@@ -129,20 +125,25 @@ func (l *lane) sendQueued() {
 	}
 }
 
-// deliver hands a sealed reply to its device.
+// deliver hands a door's message to its device.
 func (l *lane) deliver(f flight) {
 	s := &l.sites[f.site]
-	if s.booted == 0 || l.cut[s.region] || s.down == (seal.Key{}) {
+	if s.booted == 0 || l.cut[s.region] {
 		return
 	}
 	if f.port != l.network.port(&s.line, l.now) {
 		return // the home's router no longer has that port
 	}
-	body, err := seal.OpenReply(l.body[:0], s.down, s.iv, f.data)
-	if err != nil || l.reply.Decode(body) != nil {
+	result := s.client.Receive(f.data, int(f.door), &l.reply)
+	if result.Send != nil {
+		l.post(s, int(f.door), result.Send)
+	}
+	if result.Changed {
+		l.noteKey(s)
+	}
+	if !result.Replied {
 		return
 	}
-	l.body = body
 	if l.reply.Saved != s.told.saved {
 		s.told.saved = l.reply.Saved
 		l.record.Said(l.now, s.index, l.now.Sub(f.reached))
@@ -154,11 +155,6 @@ func (l *lane) deliver(f flight) {
 
 	before, _ := s.device.Plan()
 	s.device.Receive(s.clock(l.now), int(f.door), &l.reply)
-	if doors := l.reply.Doors; doors != nil && len(l.host.config.Doors) == 0 {
-		if addrs, err := l.host.directory.resolve(doors.UDP); err == nil {
-			s.doors = addrs
-		}
-	}
 	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)

@@ -5,8 +5,8 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/device"
+	"prearm/internal/handshake"
 	"prearm/internal/plan"
-	"prearm/internal/seal"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/liar"
 	"prearm/internal/unit"
@@ -38,13 +38,12 @@ type site struct {
 	diskVersions []diskVersion
 
 	// The open request, and the way of its latest copy.
-	packet     []byte
-	up, down   seal.Key
-	generation checkin.Generation // of those keys
-	iv         seal.IV
-	messageID  uint16
-	door       int
-	wayBack    time.Duration
+	client    handshake.Client
+	keyed     bool // it is counted among the lane's epochs
+	epoch     checkin.Epoch
+	messageID uint16
+	door      int
+	wayBack   time.Duration
 }
 
 // told is what the history and Stats were last told of a site.
@@ -82,6 +81,7 @@ func (l *lane) switchOn(s *site) {
 		return
 	}
 	s.booted = l.now
+	s.client = *handshake.NewClient(&s.keys, s.client.Kept())
 	config := s.config
 	config.Seed += uint64(s.lives)
 	s.device, s.checkpoints = *device.Boot(config, state, s.clock(l.now)), device.Checkpoints{}

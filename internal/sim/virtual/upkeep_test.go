@@ -78,16 +78,12 @@ func at(when time.Duration) chore {
 // add starts the i-th machine as a new node, in place of another if one is named.
 func add(i int, replaces string) chore {
 	return func(o *operator) error {
-		var admission api.Admission
-		err := o.insist(outlast, func() (err error) {
-			admission, err = o.client.AddNode(o.ctx, api.Newcomer{Site: site(i), Cluster: o.authority.Cluster, Replaces: replaces})
+		disk := vfs.NewCrashableMem()
+		err := o.insist(outlast, func() error {
+			_, err := o.authority.Admit(o.ctx, o.client, api.Newcomer{Site: site(i), Replaces: replaces}, disk, folder)
 			return err
 		})
 		if err != nil {
-			return err
-		}
-		disk := vfs.NewCrashableMem()
-		if err := o.authority.WriteIdentity(disk, folder, admission.Topology, admission.Node); err != nil {
 			return err
 		}
 		m, err := o.newMachine(i, disk)
@@ -144,7 +140,7 @@ func drain(i int) chore {
 func remove(i int) chore {
 	return func(o *operator) error {
 		o.machines[i].doomed.Store(true)
-		return o.client.RemoveNode(o.ctx, site(i).Name)
+		return o.authority.Dismiss(o.ctx, o.client, site(i).Name)
 	}
 }
 
@@ -316,7 +312,7 @@ func TestWithThreeDisksGoneTheClusterWaitsUntilTheLossIsAccepted(t *testing.T) {
 func backUp(o *operator) error { return o.client.Backup(o.ctx, &o.backup) }
 
 func rotateKeys(o *operator) error {
-	_, err := o.client.RotateKeys(o.ctx)
+	_, err := o.client.RotateKeys(o.ctx, api.Rotation{})
 	return err
 }
 

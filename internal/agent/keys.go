@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/api"
+	"prearm/internal/directory"
+	"prearm/internal/durable"
+	"prearm/internal/handshake"
+)
+
+// MakeKey returns the device's key that is in a file, and first makes it if there is none.
+func MakeKey(path string) (handshake.DeviceKey, error) {
+	key := handshake.NewDeviceKey()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return loadKey(path)
+	} else if err != nil {
+		return key, err
+	}
+	_, err = fmt.Fprintf(file, "%x\n", key[:])
+	return key, errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+func loadKey(path string) (key handshake.DeviceKey, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return key, fmt.Errorf("key: %w; prearm device keygen makes one", err)
+	}
+	if err := key.UnmarshalText(bytes.TrimSpace(text)); err != nil {
+		return key, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// loadKey returns the key that the credential was made for.
+func (c Config) loadKey(credential api.Credential) (handshake.DeviceKey, error) {
+	path := c.Key
+	if path == "" {
+		path = filepath.Join(filepath.Dir(c.Credential), "device.key")
+	}
+	key, err := loadKey(path)
+	if err == nil && key.Public() != credential.PublicKey {
+		err = fmt.Errorf("%s is not for the key in %s: enrol the public half that prearm device keygen prints", c.Credential, path)
+	}
+	return key, err
+}
+
+// A keysRecord is what the agent has learned from the cluster. It counts only
+// under the credential that it was learned under, so a new one always takes over.
+type keysRecord struct {
+	Credential []byte // its digest
+	Directory  []byte
+	Key        handshake.TrafficKey
+}
+
+func digest(credential api.Credential) []byte {
+	text, err := json.Marshal(credential)
+	if err != nil {
+		panic(err) // it came from JSON
+	}
+	sum := sha256.Sum256(text)
+	return sum[:]
+}
+
+// loadKept returns nothing if the file is missing or damaged, which costs a handshake.
+func (f folder) loadKept(credential api.Credential) handshake.Kept {
+	var record keysRecord
+	text, err := os.ReadFile(f.path(keysFile))
+	if err != nil || json.Unmarshal(text, &record) != nil || !bytes.Equal(record.Credential, digest(credential)) {
+		return handshake.Kept{}
+	}
+	listed, err := directory.Open(credential.Authority, record.Directory)
+	if err != nil {
+		return handshake.Kept{}
+	}
+	return handshake.Kept{Directory: listed, Key: record.Key}
+}
+
+func (f folder) saveKept(credential api.Credential, kept handshake.Kept) error {
+	text, err := json.Marshal(keysRecord{Credential: digest(credential), Directory: kept.Directory.Signed, Key: kept.Key})
+	if err != nil {
+		return err
+	}
+	return f.write(keysFile, text)
+}

@@ -1,0 +1,34 @@
+package checkin
+
+import (
+	"encoding/hex"
+	"errors"
+)
+
+// An Epoch names one of the cluster's secrets, and the traffic keys derived from
+// it. Epochs are compared only for equality, so the count may wrap.
+type Epoch uint16
+
+// A PublicKey is a device's X25519 key, or a node's or the authority's Ed25519 key.
+type PublicKey [32]byte
+
+// MarshalText writes the key in hex.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (k *PublicKey) UnmarshalText(text []byte) error { return ParseKey((*[32]byte)(k), text) }
+
+// ParseKey reads any of the project's keys from hex. Its error does not repeat the text.
+func ParseKey(key *[32]byte, text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(key) {
+		return errors.New("a key is 64 hex digits")
+	}
+	*key = [32]byte(decoded)
+	return nil
+}
+
+// Doors are the numbers of the nodes at which a device is asked to check in.
+// There are as many as a group has seats, which leaves the device a live one for
+// as long as any group has a majority. The zero value says nothing.
+type Doors [5]uint16

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+	"prearm/internal/directory"
+	"prearm/internal/fleet"
+	"prearm/internal/handshake"
+	"prearm/internal/topology"
+)
+
+// nodeKey returns the key with which a node speaks to homes. A node's number is
+// never used again in one cluster, and a restore makes another cluster, so no two
+// nodes share one.
+func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
+	key, err := hkdf.Key(sha256.New, a.SigningKey[:], nil, fmt.Sprintf("prearm node %d of %s", id, a.Cluster), len(a.SigningKey))
+	if err != nil {
+		panic(err) // the length is valid
+	}
+	return handshake.SigningKey(key)
+}
+
+func (a Authority) listing(n topology.Node) directory.Node {
+	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Door, HTTPS: n.API}
+}
+
+// sign makes the directory that follows another, which may be nil. Its serial is
+// the time if that is higher, so that a cluster restored from an old backup
+// outranks whatever was signed since.
+func (a Authority) sign(after *directory.Directory, nodes []directory.Node) *directory.Directory {
+	serial := uint64(time.Now().UnixMilli())
+	if after != nil {
+		serial = max(serial, after.Serial+1)
+	}
+	return directory.Sign(a.SigningKey.Private(), serial, nodes)
+}
+
+// foundKeys returns the keys that a new or restored cluster starts with. It has
+// no secret until its first leader makes one.
+func (a Authority) foundKeys(c *fleet.Charter) (fleet.Keys, error) {
+	keys := fleet.Keys{Authority: a.SigningKey.Public(), Epoch: c.Keys.Epoch}
+	var before *directory.Directory
+	if c.Keys.Directory != nil {
+		var err error
+		if before, err = directory.Open(keys.Authority, c.Keys.Directory); err != nil {
+			return keys, errors.New("the authority is another fleet's, and no home would believe it: use the authority.json of this cluster")
+		}
+	}
+	var nodes []directory.Node
+	for _, n := range c.Topology.Members() {
+		nodes = append(nodes, a.listing(n))
+	}
+	keys.Directory = a.sign(before, nodes).Signed
+	return keys, nil
+}
+
+func (a Authority) fetchDirectory(ctx context.Context, c *client.Client) (*directory.Directory, error) {
+	keys, err := c.Keys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return directory.Open(a.SigningKey.Public(), keys.Directory)
+}
+
+// Admit adds a node, writes its identity under dir, and signs for it. The client
+// must have the authority's powers. If the node replaces one that was stolen, the
+// secrets are then destroyed. After a failure, admit the same node again.
+//
+// The authority signs only what the operator typed, or what it has signed before:
+// a node's word for an address is not enough.
+func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Newcomer, disk vfs.FS, dir string) (api.Admission, error) {
+	before, err := a.fetchDirectory(ctx, c)
+	if err != nil {
+		return api.Admission{}, err
+	}
+	newcomer.Cluster = a.Cluster
+	admission, err := c.AddNode(ctx, newcomer)
+	if err != nil {
+		return admission, err
+	}
+	added, _ := admission.Topology.Node(admission.Node)
+	if !vouchedFor(added, newcomer, before) {
+		return admission, fmt.Errorf("the cluster puts %s at %s and %s, which the authority has never signed: give its addresses", added.Name, added.Door, added.API)
+	}
+	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
+		n, _ := admission.Topology.Node(topology.NodeID(listed.ID))
+		return n.State == topology.Removed || n.ID == added.ID
+	})
+	err = c.Publish(ctx, a.sign(before, append(nodes, a.listing(added))).Signed)
+	if err == nil && newcomer.Stolen {
+		_, err = c.RotateKeys(ctx, api.Rotation{Discard: true})
+	}
+	if err == nil {
+		err = a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
+	}
+	if err != nil {
+		return admission, fmt.Errorf("%s was added, but not signed for: %w; finish with prearm cluster add, giving the same name and addresses", added.Name, err)
+	}
+	return admission, nil
+}
+
+func vouchedFor(added topology.Node, typed api.Newcomer, signed *directory.Directory) bool {
+	door := added.Door == typed.Door || signed.At(added.Door) != nil
+	https := added.API == typed.API || slices.ContainsFunc(signed.Nodes, func(n directory.Node) bool { return n.HTTPS == added.API })
+	return door && https
+}
+
+// Dismiss removes a drained node, and signs a directory without it. The client
+// must have the authority's powers. After a failure, dismiss the node again.
+func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) error {
+	if err := c.RemoveNode(ctx, name); err != nil {
+		return err
+	}
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	before, err := a.fetchDirectory(ctx, c)
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
+		return !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == int(listed.ID) && n.Name != name })
+	})
+	return c.Publish(ctx, a.sign(before, nodes).Signed)
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/internal/door"
+	"prearm/internal/fleet"
+	"prearm/internal/handshake"
+	"prearm/internal/mesh"
+	"prearm/internal/seal"
+	"prearm/internal/steward"
+	"prearm/internal/topology"
+	"prearm/internal/unit"
+)
+
+const (
+	methodSecrets = "node.secrets"
+	// secretsInterval is how often a node asks again for a secret that it lacks.
+	secretsInterval = 100 * time.Millisecond
+	rotationTimeout = 5 * time.Second
+)
+
+// A secretKeeper keeps this node's secrets equal to those that the charter names:
+// it fetches new ones from peers, and destroys old ones. They are on its disk, so
+// that a restart of every node costs no handshakes, but in a file of their own.
+// While the node leads the fleet group, it also makes the next one.
+type secretKeeper struct {
+	*Node
+	held []seal.Secret // oldest first
+	// seen is the charter that held was last brought in line with.
+	seen *fleet.Charter
+	// newest is the last secret that the charter names, and since when this node has known that.
+	newest []byte
+	since  unit.Instant
+}
+
+// ReadSecrets returns those in a data folder, oldest first.
+func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
+	err = readJSON(disk, disk.PathJoin(data, secretsFile), &secrets)
+	return secrets, err
+}
+
+// newSecretKeeper gives the door the secrets that are on the disk.
+func (n *Node) newSecretKeeper() (*secretKeeper, error) {
+	k := &secretKeeper{Node: n, seen: new(fleet.Charter)}
+	n.doorKeys.Store(new(door.Keys))
+	var err error
+	k.held, err = ReadSecrets(n.folder.disk, n.folder.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.log.Warn("the secrets will be fetched from peers", "why", err)
+	}
+	if c := n.Charter(); c != nil {
+		return k, k.keep(c, nil)
+	}
+	return k, nil
+}
+
+func (k *secretKeeper) run() {
+	ticker := time.NewTicker(secretsInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-k.ctx.Done():
+			return
+		case <-k.toKeep:
+		case <-ticker.C:
+		}
+		if err := k.step(); err != nil {
+			k.diskFault(explain(err))
+			return
+		}
+	}
+}
+
+func (k *secretKeeper) step() error {
+	c := k.Charter()
+	if c == nil {
+		return nil
+	}
+	if err := k.keep(c, nil); err != nil {
+		return err
+	}
+	if len(k.held) < len(c.Keys.Secrets) {
+		if err := k.keep(c, k.fetch()); err != nil {
+			return err
+		}
+	}
+	if k.steward.Leader() != k.self.ID {
+		return nil
+	}
+	return k.lead(c)
+}
+
+// keep holds just the secrets that the charter names, out of those held and
+// offered. It syncs them before the door may use them.
+func (k *secretKeeper) keep(c *fleet.Charter, offered []seal.Secret) error {
+	if c == k.seen && len(offered) == 0 {
+		return nil
+	}
+	named := named(c.Keys.Secrets, slices.Concat(k.held, offered))
+	if !slices.Equal(named, k.held) {
+		if err := writeSecret(k.folder.disk, k.folder.path(secretsFile), named); err != nil {
+			return err
+		}
+	}
+	listed, err := c.Keys.OpenDirectory()
+	if err != nil {
+		return err
+	}
+	k.held = named
+	k.seen = c
+	if n := len(c.Keys.Secrets); n > 0 && !bytes.Equal(c.Keys.Secrets[n-1].Fingerprint, k.newest) {
+		k.newest = c.Keys.Secrets[n-1].Fingerprint
+		k.since = k.cfg.World.Clock.Now()
+	}
+	signer := handshake.Signer{Node: uint16(k.self.ID), Key: k.cfg.Identity.SigningKey.Private()}
+	k.doorKeys.Store(&door.Keys{Secrets: named, Directory: listed, Signer: signer})
+	return nil
+}
+
+// named returns the candidates that have one of the names, in the names' order.
+func named(names []fleet.SecretName, candidates []seal.Secret) []seal.Secret {
+	secrets := []seal.Secret{}
+	for _, name := range names {
+		i := slices.IndexFunc(candidates, func(s seal.Secret) bool {
+			return s.Epoch == name.Epoch && bytes.Equal(s.Fingerprint(), name.Fingerprint)
+		})
+		if i >= 0 {
+			secrets = append(secrets, candidates[i])
+		}
+	}
+	return secrets
+}
+
+// fetch returns what peers hold. A lying peer gains nothing, since the charter has the fingerprints.
+func (k *secretKeeper) fetch() (offered []seal.Secret) {
+	for _, reply := range k.ask(k.ctx, k.reachable(), methodSecrets, nil) {
+		var secrets []seal.Secret
+		if json.Unmarshal(reply, &secrets) == nil {
+			offered = append(offered, secrets...)
+		}
+	}
+	return offered
+}
+
+// giveSecrets answers only a node that is a member, and that the authority has
+// signed for. This node holds only secrets that its charter names, so it knows
+// of every removal that came before any of them.
+func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ []byte) ([]byte, error) {
+	keys := n.doorKeys.Load()
+	peer, known := n.topology().Node(from)
+	if !known || peer.State == topology.Removed || keys.Directory == nil || keys.Directory.Node(uint16(from)) == nil {
+		return nil, errors.New("secrets are only for the nodes of the directory")
+	}
+	return json.Marshal(keys.Secrets)
+}
+
+// lead makes a secret or retires the old ones, if either is due. A secret that
+// is committed and then lost with this node is soon replaced by the next leader.
+func (k *secretKeeper) lead(c *fleet.Charter) error {
+	known := k.cfg.World.Clock.Now().Sub(k.since)
+	holdsNewest := len(k.held) > 0 && k.held[len(k.held)-1].Epoch == c.Keys.Epoch
+	step := fleet.Rotate{Revision: c.Keys.Revision}
+	fresh := seal.Secret{Epoch: c.Keys.Epoch + 1}
+	switch {
+	case c.Keys.RotationDue(k.mesh.Time(), known, holdsNewest):
+		rand.Read(fresh.Value[:])
+		step.Fingerprint = fresh.Fingerprint()
+	case !holdsNewest || !c.Keys.RetirementDue(known):
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(k.ctx, rotationTimeout)
+	defer cancel()
+	if err := k.steward.Do(ctx, steward.Itself, fleet.Command{Rotate: &step}); err != nil {
+		k.log.Debug("could not rotate the secrets, and will try again", "why", err)
+	}
+	return k.keep(k.Charter(), []seal.Secret{fresh})
+}

@@ -1,0 +1,125 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"strings"
+	"sync"
+
+	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/directory"
+	"prearm/internal/handshake"
+)
+
+// Key returns a simulated device's own key. It follows from the device's seed, so
+// that a host that is run again enrols the same devices. That is no way to make a real one.
+func Key(seed uint64) handshake.DeviceKey {
+	return sha256.Sum256(fmt.Append(nil, "simulated device ", seed))
+}
+
+// makeKeys gives each device its key, and each applicant the public half.
+func makeKeys(members []*member, applicants []api.Applicant) {
+	var workers sync.WaitGroup
+	cores := runtime.GOMAXPROCS(0)
+	for first := range cores {
+		workers.Go(func() {
+			for i := first; i < len(members); i += cores {
+				members[i].keys.Key = Key(members[i].seed)
+				applicants[i].PublicKey = members[i].keys.Key.Public()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// An addressBook holds what many devices would each hold a copy of.
+type addressBook struct {
+	firstDoors  map[string][]*directory.Node // by their addresses
+	directories sync.Map                     // by the authority's key and the signed bytes
+}
+
+// share returns a credential's doors. Only the goroutine that enrols may call it.
+func (b *addressBook) share(c *api.Credential) ([]*directory.Node, error) {
+	list := strings.Join(c.Doors, " ")
+	if doors, known := b.firstDoors[list]; known {
+		return doors, nil
+	}
+	if b.firstDoors == nil {
+		b.firstDoors = make(map[string][]*directory.Node)
+	}
+	b.firstDoors[list] = c.Addresses()
+	_, err := Resolve(c.Doors)
+	return b.firstDoors[list], err
+}
+
+// openDirectory is directory.Open, but checks the same signature only once.
+func (b *addressBook) openDirectory(authority checkin.PublicKey, signed []byte) (*directory.Directory, error) {
+	key := string(authority[:]) + string(signed)
+	if d, known := b.directories.Load(key); known {
+		return d.(*directory.Directory), nil
+	}
+	d, err := directory.Open(authority, signed)
+	if err == nil {
+		b.directories.Store(key, d)
+	}
+	return d, err
+}
+
+// address returns where one of a site's doors is. It is not valid if the name does not resolve.
+func (l *lane) address(s *site, door int) netip.AddrPort {
+	if fixed := l.host.config.Doors; len(fixed) > 0 {
+		return fixed[door%len(fixed)]
+	}
+	node := s.client.Door(door)
+	addr, known := l.addresses[node]
+	if !known {
+		if found, err := Resolve([]string{node.UDP}); err == nil {
+			addr = found[0]
+		}
+		l.addresses[node] = addr
+	}
+	return addr
+}
+
+// doorAt returns which of a site's doors has an address. A node with several
+// addresses may answer from another, which is taken for the door last tried.
+func (l *lane) doorAt(s *site, addr netip.AddrPort) int {
+	for i := range s.config.Doors {
+		if door := (s.door + i) % s.config.Doors; l.address(s, door) == addr {
+			return door
+		}
+	}
+	return s.door
+}
+
+// Epochs returns how many devices hold a traffic key of each epoch.
+func (h *Host) Epochs() map[checkin.Epoch]int {
+	total := make(map[checkin.Epoch]int)
+	for _, l := range h.lanes {
+		l.showing.Lock()
+		for epoch, devices := range l.epochs {
+			total[epoch] += devices
+		}
+		l.showing.Unlock()
+	}
+	return total
+}
+
+// noteKey counts a site's traffic key, if it is of another epoch than the last.
+func (l *lane) noteKey(s *site) {
+	key := s.client.Kept().Key
+	if key == (handshake.TrafficKey{}) || s.keyed && s.epoch == key.Epoch {
+		return
+	}
+	l.showing.Lock()
+	defer l.showing.Unlock()
+	if s.keyed {
+		l.epochs[s.epoch]--
+	}
+	l.epochs[key.Epoch]++
+	s.keyed = true
+	s.epoch = key.Epoch
+}
