@@ -38,8 +38,14 @@ The ledger's clock has a *fast* hand, which never moves less than true time, and
 The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
 heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
 that reading, which bounds the gap with no assumption about delay. The fast hand moves by that bound, and the slow hand
-not at all. A leader that has restarted since has no witness, so the fast hand leaps a whole lease: the third option,
+not at all. A leader whose machine has rebooted since has no witness, so the fast hand leaps a whole lease: the third option,
 as the special case. So elections prefer a seat that has stayed up. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
+
+**A restart is not a reboot.** Witnesses were at first keyed by process, so restarting all five emptied the floor, though
+`CLOCK_BOOTTIME` had run on. They are now keyed by the kernel's boot id, the container's clock offsets and the node. With 1,000 devices
+and all five away for 3 s, 97% is reported 1.1 s after the last start, which is the census, and was after 17.4 s. Our first test,
+of 30 s away, passed before the change too: by then every device is due, and comes at once. The short outage is the hard one.
+A reading below its witness, as after restoring an image of a machine's memory, bounds nothing.
 
 **A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then
 append it. The slow hand would count the time between twice. So a stamp names its term, and an entry that reaches the

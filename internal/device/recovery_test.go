@@ -48,7 +48,7 @@ func (h *served) bootFrom(disk []byte) {
 
 func (h *served) commit(e shard.Entry) shard.Outcome {
 	h.index++
-	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Process: 1, At: h.now}}
+	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: h.now}}
 	e.Time = epoch.Add(time.Duration(h.now))
 	return h.shard.Apply(h.index, 1, &e, true)
 }

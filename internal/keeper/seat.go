@@ -199,14 +199,14 @@ func (s *seat) entry(term uint64) shard.Entry {
 	cfg := &s.k.cfg
 	e := shard.Entry{Stamp: ledger.Stamp{Term: term}}
 	for _, node := range cfg.Topology().Seats(topology.GroupID(s.id)) {
-		if process, at, ok := cfg.Mesh.Heard(node); ok && node != cfg.Mesh.Self() {
-			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Process: process, At: at})
+		if heard, ok := cfg.Mesh.Heard(node); ok && node != cfg.Mesh.Self() {
+			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Clock: heard.ClockID, At: heard.Reading})
 		}
 	}
 	clocks := cfg.Mesh.Clocks() // after the others' readings, which must not be later than it
 	now := clocks.At
 	e.Time, e.Meter = clocks.Cluster, clocks.Meter
-	e.Stamp.Leader = ledger.Reading{Process: cfg.Mesh.Incarnation(), At: now}
+	e.Stamp.Leader = ledger.Reading{Clock: cfg.Mesh.ClockID(), At: now}
 	e.Quiet = s.k.news.quiet(now, e.Time)
 
 	orders := cfg.Orders(s.id)

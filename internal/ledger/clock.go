@@ -8,10 +8,10 @@ import (
 	"prearm/internal/unit"
 )
 
-// A Reading is what one process's monotonic clock showed.
+// A Reading is what one node's monotonic clock showed.
 type Reading struct {
-	Process uint64 // random, and new at every start
-	At      unit.Instant
+	Clock uint64 // new whenever the machine reboots
+	At    unit.Instant
 }
 
 // A Stamp dates a log entry.
@@ -21,11 +21,11 @@ type Stamp struct {
 	// Leader is the leader's own clock.
 	Leader Reading
 	// Heard are readings that had reached the leader by then. Should one of
-	// those processes lead next, its reading bounds how long the gap can be.
+	// those nodes lead next, even after a restart, its reading bounds how long the gap can be.
 	Heard []Reading
 }
 
-// maxWitnesses bounds the processes whose last reading is remembered.
+// maxWitnesses bounds the clocks whose last reading is remembered.
 const maxWitnesses = 16
 
 // A Clock is the ledger's time, which must outlive any one leader's. Nobody
@@ -47,8 +47,9 @@ func (c *Clock) advance(s Stamp, unknown time.Duration) {
 		d := max(0, s.Leader.At.Sub(c.last))
 		c.Fast = c.Fast.Add(d + plan.Drift(d))
 		c.Slow = c.Slow.Add(max(0, d-plan.Drift(d)))
-	} else if i := c.find(s.Leader.Process); i >= 0 {
-		d := max(0, s.Leader.At.Sub(c.witnesses[i].At))
+	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.witnesses[i].At {
+		// A clock that has gone back is of a machine restored from an image of its memory.
+		d := s.Leader.At.Sub(c.witnesses[i].At)
 		c.Fast = c.Fast.Add(min(d+plan.Drift(d), unknown))
 	} else {
 		c.Fast = c.Fast.Add(unknown)
@@ -61,7 +62,7 @@ func (c *Clock) advance(s Stamp, unknown time.Duration) {
 }
 
 func (c *Clock) witness(r Reading) {
-	if i := c.find(r.Process); i >= 0 {
+	if i := c.find(r.Clock); i >= 0 {
 		r.At = max(r.At, c.witnesses[i].At)
 		c.witnesses = slices.Delete(c.witnesses, i, i+1)
 	} else if len(c.witnesses) == maxWitnesses {
@@ -70,6 +71,6 @@ func (c *Clock) witness(r Reading) {
 	c.witnesses = append(c.witnesses, r)
 }
 
-func (c *Clock) find(process uint64) int {
-	return slices.IndexFunc(c.witnesses, func(r Reading) bool { return r.Process == process })
+func (c *Clock) find(clock uint64) int {
+	return slices.IndexFunc(c.witnesses, func(r Reading) bool { return r.Clock == clock })
 }

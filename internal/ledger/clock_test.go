@@ -81,3 +81,13 @@ func TestRoomKeepsASumUnderTheDroopLine(t *testing.T) {
 		}
 	})
 }
+
+func TestAClockThatWentBackBoundsNothing(t *testing.T) {
+	var c Clock
+	c.advance(Stamp{Term: 1, Leader: Reading{Clock: 1, At: 5000}}, time.Hour)
+	before := c.Fast
+	c.advance(Stamp{Term: 2, Leader: Reading{Clock: 1, At: 4000}}, time.Hour)
+	if moved := c.Fast.Sub(before); moved != time.Hour {
+		t.Errorf("the fast hand moved %v", moved)
+	}
+}

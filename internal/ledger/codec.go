@@ -84,10 +84,10 @@ func ReadStamp(r *wire.Reader) Stamp {
 	return Stamp{Term: r.Uint(), Leader: readReading(r), Heard: readReadings(r)}
 }
 
-func (g Reading) append(b []byte) []byte { return wire.Int(wire.Fixed(b, g.Process), g.At) }
+func (g Reading) append(b []byte) []byte { return wire.Int(wire.Fixed(b, g.Clock), g.At) }
 
 func readReading(r *wire.Reader) Reading {
-	return Reading{Process: r.Fixed(), At: unit.Instant(r.Int())}
+	return Reading{Clock: r.Fixed(), At: unit.Instant(r.Int())}
 }
 
 func appendReadings(b []byte, readings []Reading) []byte {

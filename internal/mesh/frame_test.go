@@ -8,7 +8,7 @@ import (
 func FuzzFrames(f *testing.F) {
 	long := appendFrame(nil, message{kind: kindPart, call: 7, body: make([]byte, maxPart)})
 	f.Add(appendFrame(long, message{kind: kindRequest, call: 7, method: "echo", body: []byte("end")}))
-	f.Add(appendFrame(nil, message{kind: kindPing, body: stamp{1, 2, 3, meterClock{}}.encode()}))
+	f.Add(appendFrame(nil, message{kind: kindPing, body: stamp{1, 7, 2, 3, meterClock{}}.encode()}))
 	f.Add([]byte{byte(kindReply), 13: 0xff})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		d := newDecoder(bytes.NewReader(stream), func() {})
@@ -36,7 +36,7 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzStamp(f *testing.F) {
-	f.Add(stamp{1, -2, 3, meterClock{offset: 4, seen: 5}}.encode())
+	f.Add(stamp{1, 7, -2, 3, meterClock{offset: 4, seen: 5}}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := decodeStamp(b); err == nil {
 			if again, err := decodeStamp(s.encode()); err != nil || again != s {

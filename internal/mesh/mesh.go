@@ -48,7 +48,9 @@ type Config struct {
 	Listener net.Listener
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 	Clock    clock.Clock
-	Log      *slog.Logger
+	// Boot names Clock for as long as it runs on, through restarts of the process. It may be nil.
+	Boot []byte
+	Log  *slog.Logger
 	// Removed is called when a peer says that this node is no longer a member.
 	Removed func(by NodeID)
 }
@@ -58,6 +60,7 @@ type Mesh struct {
 	cluster     string
 	self        NodeID
 	incarnation uint64
+	clockID     uint64
 	tls         *tls.Config
 	listener    net.Listener
 	dial        func(context.Context, string) (net.Conn, error)
@@ -93,7 +96,7 @@ func New(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("reading the node's credentials: %w", err)
 	}
 	m := &Mesh{
-		cluster: cluster, self: self, incarnation: rand.Uint64() | 1,
+		cluster: cluster, self: self, incarnation: rand.Uint64() | 1, clockID: newClockID(c.Boot, self),
 		tls: config, listener: c.Listener, dial: c.Dial, clock: c.Clock, log: c.Log, removed: c.Removed,
 		time:     timekeeper{heard: make(map[NodeID]arrival)},
 		jobs:     make(chan func()),

@@ -147,7 +147,7 @@ func TestADeathIsKnownAtOnceAndSoIsAReturn(t *testing.T) {
 	inCluster(t, func(t *testing.T, c *meshtest.Cluster) {
 		resets := make(chan mesh.NodeID, 10)
 		c.Mesh(1).OnReset(func(peer mesh.NodeID) { resets <- peer })
-		before, _, _ := c.Mesh(1).Heard(2)
+		before, _ := c.Mesh(1).Heard(2)
 		time.AfterFunc(time.Second, func() { c.Kill(2) })
 		began := time.Now()
 		_, err := c.Mesh(1).Call(t.Context(), 2, "hang", nil)
@@ -157,8 +157,8 @@ func TestADeathIsKnownAtOnceAndSoIsAReturn(t *testing.T) {
 		time.Sleep(time.Minute)
 		m := c.Start(2)
 		synctest.Wait()
-		after, _, _ := c.Mesh(1).Heard(2)
-		if !c.Mesh(1).Reachable(2) || !m.Reachable(1) || after == before || after != m.Incarnation() || len(resets) > 0 {
+		after, _ := c.Mesh(1).Heard(2)
+		if !c.Mesh(1).Reachable(2) || !m.Reachable(1) || after.Incarnation == before.Incarnation || after.Incarnation != m.Incarnation() || len(resets) > 0 {
 			t.Errorf("after the return: reachable %v, incarnation %x then %x", c.Mesh(1).Reachable(2), before, after)
 		}
 	})
@@ -225,7 +225,7 @@ func TestAStrangerIsRefusedBothWays(t *testing.T) {
 				credentials.Authority = c.Authority.Certificate
 				c.Mesh(1).SetPeers([]topology.Node{sixth})
 				intrude(t, c, credentials, nil)
-				if _, _, heard := c.Mesh(1).Heard(6); heard || c.Mesh(1).Reachable(6) || c.Mesh(1).Stats().Refused == 0 {
+				if _, heard := c.Mesh(1).Heard(6); heard || c.Mesh(1).Reachable(6) || c.Mesh(1).Stats().Refused == 0 {
 					t.Errorf("heard %v, reachable %v, %+v", heard, c.Mesh(1).Reachable(6), c.Mesh(1).Stats())
 				}
 				if err := pingAs(c, credentials); err == nil {
@@ -252,7 +252,7 @@ func pingAs(c *meshtest.Cluster, credentials mesh.Credentials) error {
 		InsecureSkipVerify:   true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil },
 	})
-	if _, err := conn.Write(append([]byte{0: 1, 13: 12}, make([]byte, 12)...)); err != nil {
+	if _, err := conn.Write(append([]byte{0: 1, 13: 20}, make([]byte, 20)...)); err != nil {
 		return err
 	}
 	_, err = conn.Read(make([]byte, 1))
@@ -324,7 +324,8 @@ func TestHeardIsNeverAheadOfThePeersClock(t *testing.T) {
 		c.Net.SetDelay(30 * time.Millisecond)
 		for range 100 {
 			time.Sleep(17 * time.Millisecond)
-			_, reading, ok := c.Mesh(1).Heard(2)
+			heard, ok := c.Mesh(1).Heard(2)
+			reading := heard.Reading
 			if lag := c.Clock(2).Now().Sub(reading); !ok || lag < 0 || lag > mesh.PingEvery+30*time.Millisecond {
 				t.Fatalf("the reading lags by %v", lag)
 			}

@@ -1,6 +1,9 @@
 package mesh
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,19 +17,21 @@ import (
 // A stamp is one node's clocks at one moment.
 type stamp struct {
 	incarnation uint64
+	clockID     uint64
 	reading     unit.Instant
 	vote        int64 // its steadied wall clock, in nanoseconds since 1970
 	meter       meterClock
 }
 
 func (s stamp) encode() []byte {
-	b := wire.Int(wire.Int(wire.Fixed(make([]byte, 0, 48), s.incarnation), s.reading), s.vote)
+	b := wire.Fixed(wire.Fixed(make([]byte, 0, 64), s.incarnation), s.clockID)
+	b = wire.Int(wire.Int(b, s.reading), s.vote)
 	return wire.Int(wire.Int(b, s.meter.offset), s.meter.seen)
 }
 
 func decodeStamp(b []byte) (stamp, error) {
 	r := wire.NewReader(b)
-	s := stamp{incarnation: r.Fixed(), reading: unit.Instant(r.Int()), vote: r.Int()}
+	s := stamp{incarnation: r.Fixed(), clockID: r.Fixed(), reading: unit.Instant(r.Int()), vote: r.Int()}
 	s.meter = meterClock{offset: time.Duration(r.Int()), seen: unit.Instant(r.Int())}
 	return s, r.End()
 }
@@ -118,7 +123,7 @@ func (m *Mesh) stamp() stamp {
 	defer t.mu.Unlock()
 	now := m.clock.Now()
 	offset := t.wall.read(now, offsetOf(m.clock.Wall(), now), t.meter)
-	s := stamp{incarnation: m.incarnation, reading: now, vote: int64(now.Add(offset))}
+	s := stamp{incarnation: m.incarnation, clockID: m.clockID, reading: now, vote: int64(now.Add(offset))}
 	if t.meter.direct {
 		s.meter = t.meter
 	}
@@ -143,18 +148,35 @@ func (m *Mesh) hear(from NodeID, ping []byte) error {
 	return err
 }
 
-// Incarnation is a random number, never zero, that names this process's
-// monotonic clock.
+// newClockID mixes in the node, since machines cloned from one image of memory share a boot.
+func newClockID(boot []byte, self NodeID) uint64 {
+	if boot == nil {
+		return rand.Uint64()
+	}
+	sum := sha256.Sum256(wire.Uint(slices.Clone(boot), self))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Incarnation is a random number, never zero, that names this process.
 func (m *Mesh) Incarnation() uint64 { return m.incarnation }
 
-// Heard returns the newest reading of a node's monotonic clock that has
-// arrived here, so that clock has surely passed it.
-func (m *Mesh) Heard(node NodeID) (incarnation uint64, reading unit.Instant, ok bool) {
+// ClockID names this node's monotonic clock, which outlives the process until the machine reboots.
+func (m *Mesh) ClockID() uint64 { return m.clockID }
+
+// A Sighting is the newest word from a node.
+type Sighting struct {
+	Incarnation, ClockID uint64
+	// Reading is of its monotonic clock, which has surely passed it by now.
+	Reading unit.Instant
+}
+
+// Heard returns the newest word from a node, if there has been any.
+func (m *Mesh) Heard(node NodeID) (Sighting, bool) {
 	if node == m.self {
-		return m.incarnation, m.clock.Now(), true
+		return Sighting{m.incarnation, m.clockID, m.clock.Now()}, true
 	}
 	a, ok := m.time.last(node)
-	return a.incarnation, a.reading, ok
+	return Sighting{a.incarnation, a.clockID, a.reading}, ok
 }
 
 // Time returns cluster time. It can step either way, when the clocks that it

@@ -129,8 +129,8 @@ func (n *Node) spreadCharter() {
 		}
 		due := make(map[mesh.NodeID]delivery)
 		for _, peer := range n.reachable() {
-			if incarnation, _, _ := n.mesh.Heard(peer); peer != n.self.ID && delivered[peer] != (delivery{c, incarnation}) {
-				due[peer] = delivery{c, incarnation}
+			if heard, _ := n.mesh.Heard(peer); peer != n.self.ID && delivered[peer] != (delivery{c, heard.Incarnation}) {
+				due[peer] = delivery{c, heard.Incarnation}
 			}
 		}
 		if len(due) > 0 {

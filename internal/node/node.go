@@ -30,7 +30,9 @@ import (
 
 // A World is all that a node touches, so that a test can run it in memory.
 type World struct {
-	Clock     clock.Clock
+	Clock clock.Clock
+	// Boot is as in [mesh.Config].
+	Boot      []byte
 	FS        vfs.FS
 	Listen    func(addr string) (net.Listener, error)
 	Dial      func(ctx context.Context, addr string) (net.Conn, error)
@@ -42,7 +44,7 @@ type World struct {
 // RealWorld is this machine.
 func RealWorld() World {
 	return World{
-		Clock: clock.System{}, FS: vfs.Default,
+		Clock: clock.System{}, Boot: clock.Boot(), FS: vfs.Default,
 		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, HeedTunnel: udp.HeedTunnel,
 	}
 }
@@ -141,7 +143,7 @@ func (n *Node) start() (err error) {
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
-		Clock: n.cfg.World.Clock, Log: n.log, Removed: n.hearDismissal,
+		Clock: n.cfg.World.Clock, Boot: n.cfg.World.Boot, Log: n.log, Removed: n.hearDismissal,
 	})
 	if err != nil {
 		return err

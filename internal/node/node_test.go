@@ -296,7 +296,7 @@ func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 		if c := nodes[0].Charter(); caughtUp(nodes...) != 10 || c.Epoch != 2 || len(c.Topology.Nodes) != 5 {
 			b.Errorf("%d seats are at work, under %+v", caughtUp(nodes...), c)
 		}
-		if _, _, heard := nodes[0].mesh.Heard(6); heard || old[5].Charter().Epoch != 1 {
+		if _, heard := nodes[0].mesh.Heard(6); heard || old[5].Charter().Epoch != 1 {
 			b.Error("a node of the old cluster is in touch with the new")
 		}
 	})

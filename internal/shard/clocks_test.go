@@ -19,7 +19,7 @@ type clockedShard struct {
 func (s *clockedShard) apply(e Entry) Outcome {
 	s.truth = s.truth.Add(time.Second)
 	e.Time, e.Meter = s.truth.Add(s.ahead), s.truth
-	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Process: 1, At: unit.Instant(s.index) * unit.Instant(time.Second)}}
+	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: unit.Instant(s.index) * unit.Instant(time.Second)}}
 	return s.Apply(s.index+1, 1, &e, true)
 }
 

@@ -61,7 +61,7 @@ type nodeClock struct {
 }
 
 func (c nodeClock) read(now time.Duration) ledger.Reading {
-	return ledger.Reading{Process: c.process, At: unit.Instant(c.offset + now + now/1_000_000*time.Duration(c.ppm))}
+	return ledger.Reading{Clock: c.process, At: unit.Instant(c.offset + now + now/1_000_000*time.Duration(c.ppm))}
 }
 
 type home struct {

@@ -51,7 +51,7 @@ func newCluster(s *scenario.Scenario) *cluster {
 
 func (c *cluster) apply(e shard.Entry) shard.Outcome {
 	c.index++
-	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Process: 1, At: c.clock.Now()}}
+	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: c.clock.Now()}}
 	e.Time, e.Orders = unit.FromTime(c.clock.Wall()), c.orders
 	return c.shard.Apply(c.index, 1, &e, true)
 }

@@ -264,7 +264,7 @@ func misleadLeader(group topology.GroupID) chore {
 			if g != group || err != nil || struck.Swap(true) {
 				return data
 			}
-			entry.Stamp.Heard = append(entry.Stamp.Heard, ledger.Reading{Process: 1, At: 1})
+			entry.Stamp.Heard = append(entry.Stamp.Heard, ledger.Reading{Clock: 1, At: 1})
 			return entry.Append(nil)
 		}, *cluster.Groups[group].Leader-1)(o)
 	}

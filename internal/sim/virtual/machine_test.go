@@ -33,6 +33,7 @@ type machine struct {
 	random   *rand.Rand
 
 	disk   *vfs.MemFS
+	booted boot
 	copies map[int]*vfs.MemFS
 	ahead  atomic.Int64         // of the wall clock
 	life   *life                // nil while it is down
@@ -46,6 +47,12 @@ type machine struct {
 	syncLog bytes.Buffer // of all its lives
 }
 
+// A boot is one run of a machine, and of its monotonic clock.
+type boot struct {
+	born time.Time
+	rate float64
+}
+
 // A life is one run of the node's process. Goroutines cannot be killed, so
 // death takes a copy of the disk and cuts every cable in one step. Nothing that
 // the process does afterwards can be seen.
@@ -53,8 +60,7 @@ type life struct {
 	*machine
 	node *node.Node
 	disk *vfs.MemFS
-	born time.Time
-	rate float64 // of its monotonic clock
+	boot
 
 	// fuse, if positive, counts the syncs until the one that the process dies in.
 	fuse atomic.Int32
@@ -69,12 +75,16 @@ type life struct {
 }
 
 func (m *machine) Start() (err error) {
-	l := &life{machine: m, disk: m.disk, born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6, dead: make(chan struct{}), owed: map[string]int{}}
+	fresh := boot{born: time.Now(), rate: 1 + (2*m.random.Float64()-1)*400e-6}
+	if m.booted.born.IsZero() || m.death.silent { // a silent death is a loss of power
+		m.booted = fresh
+	}
+	l := &life{machine: m, disk: m.disk, boot: m.booted, dead: make(chan struct{}), owed: map[string]int{}}
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: node.DataPath(folder, m.name),
-		World: node.World{Clock: l, FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
+		World: node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
 		Log:   m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
 	})
 	if err != nil {
