@@ -81,7 +81,9 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	for i := range arrivals {
 		if a := &arrivals[i]; a.enrolled {
 			c, account := &s.contacts[a.position], s.ledger.Account(a.position)
-			s.fetched += uint64(c.number) + uint64(c.filing.activeUntil) + uint64(account.Fallback) + uint64(account.Sent.Version) + uint64(account.Holding.Watts)
+			// These lie at most a cache line apart, from the start of each to its end.
+			s.fetched += uint64(c.number) + uint64(c.voter.polled) + uint64(c.filing.count) + uint64(c.breachedAt)
+			s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
 		}
 	}
 	return arrivals

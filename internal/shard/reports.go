@@ -42,10 +42,15 @@ func (r run) holds(id checkin.ReportID) bool {
 	return r.nonce == id.Nonce && r.first <= id.Number && id.Number <= r.last
 }
 
+func (r run) isFollowedBy(id checkin.ReportID) bool {
+	return r.last != 0 && r.nonce == id.Nonce && id.Number == r.last+1
+}
+
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
-	// newest is the latest run. Shard.earlierRuns has those before it.
-	newest run
+	// newest is the latest run, and earlier are those before it, oldest first.
+	newest  run
+	earlier []run
 	// count is the highest number saved, but rises by at most one with each
 	// report, so that a forged number does not carry it away.
 	count checkin.ReportNumber
@@ -56,26 +61,48 @@ type filing struct {
 	activeUntil time.Duration
 }
 
+// holds reports whether a report is known to be saved.
+func (f *filing) holds(id checkin.ReportID) bool {
+	switch {
+	case f.newest.holds(id):
+		return true
+	case f.newest.isFollowedBy(id): // as nearly every report of a storm is
+		return false
+	default:
+		return slices.ContainsFunc(f.earlier, func(r run) bool { return r.holds(id) })
+	}
+}
+
+// add notes that a report has been saved.
+func (f *filing) add(id checkin.ReportID) {
+	if id.Number > f.count {
+		f.count++
+	}
+	if f.newest.isFollowedBy(id) {
+		f.newest.last++
+		return
+	}
+	if len(f.earlier) >= maxRuns-1 {
+		f.earlier = slices.Delete(f.earlier, 0, 1)
+	}
+	if f.newest.last != 0 {
+		f.earlier = append(f.earlier, f.newest)
+	}
+	f.newest = run{nonce: id.Nonce, first: id.Number, last: id.Number}
+}
+
 // fileReports stores those of a request's reports that are new, in order, until
 // one is beyond the device's bounds. It returns the number of the last that is
 // now stored, which is all that the reply may call saved (promise 4).
 func (s *Shard) fileReports(from *arrival, reports []checkin.Report, into *Block) (saved checkin.ReportNumber) {
 	for i := range reports {
 		report := &reports[i]
-		if !s.isSaved(from.position, report.ID()) && !s.fileReport(from, report, into) {
+		if !s.contacts[from.position].filing.holds(report.ID()) && !s.fileReport(from, report, into) {
 			break
 		}
 		saved = report.Number
 	}
 	return saved
-}
-
-func (s *Shard) isSaved(position int, id checkin.ReportID) bool {
-	f := &s.contacts[position].filing
-	if f.newest.holds(id) {
-		return true
-	}
-	return slices.ContainsFunc(s.earlierRuns[position], func(r run) bool { return r.holds(id) })
 }
 
 // fileReport stores one report, and reports whether there was room for it.
@@ -99,29 +126,10 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 	}
 
 	f.activeUntil, f.quotaFull = activeUntil, quotaFull
-	if report.Number > f.count {
-		f.count++
-	}
-	s.noteSaved(from.position, report.ID())
+	f.add(report.ID())
 	into.add(from.id, report, s.encoded, s.timeline.Now)
 	s.reports++
 	return true
-}
-
-func (s *Shard) noteSaved(position int, id checkin.ReportID) {
-	newest := &s.contacts[position].filing.newest
-	if newest.last != 0 {
-		if id.Nonce == newest.nonce && id.Number == newest.last+1 {
-			newest.last++
-			return
-		}
-		earlier := s.earlierRuns[position]
-		if len(earlier) >= maxRuns-1 {
-			earlier = slices.Delete(earlier, 0, 1)
-		}
-		s.earlierRuns[position] = append(earlier, *newest)
-	}
-	*newest = run{nonce: id.Nonce, first: id.Number, last: id.Number}
 }
 
 // clampReport limits a report to what equipment of the given rating could have

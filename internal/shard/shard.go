@@ -32,8 +32,6 @@ type Shard struct {
 	loans        loans
 	reports      uint64
 	availability availability
-	// earlierRuns are each device's runs of saved reports before its newest, oldest first.
-	earlierRuns map[int][]run
 	// suspects are the positions of the contacts that have breaches, in the order of their first.
 	suspects  []int
 	suspended int // how many contacts are
@@ -51,7 +49,7 @@ type Shard struct {
 func New(id ID) *Shard {
 	return &Shard{
 		id: id, loans: loans{self: id},
-		roster: roster{positions: map[checkin.DeviceID]int{}}, earlierRuns: map[int][]run{},
+		roster: roster{positions: map[checkin.DeviceID]int{}},
 	}
 }
 

@@ -233,7 +233,7 @@ func BenchmarkStorm(b *testing.B) {
 						if ack {
 							h.plan.Version++
 						} else {
-							q.Reports = []checkin.Report{{Number: checkin.ReportNumber(h.sequence), Crossing: unit.UTC(1 << 40), Power: make([]checkin.Breakpoint, 3)}}
+							q.Reports = []checkin.Report{{Number: checkin.ReportNumber(1 + n/len(r.homes)), Crossing: unit.UTC(1 << 40), Power: make([]checkin.Breakpoint, 3)}}
 						}
 						q.Version = h.plan.Version
 						e.CheckIns = e.CheckIns.Append(h.ID, q.Append(nil))

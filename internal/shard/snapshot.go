@@ -22,9 +22,6 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
-	for position := range s.contacts {
-		b = wire.List(b, s.earlierRuns[position], appendRun)
-	}
 	b = wire.List(b, s.suspects, wire.Uint)
 	return s.ledger.Append(b)
 }
@@ -50,9 +47,6 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.age = time.Duration(r.Uint())
 	s.contacts = wire.ReadList(&r, readContact)
 	for position := range s.contacts {
-		if runs := wire.ReadList(&r, readRun); runs != nil {
-			s.earlierRuns[position] = runs
-		}
 		if s.contacts[position].suspended {
 			s.suspended++
 		}
@@ -86,6 +80,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Flags(b, c.confirm, c.suspended)
 	b = wire.Int(wire.Int(b, c.voter.polled), c.voter.vouched)
 	f := c.filing
+	b = wire.List(b, f.earlier, appendRun)
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
 }
@@ -98,7 +93,7 @@ func readContact(r *wire.Reader) contact {
 	r.Flags(&c.confirm, &c.suspended)
 	c.voter = voter{polled: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
 	c.filing = filing{
-		newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
+		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
 		quotaFull: time.Duration(r.Int()), activeUntil: time.Duration(r.Int()),
 	}
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))

@@ -100,7 +100,7 @@ var plants = []plant{
 		in("keeper/machine.go", "Block: r.Saved.Data, ", ""),
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
-		{"shard/reports.go", "if f.newest.holds(id) {", "if f.newest.holds(id) && false {"},
+		{"shard/reports.go", "case f.newest.holds(id):", "case false:"},
 		{"settlement/place.go", "return a.Report.ID() == b.Report.ID()", "return false"},
 	}},
 	{
