@@ -3,6 +3,7 @@ package observe
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"prearm/internal/api"
@@ -75,6 +76,8 @@ func standingOf(c api.Capacity) standing {
 // as it will get: a contract that cannot be filled is a scenario too.
 func (o *Observer) AwaitArmed(ctx context.Context) error {
 	devices, share := o.scenario.Devices(), o.scenario.Share()
+	// Some liars lie from the start, and need never hold a plan.
+	honest := devices - int(math.Ceil(o.scenario.Fleet.Hostile.Share*float64(devices)))
 	var now, best standing
 	progressed, unsteady, told := time.Now(), time.Now(), time.Now()
 	for clock.Sleep(ctx, pollEvery) {
@@ -96,7 +99,7 @@ func (o *Observer) AwaitArmed(ctx context.Context) error {
 			return nil
 		case best.enrolled < devices && stalled > unenrolledPatience:
 			return fmt.Errorf("no progress for %v: %s; see the hosts' logs", unenrolledPatience, state)
-		case best.enrolled >= devices && (stalled > unleasedPatience || now.leased >= devices && stalled > shortPatience):
+		case best.enrolled >= devices && (stalled > unleasedPatience || now.leased >= honest && stalled > shortPatience):
 			o.log.Printf("as armed as it will get: %s, %.2f MW lent", state, now.lent.MW())
 			return nil
 		case time.Since(told) > tellEvery:
