@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -130,6 +131,9 @@ func (l *lane) serveLiar(s *site) {
 		s.liar.Forge(now, &l.request)
 		l.seal(s)
 		l.record.Claimed(l.now, s.index, &l.request, len(l.request.Append(l.body[:0])))
+		for range s.liar.Hellos() {
+			l.postNeedlessHello(s)
+		}
 	}
 	if send != device.SendNothing {
 		l.transmit(s, door)
@@ -137,6 +141,15 @@ func (l *lane) serveLiar(s *site) {
 	l.persist(s)
 	count(&l.stats.Planned, &s.told.planned, true) // nobody is to wait for it
 	s.wake = l.now                                 // it is served at every reading
+}
+
+func (l *lane) postNeedlessHello(s *site) {
+	hello := handshake.Hello{Device: s.id}
+	binary.BigEndian.PutUint64(hello.Nonce[:], l.random.Uint64())
+	if known := s.client.Kept().Directory; known != nil {
+		hello.Serial = known.Serial
+	}
+	l.post(s, l.random.IntN(s.config.Doors), hello.Append(nil))
 }
 
 func utc(t history.Time) unit.UTC { return unit.FromTime(time.Unix(0, int64(t))) }

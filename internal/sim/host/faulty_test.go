@@ -19,7 +19,7 @@ func TestLiarsAreNamedInTheHistoryAndDeliverNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := dip()
 		s.Duration, s.Fleet.Hostile.Share = 25*time.Second, 0.05
-		liars, claims := 0, 0
+		liars, claims, replies := 0, 0, 0
 		start(t, s).finish(func(life *history.Life) {
 			claimed := len(ofKind(life, history.Claimed))
 			if !life.Liar {
@@ -30,6 +30,7 @@ func TestLiarsAreNamedInTheHistoryAndDeliverNothing(t *testing.T) {
 			}
 			liars++
 			claims += claimed
+			replies += len(ofKind(life, history.Got))
 			if sent := len(ofKind(life, history.Sent)); sent != claimed {
 				t.Errorf("liar %x sent %d requests, with %d claims", life.ID, sent, claimed)
 			}
@@ -39,6 +40,9 @@ func TestLiarsAreNamedInTheHistoryAndDeliverNothing(t *testing.T) {
 		})
 		if liars < 30 || liars > 70 || claims < 50*liars {
 			t.Errorf("%d liars made %d claims, want about 50 with 50 each or more", liars, claims)
+		}
+		if replies < claims/2 {
+			t.Errorf("only %d of %d claims were answered, so most never reached the shard", replies, claims)
 		}
 	})
 }

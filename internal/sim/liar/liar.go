@@ -47,9 +47,10 @@ type Liar struct {
 	sleeper bool
 
 	// cover is the newest honest request.
-	cover checkin.Request
-	now   unit.UTC
-	due   unit.UTC
+	cover  checkin.Request
+	now    unit.UTC
+	due    unit.UTC
+	hellos int
 
 	number checkin.Number       // of the newest request
 	report checkin.ReportNumber // of the newest report that it made up
@@ -114,9 +115,13 @@ func (l *Liar) Cover(honest *checkin.Request) {
 // Due reports whether the liar wants to send a request of its own accord.
 func (l *Liar) Due(now unit.UTC) bool { return l.due != 0 && now >= l.due }
 
+// Hellos returns how many needless hellos are to go with the newest request.
+func (l *Liar) Hellos() int { return l.hellos }
+
 // Forge replaces q with the next request.
 func (l *Liar) Forge(now unit.UTC, q *checkin.Request) {
-	l.now, l.due = now, 0
+	l.now = now
+	l.due, l.hellos = 0, 0
 	l.number = max(l.number+1, l.cover.Number)
 	*q = l.cover
 	q.Number = l.number

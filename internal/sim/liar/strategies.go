@@ -56,6 +56,7 @@ var strategies = [...]strategy{
 	{"report_giants", time.Second, (*Liar).reportGiants},
 	{"misdate_reports", time.Second, (*Liar).misdateReports},
 	{"fill_disks", floodInterval, (*Liar).fillDisks},
+	{"flood_hellos", floodInterval, (*Liar).floodHellos},
 	{"stay_in_bounds", 3 * time.Second, (*Liar).stayInBounds},
 	{"babble", floodInterval, (*Liar).babble},
 }
@@ -211,6 +212,13 @@ func (l *Liar) fillDisks(q *checkin.Request) {
 		}
 		q.Reports = append(q.Reports, r)
 	}
+}
+
+// floodHellos asks for a new key beside each request, since a handshake costs a
+// node as much as a hundred check-ins.
+func (l *Liar) floodHellos(q *checkin.Request) {
+	q.Offer = l.config.Rating
+	l.hellos = 4
 }
 
 // stayInBounds says nothing that a device could not: it offers its whole
