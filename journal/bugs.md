@@ -350,3 +350,26 @@
 - **Missed because** the tests gave the vote its counts ready-made, and a chatty device only repeats one request.
 - **Fix.** [Shards count devices](belief.md#the-vote).
 - **Kept out by** `shard.TestLiarsCannotVoteADipAway`.
+
+## A slow entry stopped every node, and blamed the disk
+
+- **Symptom.** An entry that took the fleet group 20 s stopped all five nodes, shards and all, at every replay. The error said to replace the disk. A panic did the same at once.
+- **Cause.** Applying was watched as a write, and nothing stood between one group's machine and the process.
+- **Fix.** [Only that seat halts](bad-entries.md), and the entry can be skipped.
+- **Missed because** every fault came from outside the node. No test's machine was slow, or had a bug.
+- **Kept out by** `replica.TestAnEntryThatNobodyCanApplyIsSkippedByAll` and `virtual.TestAHaltedFleetGroupStopsNoShard`. The same hang and panic, put in the old test machine, stopped all five nodes.
+
+## An accepted loss began no new epoch
+
+- **Symptom.** After `decide --accept-loss` the fleet stayed at 114.5% of its contract, or a confirmed contract was not in force.
+- **Cause.** The group forgot loans and charters that others remembered, and its machine was not told.
+- **Fix.** [The loss reaches the machine](disasters.md) before any new entry, and the fleet begins an epoch.
+- **Missed because** the one test of it had five nodes whose two survivors held everything, so nothing was in fact lost.
+- **Kept out by** `virtual.TestAfterAShardLosesEntriesNoLoanIsSpentTwice` and `TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce`, whose schedules failed before.
+
+## Two good disks were of no use
+
+- **Symptom.** With three machines gone, `replace`, `add` and `backup` all waited for a majority.
+- **Fix.** [`prearm recover`](disasters.md#machines-that-are-gone).
+- **Missed because** the tests wiped data folders, and kept the identities in memory.
+- **Kept out by** `virtual.TestAClusterIsRecoveredFromTwoDisksAndTheAuthority`, and the operating guide's test.

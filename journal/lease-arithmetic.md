@@ -45,6 +45,7 @@ as the special case. So elections prefer a seat that has stayed up. It is 40 lin
 `CLOCK_BOOTTIME` had run on. They are now keyed by the kernel's boot id, the container's clock offsets and the node. With 1,000 devices
 and all five away for 3 s, 97% is reported 1.1 s after the last start, which is the census, and was after 17.4 s. Our first test,
 of 30 s away, passed before the change too: by then every device is due, and comes at once. The short outage is the hard one.
+On real processes, `scenarios/restart.yaml` at 19,200 devices took 1.4 s after 3 s away and 1.6 s after 30 s (one run).
 A reading below its witness, as after restoring an image of a machine's memory, bounds nothing.
 
 **A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then

@@ -37,7 +37,10 @@ none of them was confirmed: whoever sent one got an error, and devices send agai
 	})
 }
 
-type recoverFlags struct{ authority, nodes, out string }
+type recoverFlags struct {
+	authority, nodes, out string
+	dropFrom              map[string]int64
+}
 
 func recoverCommand() *cobra.Command {
 	var f recoverFlags
@@ -48,12 +51,15 @@ func recoverCommand() *cobra.Command {
 when three or more of a group's machines are gone for good.
 
 Stop every node that is left, and give a copy of each one's data folder. All that any
-of them holds is kept. What was saved only on the lost machines is lost.`,
+of them holds is kept. What was saved only on the lost machines is lost.
+
+With --drop-from it is also the last resort for an entry that prearm cluster skip refuses.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.OutOrStdout(), args) },
 	}
 	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the folders")
+	cmd.Flags().StringToInt64Var(&f.dropFrom, "drop-from", nil, "lose the entry `GROUP=INDEX`, which cannot be applied, and all after it")
 	mustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
@@ -70,11 +76,11 @@ func (f recoverFlags) run(w io.Writer, folders []string) error {
 			return err
 		}
 	}
-	var survivors []node.Survivor
+	disaster := node.Disaster{Sites: spec.Nodes, DropFrom: f.dropFrom}
 	for _, dir := range folders {
-		survivors = append(survivors, node.Survivor{Disk: vfs.Default, Dir: dir})
+		disaster.Survivors = append(disaster.Survivors, node.Survivor{Disk: vfs.Default, Dir: dir})
 	}
-	recovery, err := node.Recover(survivors, vfs.Default, authority, spec.Nodes, f.out)
+	recovery, err := node.Recover(disaster, vfs.Default, authority, f.out)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,15 @@ type Survivor struct {
 	Dir  string
 }
 
+// A Disaster is what is left of a cluster, and what to make of it.
+type Disaster struct {
+	Survivors []Survivor
+	// Sites are the nodes of the new cluster, or nil for those of the old.
+	Sites []topology.Site
+	// DropFrom gives, by the names of groups, entries that cannot be applied. Each is lost, with all after it.
+	DropFrom map[string]int64
+}
+
 // A Recovery is the best that the surviving disks of a cluster hold of each group.
 type Recovery struct {
 	Charter *fleet.Charter
@@ -39,20 +48,22 @@ type RecoveredGroup struct {
 	Copies int
 	// Until is the cluster's time at the last entry. What was saved later is lost.
 	Until unit.UTC
+	// Cut says that the operator had the end of its log dropped.
+	Cut bool
 
 	remains *replica.Remains
 }
 
 // Complete reports whether nothing saved can be missing: whatever was saved is on
 // three of a group's five disks, so any three include one of those.
-func (g RecoveredGroup) Complete() bool { return g.Copies > topology.Voters/2 }
+func (g RecoveredGroup) Complete() bool { return g.Copies > topology.Voters/2 && !g.Cut }
 
 // Recover makes a new cluster under dir from the disks that are left of an old
-// one, as [Backup.Restore] does from a backup. With no sites, it keeps the old ones.
-func Recover(survivors []Survivor, disk vfs.FS, authority Authority, sites []topology.Site, dir string) (*Recovery, error) {
-	r := &Recovery{Sites: sites}
-	err := r.read(survivors, authority, map[topology.NodeID]bool{}, func() error {
-		if err := r.replay(); err != nil {
+// one, as [Backup.Restore] does from a backup.
+func Recover(d Disaster, disk vfs.FS, authority Authority, dir string) (*Recovery, error) {
+	r := &Recovery{Sites: d.Sites}
+	err := r.read(d.Survivors, authority, map[topology.NodeID]bool{}, func() error {
+		if err := r.replay(d.DropFrom); err != nil {
 			return err
 		}
 		if r.Sites == nil {
@@ -128,19 +139,31 @@ func (r *Recovery) adopt(c *fleet.Charter) {
 }
 
 // replay applies each group's log. The fleet group's may end in a charter that no node had saved.
-func (r *Recovery) replay() error {
+func (r *Recovery) replay(dropFrom map[string]int64) error {
 	if r.Charter == nil {
 		return errors.New("the folders are empty: restore a backup")
 	}
+	dropped := 0
 	for i := range r.Groups {
 		id, group := topology.GroupID(i), &r.Groups[i]
 		if group.remains == nil {
 			return fmt.Errorf("none of the folders holds %v: give every folder that is left, or restore a backup", id)
 		}
 		var err error
-		if group.Until, err = r.replayGroup(id, group.remains); err != nil {
+		if index, given := dropFrom[id.String()]; given {
+			group.Cut = true
+			err = group.remains.DropFrom(uint64(index))
+			dropped++
+		}
+		if err == nil {
+			group.Until, err = r.replayGroup(id, group.remains)
+		}
+		if err != nil {
 			return fmt.Errorf("%v on node %s: %w", id, group.Node, err)
 		}
+	}
+	if dropped < len(dropFrom) {
+		return fmt.Errorf("%v names a group that there is not: give fleet, or such as shard-1", dropFrom)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 // growth is how much log a restart would have to replay.
 type growth struct {
 	bytes, entries atomic.Uint64
-	total          atomic.Uint64 // bytes since the start
+	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
 	seen uint64 // bytes, when compact last looked
@@ -17,7 +17,7 @@ type growth struct {
 
 func (g *growth) add(size int) {
 	g.bytes.Add(uint64(size))
-	g.total.Add(uint64(size))
+	g.recent.Add(uint64(size))
 	g.entries.Add(1)
 }
 

@@ -26,7 +26,7 @@ import (
 const methodHash = "replica.hash"
 
 const (
-	// calmWait is how long the log must have grown slowly before a checkpoint.
+	// calmWait is how long the node's logs must have grown slowly before a checkpoint.
 	calmWait = 5 * time.Second
 	// longestDeferral, in compare intervals, is how long a checkpoint waits for calm.
 	longestDeferral = 10
@@ -51,9 +51,7 @@ type comparison struct {
 	mu     sync.Mutex
 	hashes []stateHash
 
-	// For Host.proposeCheckpoints alone.
-	waited, calm time.Duration
-	seenBytes    uint64
+	waited time.Duration // since one was last due; for Host.proposeCheckpoints alone
 }
 
 type stateHash struct{ index, sum uint64 }
@@ -65,35 +63,44 @@ type Divergence struct {
 	Time  time.Time `json:"time"`
 }
 
+// proposeCheckpoints waits for calm in all of the node's groups, since they share its cores.
 func (h *Host) proposeCheckpoints() {
-	for clock.Sleep(h.ctx, time.Second) {
-		for _, g := range h.open() {
-			if _, leading := g.Leading(); g.checkpointDue(time.Second) && leading && g.enter() {
-				// A leader that has seen no checkpoint since it started begins at its snapshot.
-				after := cmp.Or(g.comparison.checkpoint.Load(), g.store.snapshotted().index)
-				g.work.Go(func() { g.proposeRecord(g.reign.Load(), record{checkpoint, after}) })
-				g.work.Done()
+	const tick = time.Second
+	var calm time.Duration
+	for clock.Sleep(h.ctx, tick) {
+		calm += tick
+		groups := h.open()
+		for _, g := range groups {
+			if g.growth.recent.Swap(0) > h.limits.logBytes/32 {
+				calm = 0
+			}
+		}
+		for _, g := range groups {
+			g.comparison.waited += tick
+			if g.checkpointDue(calm) {
+				g.comparison.waited = 0
+				g.proposeCheckpoint()
 			}
 		}
 	}
 }
 
-// checkpointDue is told how much time has passed since it was last asked.
-func (g *Group) checkpointDue(passed time.Duration) bool {
-	c, limits := &g.comparison, g.host.limits
-	bytes := g.growth.total.Load()
-	c.waited += passed
-	c.calm += passed
-	if bytes-c.seenBytes > limits.logBytes/32 {
-		c.calm = 0
+func (g *Group) checkpointDue(calm time.Duration) bool {
+	c := &g.comparison
+	interval := max(g.host.limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()))
+	return c.waited >= interval && calm >= calmWait || c.waited >= longestDeferral*interval
+}
+
+func (g *Group) proposeCheckpoint() {
+	if _, leading := g.Leading(); !leading || !g.enter() {
+		return
 	}
-	c.seenBytes = bytes
-	interval := max(limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()))
-	due := c.waited >= interval && c.calm >= calmWait || c.waited >= longestDeferral*interval
-	if due {
-		c.waited = 0
-	}
-	return due
+	// A leader that has seen no checkpoint since it started begins at its snapshot.
+	after := cmp.Or(g.comparison.checkpoint.Load(), g.store.snapshotted().index)
+	go func() { // so that one group's slow disk holds up no other
+		defer g.work.Done()
+		g.proposeRecord(g.reign.Load(), record{checkpoint, after})
+	}()
 }
 
 // beginComparison takes the state at a checkpoint, which is the end of the span,

@@ -252,7 +252,9 @@ func (g *Group) replaceMachine(at position, snapshot []byte) error {
 		}
 	}
 	g.machine = machine
-	g.halted.Store(nil)
+	if !g.comparison.outvoted.Load() { // or else its history may be wrong too
+		g.halted.Store(nil)
+	}
 	g.advance(at)
 	return nil
 }

@@ -54,14 +54,22 @@ func (s Storage) Remains(id GroupID, shelf *archive.Shelf) (*Remains, error) {
 // Raft's rule for elections, it holds every committed entry that other does.
 func (r *Remains) Newer(other *Remains) bool { return other == nil || other.end.before(r.end) }
 
+// DropFrom forgets the entries from an index on.
+func (r *Remains) DropFrom(index uint64) error {
+	if index <= max(r.snapshotAt.index, 1) || index > r.end.index {
+		return fmt.Errorf("only entries %d to %d can be dropped, not %d", max(r.snapshotAt.index, 1)+1, r.end.index, index)
+	}
+	r.entries = r.entries[:index-r.snapshotAt.index-1]
+	r.end = r.snapshotAt
+	if n := len(r.entries); n > 0 {
+		r.end = position{r.entries[n-1].Term, r.entries[n-1].Index}
+	}
+	return nil
+}
+
 // Replay brings a new machine to the end of the log, and returns its snapshot.
 // Nobody is left to say how much of the log was committed, so all of it is kept.
-func (r *Remains) Replay(m Machine) (snapshot []byte, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("replaying the log: panic: %v", cause)
-		}
-	}()
+func (r *Remains) Replay(m Machine) ([]byte, error) {
 	if r.snapshotAt.index > 0 {
 		if err := m.Restore(r.snapshot); err != nil {
 			return nil, err
@@ -82,7 +90,12 @@ func (r *Remains) Replay(m Machine) (snapshot []byte, err error) {
 	return r.state, nil
 }
 
-func (r *Remains) replayEntry(m Machine, entry *raft.Log, skipped []span) error {
+func (r *Remains) replayEntry(m Machine, entry *raft.Log, skipped []span) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
 	found, err := recordIn(entry)
 	if found.kind == opening && found.number != 0 {
 		m.NoteLoss(found.number)

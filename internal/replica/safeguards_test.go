@@ -53,6 +53,13 @@ var safeguards = []struct {
 	{"asking for a vote again", "TestSlowDisksCost", []edit{{"campaign.go", "clock.Sleep(c.ctx, beat)", "clock.Sleep(c.ctx, 600*beat)"}}},
 	{"stepping aside", "TestAStalledLeader", []edit{{"watchdog.go", "return g.writes.slow.Load()", "return false"}}},
 	{"hiding the back-off", "TestALongAbsence", []edit{{"transport.go", "if heartbeat || ", "if heartbeat || true || "}}},
+	{"the proof that a skipped entry was not confirmed", "TestAConfirmedEntry", []edit{{"skip.go", "!slices.Contains(resigned, term)", "term == 0"}}},
+	{"the resignation before a successor", "TestAnEntryThatNobody", []edit{{"halt.go", "_, _ = g.proposeRecord(r, record{resignation, index}).Wait()", ""}}},
+	{"taking back a skipped entry's history", "TestAMendedNode", []edit{{"skip.go", "held < from", "held < 0*from"}}},
+	{"hashing the history", "TestAHistoryThatDiffers", []edit{{"compare.go", "if g.store.shelf == nil {", "if true {"}}},
+	{"a majority of hashes", "TestWithNoMajority", []edit{{"compare.go", "seats <= tolerated", "seats < tolerated"}}},
+	{"three copies before a refill", "TestASeatIsNotEmptied", []edit{{"compare.go", "len(ahead) > tolerated", "len(ahead) > 0"}}},
+	{"telling a loss to the survivors", "TestAMachineHearsOfALoss", []edit{{"census.go", "g.store.noteLoss(r.loss())", ""}}},
 	{"the canvass", "TestAReturningNode", []edit{{"election.go", "own.fit && backers > tolerated", "own.fit && backers > 0"}, {"election.go", "if better && ", "if false && better && "}}},
 }
 

@@ -74,7 +74,7 @@ func (g *Group) checkUnconfirmed(from uint64) error {
 	for _, term := range served {
 		if !slices.Contains(resigned, term) {
 			return fmt.Errorf("the leader of term %d may have applied entry %d of %v and confirmed it, so it cannot be skipped: "+
-				"install a version that can apply it, or restore a backup", term, from, g.id)
+				"install a version that can apply it, or see --drop-from in prearm recover", term, from, g.id)
 		}
 	}
 	return nil

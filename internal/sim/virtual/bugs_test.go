@@ -151,6 +151,15 @@ func audited(times int, text string) chore {
 	}
 }
 
+func setShareInVain(o *operator) error {
+	ctx, cancel := context.WithTimeout(o.ctx, 10*time.Second)
+	defer cancel()
+	if setShare("north", 60_000)(&operator{cluster: o.cluster, ctx: ctx}) == nil {
+		return errors.New("a contract that nobody applied was confirmed")
+	}
+	return nil
+}
+
 var allFive = []int{0, 1, 2, 3, 4}
 
 // The fleet group is halted for 35 s, through a dip and three leases, and one node is away when it is skipped.
@@ -168,18 +177,10 @@ func TestAHaltedFleetGroupStopsNoShard(t *testing.T) {
 					panic("a bug")
 				}), allFive...)(o)
 			}
-			poison := func(o *operator) error {
-				ctx, cancel := context.WithTimeout(o.ctx, 10*time.Second)
-				defer cancel()
-				if setShare("north", 60_000)(&operator{cluster: o.cluster, ctx: ctx}) == nil {
-					return errors.New("a contract that nobody applied was confirmed")
-				}
-				return nil
-			}
 			s := upkeep("halted-fleet")
 			s.Duration = 70 * time.Second
 			play(t, s, crash,
-				at(8*time.Second), plant, poison,
+				at(8*time.Second), plant, setShareInVain,
 				at(42*time.Second), hasMetric(`prearm_seat_halted_index{group="fleet"} [1-9]`), on(kill, 4), skipAsAdvised("fleet", cause),
 				at(50*time.Second), on(start, 4), spread(10*time.Second, allFive...),
 				audited(1, "had fleet skip entry"), audited(0, "set the contract"), inForce(110_000),

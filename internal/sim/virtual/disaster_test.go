@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/node"
+	"prearm/internal/topology"
 	"prearm/internal/unit"
 )
 
@@ -92,36 +94,66 @@ func TestAfterAShardLosesEntriesNoLoanIsSpentTwice(t *testing.T) {
 }
 
 // recoverFrom makes a new cluster from some machines' disks, and puts it on every machine.
-func recoverFrom(machines ...int) chore {
-	return func(o *operator) error {
-		var survivors []node.Survivor
-		for _, i := range machines {
-			survivors = append(survivors, node.Survivor{Disk: o.machines[i].disk, Dir: node.DataPath(folder, site(i).Name)})
-		}
-		disk := vfs.NewCrashableMem()
-		recovery, err := node.Recover(survivors, disk, o.authority, nil, folder)
-		if err != nil {
-			return err
-		}
-		for id, g := range recovery.Groups {
-			if g.Complete() || g.Node != site(machines[len(machines)-1]).Name {
-				return fmt.Errorf("group %d was recovered as %+v", id, g)
-			}
-		}
-		return o.install(disk)
+func (o *operator) recoverFrom(d node.Disaster, machines ...int) (*node.Recovery, error) {
+	for _, i := range machines {
+		d.Survivors = append(d.Survivors, node.Survivor{Disk: o.machines[i].disk, Dir: node.DataPath(folder, site(i).Name)})
 	}
+	disk := vfs.NewCrashableMem()
+	recovery, err := node.Recover(d, disk, o.authority, folder)
+	if err != nil {
+		return nil, err
+	}
+	return recovery, o.install(disk)
 }
 
 // Three machines are gone, with their identities. Of the two disks left, one
 // missed the first storm and a change of contract.
 func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
 	t.Parallel()
+	fromTwoDisks := func(o *operator) error {
+		recovery, err := o.recoverFrom(node.Disaster{}, 3, 4)
+		if err != nil {
+			return err
+		}
+		for id, g := range recovery.Groups {
+			if g.Complete() || g.Node != site(4).Name || g.Until.Time().Sub(o.zero) < 7*time.Second {
+				return fmt.Errorf("group %d was recovered as %+v", id, g)
+			}
+		}
+		return nil
+	}
 	s := upkeep("recover")
 	s.Duration = time.Minute
 	play(t, s, powerLoss,
 		at(time.Second), on(kill, 3),
 		at(7*time.Second), setShare("north", 69_000),
-		at(9*time.Second), on(destroy, 0, 1, 2), on(kill, 4), recoverFrom(3, 4), on(start, allFive...),
+		at(9*time.Second), on(destroy, 0, 1, 2), on(kill, 4), fromTwoDisks, on(start, allFive...),
 		at(58*time.Second), inForce(109_000), audited(1, "set the contract"),
+	).demandHistory(t)
+}
+
+func TestARecoveryCanDropAnEntryThatCannotBeApplied(t *testing.T) {
+	t.Parallel()
+	dropIt := func(o *operator) error {
+		_, matched, err := o.warning("seat_halted", `fleet cannot apply entry (\d+)`)
+		if err != nil {
+			return err
+		}
+		index, _ := strconv.ParseInt(matched[1], 10, 64)
+		if err := on(kill, allFive...)(o); err != nil {
+			return err
+		}
+		recovery, err := o.recoverFrom(node.Disaster{DropFrom: map[string]int64{"fleet": index}}, allFive...)
+		if err == nil && (recovery.Groups[0].Complete() || !recovery.Groups[1].Complete()) {
+			err = fmt.Errorf("the groups were recovered as %+v", recovery.Groups)
+		}
+		return err
+	}
+	s := upkeep("drop")
+	s.Duration = time.Minute
+	play(t, s, powerLoss,
+		at(8*time.Second), plantBug(once(topology.Fleet, contains(`"Amend"`), func([]byte) []byte { panic("a bug") }), allFive...),
+		setShareInVain, dropIt, on(start, allFive...),
+		at(58*time.Second), inForce(110_000), audited(0, "set the contract"),
 	).demandHistory(t)
 }
