@@ -37,8 +37,33 @@ func (s *Server) stormy() bool {
 	return responding*100 > enrolled
 }
 
-// extract gives way to a storm: re-arming the fleet comes before any export.
+// extract reads a shard a page at a time, so that no call grows with what is
+// stored. Unless it is for one device, it keeps only each one's first reports.
 func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	var whole shard.Extract
+	allowance := make(shard.Allowance)
+	for {
+		page, err := s.extractPage(ctx, id, q)
+		if err != nil {
+			return shard.Extract{}, err
+		}
+		if q.Device == 0 {
+			page.Reports = allowance.Take(page.Reports)
+		}
+		if q.After == 0 {
+			whole = page
+		} else {
+			whole.Reports = append(whole.Reports, page.Reports...)
+		}
+		if page.More == 0 {
+			return whole, nil
+		}
+		q.After, q.Through, q.NoMembers = page.More, page.Through, true
+	}
+}
+
+// extractPage gives way to a storm: re-arming the fleet comes before any export.
+func (s *Server) extractPage(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	if s.stormy() {
 		clock.Sleep(ctx, stormPause)
 	}
@@ -61,7 +86,8 @@ type portion struct {
 }
 
 // gather visits each shard's portion, in order. A cut through zero is made now.
-func (s *Server) gather(ctx context.Context, e settlement.Event, around settlement.Surroundings, cuts []settlement.Cut, visit func(portion) error) error {
+func (s *Server) gather(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut, visit func(portion) error) error {
+	e := r.Event
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -74,7 +100,8 @@ func (s *Server) gather(ctx context.Context, e settlement.Event, around settleme
 			coming = append(coming, arrival)
 			fetching.Go(func() {
 				x, err := s.extract(ctx, cut.Shard, shard.Query{From: e.Reports().From, To: e.Reports().To, Through: cut.Through})
-				records, reach := settlement.Fold(e, around, x)
+				records, reach := settlement.Fold(e, r.Around, x)
+				r.Limit(records)
 				arrival <- portion{settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records)}, records, reach, err}
 			})
 		}
@@ -88,7 +115,7 @@ func (s *Server) gather(ctx context.Context, e settlement.Event, around settleme
 
 // replay visits the portions that a revision was made from, or fails.
 func (s *Server) replay(ctx context.Context, r *settlement.Revision, visit func(portion) error) error {
-	return s.gather(ctx, r.Event, r.Around, r.Cuts, func(p portion) error {
+	return s.gather(ctx, r, r.Cuts, func(p portion) error {
 		if p.err != nil {
 			return p.err
 		}
@@ -114,6 +141,9 @@ func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 	if err != nil {
 		return drawn{}, err
 	}
+	r.Around = around
+	r.Longest = settlement.Longest(c.Event, c.Trace)
+	r.Excluded = c.Exclusions
 	var cuts []settlement.Cut
 	for _, reading := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
 		if reading.heard {
@@ -124,7 +154,7 @@ func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 	}
 	series := settlement.NewSeries(c.Event)
 	reach := c.Event.Shown()
-	err = s.gather(ctx, c.Event, around, cuts, func(p portion) error {
+	err = s.gather(ctx, &r, cuts, func(p portion) error {
 		if p.err != nil {
 			r.Lacking = append(r.Lacking, p.cut.Shard)
 			return ctx.Err()

@@ -121,6 +121,7 @@ func New(cfg Config) *Server {
 	s.suspensionRoutes()
 	s.eventRoutes()
 	s.statementRoutes()
+	s.exclusionRoutes()
 	s.accessRoutes()
 	s.keyRoutes()
 	s.metricsRoutes()

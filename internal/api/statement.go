@@ -68,7 +68,7 @@ func totalsOf(t settlement.Totals) Totals {
 	return Totals{
 		Records: t.Records(), Delivered: t.Devices[settlement.Delivered], NoShare: t.Devices[settlement.NoShare],
 		Fallback: t.Devices[settlement.Fallback], Missing: t.Devices[settlement.Missing], Unplaced: t.Devices[settlement.Unplaced],
-		Activations: t.Activations, Energy: t.Energy,
+		Excluded: t.Devices[settlement.Excluded], Activations: t.Activations, Energy: t.Energy,
 	}
 }
 

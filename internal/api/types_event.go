@@ -76,8 +76,20 @@ type Totals struct {
 	Fallback    int         `json:"fallback"`
 	Missing     int         `json:"missing"`
 	Unplaced    int         `json:"unplaced" doc:"Devices with a saved report that may be this event's, and none that surely is."`
+	Excluded    int         `json:"excluded" doc:"Devices that the operator has left out."`
 	Activations int         `json:"activations"`
 	Energy      unit.Joules `json:"energy_j"`
+}
+
+// Grounds say why a device is to be left out of a statement.
+type Grounds struct {
+	Reason string `json:"reason" minLength:"1" maxLength:"200"`
+}
+
+// An Exclusion is a device that is left out of a statement. Its record stays, with the reason and no figures.
+type Exclusion struct {
+	Device checkin.DeviceID `json:"device"`
+	Reason string           `json:"reason"`
 }
 
 // RegionTotals are one region's Totals.

@@ -132,11 +132,12 @@ func (s *Shelf) verify(db *pebble.DB) error {
 // through that concern a minute from fromMinute to toMinute inclusive. A block's
 // bytes are valid only during its visit.
 func (s *Shelf) Scan(fromMinute, toMinute int64, through uint64, visit func(index uint64, block []byte) error) error {
-	return s.ScanRanges([][2]int64{{fromMinute, toMinute}}, through, visit)
+	return s.ScanRanges([][2]int64{{fromMinute, toMinute}}, 0, through, visit)
 }
 
-// ScanRanges is Scan over several ranges of minutes, which may overlap.
-func (s *Shelf) ScanRanges(minutes [][2]int64, through uint64, visit func(index uint64, block []byte) error) error {
+// find returns in order the indexes, over after and up to through, of the blocks
+// that concern a minute in one of the ranges.
+func (s *Shelf) find(minutes [][2]int64, after, through uint64) ([]uint64, error) {
 	var indexes []uint64
 	for _, r := range minutes {
 		if r[0] > r[1] {
@@ -144,17 +145,27 @@ func (s *Shelf) ScanRanges(minutes [][2]int64, through uint64, visit func(index 
 		}
 		from, to := s.key(kindMinute, ordered(r[0])), s.key(kindMinute, ordered(r[1]), math.MaxUint64)
 		err := s.each(from, to, func(index uint64, _ []byte) error {
-			if index <= through {
+			if after < index && index <= through {
 				indexes = append(indexes, index)
 			}
 			return nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	slices.Sort(indexes)
-	for _, index := range slices.Compact(indexes) {
+	return slices.Compact(indexes), nil
+}
+
+// ScanRanges is Scan over several ranges of minutes, which may overlap, and from
+// the block after a given index.
+func (s *Shelf) ScanRanges(minutes [][2]int64, after, through uint64, visit func(index uint64, block []byte) error) error {
+	indexes, err := s.find(minutes, after, through)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
 		found := false
 		err := s.Blocks(index-1, index, func(b Block) error {
 			found = true

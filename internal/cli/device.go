@@ -26,7 +26,7 @@ import (
 func deviceCommand() *cobra.Command {
 	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", keygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(),
-		deviceRevokeCommand(), deviceRevokeListCommand())
+		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
 
 // enrolmentRound bounds the credentials that are held in memory.

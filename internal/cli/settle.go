@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"prearm/internal/api"
@@ -130,6 +131,9 @@ func printStatement(t table, st api.Statement) {
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",
 		100*st.Score.Error, st.Score.K, 100*st.Lenient.Error, st.Lenient.K)
+	if st.Excluded > 0 {
+		t.line("%s left out: the records say why\n", english.Plural(st.Excluded, "device is", "devices are"))
+	}
 	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "UNPLACED", "MISSING", "KWH")
 	const joulesPerKWh = 3.6e6
 	for _, r := range append(st.Regions, api.RegionTotals{Name: "all", Totals: st.Totals}) {

@@ -15,9 +15,11 @@ type Books struct {
 	Statements map[settlement.EventID][]settlement.Revision
 	// OldTraces are those that revisions were made from, and that have since been replaced.
 	OldTraces map[settlement.EventID][]settlement.Trace
-	Names     Names
-	Sales     Sales
-	HalfHours []HalfHour // in order of time
+	// Exclusions are those that each event's next revision must have.
+	Exclusions map[settlement.EventID]settlement.Exclusions
+	Names      Names
+	Sales      Sales
+	HalfHours  []HalfHour // in order of time
 }
 
 // A HalfHour is what was surely armed in one settlement period. Both figures
@@ -46,10 +48,13 @@ func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 	if event.Closed {
 		return "", refuse(Conflict, "the statement of event %d is closed: later reports are listed as strays", event.ID)
 	}
+	if !slices.Equal(r.Excluded, b.Exclusions[event.ID]) {
+		return "", refuse(Conflict, "a device was left out of event %d, or put back, while it was being settled: settle again", event.ID)
+	}
 	revisions := b.Statements[event.ID]
 	if len(revisions) > 0 {
 		// Two nodes may settle at once, and the slower must not undo the faster.
-		if last := &revisions[len(revisions)-1]; r.Same(last) && !last.Closed || last.Covers(&r) && last.Made > r.Made {
+		if last := &revisions[len(revisions)-1]; r.Same(last) && !last.Closed || last.Covers(&r) && last.Made > r.Made && slices.Equal(r.Excluded, last.Excluded) {
 			return "", nil
 		} else if !r.Covers(last) {
 			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
@@ -80,6 +85,8 @@ func (b *Books) close(c Close) (string, *Refusal) {
 		return "", refuse(Conflict, "the statement of event %d was reopened after revision %d: settle again", c.Event, last.Number)
 	case !event.Over:
 		return "", refuse(Conflict, "the trace does not yet show the end of event %d: post the rest, and settle again", c.Event)
+	case !slices.Equal(last.Excluded, b.Exclusions[c.Event]):
+		return "", refuse(Conflict, "a device has been left out, or put back, since revision %d: settle again", last.Number)
 	case len(last.Lacking) > 0:
 		return "", refuse(Conflict, "revision %d lacks shards %v: settle again when they can be heard", last.Number, last.Lacking)
 	case last.Event != *event || last.Trace != b.Meter.Trace.Around(event.Shown()).Sum():

@@ -45,6 +45,7 @@ type Command struct {
 	Measure settlement.Trace     `json:",omitempty"`
 	Replace *Replace             `json:",omitempty"`
 	Revise  *settlement.Revision `json:",omitempty"`
+	Exclude *Exclude             `json:",omitempty"`
 	Close   *Close               `json:",omitempty"`
 	Reopen  settlement.EventID   `json:",omitempty"`
 	Account []HalfHour           `json:",omitempty"`
@@ -65,6 +66,7 @@ func (c *Command) Needs() Role {
 	allowed.IfVersion = c.IfVersion
 	allowed.Claim = c.Claim
 	allowed.Revise = c.Revise
+	allowed.Exclude = c.Exclude
 	allowed.Close = c.Close
 	allowed.Note = c.Note
 	if reflect.DeepEqual(*c, allowed) {

@@ -14,6 +14,8 @@ type Case struct {
 	Trace     settlement.Trace
 	Sale      settlement.Sale // at the crossing
 	OldTraces []settlement.Trace
+	// Exclusions are those that the next revision must have.
+	Exclusions settlement.Exclusions
 	// Withdrawn says that the trace no longer shows the event. Its revisions remain.
 	Withdrawn bool
 }
@@ -33,7 +35,7 @@ func (c *Case) TraceOf(r *settlement.Revision) settlement.Trace {
 
 // Case returns all that the books hold on an event.
 func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
-	c := Case{Revisions: b.Statements[id], OldTraces: b.OldTraces[id]}
+	c := Case{Revisions: b.Statements[id], OldTraces: b.OldTraces[id], Exclusions: b.Exclusions[id]}
 	switch e, refusal := b.event(id); {
 	case refusal == nil:
 		c.Event = *e

@@ -108,6 +108,8 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.replace(c.Replace)
 	case c.Revise != nil:
 		return s.revise(*c.Revise)
+	case c.Exclude != nil:
+		return s.exclude(c.Exclude)
 	case c.Close != nil:
 		return s.close(*c.Close)
 	case c.Reopen != 0:

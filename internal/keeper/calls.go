@@ -120,7 +120,7 @@ func (k *Keeper) Members(ctx context.Context, id shard.ID, after uint64, limit i
 	return membersCall.ask(ctx, k, id, page{After: after, Limit: min(limit, MaxPage)})
 }
 
-// Extract returns a shard's roster and saved reports. Unless the query says
+// Extract returns a shard's roster and a page of its saved reports. Unless the query says
 // otherwise, they include all that was saved before the call.
 func (k *Keeper) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	request, err := cbor.Marshal(q)
@@ -152,8 +152,10 @@ func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) 
 		return nil, err
 	}
 	w := shard.NewExtractWriter(q, begun)
-	err := s.shelf.ScanRanges(w.Minutes(), q.Through, w.Add)
-	return w.Bytes(), err
+	if err := s.shelf.ScanRanges(w.Minutes(), q.After, q.Through, w.Add); err != nil && !errors.Is(err, shard.ErrPageFull) {
+		return nil, err
+	}
+	return w.Bytes(), nil
 }
 
 type page struct {

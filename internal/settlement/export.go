@@ -37,6 +37,9 @@ type Row struct {
 	Peak           *int64 `parquet:"peak_w"`
 	Energy         *int64 `parquet:"energy_j"`
 	FallbackEnergy *int64 `parquet:"fallback_energy_j"`
+
+	// Excluded is why the operator has left the device out.
+	Excluded string `parquet:"excluded_because,dict"`
 }
 
 // Rows lays out one region's records, for the given revision.
@@ -46,7 +49,7 @@ func Rows(revision *Revision, region string, records []Record) []Row {
 		rows[i] = Row{
 			Event: int64(revision.Event.ID), Revision: int64(revision.Number),
 			Device: r.ID.String(), Name: r.Name, Region: region, Kind: r.Kind.String(),
-			Status: r.Status().String(), Activations: int64(len(r.Reports)),
+			Status: r.Status().String(), Activations: int64(len(r.Reports)), Excluded: r.Excluded,
 		}
 		if len(r.Reports) > 0 {
 			rows[i].fill(r)
@@ -108,7 +111,7 @@ func (t csvTable) Write(rows []Row) error {
 		fields = append(fields[:0],
 			decimal(&r.Event), decimal(&r.Revision), r.Device, r.Name, r.Region, r.Kind, r.Status, decimal(&r.Activations), r.Reports,
 			decimal(r.Version), decimal(r.Share), decimal(r.Baseline), crossing, decimal(r.ToFull),
-			decimal(r.Duration), decimal(r.Peak), decimal(r.Energy), decimal(r.FallbackEnergy))
+			decimal(r.Duration), decimal(r.Peak), decimal(r.Energy), decimal(r.FallbackEnergy), r.Excluded)
 		if err := t.out.Write(fields); err != nil {
 			return err
 		}

@@ -21,10 +21,12 @@ const (
 	Fallback
 	// Delivered is acting on a share, whatever the energy came to.
 	Delivered
+	// Excluded is being left out by the operator, whatever was reported.
+	Excluded
 )
 
 func (s Status) String() string {
-	return [...]string{"missing", "unplaced", "no_share", "fallback", "delivered"}[s]
+	return [...]string{"missing", "unplaced", "no_share", "fallback", "delivered", "excluded"}[s]
 }
 
 func statusOf(r *checkin.Report) Status {
@@ -43,6 +45,8 @@ type Record struct {
 	Reports []*checkin.Report // its activations, in order
 	// Unplaced says that a saved report which is in no record may belong in this one.
 	Unplaced bool
+	// Excluded, unless empty, is why the operator has left it out.
+	Excluded string
 }
 
 // Fold returns exactly one record for each device of a shard that was enrolled
@@ -86,6 +90,8 @@ func (r Record) Main() *checkin.Report {
 // Status says what the device did.
 func (r Record) Status() Status {
 	switch {
+	case r.Excluded != "":
+		return Excluded
 	case len(r.Reports) > 0:
 		return statusOf(r.Main())
 	case r.Unplaced:
@@ -97,7 +103,7 @@ func (r Record) Status() Status {
 // Totals sum some records.
 type Totals struct {
 	// Devices counts the records of each Status.
-	Devices     [Delivered + 1]int
+	Devices     [Excluded + 1]int
 	Activations int
 	Energy      unit.Joules
 }
@@ -125,6 +131,9 @@ func (t *Totals) Add(other Totals) {
 }
 
 // Records counts the records of every status.
-func (t Totals) Records() int {
-	return t.Devices[Missing] + t.Devices[Unplaced] + t.Devices[NoShare] + t.Devices[Fallback] + t.Devices[Delivered]
+func (t Totals) Records() (records int) {
+	for _, n := range t.Devices {
+		records += n
+	}
+	return records
 }

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"slices"
+	"time"
 
 	"prearm/internal/contract"
 	"prearm/internal/shard"
@@ -28,6 +29,9 @@ type Revision struct {
 	Sale  Sale
 	// Around holds the events among which its reports were placed.
 	Around Surroundings
+	// Longest, times a device's rating, is the most energy that its record can have.
+	Longest  time.Duration
+	Excluded Exclusions
 
 	Cuts    []Cut      // in order of shard
 	Lacking []shard.ID // could not be heard
@@ -54,7 +58,7 @@ func (r *Revision) Cut(id shard.ID) (Cut, bool) {
 // Same reports whether two revisions say the same. Logs grow with every
 // check-in, so it is the totals that tell, and not the places.
 func (r *Revision) Same(other *Revision) bool {
-	return r.Event == other.Event && r.Trace == other.Trace &&
+	return r.Event == other.Event && r.Trace == other.Trace && slices.Equal(r.Excluded, other.Excluded) &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }
 

@@ -40,32 +40,35 @@ func NewSeries(e Event) *Series {
 // Time returns when tick i is.
 func (s *Series) Time(i int) unit.UTC { return s.From + unit.UTC(i)*tickMillis }
 
-// Add adds the power of some records.
+// Add adds the power of some records. Each tick takes only one of a device's
+// reports, so that however they are dated, it adds no more than its rating.
 func (s *Series) Add(records []Record) {
 	for _, r := range records {
+		from := s.From
 		for i, report := range r.Reports {
 			if i == 0 {
-				s.Baseline += report.Baseline
+				s.Baseline += min(max(report.Baseline, -r.Rating), r.Rating)
 			}
 			// A report may tell of load that is still off after its activation.
 			// From the next crossing on, that load is the next report's.
 			limit := s.Time(len(s.jumps))
 			if i+1 < len(r.Reports) {
-				limit = min(limit, r.Reports[i+1].Crossing)
+				limit = max(from, r.Reports[i+1].Crossing)
 			}
-			s.addReport(report, limit)
+			s.addReport(report, from, limit)
+			from = limit
 		}
 	}
 }
 
-func (s *Series) addReport(r *checkin.Report, limit unit.UTC) {
+func (s *Series) addReport(r *checkin.Report, from, limit unit.UTC) {
 	for i, point := range r.Power {
 		next := checkin.Breakpoint{After: r.Duration, Watts: point.Watts}
 		if i+1 < len(r.Power) {
 			next = r.Power[i+1]
 		}
 		t0, t1 := r.Crossing.Add(point.After), r.Crossing.Add(next.After)
-		first, end := s.tickFrom(t0), s.tickFrom(min(t1, limit))
+		first, end := s.tickFrom(max(t0, from)), s.tickFrom(min(t1, limit))
 		if first >= end {
 			continue
 		}

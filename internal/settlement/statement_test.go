@@ -46,7 +46,7 @@ type extract struct{ shard.Extract }
 
 func (x *extract) device(name string, reports ...checkin.Report) *shard.Member {
 	id := 1<<48 | checkin.DeviceID(len(x.Members)+1)
-	x.Members = append(x.Members, shard.Member{Applicant: shard.Applicant{ID: id, Name: name}, Enrolled: at(0)})
+	x.Members = append(x.Members, shard.Member{Applicant: shard.Applicant{ID: id, Name: name, Rating: unit.Megawatt}, Enrolled: at(0)})
 	for _, r := range reports {
 		x.Reports = append(x.Reports, shard.Filed{Device: id, Report: r})
 	}
@@ -74,16 +74,16 @@ func street() shard.Extract {
 	return x.Extract
 }
 
-const streetCSV = `event,revision,device,name,region,kind,status,activations,reports,plan_version,share_w,baseline_w,crossing,to_full_ms,duration_ms,peak_w,energy_j,fallback_energy_j
-1,2,0001000000000001,armed,north,battery,delivered,1,4,7,3000,700,2027-01-15T08:00:21.000Z,300,9000,3000,24000,0
-1,2,0001000000000002,spare,north,battery,no_share,1,1,7,0,700,2027-01-15T08:00:21.000Z,0,9000,0,0,0
-1,2,0001000000000003,cut-off,north,battery,fallback,1,1,0,80,700,2027-01-15T08:00:21.000Z,300,9000,80,640,640
-1,2,0001000000000004,silent,north,battery,missing,0,,,,,,,,,,
-1,2,0001000000000005,twice,north,battery,delivered,2,2 3,9,2000,700,2027-01-15T08:00:28.000Z,300,18000,2000,16640,640
-1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:20.725Z,300,9000,3000,24000,0
-1,2,0001000000000007,other-dip,north,battery,unplaced,0,,,,,,,,,,
-1,2,0001000000000008,undated,north,battery,missing,0,,,,,,,,,,
-1,2,000100000000000b,revoked-after,north,battery,missing,0,,,,,,,,,,
+const streetCSV = `event,revision,device,name,region,kind,status,activations,reports,plan_version,share_w,baseline_w,crossing,to_full_ms,duration_ms,peak_w,energy_j,fallback_energy_j,excluded_because
+1,2,0001000000000001,armed,north,battery,delivered,1,4,7,3000,700,2027-01-15T08:00:21.000Z,300,9000,3000,24000,0,
+1,2,0001000000000002,spare,north,battery,no_share,1,1,7,0,700,2027-01-15T08:00:21.000Z,0,9000,0,0,0,
+1,2,0001000000000003,cut-off,north,battery,fallback,1,1,0,80,700,2027-01-15T08:00:21.000Z,300,9000,80,640,640,
+1,2,0001000000000004,silent,north,battery,missing,0,,,,,,,,,,,
+1,2,0001000000000005,twice,north,battery,delivered,2,2 3,9,2000,700,2027-01-15T08:00:28.000Z,300,18000,2000,16640,640,
+1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:20.725Z,300,9000,3000,24000,0,
+1,2,0001000000000007,other-dip,north,battery,unplaced,0,,,,,,,,,,,
+1,2,0001000000000008,undated,north,battery,missing,0,,,,,,,,,,,
+1,2,000100000000000b,revoked-after,north,battery,missing,0,,,,,,,,,,,
 `
 
 func export(t testing.TB, newTable func(io.Writer) Table, rows []Row) []byte {
@@ -103,7 +103,7 @@ func TestEveryEnrolledDeviceHasOneRecord(t *testing.T) {
 	if diff := cmp.Diff(streetCSV, string(export(t, NewCSV, rows))); diff != "" {
 		t.Errorf("(-want +got)\n%s", diff)
 	}
-	want := Totals{Devices: [...]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
+	want := Totals{Devices: [Excluded + 1]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
 	if got := Total(records); got != want {
 		t.Errorf("totals = %+v, want %+v", got, want)
 	}

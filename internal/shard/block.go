@@ -82,6 +82,7 @@ type ExtractWriter struct {
 	timeline    timeline.Timeline
 	corrections timeline.Corrections
 	data        []byte
+	page        Page
 }
 
 // BeginExtract returns all of the answer to q but its reports, which are in the
@@ -109,8 +110,11 @@ func (w *ExtractWriter) Minutes() (ranges [][2]int64) {
 	return append(ranges, [2]int64{VagueMinutes + Minute(w.timeline.LeastSince(w.query.From)), math.MaxInt64})
 }
 
-// Add adds those of a block's reports that the query asks for.
+// Add adds those of a block's reports that the query asks for, or returns [ErrPageFull].
 func (w *ExtractWriter) Add(index uint64, block []byte) error {
+	if err := w.page.Add(index, block); err != nil {
+		return err
+	}
 	return ReadBlock(block, func(id checkin.DeviceID, r *checkin.Report) {
 		if w.wants(id, r) {
 			w.data = r.Append(wire.Fixed(wire.Uint(w.data, index), id))
@@ -127,7 +131,7 @@ func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) bool {
 }
 
 // Bytes returns the encoded extract.
-func (w *ExtractWriter) Bytes() []byte { return w.data }
+func (w *ExtractWriter) Bytes() []byte { return wire.Uint(wire.Uint(w.data, 0), w.page.More) }
 
 // DecodeExtract reads what an ExtractWriter wrote.
 func DecodeExtract(data []byte) (Extract, error) {
@@ -136,11 +140,12 @@ func DecodeExtract(data []byte) (Extract, error) {
 	x.Timeline.Read(&r)
 	x.Members = wire.ReadList(&r, readMember)
 	x.Reports = make([]Filed, 0, len(x.Members))
-	for r.More() {
-		f := Filed{Index: r.Uint(), Device: checkin.DeviceID(r.Fixed())}
+	for index := r.Uint(); index != 0 && !r.Failed(); index = r.Uint() {
+		f := Filed{Index: index, Device: checkin.DeviceID(r.Fixed())}
 		f.Report.Read(&r)
 		x.Reports = append(x.Reports, f)
 	}
+	x.More = r.Uint()
 	return x, r.End()
 }
 

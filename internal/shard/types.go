@@ -158,6 +158,8 @@ type Query struct {
 	From, To unit.UTC
 	// Through, unless zero, leaves out whatever a later log entry added.
 	Through uint64
+	// After leaves out the reports up to this log entry, which earlier pages had.
+	After uint64
 	// Device, unless zero, leaves out every other device.
 	Device checkin.DeviceID
 	// NoMembers leaves out the roster.
@@ -172,4 +174,6 @@ type Extract struct {
 	Timeline timeline.Timeline
 	Members  []Member // in order of enrolment
 	Reports  []Filed  // in order of saving
+	// More, unless zero, says that this is one page, and is the After of the next.
+	More uint64
 }
