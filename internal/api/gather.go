@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"prearm/internal/clock"
 	"prearm/internal/fleet"
 	"prearm/internal/settlement"
@@ -62,12 +64,17 @@ func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard
 	}
 }
 
-// extractPage gives way to a storm: re-arming the fleet comes before any export.
-func (s *Server) extractPage(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+// giveWay returns the context for reading one page, after a pause if there may
+// be a storm: re-arming the fleet comes before any export.
+func (s *Server) giveWay(ctx context.Context) (context.Context, context.CancelFunc) {
 	if s.stormy() {
 		clock.Sleep(ctx, stormPause)
 	}
-	ctx, cancel := context.WithTimeout(ctx, extractTimeout)
+	return context.WithTimeout(ctx, extractTimeout)
+}
+
+func (s *Server) extractPage(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	ctx, cancel := s.giveWay(ctx)
 	defer cancel()
 	x, err := s.cfg.Shards.Extract(ctx, id, q)
 	if err != nil {
@@ -88,6 +95,10 @@ type portion struct {
 // gather visits each shard's portion, in order. A cut through zero is made now.
 func (s *Server) gather(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut, visit func(portion) error) error {
 	e := r.Event
+	if retention := s.cfg.Charter().Retention; retention.Expired(e) {
+		return huma.Error410Gone(fmt.Sprintf("the reports from before %v have been exported and deleted: "+
+			"the closed statement of event %d is in an export that prearm retention show lists", retention.Before, e.ID))
+	}
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -191,11 +202,16 @@ func (s *Server) drawn(ctx context.Context, c *fleet.Case, r settlement.Revision
 		if r.Number == 0 {
 			return s.draft(ctx, c)
 		}
-		series := settlement.NewSeries(r.Event)
-		err := s.replay(ctx, &r, func(p portion) error {
-			series.Add(p.records)
-			return nil
-		})
-		return drawn{r, series.Chart(trace, r.Sale)}, err
+		chart, err := s.replayChart(ctx, &r, trace)
+		return drawn{r, chart}, err
 	})
+}
+
+func (s *Server) replayChart(ctx context.Context, r *settlement.Revision, trace settlement.Trace) (*settlement.Chart, error) {
+	series := settlement.NewSeries(r.Event)
+	err := s.replay(ctx, r, func(p portion) error {
+		series.Add(p.records)
+		return nil
+	})
+	return series.Chart(trace, r.Sale), err
 }

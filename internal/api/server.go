@@ -41,6 +41,7 @@ type Shards interface {
 	Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error)
 	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 	Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error)
+	Expiring(ctx context.Context, id shard.ID, q keeper.ExpiringQuery) (keeper.Expiring, error)
 	Stats() keeper.Stats
 }
 
@@ -52,6 +53,8 @@ type Fleet interface {
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
 	Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error)
 	Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error)
+	Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error)
+	Exports(ctx context.Context) ([]fleet.Export, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
 	Audit(ctx context.Context, q steward.AuditQuery) ([]fleet.AuditEntry, error)
 	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
@@ -122,6 +125,7 @@ func New(cfg Config) *Server {
 	s.eventRoutes()
 	s.statementRoutes()
 	s.exclusionRoutes()
+	s.retentionRoutes()
 	s.accessRoutes()
 	s.keyRoutes()
 	s.metricsRoutes()

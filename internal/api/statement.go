@@ -201,27 +201,39 @@ func (s *Server) exportRecords(format, media string, newTable func(io.Writer) se
 				return err
 			}
 			defer s.exports.leave()
-			table := newTable(w)
-			err := s.replay(ctx, &r, func(p portion) error {
-				region, _ := s.cfg.Charter().Topology.RegionOf(p.cut.Shard)
-				return table.Write(settlement.Rows(&r, region.Name, p.records))
-			})
-			if err != nil {
-				return err
-			}
-			return table.Close()
+			return s.writeRecords(ctx, &r, newTable(w))
 		}), nil
 	}
 }
 
-// download streams a revision's file. A failure after the first byte breaks the
-// connection, so that part of a statement is never taken for the whole.
+func (s *Server) writeRecords(ctx context.Context, r *settlement.Revision, table settlement.Table) error {
+	err := s.replay(ctx, r, func(p portion) error {
+		region, _ := s.cfg.Charter().Topology.RegionOf(p.cut.Shard)
+		return table.Write(settlement.Rows(r, region.Name, p.records))
+	})
+	if err != nil {
+		return err
+	}
+	return table.Close()
+}
+
+func fileName(r *settlement.Revision, name string) string {
+	return fmt.Sprintf("event-%d-revision-%d-%s", r.Event.ID, r.Number, name)
+}
+
+// download streams one of a revision's files.
 func (s *Server) download(r *settlement.Revision, name, media string, write func(io.Writer) error) *huma.StreamResponse {
+	return s.sendFile(fileName(r, name), media, r.Lacking, write)
+}
+
+// sendFile streams a file. A failure after the first byte breaks the connection, so
+// that part of it is never taken for the whole.
+func (s *Server) sendFile(name, media string, lacking []shard.ID, write func(io.Writer) error) *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(h huma.Context) {
 		_, w := humago.Unwrap(h)
 		w.Header().Set("Content-Type", media)
-		w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="event-%d-revision-%d-%s"`, r.Event.ID, r.Number, name))
-		for _, id := range r.Lacking {
+		w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
+		for _, id := range lacking {
 			w.Header().Add("Prearm-Lacking-Shard", strconv.Itoa(int(id)))
 		}
 		out := &downloader{w: w}
@@ -231,7 +243,7 @@ func (s *Server) download(r *settlement.Revision, name, media string, write func
 			w.Header().Del("Content-Disposition")
 			s.refuse(h, problem(err))
 		default:
-			s.cfg.Log.Warn("an export broke off", "event", r.Event.ID, "revision", r.Number, "error", err)
+			s.cfg.Log.Warn("an export broke off", "file", name, "error", err)
 			panic(http.ErrAbortHandler)
 		}
 	}}

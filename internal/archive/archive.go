@@ -32,6 +32,8 @@ type Archive struct {
 	broken atomic.Pointer[error]
 	broke  chan struct{} // closed once broken is set
 
+	markLocks sync.Map // by group; see Shelf.lockMark
+
 	mu     sync.Mutex
 	closed bool
 	users  sync.WaitGroup

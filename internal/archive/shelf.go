@@ -37,6 +37,10 @@ type Block struct {
 // Sync the log holds it. Putting the same block again changes nothing.
 func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 	return s.archive.use(func(db *pebble.DB) error {
+		// A block that was synced is here already, or has been pruned and must stay so.
+		if m, err := s.mark(db); err != nil || index <= m.through {
+			return err
+		}
 		head := wire.Uint(nil, len(minutes))
 		for _, minute := range minutes {
 			head = wire.Int(head, minute)
@@ -63,9 +67,18 @@ type mark struct{ through, blocks uint64 }
 
 func (m mark) encode() []byte { return wire.Fixed(wire.Fixed(nil, m.through), m.blocks) }
 
+// lockMark lets one caller at a time change the mark. It is a channel because it is held across a sync.
+func (s *Shelf) lockMark() (unlock func()) {
+	stored, _ := s.archive.markLocks.LoadOrStore(s.group, make(chan struct{}, 1))
+	lock := stored.(chan struct{})
+	lock <- struct{}{}
+	return func() { <-lock }
+}
+
 // Sync makes every block put so far durable, and records the caller's word
-// that none is missing up to the given index. Calls must not overlap.
+// that none is missing up to the given index.
 func (s *Shelf) Sync(through uint64) error {
+	defer s.lockMark()()
 	return s.archive.use(func(db *pebble.DB) error {
 		before, err := s.mark(db)
 		if err != nil || through <= before.through {
@@ -135,9 +148,9 @@ func (s *Shelf) Scan(fromMinute, toMinute int64, through uint64, visit func(inde
 	return s.ScanRanges([][2]int64{{fromMinute, toMinute}}, 0, through, visit)
 }
 
-// find returns in order the indexes, over after and up to through, of the blocks
+// indexes returns in order the indexes, over after and up to through, of the blocks
 // that concern a minute in one of the ranges.
-func (s *Shelf) find(minutes [][2]int64, after, through uint64) ([]uint64, error) {
+func (s *Shelf) indexes(minutes [][2]int64, after, through uint64) ([]uint64, error) {
 	var indexes []uint64
 	for _, r := range minutes {
 		if r[0] > r[1] {
@@ -161,7 +174,12 @@ func (s *Shelf) find(minutes [][2]int64, after, through uint64) ([]uint64, error
 // ScanRanges is Scan over several ranges of minutes, which may overlap, and from
 // the block after a given index.
 func (s *Shelf) ScanRanges(minutes [][2]int64, after, through uint64, visit func(index uint64, block []byte) error) error {
-	indexes, err := s.find(minutes, after, through)
+	return s.Find(minutes, after, through, func(b Block) error { return visit(b.Index, b.Data) })
+}
+
+// Find is ScanRanges for a caller that wants the blocks' minutes too.
+func (s *Shelf) Find(minutes [][2]int64, after, through uint64, visit func(Block) error) error {
+	indexes, err := s.indexes(minutes, after, through)
 	if err != nil {
 		return err
 	}
@@ -169,13 +187,13 @@ func (s *Shelf) ScanRanges(minutes [][2]int64, after, through uint64, visit func
 		found := false
 		err := s.Blocks(index-1, index, func(b Block) error {
 			found = true
-			return visit(b.Index, b.Data)
+			return visit(b)
 		})
 		if err != nil {
 			return err
 		}
 		if !found {
-			return fmt.Errorf("the history of %v was cut during the scan; ask again", s.group)
+			return fmt.Errorf("the history of %v was cut or pruned during the scan; ask again", s.group)
 		}
 	}
 	return nil
@@ -205,6 +223,7 @@ func (s *Shelf) Blocks(after, through uint64, visit func(Block) error) error {
 
 // Cut durably removes the blocks after the given index: all of them, for zero.
 func (s *Shelf) Cut(after uint64) error {
+	defer s.lockMark()()
 	return s.archive.use(func(db *pebble.DB) error {
 		left, err := s.mark(db)
 		if err == nil && after < left.through {

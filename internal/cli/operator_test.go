@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"archive/zip"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +88,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	o.enrols()
 	o.changesTheContract()
 	o.settles()
+	o.correctsAndExpires()
 	o.sharesAccess()
 
 	for _, n := range o.nodes[2:] {
@@ -195,6 +199,33 @@ func (o operator) settles() {
 	o.types("events", exitOK, "closed 1")
 	o.types("strays --json", exitOK, `"total": 0`)
 	o.types("availability --from "+start, exitOK, "MEAN ARMED")
+}
+
+func (o operator) correctsAndExpires() {
+	start := time.Now().Add(-48 * time.Hour).UTC().Format(time.RFC3339)
+	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n40,50\n42,49.6\n46,50\n60,50\n")
+	o.types("meter import trace.csv --start "+start, exitOK)
+	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.5\n6,50\n30,50\n60,50\n")
+	o.types("meter import trace.csv --replace --start "+start, exitFailed, "with --reason")
+	o.types("meter import trace.csv --replace --reason noise --start "+start, exitOK, "49.600 withdrawn", "49.500 unsettled")
+	o.types("device exclude home --event 1 --reason stolen", exitFailed, "is closed")
+
+	o.types("retention show", exitOK, "kept for ever")
+	o.types("retention set 1w", exitFailed, "write it as 400d")
+	o.types("retention set 1d", exitOK, "kept for 1d")
+	o.types("retention export old", exitBroken, "prearm settle 2 --close")
+	o.types("settle 2 --close --csv records.csv", exitOK)
+	o.types("retention export old", exitOK, "EXPORTED AND DELETED BEFORE")
+	o.types("settle 2 --csv again.csv", exitFailed, "have been exported and deleted")
+
+	files, err := filepath.Glob("old/*")
+	o.ok(err)
+	export, err := zip.OpenReader(files[len(files)-1])
+	o.ok(err)
+	defer export.Close()
+	if kept, err := fs.ReadFile(export, "event-2-revision-1-records.csv"); err != nil || string(kept) != o.reads("records.csv") {
+		o.Errorf("the export %v has the records %q, %v", files, kept, err)
+	}
 }
 
 func (o operator) sharesAccess() {

@@ -47,7 +47,7 @@ func rootCommand() *cobra.Command {
 
 	addSection(root, "Trying it", demoCommand(), simCommand())
 	addSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
-		tokenCommand(), auditCommand())
+		retentionCommand(), tokenCommand(), auditCommand())
 	addSection(root, "Running the reserve", statusCommand(), contractCommand(), deviceCommand(), keysCommand())
 	addSection(root, "Getting paid", meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
 	addSection(root, "In a home", agentCommand())

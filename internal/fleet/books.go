@@ -17,6 +17,7 @@ type Books struct {
 	OldTraces map[settlement.EventID][]settlement.Trace
 	// Exclusions are those that each event's next revision must have.
 	Exclusions map[settlement.EventID]settlement.Exclusions
+	Exports    []Export // in order of time
 	Names      Names
 	Sales      Sales
 	HalfHours  []HalfHour // in order of time
@@ -43,6 +44,9 @@ func (b *Books) event(id settlement.EventID) (*settlement.Event, *Refusal) {
 func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 	event, refusal := b.event(r.Event.ID)
 	if refusal != nil {
+		return "", refusal
+	}
+	if refusal := b.refuseExpired(event); refusal != nil {
 		return "", refusal
 	}
 	if event.Closed {
@@ -101,6 +105,9 @@ func (b *Books) close(c Close) (string, *Refusal) {
 func (b *Books) reopen(id settlement.EventID) (string, *Refusal) {
 	event, refusal := b.event(id)
 	if refusal != nil || !event.Closed {
+		return "", refusal
+	}
+	if refusal := b.refuseExpired(event); refusal != nil {
 		return "", refusal
 	}
 	event.Closed = false

@@ -23,11 +23,12 @@ type Charter struct {
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
 	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
-	Topology topology.Topology
-	Schedule contract.Schedule
-	Rollout  Rollout
-	Tokens   []Token
-	Keys     Keys
+	Topology  topology.Topology
+	Schedule  contract.Schedule
+	Rollout   Rollout
+	Retention Retention `json:",omitzero"`
+	Tokens    []Token
+	Keys      Keys
 	// Envelope goes into every credential, so it is fixed when the cluster is founded.
 	Envelope plan.Envelope
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"reflect"
+	"time"
 
 	"prearm/internal/contract"
 	"prearm/internal/settlement"
@@ -49,6 +50,9 @@ type Command struct {
 	Close   *Close               `json:",omitempty"`
 	Reopen  settlement.EventID   `json:",omitempty"`
 	Account []HalfHour           `json:",omitempty"`
+	// Retain sets the retention period, and Expire puts it into effect.
+	Retain *time.Duration `json:",omitempty"`
+	Expire *Expire        `json:",omitempty"`
 	// Claim gives devices' names to regions. If it is refused, so is the Note.
 	Claim Names `json:",omitempty"`
 	// Note tells the audit log of a change that is made elsewhere.

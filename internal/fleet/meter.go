@@ -92,6 +92,11 @@ func (b *Books) checkReplace(r *Replace) *Refusal {
 		return refuse(Invalid, "from %v to %v: give a period that holds every sample", r.Span.From, r.Span.To)
 	}
 	near := b.Meter.Near(r.Span)
+	for i := range near {
+		if refusal := b.refuseExpired(&near[i]); refusal != nil && near[i].Closed {
+			return refusal
+		}
+	}
 	if i := slices.IndexFunc(near, func(e settlement.Event) bool { return e.Closed }); i >= 0 && !r.Reopen {
 		return refuse(Conflict, "the statement of event %d is closed: leave out the trace within 35 s of it, or ask to reopen it", near[i].ID)
 	}

@@ -45,7 +45,9 @@ func BenchmarkNames(b *testing.B) {
 		return g.entry(Command{Claim: NewNames(map[string]NameKeys{"north": keys})})
 	}
 	for range 240 {
-		g.Apply(claim())
+		if refusal := g.Apply(claim()); refusal != nil {
+			b.Fatal(refusal)
+		}
 	}
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
@@ -57,7 +59,9 @@ func BenchmarkNames(b *testing.B) {
 			b.StopTimer()
 			entry := claim()
 			b.StartTimer()
-			g.Apply(entry)
+			if refusal := g.Apply(entry); refusal != nil {
+				b.Fatal(refusal)
+			}
 		}
 	})
 }

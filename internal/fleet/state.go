@@ -114,6 +114,10 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.close(*c.Close)
 	case c.Reopen != 0:
 		return s.reopen(c.Reopen)
+	case c.Retain != nil:
+		return s.retain(*c.Retain)
+	case c.Expire != nil:
+		return s.expire(c.Expire)
 	case c.Account != nil:
 		s.account(c.Account)
 	case c.Claim != nil:

@@ -222,6 +222,7 @@ func (k *Keeper) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
 		methodCheckIn:       serveCheckIn,
 		methodExtract:       serveExtract,
+		methodExpiring:      serveExpiring,
 		methodPublicKeys:    servePublicKeys,
 		summaryCall.method:  summaryCall.serve,
 		enrollCall.method:   enrollCall.serve,

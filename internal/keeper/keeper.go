@@ -26,6 +26,8 @@ type Config struct {
 	// Topology and Orders return the newest that the node knows.
 	Topology func() topology.Topology
 	Orders   func(shard.ID) shard.Orders
+	// Expiry, unless nil, says which of a shard's blocks may be deleted.
+	Expiry func(shard.ID) shard.Expiry
 }
 
 // A Keeper serves one node. It is safe for concurrent use.
@@ -58,6 +60,9 @@ func New(cfg Config) *Keeper {
 	k.handleCalls()
 	cfg.Mesh.Handle(methodNews, k.hearNews)
 	k.tasks.Go(k.spreadNews)
+	if cfg.Expiry != nil {
+		k.tasks.Go(k.prune)
+	}
 	return k
 }
 

@@ -209,16 +209,25 @@ func (n *Node) openDisk() error {
 	return nil
 }
 
+// expiry returns which of a shard's blocks may be deleted.
+func (n *Node) expiry(id shard.ID) shard.Expiry {
+	if charter := n.Charter(); charter != nil {
+		return charter.Retention.Shards[id]
+	}
+	return shard.Expiry{}
+}
+
 // assemble builds the parts, each on those before it.
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = replica.NewHost(replica.Config{
 		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
 		Topology: n.topology, Log: n.log, Fatal: n.diskFault, Refill: n.requestRefill,
 		SnapshotEvery: n.cfg.SnapshotEvery, Intercept: n.cfg.Intercept,
+		Pruned: func(id topology.GroupID) uint64 { return n.expiry(shard.ID(id)).Through },
 	})
 	n.onClose(n.host.Shutdown)
 	n.keeper = keeper.New(keeper.Config{
-		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology,
+		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry,
 		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) },
 	})
 	n.onClose(n.keeper.Close)

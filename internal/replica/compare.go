@@ -97,6 +97,9 @@ func (g *Group) proposeCheckpoint() {
 	}
 	// A leader that has seen no checkpoint since it started begins at its snapshot.
 	after := cmp.Or(g.comparison.checkpoint.Load(), g.store.snapshotted().index)
+	if g.host.Pruned != nil {
+		after = max(after, g.host.Pruned(g.id))
+	}
 	go func() { // so that one group's slow disk holds up no other
 		defer g.work.Done()
 		g.proposeRecord(g.reign.Load(), record{checkpoint, after})

@@ -60,6 +60,9 @@ type Config struct {
 	// Refill is called for a seat whose state was outvoted. It must have the seat
 	// dropped and opened again, empty, and must return if the node stops.
 	Refill func(GroupID)
+	// Pruned, unless nil, returns the index up to which a group's seats may delete
+	// blocks, each in its own time. Those are left out when seats are compared.
+	Pruned func(GroupID) uint64
 	// Intercept, unless nil, is given each entry as part of applying it, and returns
 	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
 	Intercept func(group GroupID, entry []byte) []byte

@@ -30,6 +30,8 @@ var (
 	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
 	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
 	aroundQuestion    = question[settlement.Span, settlement.Surroundings]{"fleet.surroundings", sure((*fleet.Books).Surroundings)}
+	expiringQuestion  = question[unit.UTC, fleet.Expiring]{"fleet.expiring", sure((*fleet.Books).Expiring)}
+	exportsQuestion   = question[struct{}, []fleet.Export]{"fleet.exports", sure(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
 	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
 )
 
@@ -45,6 +47,8 @@ func (s *Steward) handleQuestions() {
 	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
 	frequencyQuestion.handle(s)
 	takenQuestion.handle(s)
+	expiringQuestion.handle(s)
+	exportsQuestion.handle(s)
 }
 
 func (q question[Q, A]) handle(s *Steward) {
@@ -108,6 +112,16 @@ func (s *Steward) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameK
 // Surroundings returns the events among which the reports of a span are placed.
 func (s *Steward) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
 	return aroundQuestion.ask(ctx, s, span)
+}
+
+// Expiring is [fleet.Books.Expiring].
+func (s *Steward) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
+	return expiringQuestion.ask(ctx, s, before)
+}
+
+// Exports returns the exports whose reports have been deleted, oldest first.
+func (s *Steward) Exports(ctx context.Context) ([]fleet.Export, error) {
+	return exportsQuestion.ask(ctx, s, struct{}{})
 }
 
 // Periods returns the half hours that meet a span.

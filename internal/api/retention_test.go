@@ -1,0 +1,142 @@
+package api_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/archive"
+	"prearm/internal/checkin"
+	"prearm/internal/client"
+	"prearm/internal/node"
+	"prearm/internal/topology"
+)
+
+// settledDip lets an event pass, in which all but the first home report.
+func (w *world) settledDip(homes []*home, event uint64) time.Time {
+	crossing := w.dip()
+	for _, h := range homes[1:] {
+		w.checkIn(h, h.report(checkin.ReportNumber(event), crossing))
+	}
+	must(w.Settle(w.ctx, event))
+	return crossing
+}
+
+func (w *world) file(event uint64, file client.File) (string, error) {
+	var b strings.Builder
+	err := w.Export(w.ctx, event, 1, file, &b)
+	return b.String(), err
+}
+
+// exportNext downloads the next export, and returns it with its receipt.
+func (w *world) exportNext() (fs.FS, api.ExportReceipt) {
+	plan := *must(w.NextExport(w.ctx)).Plan
+	var b bytes.Buffer
+	w.ok(w.authority.DownloadExport(w.ctx, plan, &b))
+	receipt := api.ExportReceipt{Plan: plan, SHA256: fmt.Sprintf("%x", sha256.Sum256(b.Bytes()))}
+	return must(zip.NewReader(bytes.NewReader(b.Bytes()), int64(b.Len()))), receipt
+}
+
+func exportedReports(export fs.FS) (n int) {
+	for _, name := range must(fs.Glob(export, "shard-*")) {
+		n += bytes.Count(must(fs.ReadFile(export, name)), []byte("\n")) - 1
+	}
+	return n
+}
+
+// storedBlocks counts the shards' blocks on a stopped node's disk.
+func (w *world) storedBlocks(id topology.NodeID) (n int) {
+	a := must(archive.Open(w.disk, node.DataPath(folder, fmt.Sprint("n", id))+"/archive", func(error) {}))
+	defer a.Close()
+	for group := range topology.GroupID(3) {
+		w.ok(a.Shelf(group+1).Blocks(0, math.MaxUint64, func(archive.Block) error {
+			n++
+			return nil
+		}))
+	}
+	return n
+}
+
+func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		first := w.settledDip(homes, 1)
+		time.Sleep(3 * time.Minute)
+		w.settledDip(homes, 2)
+		must(w.CloseStatement(w.ctx, 2, 1))
+		files := []client.File{client.RecordsCSV, client.RecordsParquet, client.SeriesCSV}
+		var old, recent []string
+		for _, file := range files {
+			old = append(old, must(w.file(1, file)))
+			recent = append(recent, must(w.file(2, file)))
+		}
+
+		_, err := w.NextExport(w.ctx)
+		w.refused(err, 409, "everything is kept")
+		_, err = w.SetRetention(w.ctx, time.Minute)
+		w.refused(err, 403, "no token may do this")
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		if next := must(w.NextExport(w.ctx)); next.Open != 1 || !next.Plan.Before.Before(first) {
+			w.Fatalf("while event 1 is open, the next export is %+v", next)
+		}
+		must(w.CloseStatement(w.ctx, 1, 1))
+
+		w.stop(5)
+		export, receipt := w.exportNext()
+		for i, file := range files {
+			if got := must(fs.ReadFile(export, "event-1-revision-1-"+string(file))); string(got) != old[i] {
+				w.Errorf("the export has other bytes for %s", file)
+			}
+		}
+		if n := exportedReports(export); n != len(homes)-1 {
+			w.Errorf("the export has %d reports", n)
+		}
+		_, err = w.authority.ConfirmExport(w.ctx, api.ExportReceipt{Plan: receipt.Plan, SHA256: strings.Repeat("0", 64)})
+		w.refused(err, 409, "nothing is deleted")
+		must(w.file(1, client.RecordsCSV))
+
+		// A report that comes after the export was made is not in it, and must stay.
+		w.checkIn(homes[0], homes[0].report(1, first))
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		if again := must(w.authority.ConfirmExport(w.ctx, receipt)); len(again.Exports) != 1 {
+			w.Errorf("after a repeat the exports are %+v", again.Exports)
+		}
+		time.Sleep(35 * time.Second)
+		w.start(5)
+		w.awaitHealth()
+		time.Sleep(35 * time.Second)
+
+		// Every node has event 2's blocks and the late one, and starts again without the rest.
+		w.stop(1, 2, 3, 4, 5)
+		for id := topology.NodeID(1); id <= 5; id++ {
+			if n := w.storedBlocks(id); n != len(homes) {
+				w.Errorf("node %d has %d blocks, want %d", id, n, len(homes))
+			}
+			w.start(id)
+		}
+		w.awaitHealth()
+		for i, file := range files {
+			if must(w.file(2, file)) != recent[i] {
+				w.Errorf("%s of the later statement has changed", file)
+			}
+			w.refused(w.Export(w.ctx, 1, 1, file, io.Discard), 410, "prearm retention show")
+		}
+		if statement := must(w.Statements(w.ctx, 1))[0]; !statement.Closed || statement.Activations != len(homes)-1 {
+			w.Errorf("the expired statement's totals are %+v", statement)
+		}
+		w.refused(w.authority.ReopenStatement(w.ctx, 1), 409, "can no longer change")
+
+		must(w.authority.SetRetention(w.ctx, 150*time.Second))
+		if export, _ = w.exportNext(); exportedReports(export) != 1 {
+			w.Errorf("the next export has %d reports, want only the late one", exportedReports(export))
+		}
+	})
+}

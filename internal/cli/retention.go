@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"prearm/internal/api"
+	"prearm/internal/durable"
+)
+
+func retentionCommand() *cobra.Command {
+	show := remote(&cobra.Command{Use: "show", Short: "Show the retention period, and the exports that hold what was deleted"}, func(s session, _ []string) error {
+		return s.showRetention(s.Retention(s.ctx))
+	})
+	set := byAuthority(&cobra.Command{
+		Use:     "set PERIOD",
+		Short:   "Set how long reports are kept; none goes until it is exported",
+		Example: "  prearm retention set 1100d\n  prearm retention set forever",
+		Args:    cobra.ExactArgs(1),
+	}, func(s session, args []string) error {
+		period, err := parsePeriod(args[0])
+		if err != nil {
+			return err
+		}
+		return s.showRetention(s.SetRetention(s.ctx, period))
+	})
+	export := byAuthority(&cobra.Command{
+		Use:   "export FOLDER",
+		Short: "Export what is past the period, verify the files, and delete it from the nodes",
+		Long: `Export the reports that are past the retention period, with the closed statements
+that rest on them. Each file is synced and read back, and the cluster checks its
+checksum. Only then do the nodes delete what it holds, so FOLDER has the only copy.
+The exit status is 1 if a statement that is not closed holds up the rest.`,
+		Args: cobra.ExactArgs(1),
+	}, func(s session, args []string) error { return s.exportExpired(args[0]) })
+	return commandGroup("retention", "Export old reports, and get their disk space back", show, set, export)
+}
+
+func parsePeriod(text string) (time.Duration, error) {
+	if text == "forever" {
+		return 0, nil
+	}
+	period, err := time.ParseDuration(text)
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		var days uint64
+		days, err = strconv.ParseUint(number, 10, 15)
+		period = time.Duration(days) * 24 * time.Hour
+	}
+	if err != nil || period <= 0 {
+		return 0, fmt.Errorf("period %q: write it as 400d or 36h, or say forever", text)
+	}
+	return period, nil
+}
+
+func (s session) showRetention(r api.Retention, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.show(r, func(t table) {
+		switch period := r.Period.Duration(); {
+		case period == 0:
+			t.line("reports are kept for ever")
+		case period%(24*time.Hour) == 0:
+			t.line("reports are kept for %dd, and then until prearm retention export", period/(24*time.Hour))
+		default:
+			t.line("reports are kept for %v, and then until prearm retention export", period)
+		}
+		if len(r.Exports) > 0 {
+			t.row("EXPORTED AND DELETED BEFORE", "FILE", "SHA-256")
+		}
+		for _, x := range r.Exports {
+			t.row(when(x.Before), exportName(x.Before, x.SHA256), x.SHA256)
+		}
+	})
+}
+
+// exportName has part of the checksum, so that no export can overwrite another.
+func exportName(before time.Time, sum string) string {
+	return fmt.Sprintf("before-%s-%.8s.zip", before.UTC().Format("20060102T150405Z"), sum)
+}
+
+func (s session) exportExpired(folder string) error {
+	if err := durable.MakeDir(vfs.Default, folder); err != nil {
+		return err
+	}
+	next := api.NextExport{More: true}
+	for next.More {
+		var err error
+		if next, err = s.NextExport(s.ctx); err != nil {
+			return err
+		}
+		if next.Plan == nil {
+			break
+		}
+		sum, err := s.keepExport(folder, *next.Plan)
+		if err != nil {
+			return fmt.Errorf("exporting, so nothing more was deleted: %w", err)
+		}
+		if _, err := s.ConfirmExport(s.ctx, api.ExportReceipt{Plan: *next.Plan, SHA256: sum}); err != nil {
+			return fmt.Errorf("keep %s if prearm retention show lists it: %w", exportName(next.Plan.Before, sum), err)
+		}
+	}
+	if err := s.showRetention(s.Retention(s.ctx)); err != nil || next.Open == 0 {
+		return err
+	}
+	return broken(fmt.Errorf("event %d is past the period, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
+}
+
+// keepExport makes an export durable, and returns the checksum of what it then reads back.
+func (s session) keepExport(folder string, plan api.ExportPlan) (string, error) {
+	file, err := os.CreateTemp(folder, ".export.*")
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(file.Name())
+	err = s.DownloadExport(s.ctx, plan, &byteCounter{w: file, tell: s.progress("wrote %d MB")})
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", err
+	}
+	sum, err := checksum(file.Name())
+	if err != nil {
+		return "", err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(folder, exportName(plan.Before, sum))); err != nil {
+		return "", err
+	}
+	return sum, durable.SyncDir(vfs.Default, folder)
+}
+
+func checksum(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, file)
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
