@@ -247,6 +247,10 @@ func (a *agent) weigh(now unit.Instant) {
 }
 
 func (a *agent) receive(now unit.Instant, d delivery) {
+	if d.theft {
+		a.device.NoteTheft()
+		return
+	}
 	if a.device.Receive(now, d.door, &d.Reply) {
 		a.courier.answered(d)
 		a.heard = a.clock.Wall()

@@ -30,11 +30,12 @@ const helloTimeout = 5 * time.Second
 // until that returns true or ctx ends. A failure is a lost packet.
 type carrier func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
 
-// A delivery is a reply that has been opened.
+// A delivery is a reply that has been opened, or else word that a node was stolen.
 type delivery struct {
 	checkin.Reply
 	door  int
 	https bool
+	theft bool
 }
 
 // A courier sends the device's one open request. Each send has a goroutine,
@@ -120,7 +121,8 @@ func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
 		replace(c.unsaved, struct{}{})
 	}
 	c.mu.Unlock()
-	if result.Replied {
+	d.theft = result.Theft
+	if result.Replied || result.Theft {
 		c.deliver(ctx, d)
 	}
 	return result.Replied || result.Changed || result.Send != nil

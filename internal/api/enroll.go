@@ -151,7 +151,7 @@ func credential(charter *fleet.Charter, listed *directory.Directory, a Applicant
 	terms := charter.Rollout.Ordered.Terms
 	c := Credential{
 		ID: m.ID, Applicant: a, Authority: charter.Keys.Authority, Serial: listed.Serial,
-		Fallback: curveOf(m.Fallback), Envelope: envelopeOf(charter.Envelope, m.Fallback),
+		Fallback: curveOf(m.Fallback), Envelope: EnvelopeOf(charter.Envelope, m.Fallback),
 		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain),
 	}
 	for _, n := range listed.Choose(charter.Topology.Doors(m.ID), m.ID) {

@@ -57,7 +57,8 @@ type Envelope struct {
 	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
 }
 
-func envelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
+// EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
+func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
 		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump,
 		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence),

@@ -33,6 +33,7 @@ func newJoining(cmd *cobra.Command) *joining {
 	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
 	flags.StringVar(&j.Door, "door", "", "the `HOST:PORT` at which devices reach it, over UDP")
 	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
+	flags.BoolVar(&j.Stolen, "stolen", false, "someone else has the machine that this one replaces, or a copy of its files")
 	outFlag(cmd, &j.out)
 	return j
 }
@@ -66,7 +67,6 @@ A node that has lost only its data needs none of this: start it with an empty fo
 	}
 	j := newJoining(cmd)
 	cmd.Flags().StringVar(&j.Name, "name", "", "the new node's `NAME`")
-	cmd.Flags().BoolVar(&j.Stolen, "stolen", false, "someone else has the machine, or a copy of its files")
 	return byAuthority(cmd, func(s session, args []string) error {
 		j.Replaces, j.Name = args[0], cmp.Or(j.Name, args[0])
 		return j.join(s)

@@ -32,6 +32,7 @@ const (
 type Client struct {
 	nodes   []string
 	token   string
+	anchor  *Anchor
 	http    *http.Client
 	current atomic.Int64 // the node to try first
 }
@@ -63,17 +64,17 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if p.Authority != nil {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
-	return &Client{nodes: p.Nodes, token: p.Token, http: &http.Client{Transport: transport}}, nil
+	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: &http.Client{Transport: transport}}, nil
 }
 
 // At returns a client that calls only the profile's i-th node, and shares c's connections.
 func (c *Client) At(i int) *Client {
-	return &Client{nodes: c.nodes[i : i+1], token: c.token, http: c.http}
+	return &Client{nodes: c.nodes[i : i+1], token: c.token, anchor: c.anchor, http: c.http}
 }
 
 // WithToken returns a client that has another token, and shares c's connections.
 func (c *Client) WithToken(secret string) *Client {
-	return &Client{nodes: c.nodes, token: secret, http: c.http}
+	return &Client{nodes: c.nodes, token: secret, anchor: c.anchor, http: c.http}
 }
 
 // Prefer makes c try the i-th node first, counting round the list. Many

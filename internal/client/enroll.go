@@ -31,6 +31,9 @@ func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress f
 		copy(credentials[first:], out.Devices)
 		return nil
 	})
+	if err == nil {
+		err = c.checkCredentials(ctx, devices, credentials)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ type Profile struct {
 	// place of their addresses.
 	ServerName string `json:"server_name,omitempty"`
 	Token      string `json:"token"`
+	// Anchor, if set, is what each credential that a node gives is checked against.
+	Anchor *Anchor `json:"anchor,omitempty"`
 	// Authority, if set, proves that the caller holds the cluster's authority. It is never saved.
 	Authority *tls.Certificate `json:"-"`
 }

@@ -7,6 +7,7 @@
 //	a frequency reading      Sample
 //	news of the equipment    Observe
 //	a reply, once opened     Receive
+//	word of a stolen node    NoteTheft
 //	a write is on disk       Synced
 //
 // After any of these, and whenever the time given by Due has come, it calls

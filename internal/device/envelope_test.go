@@ -2,6 +2,7 @@ package device
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,5 +130,29 @@ func TestAnOldStateCannotWidenANewEnvelope(t *testing.T) {
 	d := Boot(r.config, State{Sustain: days49}, 0)
 	if _, sustain := d.Terms(); sustain != r.config.Envelope.Hold {
 		t.Errorf("the fallback may run for %v", sustain)
+	}
+}
+
+func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	for n := range checkin.ReportNumber(maxReceipts + 1) {
+		r.swing(time.Second)
+		r.answer(checkin.Reply{Saved: n + 1})
+	}
+	r.swing(time.Second)
+	r.NoteTheft()
+	r.answer(checkin.Reply{Saved: maxReceipts + 2}) // the true cluster's, to a request that lacks the others
+	var resent []checkin.ReportNumber
+	for range 10 {
+		r.run(2*time.Second, plan.Nominal)
+		for _, report := range r.request.Reports {
+			if !slices.Contains(resent, report.Number) {
+				resent = append(resent, report.Number)
+			}
+		}
+		r.answer(checkin.Reply{Saved: r.exchange.carried})
+	}
+	if unsaved, _ := r.Backlog(); unsaved != 0 || !slices.Equal(resent, []checkin.ReportNumber{3, 4, 5, 6, 7, 8, 9, 10}) {
+		t.Errorf("it sent %v again, and has %d unsaved", resent, unsaved)
 	}
 }

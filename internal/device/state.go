@@ -35,6 +35,9 @@ type disk struct {
 	changes, handed, synced Mark
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
+	// receipts are the last reports said to be saved, and doubted says that they may not be.
+	receipts []checkin.Report
+	doubted  bool
 
 	waiting     []waitingReport
 	lastCrossed unit.Instant // of the newest report of this boot, or never
@@ -75,6 +78,7 @@ func (k *disk) forget(saved checkin.ReportNumber) bool {
 		n++
 	}
 	if n > 0 {
+		k.keepReceipts(k.Reports[:n])
 		k.Reports = slices.Delete(k.Reports, 0, n)
 		k.changes++
 	}

@@ -35,16 +35,20 @@ type Node struct {
 type Directory struct {
 	// Serial rises with each one that the authority signs. Nobody goes back to a lower.
 	Serial uint64
-	Nodes  []Node
+	// LastTheft is the serial of the last directory that shut out a stolen node, or zero.
+	LastTheft uint64
+	Nodes     []Node
 	// Signed is all of it as bytes, with the signature.
 	Signed []byte
 }
 
-// Sign makes a directory.
-func Sign(authority ed25519.PrivateKey, serial uint64, nodes []Node) *Directory {
-	body := wire.List(wire.Uint(nil, serial), nodes, appendNode)
-	signature := ed25519.Sign(authority, append([]byte(label), body...))
-	return &Directory{Serial: serial, Nodes: nodes, Signed: append(body, signature...)}
+// Sign returns the directory with its Signed filled in.
+func (d Directory) Sign(authority ed25519.PrivateKey) *Directory {
+	body := wire.Uint(nil, d.Serial)
+	body = wire.Uint(body, d.LastTheft)
+	body = wire.List(body, d.Nodes, appendNode)
+	d.Signed = append(body, ed25519.Sign(authority, append([]byte(label), body...))...)
+	return &d
 }
 
 // Open checks a directory's signature, and reads it.
@@ -58,7 +62,7 @@ func Open(authority checkin.PublicKey, signed []byte) (*Directory, error) {
 		return nil, ErrForged
 	}
 	r := wire.NewReader(body)
-	d := &Directory{Serial: r.Uint(), Nodes: wire.ReadList(&r, readNode), Signed: slices.Clone(signed)}
+	d := &Directory{Serial: r.Uint(), LastTheft: r.Uint(), Nodes: wire.ReadList(&r, readNode), Signed: slices.Clone(signed)}
 	if r.End() != nil || len(d.Nodes) == 0 {
 		return nil, wire.ErrMalformed
 	}

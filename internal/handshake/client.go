@@ -153,6 +153,8 @@ type Result struct {
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
 	Changed bool
+	// Theft says that a node which the device believed has turned out to be stolen.
+	Theft bool
 }
 
 // Receive takes any message from a door.
@@ -244,8 +246,13 @@ func (c *Client) receivePiece(rest []byte, door int) Result {
 	if err != nil || d.Serial < c.config.Serial || d.Serial <= c.hello().Serial {
 		return Result{}
 	}
+	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
+	if theft { // the thief may know the traffic key
+		c.kept.Key = TrafficKey{}
+		c.key = seal.Key{}
+	}
 	c.useDirectory(d)
-	return Result{Changed: true, Send: c.appendHello(nil, door)}
+	return Result{Changed: true, Theft: theft, Send: c.appendHello(nil, door)}
 }
 
 // useDirectory keeps the doors that are still listed, and replaces the rest.

@@ -34,22 +34,21 @@ func (a Authority) listing(n topology.Node) directory.Node {
 	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Door, HTTPS: n.API}
 }
 
-// sign makes the directory that follows another, which may be nil. Its serial is
-// the time if that is higher, so that a cluster restored from an old backup
-// outranks whatever was signed since.
-func (a Authority) sign(after *directory.Directory, nodes []directory.Node) *directory.Directory {
-	serial := uint64(time.Now().UnixMilli())
-	if after != nil {
-		serial = max(serial, after.Serial+1)
-	}
-	return directory.Sign(a.SigningKey.Private(), serial, nodes)
+// successor returns the directory that follows another, not yet signed. Its
+// serial is the time if that is higher, so that a cluster restored from an old
+// backup outranks whatever was signed since.
+func successor(before *directory.Directory, nodes []directory.Node) directory.Directory {
+	serial := max(uint64(time.Now().UnixMilli()), before.Serial+1)
+	return directory.Directory{Serial: serial, LastTheft: before.LastTheft, Nodes: nodes}
 }
+
+func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }
 
 // foundKeys returns the keys that a new or restored cluster starts with. It has
 // no secret until its first leader makes one.
 func (a Authority) foundKeys(c *fleet.Charter) (fleet.Keys, error) {
 	keys := fleet.Keys{Authority: a.SigningKey.Public(), Epoch: c.Keys.Epoch}
-	var before *directory.Directory
+	before := new(directory.Directory)
 	if c.Keys.Directory != nil {
 		var err error
 		if before, err = directory.Open(keys.Authority, c.Keys.Directory); err != nil {
@@ -60,7 +59,7 @@ func (a Authority) foundKeys(c *fleet.Charter) (fleet.Keys, error) {
 	for _, n := range c.Topology.Members() {
 		nodes = append(nodes, a.listing(n))
 	}
-	keys.Directory = a.sign(before, nodes).Signed
+	keys.Directory = a.sign(successor(before, nodes))
 	return keys, nil
 }
 
@@ -96,7 +95,11 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.New
 		n, _ := admission.Topology.Node(topology.NodeID(listed.ID))
 		return n.State == topology.Removed || n.ID == added.ID
 	})
-	err = c.Publish(ctx, a.sign(before, append(nodes, a.listing(added))).Signed)
+	next := successor(before, append(nodes, a.listing(added)))
+	if newcomer.Stolen {
+		next.LastTheft = next.Serial
+	}
+	err = c.Publish(ctx, a.sign(next))
 	if err == nil && newcomer.Stolen {
 		_, err = c.RotateKeys(ctx, api.Rotation{Discard: true})
 	}
@@ -104,7 +107,7 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.New
 		err = a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
 	}
 	if err != nil {
-		return admission, fmt.Errorf("%s was added, but not signed for: %w; finish with prearm cluster add, giving the same name and addresses", added.Name, err)
+		return admission, fmt.Errorf("%s was added, but not signed for: %w; finish with prearm cluster add, giving the same name and addresses, and --stolen if you gave that", added.Name, err)
 	}
 	return admission, nil
 }
@@ -132,5 +135,5 @@ func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) e
 	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
 		return !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == int(listed.ID) && n.Name != name })
 	})
-	return c.Publish(ctx, a.sign(before, nodes).Signed)
+	return c.Publish(ctx, a.sign(successor(before, nodes)))
 }

@@ -15,6 +15,7 @@ import (
 	"prearm/internal/client"
 	"prearm/internal/durable"
 	"prearm/internal/fleet"
+	"prearm/internal/plan"
 	"prearm/internal/topology"
 )
 
@@ -106,6 +107,7 @@ func CheckAbsent(disk vfs.FS, dir string, names ...string) error {
 
 func (f founding) writeOperator() error {
 	profile := client.Profile{Cluster: f.charter.Name, CA: f.authority.Root.Certificate, Token: f.token}
+	profile.Anchor = &client.Anchor{Authority: f.charter.Keys.Authority, Envelope: api.EnvelopeOf(f.charter.Envelope, plan.Curve{})}
 	for _, n := range f.charter.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}

@@ -113,8 +113,8 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	c.number, c.heard = q.Number, s.timeline.Now
 	if uint64(q.Version) <= s.countLimit() {
 		c.version = max(c.version, q.Version)
-	} else {
-		s.noteBreach(i, OverCount)
+	} else if a := s.ledger.Account(i); q.Version != a.Held.Version && q.Version != a.Sent.Version {
+		s.noteBreach(i, OverCount) // but only once, for it may have been a stolen node's doing
 	}
 	s.serve(from, b)
 	return Accepted

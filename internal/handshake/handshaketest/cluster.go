@@ -36,7 +36,7 @@ func New(doors ...string) *Cluster {
 		nodes[i] = directory.Node{ID: uint16(i + 1), Key: node.Public(), UDP: door, HTTPS: door}
 	}
 	c.Signer = handshake.Signer{Node: 1, Key: node.Private()}
-	c.Directory = directory.Sign(c.Authority.Private(), 1, nodes)
+	c.Directory = directory.Directory{Serial: 1, Nodes: nodes}.Sign(c.Authority.Private())
 	c.keyrings.New = func() any { return seal.NewKeyring(c.Secret) }
 	return c
 }

@@ -141,6 +141,9 @@ func (l *lane) deliver(f flight) {
 	if result.Changed {
 		l.noteKey(s)
 	}
+	if result.Theft {
+		s.device.NoteTheft()
+	}
 	if !result.Replied {
 		return
 	}

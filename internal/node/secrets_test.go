@@ -1,0 +1,150 @@
+package node
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/fleet"
+	"prearm/internal/seal"
+	"prearm/internal/topology"
+)
+
+// secrets returns those that all of the nodes hold, on disk and in their doors.
+func (b bench) secrets(nodes ...*Node) []seal.Secret {
+	b.Helper()
+	want := nodes[0].doorKeys.Load().Secrets
+	for _, n := range nodes {
+		onDisk, err := ReadSecrets(b.disk, n.cfg.Data)
+		b.must(err)
+		if !slices.Equal(onDisk, want) || !slices.Equal(n.doorKeys.Load().Secrets, want) {
+			b.Fatalf("node %s holds other secrets than node %s", n.self.Name, nodes[0].self.Name)
+		}
+	}
+	return want
+}
+
+// filesWith returns the files under dir that hold a secret, in any of the usual forms.
+func (b bench) filesWith(secret seal.Secret, dir string) (paths []string) {
+	names, err := b.disk.List(dir)
+	b.must(err)
+	value := secret.Value[:]
+	forms := []string{string(value), hex.EncodeToString(value), base64.StdEncoding.EncodeToString(value), string(b.marshal(secret.Value))}
+	for _, name := range names {
+		path := b.disk.PathJoin(dir, name)
+		info, err := b.disk.Stat(path)
+		b.must(err)
+		if info.IsDir() {
+			paths = append(paths, b.filesWith(secret, path)...)
+			continue
+		}
+		text := b.read(path)
+		compact := strings.Join(strings.Fields(text), "")
+		if slices.ContainsFunc(forms, func(form string) bool { return strings.Contains(text, form) || strings.Contains(compact, form) }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func (b bench) command(nodes []*Node, c fleet.Command) {
+	b.Helper()
+	b.must(b.leader(nodes).steward.Do(b.Context(), "authority", c))
+	time.Sleep(time.Second)
+}
+
+func TestASecretIsInOneFileOfEachNodeUntilItIsDestroyed(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		first := b.secrets(nodes...)[0]
+		files := b.filesWith(first, "/first")
+		if len(files) != len(nodes) || slices.ContainsFunc(files, func(path string) bool { return !strings.HasSuffix(path, secretsFile) }) {
+			b.Errorf("the secret is in %v", files)
+		}
+		b.command(nodes, fleet.Command{Rekey: &fleet.Rekey{}})
+		if held := b.secrets(nodes...); len(held) != 2 || held[0] != first || held[1].Value == first.Value {
+			b.Errorf("after a rotation the nodes hold %d secrets", len(held))
+		}
+		b.command(nodes, fleet.Command{Rekey: &fleet.Rekey{Discard: true}})
+		if held, files := b.secrets(nodes...), b.filesWith(first, "/first"); len(held) != 1 || len(files) > 0 {
+			b.Errorf("after a discard the nodes hold %d secrets, and the first is in %v", len(held), files)
+		}
+	})
+}
+
+func TestSecretsOutlastARestartOfAllAndTheLossOfADisk(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		before := b.secrets(nodes...)
+		for _, n := range nodes {
+			n.Close()
+		}
+		b.must(b.disk.RemoveAll(DataPath("/first", "a")))
+		if after := b.secrets(b.start("/first", "a b c d e f")...); !slices.Equal(after, before) {
+			b.Errorf("the epoch was %d, and is now %d", before[0].Epoch, after[0].Epoch)
+		}
+	})
+}
+
+func TestASecretThatNobodyHoldsIsReplaced(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e")
+		b.command(nodes, fleet.Command{Rotate: &fleet.Rotate{Revision: nodes[0].Charter().Keys.Revision, Fingerprint: []byte("lost")}})
+		time.Sleep(3 * time.Second)
+		if held := b.secrets(nodes...); len(held) != 2 || held[0].Epoch != 1 || held[1].Epoch != 3 {
+			b.Errorf("the nodes hold %d secrets, the last of epoch %d", len(held), held[len(held)-1].Epoch)
+		}
+	})
+}
+
+// A day of idle nodes would take minutes to play, so the test turns back the
+// moment at which a keeper on the leader first knew of the newest secret.
+func TestSecretsRotateAndRetireByThemselves(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e")
+		leader := b.leader(nodes)
+		keeper, err := leader.newSecretKeeper()
+		b.must(err)
+		for i, step := range []struct {
+			passes time.Duration
+			epochs []int
+		}{{23 * time.Hour, []int{1}}, {time.Hour, []int{1, 2}}, {11 * time.Hour, []int{1, 2}}, {time.Hour, []int{2}}} {
+			keeper.since = keeper.since.Add(-step.passes)
+			b.must(keeper.step())
+			time.Sleep(time.Second)
+			var epochs []int
+			for _, secret := range b.secrets(nodes...) {
+				epochs = append(epochs, int(secret.Epoch))
+			}
+			if !slices.Equal(epochs, step.epochs) {
+				b.Fatalf("after step %d the epochs are %v, want %v", i+1, epochs, step.epochs)
+			}
+		}
+	})
+}
+
+func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e")
+		thief := b.impostor("f")
+		given := func() bool {
+			reply, _ := thief.Call(b.Context(), topology.NodeID(1), methodSecrets, nil)
+			return bytes.Contains(reply, []byte("epoch"))
+		}
+		if !given() {
+			b.Fatal("a listed node was given nothing")
+		}
+		authority, err := LoadAuthority(b.disk, AuthorityPath("/first"))
+		b.must(err)
+		listed, err := nodes[0].Charter().Keys.OpenDirectory()
+		b.must(err)
+		b.command(nodes, fleet.Command{Publish: authority.sign(successor(listed, listed.Nodes[:5]))})
+		if given() {
+			b.Error("it was given the secrets")
+		}
+	})
+}
