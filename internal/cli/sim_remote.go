@@ -101,6 +101,9 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 			if err := run.Observe(cmd.Context(), s, r); err != nil {
 				return err
 			}
+			if r.Ideal {
+				return measureIdealRun(cmd, r.Out)
+			}
 			return judgeRun(cmd, r.Out, recovery)
 		},
 	}
@@ -115,6 +118,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags.TimeVar(&r.Zero, "zero", time.Time{}, []string{time.RFC3339}, "fix time zero, as in 2027-01-04T12:00:00Z, and give up if the fleet is not armed --notice before")
 	flags.BoolVar(&recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
+	flags.BoolVar(&r.Ideal, "ideal", false, "give only the waits: you will put prearm sim ideal in each node's place before time zero")
 	flags.BoolVar(&r.Disks, "disks", true, "wait for prearm sim disk from every node")
 	return mustGive(cmd, "profile", "out")
 }

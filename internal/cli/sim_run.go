@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 func simCommand() *cobra.Command {
 	return commandGroup("sim", "Play scenarios against a real cluster, and judge what happened",
 		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(),
-		simAwaitCommand(), simDiskCommand())
+		simAwaitCommand(), simDiskCommand(), simIdealCommand())
 }
 
 // scenarioFlags change a scenario as it is loaded.
@@ -88,6 +89,7 @@ the scenario could not be run or a node crashed.`,
 	flags.Uint64Var(&f.chaos, "chaos", 0, "draw the faults from this seed, and expect recovery")
 	flags.BoolVar(&f.recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	flags.BoolVar(&f.Profile, "cpu-profile", false, "save CPU and heap profiles of every process over the first storm")
+	flags.BoolVar(&f.Ideal, "ideal", false, "play against nodes that answer at once and store nothing, and give only the waits")
 	flags.BoolVar(&f.keep, "keep", false, "keep the nodes' folders even if all went well")
 	return cmd
 }
@@ -120,6 +122,9 @@ func (f *simRunFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	if f.Ideal && slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Wipe }) {
+		return errors.New("--ideal takes its keys from the nodes' folders, which this scenario wipes: use kill in place of wipe")
+	}
 	if f.Program, err = os.Executable(); err != nil {
 		return err
 	}
@@ -140,6 +145,9 @@ func (f *simRunFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), result.Cost)
+	if f.Ideal {
+		return errors.Join(measureIdealRun(cmd, f.Out), result.Mishap, f.Out.DropCluster())
+	}
 	if err := errors.Join(judgeRun(cmd, f.Out, f.recovery), result.Mishap); err != nil || f.keep {
 		return err
 	}
@@ -154,10 +162,7 @@ func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "the report is", out.Report())
 	summary.Print(cmd.OutOrStdout())
-	for _, storm := range summary.Storms {
-		fmt.Fprintf(cmd.OutOrStdout(), "host lag %.0f ms, unfinished %d, wait p50 %s p99 %s max %s\n",
-			summary.HostLagMSMax, storm.Unfinished, inMillis(storm.WaitMS.P50), inMillis(storm.WaitMS.P99), inMillis(storm.WaitMS.Max))
-	}
+	printWaits(cmd, summary.Storms, summary.HostLagMSMax)
 	if !summary.Kept() {
 		return broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
 	}
@@ -165,6 +170,13 @@ func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 		return broken(fmt.Errorf("the fleet did not recover: %s", strings.Join(lacks, "; ")))
 	}
 	return nil
+}
+
+func printWaits(cmd *cobra.Command, storms []check.Storm, hostLagMS float64) {
+	for _, storm := range storms {
+		fmt.Fprintf(cmd.OutOrStdout(), "host lag %.0f ms, unfinished %d, wait p50 %s p99 %s max %s\n",
+			hostLagMS, storm.Unfinished, inMillis(storm.WaitMS.P50), inMillis(storm.WaitMS.P99), inMillis(storm.WaitMS.Max))
+	}
 }
 
 func inMillis(m check.Millis) string {

@@ -22,7 +22,7 @@ func round(x float64) float64 { return math.Round(x*1e4) / 1e4 }
 func (f *fleet) summarise() *Summary {
 	found := f.findings
 	s := &Summary{
-		Name: f.Name, ActMS: spread(found.acts), Events: len(f.books.Events), Storms: []Storm{},
+		Name: f.Name, ActMS: spread(found.acts), Events: len(f.books.Events), Storms: f.allStorms(), HostLagMSMax: f.hostLag(),
 		LapsedDevices: found.lapsed, UnleasedAtEnd: found.unleased, UnsavedAtEnd: found.unsaved,
 		Liars: found.liars, FaultySensors: found.faultySensors,
 		SwitchesMax: found.switchesMax, FalseTrips: found.falseTrips, Duty: map[string]Duty{},
@@ -41,11 +41,6 @@ func (f *fleet) summarise() *Summary {
 	f.measureFleet(s)
 	s.Promises = found.Promises
 	s.Counts = whole && s.Kept()
-	for _, waits := range found.storms {
-		if len(waits) > 0 {
-			s.Storms = append(s.Storms, f.storm(waits))
-		}
-	}
 	for i, name := range []string{"batteries", "switched"} {
 		duty := found.duty[i]
 		slices.Sort(duty)
@@ -60,9 +55,6 @@ func (f *fleet) summarise() *Summary {
 	}
 	for _, node := range f.Nodes {
 		s.Nodes = append(s.Nodes, Node{node.CPUSeconds, node.PeakRSSMB})
-	}
-	for _, host := range f.hosts {
-		s.HostLagMSMax = max(s.HostLagMSMax, float64(millis(host.Lag)))
 	}
 	s.Dips, s.RestoreRateMax, s.Recoveries, s.Series = f.dips(), f.returnRate(triggerHz, delivered), f.recoveries(), f.series()
 	s.ReturnRateMax, s.SwitchedReturnRateMax = f.returnRate(0, delivered), f.returnRate(0, shed)

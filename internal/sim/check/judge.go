@@ -20,7 +20,7 @@ func Judge(folder history.Folder) (*Summary, error) {
 		return nil, err
 	}
 	totals := newTotals(w)
-	all, err := judgeLanes(folder, w, totals)
+	all, err := judgeLanes(folder, w, totals, (*device).judge)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func Judge(folder history.Folder) (*Summary, error) {
 }
 
 // judgeLanes judges every device, one lane to a core.
-func judgeLanes(folder history.Folder, w *world, totals *totals) (*findings, error) {
+func judgeLanes(folder history.Folder, w *world, totals *totals, judge func(*device, *history.Life)) (*findings, error) {
 	var judging errgroup.Group
 	judging.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
@@ -49,7 +49,7 @@ func judgeLanes(folder history.Folder, w *world, totals *totals) (*findings, err
 						bad = fmt.Errorf("device %016x is in region %d, which run.json lacks", life.ID, life.Region)
 						return
 					}
-					d.judge(life)
+					judge(&d, life)
 				})
 				if err != nil {
 					return err

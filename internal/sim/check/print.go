@@ -71,17 +71,8 @@ func (s *Summary) Print(w io.Writer) {
 	}
 	line("\nThe fleet's reserve was %.1f%% at the least, at %.1f s. %s", 100*s.Fleet.DeliverableMin, s.Fleet.DeliverableMinAtS, s.Fleet.Freshness())
 	line("\ntime\tp50\tp99\tp99.9\tmost")
-	times := func(name string, t Spread) { line("%s\t%v\t%v\t%v\t%v", name, t.P50, t.P99, t.P999, t.Max) }
-	times("to act", s.ActMS)
-	for _, storm := range s.Storms {
-		times(fmt.Sprintf("the wait at %.1f s (%d devices, %d unfinished)", storm.AtS, storm.Devices, storm.Unfinished), storm.WaitMS)
-		times("  to saved", storm.SavedMS)
-		for _, g := range storm.Groups {
-			if (g.Name == "connected" || g.Name == "cut_off") && g.Devices < storm.Devices {
-				times(fmt.Sprintf("  the %d %s", g.Devices, strings.ReplaceAll(g.Name, "_", " ")), g.WaitMS)
-			}
-		}
-	}
+	printTimes(table, "to act", s.ActMS)
+	printStorms(table, s.Storms)
 	line("")
 	for _, p := range s.Promises.named() {
 		for _, example := range p.Examples {
@@ -100,4 +91,20 @@ func (s *Summary) Print(w io.Writer) {
 		line("Every promise was kept.")
 	}
 	table.Flush()
+}
+
+func printStorms(table io.Writer, storms []Storm) {
+	for _, storm := range storms {
+		printTimes(table, fmt.Sprintf("the wait at %.1f s (%d devices, %d unfinished)", storm.AtS, storm.Devices, storm.Unfinished), storm.WaitMS)
+		printTimes(table, "  to saved", storm.SavedMS)
+		for _, g := range storm.Groups {
+			if (g.Name == "connected" || g.Name == "cut_off") && g.Devices < storm.Devices {
+				printTimes(table, fmt.Sprintf("  the %d %s", g.Devices, strings.ReplaceAll(g.Name, "_", " ")), g.WaitMS)
+			}
+		}
+	}
+}
+
+func printTimes(table io.Writer, name string, t Spread) {
+	fmt.Fprintf(table, "%s\t%v\t%v\t%v\t%v\n", name, t.P50, t.P99, t.P999, t.Max)
 }

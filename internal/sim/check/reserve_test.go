@@ -64,3 +64,13 @@ func TestTwoReleasesAreTwoStormsHoweverCloseTheDips(t *testing.T) {
 	expect(t, "the storm of a release at 21 s", w.releaseNearest(w.storms[0], after(21)), 0)
 	expect(t, "the storm of a release at 56 s", w.releaseNearest(w.storms[0], after(56)), 1)
 }
+
+func TestTheIdealsWaitsAreMeasuredAsAnyOthers(t *testing.T) {
+	s := faultless()
+	s.homes[0].move("recorded", 22)
+	ideal, err := MeasureIdeal(s.write(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "the wait", ideal.Storms[0].WaitMS, s.judge(t).Storms[0].WaitMS)
+}

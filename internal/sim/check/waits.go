@@ -167,6 +167,16 @@ func spread(times []Millis) Spread {
 	return Spread{rank(times, 500), rank(times, 990), rank(times, 999), rank(times, 1000)}
 }
 
+func (f *fleet) allStorms() []Storm {
+	storms := []Storm{}
+	for _, waits := range f.findings.storms {
+		if len(waits) > 0 {
+			storms = append(storms, f.storm(waits))
+		}
+	}
+	return storms
+}
+
 func (f *fleet) storm(waits []wait) Storm {
 	storm, first := Storm{Devices: len(waits)}, forever
 	done, saved := make([]Millis, len(waits)), make([]Millis, len(waits))

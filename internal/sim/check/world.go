@@ -65,19 +65,30 @@ func readWorld(folder history.Folder) (*world, error) {
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	if w.Duration <= 0 || len(w.Regions) == 0 {
-		return nil, errors.New("run.json gives no duration or no regions")
+	if err := w.derive(); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(w.takeCalls(calls), w.takeCuts(), w.takeContracts()); err != nil {
+	if err := w.takeCalls(calls); err != nil {
 		return nil, err
 	}
 	w.sortBooks()
+	return &w, nil
+}
+
+// derive works out what follows from run.json.
+func (w *world) derive() error {
+	if w.Duration <= 0 || len(w.Regions) == 0 {
+		return errors.New("run.json gives no duration or no regions")
+	}
+	if err := errors.Join(w.takeCuts(), w.takeContracts()); err != nil {
+		return err
+	}
 	w.margin = 0.001 + neverSigmas*w.NoiseHz
 	w.follow(newTrace(w.Frequency))
 	w.events = w.trace.events(triggerHz, eventGap)
 	w.findReleases()
 	w.findDips()
-	return &w, nil
+	return nil
 }
 
 // follow works out what a trace asks of a device.
@@ -94,6 +105,14 @@ func (w *world) readBy(sensor history.Sensor, from time.Duration) *world {
 	seen := *w
 	seen.follow(w.trace.readBy(sensor, from))
 	return &seen
+}
+
+// hostLag returns the most that any host ran behind, in milliseconds.
+func (w *world) hostLag() (lag float64) {
+	for _, host := range w.hosts {
+		lag = max(lag, float64(millis(host.Lag)))
+	}
+	return lag
 }
 
 func (w *world) region(name string) (int, error) {

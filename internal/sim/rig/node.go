@@ -19,6 +19,7 @@ type Node struct {
 	Pprof string
 
 	name, data, offsetFile string
+	gateway                string // its UDP address
 	command                proc.Command
 	crowd                  crowd
 

@@ -88,6 +88,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 				return err
 			}
 		}
+		n.gateway = sites[i].Door
 		n.command = proc.Command{
 			Path: cfg.Program, Log: filepath.Join(cfg.Logs, name+".log"),
 			Args: []string{"node", "--identity", node.IdentityPath(cfg.Dir, name), "--data", n.data},

@@ -75,6 +75,15 @@ func (f Folder) Judge() (*check.Summary, error) {
 		f.write(reportFile, func(w io.Writer) error { return report.Write(w, run, summary) }))
 }
 
+// MeasureIdeal writes the summary of a run against the ideal.
+func (f Folder) MeasureIdeal() (*check.IdealSummary, error) {
+	summary, err := check.MeasureIdeal(f.History())
+	if err != nil {
+		return nil, fmt.Errorf("measure %s: %w", f.History(), err)
+	}
+	return summary, f.writeJSON(summaryFile, summary)
+}
+
 func (f Folder) writeJSON(name string, v any) error {
 	return f.write(name, func(w io.Writer) error {
 		encoder := json.NewEncoder(w)

@@ -37,7 +37,9 @@ type Remote struct {
 	// Quota bounds the bytes of history that are taken in.
 	Quota int64
 	// Disks asks to wait for what the stopped nodes' disks hold.
-	Disks   bool
+	Disks bool
+	// Ideal says that package ideal will take the nodes' places, so there is nothing to settle.
+	Ideal   bool
 	Chatter io.Writer
 }
 
@@ -128,6 +130,10 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 	chatter.Print("the run is over; waiting for the hosts' histories")
 	if err := errors.Join(observer.Write(r.Out.History(), nil), collector.AwaitHosts(ctx)); err != nil {
 		return err
+	}
+	if r.Ideal {
+		collector.Settle()
+		return nil
 	}
 	settlement, err := observer.Settle(ctx, settlePatience)
 	if err != nil && !errors.Is(err, observe.ErrPartial) {

@@ -42,6 +42,8 @@ type Options struct {
 	Poll time.Duration
 	// Profile asks for profiles of every process over the first storm.
 	Profile bool
+	// Ideal has package ideal take the nodes' places once the fleet is armed.
+	Ideal   bool
 	Chatter io.Writer
 }
 
@@ -121,6 +123,9 @@ func (c *conductor) conduct(ctx context.Context) error {
 	if err := c.hosts.wait(ctx); err != nil {
 		return err
 	}
+	if c.Ideal {
+		return nil // there is nothing to settle
+	}
 	return c.settle(ctx)
 }
 
@@ -134,6 +139,11 @@ func (c *conductor) play(ctx context.Context) error {
 	c.log.Printf("%s: %d devices, %d nodes, %v", c.scenario.Name, c.scenario.Devices(), len(c.cluster.Nodes), c.scenario.Duration)
 	if err := c.arm(ctx, &background, fail); err != nil {
 		return err
+	}
+	if c.Ideal {
+		if err := c.cluster.BecomeIdeal(c.scenario.Contract); err != nil {
+			return err
+		}
 	}
 	zero := time.Now().Add(notice + c.player.Lead())
 	c.observer.Begin(zero)
@@ -197,7 +207,9 @@ func (c *conductor) record() error {
 	for i, n := range c.cluster.Nodes {
 		u := n.Usage()
 		used[i] = history.Node{CPUSeconds: u.CPU.Seconds(), PeakRSSMB: megabytes(u.PeakRSS), Stops: n.Stops()}
-		all.Go(func() { errs[i] = RecordNode(c.Out.History(), i, n) })
+		if !c.Ideal {
+			all.Go(func() { errs[i] = RecordNode(c.Out.History(), i, n) })
+		}
 	}
 	all.Wait()
 	return errors.Join(errors.Join(errs...), c.observer.Write(c.Out.History(), used), c.Out.write(usageFile, c.usage.writeCSV))
