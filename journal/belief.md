@@ -10,7 +10,7 @@ stuck at 49.7 Hz had its static plan renewed for ever, so a change to droop neve
 
 ## Claims
 
-Our first thought was to believe unknown versions only while learning. Writing liars for the tests showed that this mends one case of five.
+Our first thought was to believe unknown versions only while learning. Writing liars for the tests showed that this mends one case of seven.
 
 | a liar | used to | now |
 |---|---|---|
@@ -19,6 +19,8 @@ Our first thought was to believe unknown versions only while learning. Writing l
 | never acknowledges, and always has 100 s left | keep its old plan in the ceiling | each grant has its own end |
 | takes a step at level 1 with 1 W, and then offers 7 kW | grow there, using 210 kW of the slope | a step grows only where a new one would be placed |
 | claims a step at level 0 while the ledger is learning | keep it by renewals | no curve is renewed whose form the product does not use |
+| is the last home heard in its region, with a step at level 1 | keep thirty times its rating from being lent | a shard that is lending moves steps down to its own line |
+| is that home, and frozen for 10 s at a time | look like an event, in which nothing is lent | an event takes 2% of the members |
 
 Learning must still believe, or promise 5 would not hold after a restore. It raises no share meanwhile, so a lie takes only room that is idle.
 

@@ -325,9 +325,9 @@
 ## A plan that was never granted was believed
 
 - **Symptom.** One forged watt took a droop region to 40%.
-- **Cause.** An unknown version was taken for one that a restore had forgotten, whether or not there had been a restore. [Four other lies](belief.md#claims) did as much.
+- **Cause.** An unknown version was taken for one that a restore had forgotten, whether or not there had been a restore. [Six other lies](belief.md#claims) took more than a rating too.
 - **Missed because** the fuzz test looked only at the deepest level, where a watt is a watt, and at one request.
-- **Kept out by** `shard.TestOnlyWhatWasGrantedIsBelieved`, `TestAStepDoesNotGrowBeyondTheStaircase` and `TestALieToldAfterARestoreEndsWithTheLearning`.
+- **Kept out by** `shard.TestOnlyWhatWasGrantedIsBelieved`, `TestAStepDoesNotGrowBeyondTheStaircase`, `TestNoHomeHoldsUpALoan` and `TestALieToldAfterARestoreEndsWithTheLearning`.
 
 ## A shard stored whatever a home reported
 

@@ -37,6 +37,8 @@ type Budget struct {
 	// Limit sizes the ceiling. It is over Target while a loan is on its way
 	// back, and zero while no share may be raised at all.
 	Limit unit.Watts
+	// Lending says that the shard cannot fill its target, and would lend the rest.
+	Lending bool
 }
 
 // Decide returns a device's next curve, and whether it should come back soon

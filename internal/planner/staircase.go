@@ -50,6 +50,7 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 // staircase is too steep. If the budget has shrunk, shedding shares brings the
 // total down but not the slope, and the old budget could never be given up. And
 // in a small region, one large step leaves batteries no room to fill a gap.
+// A shard that is lending must keep the whole slope of its steepest step.
 func (d *decision) flatten(watts unit.Watts) plan.Level {
 	level := d.keep.Level
 	if d.overfull() {
@@ -63,6 +64,9 @@ func (d *decision) flatten(watts unit.Watts) plan.Level {
 	limit, aim, planned := d.Target.Percent(contract.CeilingPercent), d.Target.Percent(Aim), d.others.Planned.Total+watts
 	if slack := limit - aim; watts > slack && planned < d.Target.Percent(low) && needs() > aim {
 		limit = planned + slack
+	}
+	if d.Lending {
+		limit = min(limit, planned+watts)
 	}
 	limit = max(limit, d.others.Planned.Needs(d.Product))
 	for level < plan.Deepest && needs() > limit {

@@ -61,6 +61,17 @@ func armedLiar(t *testing.T, terms contract.Terms, position int) (*world, *liar)
 	return w, l
 }
 
+// liarOnTheFirstStep takes over chargers until one is given a step at level 1.
+func (w *world) liarOnTheFirstStep(offer unit.Watts) *liar {
+	for position := 4; ; position += 5 {
+		l := w.liar(position)
+		l.ask(checkin.Request{Offer: offer})
+		if l.held.Curve.Level == 1 {
+			return l
+		}
+	}
+}
+
 // every returns a function for world.run that calls f once in each interval.
 func (w *world) every(interval time.Duration, f func()) func() {
 	return func() {
@@ -129,6 +140,30 @@ func TestNoHomeHoldsUpAChangeOfContract(t *testing.T) {
 	}
 }
 
+// Only one of the north's homes has power. It has a step at level 1, and in one
+// case is frozen whenever it can be without being refuted.
+func TestNoHomeHoldsUpALoan(t *testing.T) {
+	for _, freezes := range []bool{false, true} {
+		w := newWorld(t, 1, droop(), 1000, 4000)
+		north := w.regions[0]
+		for _, h := range north.homes {
+			h.dark = true
+		}
+		l := w.liarOnTheFirstStep(7000)
+		w.run(2*static.Lease, w.every(10*time.Second, func() {
+			l.ask(claiming(l.held, l.Rating))
+			l.ask(claiming(l.held, l.Rating))
+			q := claiming(l.held, l.Rating)
+			q.Frozen, q.AckOnly = freezes, true
+			l.ask(q)
+		}))
+		s := north.Summary()
+		if kept := north.orders.Share - s.Lent - s.Exposed; kept > 2*l.Rating+north.orders.Share.Percent(2) {
+			t.Errorf("freezing %v: for one home of %d W, %d W are not lent", freezes, l.Rating, kept)
+		}
+	}
+}
+
 func TestAStuckSensorIsCountedInTheCeilingButNotInTheFloor(t *testing.T) {
 	w, l := armedLiar(t, droop(), 0)
 	curve := l.held.Curve
@@ -165,11 +200,7 @@ func TestAHomeThatIsCutOffFromOneDipToTheNextIsStillBelieved(t *testing.T) {
 func TestAStepDoesNotGrowBeyondTheStaircase(t *testing.T) {
 	w := newWorld(t, 1, droop(), 1000)
 	r := w.regions[0]
-	var l *liar
-	for position := 4; l == nil || l.held.Curve.Level != 1; position += 5 { // the chargers
-		l = w.liar(position)
-		l.ask(checkin.Request{Offer: 1})
-	}
+	l := w.liarOnTheFirstStep(1)
 	w.run(30 * time.Second)
 	for _, h := range r.homes[500:] {
 		h.offer = 0

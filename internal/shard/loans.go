@@ -139,7 +139,12 @@ func (s *Shard) lendOrRecall(neighbours []Neighbour) {
 // and while an event has frozen their terms.
 func (s *Shard) mayLend() bool {
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow.Sub(s.roster.openedAt) >= s.orders.Terms.Lease &&
-		s.ledger.Frozen <= s.ledger.Sure/10 && s.loans.borrowed().outstanding == 0
+		!s.inEvent() && s.loans.borrowed().outstanding == 0
+}
+
+// inEvent reports whether more devices are frozen than may be lying or stuck.
+func (s *Shard) inEvent() bool {
+	return s.ledger.Frozen > max(s.ledger.Sure/10, s.enrolled()*witnessPercent/100)
 }
 
 // lend shares out an amount in proportion to the neighbours' appetites.

@@ -146,6 +146,7 @@ func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch()
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
 	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
+	b.Lending = s.loans.shortSince != 0
 	if s.learning() {
 		b.Limit = 0
 	}

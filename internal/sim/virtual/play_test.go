@@ -155,7 +155,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	// A cluster that has not recovered is still judged: that may say why.
 	unformed := observer.AwaitCluster(ctx, patience)
 	settlement, err := observer.Settle(ctx, patience)
-	return errors.Join(unformed, err, history.WriteSettlement(record, settlement), observer.Write(record, c.nodes()))
+	return errors.Join(unformed, err, c.checkSuspects(ctx, s), history.WriteSettlement(record, settlement), observer.Write(record, c.nodes()))
 }
 
 // awaitEnd returns when the scenario has been played. A brief one ends as soon
