@@ -38,7 +38,12 @@ func (s *Server) eventRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/availability", id: "list-half-hours", summary: "List what was armed in each half hour"}, s.availability)
 }
 
-func (s *Server) postMeter(ctx context.Context, in *body[Trace]) (*struct{}, error) {
+type meterRequest struct {
+	MustAgree bool `query:"must_agree" doc:"Refuse samples that contradict the trace, as an import should and a live meter should not. It needs the role operate."`
+	Body      Trace
+}
+
+func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*struct{}, error) {
 	if len(in.Body.Samples) == 0 {
 		return nil, invalid("0 samples: send 1 to %d at a time", MaxSamples)
 	}
@@ -47,7 +52,7 @@ func (s *Server) postMeter(ctx context.Context, in *body[Trace]) (*struct{}, err
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.do(ctx, fleet.Command{Measure: trace})
+	return nil, s.do(ctx, fleet.Command{Measure: trace, MustAgree: in.MustAgree})
 }
 
 func (s *Server) replaceMeter(ctx context.Context, in *body[Recording]) (*struct{}, error) {

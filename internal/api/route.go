@@ -141,7 +141,7 @@ func problem(err error) huma.StatusError {
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
 		return huma.NewError(map[fleet.Ground]int{
 			fleet.Invalid: http.StatusUnprocessableEntity, fleet.Unknown: http.StatusNotFound, fleet.Conflict: http.StatusConflict,
-			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden,
+			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden, fleet.TooLarge: http.StatusRequestEntityTooLarge,
 		}[refusal.Ground], refusal.Reason)
 	}
 	if errors.Is(err, shard.ErrNotEnrolled) {

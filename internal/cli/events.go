@@ -30,7 +30,8 @@ func meterImportCommand() *cobra.Command {
 Recordings may come in any order, and more than once. The columns are t (RFC 3339)
 and hz, or with --start, seconds and hz. Samples over 30 s apart leave a hole.
 
-If the meter was wrong, use --replace: all that it said between the recording's first
+A recording that contradicts the trace is refused. If the meter was wrong,
+use --replace: all that it said between the recording's first
 sample and its last is forgotten. False events are withdrawn, and statements get new
 revisions. Earlier revisions stay as they are. This needs the cluster's authority.`,
 		Args: cobra.ExactArgs(1),
@@ -86,7 +87,7 @@ func replacementFlags(cmd *cobra.Command, r *api.Recording) {
 func (s session) importSamples(samples []api.Sample) error {
 	done, posted := 0, s.progress("posted %d of %d samples")
 	for chunk := range slices.Chunk(samples, api.MaxSamples) {
-		if err := s.PostMeter(s.ctx, chunk); err != nil {
+		if err := s.ImportMeter(s.ctx, chunk); err != nil {
 			return err
 		}
 		done += len(chunk)

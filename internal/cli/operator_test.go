@@ -205,9 +205,10 @@ func (o operator) correctsAndExpires() {
 	start := time.Now().Add(-48 * time.Hour).UTC().Format(time.RFC3339)
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n40,50\n42,49.6\n46,50\n60,50\n")
 	o.types("meter import trace.csv --start "+start, exitOK)
-	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.5\n6,50\n30,50\n60,50\n")
+	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.3\n6,50\n30,50\n60,50\n")
+	o.types("meter import trace.csv --start "+start, exitFailed, "49.300 Hz at", "use prearm meter import --replace")
 	o.types("meter import trace.csv --replace --start "+start, exitFailed, "with --reason")
-	o.types("meter import trace.csv --replace --reason noise --start "+start, exitOK, "49.600 withdrawn", "49.500 unsettled")
+	o.types("meter import trace.csv --replace --reason noise --start "+start, exitOK, "49.600 withdrawn", "49.300 unsettled")
 	o.types("device exclude home --event 1 --reason stolen", exitFailed, "is closed")
 
 	o.types("retention show", exitOK, "kept for ever")

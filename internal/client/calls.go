@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"prearm/internal/api"
@@ -113,16 +112,6 @@ func (c *Client) Activations(ctx context.Context, id checkin.DeviceID) ([]api.Ac
 // Revoke shuts a device out for good. It needs the authority.
 func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String(), nil, nil)
-}
-
-// PostMeter adds samples, in order of time, to the reference meter's trace.
-func (c *Client) PostMeter(ctx context.Context, samples []api.Sample) error {
-	for chunk := range slices.Chunk(samples, api.MaxSamples) {
-		if err := c.Call(ctx, http.MethodPost, "/v1/meter", api.Trace{Samples: chunk}, nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Frequency returns the last minutes of the reference meter's trace.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,30 @@ import (
 
 // traceReach is how far from an event the trace can affect its statement.
 const traceReach = 35 * time.Second
+
+// PostMeter adds samples, in order of time, to the reference meter's trace.
+func (c *Client) PostMeter(ctx context.Context, samples []api.Sample) error {
+	return c.postSamples(ctx, "/v1/meter", samples, api.MaxSamples)
+}
+
+// ImportMeter is PostMeter, but stops at samples that contradict the trace.
+func (c *Client) ImportMeter(ctx context.Context, samples []api.Sample) error {
+	return c.postSamples(ctx, "/v1/meter?must_agree=true", samples, api.MaxSamples)
+}
+
+// postSamples sends so many at a time, or fewer where the cluster finds that too much work.
+func (c *Client) postSamples(ctx context.Context, path string, samples []api.Sample, atOnce int) error {
+	for chunk := range slices.Chunk(samples, atOnce) {
+		err := c.Call(ctx, http.MethodPost, path, api.Trace{Samples: chunk}, nil)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge && len(chunk) > 1 {
+			err = c.postSamples(ctx, path, chunk, (len(chunk)+1)/2)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // EventsDuring returns the events that meet a period, oldest first.
 func (c *Client) EventsDuring(ctx context.Context, from, to time.Time) ([]api.Event, error) {

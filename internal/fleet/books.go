@@ -41,7 +41,10 @@ func (b *Books) event(id settlement.EventID) (*settlement.Event, *Refusal) {
 	return nil, refuse(Unknown, "there is no event %d: see prearm events, or import the meter's trace", id)
 }
 
-func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
+// maxRevisions bounds what tokens can add to one event. The authority can always make one more, to close it.
+const maxRevisions = 100
+
+func (b *Books) revise(r settlement.Revision, byToken bool) (string, *Refusal) {
 	event, refusal := b.event(r.Event.ID)
 	if refusal != nil {
 		return "", refusal
@@ -63,6 +66,9 @@ func (b *Books) revise(r settlement.Revision) (string, *Refusal) {
 		} else if !r.Covers(last) {
 			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
 		}
+	}
+	if byToken && len(revisions) >= maxRevisions {
+		return "", refuse(Forbidden, "event %d already has %d revisions: close it, or settle it with --authority", event.ID, len(revisions))
 	}
 	if b.Statements == nil {
 		b.Statements = make(map[settlement.EventID][]settlement.Revision)

@@ -43,13 +43,15 @@ type Command struct {
 	// Publish replaces the directory with a newer one that the authority has signed.
 	Publish []byte `json:",omitempty"`
 
-	Measure settlement.Trace     `json:",omitempty"`
-	Replace *Replace             `json:",omitempty"`
-	Revise  *settlement.Revision `json:",omitempty"`
-	Exclude *Exclude             `json:",omitempty"`
-	Close   *Close               `json:",omitempty"`
-	Reopen  settlement.EventID   `json:",omitempty"`
-	Account []HalfHour           `json:",omitempty"`
+	Measure settlement.Trace `json:",omitempty"`
+	// MustAgree refuses a Measure that contradicts the trace.
+	MustAgree bool                 `json:",omitempty"`
+	Replace   *Replace             `json:",omitempty"`
+	Revise    *settlement.Revision `json:",omitempty"`
+	Exclude   *Exclude             `json:",omitempty"`
+	Close     *Close               `json:",omitempty"`
+	Reopen    settlement.EventID   `json:",omitempty"`
+	Account   []HalfHour           `json:",omitempty"`
 	// Retain sets the retention period, and Expire puts it into effect.
 	Retain *time.Duration `json:",omitempty"`
 	Expire *Expire        `json:",omitempty"`
@@ -66,6 +68,7 @@ func (c *Command) Needs() Role {
 	if reflect.DeepEqual(*c, allowed) {
 		return Meter
 	}
+	allowed.MustAgree = c.MustAgree
 	allowed.Amend = c.Amend
 	allowed.IfVersion = c.IfVersion
 	allowed.Claim = c.Claim
@@ -114,6 +117,7 @@ const (
 	Conflict                      // it cannot be done as things stand
 	Unauthenticated               // its token is unknown, revoked or expired
 	Forbidden                     // its token has too weak a role
+	TooLarge                      // it would be too much work for one entry
 )
 
 // A Refusal says why a command changed nothing, and what to do instead.

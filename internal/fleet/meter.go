@@ -15,6 +15,8 @@ const (
 
 	maxEvents      = 50_000
 	maxKeptSamples = 10_000_000
+	// maxReviewed bounds the kept samples that one post may come near, to about 0.1 s of work.
+	maxReviewed = 1_000_000
 )
 
 // Replace puts a true recording in the place of a wrong one.
@@ -28,9 +30,17 @@ type Replace struct {
 }
 
 // measure is audited only when it adds an event: a live meter posts all day.
-func (b *Books) measure(samples settlement.Trace) (string, *Refusal) {
+func (b *Books) measure(samples settlement.Trace, mustAgree bool) (string, *Refusal) {
 	if refusal := b.roomFor(samples, 1); refusal != nil {
 		return "", refusal
+	}
+	if len(samples) > 1 && b.Meter.Work(samples) > maxReviewed {
+		return "", refuse(TooLarge, "these samples come near over %d that are kept: send each half by itself", maxReviewed)
+	}
+	if mustAgree {
+		if s, found := b.Meter.Contradiction(samples); found {
+			return "", refuse(Conflict, "%.3f Hz at %v contradicts the trace that is already there: if that is wrong, use prearm meter import --replace", s.Frequency.Hz(), s.At)
+		}
 	}
 	before := b.Meter.LastID
 	b.Meter.Add(samples)

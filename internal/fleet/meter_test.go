@@ -86,6 +86,33 @@ func TestTheWorkOfAPostDoesNotGrowWithWhatIsStored(t *testing.T) {
 	}
 }
 
+// hovering crosses the trigger at every sample, so that none can be thinned away.
+func hovering(t time.Duration) unit.Millihertz {
+	return 49_799 + unit.Millihertz(t/settlement.Tick%2*2)
+}
+
+func TestAPostThatComesNearTooMuchIsRefusedAndItsHalvesAreNot(t *testing.T) {
+	g := founded(t)
+	g.post(grid(hovering).record(0, 16*time.Hour, settlement.Tick))
+	everywhere := grid(stuck).record(time.Millisecond, 16*time.Hour, time.Minute)
+	if refusal := g.Apply(g.entry(Command{Measure: everywhere})); refusal == nil || refusal.Ground != TooLarge {
+		t.Errorf("a post all over %d kept samples got %v", len(g.Meter.Trace), refusal)
+	}
+	g.post(everywhere[:len(everywhere)/2])
+	g.post(everywhere[len(everywhere)/2:])
+}
+
+func TestOnlyTheAuthorityCanReviseWithoutEnd(t *testing.T) {
+	g := founded(t)
+	g.post(noisyDip(zero, time.Minute))
+	for n := range maxRevisions {
+		g.must(Command{Revise: g.cut(1, n, 0, 0), Bearer: HashSecret("secret")})
+	}
+	g.refuses(Command{Revise: g.cut(1, maxRevisions, 0, 0), Bearer: HashSecret("secret")}, "--authority")
+	g.must(Command{Revise: g.cut(1, maxRevisions, 0, 0)})
+	g.must(Command{Close: &Close{1, maxRevisions + 1}})
+}
+
 func TestFullBooksRefuseTheMeterUntilTheyAreMended(t *testing.T) {
 	g := founded(t)
 	g.post(grid(stuck).record(0, maxEvents*time.Minute, time.Minute))
@@ -113,6 +140,7 @@ func TestAWrongRecordingCanBeReplaced(t *testing.T) {
 	} {
 		g, wrong := founded(t), lie.record(0, time.Hour-time.Second, settlement.Tick)
 		g.post(wrong)
+		g.refuses(Command{Measure: recording, MustAgree: true}, "--replace")
 		g.must(Command{Actor: "ann", Replace: replacing(recording)})
 		g.post(wrong) // a copy that was on its way
 		same := func(a, b settlement.Event) bool {
@@ -123,6 +151,7 @@ func TestAWrongRecordingCanBeReplaced(t *testing.T) {
 			t.Errorf("%s: three dips became %d events, from %+v", name, len(got), got[:min(len(got), 3)])
 		}
 	}
+	want.must(Command{Measure: truth.record(0, time.Hour, settlement.Tick), MustAgree: true}) // another sound meter's
 }
 
 func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
@@ -163,7 +192,7 @@ func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
 // BenchmarkApply times one entry, on books that already hold a day or years.
 func BenchmarkApply(b *testing.B) {
 	flapping := dipping(10*time.Second, time.Second)
-	hovering := grid(func(t time.Duration) unit.Millihertz { return 49_799 + unit.Millihertz(t/settlement.Tick%2*2) })
+	hovering := grid(hovering)
 	for _, c := range []struct {
 		name          string
 		stored, entry settlement.Trace
@@ -172,17 +201,19 @@ func BenchmarkApply(b *testing.B) {
 		{"100,000 events at once", nil, grid(stuck).record(0, MaxSamples*time.Minute, time.Minute)},
 		{"a second, after 4 days of flapping", flapping.record(0, 4*day, time.Second), flapping.record(4*day, 4*day+time.Second, time.Second)},
 		{"a second, in the longest stay", hovering.record(0, 9900*time.Second, settlement.Tick), hovering.record(9900*time.Second, 9901*time.Second, settlement.Tick)},
-		{"a sample in every stay of full books", hovering.record(0, 5*day, settlement.Tick), grid(stuck).record(1e6, 5*day, time.Minute)},
+		{"the most that a post may review, in full books", hovering.record(0, 5*day, settlement.Tick), grid(stuck).record(time.Millisecond, 11*time.Hour, time.Minute)},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			g := founded(b)
 			g.post(c.stored)
 			snapshot, entry := g.Snapshot(), g.entry(Command{Measure: c.entry})
+			b.ResetTimer()
 			for range b.N {
 				b.StopTimer()
 				if err := g.Restore(snapshot); err != nil {
 					b.Fatal(err)
 				}
+				runtime.GC()
 				b.StartTimer()
 				if refusal := g.Apply(entry); refusal != nil {
 					b.Fatal(refusal)

@@ -51,7 +51,7 @@ func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
 }
 
 // Latest returns the newest events, or with a limit of zero all of them, in
-// order of time. Each has its last revision, and no trace.
+// order of time. Each has its last revision's figures, and nothing that grows with the event.
 func (b *Books) Latest(limit int) []Case {
 	events := b.Meter.Events
 	if limit > 0 {
@@ -59,8 +59,13 @@ func (b *Books) Latest(limit int) []Case {
 	}
 	cases := make([]Case, len(events))
 	for i, e := range events {
-		revisions := b.Statements[e.ID]
-		cases[i] = Case{Event: e, Revisions: revisions[max(len(revisions)-1, 0):]}
+		cases[i] = Case{Event: e}
+		if revisions := b.Statements[e.ID]; len(revisions) > 0 {
+			last := revisions[len(revisions)-1]
+			last.Around = settlement.Surroundings{}
+			last.Excluded = nil
+			cases[i].Revisions = []settlement.Revision{last}
+		}
 	}
 	return cases
 }

@@ -103,11 +103,11 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Publish != nil:
 		return s.publish(c.Publish)
 	case c.Measure != nil:
-		return s.measure(c.Measure)
+		return s.measure(c.Measure, c.MustAgree)
 	case c.Replace != nil:
 		return s.replace(c.Replace)
 	case c.Revise != nil:
-		return s.revise(*c.Revise)
+		return s.revise(*c.Revise, c.Bearer != nil)
 	case c.Exclude != nil:
 		return s.exclude(c.Exclude)
 	case c.Close != nil:

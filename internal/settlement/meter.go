@@ -27,6 +27,9 @@ const (
 	coarseAfter = 30 * time.Minute
 	coarseGrain = 10 * time.Second
 
+	// maxDisagreement is more than two sound meters differ by, even in a fall.
+	maxDisagreement unit.Millihertz = 100
+
 	// Only a broken meter stays low for a day, or for so many kept samples. The
 	// stay is ended there with a hole, which bounds the work of reviewing it.
 	longestStay    = 24 * time.Hour
@@ -71,6 +74,33 @@ func (m *Meter) Replace(s Span, samples Trace) {
 	m.Replaced = union(append(without(m.Replaced, s), posted...), MaxGap)
 	m.Replaced = m.Replaced[max(len(m.Replaced)-maxReplaced, 0):]
 	m.review(append(m.know(posted), s), samples)
+}
+
+// Work returns how many kept samples Add would review, and changes nothing.
+func (m *Meter) Work(samples Trace) (reviewed int) {
+	trial := *m
+	trial.Known = slices.Clone(m.Known)
+	for _, s := range m.wholeStays(trial.know(samples.spans())) {
+		reviewed += len(m.Trace.during(withContext(s)))
+	}
+	return reviewed
+}
+
+// Contradiction returns the first sample that is over maxDisagreement from what
+// is known of its time. Mixing two such recordings would make dozens of false events.
+func (m *Meter) Contradiction(samples Trace) (Sample, bool) {
+	for _, s := range samples.tamed() {
+		// What is known and was not kept was above plan.Trigger.
+		least, most := plan.Trigger, s.Frequency
+		if around := m.Trace.Around(s.span()); len(around) > 0 {
+			first, last := around[0].Frequency, around[len(around)-1].Frequency
+			least, most = min(first, last), max(first, last)
+		}
+		if anyHolds(m.Known, s.At) && (s.Frequency < least-maxDisagreement || s.Frequency > most+maxDisagreement) {
+			return s, true
+		}
+	}
+	return Sample{}, false
 }
 
 // Near returns the events whose bounds or series depend on the trace in a span.
