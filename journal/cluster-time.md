@@ -44,7 +44,11 @@ when the meter sides with it, or after an hour with no word from the meter. The 
 **The timeline** (`internal/timeline`). Time is still wrong if most nodes start with wrong clocks, if no meter has confirmed them, or if the meter jumps with them. So every log entry carries
 the meter's time and the leader's monotonic clock, and the state machine cuts time into *eras*, in each of which the error is constant. A step within a term, or across a
 failover of under 3 s, is measured; an outage is not. Among eras joined by measured steps we believe the time on which cluster and meter agreed, and if they agreed on several, the one that time came back to. Failing that,
-every time that either showed stays a candidate, and the reports' lengths and order must choose.
+every time that either showed is a candidate, if it puts the era after the one before and before the one after. If none does, any offset that would is a candidate.
+An event that the meter recorded live, and that nobody has replaced, is in the meter's time; otherwise the reports' lengths and order must choose.
+
+The first version had neither of those two rules. Schedules with twin dips and clocks wrong by just the time between them (`TestClockSchedules`) then misplaced reports in 2 seeds of 60. The second version
+let an era's neighbours overrule its own confirmed time, and in 2 of 161 a neighbour with both clocks wrong did. Now only eras in which cluster and meter agreed bound others, and a confirmed time is never dropped.
 
 We first meant to believe the latest era. That fails when an error begins during an outage: the later step back would then shift all earlier history by its size.
 

@@ -26,7 +26,7 @@ These were weighed by argument; only the last was built.
 | an older fix | the same, but only after the next reply, and by the overlap of the two fixes. A dip an hour before a month's outage ends is known to 2 s; one in its middle to 11 minutes |
 | no fix in that boot | the last time known before, which is on its disk, plus its uptime; and the time of the boot in which it next heard one |
 
-It adds the dip's depth, whether it missed the start or the end, and with a poor date, the gap since its previous report. The time on disk costs no write, since every renewal already makes one.
+It adds the dip's depth, whether it missed the start or the end, and with a poor date or a new era, the gap since its previous report. The time on disk costs no write, since every renewal already makes one.
 A storm's report grew by 5 bytes, and a reply by 1.
 
 Drift is taken at the protocol's bound, and not estimated. Interpolating between the two fixes would usually be right to a second, but a crystal follows the weather, and "usually" would place some reports wrongly.
@@ -37,7 +37,7 @@ A *dip* is what a sound device would see of an event, if its sensor may be 25 mH
 to about 1 s, and on a slow one it is as loose as it must be. A report's *option* is the span in which its crossing must lie to be of that dip. Between two reports of a device lies a least distance (the first one's length) or a
 known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
 
-A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if the shape fits, so a false trip beside an event stays out of it.
+A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
 
 A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of where any clock would put it. A record that holds another report keeps that one's status.
 

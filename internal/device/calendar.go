@@ -9,7 +9,7 @@ import (
 )
 
 // The first reply after an outage often answers a request that is seconds old.
-// Up to vagueTries such fixes are passed over while there is hope of a better one.
+// Reports are dated by so vague a fix, but wait for up to vagueTries more replies.
 const (
 	vague      = 500 * time.Millisecond
 	vagueTries = 3
@@ -30,7 +30,8 @@ type fix struct {
 func (f fix) known() bool { return f.Time != 0 }
 
 func (f fix) earliest() checkin.Moment { return checkin.Moment{Era: f.Era, Time: f.Time.Add(-f.doubt)} }
-func (f fix) latest() checkin.Moment   { return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)} }
+
+func (f fix) latest() checkin.Moment { return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)} }
 
 // carriedTo returns what the fix says of another instant, earlier or later.
 func (f fix) carriedTo(at unit.Instant) fix {
@@ -69,7 +70,8 @@ func (f fix) combined(other fix) fix {
 // A calendar dates instants of the device's clock in cluster time. It keeps
 // the best fix that it has had in this boot: a slow round trip says little.
 type calendar struct {
-	best  fix
+	best fix
+	// tries counts this boot's vague fixes. It is over vagueTries once one will do.
 	tries uint8
 
 	// booted is when the device started, which was no earlier than bootedAfter.
@@ -78,27 +80,28 @@ type calendar struct {
 }
 
 // learn takes a cluster time that was read between sent and now, and reports
-// whether it was good enough to date reports by.
+// whether reports need wait for no better one.
 func (c *calendar) learn(sent, now unit.Instant, told checkin.Moment) bool {
 	if told.Time == 0 {
 		return false
 	}
 	half := now.Sub(sent) / 2
-	if !c.best.known() && half > vague && c.tries < vagueTries {
-		c.tries++
-		return false
-	}
 	heard := fix{at: sent.Add(half), Moment: told, doubt: half + time.Millisecond}
 	held := c.best.carriedTo(heard.at)
 	if !held.known() || heard.doubt <= held.doubt || !heard.agrees(held) {
 		c.best = heard
 	}
-	return true
+	if c.best.doubt <= vague {
+		c.tries = vagueTries + 1
+	} else if c.tries <= vagueTries {
+		c.tries++
+	}
+	return c.tries > vagueTries
 }
 
-// stale reports whether an instant is too far from the fix to be dated well.
+// stale reports whether a later fix is likely to date an instant much better.
 func (c *calendar) stale(at unit.Instant) bool {
-	return !c.best.known() || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
+	return c.tries <= vagueTries || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
 }
 
 // earliest returns a time that had surely passed at an instant, if any is known.

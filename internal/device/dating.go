@@ -27,7 +27,8 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 		report.Dating.NotBefore = c.earliest(a.crossed)
 	}
 	gap := a.crossed.Sub(d.disk.lastCrossed)
-	if c.stale(a.crossed) && d.disk.lastCrossed != never && gap <= checkin.MaxGap {
+	poorlyDated := c.stale(a.crossed) || c.best.Era != d.disk.lastEra
+	if poorlyDated && d.disk.lastCrossed != never && gap <= checkin.MaxGap {
 		report.Dating.Gap = gap.Truncate(time.Millisecond)
 	}
 	return report
@@ -45,6 +46,7 @@ func (d *Device) noteFiled(now unit.Instant, number checkin.ReportNumber) {
 	k, crossed := &d.disk, d.activation.crossed
 	k.Passed = d.calendar.earliest(now)
 	k.lastCrossed = crossed
+	k.lastEra = d.calendar.best.Era
 	if d.calendar.stale(crossed) {
 		k.waiting = append(k.waiting, waitingReport{number, crossed})
 	}
@@ -73,14 +75,16 @@ func (k *disk) sendable() []checkin.Report {
 	return k.Reports
 }
 
-// learnTime takes the time in a reply, and reports whether any report was waiting for it.
+// learnTime takes the time in a reply, and reports whether any report has stopped waiting.
 func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	k, c := &d.disk, &d.calendar
-	if !c.learn(d.exchange.opened, now, checkin.Moment{Era: a.Era, Time: a.Time}) {
+	good := c.learn(d.exchange.opened, now, checkin.Moment{Era: a.Era, Time: a.Time})
+	if !c.best.known() {
 		return false
 	}
 	k.Passed = c.earliest(now) // not worth a write of its own: every renewal brings one
-	waiting := k.Reports[len(k.sendable()):]
+	ready := len(k.sendable())
+	waiting := k.Reports[ready:]
 	for i := range waiting {
 		r := &waiting[i]
 		if crossed, ok := k.crossed(r.Number); ok {
@@ -90,9 +94,11 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest() // it is from an earlier boot
 		}
 	}
-	k.waiting = nil
+	if good {
+		k.waiting = nil
+	}
 	if len(waiting) > 0 {
 		k.changes++
 	}
-	return len(waiting) > 0
+	return len(k.sendable()) > ready
 }

@@ -120,3 +120,19 @@ func TestAReportSaysWhatItMissedOfTheDip(t *testing.T) {
 		t.Errorf("the report of a dip in which the sensor died is %+v", got)
 	}
 }
+
+func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(2*time.Second, plan.Nominal)
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Time: epoch.Add(time.Second)})
+	r.run(3*time.Second, 49_700)
+	r.run(2*time.Second, plan.Nominal)
+	got := r.stored().Reports[0]
+	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Doubt <= vague || off.Abs() > got.Dating.Doubt {
+		t.Errorf("the report is dated %v, give or take %v", got.Crossing, got.Dating.Doubt)
+	}
+	if len(r.request.Reports) > 0 {
+		t.Error("it was sent without waiting for a better fix")
+	}
+}

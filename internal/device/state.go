@@ -41,6 +41,7 @@ type disk struct {
 
 	waiting     []waitingReport
 	lastCrossed unit.Instant // of the newest report of this boot, or never
+	lastEra     checkin.Era  // of its date
 }
 
 // Unsynced returns the state if it has changed since the last call. Encode it

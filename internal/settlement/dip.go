@@ -33,6 +33,8 @@ type Dip struct {
 	Begins, Ends Span
 	// MinDepth and MaxDepth bound its lowest reading, as a fall below plan.Trigger.
 	MinDepth, MaxDepth unit.Millihertz
+	// Replaced says that the operator has put a recording in place of what the meter posted.
+	Replaced bool `json:",omitempty"`
 }
 
 // Surroundings are the events among which reports are placed.
@@ -57,7 +59,10 @@ func (m *Meter) Surroundings(s Span) Surroundings {
 		around.Horizon.To = events[end].Start
 	}
 	for _, e := range events[first:end] {
-		around.Dips = append(around.Dips, dipsOf(e, m.Trace.Around(e.Shown()))...)
+		for _, dip := range dipsOf(e, m.Trace.Around(e.Shown())) {
+			dip.Replaced = anyMeets(m.Replaced, e.stay())
+			around.Dips = append(around.Dips, dip)
+		}
 	}
 	return around
 }

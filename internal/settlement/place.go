@@ -20,8 +20,8 @@ import (
 const (
 	// dateMargin is how far a date may miss its event, beyond its own doubt.
 	dateMargin = 500 * time.Millisecond
-	// Tolerance is how far it may miss if nothing fits better, and its length
-	// and depth fit. That allows for a meter whose clock is a few seconds out.
+	// Tolerance is how far it may miss if nothing fits better, and it is of a
+	// whole dip whose length and depth fit. That allows for a meter whose clock is a few seconds out.
 	Tolerance = 10 * time.Second
 	// nearby is how close to an event a report that fits none must be to make
 	// the device's record there Unplaced.
@@ -51,6 +51,7 @@ type option struct {
 	event    EventID
 	crossing Span
 	best     unit.UTC
+	replaced bool // as its Dip says
 }
 
 // Ambiguous reports whether more than one event fits.
@@ -136,16 +137,23 @@ func (p *Placer) options(r *checkin.Report) []option {
 	if correction.Sure() && len(byDate) == 1 {
 		return byDate // a good date needs no help
 	}
-	if options := p.byShape(r, correction.Likely, dateMargin); len(options) > 0 {
+	// An event that the meter recorded live is in the meter's time, right or wrong.
+	if options := slices.DeleteFunc(p.byShape(r, correction.ByMeter, dateMargin), func(o option) bool { return o.replaced }); len(options) > 0 {
 		return options
 	}
-	if correction.From != 0 {
-		if options := p.fits(nil, r, Span{correction.From, correction.To}, 0); len(options) > 0 {
-			return options
-		}
+	options := p.byShape(r, correction.Likely, dateMargin)
+	if offsets := correction.Range; offsets != nil && (correction.Contradicted || len(options) == 0) {
+		when := Span{r.Crossing.Add(offsets.Least), r.Crossing.Add(offsets.Most)}
+		options = p.fits(options, r, when.widened(r.Dating.Doubt+dateMargin), 0)
+	}
+	if len(options) > 0 {
+		return options
 	}
 	if len(byDate) > 0 {
 		return byDate // a faulty sensor's length and depth fit nothing
+	}
+	if r.LateStart || r.EarlyEnd {
+		return nil // a part of a dip fits too many to overrule its date
 	}
 	return p.byShape(r, correction.Likely, Tolerance)
 }
@@ -159,7 +167,7 @@ func (p *Placer) byDate(r *checkin.Report, offsets []time.Duration) (options []o
 		date := r.Crossing.Add(offset)
 		when := Span{date, date}.widened(r.Dating.Doubt + dateMargin)
 		for _, dip := range p.look(when) {
-			options = append(options, option{dip.Event, when, date})
+			options = append(options, option{dip.Event, when, date, dip.Replaced})
 		}
 	}
 	return slices.Compact(options)
@@ -198,7 +206,7 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 		if date == 0 || shard.Vague(r) {
 			best = (crossing.From + crossing.To) / 2
 		}
-		options = append(options, option{dip.Event, crossing, best})
+		options = append(options, option{dip.Event, crossing, best, dip.Replaced})
 	}
 	if horizon := p.around.Horizon; when.From < horizon.From {
 		options = append(options, option{crossing: Span{when.From, horizon.From}})

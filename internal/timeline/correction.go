@@ -11,8 +11,10 @@ import (
 const (
 	// maxSteps is how many measured steps, each way, an era's error is traced across.
 	maxSteps = 8
-	// maxUnwitnessed is the longest stretch for which Correction.From and To are given.
-	maxUnwitnessed = 24 * time.Hour
+	// maxOutages is how many outages, each way, are crossed in search of a time that the meter confirmed.
+	maxOutages = 4
+	// maxRange is the longest that the outages round an era can be, and still give it a Range.
+	maxRange = 24 * time.Hour
 )
 
 // A Correction says what to add to the times of one era to make them true.
@@ -21,31 +23,67 @@ type Correction struct {
 	// several only if the clocks disagreed, and nothing shows which was right.
 	// They are in the order that the clocks showed them.
 	Likely []time.Duration
-	// Possible holds those, and every other offset that any clock has suggested.
+	// ByMeter holds the times that the meter showed, if it never agreed with the cluster.
+	ByMeter []time.Duration
+	// Possible holds the likely offsets, and every other that any clock has suggested.
 	Possible []time.Duration
-	// From and To, unless zero, say that the meter was silent from one outage to
-	// the next, so that all that is sure of the era is that it lay between them.
-	From, To unit.UTC
+
+	// Range, if set, holds every offset that puts the era after the one before
+	// it and before the one after. It is given if the meter never agreed with the
+	// cluster, or if the era is Contradicted: the time that was believed lies outside it.
+	Range        *Range
+	Contradicted bool
+}
+
+// A Range is the offsets from Least to Most.
+type Range struct{ Least, Most time.Duration }
+
+func (r Range) excludes(offset time.Duration) bool {
+	return offset < r.Least-MeterTolerance || offset > r.Most+MeterTolerance
 }
 
 // Sure reports whether there is no cause to doubt the one likely offset.
-func (c Correction) Sure() bool { return len(c.Likely) == 1 && c.From == 0 }
+func (c Correction) Sure() bool { return len(c.Likely) == 1 && c.Range == nil }
 
 // Best corrects a time of the era by the last clock that is likely to be right.
 func (c Correction) Best(t unit.UTC) unit.UTC { return t.Add(c.Likely[len(c.Likely)-1]) }
 
 // Earliest returns the earliest that a time of the era is likely to have been.
-func (c Correction) Earliest(t unit.UTC) unit.UTC { return t.Add(slices.Min(c.Likely)) }
+func (c Correction) Earliest(t unit.UTC) unit.UTC {
+	if c.Contradicted {
+		return t.Add(min(slices.Min(c.Likely), c.Range.Least))
+	}
+	return t.Add(slices.Min(c.Likely))
+}
 
 // Latest returns the latest that a time of the era is likely to have been.
-func (c Correction) Latest(t unit.UTC) unit.UTC { return t.Add(slices.Max(c.Likely)) }
+func (c Correction) Latest(t unit.UTC) unit.UTC {
+	if c.Contradicted {
+		return t.Add(max(slices.Max(c.Likely), c.Range.Most))
+	}
+	return t.Add(slices.Max(c.Likely))
+}
+
+// ranges yields every offset that cannot be ruled out.
+func (c Correction) ranges(yield func(Range) bool) {
+	for _, offset := range c.Possible {
+		if !yield(Range{offset, offset}) {
+			return
+		}
+	}
+	if c.Range != nil {
+		yield(*c.Range)
+	}
+}
 
 // MayLie reports whether a time of the era can truly have been between from and to.
 func (c Correction) MayLie(t, from, to unit.UTC) bool {
-	if c.From != 0 && c.From <= to && from <= c.To {
-		return true
+	for r := range c.ranges {
+		if from <= t.Add(r.Most) && t.Add(r.Least) <= to {
+			return true
+		}
 	}
-	return slices.ContainsFunc(c.Possible, func(o time.Duration) bool { return from <= t.Add(o) && t.Add(o) <= to })
+	return false
 }
 
 // Corrections holds the correction of each era.
@@ -81,68 +119,118 @@ func (t *Timeline) Correction(era checkin.Era) Correction {
 	return t.correction(int(era - t.forgotten - 1))
 }
 
-// correction believes a time on which the cluster and the meter have agreed,
-// in this era or in one that measured steps join to it.
+// correction believes a time on which the cluster and the meter have agreed. If
+// there is none, it believes those that the eras before and after leave room for.
 func (t *Timeline) correction(own int) Correction {
-	first, last := t.joined(own)
-	var offset time.Duration // from this era's time to era i's
-	for i := own; i > first; i-- {
-		offset -= t.eras[i].step
-	}
-	var cluster, meter []time.Duration
-	for i := first; i <= last; i++ {
-		if i > first {
-			offset += t.eras[i].step
+	chain := t.chainOf(own)
+	room := t.roomFor(chain)
+	c := Correction{Likely: chain.believed(t.eras[own].confirmed()), Possible: chain.offsets()}
+	c.ByMeter = slices.DeleteFunc(slices.Clone(c.Likely), func(offset time.Duration) bool { return anyAgrees(chain.cluster, offset) })
+	fitting := slices.DeleteFunc(slices.Clone(c.Likely), room.excludes)
+	agreed := len(chain.agreed()) > 0
+	switch {
+	case len(fitting) == 0 && room.bounded():
+		c.Contradicted = true
+		if !agreed {
+			c.Likely = []time.Duration{room.Least + (room.Most-room.Least)/2}
 		}
-		cluster = append(cluster, offset)
-		for _, s := range t.eras[i].sightings {
-			meter = append(meter, offset+s.skew)
-		}
+	case len(fitting) == 0 && slices.Max(c.Likely) < room.Least:
+		// It would have begun before the last one ended, and nothing says which is wrong.
+		c.Likely = distinct(slices.Concat(c.Likely, slices.DeleteFunc(chain.offsets(), room.excludes)))
+	case len(fitting) > 0 && !agreed:
+		c.Likely = fitting
 	}
-	agreed := slices.DeleteFunc(slices.Clone(cluster), func(c time.Duration) bool {
-		return !slices.ContainsFunc(meter, func(m time.Duration) bool { return agree(c, m) })
-	})
-
-	c := Correction{Possible: distinct(slices.Concat(agreed, cluster, meter))}
-	if len(agreed) == 0 && len(meter) == 0 {
-		c.From, c.To = t.between(first, last)
-		agreed = cluster
-	}
-	switch n := len(agreed); {
-	case n == 0:
-		c.Likely = c.Possible
-	case !agree(agreed[0], agreed[n-1]):
-		c.Likely = distinct(agreed)
-	case t.eras[own].confirmed() && agree(agreed[n-1], 0):
-		c.Likely = uncorrected.Likely
-	default:
-		c.Likely = distinct(agreed[n-1:]) // the time came back, so what lay between was the error
+	if c.Contradicted || !agreed && room.bounded() {
+		c.Range = &room
 	}
 	return c
 }
 
-// joined returns the first and last of the eras that measured steps join to one.
-func (t *Timeline) joined(own int) (first, last int) {
-	first, last = own, own
-	for first > max(own-maxSteps, 0) && t.eras[first].measured {
-		first--
-	}
-	for last < min(own+maxSteps, len(t.eras)-1) && t.eras[last+1].measured {
-		last++
-	}
-	return first, last
+func (r Range) bounded() bool { return r.Least <= r.Most && r.Most <= r.Least+maxRange }
+
+// A chain is an era, and those that measured steps join to it. It states their
+// times as offsets from that era's.
+type chain struct {
+	first, last int
+	// cluster has each era's time, and meter every time that the meter showed.
+	cluster, meter []time.Duration
 }
 
-// between returns the confirmed times just before and just after some eras, if there are both.
-func (t *Timeline) between(first, last int) (from, to unit.UTC) {
-	if first == 0 || last+1 == len(t.eras) || !t.eras[first-1].confirmed() || !t.eras[last+1].confirmed() {
-		return 0, 0
+func (t *Timeline) chainOf(own int) chain {
+	c := chain{first: own, last: own}
+	var offset time.Duration
+	for c.first > max(own-maxSteps, 0) && t.eras[c.first].measured {
+		offset -= t.eras[c.first].step
+		c.first--
 	}
-	from, to = t.eras[first].previousEnd, t.eras[last+1].start
-	if to < from || to.Sub(from) > maxUnwitnessed {
-		return 0, 0
+	for c.last < min(own+maxSteps, len(t.eras)-1) && t.eras[c.last+1].measured {
+		c.last++
 	}
-	return from, to
+	for i := c.first; i <= c.last; i++ {
+		if i > c.first {
+			offset += t.eras[i].step
+		}
+		c.cluster = append(c.cluster, offset)
+		for _, s := range t.eras[i].sightings {
+			c.meter = append(c.meter, offset+s.skew)
+		}
+	}
+	return c
+}
+
+// offsets returns every time that any clock showed.
+func (c chain) offsets() []time.Duration { return distinct(slices.Concat(c.cluster, c.meter)) }
+
+// agreed returns the cluster's times that the meter showed too, in whichever era.
+func (c chain) agreed() []time.Duration {
+	return slices.DeleteFunc(slices.Clone(c.cluster), func(offset time.Duration) bool { return !anyAgrees(c.meter, offset) })
+}
+
+// believed returns the times on which the cluster and the meter agreed, or all if there is none.
+func (c chain) believed(confirmed bool) []time.Duration {
+	agreed := c.agreed()
+	if len(c.meter) == 0 {
+		agreed = c.cluster
+	}
+	switch n := len(agreed); {
+	case n == 0:
+		return c.offsets()
+	case !agree(agreed[0], agreed[n-1]):
+		return distinct(agreed)
+	case confirmed && agree(agreed[n-1], 0):
+		return uncorrected.Likely
+	default:
+		return distinct(agreed[n-1:]) // the time came back, so what lay between was the error
+	}
+}
+
+// roomFor returns the offsets that put a chain between its nearest neighbours
+// in which the cluster and the meter agreed.
+func (t *Timeline) roomFor(c chain) Range {
+	room := Range{-Unknown, Unknown}
+	for i, outages := c.first-1, 0; i >= 0 && !t.eras[i+1].measured && outages < maxOutages; outages++ {
+		before := t.chainOf(i)
+		if len(before.agreed()) > 0 {
+			ended := t.eras[i+1].previousEnd.Add(slices.Min(before.believed(false)))
+			room.Least = ended.Sub(t.eras[c.first].start) + c.cluster[0]
+			break
+		}
+		i = before.first - 1
+	}
+	for i, outages := c.last+1, 0; i < len(t.eras) && !t.eras[i].measured && outages < maxOutages; outages++ {
+		after := t.chainOf(i)
+		if len(after.agreed()) > 0 {
+			began := t.eras[i].start.Add(slices.Max(after.believed(false)))
+			room.Most = began.Sub(t.eras[c.last+1].previousEnd) + c.cluster[len(c.cluster)-1]
+			break
+		}
+		i = after.last + 1
+	}
+	return room
+}
+
+func anyAgrees(offsets []time.Duration, offset time.Duration) bool {
+	return slices.ContainsFunc(offsets, func(o time.Duration) bool { return agree(o, offset) })
 }
 
 // distinct keeps the first of any offsets that are less than a step apart, and
@@ -159,41 +247,38 @@ func distinct(offsets []time.Duration) (kept []time.Duration) {
 	return kept
 }
 
-// Told calls visit with each stretch of time that the shard may have told when
-// the true time was between from and to. An era counts for as long as reach
-// before its start and after its end, since devices carry its time further.
+// Told calls visit with each stretch of time that may have been told when the
+// true time was between from and to. An era counts for as long as reach before
+// its start and after its end, since devices carry its time further.
 func (t *Timeline) Told(from, to unit.UTC, reach time.Duration, visit func(from, to unit.UTC)) {
 	visit(from, to)
 	for i, e := range t.eras {
-		first, last := e.start.Add(-reach), unit.UTC(1<<62)
-		if i+1 < len(t.eras) {
-			last = t.eras[i+1].previousEnd.Add(reach)
-		}
-		c := t.correction(i)
-		if c.From != 0 && c.From <= to && from <= c.To {
-			visit(first, last)
-		}
-		for _, o := range c.Possible {
-			if o != 0 && from.Add(-o) <= last && first <= to.Add(-o) {
-				visit(from.Add(-o), to.Add(-o))
+		for r := range t.correction(i).ranges {
+			first, last := from.Add(-r.Most), to.Add(-r.Least)
+			if r != (Range{}) && first <= t.endOf(i).Add(reach) && e.start.Add(-reach) <= last {
+				visit(first, last)
 			}
 		}
 	}
 }
 
-// LeastSince returns a time below any that the shard has told since the true time was from.
+// LeastSince returns a time below any that has been told since the true time was from.
 func (t *Timeline) LeastSince(from unit.UTC) unit.UTC {
 	least := from
 	for i, e := range t.eras {
-		c := t.correction(i)
-		ended := i+1 < len(t.eras) && max(c.To, t.eras[i+1].previousEnd.Add(slices.Max(c.Possible))) < from
-		switch {
-		case ended:
-		case c.From != 0:
-			least = min(least, e.start)
-		default:
-			least = min(least, max(e.start, from.Add(-slices.Max(c.Possible))))
+		for r := range t.correction(i).ranges {
+			if first := from.Add(-r.Most); first <= t.endOf(i) {
+				least = min(least, max(first, e.start))
+			}
 		}
 	}
 	return least
+}
+
+// endOf returns the last time of an era. The present one has no end.
+func (t *Timeline) endOf(i int) unit.UTC {
+	if i+1 == len(t.eras) {
+		return t.eras[i].start.Add(Unknown)
+	}
+	return t.eras[i+1].previousEnd
 }

@@ -71,6 +71,16 @@ func TestWhichTimeIsBelieved(t *testing.T) {
 			[]stretch{{meter: silent}, {cluster: -day, meter: silent}, {meter: silent}}, [][]time.Duration{{0}, {day}, {0}},
 		},
 		"no meter, and no return": {[]stretch{{meter: silent}, {cluster: m, meter: silent}}, [][]time.Duration{{0, m}, {-m, 0}}},
+		"the outages round it leave room only for the meter's time": {
+			[]stretch{{}, {outage: true, cluster: time.Hour}, {outage: true}}, [][]time.Duration{{0}, {-time.Hour}, {0}},
+		},
+		"both wrong alike from an outage on, which would put it before the last": {
+			[]stretch{{}, {outage: true, cluster: -time.Hour, meter: -time.Hour}, {cluster: -time.Hour}}, [][]time.Duration{{0}, {0, time.Hour}, {0, time.Hour}},
+		},
+		"both wrong, and not alike, which says nothing against the era before": {
+			[]stretch{{}, {meter: -time.Hour}, {outage: true, cluster: -day, meter: -time.Hour}, {outage: true}},
+			[][]time.Duration{{0}, {0}, {day}, {0}},
+		},
 		"an error that began in an outage does not reach back": {
 			[]stretch{{}, {outage: true, cluster: day}, {}}, [][]time.Duration{{0}, {-day}, {0}},
 		},

@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,7 +90,8 @@ func TestReportsArePlacedWhateverTheClocksDo(t *testing.T) {
 			{at(5 * time.Second), setClocks(-day, everyMachine...)}, restartAll, {at(62 * time.Second), setClocks(0, everyMachine...)},
 		}},
 		"all start fast, and are set while they are down": {chores: [][]chore{
-			{at(5 * time.Second), setClocks(30*time.Second, everyMachine...)}, restartAll,
+			{at(5 * time.Second), setClocks(30*time.Second, everyMachine...)},
+			restartAll,
 			{at(42 * time.Second), on(kill, everyMachine...), setClocks(0, everyMachine...), on(start, everyMachine...)},
 		}},
 		"homes that are cut off reboot before and after both dips": {faults: `[{at: 10s, do: cut_region, region: north, for: 62s},
@@ -159,4 +162,48 @@ func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
 			}
 			return err
 		})
+}
+
+// TestClockSchedules aims at placing alone, which the usual schedules meet too
+// seldom: many dips of few shapes, clocks that are wrong by just the time between
+// two of them, and restarts that leave no node knowing better.
+func TestClockSchedules(t *testing.T) {
+	for _, seed := range seeds(t, 1, 45, 57, 61, 96, 183) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, clockSchedule(seed)), crash)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+			t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
+		})
+	}
+}
+
+func clockSchedule(seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 5))
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	by := func() string { return pick("-", "") + pick("3s", "8s", "20s", "20s", "40s", "24h") }
+
+	points := []string{"[0s, 50]"}
+	for at := 10; at <= 70; at += 20 {
+		end, hz := at+2+4*random.IntN(2), pick("49.6", "49.6", "49.75")
+		points = append(points, fmt.Sprintf("[%ds, 50], [%d.5s, %s], [%ds, %[3]s], [%[4]d.5s, 50]", at, at, hz, end))
+	}
+	var faults []string
+	// Faults of one kind follow each other, and those of different kinds overlap.
+	series := func(longestCalm, longest int, draw func() string) {
+		for at := random.IntN(longestCalm); at < 85; at += 1 + random.IntN(longestCalm) {
+			length := min(1+random.IntN(longest), 86-at)
+			faults = append(faults, fmt.Sprintf("{at: %dms, for: %ds, %s}", at*1000+random.IntN(900), length, draw()))
+			at += length
+		}
+	}
+	nodes := func() string { return pick("all", "all", "[0, 1, 2]", "[3, 4]") }
+	series(25, 50, func() string { return "do: clock, node: " + nodes() + ", by: " + by() })
+	series(50, 3, func() string { return "do: kill, node: " + nodes() })
+	series(120, 40, func() string { return pick("do: meter", "do: meter, by: "+by()) })
+	series(60, 70, func() string { return "do: cut_region, region: north" })
+	series(25, 8, func() string { return "do: reboot_devices, share: 0.5" })
+	return fmt.Sprintf(`{name: clocks-%d, seed: %[1]d, duration: 110s, contract: {lease: 12s}, fleet: {clock: {drift_ppm: 400}},
+		regions: [{name: north, devices: 60, mw: 0.035}, {name: south, devices: 40, mw: 0.02}], frequency: {points: [%s]}, faults: [%s]}`,
+		seed, strings.Join(points, ", "), strings.Join(faults, ", "))
 }
