@@ -292,14 +292,18 @@ func (m *chain) Restore(snapshot []byte) error {
 
 // save reports whether a new entry, sent through a node, was confirmed in time.
 func (c *cluster) save(via NodeID, within time.Duration) bool {
-	p := c.node(via)
-	if p == nil {
-		return false
-	}
 	c.mu.Lock()
 	c.serial++
 	entry := fmt.Sprint("report ", c.serial)
 	c.mu.Unlock()
+	return c.saveEntry(via, entry, within)
+}
+
+func (c *cluster) saveEntry(via NodeID, entry string, within time.Duration) bool {
+	p := c.node(via)
+	if p == nil {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(p.port.alive, within)
 	defer cancel()
 	reply, err := p.AskLeader(ctx, group, "save", []byte(entry))

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -218,4 +221,65 @@ func TestAMachineCannotForgeARecord(t *testing.T) {
 			t.Errorf("it was told %v", err)
 		}
 	})
+}
+
+// The bug comes and goes on any nodes, as versions do, and the operator skips whenever a leader allows it.
+func TestNoSkipLosesAConfirmedEntryUnderRandomFaults(t *testing.T) {
+	var skips atomic.Int64
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range long(10, 600) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				inCluster(t, tiny, func(c *cluster) {
+					c.misled.Store(true) // a node may apply what the others go on to skip
+					c.settle()
+					stop := c.load(3)
+					dice := rand.New(rand.NewPCG(uint64(seed), 0))
+					for range 40 {
+						c.meddle(dice, &skips)
+						time.Sleep(time.Duration(dice.IntN(1500)) * time.Millisecond)
+					}
+					stop()
+					c.plant(panics)
+					c.kill(everyone...)
+					c.start(everyone...)
+					c.awaitAgreement()
+					c.recover()
+				})
+			})
+		}
+	})
+	if skips.Load() == 0 {
+		t.Error("nothing was ever skipped")
+	}
+}
+
+// meddle takes one random step.
+func (c *cluster) meddle(dice *rand.Rand, skips *atomic.Int64) {
+	id := everyone[dice.IntN(len(everyone))]
+	symptom := []symptom{panics, hangs, func(*cluster) { time.Sleep(3 * time.Second) }}[dice.IntN(3)]
+	switch dice.IntN(10) {
+	case 0:
+		c.plant(symptom, everyone...)
+	case 1:
+		c.plant(symptom, slices.DeleteFunc(slices.Clone(everyone), func(NodeID) bool { return dice.IntN(3) == 0 })...)
+	case 2:
+		c.kill(id)
+	case 3, 4:
+		c.start(everyone...)
+	case 5:
+		c.saveEntry(id, poison, time.Second)
+	case 6: // the poison is confirmed, and then every node goes back to a version with the bug
+		c.plant(symptom)
+		c.saveEntry(id, poison, time.Second)
+		c.kill(everyone...)
+		c.plant(symptom, everyone...)
+		c.start(everyone...)
+	default:
+		for _, id := range everyone {
+			if halt := c.status(id).Halt; halt != nil && c.node(id).Skip(group, halt.Index) == nil {
+				skips.Add(1)
+			}
+		}
+	}
 }
