@@ -373,3 +373,52 @@
 - **Fix.** [`prearm recover`](disasters.md#machines-that-are-gone).
 - **Missed because** the tests wiped data folders, and kept the identities in memory.
 - **Kept out by** `virtual.TestAClusterIsRecoveredFromTwoDisksAndTheAuthority`, and the operating guide's test.
+
+## A calm log stopped every node
+
+- **Symptom.** After an import of one reading a minute for a week, all five nodes stopped every 23 s.
+- **Cause and fix.** Applying it was quadratic, and a flapping meter's posts grew with all that was stored. Now [a post reviews only its own stays](meter.md).
+- **Missed because** the tests bounded what was kept, and never the work. Their sparsest trace came ten samples at a time.
+- **Kept out by** `fleet.TestTheWorkOfASparseRecordingGrowsOnlyWithItsLength` and `TestTheWorkOfAPostDoesNotGrowWithWhatIsStored`, which count bytes allocated: before, 1.2 MB for each sample.
+
+## A wrong meter could not be corrected
+
+- **Symptom.** A true recording, imported over a stuck meter's, turned three dips into 120 events.
+- **Fix.** [A period can be replaced](meter.md#a-wrong-recording), and a plain import that contradicts the trace is refused.
+- **Missed because** every test posted pieces of one true trace.
+- **Kept out by** `fleet.TestAWrongRecordingCanBeReplaced` and `api.TestAReplacedRecordingMakesNewRevisionsAndKeepsClosedOnes`.
+
+## One home set the fleet's pay
+
+- **Symptom.** Reports dated early and late in turn were all added to the series. Even with each cut to the rating, a home of 10 kW added 40 kW and 400 kJ to an event of 4.5 s.
+  And a shard's reports came in one message, so enough of them kept an event from being settled at all.
+- **Fix.** [A record is held to its rating](settlement.md#one-home), shards are read in pages, and the operator can leave a device out.
+- **Missed because** the fuzz test sent one report, and asked only that the other records stayed the same.
+- **Kept out by** `api.TestADeviceCanBeLeftOutOfAStatementAndPutBack`, which failed with those figures, and `TestAFloodedShardIsReadInPagesAndLittleOfItKept`.
+
+## An operator's input was dropped without a word
+
+- **Symptom.** `contract set` deleted booked blocks, and reset the check-in period and the fallback. One name was enrolled in two regions. An unknown CSV column was
+  ignored; so were a second YAML document and an unknown query parameter, and `?dry-run=true` enrolled for real.
+- **Fix.** The contract is edited against the charter's version, [names are claimed](settlement.md#names) in the fleet group, and the rest are errors.
+- **Missed because** each was meant, and the CLI's test relied on two of them. Nobody had asked what an operator would expect.
+- **Kept out by** the three tests of `api/input_test.go`, which all failed before, and `cli.TestAnOperatorsDay`.
+
+## A charger was paid for a car that had left
+
+- **Symptom.** In a plain storm a home was settled for 49 kJ, and delivered 22.
+- **Cause.** Among 48,000 restless homes we found one with 41 kJ for 22. Its car left 1.3 s into the dip. The device handed it back, and for the 5 s in which equipment
+  may take to resume, took "it draws nothing" for delivery. The simulated home was wrong too: it counted a car that had gone, and a battery
+  took its baseline just after the device had taken another, which moved a record by up to 12 kJ.
+- **Fix.** Equipment can say that it is idle, and then delivers nothing. The home takes the baseline that its device saw.
+  A relay cannot tell that a thermostat has opened behind it, so a real heater's record can still be high.
+- **Missed because** the checker compared records with reports, and never with the homes' physics.
+- **Kept out by** `device.TestPowerThatTheHomeNoLongerWantsIsNotReported` (19 kJ for 9, before) and `host.TestEachReportIsWhatItsHomeDelivered`.
+
+## A load could be shed a fourth time
+
+- **Symptom.** It was seen once on a measured trace, where the documents say three at most.
+- **Cause.** Nothing counted. The third rest was 43 s, and three was only the most that we had seen. We could not make it happen again on the recordings,
+  in 300,000 runs of one load, but a grid that returns to the step after a minute does it every time.
+- **Fix.** After its third shedding a load stays off until the release. The three recordings are still followed within 3.6%.
+- **Kept out by** `device.TestALoadIsShedAtMostThreeTimesInAnActivation`, which failed with four.

@@ -24,7 +24,8 @@ Delivery was never more than 2.3% under the line.
 
 **Chosen:** a short first dwell that grows. A fixed one has to be short for the Nordic trace, which climbs 19 mHz a second
 from its nadir, and long for the minute that it then hovers. A load that has to be shed again has learnt that it is in a hover: its
-dwells are 0.3 s, 3.6 s and 43 s.
+dwells are 0.3 s and 3.6 s, and after a third shedding it stays off until the release. The third was once 43 s, which
+[allowed a fourth](bugs.md#a-load-could-be-shed-a-fourth-time).
 
 **Wrong guesses.** The first version drew a dwell of 2 to 4 s, by analogy with the random restoring. It was 9.6% over: the
 staircase already spreads the loads, and a car takes another 1 to 3 s to resume. Then 10 mHz looked best on one run (3.9%), and

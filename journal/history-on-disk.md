@@ -14,6 +14,8 @@ minutes and held in memory to send. History cannot be part of that, yet a node m
 block, since the log has it. Saving a snapshot syncs the history first, and records how far. A start that finds the history behind
 the snapshot refuses to go on, and says why.
 
+Old blocks can be [exported and deleted](retention.md).
+
 **Catching up.** Blocks are written in order, so a shelf is always an unbroken start of the history and one number says how much of it a
 node has, even after a power cut. Before a snapshot the leader sends what is missing, in pieces of 1 MB. The receiver syncs each, takes
 one at a time over all its groups, and rests as long as the write took. It refuses the snapshot until it has everything. A backup is

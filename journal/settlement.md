@@ -54,6 +54,23 @@ A snapshot with 30 noisy events of four minutes was 218 kB with every 20 Hz samp
 bounds. We chose the second, and thin as samples come in: thinning later would change a series after it had been exported. Ten years
 of 300 events, each with three revisions, and every half hour's availability, make a snapshot of 8.2 MB in 0.6 s. The samples take about 7 MB of memory a year.
 
+[Taking it in](meter.md) has how the work is bounded, and how a wrong recording is replaced.
+
+## One home
+
+A shard cuts each report to the rating, but a home can send many. So a record's energy is cut to the rating times the event's length plus 2 s,
+and each tick of the series takes only one of its reports. We first took 2 s for every event. But a sensor with 5 mHz of noise is sure of the release
+only near 49.86 Hz, which a slow recovery reaches seconds later, so the allowance follows the trace, up to 6.2 s. It is stored in the revision.
+
+A shard is read in pages of 8 MiB, and a reader keeps only the first thousand or so of a device's reports. Leaving a device out keeps its record,
+with the reason, since there must be exactly one. The list is part of the revision, so earlier ones do not change.
+
+## Names
+
+A name gives an id in each region, so no shard can see that another region has it. Asking the other regions first leaves a race, and a lock with
+a timeout breaks when a node pauses. Enrolment already commits to the fleet group for the audit log, so that entry now claims the names too.
+At 2.4 million names that adds 16 MB and 0.2 s to a snapshot, and 10,000 more are claimed in 14 ms. A claim stays if its enrolment then fails.
+
 ## Wild samples
 
 | option | |

@@ -112,6 +112,10 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 		time.Sleep(35 * time.Second)
 		w.start(5)
 		w.awaitHealth()
+		w.stop(4)
+		w.ok(w.disk.RemoveAll(node.DataPath(folder, "n4")))
+		w.start(4)
+		w.awaitHealth()
 		time.Sleep(35 * time.Second)
 
 		// Every node has event 2's blocks and the late one, and starts again without the rest.

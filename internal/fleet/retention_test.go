@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/settlement"
+	"prearm/internal/shard"
+)
+
+// expiry is the command that would follow an export of all that is due.
+func (g *group) expiry() Command {
+	due := g.Expiring(g.now.Add(-g.Charter.Retention.Period))
+	cut := shard.Expiry{Through: uint64(g.now)}
+	return Command{Expire: &Expire{
+		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions(),
+		Shards: map[shard.ID]shard.Expiry{1: cut, 2: cut, 3: cut},
+	}}
+}
+
+func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
+	const events = eventsPerExport + 4
+	g := founded(t)
+	g.post(dipping(time.Hour, 8*time.Second).record(0, events*time.Hour, time.Second))
+	g.now = zero.Add(2 * day)
+	settle := func(id settlement.EventID, revision int) {
+		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
+		g.must(Command{Close: &Close{id, revision}})
+	}
+	for id := settlement.EventID(1); id < events; id++ {
+		settle(id, 1)
+	}
+	g.refuses(g.expiry(), "not past a retention period")
+	g.refuses(Command{Retain: new(time.Second)}, "at least")
+	g.must(Command{Retain: new(day)})
+
+	stale := g.expiry()
+	g.must(Command{Reopen: 3})
+	g.refuses(stale, "export again")
+	settle(3, 2)
+	g.refuses(stale, "export again") // it lacks the second closed revision
+
+	first := g.expiry()
+	if first.Expire.Revisions != eventsPerExport+1 || !g.Expiring(g.now).Full {
+		t.Fatalf("the first export has %d revisions", first.Expire.Revisions)
+	}
+	g.must(first)
+	g.must(first)
+	g.must(g.expiry())
+	if due := g.Expiring(g.now); due.Open != events || due.Before != due.Since || len(g.Exports) != 2 {
+		t.Errorf("after the exports %v, what is due is %+v", g.Exports, due)
+	}
+	g.refuses(Command{Reopen: 3}, "can no longer change")
+	g.refuses(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: g.now}, Reopen: true}}, "can no longer change")
+	settle(events, 1)
+}
