@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -112,7 +113,6 @@ type thief struct {
 	socket      *socket
 	// heard counts requests, and swallowed the reports that it said were saved.
 	heard, swallowed atomic.Int64
-	done             chan struct{}
 }
 
 func (th *thief) steal(i int) chore {
@@ -135,14 +135,14 @@ func (th *thief) steal(i int) chore {
 		for _, home := range th.homes {
 			th.own.Enroll(home.ID, home.PublicKey)
 		}
-		th.socket, th.done = o.udp.listen(netip.MustParseAddrPort(site(i).Door), nil), make(chan struct{})
+		th.socket = o.udp.listen(netip.MustParseAddrPort(site(i).Door), nil)
+		context.AfterFunc(o.ctx, func() { _ = th.socket.Close() })
 		go th.serve()
 		return nil
 	}
 }
 
 func (th *thief) serve() {
-	defer close(th.done)
 	batch := udp.NewBatch(128, seal.MaxDatagram)
 	for {
 		n, err := th.socket.Receive(batch, time.Second)
@@ -252,7 +252,6 @@ func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
 		at(30*time.Second), th.impersonate, shutOut(4, 5), th.impersonate, allLeased(2*s.Contract.Lease),
 		func(*operator) error { heard = th.heard.Load(); return nil },
 		th.impersonate, at(100*time.Second), allLeased(0), allRenewed(0),
-		func(*operator) error { err := th.socket.Close(); <-th.done; return err },
 	)
 	o.demand(t, heard > int64(s.Devices()) && th.swallowed.Load() > 20, "the thief heard only %d requests and %d reports", heard, th.swallowed.Load())
 	o.demand(t, th.heard.Load() == heard, "the thief heard %d requests after it was shut out", th.heard.Load()-heard)
