@@ -248,7 +248,7 @@ func (a *agent) weigh(now unit.Instant) {
 
 func (a *agent) receive(now unit.Instant, d delivery) {
 	if d.theft {
-		a.device.NoteTheft()
+		a.device.NoteTheft(now, d.door)
 		return
 	}
 	if a.device.Receive(now, d.door, &d.Reply) {

@@ -139,9 +139,11 @@ func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
 		r.swing(time.Second)
 		r.answer(checkin.Reply{Saved: n + 1})
 	}
-	r.swing(time.Second)
-	r.NoteTheft()
-	r.answer(checkin.Reply{Saved: maxReceipts + 2}) // the true cluster's, to a request that lacks the others
+	r.NoteTheft(r.now, 2)
+	r.serve()
+	if r.request.Nonce == 0 || r.retry.home != 2 {
+		t.Errorf("it went to door %d with %+v, want a request with its nonce at the door that told it", r.retry.home, r.request)
+	}
 	var resent []checkin.ReportNumber
 	for range 10 {
 		r.run(2*time.Second, plan.Nominal)
@@ -152,7 +154,7 @@ func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
 		}
 		r.answer(checkin.Reply{Saved: r.exchange.carried})
 	}
-	if unsaved, _ := r.Backlog(); unsaved != 0 || !slices.Equal(resent, []checkin.ReportNumber{3, 4, 5, 6, 7, 8, 9, 10}) {
+	if unsaved, _ := r.Backlog(); unsaved != 0 || !slices.Equal(resent, []checkin.ReportNumber{2, 3, 4, 5, 6, 7, 8, 9}) {
 		t.Errorf("it sent %v again, and has %d unsaved", resent, unsaved)
 	}
 }

@@ -140,7 +140,6 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	if x.open && now.Sub(x.opened) >= d.requestLife() {
 		x.accepted = false // a forged number may have shut it out
 	}
-	d.disk.refile()
 	x.sequence++
 	*q = checkin.Request{
 		Number:  d.number(),

@@ -35,9 +35,8 @@ type disk struct {
 	changes, handed, synced Mark
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
-	// receipts are the last reports said to be saved, and doubted says that they may not be.
+	// receipts are the last reports said to be saved.
 	receipts []checkin.Report
-	doubted  bool
 
 	waiting     []waitingReport
 	lastCrossed unit.Instant // of the newest report of this boot, or never

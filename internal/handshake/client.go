@@ -154,6 +154,7 @@ type Result struct {
 	// Changed says that there is something new in [Client.Kept].
 	Changed bool
 	// Theft says that a node which the device believed has turned out to be stolen.
+	// The device must be told, and will open a new request.
 	Theft bool
 }
 
@@ -247,12 +248,15 @@ func (c *Client) receivePiece(rest []byte, door int) Result {
 		return Result{}
 	}
 	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
-	if theft { // the thief may know the traffic key
-		c.kept.Key = TrafficKey{}
-		c.key = seal.Key{}
-	}
 	c.useDirectory(d)
-	return Result{Changed: true, Theft: theft, Send: c.appendHello(nil, door)}
+	if !theft {
+		return Result{Changed: true, Send: c.appendHello(nil, door)}
+	}
+	// The thief may know the traffic key. The device's next request says hello for another.
+	c.kept.Key = TrafficKey{}
+	c.key = seal.Key{}
+	c.waiting = false
+	return Result{Changed: true, Theft: true}
 }
 
 // useDirectory keeps the doors that are still listed, and replaces the rest.

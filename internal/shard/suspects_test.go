@@ -44,6 +44,18 @@ func TestADeviceThatBreaksABoundIsNamedForAWhile(t *testing.T) {
 	}
 }
 
+func TestAVersionThatAThiefRaisedIsHeldAgainstItsHomeOnlyOnce(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	l.held.Version += plan.UsualJump
+	for passed := time.Duration(0); passed < shard.SuspectTimeout+2*time.Minute; passed += time.Minute {
+		l.ask(claiming(l.held, l.Rating))
+		w.now += time.Minute
+	}
+	if d, _ := w.regions[0].Device(l.ID); d.Breaches != 0 || d.Held.Version < plan.UsualJump {
+		t.Errorf("an hour later it holds version %d, and is suspected of %v", d.Held.Version, d.Breaches.Names())
+	}
+}
+
 func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 	for _, resume := range []shard.SuspensionAction{shard.Resume, shard.ResumeAll} {
 		w := newWorld(t, 1, static, 10)

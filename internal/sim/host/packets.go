@@ -142,7 +142,8 @@ func (l *lane) deliver(f flight) {
 		l.noteKey(s)
 	}
 	if result.Theft {
-		s.device.NoteTheft()
+		s.device.NoteTheft(s.clock(l.now), int(f.door))
+		l.serve(s)
 	}
 	if !result.Replied {
 		return

@@ -54,6 +54,8 @@ type cluster struct {
 	machines  []*machine
 	client    *client.Client
 	authority node.Authority
+	// robbed says that a thief has lied to homes, and in their names.
+	robbed bool
 
 	lives           sync.WaitGroup
 	snapshots, torn atomic.Int64

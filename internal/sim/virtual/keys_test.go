@@ -126,6 +126,7 @@ func (th *thief) steal(i int) chore {
 		if err := errors.Join(err, pageErr, diskErr, openErr, m.WipeDisk()); err != nil {
 			return err
 		}
+		o.robbed = true
 		th.operator, th.homes = o, page.Devices
 		th.stolen, th.own = handshaketest.New("unused"), handshaketest.New("unused")
 		th.stolen.Secret = secrets[0]

@@ -16,7 +16,7 @@ import (
 // checkSuspects holds every run to this: however the nodes, the network and the
 // homes' disks fail, no honest home breaks a bound.
 func (c *cluster) checkSuspects(ctx context.Context, s *scenario.Scenario) error {
-	if s.Fleet.Hostile.Share > 0 {
+	if s.Fleet.Hostile.Share > 0 || c.robbed {
 		return nil
 	}
 	suspects, err := c.client.Suspects(ctx)

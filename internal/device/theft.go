@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"prearm/internal/checkin"
+	"prearm/internal/unit"
 )
 
 // A stolen node can say "saved" of a report that it throws away. So a device
@@ -20,17 +21,23 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	k.receipts = slices.Delete(k.receipts, 0, max(len(k.receipts)-maxReceipts, 0))
 }
 
-// NoteTheft says that a node which the device believed has turned out to be
-// stolen. The cluster stores no report twice, so nothing is lost by doubting all.
-func (d *Device) NoteTheft() { d.disk.doubted = true }
+// NoteTheft takes word, from the given door, that a node which the device
+// believed has turned out to be stolen. The device starts afresh at that door.
+func (d *Device) NoteTheft(now unit.Instant, door int) {
+	d.answered(now, door, firstResend) // the thief may have named a long wait
+	d.disk.refile()
 
-// refile makes doubted reports unsaved again. It must wait for a new request, or
-// the reply to one that lacks them would seem to cover them.
+	x := &d.exchange
+	x.open = false
+	x.accepted = false // the thief may have used up its numbers
+	x.pressing = true
+	x.next = now
+	d.due = now
+}
+
+// refile makes the reports that were said to be saved unsaved again. The cluster
+// stores none twice, so nothing is lost by doubting them all.
 func (k *disk) refile() {
-	if !k.doubted {
-		return
-	}
-	k.doubted = false
 	n := min(len(k.receipts), MaxBacklog-len(k.Reports))
 	if n > 0 {
 		k.Reports = slices.Insert(k.Reports, 0, k.receipts[len(k.receipts)-n:]...)
