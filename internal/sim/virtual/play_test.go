@@ -76,13 +76,6 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o out
 	if err != nil {
 		t.Fatalf("%v\n%s", errors.Join(mishaps, err), story)
 	}
-	if os.Getenv("PREARM_STRICT") == "" {
-		// Known defects, whose fixes are on their way: energy, and placing reports.
-		summary.Promises.Energy.Broken = 0
-		if !slices.ContainsFunc(summary.Promises.Settlement.Examples, func(e string) bool { return !strings.Contains(e, "be placed") }) {
-			summary.Promises.Settlement.Broken = 0
-		}
-	}
 	o.Summary, o.story, o.unheard = summary, story.String(), unheard(t, record)
 	o.demand(t, mishaps == nil, "%v", mishaps)
 	return o
