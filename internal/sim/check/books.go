@@ -37,26 +37,25 @@ func (d *device) rowsIn(event history.Event) []history.Row {
 func (d *device) checkSettlement() {
 	promise := &d.findings.Settlement
 	d.locate()
-	var unplaced []span // the events in which its record says so
+	d.outcomes = d.outcomes[:0]
 	for i, event := range d.books.Events {
 		promise.Checked++
 		rows := d.rowsIn(event)
 		if len(rows) != 1 {
 			d.breaks(promise, d.stated(event).from, "has %d records in the event's statement", len(rows))
-			continue
+			return
 		}
 		d.checkEnergy(i, rows[0], d.checkRow(i, rows[0]))
-		if rows[0].Outcome == history.Unplaced {
-			unplaced = append(unplaced, d.stated(event))
-		}
+		d.outcomes = append(d.outcomes, rows[0].Outcome)
 	}
-	for _, event := range unplaced {
-		if !slices.ContainsFunc(d.reports, func(r report) bool { return r.mayBeIn(event) }) {
+	for i, outcome := range d.outcomes {
+		event := d.stated(d.books.Events[i])
+		if outcome == history.Unplaced && !slices.ContainsFunc(d.reports, func(r report) bool { return r.mayBeIn(event) }) {
 			d.breaks(promise, event.from, "is recorded as unplaced, but has no report that is in doubt and could be of this event")
 		}
 	}
 	for i := range d.reports {
-		d.checkStray(&d.reports[i])
+		d.checkFound(&d.reports[i])
 	}
 	d.addUnsettled()
 }
@@ -71,14 +70,23 @@ func (d *device) listedAsStray(r *report) bool {
 	return listed
 }
 
-// checkStray demands that a saved report of no event can still be found.
-func (d *device) checkStray(r *report) {
-	switch promise := &d.findings.Settlement; {
-	case !r.saved() || r.placed || r.event != noEvent || d.listedAsStray(r):
+// checkFound demands that a saved report is in a record, or that the books say why not.
+func (d *device) checkFound(r *report) {
+	promise, from := &d.findings.Settlement, d.activations[r.activation].from
+	switch listed := d.listedAsStray(r); {
+	case !r.saved():
+	case r.placed && listed:
+		d.breaks(promise, from, "its report %d is in a record, and is also listed as fitting no event", r.number)
+	case r.placed, r.event != noEvent && r.knowable: // checkRow has judged it
+	case r.event != noEvent:
+		if d.outcomes[r.event] == history.Missing {
+			d.breaks(promise, from, "its saved report %d could not be placed, but its event's record says missing", r.number)
+		}
+	case listed:
 	case d.books.MoreUnmatched:
 		promise.cannotJudge("a report is of no event, and the API's list of those was too long to give whole")
 	default:
-		d.breaks(promise, d.activations[r.activation].from, "its saved report %d is in no record, and is not listed as fitting no event", r.number)
+		d.breaks(promise, from, "its saved report %d is in no record, and is not listed as fitting no event", r.number)
 	}
 }
 
@@ -89,6 +97,9 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 	held, found := choose(needed, allowed, row)
 	for _, r := range held {
 		r.placed = true
+		if r.event != event && d.mistakable(r) {
+			promise.cannotJudge("a report has no date, and its sensor's readings fit another event than its own")
+		}
 	}
 	empty := row.Outcome == history.Missing || row.Outcome == history.Unplaced
 	switch {
@@ -101,8 +112,10 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 		d.breaks(promise, from, "is recorded with %d activations, but reported %d in this event", row.Activations, len(needed)+len(allowed))
 	case !found:
 		d.breaks(promise, from, "is settled for %d J in %d activations, which is not what it reported of this event", row.Energy, row.Activations)
-	default:
-		d.checkOutcome(event, row, held)
+	case len(held) == 1 && row.Outcome != history.Unplaced:
+		if want, sure := outcome(&d.activations[held[0].activation], held[0]); sure && row.Outcome != want {
+			d.breaks(promise, from, "is recorded as %v, but its report %d shows %v", row.Outcome, held[0].number, want)
+		}
 	}
 	return held
 }
@@ -112,18 +125,22 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 	near := d.stated(d.books.Events[event]).widened(actWithin)
 	for i := range d.reports {
 		r := &d.reports[i]
-		a := &d.activations[r.activation]
-		// Nothing tells the report of a faulty sensor from a true one, if it has no date.
-		mistakable := a.to > d.misreadsFrom && !r.timed && r.between.meets(near)
 		switch {
 		case r.event == event && r.knowable:
 			needed = append(needed, r)
 		case r.placed || d.listedAsStray(r):
-		case r.event == event, r.event == noEvent && (a.meets(near) || mistakable):
+		case r.event == event,
+			r.event == noEvent && d.activations[r.activation].meets(near),
+			d.mistakable(r) && r.between.meets(near):
 			allowed = append(allowed, r)
 		}
 	}
 	return needed, allowed
+}
+
+// mistakable reports whether all that is known of a report comes from a faulty sensor.
+func (d *device) mistakable(r *report) bool {
+	return !r.timed && d.activations[r.activation].to > d.misreadsFrom
 }
 
 // choose finds the reports that add up to a record: all that are needed, and some
@@ -167,28 +184,6 @@ func choose(needed, allowed []*report, row history.Row) (held []*report, found b
 
 // maxDeadEnds bounds that search. It is enough for 16 doubtful reports in one record.
 const maxDeadEnds = 1 << 17
-
-func (d *device) checkOutcome(event int, row history.Row, held []*report) {
-	promise := &d.findings.Settlement
-	for i := range d.reports {
-		r := &d.reports[i]
-		from := d.activations[r.activation].from
-		switch {
-		case r.event != event || !r.saved():
-		case r.placed && d.listedAsStray(r):
-			d.breaks(promise, from, "its report %d is in its event's record, and is also listed as fitting no event", r.number)
-		case !r.placed && row.Outcome == history.Missing:
-			d.breaks(promise, from, "its saved report %d could not be placed, but its event's record says missing", r.number)
-		}
-	}
-	if len(held) == 1 && row.Outcome != history.Unplaced {
-		r := held[0]
-		a := &d.activations[r.activation]
-		if want, sure := outcome(a, r); sure && row.Outcome != want {
-			d.breaks(promise, a.from, "is recorded as %v, but its report %d shows %v", row.Outcome, r.number, want)
-		}
-	}
-}
 
 // outcome returns what a record of this activation alone must say. A share
 // that delivered nothing may be recorded either way.

@@ -94,7 +94,7 @@ func (d *device) locate() {
 		r.event = d.eventOf(a)
 		c := d.gatherClues(r, a)
 		// The length and depth that a faulty sensor reads need fit no true dip.
-		if r.saved() && (r.timed || a.to <= d.misreadsFrom) {
+		if r.saved() && !d.mistakable(r) {
 			d.clues = append(d.clues, c)
 		}
 	}

@@ -30,6 +30,8 @@ type device struct {
 	moments     []moment
 	shares      []shareChange
 	clues       []clues
+	outcomes    []history.Outcome // of its records, by event
+	filings     []filing
 	carried     []carrying
 
 	// The state as of the record being replayed.
@@ -69,9 +71,8 @@ type telling struct {
 type activation struct {
 	span // to is forever while it runs
 	// report is the number that must be saved for it: zero while it runs, or if it may have gone with the power.
-	report  uint64
-	filed   uint64 // the number under which it went to the device's disk, at filedAt
-	filedAt time.Duration
+	report uint64
+	filed  uint64 // the number under which it last went to the device's disk
 	// recorded is how far its report must go: to its end, or its last checkpoint.
 	recorded  time.Duration
 	responded time.Duration // when it reached its own threshold, or forever
@@ -143,7 +144,7 @@ func (d *device) replay(life *history.Life) {
 		totals: d.totals, findings: d.findings, host: d.host,
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],
-		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0], clues: d.clues, carried: d.carried[:0],
+		activations: d.activations[:0], moments: d.moments[:0], shares: d.shares[:0], clues: d.clues, outcomes: d.outcomes, filings: d.filings[:0], carried: d.carried[:0],
 		now: moment{span: span{from: from}, on: true, settled: from, activation: -1},
 	}
 	if i := slices.IndexFunc(life.Records, func(r history.Record) bool { return r.Kind == history.Misreads }); i >= 0 {
@@ -159,11 +160,15 @@ func (d *device) replay(life *history.Life) {
 	d.advance(d.until)
 	d.checkSilence()
 	if d.now.on && !d.cutOff(life.Region, d.until, 0) {
-		d.findings.unleased += count(!d.now.leased)
+		d.findings.unleased += count(!d.now.leased && !d.misled())
 		d.findings.unsaved += count(d.awaitsSaving())
 	}
 	d.findings.lapsed += count(d.lapsed)
 }
+
+// misled reports whether a faulty sensor has the device in an activation, in
+// which it is given no new plan.
+func (d *device) misled() bool { return d.now.active && d.now.from >= d.misreadsFrom }
 
 func count(b bool) int {
 	if b {
@@ -191,7 +196,7 @@ func (d *device) advance(t time.Duration) {
 			if now.active && !now.started {
 				now.settled = now.from // only now does its fallback come to be owed
 			}
-			d.lapsed = d.lapsed || now.from >= 0 && !d.cutOff(d.life.Region, now.from, afterCut)
+			d.lapsed = d.lapsed || now.from >= 0 && !d.misled() && !d.cutOff(d.life.Region, now.from, afterCut)
 		}
 		if d.acked.expiry <= now.from {
 			now.acked = 0

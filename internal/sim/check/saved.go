@@ -30,6 +30,13 @@ type report struct {
 	placement
 }
 
+// A filing says that an activation's report went to the device's disk.
+type filing struct {
+	number     uint64
+	activation int
+	at         time.Duration
+}
+
 // A carrying says that a request had a report in it. Both are given by their places.
 type carrying struct{ request, report int }
 
@@ -42,8 +49,8 @@ func (d *device) filed(r *history.Record) {
 	}
 	a := &d.activations[d.now.activation]
 	a.filed = r.Report
-	a.filedAt = d.now.from
-	if a.report == neverFiled {
+	d.filings = append(d.filings, filing{r.Report, d.now.activation, d.now.from})
+	if !d.now.active {
 		a.report = r.Report
 	}
 }
@@ -51,9 +58,9 @@ func (d *device) filed(r *history.Record) {
 // filedAs returns the activation whose report the device's disk now has under a
 // number, or -1. A number that never reached the disk may be used again.
 func (d *device) filedAs(number uint64) int {
-	for i, a := range slices.Backward(d.activations) {
-		if a.filed == number && !d.erased.has(a.filedAt) {
-			return i
+	for _, f := range slices.Backward(d.filings) {
+		if f.number == number && !d.erased.has(f.at) {
+			return f.activation
 		}
 	}
 	return -1

@@ -18,7 +18,7 @@ func (d *device) measureWaits() {
 	seen := -1
 	for _, a := range d.activations {
 		s := d.storm(a.from)
-		if s < 0 || !d.storms[s].has(a.from) || d.storms[s].to > d.misreadsFrom {
+		if s < 0 || !d.storms[s].has(a.from) {
 			continue
 		}
 		d.missedStorms(seen+1, s)
@@ -30,7 +30,9 @@ func (d *device) measureWaits() {
 			continue // the history ended first, or the power did
 		}
 		saved, recorded := d.rearmed(a)
-		d.addWait(s, from, saved, max(saved, recorded))
+		if done := max(saved, recorded); done <= d.misreadsFrom { // a faulty sensor may never release it
+			d.addWait(s, from, saved, done)
+		}
 	}
 	d.missedStorms(seen+1, len(d.storms))
 }

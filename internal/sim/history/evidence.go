@@ -16,7 +16,8 @@ func (l *Lane) Responds(at Time, i int) { l.write(Responds, at, i) }
 func (l *Lane) Said(at Time, i int, ago time.Duration) { l.write(Said, at, i, int64(ago)) }
 
 // Filed records the number of the latest activation's report, when the device
-// first hands it to its disk, whether finished or as a checkpoint.
+// first hands it to its disk, whether finished or as a checkpoint, and again if
+// the number changes.
 func (l *Lane) Filed(at Time, i int, number checkin.ReportNumber) {
 	l.write(Filed, at, i, int64(number))
 }

@@ -50,7 +50,7 @@ type site struct {
 type told struct {
 	planned, activated, rearming bool
 	responds, unfiled            bool // of the latest activation
-	saved                        checkin.ReportNumber
+	filed, saved                 checkin.ReportNumber
 	version                      plan.Version
 	curve                        plan.Curve
 	asked, delivered, able       unit.Watts
@@ -204,13 +204,20 @@ func (l *lane) persist(s *site) {
 	due := l.outages && s.checkpoints.Due(&s.device, now)
 	if _, mark, changed := s.device.Unsynced(); changed || due {
 		state, b, start := s.device.Checkpoint(now), l.filling, len(l.filling.data)
-		if s.told.unfiled {
-			s.told.unfiled = false
-			l.record.Filed(l.now, s.index, state.Filed)
-		}
+		l.noteFiling(s, state.Filed)
 		b.data = state.Append(b.data)
 		b.writes = append(b.writes, write{s.index, s.lives, mark, extent{int64(start), int64(len(b.data) - start)}})
 	}
+}
+
+// noteFiling records the number under which the latest activation goes to the disk.
+// That can change while it runs, if the device learns that its disk was old.
+func (l *lane) noteFiling(s *site, newest checkin.ReportNumber) {
+	if s.told.unfiled && newest != s.told.filed {
+		s.told.filed = newest
+		l.record.Filed(l.now, s.index, newest)
+	}
+	s.told.unfiled = s.told.activated
 }
 
 func (l *lane) noteActivation(s *site) {
@@ -229,6 +236,7 @@ func (l *lane) noteActivation(s *site) {
 	if activated && !s.told.activated {
 		s.told.responds = false
 		s.told.unfiled = true
+		s.told.filed = 0
 	}
 	if activated && !s.told.responds && s.device.Answered() {
 		s.told.responds = true
