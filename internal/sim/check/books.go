@@ -163,7 +163,8 @@ func choose(needed, allowed []*report, row history.Row) (held []*report, found b
 		} else {
 			r = allowed[next-len(needed)]
 		}
-		if search(next+1, reports-1, energy-r.energy) || r.checkpoint != r.energy && search(next+1, reports-1, energy-r.checkpoint) {
+		fits := func(own int64) bool { return search(next+1, reports-1, energy-own) }
+		if fits(r.energy) || slices.ContainsFunc(r.checkpoints, fits) {
 			held = append(held, r)
 			return true
 		}

@@ -23,8 +23,7 @@ func (d *device) judgeLiar(life *history.Life) {
 	for _, event := range d.books.Events {
 		promise.Checked++
 		rows, stated := d.rowsIn(event), d.stated(event)
-		// An activation lasts until the release, which may be read a second late.
-		limit := float64(life.Rating) * (min(stated.to, d.until) - stated.from + releaseDwell + actWithin).Seconds()
+		limit := float64(life.Rating) * d.longestActivation(stated).Seconds()
 		switch {
 		case len(rows) > 1:
 			d.breaks(promise, stated.from, "lies, and has %d records in the event's statement", len(rows))
@@ -33,6 +32,18 @@ func (d *device) judgeLiar(life *history.Life) {
 		}
 	}
 	d.checkQuota()
+}
+
+// longestActivation returns for how long an honest home could deliver in an event:
+// until a second after the release, as read by a sensor that is as far out as a sound one may be.
+func (w *world) longestActivation(event span) time.Duration {
+	end := min(event.to, w.Duration) + releaseDwell
+	for _, a := range w.latestReleases {
+		if a.meets(event) {
+			end = max(end, min(a.to, w.Duration+releaseDwell))
+		}
+	}
+	return end + actWithin - event.from
 }
 
 func (d *device) checkQuota() {

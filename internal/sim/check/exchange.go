@@ -13,14 +13,14 @@ import (
 func (d *device) sent(r *history.Record) {
 	at, promise := d.now.from, &d.findings.Version
 	promise.Checked++
-	if n := len(d.requests); n > 0 && r.Request <= d.requests[n-1].number && !d.erased.has(d.requests[n-1].sent) {
+	if n := len(d.requests); n > 0 && r.Request <= d.requests[n-1].number && !d.rolledBackSince(d.requests[n-1].sent) {
 		d.breaks(promise, at, "sent request %x after request %x", r.Request, d.requests[n-1].number)
 	}
 	d.checkSilence()
 	d.requests = append(d.requests, request{r.Request, at})
 	switch g := d.grant(r.Version); {
 	case r.Version == d.acked.version:
-	case r.Version == d.oldVersion && d.held.held.from < d.erased.to:
+	case r.Version == d.oldVersion && d.rolledBackSince(d.held.held.from):
 		// A disk that was rolled back knows no better. It must not act on that version, nor be granted it.
 	case r.Version < d.acked.version:
 		d.breaks(promise, at, "acknowledged version %d after version %d", r.Version, d.acked.version)

@@ -227,8 +227,8 @@ var liars = []doctoring{
 			call.Regions[0].Armed = 49_500
 		}
 	}},
-	{"it is settled for all that its rating could give", "", "", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_000 }},
-	{"or a joule more", "contained", "could give 19000 J", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_001 }},
+	{"it is settled for all that its rating could give", "", "", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_020 }},
+	{"or a joule more", "contained", "could give 19020 J", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_021 }},
 	{"it raises the power that is scored", "contained", "scored on 104000 W", func(s *story, h *home) {
 		lie(s, h)
 		s.books.Events[0].Response.Watts[5] = 104_000

@@ -149,7 +149,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 			r.between.to = min(r.between.to, t.at)
 		}
 		// A time heard later dates the report only if it gets onto the disk, and stays there.
-		kept := t.at <= a.from || t.at+syncWithin < a.powerLost && !d.erased.has(t.at) && t.at <= r.said+actWithin
+		kept := t.at <= a.from || t.at+syncWithin < a.powerLost && !d.forgot(t.at+syncWithin) && t.at <= r.said+actWithin
 		if t.at >= a.booted && kept {
 			doubt = min(doubt, t.at-t.asked+(t.at-a.from).Abs()/clockError)
 		}

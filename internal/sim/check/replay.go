@@ -42,9 +42,9 @@ type device struct {
 	booted      time.Duration
 	bootVersion uint64
 	silentFrom  time.Duration // its last reply, or forever if it has sent a request since
-	// erased is the time that its disk forgot when it was last rolled back, to oldVersion.
-	erased     span
-	oldVersion uint64
+	// rollbacks each run from the age of the old disk to the moment that it was put back.
+	rollbacks  []span
+	oldVersion uint64 // on the latest of those disks
 	lapsed     bool
 }
 
@@ -140,7 +140,7 @@ func (d *device) breaks(promise *Tally, at time.Duration, format string, args ..
 func (d *device) replay(life *history.Life) {
 	from := life.From.Sub(d.Zero)
 	*d = device{
-		world: d.truth, truth: d.truth, misreadsFrom: forever, booted: from, silentFrom: forever, erased: span{-forever, -forever},
+		world: d.truth, truth: d.truth, misreadsFrom: forever, booted: from, silentFrom: forever,
 		totals: d.totals, findings: d.findings, host: d.host,
 		life: life, until: life.Until.Sub(d.Zero),
 		requests: d.requests[:0], grants: d.grants[:0], reports: d.reports[:0], told: d.told[:0],

@@ -21,11 +21,10 @@ type report struct {
 	number, version uint64
 	activation      int
 	energy          int64
-	// checkpoint is the energy of an earlier form of it, which a disk that was
-	// rolled back sent in its place. Otherwise it equals energy.
-	checkpoint int64
-	sent       time.Duration
-	said       time.Duration // when "saved" first left the cluster, or forever
+	// checkpoints are the energies of other forms of it, which an old disk sent in its place.
+	checkpoints []int64
+	sent        time.Duration
+	said        time.Duration // when "saved" first left the cluster, or forever
 
 	placement
 }
@@ -59,7 +58,7 @@ func (d *device) filed(r *history.Record) {
 // number, or -1. A number that never reached the disk may be used again.
 func (d *device) filedAs(number uint64) int {
 	for _, f := range slices.Backward(d.filings) {
-		if f.number == number && !d.erased.has(f.at) {
+		if f.number == number && !d.forgot(f.at) {
 			return f.activation
 		}
 	}
@@ -85,11 +84,11 @@ func (d *device) reported(r *history.Record) {
 	switch first := d.reportOf(i); {
 	case first == nil:
 		d.reports = append(d.reports, report{
-			number: r.Report, version: r.Version, activation: i, energy: energy, checkpoint: energy, sent: at, said: forever,
+			number: r.Report, version: r.Version, activation: i, energy: energy, sent: at, said: forever,
 		})
-	case d.erased.has(first.sent):
-		if !first.saved() {
-			first.checkpoint = energy
+	case d.rolledBackSince(first.sent):
+		if !first.saved() && first.energy != energy && !slices.Contains(first.checkpoints, energy) {
+			first.checkpoints = append(first.checkpoints, energy)
 		}
 	case first.version != r.Version || first.energy != energy:
 		// The cluster keeps the first copy that it hears, which may be any of them.
@@ -119,7 +118,7 @@ func (d *device) toldSaved(request int, number uint64, said time.Duration) {
 // have held, although it sent a later one.
 func (d *device) passedOver(activation int) bool {
 	a := &d.activations[activation]
-	held := a.report != 0 || a.recorded > a.from && !d.erased.meets(span{a.from, forever})
+	held := a.report != 0 || a.recorded > a.from && !d.rolledBackSince(a.from)
 	return held && d.reportOf(activation) == nil && slices.ContainsFunc(d.reports, func(r report) bool { return r.activation > activation })
 }
 
@@ -154,17 +153,37 @@ func (a *activation) lastCheckpoint(at time.Duration) time.Duration {
 
 // rolledBack forgets what the device's disk has forgotten.
 func (d *device) rolledBack(r *history.Record) {
-	d.erased = span{r.DiskAt.Sub(d.Zero), d.now.from + 1}
+	diskAt := r.DiskAt.Sub(d.Zero)
+	d.rollbacks = append(d.rollbacks, span{diskAt, d.now.from + 1})
 	d.oldVersion = r.Version
 	for i := range d.activations {
 		a := &d.activations[i]
 		sent := d.reportOf(i)
-		if a.to+syncWithin < d.erased.from || sent != nil && sent.saved() {
+		if a.to+syncWithin < diskAt || sent != nil && sent.saved() {
 			continue
 		}
 		a.report = 0 // unless it turns up
-		a.recorded = min(a.recorded, a.lastCheckpoint(d.erased.from))
+		a.recorded = min(a.recorded, a.lastCheckpoint(diskAt))
 	}
+}
+
+// forgot reports whether the device's disk, as it is now, lacks what was written at a time.
+func (d *device) forgot(written time.Duration) bool {
+	disk := forever // the moment whose disk is being traced
+	for _, r := range slices.Backward(d.rollbacks) {
+		if r.to > disk {
+			continue // a later rollback has undone this one
+		}
+		if r.has(written) {
+			return true
+		}
+		disk = r.from
+	}
+	return false
+}
+
+func (d *device) rolledBackSince(t time.Duration) bool {
+	return len(d.rollbacks) > 0 && d.rollbacks[len(d.rollbacks)-1].to > t
 }
 
 // awaitsSaving reports whether the device still has a report to get saved.

@@ -30,6 +30,8 @@ type world struct {
 	// storms are the widest activations that noise could explain.
 	storms      []span
 	dipsInOrder []dip
+	// latestReleases are the activations of a sensor that reads sensorErrorHz low.
+	latestReleases []span
 	// releases are the true frequency's, in order. Waits are reported by these.
 	releases []time.Duration
 
@@ -88,6 +90,7 @@ func (w *world) derive() error {
 	w.events = w.trace.events(triggerHz, eventGap)
 	w.findReleases()
 	w.findDips()
+	w.latestReleases = w.trace.activations(sensorErrorHz)
 	return nil
 }
 
