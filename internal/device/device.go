@@ -77,12 +77,10 @@ type Device struct {
 	plan    plan.Plan
 	expires unit.Instant
 
-	equipment Equipment
-	baseline  unit.Watts
-	settled   unit.Instant // until then the draw still shows the last response
-	// resumed says that the draw has moved since the equipment was handed back.
-	// Whatever it then lacks of the baseline is the home's own doing.
-	resumed bool
+	equipment  Equipment
+	baseline   unit.Watts
+	settled    unit.Instant // until then the draw still shows the last response
+	resumption resumption
 
 	response   response
 	activation activation

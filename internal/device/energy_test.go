@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/plan"
+	"prearm/internal/unit"
 )
 
 // armedLoad returns a charger of 3 kW that holds a plan for all of it.
@@ -35,6 +36,36 @@ func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
 		if got := r.stored().Reports[0].Energy; got < 8400 || got > 9000 {
 			t.Errorf("%s after 3 s at 3 kW, and the report says %d J", name, got)
 		}
+	}
+}
+
+func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
+	var r resumption
+	for i, w := range []unit.Watts{450, 410, 300, 0} {
+		r.command(unit.Instant(i)*unit.Instant(SamplePeriod), w)
+	}
+	now := r.at.Add(SamplePeriod)
+	r.observe(now, 410, true)
+	if r.done {
+		t.Error("equipment that obeys an earlier command has resumed")
+	}
+	r.observe(now.Add(SamplePeriod), 120, true)
+	if !r.done {
+		t.Error("equipment whose draw no command explains has not resumed")
+	}
+}
+
+func TestASecondDipStartsFromWhatTheHomeNowDraws(t *testing.T) {
+	r := armedLoad(0)
+	r.run(3*time.Second, 49_600)
+	r.natural = Equipment{Draw: 1000}
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	r.run(time.Second, 49_600)
+	if got := r.Baseline(); got != 1000 {
+		t.Errorf("the load resumed at 1000 W, and the next response is measured against %d W", got)
 	}
 }
 

@@ -30,8 +30,8 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
-	if d.setpoint == 0 && d.delivered(now) > 0 && e.Draw != d.equipment.Draw {
-		d.resumed = true
+	if d.setpoint == 0 && d.disturbed(now) {
+		d.resumption.observe(now, d.baseline-e.Draw, e.Draw != d.equipment.Draw)
 	}
 	if d.activated && e.Idle && d.delivered(now) > 0 {
 		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
@@ -64,6 +64,9 @@ func (d *Device) act(now unit.Instant) {
 	}
 	if d.activated {
 		d.activation.depth = max(d.activation.depth, plan.Trigger-max(d.meter.frequency, 0))
+	}
+	if d.activated && d.resumption.done {
+		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
 	}
 	if d.activated && !d.activation.answered {
 		d.start(now)
@@ -158,14 +161,14 @@ func (d *Device) set(now unit.Instant, w unit.Watts) {
 	}
 	d.setpoint, d.due = w, now
 	d.settled = now.Add(settleTime)
-	d.resumed = false
+	d.resumption.command(now, w)
 }
 
 // disturbed reports whether the equipment's draw is the device's doing.
 func (d *Device) disturbed(now unit.Instant) bool { return d.setpoint > 0 || now < d.settled }
 
 func (d *Device) delivered(now unit.Instant) unit.Watts {
-	if !d.disturbed(now) || d.resumed || d.equipment.Idle {
+	if !d.disturbed(now) || d.resumption.done || d.equipment.Idle {
 		return 0
 	}
 	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
