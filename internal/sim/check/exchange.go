@@ -20,13 +20,14 @@ func (d *device) sent(r *history.Record) {
 	d.requests = append(d.requests, request{r.Request, at})
 	switch g := d.grant(r.Version); {
 	case r.Version == d.acked.version:
-	case r.Version == d.oldVersion && d.rolledBackSince(d.held.held.from):
+	case r.Version == d.oldVersion && d.rolledBackSince(d.ackedAt):
 		// A disk that was rolled back knows no better. It must not act on that version, nor be granted it.
 	case r.Version < d.acked.version:
 		d.breaks(promise, at, "acknowledged version %d after version %d", r.Version, d.acked.version)
 	case g == nil:
 		d.breaks(promise, at, "acknowledged version %d, which never reached it", r.Version)
 	default:
+		d.ackedAt = at
 		d.acked, d.now.acked = *g, 0
 		if at < g.expiry {
 			d.now.acked = g.curve.Watts

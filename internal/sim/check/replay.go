@@ -37,6 +37,7 @@ type device struct {
 	// The state as of the record being replayed.
 	now         moment
 	held, acked grant
+	ackedAt     time.Duration
 	highestSent uint64        // of its reports
 	replyAge    time.Duration // how long the next reply has been on its way
 	booted      time.Duration

@@ -147,6 +147,32 @@ var plants = []plant{
 	}},
 
 	{
+		"a lease is stretched by 300 ms", "last-second", "lease",
+		in("device/exchange.go", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
+	},
+	{
+		"a follower answers before it has synced", "slow-disks", "saved",
+		in("replica/ahead.go", "return s.eagerLog.StoreLogs(entries)",
+			"for !s.runAhead(entries) { _ = s.flush() }; s.g.work.Go(func() { _ = s.flush() }); return nil"),
+	},
+	{
+		"reports claim a twentieth more than was delivered", "storm", "energy",
+		in("device/report.go", "math.Round(a.energy)", "math.Round(a.energy * 1.05)"),
+	},
+	{
+		"the last commands on the line are not counted", "slow-fall", "energy",
+		in("device/resume.go", "r.moved && !obeying", "r.moved || obeying && r.moved"),
+	},
+	{
+		"a report's length is not used to place it", "undated", "settlement",
+		in("settlement/place.go", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
+	},
+	{"a device takes any lease that it is given", "storm", "envelope", []edit{
+		{"shard/checkin.go", "Lease: s.orders.Terms.Lease,", "Lease: 24 * time.Hour,"},
+		{"device/envelope.go", "e.Allows(grant, d.config.Rating) && ", ""},
+	}},
+
+	{
 		"the owner's limits are ignored", "owners", "owner",
 		in("device/respond.go", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
 	},
