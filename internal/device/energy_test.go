@@ -49,9 +49,9 @@ func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
 	if r.done {
 		t.Error("equipment that obeys an earlier command has resumed")
 	}
-	r.observe(now.Add(SamplePeriod), 120, true)
+	r.observe(now.Add(SamplePeriod), 450, true)
 	if !r.done {
-		t.Error("equipment whose draw no command explains has not resumed")
+		t.Error("equipment whose draw no command on its way explains has not resumed")
 	}
 }
 

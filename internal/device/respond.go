@@ -30,7 +30,7 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
-	if d.setpoint == 0 && d.disturbed(now) {
+	if d.disturbed(now) {
 		d.resumption.observe(now, d.baseline-e.Draw, e.Draw != d.equipment.Draw)
 	}
 	if d.activated && e.Idle && d.delivered(now) > 0 {

@@ -16,7 +16,7 @@ const obeyTimeout = time.Second
 // A change in the draw does not show that by itself. On the droop line several
 // commands may still be on their way, and the equipment obeys them first.
 type resumption struct {
-	commands [8]int32 // the last setpoints, in watts
+	commands [8]int32 // the last setpoints in watts, newest first
 	at       unit.Instant
 	moved    bool // the draw has changed since the last command, which was given at at
 	done     bool
@@ -29,13 +29,17 @@ func (r *resumption) command(now unit.Instant, w unit.Watts) {
 	r.moved, r.done = false, false
 }
 
-// observe takes by how much the draw is under the baseline, once handed back.
+// observe takes by how much the draw is under the baseline, and whether it has changed.
 func (r *resumption) observe(now unit.Instant, under unit.Watts, moved bool) {
 	r.moved = r.moved || moved
-	explains := func(command int32) bool {
+	obeyed := slices.IndexFunc(r.commands[:], func(command int32) bool {
 		w := unit.Watts(command)
 		return w > 0 && max(under-w, w-under) <= w.Percent(1)
+	})
+	if obeyed >= 0 {
+		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
 	}
-	obeying := now.Sub(r.at) < obeyTimeout && slices.ContainsFunc(r.commands[:], explains)
-	r.done = r.done || r.moved && !obeying
+	obeying := obeyed >= 0 && now.Sub(r.at) < obeyTimeout
+	handedBack := r.commands[0] == 0
+	r.done = r.done || handedBack && r.moved && !obeying
 }
