@@ -18,6 +18,7 @@ type record struct {
 	calls []history.Call
 	books history.Settlement
 	disks [][]history.ReportID
+	syncs [][]history.Sync
 }
 
 // moveDip shifts the true frequency against what the devices did.
@@ -51,6 +52,19 @@ var forgeries = []struct {
 			r.disks[i] = slices.DeleteFunc(r.disks[i], func(id history.ReportID) bool { return id == lost })
 		}
 	}},
+	{"three disks synced everything a second later", "saved", func(r *record) {
+		for _, syncs := range r.syncs[:3] {
+			for i := range syncs {
+				syncs[i].At = syncs[i].At.Add(time.Second)
+			}
+		}
+	}},
+	{"a record gained a tenth", "energy", func(r *record) {
+		rows := r.books.Events[0].Rows
+		row := &rows[slices.IndexFunc(rows, func(row history.Row) bool { return row.Energy > 10_000 })]
+		row.Energy += row.Energy / 10
+	}},
+	{"a node had stopped by itself", "contained", func(r *record) { r.run.Nodes = []history.Node{{Stops: []string{"panic"}}} }},
 	{"a record was doubled", "settlement", func(r *record) { r.books.Events[0].Rows = append(r.books.Events[0].Rows, *r.delivered()) }},
 	{"a record was dropped", "settlement", func(r *record) { r.books.Events[0].Rows = r.books.Events[0].Rows[1:] }},
 	{"a record gained a joule", "settlement", func(r *record) { r.delivered().Energy++ }},
@@ -71,16 +85,17 @@ func (t *trial) doctor() {
 		folder := history.Dir(t.TempDir())
 		t.must(os.CopyFS(string(folder), os.DirFS(string(t.history()))))
 		var r record
-		var errs [4]error
+		var errs [5]error
 		r.run, errs[0] = history.ReadRun(folder)
 		r.calls, errs[1] = history.ReadCalls(folder)
 		r.books, errs[2] = history.ReadSettlement(folder)
 		r.disks, errs[3] = history.ReadDisks(folder)
+		r.syncs, errs[4] = history.ReadSyncs(folder)
 		t.must(errors.Join(errs[:]...))
 		f.forge(&r)
 		t.must(errors.Join(history.WriteRun(folder, r.run), history.WriteCalls(folder, r.calls), history.WriteSettlement(folder, r.books)))
 		for i, disk := range r.disks {
-			t.must(history.WriteDisk(folder, i, disk))
+			t.must(errors.Join(history.WriteDisk(folder, i, disk), history.WriteSyncs(folder, i, r.syncs[i])))
 		}
 		s, err := check.Judge(folder)
 		t.must(err)

@@ -31,6 +31,8 @@ func TestIncidents(t *testing.T) {
 			switch all := []int{0, 1, 2, 3, 4}; s.Name { // a scenario has no words for these
 			case "slow-disks":
 				chores = []chore{slowCase{machines: all, sync: time.Second}.strike, at(s.Duration / 2), mendDisks}
+			case "slow-saves":
+				chores = []chore{slowCase{machines: all, sync: 100 * time.Millisecond}.strike}
 			case "stalled-disks":
 				chores = []chore{at(29 * time.Second), slowCase{machines: all, sync: 12 * time.Second}.strike, at(35 * time.Second), mendDisks}
 			}

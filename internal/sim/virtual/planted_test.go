@@ -151,7 +151,7 @@ var plants = []plant{
 		in("device/exchange.go", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
 	},
 	{
-		"a follower answers before it has synced", "slow-disks", "saved",
+		"a follower answers before it has synced", "slow-saves", "saved",
 		in("replica/ahead.go", "return s.eagerLog.StoreLogs(entries)",
 			"for !s.runAhead(entries) { _ = s.flush() }; s.g.work.Go(func() { _ = s.flush() }); return nil"),
 	},
@@ -161,7 +161,7 @@ var plants = []plant{
 	},
 	{
 		"the last commands on the line are not counted", "slow-fall", "energy",
-		in("device/resume.go", "r.moved && !obeying", "r.moved || obeying && r.moved"),
+		in("device/resume.go", "r.moved && !obeying", "r.moved && (obeying || true)"),
 	},
 	{
 		"a report's length is not used to place it", "undated", "settlement",
