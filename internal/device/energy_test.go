@@ -41,15 +41,14 @@ func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
 
 func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
 	var r resumption
-	for i, w := range []unit.Watts{450, 410, 300, 0} {
-		r.command(unit.Instant(i)*unit.Instant(SamplePeriod), w)
+	for _, w := range []unit.Watts{450, 410, 300, 0} {
+		r.command(w)
 	}
-	now := r.at.Add(SamplePeriod)
-	r.observe(now, 410, true)
+	r.drawChanged(410)
 	if r.done {
 		t.Error("equipment that obeys an earlier command has resumed")
 	}
-	r.observe(now.Add(SamplePeriod), 450, true)
+	r.drawChanged(450)
 	if !r.done {
 		t.Error("equipment whose draw no command on its way explains has not resumed")
 	}

@@ -30,8 +30,8 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
-	if d.disturbed(now) {
-		d.resumption.observe(now, d.baseline-e.Draw, e.Draw != d.equipment.Draw)
+	if d.disturbed(now) && e.Draw != d.equipment.Draw {
+		d.resumption.drawChanged(d.baseline - e.Draw)
 	}
 	if d.activated && e.Idle && d.delivered(now) > 0 {
 		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
@@ -161,7 +161,7 @@ func (d *Device) set(now unit.Instant, w unit.Watts) {
 	}
 	d.setpoint, d.due = w, now
 	d.settled = now.Add(settleTime)
-	d.resumption.command(now, w)
+	d.resumption.command(w)
 }
 
 // disturbed reports whether the equipment's draw is the device's doing.
