@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ func (d *device) checkFound(r *report) {
 func (d *device) checkRow(event int, row history.Row) []*report {
 	promise, from := &d.findings.Settlement, d.stated(d.books.Events[event]).from
 	needed, allowed := d.reportsFor(event)
-	held, found := choose(needed, allowed, row)
+	held, found := choose(needed, allowed, row, d.capped(event, row))
 	for _, r := range held {
 		r.placed = true
 		if r.event != event && d.mistakable(r) {
@@ -143,9 +144,22 @@ func (d *device) mistakable(r *report) bool {
 	return !r.timed && d.activations[r.activation].to > d.misreadsFrom
 }
 
+// capped reports whether a record has all that the home's rating could give in the
+// event (promise 8). Only a faulty sensor keeps an honest home going for longer.
+func (d *device) capped(event int, row history.Row) bool {
+	if d.misreadsFrom == forever {
+		return false
+	}
+	stated, rating := d.stated(d.books.Events[event]), float64(d.life.Rating)
+	least := rating * (min(stated.to, d.Duration) - stated.from + releaseDwell).Seconds()
+	most := math.Ceil(rating * d.longestActivation(stated).Seconds())
+	return least <= float64(row.Energy) && float64(row.Energy) <= most
+}
+
 // choose finds the reports that add up to a record: all that are needed, and some
-// that are allowed. If there are none, it returns those that are needed.
-func choose(needed, allowed []*report, row history.Row) (held []*report, found bool) {
+// that are allowed. For a capped record they may add up to more. If there are
+// none, it returns those that are needed.
+func choose(needed, allowed []*report, row history.Row, capped bool) (held []*report, found bool) {
 	type dead struct {
 		next, reports int
 		energy        int64
@@ -154,8 +168,8 @@ func choose(needed, allowed []*report, row history.Row) (held []*report, found b
 	var search func(next, reports int, energy int64) bool
 	search = func(next, reports int, energy int64) bool {
 		left := len(needed) + len(allowed) - next
-		if left == 0 || reports < 0 || reports > left || energy < 0 || deadEnds[dead{next, reports, energy}] || len(deadEnds) > maxDeadEnds {
-			return left == 0 && reports == 0 && energy == 0
+		if left == 0 || reports < 0 || reports > left || energy < 0 && !capped || deadEnds[dead{next, reports, energy}] || len(deadEnds) > maxDeadEnds {
+			return left == 0 && reports == 0 && (energy == 0 || capped && energy < 0)
 		}
 		var r *report
 		if next < len(needed) {

@@ -44,6 +44,10 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 		doubt += wholeDoubt
 	}
 	settled := float64(row.Energy)
+	if d.capped(event, row) {
+		// The rest was delivered after the event.
+		least, most = min(least, settled), min(most, settled)
+	}
 	if settled < least-doubt || settled > most+doubt {
 		d.breaks(promise, d.stated(d.books.Events[event]).from, "is settled for %.0f J, but delivered %.0f J, give or take %.0f", settled, most, doubt)
 	}

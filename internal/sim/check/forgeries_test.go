@@ -264,6 +264,19 @@ func sleeps(s *story, h *home, sensor history.Sensor) {
 	s.books.Events[0].Rows[0] = history.Row{Device: 1}
 }
 
+// sticks keeps a home responding until it loses power at 50 s, and has it settled for the given energy.
+func sticks(s *story, h *home, settled unit.Joules) {
+	h.forget(19.25, 80)
+	h.facts["fails"] = fact{15, func(l *history.Lane, at history.Time, i int) {
+		l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
+	}}
+	h.facts["filed"], h.facts["off"] = filed(12.1, 1), fact{50, (*history.Lane).Off}
+	h.facts["on"], h.facts["began again"] = fact{79.5, (*history.Lane).On}, began(79.6, 0, fallback)
+	h.facts["report"] = h.reports(79.7, 3, 10, activationReport)
+	h.facts["saved"] = got(79.8, checkin.Reply{Number: 3, Recorded: 10, Saved: 1})
+	s.books.Events[0].Rows[0].Energy = settled
+}
+
 // rollBack gives a home at 30 s the disk that it had at 5 s. It then names version 10 again.
 func rollBack(h *home) {
 	h.facts["off"], h.facts["on"] = fact{30, (*history.Lane).Off}, fact{30.2, (*history.Lane).On}
@@ -280,6 +293,8 @@ var faultyHomes = []doctoring{
 	{"one that is stuck at 49.7 Hz must act", "act", "at 6.000 s: had not begun", func(s *story, h *home) {
 		sleeps(s, h, history.Sensor{Stuck: true, Millihertz: 49_700})
 	}},
+	{"a sensor sticks in mid-dip, and the record is capped at the rating", "", "", func(s *story, h *home) { sticks(s, h, 19_000) }},
+	{"or under it", "settlement energy", "not what it reported", func(s *story, h *home) { sticks(s, h, 16_000) }},
 	{"an old disk is granted a new version", "", "", func(_ *story, h *home) {
 		rollBack(h)
 		h.facts["a"], h.facts["b"] = got(31.1, granting(3, 21, kilowatt, 120)), holds(31.2, 21, kilowatt)
