@@ -43,6 +43,9 @@ func TestEnrolmentAndRevocationAreDatedTruly(t *testing.T) {
 		if m := s.members(s.index)[0]; m.Enrolled != enrolled || m.Revoked != revoked || s.Summary().Time != s.truth {
 			t.Errorf("by a clock %v ahead, it was a member from %v to %v, want from %v to %v", wrong, m.Enrolled, m.Revoked, enrolled, revoked)
 		}
+		if !s.mayLend() {
+			t.Errorf("a first enrolment by a clock %v ahead keeps the shard from lending", wrong)
+		}
 		if m := s.members(beforeRevoking)[0]; m.Revoked != 0 {
 			t.Errorf("a revocation changed an extract that was cut before it: %+v", m)
 		}
