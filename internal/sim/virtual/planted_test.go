@@ -51,7 +51,7 @@ var plants = []plant{
 	},
 	{
 		"the floor counts from when an acknowledgement arrives", "slow-word", "capacity",
-		in("ledger/belief.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
+		in("ledger/belief.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
 	},
 	{
 		"a failover takes no time", "lost-majority", "capacity",
