@@ -64,3 +64,13 @@ ledger's clock and cluster time, since only the second knows how long a whole cl
 Learning lasted for the longest lease that there had ever been. But a plan that the backup does not know was granted after it, under its terms
 or later ones; longer plans from before are in the accounts. So it lasts for the present lease. If the lease was *lengthened* after the backup,
 nothing in the backup says so, and homes that stay silent through the learning are not counted. That was so before, too.
+
+## What it costs
+
+`BenchmarkStorm` is one device's report and acknowledgement, on a shared machine whose runs differ by 20%. Our first version took it from about
+1.5 to 2.2 µs. It kept earlier runs of reports in a map, which cost each report a cache miss; the benchmark made that worse by numbering reports with
+gaps, which no device does. With the runs beside the device's other state, and reports numbered truly, the median of ten runs is 1.7 µs against 1.5.
+That includes reading each report's dating, which was added at the same time.
+
+In virtual time, `hostile.yaml` at a twentieth of its size has a p99 wait of 2.49 s with its liars and 2.57 s without. Among 2,000 homes with six
+liars, no one strategy took the deliverable power under 99%.
