@@ -52,7 +52,8 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	s := *base
 	s.Name, s.Seed, s.Faults = fmt.Sprintf("%s-chaos-%d", base.Name, seed), seed, nil
 	d := &drawing{Scenario: &s, rng: rand.New(rand.NewPCG(seed, 2))}
-	d.clockNode = d.node()
+	d.homes()
+	d.zones()
 	if s.Network.Loss == 0 {
 		d.network()
 	}
@@ -74,9 +75,6 @@ type drawing struct {
 	*scenario.Scenario
 	rng     *rand.Rand
 	damaged []scenario.Target
-	// clockNode is the one node whose clock may jump: cluster time promises to
-	// ignore one.
-	clockNode scenario.Target
 }
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
@@ -96,6 +94,23 @@ func (d *drawing) storms() []scenario.Dip {
 	return slices.DeleteFunc(d.Dips(), func(dip scenario.Dip) bool { return dip.Release == scenario.Never })
 }
 
+// homes gives liars to one fleet in three, and faulty sensors to as many.
+func (d *drawing) homes() {
+	if d.oneIn(3) && d.Fleet.Hostile.Share == 0 {
+		d.Fleet.Hostile.Share = pick(d.rng, 0.005, 0.02)
+	}
+	if d.oneIn(3) && d.Fleet.Stuck.Share == 0 {
+		d.Fleet.Stuck.Share = pick(d.rng, 0.005, 0.02)
+	}
+}
+
+// zones deals one cluster in three into sites, any of which it can lose.
+func (d *drawing) zones() {
+	if d.oneIn(3) && d.Cluster.Zones == 0 {
+		d.Cluster.Zones, d.Cluster.ZoneRTT = 3, pick(d.rng, 2*time.Millisecond, 30*time.Millisecond, 80*time.Millisecond)
+	}
+}
+
 func (d *drawing) network() {
 	rtt := pick(d.rng, 10*time.Millisecond, 40*time.Millisecond, 120*time.Millisecond)
 	d.Network = scenario.Network{
@@ -103,6 +118,10 @@ func (d *drawing) network() {
 		RTTP99:    rtt * 15 / 2,
 		Loss:      pick(d.rng, 0.01, 0.01, 0.03, 0.08),
 		Duplicate: pick(d.rng, 0.005, 0.05),
+	}
+	if d.oneIn(3) { // the field network
+		d.Network.Loss, d.Network.Sticky, d.Network.Burst = 0.01, 0.8, 2*time.Second
+		d.Network.Rebind = pick(d.rng, 30*time.Second, 10*time.Minute)
 	}
 }
 
@@ -130,7 +149,8 @@ func (d *drawing) frequency() {
 func (d *drawing) actions() []scenario.Action {
 	all := []scenario.Action{
 		scenario.Kill, scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Isolate,
-		scenario.Wipe, scenario.Rollback, scenario.Clock, scenario.CutRegion, scenario.RebootDevices,
+		scenario.Wipe, scenario.Rollback, scenario.Clock, scenario.Clock, scenario.Starve,
+		scenario.CutRegion, scenario.RebootDevices, scenario.RollbackDevices, scenario.Meter, scenario.Meddle,
 	}
 	d.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	return all[:3+d.rng.IntN(len(all)-2)]
@@ -141,10 +161,9 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 	calm := recovery
 	switch do {
 	case scenario.Kill, scenario.Pause:
-		f.Node = d.nodes()
-		if d.oneIn(6) {
-			f.Node = scenario.Targets{scenario.All}
-		}
+		f.Node = d.nodesOrAll(6)
+	case scenario.Starve:
+		f.Node, f.Share = d.nodesOrAll(6), pick(d.rng, 0.5, 0.9)
 	case scenario.Isolate:
 		f.Node, f.OneWay = d.nodes(), d.oneIn(2)
 	case scenario.Wipe, scenario.Rollback:
@@ -155,8 +174,21 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 			f.Age = d.between(100*time.Millisecond, min(f.At, 30*time.Second)+100*time.Millisecond)
 		}
 	case scenario.Clock:
-		f.Node = scenario.Targets{d.clockNode}
-		f.By = pick(d.rng, 3*time.Second, 90*time.Second, 25*time.Hour) * pick[time.Duration](d.rng, -1, 1)
+		f.Node, f.By = d.nodesOrAll(3), d.clockError()
+		d.coverDip(&f, dip)
+	case scenario.Meter:
+		switch d.rng.IntN(3) {
+		case 0:
+			f.By = d.clockError()
+		case 1:
+			f.Hz = pick(d.rng, 49.0, 49.7, 49.82, 50)
+		}
+		d.coverDip(&f, dip)
+	case scenario.Meddle:
+		d.coverDip(&f, dip)
+	case scenario.RollbackDevices:
+		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
+		f.Age = d.between(100*time.Millisecond, pick(d.rng, 3*time.Second, f.At+100*time.Millisecond, time.Minute))
 	case scenario.CutRegion:
 		f.Region, calm = d.region(), repayment
 	case scenario.RebootDevices:
@@ -164,6 +196,21 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 	}
 	d.Faults = append(d.Faults, f)
 	d.last(f.Until() + calm)
+}
+
+// clockError is seconds to days, in either direction.
+func (d *drawing) clockError() time.Duration {
+	size := pick(d.rng, 3*time.Second, 12*time.Second, 40*time.Second, 90*time.Second, time.Hour, 25*time.Hour, 72*time.Hour)
+	return size * pick[time.Duration](d.rng, -1, 1)
+}
+
+// coverDip makes one fault in two begin before the crossing, since what dates
+// a dip does most harm if it is wrong by then. Those often outlast the release.
+func (d *drawing) coverDip(f *scenario.Fault, dip scenario.Dip) {
+	if d.oneIn(2) {
+		f.At = d.between(max(0, dip.Crossing-10*time.Second), dip.Crossing)
+		f.For = new(d.between(time.Second, dip.Release-f.At+15*time.Second))
+	}
 }
 
 // moment is mostly the peak of the storm, while reports are being saved.
@@ -193,7 +240,18 @@ func (d *drawing) target() scenario.Target {
 	return d.node()
 }
 
+// nodesOrAll names every node one time in n.
+func (d *drawing) nodesOrAll(n int) scenario.Targets {
+	if d.oneIn(n) {
+		return scenario.Targets{scenario.All}
+	}
+	return d.nodes()
+}
+
 func (d *drawing) nodes() scenario.Targets {
+	if d.Cluster.Zones > 1 && d.oneIn(3) {
+		return scenario.Targets{scenario.InZone(d.rng.IntN(d.Cluster.Zones))}
+	}
 	var targets scenario.Targets
 	for range pick(d.rng, 1, 1, 2, 2, 3) {
 		if t := d.target(); !slices.Contains(targets, t) {

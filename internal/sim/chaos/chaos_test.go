@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -10,6 +12,7 @@ import (
 
 func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 	seen := map[scenario.Action]int{}
+	worlds := map[string]int{}
 	overlapping := 0
 	const seeds = 1000
 	for seed := range uint64(seeds) {
@@ -23,8 +26,13 @@ func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 		if n := mostNodes(s, scenario.Wipe, scenario.Rollback); n > 2 {
 			t.Errorf("seed %d may damage %d disks", seed, n)
 		}
-		if n := mostNodes(s, scenario.Clock); n > 1 {
-			t.Errorf("seed %d may move %d clocks", seed, n)
+		for name, drawn := range map[string]bool{
+			"liars": s.Fleet.Hostile.Share > 0, "faulty sensors": s.Fleet.Stuck.Share > 0, "zones": s.Cluster.Zones > 0,
+			"bursts of loss": s.Network.Burst > 0, "most clocks wrong": mostNodes(s, scenario.Clock) > 2,
+		} {
+			if drawn {
+				worlds[name]++
+			}
 		}
 		overlaps := false
 		for i, f := range s.Faults {
@@ -38,7 +46,10 @@ func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 			overlapping++
 		}
 	}
-	if len(seen) != 8 || overlapping < seeds*3/4 {
+	if len(worlds) != 5 || slices.Min(slices.Collect(maps.Values(worlds))) < seeds/10 {
+		t.Errorf("of %d schedules, too few have one of these: %v", seeds, worlds)
+	}
+	if len(seen) != 12 || overlapping < seeds*3/4 {
 		t.Errorf("drew %v, overlapping in %d of %d schedules", seen, overlapping, seeds)
 	}
 }
