@@ -1,0 +1,13 @@
+# Three homes in a hundred lie, each in a way of its own, through two storms.
+name: liars
+duration: 80s
+contract: {product: droop, lease: 24s}
+regions:
+  - {name: north, devices: 300, mw: 0.21}
+  - {name: south, devices: 300, mw: 0.18}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.05}
+frequency:
+  points: [[0s, 50.0], [6s, 50.0], [7s, 49.6], [11s, 49.6], [11.4s, 50.0],
+    [40s, 50.0], [41s, 49.5], [45s, 49.5], [45.4s, 50.0]]
+fleet:
+  hostile: {share: 0.03}
