@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -76,5 +77,35 @@ func TestColludersChangeStrategyTogether(t *testing.T) {
 	}
 	if len(seen) != len(strategies) {
 		t.Errorf("they followed only %v", seen)
+	}
+}
+
+// A field that is added to the protocol needs a lie too.
+func TestSomeStrategyLiesInEveryField(t *testing.T) {
+	lied := map[string]bool{}
+	note := func(honest, forged any) {
+		h, f := reflect.ValueOf(honest), reflect.ValueOf(forged)
+		for i := range h.NumField() {
+			name := h.Type().Name() + "." + h.Type().Field(i).Name
+			lied[name] = lied[name] || !cmp.Equal(h.Field(i).Interface(), f.Field(i).Interface())
+		}
+	}
+	for _, strategy := range Strategies() {
+		l := New(Config{Rating: 3000, Seed: 1, Strategy: strategy})
+		l.Wake()
+		lie(l, func(honest, forged *checkin.Request) {
+			note(*honest, *forged)
+			for _, report := range forged.Reports {
+				if len(honest.Reports) == 0 { // so the report is made up
+					note(checkin.Report{}, report)
+					note(checkin.Dating{}, report.Dating)
+				}
+			}
+		})
+	}
+	for field, ever := range lied {
+		if !ever {
+			t.Errorf("no strategy lies in %s: teach babble to, at least", field)
+		}
 	}
 }
