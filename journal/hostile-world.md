@@ -1,0 +1,39 @@
+# A hostile world
+
+**Today** a scenario can have [liars and faulty sensors](../docs/simulator.md#liars-and-faulty-sensors), devices with an old disk, a wrong
+meter, any number of wrong clocks, and an operator who asks for too much. Chaos draws them all.
+
+**The problem.** Tens of thousands of drawn schedules had passed, and then a review broke the system with one home, one import or three clocks.
+Every schedule had struck only what Raft and leases are built to bear: every device told the truth, the meter was the grid, the operator
+was modest, and chaos moved one clock because "cluster time promises to ignore one". The tests had been drawn from the design's own assumptions.
+
+## How a liar is built
+
+| option | |
+|---|---|
+| random bytes, sealed with a true key | The decoder drops nearly all of them, and is fuzzed already. Not built |
+| a separate hostile client | It must follow every change to keys, nonces and resends, or its requests are quietly dropped and it tests nothing. Not built |
+| **the shipped device as a cover, whose requests are edited before they are sealed** | When keys and the handshake were replaced, one line of it changed |
+
+None was measured against another. Two tests keep the liars from going soft: one demands that the shard answers most of their requests,
+and one that some strategy lies in every field, so that a new field needs a new lie.
+
+A liar delivers nothing, which is the worst that it can do. One that keeps within every bound cannot be told from an honest home, so a
+region may end a run short by its liars' ratings, as promise 8 allows. Whether the waits count is judged without that allowance.
+
+Three liars in four tell the truth until time zero. Most lies need a true grant to inflate, freeze or hold.
+
+Honest devices pay one addition and one branch for each reading. `BenchmarkReadings` could not show it on a shared machine: 121 ns with them, and 107 and 138 without.
+
+## What it found
+
+| where | what |
+|---|---|
+| the device | [a checkpoint lacked its last second](bugs.md#a-checkpoint-lacked-its-last-second) (seed 1173); a vague time was kept only in memory, so a reboot left a report unplaced (1287); a second dip soon after a hand-back kept a stale baseline (`small/books.yaml`) |
+| the checker | it counted up to a liar's report number, 2^53; and it raised false alarms at a report that was renumbered (1004), a second rollback (1126) and a sensor that never releases (1127, 5008) |
+
+## Wrong guesses
+
+- The meddler's first run passed, and tested nothing. Virtual time begins in 2000, the API takes no earlier date, and so every old recording was
+  refused. Runs now begin in 2030, and a test demands that each kind of request was taken.
+- The meddler first waited for each answer. A year of strays takes two reads for each day, over 5 s in all, and held up the rest. Its requests now overlap, which is harsher too.
