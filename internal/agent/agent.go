@@ -115,7 +115,7 @@ func newAgent(w world, s setup) *agent {
 		s.state.Sustain = s.credential.Sustain.Duration()
 	}
 	a.device = device.Boot(device.Config{
-		Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
+		ID: s.credential.ID, Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
 		Envelope: s.credential.Envelope.Plan(), Doors: min(len(s.credential.Doors), len(checkin.Doors{})), Seed: s.seed,
 	}, s.state, w.clock.Now())
 	return a

@@ -68,6 +68,7 @@ func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string)
 		}
 		atLeaseEnd := max(usable-energy(max(-o.baseline, 0), o.lease), 0)
 		e.Least, e.Lasting = -o.rating, -min(o.rating, unit.Watts(float64(atLeaseEnd)/max(o.sustain, time.Second).Seconds()))
+		e.RunningOut = usable < energy(-s.Draw, device.RunningOutHorizon)
 		return e, ""
 	case checkin.WaterHeater:
 		above := func(margin float64) bool {
@@ -80,6 +81,7 @@ func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string)
 			return need <= 0 || energy(o.baseline, l.untilDeparture(o.wall)-pause) >= need
 		}
 		now, lasting, why = spare(overrun), spare(o.sustain+plan.RestoreWindow+overrun), "the car needs its time to charge before it leaves"
+		e.RunningOut = !spare(overrun + device.RunningOutHorizon)
 	}
 	if now {
 		e.Least = 0

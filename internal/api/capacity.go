@@ -15,7 +15,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"prearm/internal/clock"
-	"prearm/internal/contract"
 	"prearm/internal/fleet"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
@@ -112,7 +111,7 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) Capacity {
 		region := Region{name, reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		// A new epoch forgets the loans, while plans that rest on them are still in force (promise 5).
 		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
-			region.Borrowed = max(region.Borrowed, region.ShareLimit.Percent(contract.BorrowPercent))
+			region.Borrowed = max(region.Borrowed, rollout.BorrowLimit(name))
 		}
 		c.Regions = append(c.Regions, region)
 	}
@@ -143,6 +142,7 @@ func reserve(charter *fleet.Charter, readings []reading, now unit.UTC, in func(r
 			sum.Share += rollout.Due.Shares[name]
 			sum.Ordered += rollout.Ordered.Shares[name]
 			sum.ShareLimit += rollout.Limit[name]
+			sum.BorrowLimit += rollout.BorrowLimit(name)
 		}
 	}
 	for i := range readings {
@@ -186,6 +186,9 @@ func (sum *Reserve) add(r *reading, now unit.UTC) {
 	sum.Fallbacks += r.Fallbacks
 	sum.Exposed += r.Exposed
 	sum.Reports += r.Reports
+	if r.Silent {
+		sum.Silent++
+	}
 	sum.Devices.add(&r.Summary)
 }
 
@@ -228,7 +231,7 @@ func loans(charter *fleet.Charter, readings []reading) []Loan {
 	}
 	for _, loan := range offered {
 		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
-		room := charter.Rollout.Limit[borrower.Name].Percent(contract.BorrowPercent) - borrowed[borrower.Name]
+		room := charter.Rollout.BorrowLimit(borrower.Name) - borrowed[borrower.Name]
 		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
 	}
 	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b Loan) int {

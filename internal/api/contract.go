@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -112,9 +113,13 @@ func (s *Server) checkFallbacks(ctx context.Context, charter *fleet.Charter, sch
 }
 
 func contractOf(c contract.Contract) Contract {
+	covers := make(map[string]int, len(c.Shares))
+	for region := range c.Shares {
+		covers[region] = c.Cover(region)
+	}
 	return Contract{
 		Product: c.Product, Lease: InSeconds(c.Lease), CheckIn: InSeconds(c.CheckIn), Sustain: InSeconds(c.Sustain),
-		Fallback: &c.Fallback, Shares: c.Shares,
+		Fallback: &c.Fallback, Shares: c.Shares, Covers: covers,
 	}
 }
 
@@ -143,5 +148,8 @@ func (c Contract) schedule(old contract.Schedule) contract.Schedule {
 		}
 		return block
 	})
-	return contract.Schedule{Standing: contract.Contract{Terms: terms, Shares: c.Shares}, Blocks: blocks}
+	covers := make(map[string]int)
+	maps.Copy(covers, old.Standing.Covers)
+	maps.Copy(covers, c.Covers)
+	return contract.Schedule{Standing: contract.Contract{Terms: terms, Shares: c.Shares, Covers: covers}, Blocks: blocks}
 }

@@ -46,12 +46,14 @@ type Reserve struct {
 	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz."`
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`
 
-	Lent     unit.Watts `json:"lent_w" doc:"Budget that other regions cover."`
-	Borrowed unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions. While a region relearns its plans in a new epoch, the most that this can be."`
+	Lent        unit.Watts `json:"lent_w" doc:"Budget that other regions cover."`
+	Borrowed    unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions. While a region relearns its plans in a new epoch, the most that this can be."`
+	BorrowLimit unit.Watts `json:"borrow_limit_w" doc:"The most that the contract lets it cover for other regions."`
 
 	Devices Headcount `json:"devices"`
 	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`
 
+	Silent    int        `json:"silent_shards" doc:"Shards that answered, but have heard hardly any of their devices for most of a check-in period."`
 	Unknown   int        `json:"unknown_shards" doc:"Shards that were not heard."`
 	LastKnown *LastKnown `json:"last_known,omitempty" doc:"What the unheard shards last said, if this node knows. It is in no other figure."`
 }

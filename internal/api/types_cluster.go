@@ -76,6 +76,7 @@ type Contract struct {
 	CheckIn  Seconds               `json:"check_in_s,omitempty" doc:"The mean time between renewals; unless given it stays as it is, or a sixth of the lease if it was that."`
 	Sustain  Seconds               `json:"sustain_s" doc:"How long a device must be able to hold its share."`
 	Fallback *int                  `json:"fallback_percent,omitempty" doc:"The part of a region's share handed out as fallbacks at enrolment; unless given it stays as it is."`
+	Covers   map[string]int        `json:"cover_percent,omitempty" doc:"By region, how much it may take on for others, as a percentage of its own share. A region that is left out stays as it is; at first that is 25."`
 	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
 	Blocks   []Block               `json:"blocks,omitempty" doc:"To book, or to change those with the same start. Other booked blocks stay."`
 }

@@ -65,6 +65,10 @@ func (w *warnings) region(r Region) {
 			"%d of the shards of %s did not answer, so what they have armed counts as nothing.", r.Unknown, r.Name)
 	case d.Enrolled == 0 && r.Share > 0:
 		w.add("region_empty", Degraded, r.Name, "Enrol its devices with prearm device enroll.", "%s has no devices.", r.Name)
+	case r.Silent > 0:
+		w.add("region_silent", Critical, r.Name,
+			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
+			"%d of the shards of %s have stopped hearing their devices.", r.Silent, r.Name)
 	case d.Fallback*100 > d.Enrolled*fallbackPercent:
 		w.add("devices_on_fallback", Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' doors over UDP.",

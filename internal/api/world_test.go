@@ -223,7 +223,7 @@ func (w *world) checkIn(h *home, reports ...checkin.Report) {
 func (w *world) exchange(h *home, q checkin.Request) checkin.Reply {
 	w.Helper()
 	h.number++
-	q.Number, q.Offer, q.Version, q.Quiet = h.number, h.Rating, h.plan.Version, true
+	q.Number, q.Offer, q.Version, q.Calm = h.number, h.Rating, h.plan.Version, plan.QuietAfter
 	if left := time.Until(h.expires); left > 0 {
 		q.Curve, q.Left = h.plan.Curve, left
 	}

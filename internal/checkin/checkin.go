@@ -15,6 +15,7 @@ const (
 	MaxReports     = 8    // in one request
 	MaxBreakpoints = 64   // in one report
 	MaxWatts       = unit.Megawatt
+	MaxHeldFor     = time.Hour
 )
 
 // A Number orders one device's requests: its boot count over a sequence.
@@ -42,10 +43,12 @@ type Request struct {
 
 	// AckOnly asks for the held plan to be recorded, and for no grant.
 	AckOnly bool
-	// Frozen says that an activation is running: only the held curve may be renewed.
+	// Frozen says that an activation is running. The device then takes no curve
+	// but Holding, unless it is Unanswered.
 	Frozen bool
-	// Quiet says that the device has read above plan.Release for plan.QuietAfter.
-	Quiet bool
+	// Unanswered says that the running activation has had no response yet, so the
+	// device may still take a share.
+	Unanswered bool
 	// AskDoors asks where the cluster is to be reached now.
 	AskDoors bool
 
@@ -67,7 +70,18 @@ type Request struct {
 
 	// Reports are the oldest that are not yet saved, in order.
 	Reports []Report
+
+	// Calm is how long the device has read above plan.Release, in whole seconds up
+	// to plan.QuietAfter. It is zero if that is under plan.ReleasedAfter.
+	Calm time.Duration
+	// HeldFor dates Calm, and is sent only with it: the time from taking the plan
+	// named by Version until the latest reading.
+	HeldFor time.Duration
 }
+
+// Answered reports whether the running activation has had its one response,
+// which may have ended since.
+func (q *Request) Answered() bool { return q.Frozen && !q.Unanswered }
 
 // A Reply answers one request. All that it says is committed.
 type Reply struct {

@@ -3,6 +3,9 @@ package checkin
 import (
 	"fmt"
 	"strconv"
+	"time"
+
+	"prearm/internal/plan"
 )
 
 // A ShardID names a slice of one region. Shards are numbered from 1.
@@ -65,4 +68,11 @@ func (k *Kind) UnmarshalText(text []byte) error {
 		}
 	}
 	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
+}
+
+// RestoreDelay returns how long after a release the device keeps its load off.
+// Ids are random, so the fleet's load comes back in a ramp. The delay is fixed
+// so that a shard knows when a home that it cannot hear is back on.
+func (id DeviceID) RestoreDelay() time.Duration {
+	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
 }

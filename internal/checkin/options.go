@@ -2,7 +2,9 @@ package checkin
 
 import (
 	"math"
+	"time"
 
+	"prearm/internal/plan"
 	"prearm/internal/wire"
 )
 
@@ -14,7 +16,13 @@ type optionTag uint8
 const endOfOptions = 0
 
 // The options of a request.
-const optionNonce optionTag = 1
+const (
+	optionNonce optionTag = 1
+	optionCalm  optionTag = 4
+)
+
+// heldForUnit is the unit in which Request.HeldFor is sent.
+const heldForUnit = 10 * time.Millisecond
 
 // The options of a reply.
 const (
@@ -61,17 +69,33 @@ func (q *Request) appendOptions(b []byte) []byte {
 	if q.Nonce != 0 {
 		b = appendOption(b, optionNonce, appendNonce(make([]byte, 0, 4), q.Nonce))
 	}
+	if q.Calm >= time.Second {
+		value := wire.Uint(make([]byte, 0, 8), min(q.Calm, plan.QuietAfter)/time.Second)
+		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/heldForUnit))
+	}
 	return append(b, endOfOptions)
 }
 
 func (q *Request) readOptions(r *wire.Reader) {
 	q.Nonce = 0
+	q.Calm, q.HeldFor = 0, 0
 	options := optionReader{body: r}
 	for options.next() {
-		if options.tag == optionNonce {
+		switch options.tag {
+		case optionNonce:
 			q.Nonce = readNonce(&options.value)
+		case optionCalm:
+			q.readCalm(&options.value)
 		}
 	}
+}
+
+func (q *Request) readCalm(r *wire.Reader) {
+	q.Calm = time.Duration(r.UpTo(uint64(plan.QuietAfter/time.Second))) * time.Second
+	if q.Calm == 0 {
+		r.Fail()
+	}
+	q.HeldFor = time.Duration(r.UpTo(uint64(MaxHeldFor/heldForUnit))) * heldForUnit
 }
 
 func (a *Reply) appendOptions(b []byte) []byte {

@@ -25,6 +25,7 @@ type contractFile struct {
 	Sustain  time.Duration      `yaml:"sustain"`
 	Fallback *int               `yaml:"fallback_percent,omitempty"`
 	Shares   map[string]float64 `yaml:"shares_mw"`
+	Covers   map[string]int     `yaml:"cover_percent,omitempty"`
 	Blocks   []blockFile        `yaml:"blocks,omitempty"`
 }
 
@@ -46,7 +47,7 @@ func convertShares[A, B any](shares map[string]A, convert func(A) B) map[string]
 func fileOfContract(c api.Contract) contractFile {
 	f := contractFile{
 		Product: &c.Product, Lease: c.Lease.Duration(), CheckIn: c.CheckIn.Duration(), Sustain: c.Sustain.Duration(),
-		Fallback: c.Fallback, Shares: convertShares(c.Shares, unit.Watts.MW),
+		Fallback: c.Fallback, Covers: c.Covers, Shares: convertShares(c.Shares, unit.Watts.MW),
 	}
 	for _, b := range c.Blocks {
 		f.Blocks = append(f.Blocks, blockFile{b.From, b.To, b.Product, convertShares(b.Shares, unit.Watts.MW)})
@@ -70,7 +71,7 @@ func parseContract(text []byte) (api.Contract, error) {
 	}
 	c := api.Contract{
 		Product: *f.Product, Lease: api.InSeconds(f.Lease), CheckIn: api.InSeconds(f.CheckIn), Sustain: api.InSeconds(f.Sustain),
-		Fallback: f.Fallback, Shares: convertShares(f.Shares, watts),
+		Fallback: f.Fallback, Covers: f.Covers, Shares: convertShares(f.Shares, watts),
 	}
 	for _, b := range f.Blocks {
 		c.Blocks = append(c.Blocks, api.Block{From: b.From, To: b.To, Product: b.Product, Shares: convertShares(b.Shares, watts)})

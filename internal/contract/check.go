@@ -24,6 +24,8 @@ const (
 
 	// DefaultFallback leaves room for a share to be halved later.
 	DefaultFallback = 10
+	// DefaultCover is what any local network is taken to bear. MaxCover is ten times a share.
+	DefaultCover, MaxCover = 25, 1000
 )
 
 // NewTerms returns terms with the usual check-in period and fallback.
@@ -63,6 +65,14 @@ func (c Contract) Check(regions []string) error {
 			return fmt.Errorf("region %q has no share: give it one, even if it is 0", region)
 		}
 	}
+	for _, region := range slices.Sorted(maps.Keys(c.Covers)) {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("a cover is given for the unknown region %q: the regions are %q", region, regions)
+		}
+		if cover := c.Covers[region]; cover < 0 || cover > MaxCover {
+			return fmt.Errorf("region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
+		}
+	}
 	return checkShares(c.Shares, regions)
 }
 
@@ -89,18 +99,24 @@ func (c Contract) Total() unit.Watts {
 
 // Equal reports whether two contracts ask for the same.
 func (c Contract) Equal(other Contract) bool {
+	for region := range c.Shares {
+		if c.Cover(region) != other.Cover(region) {
+			return false
+		}
+	}
 	return c.Terms == other.Terms && maps.Equal(c.Shares, other.Shares)
 }
 
 // Within returns next, cut down so that at no frequency does it ask any region
-// for more than c does.
+// for more than c does, or let it cover more.
 func (c Contract) Within(next Contract) Contract {
-	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares))}
+	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares)), Covers: map[string]int{}}
 	if c.Product == Droop {
 		least.Product = Droop
 	}
 	for region, share := range next.Shares {
 		least.Shares[region] = min(share, c.Shares[region])
+		least.Covers[region] = min(next.Cover(region), c.Cover(region))
 	}
 	return least
 }

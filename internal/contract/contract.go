@@ -45,8 +45,6 @@ func (p *Product) UnmarshalText(text []byte) error {
 const (
 	// CeilingPercent bounds the plans in force (promise 5).
 	CeilingPercent = 105
-	// BorrowPercent bounds what a region covers for others.
-	BorrowPercent = 25
 	// FallbackPercent bounds the sum of a region's fallbacks.
 	FallbackPercent = 20
 )
@@ -69,4 +67,15 @@ type Terms struct {
 type Contract struct {
 	Terms
 	Shares map[string]unit.Watts
+	// Covers bound what each region may take on for others, as a percentage of its
+	// own share. Its local network sets that. Read them through [Contract.Cover].
+	Covers map[string]int `json:",omitempty"`
+}
+
+// Cover returns the percentage of its share that a region may take on for others.
+func (c Contract) Cover(region string) int {
+	if cover, ok := c.Covers[region]; ok {
+		return cover
+	}
+	return DefaultCover
 }

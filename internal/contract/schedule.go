@@ -28,7 +28,8 @@ type Block struct {
 func (s Schedule) At(t unit.UTC) Contract {
 	for _, block := range s.Blocks {
 		if block.From <= t && t < block.To {
-			due := Contract{Terms: s.Standing.Terms, Shares: maps.Clone(s.Standing.Shares)}
+			due := s.Standing
+			due.Shares = maps.Clone(due.Shares)
 			due.Product = block.Product
 			maps.Copy(due.Shares, block.Shares)
 			return due

@@ -28,6 +28,7 @@ import (
 
 // Config is what a device is given at enrolment.
 type Config struct {
+	ID       checkin.DeviceID
 	Rating   unit.Watts
 	Fallback plan.Curve
 	// Envelope bounds all that a server can ask. Left zero, it allows any
@@ -38,7 +39,7 @@ type Config struct {
 	Lease, Sustain time.Duration
 	// Doors is how many addresses the shell has for the cluster; at least one.
 	Doors int
-	// Seed must be drawn afresh at each boot. It keeps devices from all restoring
+	// Seed must be drawn afresh at each boot. It keeps devices from all resending
 	// at once, and tells this boot from one that an old disk has forgotten.
 	Seed uint64
 }
@@ -58,7 +59,14 @@ type Equipment struct {
 	// Idle says that a load is known to want no power, as when the car has left.
 	// Keeping it off then delivers nothing.
 	Idle bool
+	// RunningOut says that the owner's limits will not allow the present draw for
+	// another [RunningOutHorizon]. It is heeded only during a response.
+	RunningOut bool
 }
+
+// RunningOutHorizon is the warning that a device gives before its response must
+// stop. Another home can be found in a second or two.
+const RunningOutHorizon = 15 * time.Second
 
 // OffLimits, as Least or Lasting, says that the equipment must be left alone.
 const OffLimits = checkin.MaxWatts
@@ -75,6 +83,7 @@ type Device struct {
 	responding bool // from the first watt owed until the equipment is handed back
 
 	plan    plan.Plan
+	taken   unit.Instant
 	expires unit.Instant
 
 	equipment  Equipment
@@ -107,6 +116,7 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 		meter:     newMeter(now),
 		plan:      plan.Plan{Version: state.Version},
 		equipment: Equipment{Least: OffLimits, Lasting: OffLimits},
+		taken:     now,
 		expires:   now,
 		settled:   now,
 		config:    config,

@@ -17,9 +17,9 @@ type exchange struct {
 	next unit.Instant
 
 	// What the newest request said.
-	frozen  bool
-	offer   unit.Watts
-	holding plan.Curve
+	committed bool
+	offer     unit.Watts
+	holding   plan.Curve
 	// carried is the number of its last report, or zero.
 	carried checkin.ReportNumber
 
@@ -142,33 +142,37 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	}
 	x.sequence++
 	*q = checkin.Request{
-		Number:  d.number(),
-		AckOnly: x.confirm && !news && d.leased(now),
-		Frozen:  d.activated,
-		Quiet:   d.meter.highFor(now) >= plan.QuietAfter,
-		Offer:   offer,
-		Version: d.plan.Version,
-		Curve:   d.held(now),
-		Left:    max(d.expires.Sub(now), 0),
-		Holding: d.holding(),
-		Reports: fit(d.disk.sendable()),
+		Number:     d.number(),
+		AckOnly:    x.confirm && !news && d.leased(now),
+		Frozen:     d.activated,
+		Unanswered: d.activated && !d.activation.answered,
+		Offer:      offer,
+		Version:    d.plan.Version,
+		Curve:      d.held(now),
+		Left:       max(d.expires.Sub(now), 0),
+		Holding:    d.holding(),
+		Reports:    fit(d.disk.sendable()),
 	}
 	if !x.accepted {
 		q.Nonce = d.nonce
+	}
+	if calm := d.meter.highFor(now); calm >= plan.ReleasedAfter && !q.AckOnly {
+		q.Calm = min(calm, plan.QuietAfter)
+		q.HeldFor = d.meter.lastReading().Sub(d.taken)
 	}
 	x.carried = 0
 	if n := len(q.Reports); n > 0 {
 		x.carried = q.Reports[n-1].Number
 	}
 	x.open, x.opened = true, now
-	x.frozen, x.offer, x.holding = q.Frozen, q.Offer, q.Holding
+	x.committed, x.offer, x.holding = q.Answered(), q.Offer, q.Holding
 	x.confirm, x.pressing = false, false
 }
 
 // fit returns as many of the oldest reports as are sure to fit one request.
 func fit(reports []checkin.Report) []checkin.Report {
 	// The most bytes that each can take once encoded.
-	const request, report, breakpoint = 55, 84, 8
+	const request, report, breakpoint = 62, 84, 8
 	room := checkin.MaxBody - request
 	for i := range reports {
 		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
@@ -206,7 +210,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 	unsaved := len(d.disk.Reports) > 0
 	next := min(a.Next, d.longestNap(now))
 	overQuota := x.carried != 0 && a.Saved == 0
-	x.pressing = x.confirm || unsaved && (saved || dated) || refused && x.frozen != d.activated
+	x.pressing = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
 	switch {
 	case x.pressing:
 		x.next = now
@@ -221,16 +225,17 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 }
 
 // take makes a grant the device's plan, unless it is old (promise 3), would
-// change terms that are frozen, or lies outside the envelope.
+// end or change a response, or lies outside the envelope.
 func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
-	if grant.Version <= d.plan.Version || d.activated && !d.renews(grant.Curve) {
+	if grant.Version <= d.plan.Version || d.activated && !d.takesInEvent(now, grant.Curve) {
 		return false
 	}
 	if !d.allows(now, grant) {
 		return false
 	}
 	d.plan = grant
+	d.taken = now
 	d.expires = x.opened.Add(grant.Lease - plan.Drift(grant.Lease))
 	d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain
 	d.disk.changes++
@@ -242,8 +247,12 @@ func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	return true
 }
 
-// renews reports whether a curve leaves frozen terms as they are. A lapsed plan
-// may be revived, but no plan takes the fallback's place, not even one of no watts.
-func (d *Device) renews(c plan.Curve) bool {
-	return d.activation.version != 0 && c == d.plan.Curve
+// takesInEvent reports whether a curve may be taken during an activation. Once the
+// device has answered, only that of its response may: no watts if that has stopped
+// or is the fallback's. Before, any may, unless it would only cancel the fallback.
+func (d *Device) takesInEvent(now unit.Instant, c plan.Curve) bool {
+	if d.activation.answered {
+		return c == d.holding()
+	}
+	return c.Watts > 0 || d.leased(now) || d.config.Fallback.Watts == 0
 }

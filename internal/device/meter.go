@@ -69,8 +69,11 @@ func (m *meter) highFor(now unit.Instant) time.Duration {
 	if !m.live(now) {
 		return 0
 	}
-	return m.staleAt.Add(-StaleAfter).Sub(m.doubted)
+	return m.lastReading().Sub(m.doubted)
 }
+
+// lastReading returns when a live meter was last read.
+func (m *meter) lastReading() unit.Instant { return m.staleAt.Add(-StaleAfter) }
 
 // blindAt returns when a meter that has stopped is given up on.
 func (m *meter) blindAt() unit.Instant {

@@ -117,8 +117,8 @@ func (w *witness) receive(a *checkin.Reply) {
 		switch b := &w.boot; {
 		case p != a.Plan || a.Number != w.newest || p.Version <= before.Version:
 			w.t.Fatalf("went from %+v to %+v on %+v (promise 3)", before, p, a)
-		case b.activated && p.Curve != b.held.Curve && (w.now < b.expires-unit.Instant(time.Second) || p.Curve.Watts > 0):
-			w.t.Fatalf("took %v in place of %v in mid-event", p.Curve, b.held.Curve)
+		case b.answered && p.Curve != b.following && (p.Curve.Watts > 0 || b.delivering > 0 && b.following != w.config.Fallback):
+			w.t.Fatalf("took %v in place of %v, with which it has answered", p.Curve, b.following)
 		default:
 			b.held, b.expires, b.awaitsFresh = p, w.firstSent[a.Number].Add(p.Lease), false
 		}

@@ -84,7 +84,7 @@ func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
 	return 0, d.config.Fallback
 }
 
-// activate opens an activation. Until its release the device's terms are frozen.
+// activate opens an activation.
 func (d *Device) activate(now unit.Instant) {
 	d.activated, d.due = true, now
 	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
@@ -130,7 +130,7 @@ func (d *Device) follow(now unit.Instant) {
 }
 
 // release ends the activation and files its report. Load that is still off
-// comes back at a random moment, so that the fleet's return is a ramp.
+// comes back after the device's own delay, so that the fleet's return is a ramp.
 func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
 	d.file(now)
@@ -140,7 +140,7 @@ func (d *Device) release(now unit.Instant) {
 
 	if r := &d.response; d.responding && !r.released {
 		r.released = true
-		r.ends = min(r.ends, now.Add(d.upTo(plan.RestoreWindow)))
+		r.ends = min(r.ends, now.Add(d.config.ID.RestoreDelay()))
 		if d.setpoint == 0 {
 			d.handBack(now)
 		}
@@ -176,12 +176,23 @@ func (d *Device) delivered(now unit.Instant) unit.Watts {
 
 // Offer is what the device could deliver and hold. One that cannot see the
 // frequency, or has used up its response to this dip, could deliver nothing.
+//
+// A running response has spent some of what the offer once counted on. It goes on
+// offering its share until the equipment is running out.
 func (d *Device) Offer(now unit.Instant) unit.Watts {
-	if spent := d.activated && d.activation.answered && !d.responding; spent || !d.meter.live(now) {
+	if d.committed() && !d.responding || !d.meter.live(now) {
 		return 0
 	}
-	return min(max(d.baseline-max(d.equipment.Least, d.equipment.Lasting), 0), d.config.Rating)
+	e := &d.equipment
+	offer := d.baseline - max(e.Least, e.Lasting)
+	if d.committed() && !e.RunningOut && !e.Idle {
+		offer = max(offer, min(d.baseline-e.Least, d.response.curve.Watts))
+	}
+	return min(max(offer, 0), d.config.Rating)
 }
+
+// committed reports whether an activation is running, and has had its one response.
+func (d *Device) committed() bool { return d.activated && d.activation.answered }
 
 // short reports whether an offer falls short of a share by more than a power meter's noise.
 func short(offer, share unit.Watts) bool { return offer < share.Percent(98) }

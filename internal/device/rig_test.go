@@ -1,6 +1,7 @@
 package device
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"prearm/internal/checkin"
@@ -28,7 +29,7 @@ type rig struct {
 
 func newRig(seed uint64) *rig {
 	return &rig{
-		config: Config{Rating: 3000, Fallback: plan.Curve{Watts: 300, Shape: plan.Line}, Lease: 3 * time.Minute, Doors: 5, Seed: seed},
+		config: Config{ID: checkin.DeviceID(rand.NewPCG(seed, 1).Uint64()), Rating: 3000, Fallback: plan.Curve{Watts: 300, Shape: plan.Line}, Lease: 3 * time.Minute, Doors: 5, Seed: seed},
 		// A battery that is covering 500 W of the household's load.
 		natural: Equipment{Draw: -500, Least: -3000, Lasting: -3000},
 		sent:    func(Send, int) {},

@@ -19,7 +19,7 @@ import (
 //
 //	boot                         start, or lose power and start again
 //	read HZ TIME                 twenty readings a second; 0 Hz is none at all
-//	equipment KEY=WATTS...       draw, least, lasting; "off" is OffLimits
+//	equipment KEY=WATTS...       draw, least, lasting; "off" is OffLimits; and running-out
 //	disk dead|well
 //	reply KEY[=VALUE]...         to the newest request, unless seq says otherwise
 func TestTranscripts(t *testing.T) {
@@ -66,6 +66,7 @@ func (s *story) play(t *testing.T, words []string) {
 				*field = OffLimits
 			}
 		}
+		s.natural.RunningOut = a.has("running-out")
 		s.observe()
 	case "disk":
 		s.diskDead = words[1] == "dead"
@@ -143,7 +144,8 @@ func (s *story) describeSend(send Send, door int) {
 		{q.Holding.Watts > 0, fmt.Sprintf("holding=%d", q.Holding.Watts)},
 		{q.AckOnly, "ack-only"},
 		{q.Frozen, "frozen"},
-		{q.Quiet, "quiet"},
+		{q.Unanswered, "unanswered"},
+		{q.Calm > 0, fmt.Sprintf("calm=%v,%v", q.Calm, q.HeldFor)},
 	} {
 		if part.when {
 			text += " " + part.text

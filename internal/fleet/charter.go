@@ -41,7 +41,7 @@ func Found(name string, t topology.Topology, c contract.Contract, secret string,
 	charter := &Charter{
 		Name: name, Epoch: 1, Version: 1, Topology: t,
 		Schedule: contract.Schedule{Standing: c},
-		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares},
+		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares, CoverLimit: c.Covers},
 		Envelope: contract.WidestEnvelope(c.Lease),
 		Tokens:   []Token{NewToken(FirstToken, Administer, secret, now)},
 	}
@@ -95,6 +95,6 @@ func (c *Charter) Orders(id shard.ID) shard.Orders {
 	return shard.Orders{
 		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
 		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
-		Share: share, Devices: (region.Devices + shards - 1) / shards,
+		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
 	}
 }

@@ -78,5 +78,5 @@ func (s *State) advance(shrunk uint64) string {
 }
 
 func describe(c contract.Contract) string {
-	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares)
+	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v, covers %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares, c.Covers)
 }

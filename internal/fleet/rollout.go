@@ -19,9 +19,10 @@ type Rollout struct {
 	Due   contract.Contract
 	// Ordered is what shards are told.
 	Ordered contract.Contract
-	// Limit holds the shares that bound the plans in force.
-	Limit     map[string]unit.Watts
-	Shrinking bool
+	// Limit and CoverLimit hold the shares and covers that bound the plans in force.
+	Limit      map[string]unit.Watts
+	CoverLimit map[string]int `json:",omitempty"`
+	Shrinking  bool
 	// Relearning says that no shard may raise a share, even within Ordered, until all have shrunk.
 	Relearning bool `json:",omitempty"`
 }
@@ -45,8 +46,15 @@ func (r Rollout) finish() Rollout {
 		r.Revision++
 	}
 	r.Relearning = false
-	r.Ordered, r.Limit, r.Shrinking = r.Due, r.Due.Shares, false
+	r.Shrinking = false
+	r.Ordered = r.Due
+	r.Limit, r.CoverLimit = r.Due.Shares, r.Due.Covers
 	return r
+}
+
+// BorrowLimit returns the most that a region may be covering for others.
+func (r Rollout) BorrowLimit(region string) unit.Watts {
+	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
 }
 
 // Shrunk reports whether a shard has come within the charter's orders.

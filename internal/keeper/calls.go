@@ -70,9 +70,10 @@ func (k *Keeper) Summary(ctx context.Context, id shard.ID, patience time.Duratio
 		}
 		cancel()
 	}()
+	asked := k.cfg.Clock.Now()
 	summary, err := summaryCall.ask(ctx, k, id, struct{}{})
 	if err == nil {
-		k.news.note(summary, k.cfg.Clock.Now())
+		k.news.note(summary, asked)
 	}
 	return summary, err
 }

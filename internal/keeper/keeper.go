@@ -58,8 +58,8 @@ func New(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, seats: map[shard.ID]*seat{}, news: news{heard: map[shard.ID]bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.handleCalls()
-	cfg.Mesh.Handle(methodNews, k.hearNews)
-	k.tasks.Go(k.spreadNews)
+	cfg.Mesh.Handle(methodNews, k.tellNews)
+	k.tasks.Go(k.gatherNews)
 	if cfg.Expiry != nil {
 		k.tasks.Go(k.prune)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"prearm/internal/clock"
+	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
@@ -17,8 +18,11 @@ import (
 
 const (
 	methodNews = "shard/news"
-	// newsEvery is how often leaders tell every node of their shards.
+	// newsEvery is how often a node asks every other for news of the shards that it leads.
 	newsEvery = 500 * time.Millisecond
+	// handOverInterval takes its place while any shard is handing over. That shard
+	// commits as often, and nodes ask halfway between, when its news is fresh.
+	handOverInterval = shard.Beat / 2
 	// newsLife is how long a shard's appetite is believed. A loan to a shard
 	// that has gone silent would be safe, but of no use until it came back.
 	newsLife = 4 * newsEvery
@@ -32,25 +36,38 @@ type news struct {
 
 type bulletin struct {
 	shard.Summary
-	at unit.Instant
+	// stamped, on this node's clock, is no later than the summary's entry was.
+	stamped unit.Instant
+}
+
+// An answer is a bulletin on its way to another node. Nodes ask for news, and are
+// not told it, so that the asker's own clock bounds its age.
+type answer struct {
+	Summary shard.Summary
+	Age     time.Duration
 }
 
 // LastKnown returns the newest summary of a shard that has reached this node.
 // It may be any age, so its floor is not capacity.
 func (k *Keeper) LastKnown(id shard.ID) (shard.Summary, bool) {
-	k.news.mu.Lock()
-	defer k.news.mu.Unlock()
-	b, ok := k.news.heard[id]
+	b, ok := k.news.of(id)
 	return b.Summary, ok
 }
 
-func (n *news) note(s shard.Summary, now unit.Instant) {
+func (n *news) of(id shard.ID) (bulletin, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	b, ok := n.heard[id]
+	return b, ok
+}
+
+func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.heard[s.Shard]
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
-		n.heard[s.Shard] = bulletin{Summary: s, at: now}
+		n.heard[s.Shard] = bulletin{Summary: s, stamped: stamped}
 	}
 }
 
@@ -60,7 +77,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	defer n.mu.Unlock()
 	for id, b := range n.heard {
 		neighbour := b.NewsFor(of)
-		if now.Sub(b.at) > newsLife {
+		if now.Sub(b.stamped) > newsLife {
 			neighbour.Appetite = 0
 		}
 		if id != of {
@@ -71,52 +88,92 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	return all
 }
 
-func (k *Keeper) spreadNews() {
-	ticker := clock.InStep(k.ctx, k.cfg.Clock, newsEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			k.tellPeers()
-		case <-k.ctx.Done():
-			return
-		}
+// addNews puts the fleet's word in an entry that is stamped now.
+func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
+	e.Calm = s.k.news.calm(now)
+	interval := newsEvery
+	if _, hurry := s.k.news.handingOver(s.id, now); hurry {
+		interval = handOverInterval / 2
+	}
+	if now.Sub(s.traded) >= interval {
+		s.traded = now
+		e.Neighbours = s.k.news.neighbours(s.id, now)
 	}
 }
 
-func (k *Keeper) tellPeers() {
-	var led []shard.Summary
-	for _, s := range k.held() {
-		if _, leading := s.group.Leading(); leading {
-			if summary, ok := k.LastKnown(s.id); ok {
-				led = append(led, summary)
+// idleTimeout returns how long the seat may go without an entry.
+func (s *seat) idleTimeout() time.Duration {
+	if itself, _ := s.k.news.handingOver(s.id, s.k.cfg.Clock.Now()); itself {
+		return handOverInterval - s.k.Time().Sub(0)%handOverInterval
+	}
+	return idle
+}
+
+// handingOver reports whether a shard is, and whether any is.
+func (n *news) handingOver(id shard.ID, now unit.Instant) (it, anyShard bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, b := range n.heard {
+		if b.HandingOver && now.Sub(b.stamped) <= newsLife {
+			anyShard = true
+			it = it || b.Shard == id
+		}
+	}
+	return it, anyShard
+}
+
+func (k *Keeper) gatherNews() {
+	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
+	var asking sync.Map
+	for clock.Sleep(k.ctx, k.untilNews()) {
+		for _, node := range k.cfg.Topology().Members() {
+			if node.ID == k.cfg.Mesh.Self() {
+				continue
+			}
+			if _, busy := asking.LoadOrStore(node.ID, true); !busy {
+				k.tasks.Go(func() {
+					defer asking.Delete(node.ID)
+					k.askForNews(node.ID)
+				})
 			}
 		}
 	}
-	body, err := cbor.Marshal(led)
-	if err != nil || len(led) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(k.ctx, newsEvery)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, node := range k.cfg.Topology().Members() {
-		if node.ID != k.cfg.Mesh.Self() {
-			// A peer that misses this gets the next.
-			calls.Go(func() { _, _ = k.cfg.Mesh.Call(ctx, node.ID, methodNews, body) })
-		}
-	}
-	calls.Wait()
 }
 
-func (k *Keeper) hearNews(_ context.Context, _ topology.NodeID, body []byte) ([]byte, error) {
-	var summaries []shard.Summary
-	if err := cbor.Unmarshal(body, &summaries); err != nil {
-		return nil, err
+// untilNews returns the time until peers are next asked. In calm all nodes ask at
+// the same moments of the wall clock, which saves wake-ups.
+func (k *Keeper) untilNews() time.Duration {
+	if _, hurry := k.news.handingOver(0, k.cfg.Clock.Now()); hurry {
+		return handOverInterval - (k.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
-	now := k.cfg.Clock.Now()
-	for _, s := range summaries {
-		k.news.note(s, now)
+	wall := k.cfg.Clock.Wall()
+	return wall.Truncate(newsEvery).Add(newsEvery).Sub(wall)
+}
+
+func (k *Keeper) askForNews(peer topology.NodeID) {
+	ctx, cancel := context.WithTimeout(k.ctx, newsLife)
+	defer cancel()
+	asked := k.cfg.Clock.Now()
+	body, err := k.cfg.Mesh.Call(ctx, peer, methodNews, nil)
+	var answers []answer
+	if err != nil || cbor.Unmarshal(body, &answers) != nil {
+		return // it is asked again soon
 	}
-	return nil, nil
+	for _, a := range answers {
+		age := max(a.Age, 0)
+		k.news.note(a.Summary, asked.Add(-age-plan.Drift(age)))
+	}
+}
+
+func (k *Keeper) tellNews(context.Context, topology.NodeID, []byte) ([]byte, error) {
+	var led []answer
+	for _, s := range k.held() {
+		if _, leading := s.group.Leading(); !leading {
+			continue
+		}
+		if b, ok := k.news.of(s.id); ok {
+			led = append(led, answer{Summary: b.Summary, Age: k.cfg.Clock.Now().Sub(b.stamped)})
+		}
+	}
+	return cbor.Marshal(led)
 }

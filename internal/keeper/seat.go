@@ -118,7 +118,7 @@ func (s *seat) run() {
 		// After a slow commit, the doors just answered are worth waiting for:
 		// a batch that missed the next entry would wait out two.
 		time.Sleep(max(s.pace()-time.Since(began), min((s.took-slowCommit)/8, shard.Beat)))
-		timer.Reset(idle)
+		timer.Reset(s.idleTimeout())
 	}
 }
 
@@ -189,7 +189,7 @@ func (s *seat) commit(jobs []*job) *result {
 	if r.failed == nil {
 		s.k.entries.Add(1)
 		s.k.checkIns.Add(uint64(count))
-		s.k.news.note(r.summary, s.k.cfg.Clock.Now())
+		s.k.news.note(r.summary, entry.Stamp.Leader.At)
 	}
 	return r
 }
@@ -207,7 +207,7 @@ func (s *seat) entry(term uint64) shard.Entry {
 	now := clocks.At
 	e.Time, e.Meter = clocks.Cluster, clocks.Meter
 	e.Stamp.Leader = ledger.Reading{Clock: cfg.Mesh.ClockID(), At: now}
-	e.Quiet = s.k.news.quiet(now, e.Time)
+	s.addNews(&e, now)
 
 	orders := cfg.Orders(s.id)
 	_ = s.read(s.k.ctx, func(state *shard.Shard) { // if it fails, so will the proposal
@@ -215,8 +215,5 @@ func (s *seat) entry(term uint64) shard.Entry {
 			e.Orders = orders
 		}
 	})
-	if now.Sub(s.traded) >= newsEvery {
-		s.traded, e.Neighbours = now, s.k.news.neighbours(s.id, now)
-	}
 	return e
 }

@@ -1,32 +1,50 @@
 package keeper
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
-	"prearm/internal/shard"
+	"prearm/internal/ledger"
+	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
 
-// maxVotesAge is the oldest that a shard's summary may be for its votes to count.
-// This, three polls and a request's life fit within shard.QuietAge.
-const maxVotesAge = 3 * time.Second
-
-// quiet tells from the devices of every region whether a response could be
-// running. Frequency is the same across the grid, so a shard that cannot hear
-// its own devices can still learn that they are not held in one.
+// calm returns the freshest word of calm that enough of the fleet stands behind.
+// Frequency is the same across the grid, so a shard that cannot hear its own
+// devices can still learn that they are not held in a response.
 //
-// A summary may have been old when it came, so its date must be recent too. A
-// wrong clock can thus withhold the word, but not give it.
-func (n *news) quiet(now unit.Instant, date unit.UTC) bool {
+// A small shard may be in liars' hands. So the word must come from shards that
+// have a quarter of the devices being heard, and a tenth of all that are enrolled.
+func (n *news) calm(now unit.Instant) ledger.Calm {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var votes shard.Votes
+	type word struct {
+		ledger.Calm
+		devices int
+	}
+	var words []word
+	var heard, enrolled int
 	for _, b := range n.heard {
-		if now.Sub(b.at) <= maxVotesAge && date.Sub(b.Time).Abs() <= maxVotesAge {
-			votes.Add(b.Votes)
+		enrolled += b.Enrolled
+		age := now.Sub(b.stamped)
+		if b.Silent || age > newsLife {
+			continue
+		}
+		heard += b.Present
+		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter {
+			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, b.Present})
 		}
 	}
-	return votes.Quiet()
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Age, b.Age) })
+	behind, length := 0, plan.QuietAfter
+	for _, w := range words {
+		behind += w.devices
+		length = min(length, w.For)
+		if 4*behind > heard && 10*behind >= enrolled {
+			return ledger.Calm{Age: w.Age, For: length}
+		}
+	}
+	return ledger.Calm{}
 }
 
 // Time returns cluster time, or zero if the node does not know it yet.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/ledger"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
 	"prearm/internal/unit"
@@ -12,30 +13,37 @@ import (
 // The rest of this package is exercised by whole clusters, in sim/virtual.
 
 func TestWhoseWordOfCalmIsTaken(t *testing.T) {
-	const start, date = unit.Instant(time.Hour), unit.UTC(1e12)
-	calm := shard.Votes{Polled: 100, PolledQuiet: 70, Expected: 100, Present: 2000, PresentQuiet: 1200}
+	const start = unit.Instant(time.Hour)
+	fresh := ledger.Calm{Age: time.Second, For: plan.QuietAfter}
+	older := ledger.Calm{Age: 3 * time.Second, For: 10 * time.Second}
+	voice := func(devices int, word ledger.Calm) shard.Summary {
+		return shard.Summary{Enrolled: devices, Present: devices, Calm: word}
+	}
+	cut := func(devices int) shard.Summary {
+		return shard.Summary{Enrolled: devices, Present: devices, Silent: true}
+	}
 	for name, c := range map[string]struct {
-		votes      shard.Votes
-		after, age time.Duration
-		want       bool
+		shards []shard.Summary
+		after  time.Duration
+		want   ledger.Calm
 	}{
-		"most devices":          {votes: calm, want: true},
-		"stuck meters in a dip": {votes: shard.Votes{Polled: 100, PolledQuiet: 3, Expected: 100, Present: 2000, PresentQuiet: 2000}},
-		"liars in one poll":     {votes: shard.Votes{Polled: 400, PolledQuiet: 300, Expected: 100, Present: 2000, PresentQuiet: 300}},
-		"liars alone in a cut":  {votes: shard.Votes{Polled: 5, PolledQuiet: 5, Expected: 100, Present: 5, PresentQuiet: 5}},
-		"one device":            {votes: shard.Votes{Polled: 1, PolledQuiet: 1, Present: 1, PresentQuiet: 1}},
-		"too long ago":          {votes: calm, after: maxVotesAge + 1},
-		"long on its way":       {votes: calm, age: maxVotesAge + time.Millisecond},
+		"a large shard":             {shards: []shard.Summary{voice(300, fresh), voice(700, ledger.Calm{})}, want: fresh},
+		"a small shard":             {shards: []shard.Summary{voice(200, fresh), voice(800, ledger.Calm{})}},
+		"two together":              {shards: []shard.Summary{voice(200, fresh), voice(800, older)}, want: older},
+		"the only one that is left": {shards: []shard.Summary{voice(200, fresh), cut(800)}, want: fresh},
+		"a handful that is left":    {shards: []shard.Summary{voice(20, fresh), cut(980)}},
+		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
+		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsLife + 1},
 	} {
 		n := news{heard: map[shard.ID]bulletin{}}
-		n.note(shard.Summary{Shard: 1, Index: 1, Time: date, Votes: c.votes}, start)
-		n.note(shard.Summary{Shard: 2, Index: 1, Time: date}, start)
-		if got := n.quiet(start.Add(c.after), date.Add(c.age)); got != c.want {
-			t.Errorf("%s: quiet is %v", name, got)
+		for i, summary := range c.shards {
+			summary.Shard, summary.Index = shard.ID(i+1), 1
+			n.note(summary, start)
 		}
-	}
-	if oldest := maxVotesAge + 3*shard.PollInterval + plan.RequestLife; oldest >= shard.QuietAge {
-		t.Errorf("word may be %v old before any delay, and the ledger allows for %v", oldest, shard.QuietAge)
+		got := n.calm(start.Add(c.after))
+		if got.For != c.want.For || got.Age < c.want.Age || got.Age > c.want.Age+time.Millisecond {
+			t.Errorf("%s: the word is %+v, want %+v", name, got, c.want)
+		}
 	}
 }
 

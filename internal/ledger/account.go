@@ -12,7 +12,9 @@ import (
 // the fate of the grant before it.
 type Account struct {
 	Switched bool
-	Fallback unit.Watts
+	// restoreMillis is how long after a release the device restores its load.
+	restoreMillis uint16
+	Fallback      unit.Watts
 
 	Offer unit.Watts
 	// Held is the plan that the device last acknowledged, and Sent the newest
@@ -26,7 +28,6 @@ type Account struct {
 	Refuted bool
 	// Recalled says that the device has been asked to come back soon.
 	Recalled bool
-	quiet    bool // its last request said that the grid is
 	state    state
 
 	// sureUntil, on the fast hand, is the earliest that Held or Sent could

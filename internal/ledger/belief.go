@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"prearm/internal/checkin"
 	"prearm/internal/plan"
 )
@@ -46,7 +44,10 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.Left, a.Held.Lease))))
 	}
 	a.Sent = a.Held
-	a.Offer, a.Holding, a.Frozen, a.quiet = q.Offer, holding, q.Frozen, q.Quiet
+	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen
+	if q.Answered() {
+		a.Offer = min(a.Offer, holding.Watts) // it can take on no more until the release
+	}
 	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestOf(q.Left)), a.Held.ends))
 	a.state = leased
 	l.judgeResponse(a, replanned)
@@ -98,27 +99,6 @@ func (l *Ledger) judgeResponse(a *Account, replanned bool) {
 		// It may truly be delivering, so word of calm must not take it out of the ceiling.
 		a.expires = max(a.expires, l.Now.Slow.Add(l.terms.lease))
 	}
-}
-
-const (
-	// quietGap is a gap in the word of calm that may hide a dip. A device is quiet
-	// again after plan.QuietAfter, and its word may be dated 20 s early.
-	quietGap = 25 * time.Second
-	// quietMargin passes over the start of a quiet spell, which is dated early.
-	quietMargin = 25 * time.Second
-)
-
-// Quiet notes word that, at some moment in the last maxAge, no response was
-// running anywhere. Plans that had expired by then may leave the ceiling.
-func (l *Ledger) Quiet(maxAge time.Duration) {
-	moment := l.Now.Slow.Add(-maxAge)
-	if moment <= l.quiet {
-		return
-	}
-	if l.quiet == 0 || moment.Sub(l.quiet) > quietGap {
-		l.quietSince = moment.Add(quietMargin)
-	}
-	l.quiet = moment
 }
 
 // Flatten counts a refuted device's response at the deepest level only, once its

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"prearm/internal/checkin"
@@ -17,6 +18,7 @@ func (l *Ledger) Append(b []byte) []byte {
 	for _, t := range []times{l.terms, l.longest} {
 		b = wire.Int(wire.Int(b, t.lease), t.sustain)
 	}
+	b = wire.Int(b, l.restored)
 	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.witnesses)
 	b = wire.Uint(b, len(l.accounts))
 	for i := range l.accounts {
@@ -34,6 +36,7 @@ func (l *Ledger) Read(r *wire.Reader) {
 	for _, t := range []*times{&l.terms, &l.longest} {
 		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int())}
 	}
+	l.restored = time.Duration(r.Int())
 	l.Now.term, l.Now.witnesses = r.Uint(), readReadings(r)
 	l.accounts = make([]Account, r.Count())
 	for i := range l.accounts {
@@ -47,19 +50,22 @@ func (l *Ledger) Len() int { return len(l.accounts) }
 
 func (l *Ledger) instants() []*unit.Instant {
 	return []*unit.Instant{
-		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.dueFast, &l.dueSlow,
+		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released,
+		&l.dueFast, &l.dueSlow,
 	}
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Switched, a.Frozen, a.Refuted, a.Recalled, a.quiet)
+	b = wire.Flags(b, a.Switched, a.Frozen, a.Refuted, a.Recalled)
+	b = wire.Uint(b, a.restoreMillis)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
 	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Switched, &a.Frozen, &a.Refuted, &a.Recalled, &a.quiet)
+	r.Flags(&a.Switched, &a.Frozen, &a.Refuted, &a.Recalled)
+	a.restoreMillis = uint16(r.UpTo(math.MaxUint16))
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())

@@ -34,6 +34,10 @@ type Ledger struct {
 	// quiet is a moment, on the slow hand, when no response was running.
 	// From quietSince until then there was no dip.
 	quiet, quietSince unit.Instant
+	// By released, on the slow hand, every activation had ended. The loads whose
+	// restore delay is at most restored were back on when that was heard.
+	released unit.Instant
+	restored time.Duration
 	// Nothing expires before these, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
 }
@@ -44,8 +48,8 @@ type times struct {
 }
 
 // Open adds an account, and returns its position.
-func (l *Ledger) Open(switched bool, fallback unit.Watts) int {
-	l.accounts = append(l.accounts, Account{Switched: switched, Fallback: fallback})
+func (l *Ledger) Open(switched bool, fallback unit.Watts, restoreDelay time.Duration) int {
+	l.accounts = append(l.accounts, Account{Switched: switched, Fallback: fallback, restoreMillis: uint16(restoreDelay.Milliseconds())})
 	l.add(&l.accounts[len(l.accounts)-1], +1)
 	return len(l.accounts) - 1
 }
@@ -77,7 +81,7 @@ func (l *Ledger) Advance(s Stamp) {
 		l.longest = l.terms
 	}
 	if l.Now.Fast >= l.dueFast || l.Now.Slow >= l.dueSlow {
-		l.sweep()
+		l.Sweep()
 	}
 }
 
@@ -150,14 +154,15 @@ func (l *Ledger) Withdraw(i int) {
 // lease of those; a longer one from before the backup is in the accounts.
 func (l *Ledger) Forget(lease time.Duration) {
 	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
-	l.sweep()
+	l.Sweep()
 	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestOf(lease)))
 }
 
 // Learning reports whether devices may hold plans that the ledger never saw.
 func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
 
-func (l *Ledger) sweep() {
+// Sweep expires what is due now, without waiting for the next regular pass.
+func (l *Ledger) Sweep() {
 	horizon := l.Now.Fast.Add(sweepEvery)
 	l.dueFast, l.dueSlow = never, never
 	for i := range l.accounts {
@@ -173,7 +178,10 @@ func (l *Ledger) sweep() {
 }
 
 func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
-	return a.Sure() && a.sureUntil <= horizon || a.state != absent && a.expires < l.Now.Slow
+	if a.Sure() && a.sureUntil <= horizon {
+		return true
+	}
+	return a.state == leased && a.expires < l.Now.Slow || a.state == silent && l.ended(a)
 }
 
 func (l *Ledger) expire(a *Account, horizon unit.Instant) {
@@ -182,7 +190,7 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	}
 	if a.state != absent && a.expires < l.Now.Slow {
 		a.state = silent
-		if l.Over(a.expires) {
+		if l.ended(a) {
 			a.state = absent
 		}
 	}

@@ -15,14 +15,18 @@ type Totals struct {
 	PlannedSwitched unit.Watts
 	Offered         unit.Watts
 	OfferedSwitched unit.Watts
+	// Fillable is Offered, less the spare power of the devices that are overdue.
+	Fillable unit.Watts
 	// Recalled is the spare power of the devices that were asked back soon.
 	Recalled unit.Watts
 	// Exposed is the fallbacks of the devices that may be without a plan.
 	Exposed unit.Watts
+	// Fading is their part of the ceiling, which will be free once their leases end.
+	Fading unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
-	// Present devices may hold a valid plan. PresentQuiet last said that the grid is quiet.
-	Present, PresentQuiet int
+	// Present devices may hold a valid plan.
+	Present int
 }
 
 // add counts an account in, or with a sign of -1 out again.
@@ -34,11 +38,13 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	floor := a.Floor()
 	t.Floor.add(floor, sign)
-	t.Ceiling.add(a.Ceiling(), sign)
+	ceiling := a.Ceiling()
+	t.Ceiling.add(ceiling, sign)
 	count(&t.Sure, a.Sure())
 	count(&t.Armed, floor.Watts > 0)
 	if !a.Sure() {
 		t.Exposed += sign * a.Fallback
+		t.Fading += sign * ceiling.Watts
 	}
 	if a.state != leased {
 		return
@@ -47,10 +53,14 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.Frozen, a.Frozen && !a.Refuted)
 	count(&t.Holding, a.Holding.Watts > 0 && !a.Refuted)
 	count(&t.Present, true)
-	count(&t.PresentQuiet, a.quiet)
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.Offered += sign * a.Offer
+	if a.Sure() {
+		t.Fillable += sign * a.Offer
+	} else {
+		t.Fillable += sign * planned.Watts
+	}
 	if a.Switched {
 		t.PlannedSwitched += sign * planned.Watts
 		t.OfferedSwitched += sign * a.Offer

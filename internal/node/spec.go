@@ -29,6 +29,8 @@ type RegionSpec struct {
 	Name    string  `yaml:"name"`
 	Devices int     `yaml:"devices"`
 	MW      float64 `yaml:"mw"`
+	// Cover, if given, takes the place of the contract's for this region.
+	Cover *int `yaml:"cover_percent"`
 }
 
 // A ContractSpec is the first contract's terms. Each has a default.
@@ -38,6 +40,7 @@ type ContractSpec struct {
 	CheckIn  time.Duration    `yaml:"check_in"`
 	Sustain  time.Duration    `yaml:"sustain"`
 	Fallback *int             `yaml:"fallback_percent"`
+	Cover    *int             `yaml:"cover_percent"`
 }
 
 // An EnvelopeSpec narrows what any server may ever ask of a home. What it leaves
@@ -93,7 +96,7 @@ func (c ContractSpec) terms() contract.Terms {
 }
 
 func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
-	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts)}
+	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts), Covers: make(map[string]int)}
 	var regions []topology.Region
 	for _, r := range s.Regions {
 		if !(r.MW >= 0 && r.MW < math.MaxInt32) {
@@ -101,6 +104,9 @@ func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
 		}
 		regions = append(regions, topology.Region{Name: r.Name, Devices: r.Devices})
 		sold.Shares[r.Name] = unit.FromMW(r.MW)
+		if cover := cmp.Or(r.Cover, s.Contract.Cover); cover != nil {
+			sold.Covers[r.Name] = *cover
+		}
 	}
 	t, err := topology.New(s.Nodes, regions)
 	if err != nil {

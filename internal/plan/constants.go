@@ -30,9 +30,12 @@ const (
 	// Spread over it, 105% of the contract comes back at under 2.5% a second.
 	RestoreWindow = 45 * time.Second
 
-	// QuietAfter is how long a device must have read above Release before it
-	// vouches that nobody can still be responding.
-	QuietAfter = ReleaseDwell + RestoreWindow + 4*time.Second
+	// ReleasedAfter is how long a device must have read above Release before it
+	// vouches that every other has been released too. A noisy sensor is late.
+	ReleasedAfter = ReleaseDwell + 4*time.Second
+
+	// QuietAfter is how long it must have done so to vouch that all load is restored.
+	QuietAfter = ReleasedAfter + RestoreWindow
 
 	// RequestLife is the longest that a device resends one request. A lease
 	// counts from the first send, so an old request would earn a stale plan.

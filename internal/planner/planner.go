@@ -18,6 +18,8 @@ const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
 	high = 103 // over this, nothing is raised by choice
+	// lift raises all three to use that room, when a budget is Lifted.
+	lift = contract.CeilingPercent - Aim
 )
 
 const (
@@ -39,7 +41,21 @@ type Budget struct {
 	Limit unit.Watts
 	// Lending says that the shard cannot fill its target, and would lend the rest.
 	Lending bool
+	// Lifted asks for plans right up to the ceiling, because much of the fleet's
+	// ceiling is held by plans that a new dip could not count on.
+	Lifted bool
 }
+
+// mark returns one of the three percentages above, in watts.
+func (b Budget) mark(percent int) unit.Watts {
+	if b.Lifted {
+		percent += lift
+	}
+	return b.Target.Percent(percent)
+}
+
+// repaying reports whether a loan is on its way back.
+func (b Budget) repaying() bool { return b.Limit > b.Target }
 
 // Decide returns a device's next curve, and whether it should come back soon
 // because its spare power is wanted. Others are the totals without it, and lot
@@ -67,10 +83,10 @@ func (d *decision) want() unit.Watts {
 	keep, offer := d.keep.Watts, d.a.Offer
 	planned := d.others.Planned.Total + keep
 	switch {
-	case planned < d.Target.Percent(low) && d.a.Switched:
+	case planned < d.mark(low) && d.a.Switched:
 		return offer
-	case planned < d.Target.Percent(low):
-		return min(offer, d.Target.Percent(Aim)-d.others.Planned.Total)
+	case planned < d.mark(low):
+		return min(offer, d.mark(Aim)-d.others.Planned.Total)
 	}
 	fair := d.fair()
 	switch {
@@ -78,10 +94,12 @@ func (d *decision) want() unit.Watts {
 		return keep
 	case offer < leastOffer:
 		return 0
-	case d.overfull() && (d.a.Switched || d.others.Holding > 0):
-		// After an event, the first loads to be restored must make all the room.
+	case d.overfull() && (d.a.Switched || d.others.Holding > 0 || d.repaying()):
+		// After an event, or for a lender that waits, the first to come must make all the room.
 		return 0
-	case planned > d.Target.Percent(high):
+	case d.a.Frozen: // in mid-event a share is raised only to fill a gap
+		return keep
+	case planned > d.mark(high):
 		return min(keep, fair)
 	case max(fair-keep, keep-fair) > offer.Percent(deadband):
 		return fair
@@ -93,7 +111,7 @@ func (d *decision) want() unit.Watts {
 // fair returns the device's even part of the duty: the same fraction of its
 // offer for every battery, and that fraction of the time for a switched load.
 func (d *decision) fair() unit.Watts {
-	aim, offer := d.Target.Percent(Aim), d.a.Offer
+	aim, offer := d.mark(Aim), d.a.Offer
 	if !d.a.Switched {
 		batteries := d.others.Offered - d.others.OfferedSwitched + offer
 		return min(offer, offer*max(0, aim-d.others.PlannedSwitched)/max(1, batteries))
@@ -113,7 +131,7 @@ func (d *decision) overfull() bool {
 
 // spare limits a cut to what the floor can do without.
 func (d *decision) spare(want unit.Watts) unit.Watts {
-	needed := min(d.keep.Watts, d.Target.Percent(low)-d.others.Floor.Total)
+	needed := min(d.keep.Watts, d.mark(low)-d.others.Floor.Total)
 	switch {
 	case want >= needed:
 		return want

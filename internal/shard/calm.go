@@ -1,139 +1,189 @@
 package shard
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"prearm/internal/checkin"
 	"prearm/internal/ledger"
+	"prearm/internal/plan"
 	"prearm/internal/unit"
 	"prearm/internal/wire"
 )
 
-// A plan whose lease has ended stays in the ceiling until it is known that no
-// response is running. Devices vote on that, each once however often it asks, so
-// that a few which lie or have a stuck sensor cannot speak for the grid (promise 8).
+// A shard polls its devices on whether the grid is calm. The word must be fresh,
+// since each second of its age is a second of hole in a hand-over. It must also
+// be beyond the reach of a few homes that lie or have a stuck sensor (promise 8).
+//
+// Liars can crowd into one poll, but cannot keep the honest out of it. So a poll
+// goes by its worst votes: as many as a third of those that it expects.
 
 const (
-	// PollInterval is how long one poll takes votes.
-	PollInterval = time.Second
+	// minPollInterval lets every beat close a poll, though beats come a little early or late.
+	minPollInterval = Beat * 3 / 4
+	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
+	minQuorum = 3
 	// noticeDelay is the longest that one device can see a dip before another does (promise 1).
 	noticeDelay = time.Second
-	// minWitnesses keeps one faulty meter from speaking for the grid, however small the fleet.
-	minWitnesses = 2
-	// witnessPercent of a shard's members must vouch for a moment before it counts as quiet.
-	witnessPercent = 2
+	// minSilenceTimeout outlasts a slow commit, however short the check-in period.
+	minSilenceTimeout = 3 * time.Second
 )
 
-// Votes count devices, by whether they said that the grid is quiet.
-type Votes struct {
-	// Polled devices checked in during the last poll, and Expected would in calm.
-	Polled, PolledQuiet, Expected int
-	// Present devices may hold a valid plan. They are counted by their last request.
-	Present, PresentQuiet int
-}
-
-// Add adds another shard's votes.
-func (v *Votes) Add(other Votes) {
-	v.Polled += other.Polled
-	v.PolledQuiet += other.PolledQuiet
-	v.Expected += other.Expected
-	v.Present += other.Present
-	v.PresentQuiet += other.PresentQuiet
-}
-
-// Quiet reports whether the votes show that no response is running.
-func (v Votes) Quiet() bool { return v.majority() && v.PolledQuiet >= max(minWitnesses, v.Expected/10) }
-
-// majority asks for two thirds of the last poll, and a quarter of those present.
-// A poll is recent, but has only a twentieth of the honest devices, so a tenth of
-// the fleet could carry one by lying together. The count of those present is fair,
-// but lags: it leaves such liars only the first 15 s of a dip.
-func (v Votes) majority() bool { return 3*v.PolledQuiet > 2*v.Polled && 4*v.PresentQuiet > v.Present }
-
-// A tally is the votes of one poll.
-type tally struct {
-	opened     unit.Instant // on the fast hand, as are the times below
-	all, quiet int
+// A poll is the votes since it opened. Its times are on the fast hand.
+type poll struct {
+	opened  unit.Instant
+	against int
+	// Each vote for calm has a moment that it was surely cast after, and a length.
+	moments []unit.Instant
+	lengths []time.Duration
 }
 
 // A calm is what a shard's own devices have said of the grid.
 type calm struct {
-	poll, lastPoll tally
-	// witnesses have said quiet in a request that names a plan granted since
-	// vouchingSince. So they spoke after that, however long the request was on its
-	// way. That frees the room of homes that have lost power far sooner than
-	// Entry.Quiet, which must allow for any usual delay.
-	vouchingSince unit.Instant
-	witnesses     int
+	poll poll
+	// The last poll that was carried found length of calm, until this moment on the fast hand.
+	until  unit.Instant
+	length time.Duration
+
+	// alarms counts the votes against calm since alarmsSince. When they last came
+	// from a quarter of the devices, the grid was disturbed. Both are on the slow hand.
+	alarms                 int
+	alarmsSince, disturbed unit.Instant
+
+	// votes counts all votes since votesSince. When they last came from an eighth of
+	// the devices, the shard was heard. Both are on the slow hand.
+	votes             int
+	votesSince, heard unit.Instant
 }
 
-// A voter is when a device was last counted in a poll, and as a witness.
+// A voter is when, on the fast hand, a device last voted for calm, and against it.
 type voter struct {
-	polled, vouched unit.Instant
+	vouched, objected unit.Instant
 }
 
-// turn starts a new poll if it is time to.
-func (c *calm) turn(now unit.Instant) {
-	age := now.Sub(c.poll.opened)
-	if age < PollInterval {
+// vote counts a request. A device may vote each way twice in the time in which an
+// honest one checks in once.
+func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
+	c, now := &s.calm, s.ledger.Now.Fast
+	vouches := q.Calm >= plan.ReleasedAfter
+	last := &v.objected
+	if vouches {
+		last = &v.vouched
+	}
+	if *last != 0 && now.Sub(*last) < s.orders.Terms.CheckIn/2 {
 		return
 	}
-	c.lastPoll = c.poll
-	if age > 2*PollInterval {
-		c.lastPoll = tally{}
+	*last = now
+	c.votes++
+	if c.votes > s.ledger.Present/8 {
+		c.votes = 0
+		c.heard = s.ledger.Now.Slow
+		c.votesSince = c.heard
 	}
-	c.poll = tally{opened: now}
+	switch {
+	case !vouches:
+		c.poll.against++
+		c.alarms++
+	case a.HeldSince() != 0:
+		// The plan that it names was sent then, so this holds however long the request travelled.
+		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))
+		c.poll.moments = append(c.poll.moments, min(moment, now))
+		c.poll.lengths = append(c.poll.lengths, q.Calm)
+	}
 }
 
-// vote counts a device's word. It is polled at most twice in the time in which
-// an honest device checks in once.
-func (s *Shard) vote(v *voter, quiet bool, a *ledger.Account) {
-	c, now := &s.calm, s.ledger.Now.Fast
-	if v.polled == 0 || now.Sub(v.polled) >= max(s.orders.Terms.CheckIn/2, PollInterval) {
-		v.polled = now
-		c.poll.all++
-		if quiet {
-			c.poll.quiet++
+// countVotes ends an entry.
+func (s *Shard) countVotes() {
+	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
+	if now.Sub(c.votesSince) > s.orders.Terms.CheckIn {
+		c.votes = 0
+		c.votesSince = now
+	}
+	alarmed := c.alarms >= max(2, present/4)
+	if alarmed {
+		c.disturbed = now
+	}
+	if alarmed || now.Sub(c.alarmsSince) > s.orders.Terms.CheckIn/2 {
+		c.alarms = 0
+		c.alarmsSince = now
+	}
+	s.closePoll()
+}
+
+// closePoll finds the calm that all but the worst votes vouch for, if the poll has
+// been open for long enough that honest homes would have outvoted it in a dip.
+func (s *Shard) closePoll() {
+	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
+	present, period := s.ledger.Present, s.orders.Terms.CheckIn
+	quorum := max(min(minQuorum, present/2), int(time.Duration(present)*Beat/max(period, Beat))/3)
+	if quorum > 0 {
+		interval := max(minPollInterval, min(period, period*3*minQuorum/time.Duration(present)))
+		if now.Fast.Sub(p.opened) < interval || p.against+len(p.moments) < 2*quorum {
+			return
 		}
 	}
-	if quiet && v.vouched <= c.vouchingSince && a.HeldSince() > c.vouchingSince {
-		v.vouched = a.HeldSince()
-		c.witnesses++
+	if p.against < quorum {
+		slices.Sort(p.moments)
+		slices.Sort(p.lengths)
+		rank := quorum - p.against - 1
+		c.until = p.moments[rank].Add(-noticeDelay)
+		// Just after a storm the honest have all voted, and liars could have a poll to themselves.
+		c.length = min(p.lengths[rank], now.Slow.Sub(c.disturbed)+plan.ReleaseDwell)
+		s.noteCalm(s.ownCalm())
+	}
+	*p = poll{opened: now.Fast, moments: p.moments[:0], lengths: p.lengths[:0]}
+}
+
+// ownCalm returns the word of the last poll that was carried.
+func (s *Shard) ownCalm() ledger.Calm {
+	if s.calm.length < plan.ReleasedAfter {
+		return ledger.Calm{}
+	}
+	return ledger.Calm{Age: s.ledger.Now.Fast.Sub(s.calm.until), For: s.calm.length}
+}
+
+// noteCalm passes word to the ledger. In a hand-over it frees the room at once.
+func (s *Shard) noteCalm(word ledger.Calm) {
+	news := s.ledger.NoteCalm(word)
+	if news && s.fading() {
+		s.ledger.Sweep()
 	}
 }
 
-func (s *Shard) votes() Votes {
-	perPoll := int64(s.enrolled()) * int64(PollInterval) / int64(max(s.orders.Terms.CheckIn, PollInterval))
-	return Votes{
-		Polled: s.calm.lastPoll.all, PolledQuiet: s.calm.lastPoll.quiet, Expected: int(perPoll),
-		Present: s.ledger.Present, PresentQuiet: s.ledger.PresentQuiet,
+// silent reports whether hardly any device has been heard for three quarters of a
+// check-in period. A shard of a few devices is given longer.
+func (s *Shard) silent() bool {
+	if s.enrolled() == 0 {
+		return false
 	}
+	period := s.orders.Terms.CheckIn
+	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(s.enrolled()))
+	return s.ledger.Now.Slow.Sub(max(s.calm.heard, s.roster.openedAt)) > timeout
 }
 
-// weighCalm tells the ledger of a quiet moment, once enough devices have vouched
-// for it and the last poll agrees.
-func (s *Shard) weighCalm() {
-	c, now := &s.calm, s.ledger.Now.Fast
-	if c.witnesses < max(minWitnesses, s.enrolled()*witnessPercent/100) || c.lastPoll.all == 0 {
-		return
-	}
-	if s.votes().majority() {
-		s.ledger.Quiet(now.Sub(min(c.vouchingSince, c.lastPoll.opened)) + noticeDelay)
-	}
-	c.vouchingSince = now
-	c.witnesses = 0
+func (c *calm) instants() []*unit.Instant {
+	return []*unit.Instant{&c.poll.opened, &c.until, &c.alarmsSince, &c.disturbed, &c.votesSince, &c.heard}
 }
 
 func (c *calm) append(b []byte) []byte {
-	for _, t := range []tally{c.poll, c.lastPoll} {
-		b = wire.Uint(wire.Uint(wire.Int(b, t.opened), t.all), t.quiet)
+	for _, t := range c.instants() {
+		b = wire.Int(b, *t)
 	}
-	return wire.Uint(wire.Int(b, c.vouchingSince), c.witnesses)
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.poll.against), c.alarms), c.votes)
+	b = wire.List(wire.List(b, c.poll.moments, wire.Int), c.poll.lengths, wire.Int)
+	return wire.Int(b, c.length)
 }
 
 func (c *calm) read(r *wire.Reader) {
-	for _, t := range []*tally{&c.poll, &c.lastPoll} {
-		*t = tally{opened: unit.Instant(r.Int()), all: int(r.Uint()), quiet: int(r.Uint())}
+	for _, t := range c.instants() {
+		*t = unit.Instant(r.Int())
 	}
-	c.vouchingSince = unit.Instant(r.Int())
-	c.witnesses = int(r.Uint())
+	c.poll.against, c.alarms, c.votes = int(r.UpTo(math.MaxInt32)), int(r.UpTo(math.MaxInt32)), int(r.UpTo(math.MaxInt32))
+	c.poll.moments = wire.ReadList(r, func(r *wire.Reader) unit.Instant { return unit.Instant(r.Int()) })
+	c.poll.lengths = wire.ReadList(r, func(r *wire.Reader) time.Duration { return time.Duration(r.Int()) })
+	if len(c.poll.moments) != len(c.poll.lengths) {
+		r.Fail()
+	}
+	c.length = time.Duration(r.Int())
 }

@@ -53,7 +53,6 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	}
 	budget, r := s.budget(), wire.NewReader(batch)
 	var room [32]arrival
-	s.calm.turn(s.ledger.Now.Fast)
 	for r.More() {
 		for _, a := range s.fetch(&r, room[:0]) {
 			verdict := s.checkIn(&a, budget, &out.Saved)
@@ -63,7 +62,7 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 			}
 		}
 	}
-	s.weighCalm()
+	s.countVotes()
 }
 
 // fetch reads the next few requests, and touches what serving them will need.
@@ -82,7 +81,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 		if a := &arrivals[i]; a.enrolled {
 			c, account := &s.contacts[a.position], s.ledger.Account(a.position)
 			// These lie at most a cache line apart, from the start of each to its end.
-			s.fetched += uint64(c.number) + uint64(c.voter.polled) + uint64(c.filing.count) + uint64(c.breachedAt)
+			s.fetched += uint64(c.number) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
 			s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
 		}
 	}
@@ -128,7 +127,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		s.noteBreach(i, OverRating)
 	}
 	if c.suspended {
-		q.Offer, q.Quiet = 0, false
+		q.Offer = 0
 	}
 	var decide ledger.Decider
 	if !q.AckOnly {
@@ -148,8 +147,8 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 			s.ledger.Flatten(i)
 		}
 	}
-	if !c.suspended {
-		s.vote(&c.voter, q.Quiet, a)
+	if !c.suspended && !q.AckOnly {
+		s.vote(&c.voter, q, a)
 	}
 }
 
@@ -196,32 +195,43 @@ func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
 	return clamped
 }
 
-// renewable reports whether a frozen device's plan may be renewed as it is.
+// renewable reports whether a device that has answered this activation may be
+// granted the curve of its response. Once that has stopped it is a plan of no
+// watts, which frees its room for another home.
 func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
-	if s.request.Left == 0 || a.Refuted || c.suspended {
+	switch {
+	case a.Holding != s.request.Holding:
 		return false
+	case a.Holding.Watts == 0:
+		return true
+	case a.Refuted || c.suspended:
+		return false
+	case a.HeldSince() != 0 && a.Holding == a.Held.Curve:
+		return true
+	default: // a response that was only learnt after a restore may be a lie
+		return planner.Suits(a.Holding, a.Switched, s.orders.Terms.Product)
 	}
-	// A plan that was only learnt after a restore may be a lie.
-	return a.HeldSince() != 0 || planner.Suits(a.Held.Curve, a.Switched, s.orders.Terms.Product)
 }
 
 func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
 	if s.request.Version == checkin.MaxVersion {
 		return plan.Plan{}, false // it could not acknowledge another
 	}
-	curve, recall := a.Held.Curve, false
-	if !a.Frozen {
+	curve, recall := a.Holding, false
+	if !s.request.Answered() {
 		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
 	} else if !s.renewable(c, a) {
-		return plan.Plan{}, false // in mid-event there is nothing to renew, and nothing new is taken
+		return plan.Plan{}, false // it would take no other curve
+	}
+	if s.request.Frozen && !s.request.Answered() && s.request.Left == 0 && curve.Watts == 0 && a.Fallback > 0 {
+		return plan.Plan{}, recall // in mid-event its fallback is worth more than no share
 	}
 	c.version++ // promise 3
 	// A device whose own version is beyond countLimit is still granted the next.
 	version := max(c.version, s.request.Version+1)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
-	longer := time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
-	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + longer}, recall
+	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall
 }
 
 // appoint decides when the device is to be heard from again.
@@ -245,6 +255,10 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, repo
 	}
 	dice := rand.NewPCG(uint64(id), uint64(c.number))
 	c.next = (earliest + time.Duration(dice.Uint64()%uint64(latest-earliest+1))).Truncate(time.Millisecond)
+	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
+		// It has just been released, and its lender may want its share as soon as its load is back on.
+		c.next = min(c.next, max(id.RestoreDelay(), recallAfter))
+	}
 }
 
 // reply answers the request that has just been served.

@@ -14,10 +14,6 @@ import (
 // format opens every entry and snapshot, so that a later one can be told apart.
 const format = 1
 
-// QuietAge is the oldest that the word behind Entry.Quiet may be: a request
-// can be resent for its whole life, then be delayed, then wait to be counted.
-const QuietAge = 20 * time.Second
-
 // Beat is how often a calm shard commits. Everyone who asks something of it
 // waits for the same moments of cluster time, so that one entry serves them all.
 const Beat = 200 * time.Millisecond
@@ -32,8 +28,8 @@ type Entry struct {
 	Time  unit.UTC
 	// Meter is the reference meter's time at that moment, or zero if it is silent.
 	Meter unit.UTC
-	// Quiet says that devices elsewhere vouch that no response is running.
-	Quiet bool
+	// Calm is the word of the fleet's devices, with its age as of the stamp.
+	Calm ledger.Calm
 
 	Orders     Orders
 	Neighbours []Neighbour
@@ -48,7 +44,8 @@ type Entry struct {
 func (e *Entry) Append(b []byte) []byte {
 	b = wire.Uint(e.Stamp.Append(append(b, format)), e.Time)
 	b = wire.Uint(b, e.Meter)
-	b = appendOrders(wire.Flags(b, e.Quiet), e.Orders)
+	b = wire.Millis(wire.Millis(b, e.Calm.Age+time.Millisecond-1), e.Calm.For) // an age is rounded up
+	b = appendOrders(b, e.Orders)
 	b = wire.List(b, e.Neighbours, appendNeighbour)
 	b = wire.List(b, e.Enroll, appendApplicant)
 	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
@@ -63,7 +60,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	}
 	e.Stamp, e.Time = ledger.ReadStamp(&r), unit.UTC(r.Uint())
 	e.Meter = unit.UTC(r.Uint())
-	r.Flags(&e.Quiet)
+	e.Calm = ledger.Calm{Age: r.Millis(), For: r.Millis()}
 	e.Orders = readOrders(&r)
 	e.Neighbours = wire.ReadList(&r, readNeighbour)
 	e.Enroll = wire.ReadList(&r, readApplicant)
@@ -148,7 +145,7 @@ func appendOrders(b []byte, o Orders) []byte {
 		return b
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
-	b = wire.Flags(wire.Uint(b, o.Loss), o.Hold)
+	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold)
 	t := o.Terms
 	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
 	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
@@ -159,6 +156,7 @@ func readOrders(r *wire.Reader) (o Orders) {
 		return o
 	}
 	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
+	o.Cover = int(r.UpTo(contract.MaxCover))
 	o.Loss = r.Uint()
 	r.Flags(&o.Hold)
 	t := &o.Terms
@@ -183,11 +181,15 @@ func readApplicant(r *wire.Reader) Applicant {
 
 func appendNeighbour(b []byte, n Neighbour) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, n.Shard), n.Epoch), n.Appetite)
+	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending)
 	return wire.List(b, n.Loans, appendLoan)
 }
 
 func readNeighbour(r *wire.Reader) Neighbour {
-	return Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Loans: wire.ReadList(r, readLoan)}
+	n := Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Share: unit.Watts(r.Uint()), Fading: unit.Watts(r.Uint())}
+	r.Flags(&n.Lending)
+	n.Loans = wire.ReadList(r, readLoan)
+	return n
 }
 
 func appendLoan(b []byte, l Loan) []byte {

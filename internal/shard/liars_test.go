@@ -233,7 +233,7 @@ func TestLiarsCannotVoteADipAway(t *testing.T) {
 	w.run(2*time.Minute, func() {
 		for _, l := range liars {
 			q := claiming(l.held, 0)
-			q.Quiet = true
+			q.Calm, q.HeldFor = plan.QuietAfter, checkin.MaxHeldFor
 			l.sequence++
 			q.Number = l.number()
 			r.inbox = append(r.inbox, packet{home: l.home, body: q.Append(nil)})
@@ -384,7 +384,8 @@ func (w *world) babble(d shard.Device) checkin.Request {
 	oneIn := func(n int) bool { return w.dice.IntN(n) == 0 }
 	plans := []plan.Plan{d.Sent, d.Sent, d.Held, {Version: 1000, Curve: plan.Curve{Watts: 1}}, {Version: 1<<53 - 1, Curve: plan.Curve{Watts: checkin.MaxWatts, Level: 1}}}
 	q := claiming(plans[w.dice.IntN(len(plans))], unit.Watts(w.dice.IntN(8000)))
-	q.AckOnly, q.Frozen, q.Quiet = oneIn(4), oneIn(3), !oneIn(4)
+	q.AckOnly, q.Frozen, q.Unanswered = oneIn(4), oneIn(3), oneIn(3)
+	q.Calm, q.HeldFor = w.upTo(4*plan.QuietAfter), w.upTo(time.Minute)
 	if oneIn(2) {
 		q.Holding = plans[w.dice.IntN(len(plans))].Curve
 	}

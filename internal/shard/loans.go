@@ -1,11 +1,11 @@
 package shard
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"prearm/internal/contract"
-	"prearm/internal/planner"
 	"prearm/internal/unit"
 )
 
@@ -14,8 +14,13 @@ const (
 	lendAfter = 3 * time.Second
 	// lendStep, a percentage of the share, is the least worth lending or recalling.
 	lendStep = 2
-	// borrowMargin is the percentage of its offers that a borrower may commit.
-	borrowMargin = 90
+	// fadingPercent of a share, overdue at once, is a hand-over rather than churn.
+	fadingPercent = 2
+	// transitPercent of the contract may be on its way back to lenders at once. Until a
+	// lender has filled it, nobody holds that part of the reserve.
+	transitPercent = 3
+	// leastTransit lets the largest home through, however small the contract.
+	leastTransit = 12 * unit.Kilowatt
 )
 
 // A Neighbour is another shard's committed word. It may be any age: loans need
@@ -24,12 +29,15 @@ type Neighbour struct {
 	Shard    ID
 	Epoch    uint64
 	Appetite unit.Watts
-	Loans    []Loan // those with the shard that is being told
+	// Share and Fading are as in its summary. Lending says that it has budget on loan.
+	Share, Fading unit.Watts
+	Lending       bool
+	Loans         []Loan // those with the shard that is being told
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite, Share: m.Orders.Share, Fading: m.Fading, Lending: m.Lent > 0}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -45,6 +53,10 @@ type loans struct {
 	accounts []Loan
 	// shortSince is when, on the slow hand, the present gap opened; zero if none.
 	shortSince unit.Instant
+	// fleetFading says that fadingPercent of the whole contract is overdue.
+	fleetFading bool
+	// recalling says that the shard could fill budget that is still on loan.
+	recalling bool
 }
 
 type balance struct {
@@ -89,9 +101,33 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			}
 		}
 	}
+	fleet := s.survey(neighbours)
+	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
 	s.giveBack(usable)
-	s.lendOrRecall(neighbours)
+	s.recallFillable(neighbours, fleet)
+	s.lendUnfillable(neighbours)
 }
+
+// A survey sums this shard and its neighbours.
+type survey struct {
+	shares, fading unit.Watts
+	lendersShares  unit.Watts // counting this shard as a lender
+}
+
+func (s *Shard) survey(neighbours []Neighbour) survey {
+	sum := survey{shares: s.orders.Share, fading: s.ledger.Fading, lendersShares: s.orders.Share}
+	for _, n := range neighbours {
+		sum.shares += n.Share
+		sum.fading += n.Fading
+		if n.Lending {
+			sum.lendersShares += n.Share
+		}
+	}
+	return sum
+}
+
+// fading reports whether so many leases are about to end that the shard is handing over.
+func (s *Shard) fading() bool { return s.ledger.Fading > s.orders.Share.Percent(fadingPercent) }
 
 // giveBack returns what is not wanted, as far as the ceiling has shrunk. No plan
 // rests on more than was usable before this entry.
@@ -114,59 +150,65 @@ func (s *Shard) giveBack(usable unit.Watts) {
 	}
 }
 
-func (s *Shard) lendOrRecall(neighbours []Neighbour) {
-	l, share, lent := &s.ledger, s.orders.Share, s.loans.lent()
-	step := share.Percent(lendStep)
-	gap := max(0, share-l.Offered-l.Exposed)
-	if gap == 0 || gap < lent.standing-step || lent.standing > share {
-		s.recall(lent.standing - gap)
+// gap is the part of its share that the shard's devices cannot fill. The offers of a
+// silent shard's devices count for nothing, since no plan would reach them.
+func (s *Shard) gap() unit.Watts {
+	if s.silent() {
+		return s.orders.Share
 	}
-	if gap <= lent.standing+step || !s.mayLend() {
+	return max(0, s.orders.Share-s.ledger.Fillable)
+}
+
+// step is the least worth lending or recalling.
+func (s *Shard) step() unit.Watts {
+	if gap := s.gap(); gap == 0 || gap == s.orders.Share {
+		return 0
+	}
+	return s.orders.Share.Percent(lendStep)
+}
+
+// lendUnfillable lends the gap, watt by watt as the ceiling frees it.
+func (s *Shard) lendUnfillable(neighbours []Neighbour) {
+	gap, now := s.gap(), s.ledger.Now.Slow
+	if gap <= s.step() {
 		s.loans.shortSince = 0
 		return
 	}
 	if s.loans.shortSince == 0 {
-		s.loans.shortSince = l.Now.Slow
+		s.loans.shortSince = now
 	}
-	if l.Now.Slow.Sub(s.loans.shortSince) >= lendAfter {
+	unlent := gap - s.loans.lent().standing
+	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendAfter && s.mayLend() {
 		// Only what no device here can be using may go (promise 5).
-		free := share - lent.outstanding - l.Ceiling.Needs(s.orders.Terms.Product) - l.Exposed
-		s.lend(min(gap-lent.standing, free), neighbours)
+		free := s.ownBudget() - s.needs()
+		s.lend(min(unlent, free), neighbours)
 	}
 }
 
-// mayLend rules out gaps that only seem so: while the first devices arrive,
-// and while an event has frozen their terms.
+// mayLend rules out the gap that only seems so while the first devices arrive.
 func (s *Shard) mayLend() bool {
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow.Sub(s.roster.openedAt) >= s.orders.Terms.Lease &&
-		!s.inEvent() && s.loans.borrowed().outstanding == 0
-}
-
-// inEvent reports whether more devices are frozen than may be lying or stuck.
-func (s *Shard) inEvent() bool {
-	return s.ledger.Frozen > max(s.ledger.Sure/10, s.enrolled()*witnessPercent/100)
+		s.loans.borrowed().outstanding == 0
 }
 
 // lend shares out an amount in proportion to the neighbours' appetites.
 func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
-	var appetite unit.Watts
-	neighbours = slices.DeleteFunc(neighbours, s.yetToHear)
+	var total unit.Watts
 	for _, n := range neighbours {
-		appetite += n.Appetite
+		total += s.appetiteOf(n)
 	}
-	if amount <= 0 || appetite == 0 {
+	if amount <= 0 || total == 0 {
 		return
 	}
-	part := min(1000, 1000*amount/appetite)
 	for _, n := range neighbours {
-		if watts := n.Appetite * part / 1000; watts > 0 {
+		if watts := portion(min(amount, total), s.appetiteOf(n), total); watts > 0 {
 			s.loans.account(s.id, n.Shard).Lent += watts
 		}
 	}
 }
 
-// yetToHear reports whether a neighbour's appetite predates our last loan to it.
-func (s *Shard) yetToHear(n Neighbour) bool {
+// appetiteOf returns a neighbour's appetite, less what it has yet to hear that we lent it.
+func (s *Shard) appetiteOf(n Neighbour) unit.Watts {
 	lent := func(accounts []Loan) unit.Watts {
 		for _, l := range accounts {
 			if l.Lender == s.id && l.Borrower == n.Shard {
@@ -175,35 +217,77 @@ func (s *Shard) yetToHear(n Neighbour) bool {
 		}
 		return 0
 	}
-	return lent(n.Loans) < lent(s.loans.accounts)
+	return max(0, n.Appetite-max(0, lent(s.loans.accounts)-lent(n.Loans)))
 }
 
-func (s *Shard) recall(amount unit.Watts) {
-	for i := range s.loans.accounts {
-		if l := &s.loans.accounts[i]; l.Lender == s.id && amount > 0 {
-			back := min(amount, l.standing())
-			l.Recalled = max(l.Recalled, l.Returned) + back
-			amount -= back
+// portion returns amount × part ÷ whole, rounded down, where part is at most whole.
+func portion(amount, part, whole unit.Watts) unit.Watts {
+	hi, lo := bits.Mul64(uint64(amount), uint64(part))
+	quotient, _ := bits.Div64(hi, lo, uint64(max(whole, 1)))
+	return unit.Watts(quotient)
+}
+
+// recallFillable asks back what the shard's devices could fill, but only as fast
+// as they do fill it. Each borrower has its own part of what may be in transit, so
+// one that is slow holds up no other.
+func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
+	lent := s.loans.lent()
+	wanted := lent.standing - s.gap()
+	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.standing > s.orders.Share.Percent(lendStep)
+	if wanted <= s.step() && lent.standing <= s.orders.Share {
+		return
+	}
+	transit := max(leastTransit, portion(fleet.shares.Percent(transitPercent), s.orders.Share, fleet.lendersShares))
+	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
+
+	weight := func(l *Loan) unit.Watts {
+		if l.Lender != s.id || l.standing() == 0 {
+			return 0
 		}
+		if i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower }); i >= 0 {
+			return max(1, neighbours[i].Share)
+		}
+		return 1
+	}
+	var weights unit.Watts
+	for i := range s.loans.accounts {
+		weights += weight(&s.loans.accounts[i])
+	}
+	// What is over a share that has shrunk must come back at once: the contract waits for it.
+	overdrawn := max(0, lent.standing-s.orders.Share)
+	for i := range s.loans.accounts {
+		l := &s.loans.accounts[i]
+		if weight(l) == 0 {
+			continue
+		}
+		awaited := l.Outstanding() - l.standing()
+		allowed := portion(max(0, transit), weight(l), weights) - awaited
+		back := min(wanted, l.standing(), max(allowed, overdrawn))
+		l.Recalled = max(l.Recalled, l.Returned) + back
+		wanted -= back
+		overdrawn = max(0, overdrawn-back)
 	}
 }
 
 // ownBudget is the share, less what others may be using of it.
 func (s *Shard) ownBudget() unit.Watts { return max(0, s.orders.Share-s.loans.lent().outstanding) }
 
-// borrowing is how much of others' budget the shard means to fill.
-func (s *Shard) borrowing() unit.Watts {
-	fillable := s.ledger.Offered*100/planner.Aim - s.orders.Share
-	return max(0, min(s.loans.borrowed().standing, s.orders.Share.Percent(contract.BorrowPercent), fillable))
+// coverable is the most that the shard may take on for others, and its devices could fill.
+func (s *Shard) coverable() unit.Watts {
+	if s.silent() {
+		return 0
+	}
+	return max(0, min(s.orders.Share.Percent(s.orders.Cover), s.ledger.Fillable-s.orders.Share))
 }
+
+// borrowing is how much of others' budget the shard means to fill.
+func (s *Shard) borrowing() unit.Watts { return min(s.loans.borrowed().standing, s.coverable()) }
 
 func (s *Shard) appetite() unit.Watts {
 	if s.learning() || s.loans.lent().outstanding > 0 {
 		return 0
 	}
-	share := s.orders.Share
-	most := min(share.Percent(contract.BorrowPercent), s.ledger.Offered.Percent(borrowMargin)-share)
-	return max(0, most-s.loans.borrowed().outstanding)
+	return max(0, s.coverable()-s.loans.borrowed().outstanding)
 }
 
 // needs is the least budget under whose ceiling the plans fit.
@@ -214,5 +298,5 @@ func (s *Shard) needs() unit.Watts {
 func (s *Shard) shrunk() bool {
 	share, borrowed := s.orders.Share, s.loans.borrowed().outstanding
 	return !s.forgetful() && s.loans.lent().outstanding <= share &&
-		borrowed <= share.Percent(contract.BorrowPercent) && s.needs() <= s.ownBudget()+borrowed
+		borrowed <= share.Percent(s.orders.Cover) && s.needs() <= s.ownBudget()+borrowed
 }

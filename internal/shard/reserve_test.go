@@ -161,8 +161,8 @@ func TestOthersCoverARegionThatIsCutOff(t *testing.T) {
 	w.until("the floor emptying", static.Lease, func() bool { return north.floor() == 0 })
 	cover := w.until("cover", 2*time.Minute, func() bool { return south.floor() >= 124 })
 	w.run(time.Minute)
-	if s := north.Summary(); s.Lent+s.Fallbacks > north.orders.Share {
-		t.Errorf("north has lent %d W, and its fallbacks may deliver %d W", s.Lent, s.Fallbacks)
+	if s := north.Summary(); s.Lent > north.orders.Share || !s.Silent {
+		t.Errorf("north has lent %d W, and is silent: %v", s.Lent, s.Silent)
 	}
 
 	north.cut = false
@@ -176,7 +176,7 @@ func TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch(t *testing.T) {
 		r := w.regions[0]
 		// No droop line covers static plans, so until they are replaced any budget seems needed.
 		w.reorder(r, func(o *shard.Orders) { o.Terms.Product = product })
-		most := r.orders.Share.Percent(contract.BorrowPercent)
+		most := r.orders.Share.Percent(contract.DefaultCover)
 		w.commit(r, shard.Entry{Neighbours: []shard.Neighbour{
 			{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: r.id, Lent: most}}},
 			{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: r.id, Lent: most}}},
@@ -194,7 +194,7 @@ func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
 	north := w.regions[0]
 	north.cut, w.quiet = true, false
 	w.run(terms.Lease + terms.Sustain)
-	if s := north.Summary(); s.Ceiling[plan.Deepest] < north.orders.Share || s.Lent > 0 {
+	if s := north.Summary(); s.Ceiling[plan.Deepest] < north.orders.Share || s.Ceiling[plan.Deepest] > (north.orders.Share-s.Lent).Percent(contract.CeilingPercent) {
 		t.Errorf("with a response perhaps running, the ceiling is %d W and %d W are lent", s.Ceiling[plan.Deepest], s.Lent)
 	}
 	w.until("the ceiling emptying", time.Minute, func() bool { return north.Summary().Ceiling[plan.Deepest] == 0 })

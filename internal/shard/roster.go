@@ -46,7 +46,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 		i, known := r.positions[a.ID]
 		if !known {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
-			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts)
+			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts, a.ID.RestoreDelay())
 			r.add(m)
 			s.contacts = append(s.contacts, contact{rating: a.Rating, filing: filing{activeUntil: s.age}})
 		}

@@ -73,9 +73,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	}
 	s.index = index
 	gap := s.advance(e)
-	if e.Quiet {
-		s.ledger.Quiet(QuietAge)
-	}
+	s.noteCalm(e.Calm)
 	s.obey(e.Orders)
 	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
 	if len(e.Neighbours) > 0 && !s.learning() {
@@ -147,10 +145,18 @@ func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
 	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
 	b.Lending = s.loans.shortSince != 0
+	b.Lifted = b.Limit == b.Target && (s.loans.fleetFading || s.restoring())
 	if s.learning() {
 		b.Limit = 0
 	}
 	return b
+}
+
+// restoring reports whether a twentieth of the devices are released, but still have
+// their load off. They would add nothing to a new dip, and rested homes would.
+func (s *Shard) restoring() bool {
+	l := &s.ledger
+	return l.Holding-l.Frozen > max(minQuorum, l.Present/20)
 }
 
 // Summary returns the shard's totals.
@@ -167,7 +173,8 @@ func (s *Shard) Summary() Summary {
 		Enrolled: s.enrolled(),
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
-		Votes:   s.votes(),
+		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
+		Fading: l.Fading, HandingOver: s.fading() || s.loans.recalling,
 		Reports: s.reports, Standing: s.availability.Standing,
 	}
 }

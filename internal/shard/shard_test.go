@@ -74,7 +74,7 @@ func TestFrozenTermsAreOnlyRenewed(t *testing.T) {
 		t.Errorf("held %+v, and got %+v", a.Plan, b.Plan)
 	}
 	q.Number, q.Version, q.Curve, q.Left = 3, b.Plan.Version, plan.Curve{}, 0
-	if _, c, _ := w.ask(q); c.Plan.Version != 0 || w.regions[0].Summary().Ceiling[0] != 2000 {
+	if _, c, _ := w.ask(q); c.Plan.Curve != a.Plan.Curve || w.regions[0].Summary().Ceiling[0] != 2000 {
 		t.Errorf("a response that outlived its lease got %+v, with a ceiling of %v", c.Plan, w.regions[0].Summary().Ceiling[0])
 	}
 }
@@ -100,10 +100,18 @@ func TestWordOfCalmCountsFromThePlanThatItNames(t *testing.T) {
 		for i := range c.quiet {
 			others = append(others, w.liar(1+i))
 		}
+		old := make([]plan.Plan, len(others))
 		for range 180 {
 			for i, l := range others {
 				q := claiming(l.held, 0)
-				q.Quiet, q.AckOnly = c.quiet[i], c.stale && l.sequence > 100
+				if c.quiet[i] {
+					q.Calm = plan.QuietAfter
+				}
+				if c.stale && l.sequence > 100 {
+					q.Version, q.Left = old[i].Version, old[i].Lease
+				} else {
+					old[i] = l.held
+				}
 				l.ask(q)
 			}
 			w.now += time.Second

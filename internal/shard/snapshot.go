@@ -18,7 +18,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.reports)
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
-	b = wire.Uint(b, s.loss)
+	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetFading, s.loans.recalling)
 	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
@@ -39,6 +39,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.calm.read(&r)
 	s.loss = r.Uint()
+	r.Flags(&s.loans.fleetFading, &s.loans.recalling)
 	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {
@@ -78,7 +79,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
 	b = wire.Flags(b, c.confirm, c.suspended)
-	b = wire.Int(wire.Int(b, c.voter.polled), c.voter.vouched)
+	b = wire.Int(wire.Int(b, c.voter.objected), c.voter.vouched)
 	f := c.filing
 	b = wire.List(b, f.earlier, appendRun)
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
@@ -91,7 +92,7 @@ func readContact(r *wire.Reader) contact {
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 	}
 	r.Flags(&c.confirm, &c.suspended)
-	c.voter = voter{polled: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
+	c.voter = voter{objected: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
 	c.filing = filing{
 		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
 		quotaFull: time.Duration(r.Int()), activeUntil: time.Duration(r.Int()),

@@ -73,7 +73,7 @@ func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 		}
 
 		q := claiming(l.held, l.Rating)
-		q.Frozen, q.Reports = true, []checkin.Report{{Number: 1}}
+		q.Frozen, q.Holding, q.Reports = true, q.Curve, []checkin.Report{{Number: 1}}
 		if reply, _ := l.ask(q); reply.Plan.Version != 0 || reply.Saved != 1 {
 			t.Errorf("frozen, and with a report, it got %+v", reply)
 		}

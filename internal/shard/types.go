@@ -10,6 +10,7 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/contract"
+	"prearm/internal/ledger"
 	"prearm/internal/plan"
 	"prearm/internal/timeline"
 	"prearm/internal/unit"
@@ -44,6 +45,8 @@ type Orders struct {
 	Terms contract.Terms
 	// Share is the shard's standing part of its region's share.
 	Share unit.Watts
+	// Cover is the percentage of that which it may take on for others.
+	Cover int
 	// Devices is how many the shard expects; it sizes each one's fallback.
 	Devices int
 }
@@ -115,6 +118,10 @@ type Summary struct {
 	Loans          []Loan
 	// Appetite is how much more the shard could cover for others.
 	Appetite unit.Watts
+	// Fading is the part of the ceiling whose devices are overdue.
+	Fading unit.Watts
+	// HandingOver says that budget is leaving the shard or coming back, so news of it must travel fast.
+	HandingOver bool
 
 	Enrolled int // and not revoked
 	// Leased devices surely hold a valid plan; the rest may be on their fallback.
@@ -128,7 +135,11 @@ type Summary struct {
 	NamedSuspects []Suspect
 	Suspended     int
 
-	Votes Votes
+	// Calm is the word of the shard's own devices, of which Present may hold a valid plan.
+	Calm    ledger.Calm
+	Present int
+	// Silent says that hardly any of them has been heard for most of a check-in period.
+	Silent bool
 
 	Standing Standing
 }

@@ -69,7 +69,7 @@ type home struct {
 	offer          unit.Watts
 	plan           plan.Plan
 	acked          plan.Version
-	expires        time.Duration
+	taken, expires time.Duration
 	boot, sequence uint32
 	ppm            int64 // how fast its clock runs
 	// A void plan was lost in a reboot, but promise 2 goes by its lease. A dark home has no power.
@@ -93,7 +93,7 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 	for n, size := range sizes {
 		id := shard.ID(n + 1)
 		r := &region{Shard: shard.New(id), id: id, term: 1}
-		r.orders = shard.Orders{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Devices: size}
+		r.orders = shard.Orders{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Cover: contract.DefaultCover, Devices: size}
 		for i := range r.clocks {
 			r.clocks[i] = w.newClock()
 		}
@@ -150,7 +150,10 @@ func (w *world) stamped(r *region, e shard.Entry) shard.Entry {
 	for _, c := range r.clocks {
 		e.Stamp.Heard = append(e.Stamp.Heard, c.read(w.now-w.upTo(200*time.Millisecond)))
 	}
-	e.Time, e.Quiet, e.Orders = unit.UTC(1_800_000_000_000).Add(w.now), w.quiet, r.orders
+	e.Time, e.Orders = unit.UTC(1_800_000_000_000).Add(w.now), r.orders
+	if w.quiet {
+		e.Calm = ledger.Calm{Age: 2 * time.Second, For: plan.QuietAfter}
+	}
 	decoded, err := shard.DecodeEntry(e.Append(nil))
 	if err != nil {
 		w.t.Fatal(err)
@@ -222,8 +225,11 @@ func (w *world) live(r *region, h *home) {
 	if h.open == nil || w.now-h.opened >= plan.RequestLife {
 		h.sequence++
 		q := checkin.Request{
-			Number: h.number(), AckOnly: h.confirm && h.left(w.now) > 0, Quiet: w.quiet, Offer: h.offer,
+			Number: h.number(), AckOnly: h.confirm && h.left(w.now) > 0, Offer: h.offer,
 			Version: h.plan.Version, Curve: h.curve(w.now), Left: h.left(w.now),
+		}
+		if w.quiet {
+			q.Calm, q.HeldFor = plan.QuietAfter, w.now-h.taken
 		}
 		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
 	}
@@ -273,6 +279,7 @@ func (w *world) receive(h *home, body []byte) {
 	}
 	lease := a.Plan.Lease - plan.Drift(a.Plan.Lease)
 	h.plan, h.expires, h.void = a.Plan, h.opened+lease-lease/1_000_000*time.Duration(h.ppm), false
+	h.taken = w.now
 	if h.confirm = a.Confirm; h.confirm {
 		h.next = w.now
 	}

@@ -206,7 +206,7 @@ func outcome(a *activation, r *report) (_ history.Outcome, sure bool) {
 	switch {
 	case r.version == 0:
 		return history.Fallback, true
-	case a.curve.Watts == 0:
+	case a.answer.Watts == 0:
 		return history.NoShare, r.energy == 0
 	default:
 		return history.Delivered, r.energy > 0

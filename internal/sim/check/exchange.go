@@ -102,9 +102,9 @@ func (d *device) holds(r *history.Record) {
 	case r.Version > d.held.version:
 		d.checkPlanFits(g)
 		d.drop()
-		// A plan that is taken in mid-dip is a new crossing.
+		// A plan that is taken in mid-dip is a new crossing, but ends or changes no response.
 		valid := at < g.expiry
-		if d.now.active && (valid && g.curve != d.now.owes || valid != d.now.leased && !d.now.started) {
+		if d.now.active && !d.now.started && (valid && g.curve != d.now.owes || valid != d.now.leased) {
 			d.now.settled = at
 			if valid {
 				d.now.owes = g.curve

@@ -29,6 +29,7 @@ func (f *fleet) summarise() *Summary {
 	}
 	f.checkEvents()
 	f.checkCapacity()
+	f.checkCovers()
 	f.checkContained()
 	s.Statements = f.checkStatementsEnergy()
 	whole := true
@@ -76,6 +77,28 @@ func (f *fleet) checkCapacity() {
 			promise.breaks(func() string { return example })
 			if liars > 0 {
 				f.findings.Contained.breaks(func() string { return fmt.Sprintf("%s, and whose liars are rated at %d W", example, liars) })
+			}
+		}
+	}
+}
+
+// checkCovers holds each published loan to the region's cover. Promise 5 lets a
+// loan raise a region's limit, so without this any plans could be excused.
+func (f *fleet) checkCovers() {
+	for i, region := range f.Regions {
+		cover := defaultCover
+		if region.Cover != nil {
+			cover = *region.Cover
+		}
+		for _, call := range f.calls {
+			f.findings.Overshoot.Checked++
+			due, _ := f.contractsAt(call.to)
+			before, old := f.contractsAt(call.from)
+			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(cover) / 100
+			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit {
+				f.findings.Overshoot.breaks(func() string {
+					return fmt.Sprintf("at %s %s was published as covering %d W for others, where its cover allows %.0f W", seconds(call.from), region.Name, borrowed, limit)
+				})
 			}
 		}
 	}

@@ -81,8 +81,9 @@ type activation struct {
 	booted, powerLost time.Duration
 	cutShort          bool // by a loss of power
 	version           uint64
-	curve             history.Curve
-	switches          int
+	// curve is the one that it began with, and answer the last that it took up.
+	curve, answer history.Curve
+	switches      int
 }
 
 // A moment is a device's state, which lasts until the next moment.
@@ -214,6 +215,8 @@ func (d *device) apply(r *history.Record) {
 		d.rolledBack(r)
 	case history.Responds:
 		d.responds()
+	case history.Stops:
+		d.stops()
 	case history.Said:
 		d.replyAge = r.Ago
 	case history.Filed:

@@ -17,6 +17,9 @@ func (d *device) began(r *history.Record) {
 	d.checkLease(r)
 	if now.active {
 		now.settled = now.from
+		if now.started {
+			d.breaks(&d.findings.Lease, now.from, "began a second response in one activation, on version %d", r.Version)
+		}
 	} else {
 		d.activations = append(d.activations, activation{
 			span: span{now.from, forever}, version: r.Version, curve: r.Curve, responded: forever, recorded: forever, booted: d.booted, powerLost: forever,
@@ -24,6 +27,7 @@ func (d *device) began(r *history.Record) {
 		now.active, now.started, now.activation = true, false, len(d.activations)-1
 		d.countActivation(r)
 	}
+	d.activations[now.activation].answer = r.Curve
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
 		now.carried, now.carriedFallback = now.follows, now.fallback
 	}
@@ -119,6 +123,14 @@ func (d *device) responds() {
 	}
 }
 
+// stops takes a response out of force. What the device owes stays as it was, and
+// whatever it asks for from now on is over its curve.
+func (d *device) stops() {
+	if d.now.asked == 0 {
+		d.now.follows = history.Curve{}
+	}
+}
+
 // storm returns the storm that an activation running at t belongs to, or -1.
 func (w *world) storm(t time.Duration) int {
 	return sort.Search(len(w.storms), func(i int) bool { return w.storms[i].from > t }) - 1
@@ -166,9 +178,18 @@ func (d *device) restored() {
 	if now.asked <= now.follows.Watts {
 		now.carried = history.Curve{}
 	}
-	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].from >= d.Sustain) {
+	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].sustainedFrom() >= d.Sustain) {
 		now.follows = history.Curve{}
 	}
+}
+
+// sustainedFrom is when the sustain time starts: with the response, which a plan
+// taken in mid-event or a deep step may put long after the crossing.
+func (a *activation) sustainedFrom() time.Duration {
+	if a.responded < forever {
+		return a.responded
+	}
+	return a.from
 }
 
 // during returns the moments that overlap a span.
@@ -211,7 +232,7 @@ func (d *device) acting(m *moment, owing span, able int32) bool {
 		d.breaks(&d.findings.Act, owing.from, "had not begun to act, at %.3f Hz", d.trace.at(owing.from))
 		return false
 	}
-	owing.to = min(owing.to, d.activations[m.activation].from+d.Sustain-actWithin)
+	owing.to = min(owing.to, d.activations[m.activation].sustainedFrom()+d.Sustain-actWithin)
 	curve := m.owes
 	if !m.started && !m.leased {
 		curve = d.life.Fallback

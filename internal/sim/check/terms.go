@@ -31,6 +31,7 @@ const (
 	energyWithin = 0.02
 	ceiling      = 1.05
 	enough       = 0.97
+	defaultCover = 25 // percent
 	diskCount    = 3
 )
 

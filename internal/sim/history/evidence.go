@@ -11,6 +11,10 @@ import (
 // threshold, and so started the one response of this activation.
 func (l *Lane) Responds(at Time, i int) { l.write(Responds, at, i) }
 
+// Stops records that the activation's response has ended for good, before the
+// release: the device has handed its equipment back, and may not ask for more.
+func (l *Lane) Stops(at Time, i int) { l.write(Stops, at, i) }
+
 // Said records, straight before Got, that a reply with a new "saved" had already
 // left the cluster the given time ago, when it reached the host's socket.
 func (l *Lane) Said(at Time, i int, ago time.Duration) { l.write(Said, at, i, int64(ago)) }

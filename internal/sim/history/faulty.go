@@ -25,9 +25,9 @@ func (s Sensor) Read(sound unit.Millihertz) unit.Millihertz {
 
 // A Claim is the part of a liar's request for which a Record has no other field.
 type Claim struct {
-	AckOnly, Frozen, Quiet bool
-	Holding                Curve
-	Bytes                  int32 // of the request's body
+	AckOnly, Frozen, Quiet, Unanswered bool
+	Holding                            Curve
+	Bytes                              int32 // of the request's body
 }
 
 // Lies records, straight after Device, that device i forges its requests.
@@ -35,13 +35,13 @@ func (l *Lane) Lies(at Time, i, strategy int) { l.write(Lies, at, i, int64(strat
 
 // Claimed records, after Sent, the rest of a liar's request, whose body has the given size.
 func (l *Lane) Claimed(at Time, i int, r *checkin.Request, bytes int) {
-	flags := flag(r.AckOnly) | flag(r.Frozen)<<1 | flag(r.Quiet)<<2
+	flags := flag(r.AckOnly) | flag(r.Frozen)<<1 | flag(r.Calm >= plan.QuietAfter)<<2 | flag(r.Unanswered)<<3
 	l.write(Claimed, at, i, flags, int64(r.Offer), packCurve(r.Curve), r.Left.Microseconds(), packCurve(r.Holding), int64(bytes))
 }
 
 func (r *Record) unpackClaim(f *varints) {
 	flags := f.next()
-	r.Claim = Claim{AckOnly: flags&1 != 0, Frozen: flags&2 != 0, Quiet: flags&4 != 0}
+	r.Claim = Claim{AckOnly: flags&1 != 0, Frozen: flags&2 != 0, Quiet: flags&4 != 0, Unanswered: flags&8 != 0}
 	r.Watts = int32(f.next())
 	r.Curve = unpackCurve(f.next())
 	r.Lease = time.Duration(f.next()) * time.Microsecond

@@ -114,7 +114,7 @@ func (l *Life) unpack(packed []byte) {
 			l.From, l.ID, l.Region, l.Switched = at, f.uint(), int(f.next()), f.next() != 0
 			l.Rating, l.Fallback, l.DriftPPM, l.Chatty = unit.Watts(f.next()), unpackCurve(f.next()), int(f.next()), f.next() != 0
 			continue
-		case closed, Ended, Off, On, Responds: // have no fields
+		case closed, Ended, Off, On, Responds, Stops: // have no fields
 		case Sent:
 			r.Request, r.Version = f.uint(), f.uint()
 		case Reported:

@@ -52,6 +52,8 @@ type Region struct {
 	Name    string     `json:"name"`
 	Devices int        `json:"devices"`
 	Share   unit.Watts `json:"share_w"`
+	// Cover is the percentage of its share that it may take on for others; 25 if absent.
+	Cover *int `json:"cover_percent,omitempty"`
 }
 
 // A Change is a contract that fell due at a time since Zero.

@@ -160,7 +160,9 @@ func (h *Home) least(wait, hold time.Duration) unit.Watts {
 // Equipment is what the home's own controller can tell its device.
 func (h *Home) Equipment(lease, sustain time.Duration) device.Equipment {
 	const reaction = 5 * time.Second // time enough to be handed back
-	return device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain), Idle: h.idle()}
+	e := device.Equipment{Draw: h.draw(), Least: h.least(0, reaction), Lasting: h.least(lease, sustain), Idle: h.idle()}
+	e.RunningOut = h.actuator.applied > 0 && h.least(0, reaction+device.RunningOutHorizon) > e.Draw
+	return e
 }
 
 // idle reports whether a load would draw nothing even if it were left alone.

@@ -74,6 +74,7 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 		m.keys.Serial = c.Serial
 		m.keys.OpenDirectory = openDirectory
 		m.config = device.Config{
+			ID:       c.ID,
 			Rating:   c.Rating,
 			Fallback: c.Fallback.Plan(),
 			Envelope: c.Envelope.Plan(),

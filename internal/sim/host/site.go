@@ -49,7 +49,7 @@ type site struct {
 // told is what the history and Stats were last told of a site.
 type told struct {
 	planned, activated, rearming bool
-	responds, unfiled            bool // of the latest activation
+	responds, stops, unfiled     bool // of the latest activation
 	filed, saved                 checkin.ReportNumber
 	version                      plan.Version
 	curve                        plan.Curve
@@ -177,6 +177,7 @@ func (l *lane) serve(s *site) {
 	send, door := s.device.Tick(s.clock(l.now), &l.request)
 	l.noteActivation(s)
 	l.command(s)
+	l.noteStop(s)
 	if send == device.SendNew {
 		l.seal(s)
 	}
@@ -234,7 +235,7 @@ func (l *lane) noteActivation(s *site) {
 		l.record.Ended(s.seen, s.index)
 	}
 	if activated && !s.told.activated {
-		s.told.responds = false
+		s.told.responds, s.told.stops = false, false
 		s.told.unfiled = true
 		s.told.filed = 0
 	}
@@ -243,6 +244,14 @@ func (l *lane) noteActivation(s *site) {
 		l.record.Responds(s.seen, s.index)
 	}
 	count(&l.stats.Activated, &s.told.activated, activated)
+}
+
+// noteStop comes after command, so that the setpoint is on record first.
+func (l *lane) noteStop(s *site) {
+	if _, _, running := s.device.Response(); s.told.activated && s.told.responds && !running && !s.told.stops {
+		s.told.stops = true
+		l.record.Stops(l.now, s.index)
+	}
 }
 
 // count keeps total equal to the number of flags that are set.

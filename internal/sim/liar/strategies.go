@@ -126,14 +126,15 @@ func (l *Liar) feignReboots(q *checkin.Request) {
 func (l *Liar) stayFrozen(q *checkin.Request) {
 	q.Offer = l.config.Rating
 	q.Frozen = q.Curve.Watts > 0
-	q.Holding, q.Quiet, q.Reports = q.Curve, false, nil
+	q.Holding, q.Calm, q.Reports = q.Curve, 0, nil
+	q.Unanswered = q.Frozen && l.oneIn(4)
 }
 
 // blinkFrozen is stayFrozen, but now and then says that all is calm, in the hope of being believed afresh.
 func (l *Liar) blinkFrozen(q *checkin.Request) {
 	l.stayFrozen(q)
 	if l.oneIn(6) {
-		q.Frozen, q.Holding, q.Quiet = false, plan.Curve{}, true
+		l.claimQuiet(q)
 		q.AckOnly = l.oneIn(2)
 	}
 }
@@ -144,13 +145,14 @@ func (l *Liar) keepHolding(q *checkin.Request) {
 	q.Offer = pick(l, 0, l.config.Rating)
 }
 
-// claimQuiet vouches that no response is running, under the freshest plan that it can get.
+// claimQuiet vouches that no response is running, as of this very moment.
 func (l *Liar) claimQuiet(q *checkin.Request) {
-	q.Quiet, q.Frozen, q.Holding = true, false, plan.Curve{}
+	q.Calm, q.HeldFor = plan.QuietAfter, checkin.MaxHeldFor
+	q.Frozen, q.Holding = false, plan.Curve{}
 }
 
 // denyQuiet tries to keep the room of silent homes from ever being freed.
-func (l *Liar) denyQuiet(q *checkin.Request) { q.Quiet = false }
+func (l *Liar) denyQuiet(q *checkin.Request) { q.Calm = pick(l, 0, plan.ReleasedAfter) }
 
 // flapOffer makes the planner move shares to and fro.
 func (l *Liar) flapOffer(q *checkin.Request) {
@@ -237,7 +239,8 @@ func (l *Liar) babble(q *checkin.Request) {
 	curve := func() plan.Curve {
 		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
 	}
-	q.AckOnly, q.Frozen, q.Quiet, q.AskDoors = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.AckOnly, q.Frozen, q.Unanswered, q.AskDoors = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.Calm, q.HeldFor = span(), span()
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
 	q.Nonce = pick(l, q.Nonce, q.Nonce, q.Nonce, math.MaxUint32)
 	q.Offer, q.Curve, q.Left, q.Holding = watts(), curve(), span(), curve()

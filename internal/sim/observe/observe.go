@@ -122,7 +122,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Nodes: nodes, Changes: changes(s),
 	}
 	for _, r := range s.Regions {
-		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share()})
+		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share(), Cover: &s.Contract.Cover})
 	}
 	if s.Frequency.At(0) != scenario.NominalHz {
 		run.Frequency = []history.Point{{At: -1, Hz: scenario.NominalHz}, {At: 0, Hz: s.Frequency.At(0)}}

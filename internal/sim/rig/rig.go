@@ -56,7 +56,7 @@ type Cluster struct {
 func Spec(s *scenario.Scenario, sites []topology.Site) node.Spec {
 	spec := node.Spec{
 		Nodes:    sites,
-		Contract: node.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain},
+		Contract: node.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
 	for _, r := range s.Regions {
 		spec.Regions = append(spec.Regions, node.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})

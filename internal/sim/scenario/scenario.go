@@ -54,6 +54,8 @@ type Contract struct {
 	Product contract.Product `yaml:"product"`
 	Lease   time.Duration    `yaml:"lease"`
 	Sustain time.Duration    `yaml:"sustain"`
+	// Cover is how much each region may take on for others, as a percentage of its share.
+	Cover int `yaml:"cover_percent"`
 }
 
 // A Region is a part of the fleet with its own share of the contract.
@@ -137,7 +139,7 @@ func Default() Scenario {
 	return Scenario{
 		Seed:     1,
 		Cluster:  Cluster{Nodes: 5},
-		Contract: Contract{Product: contract.Static, Lease: 2 * time.Minute, Sustain: 15 * time.Minute},
+		Contract: Contract{Product: contract.Static, Lease: 2 * time.Minute, Sustain: 15 * time.Minute, Cover: contract.DefaultCover},
 		Fleet: Fleet{
 			Mix:     Mix{Battery: 0.40, WaterHeater: 0.35, EVCharger: 0.25},
 			Drift:   0.15,

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"prearm/internal/sim/liar"
+
+	"prearm/internal/contract"
 )
 
 // A keyError says what is wrong with one key.
@@ -39,6 +41,7 @@ func (s *Scenario) Validate() error {
 	r.need(s.Cluster.Zones >= 0 && s.Cluster.Zones <= s.Cluster.Nodes, "cluster.zones", "give 1 to %d, the number of nodes", s.Cluster.Nodes)
 	r.need(s.Cluster.ZoneRTT >= 0, "cluster.zone_rtt", "cannot be negative")
 	r.need(s.Contract.Lease > 0, "contract.lease", "must be above zero")
+	r.need(s.Contract.Cover >= 0 && s.Contract.Cover <= contract.MaxCover, "contract.cover_percent", "must be from 0 to 1000")
 	r.need(s.Contract.Sustain > 0, "contract.sustain", "must be above zero")
 	r.need(len(s.Regions) > 0, "regions", "list at least one, such as {name: north, devices: 4000, mw: 3}")
 	for i, region := range s.Regions {

@@ -118,11 +118,11 @@ var plants = []plant{
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("ledger/ledger.go", "if l.Over(a.expires) {", "if true {"),
+		in("ledger/ledger.go", "if l.ended(a) {", "if true {"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
-		in("shard/loans.go", "min(gap-lent.standing, free)", "max(gap-lent.standing, free)"),
+		in("shard/loans.go", "min(unlent, free)", "max(unlent, free)"),
 	},
 	{
 		"one region grows before another has shrunk", "moving-share", "overshoot",
@@ -178,7 +178,7 @@ var plants = []plant{
 	},
 	{
 		"load is not restored", "storm", "owner",
-		in("device/respond.go", "min(r.ends, now.Add(d.upTo(plan.RestoreWindow)))", "r.ends + 0"),
+		in("device/respond.go", "min(r.ends, now.Add(d.config.ID.RestoreDelay()))", "r.ends + 0"),
 	},
 }
 
