@@ -180,6 +180,39 @@ var plants = []plant{
 		"load is not restored", "storm", "owner",
 		in("device/respond.go", "min(r.ends, now.Add(d.config.ID.RestoreDelay()))", "r.ends + 0"),
 	},
+
+	{
+		"a record is not held to its rating", "liars", "contained",
+		in("settlement/limit.go", "min(max(report.Energy, 0), left)", "report.Energy + 0*left"),
+	},
+	{
+		"there is no quota", "greedy", "contained",
+		in("shard/reports.go", "if quotaFull > s.age+QuotaBurst*byteInterval {", "if false {"),
+	},
+	{
+		"a plan that was never granted is believed", "forgers", "contained",
+		in("ledger/belief.go", "case q.Left > 0 && l.Learning():", "case q.Left > 0:"),
+	},
+	{
+		"a response outlives its sustain time", "stuck-sensors", "owner",
+		in("device/respond.go", "now.Add(d.plan.Sustain)", "now.Add(1000 * d.plan.Sustain)"),
+	},
+	{"reports are told apart by their numbers alone", "old-cards", "saved", []edit{
+		{"shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
+		{"shard/checkin.go", "reply.LastReport = c.filing.count", "reply.LastReport = 0"},
+	}},
+	{
+		"an old disk is granted the version after its own", "old-cards", "version",
+		in("shard/checkin.go", "version := max(c.version, s.request.Version+1)", "version := s.request.Version + 1"),
+	},
+	{
+		"a replaced recording is only erased", "wrong-meter", "settlement",
+		in("settlement/meter.go", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
+	},
+	{
+		"an import forgets the events after it", "meddler", "settlement",
+		in("settlement/meter.go", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
+	},
 }
 
 // TestPlantedBugs always checks that each plant still fits the code. Running

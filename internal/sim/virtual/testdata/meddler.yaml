@@ -1,6 +1,7 @@
 # An operator sends extreme but well-formed requests, through a storm and a restart of every node, which replays them.
+# More come once the live meter has left the event behind.
 name: meddler
-duration: 60s
+duration: 70s
 contract: {product: droop, lease: 24s}
 regions:
   - {name: north, devices: 200, mw: 0.14}
@@ -11,3 +12,4 @@ frequency:
 faults:
   - {at: 0s, do: meddle, for: 25s}
   - {at: 20s, do: kill, node: all, for: 1s}
+  - {at: 65s, do: meddle, for: 4s}

@@ -1,7 +1,7 @@
 # Sensors stick or drift, through two storms, and then one region's share moves to the other.
 name: stuck-sensors
 duration: 110s
-contract: {product: static, lease: 24s}
+contract: {product: static, lease: 24s, sustain: 10s}
 regions:
   - {name: north, devices: 300, mw: 0.21}
   - {name: south, devices: 300, mw: 0.18}
