@@ -422,3 +422,12 @@
   in 300,000 runs of one load, but a grid that returns to the step after a minute does it every time.
 - **Fix.** After its third shedding a load stays off until the release. The three recordings are still followed within 3.6%.
 - **Kept out by** `device.TestALoadIsShedAtMostThreeTimesInAnActivation`, which failed with four.
+
+## Slow replies shifted an event's series
+
+- **Symptom.** A second into a dip, the fleet was scored on 6% less than its honest homes had delivered. Every report was in the right event.
+- **Found by** `TestFaultSchedules`, seed 4092, in two runs of two: a majority was paused through the crossing.
+- **Cause.** Homes dated their reports by a reply that had taken 10 s, and said that the date could be 5 s out. One event fitted, so the date was used as it stood.
+- **Fix.** A date in doubt by over 0.5 s gives way to the shape of the dip.
+- **Missed because** the series is compared with the physics only in runs with liars, and no schedule had had any.
+- **Kept out by** that schedule.

@@ -135,7 +135,8 @@ func (p *Placer) options(r *checkin.Report) []option {
 	correction := p.corrections.Of(r.Dating.Era)
 	byDate := p.byDate(r, correction.Likely)
 	if correction.Sure() && len(byDate) == 1 {
-		return byDate // a good date needs no help
+		byDate[0].best = p.sharpenedDate(r, byDate[0])
+		return byDate // a good date needs no help to find its event
 	}
 	// An event that the meter recorded live is in the meter's time, right or wrong.
 	if options := slices.DeleteFunc(p.byShape(r, correction.ByMeter, dateMargin), func(o option) bool { return o.replaced }); len(options) > 0 {
@@ -156,6 +157,20 @@ func (p *Placer) options(r *checkin.Report) []option {
 		return nil // a part of a dip fits too many to overrule its date
 	}
 	return p.byShape(r, correction.Likely, Tolerance)
+}
+
+// sharpenedDate returns when a report most likely began, within the one event that
+// its date allows. A date from a slow round trip can be seconds out, which would
+// shift its power in the event's series, so the dip's shape is believed before it.
+func (p *Placer) sharpenedDate(r *checkin.Report, only option) unit.UTC {
+	if r.Dating.Doubt <= dateMargin {
+		return only.best
+	}
+	fitting := p.fits(nil, r, only.crossing, 0)
+	if len(fitting) != 1 || fitting[0].event != only.event {
+		return only.best
+	}
+	return fitting[0].best
 }
 
 // byDate lists the events in which a report's date lies, under any of the offsets.
