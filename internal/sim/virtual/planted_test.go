@@ -191,13 +191,15 @@ var plants = []plant{
 	},
 	{
 		"a plan that was never granted is believed", "forgers", "contained",
-		in("ledger/belief.go", "case q.Left > 0 && l.Learning():", "case q.Left > 0:"),
+		in("ledger/belief.go", "case q.Left > 0 && l.Learning():", `case q.Left > 0:
+			a.Held = Grant{Plan: plan.Plan{Version: q.Version, Curve: q.Curve}, ends: l.Now.Slow.Add(q.Left)}
+		case false:`),
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
 		in("device/respond.go", "now.Add(d.plan.Sustain)", "now.Add(1000 * d.plan.Sustain)"),
 	},
-	{"reports are told apart by their numbers alone", "old-cards", "saved", []edit{
+	{"reports are told apart by their numbers alone", "old-cards", "settlement", []edit{
 		{"shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
 		{"shard/checkin.go", "reply.LastReport = c.filing.count", "reply.LastReport = 0"},
 	}},
