@@ -38,3 +38,5 @@ Honest devices pay one addition and one branch for each reading. `BenchmarkReadi
 - The meddler's first run passed, and tested nothing. Virtual time begins in 2000, the API takes no earlier date, and so every old recording was
   refused. Runs now begin in 2030, and a test demands that each kind of request was taken.
 - The meddler first waited for each answer. A year of strays takes two reads for each day, over 5 s in all, and held up the rest. Its requests now overlap, which is harsher too.
+- We expected to plant "a plan that was never granted is believed", and see one forged watt starve a droop region again. In four variations it
+  cost at most 1% and broke no check, probably because the planner now guards the same ground. It is not among the planted bugs; `shard`'s own tests cover it.

@@ -71,10 +71,15 @@ func (l *Liar) inventPlan(q *checkin.Request) {
 }
 
 // inventOneWatt claims a step at level 0, where a droop contract has no room at all.
+// Half of these liars also say that they are responding under it. The rest give
+// the shard nothing to refute, and ask for no grant that could replace it.
 func (l *Liar) inventOneWatt(q *checkin.Request) {
 	l.inventPlan(q)
 	q.Curve = plan.Curve{Watts: 1}
 	q.Holding = q.Curve
+	if l.config.Seed%2 == 0 {
+		q.Holding, q.Frozen, q.AckOnly = plan.Curve{}, false, true
+	}
 }
 
 // inflateGrant names a true version, with more watts, at a higher level, for longer.

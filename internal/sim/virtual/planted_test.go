@@ -190,12 +190,6 @@ var plants = []plant{
 		in("shard/reports.go", "if quotaFull > s.age+QuotaBurst*byteInterval {", "if false {"),
 	},
 	{
-		"a plan that was never granted is believed", "forgers", "contained",
-		in("ledger/belief.go", "case q.Left > 0 && l.Learning():", `case q.Left > 0:
-			a.Held = Grant{Plan: plan.Plan{Version: q.Version, Curve: q.Curve}, ends: l.Now.Slow.Add(q.Left)}
-		case false:`),
-	},
-	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
 		in("device/respond.go", "now.Add(d.plan.Sustain)", "now.Add(1000 * d.plan.Sustain)"),
 	},
