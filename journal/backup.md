@@ -26,7 +26,7 @@ census that would be five old disks, the one thing that it cannot see.
 
 | what the devices have moved past | what a restore does |
 |---|---|
-| Keys | They derive from the fleet secret, which comes from the operator's authority file. The wrong file does not open the backup, and so cannot lock the fleet out. |
+| Keys | The restored cluster makes [a new secret](keys.md), and the authority signs for its nodes. The wrong file does not open the backup, and so cannot lock the fleet out. |
 | Plan versions | A grant is always above the version that the request says the device holds. |
 | Plans in force that the ledger never saw | The charter's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
 | A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |
@@ -39,7 +39,7 @@ The manifest was at first compressed. A test that flips one bit in each byte of 
 stream; with every member stored as it is, none does.
 
 **What is lost** is whatever happened after the backup. Devices drop a report once it is saved, so those are gone. A device
-enrolled since must be enrolled again, and gets the same id and keys. Revocations of devices and tokens must be made again.
+enrolled since must be enrolled again, and gets the same id. Revocations of devices and tokens must be made again.
 The new profile has a token of its own, in case the operator's is newer than the backup.
 
 **What we cannot check** is that the old cluster is dead. If both ran, and devices could reach both, each would hand out the whole contract.

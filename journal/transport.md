@@ -17,7 +17,7 @@ three runs. *Cold* is the first storm against a fresh server, which is what the 
 | **CoAP holding COSE_Encrypt0** | **156 to 202** | **30 to 37, cold or warm** | none |
 | bare UDP echo, the floor | 70 to 114 | 15 to 20 | none |
 
-**Chosen:** sealed datagrams. Any node derives any device's keys from the fleet secret, so losing a node causes no
+**Chosen:** sealed datagrams. Any node derives any device's keys from [the day's secret](keys.md), so losing a node causes no
 handshake. The price is no forward secrecy, and replay protection that we must supply: requests are numbered, and a
 reply is bound to its request's IV. The same bytes go in an HTTPS POST where UDP is blocked.
 
@@ -28,7 +28,7 @@ reply is bound to its request's IV. The same bytes go in an HTTPS POST where UDP
   cryptography.
 - **A device's id is its shard and a hash of its name.** The first idea was its position in the shard, which makes
   every table an array. But after a restore from backup a new device could get the position, and so the keys, of one
-  that the backup never saw. With a hash, enrolling a name again always gives the same keys. It costs a map lookup.
+  that the backup never saw. With a hash, enrolling a name again always gives the same id. It costs a map lookup.
 - **Keys are derived for each packet.** In the spike a cache cost 1.2 kB a device, was slower cold and no faster warm.
 - **A door believes only the shard about a device's newest number.** If any authentic packet could raise it, a thief
   holding keys that had been replaced could lock the true device out with one huge number.

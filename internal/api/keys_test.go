@@ -11,6 +11,7 @@ import (
 	"prearm/internal/directory"
 	"prearm/internal/handshake"
 	"prearm/internal/handshake/handshaketest"
+	"prearm/internal/node"
 	"prearm/internal/topology"
 )
 
@@ -58,6 +59,24 @@ func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
 		}
 		if warnings := must(w.Cluster(w.ctx)).Warnings; !slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "directory_stale" }) {
 			w.Errorf("the warnings are %+v", warnings)
+		}
+	})
+}
+
+func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		stolen := must(w.Cluster(w.ctx)).Nodes[5] // it has no seat in the fleet group
+		newcomer := api.Newcomer{Site: topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}, Replaces: stolen.Name}
+		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
+		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
+			w.Errorf("without saying that it is stolen: %v", err)
+		}
+		newcomer.Stolen = true
+		must(authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder))
+		keys := must(w.Keys(w.ctx))
+		listed := must(directory.Open(keys.Authority, keys.Directory))
+		if listed.At(stolen.Door) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial || len(keys.Secrets) != 1 || keys.Secrets[0].Epoch == 1 {
+			w.Errorf("the directory is %+v, and the secrets %v", listed.Nodes, keys.Secrets)
 		}
 	})
 }
