@@ -431,3 +431,31 @@
 - **Fix.** A date in doubt by over 0.5 s gives way to the shape of the dip.
 - **Missed because** the series is compared with the physics only in runs with liars, and no schedule had had any.
 - **Kept out by** that schedule.
+
+## One reply captured a device for good
+
+- **Symptom.** A grant of 1 MW for 49 days, the highest version and planted keys all survived a reboot and a new credential.
+- **Missed because** every test's cluster was honest, and the property test drew only plans that one might grant.
+- **Fix.** [An envelope, and a bound on all else that a reply sets](envelope.md).
+- **Kept out by** `device.TestAGrantOutsideTheEnvelopeIsRefused`, `TestAThiefCannotUseUpTheVersions` and `agent.TestANewCredentialTakesOver`.
+
+## A token or an identity file gave every device's keys
+
+- **Symptom.** One datagram a home took the armed power to 0. After a rotation or a restore, the thief was given the new keys.
+- **Missed because** the tests asked whether replaced keys were refused, and never who got the new ones. That enrolling again returned the keys was a feature.
+- **Fix.** [Devices make their own keys, and the secret is destroyed](keys.md).
+- **Kept out by** `api.TestNoTokenCanSpeakForAnEnrolledDevice`, `door.TestADestroyedSecretShutsOutAThiefAndNotTheDevice` and `virtual.TestAStolenNodeIsShutOutWithNoHomeTouched`.
+
+## A token could send every home elsewhere
+
+- **Symptom.** Five nodes added and five drained, with no authority file, and homes were told only the thief's addresses.
+- **Missed because** we had reasoned that a node without an identity can do nothing. Its address alone was enough.
+- **Fix.** [Only the authority signs addresses](keys.md#the-directory).
+- **Kept out by** `api.TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes` and `handshake.TestOnlyTheAuthorityCanMoveAHome`.
+
+## A replay drew four times its size, without limit
+
+- **Symptom.** 4,000 copies of 69 bytes, from changing ports, drew 4,001 replies of 298.
+- **Missed because** the flood tests judged only whether homes suffered, and never counted what was sent to the attacker's address.
+- **Fix.** [Attempts are counted, and resends padded](keys.md#replays).
+- **Kept out by** `door.TestReplaysDrawNoMoreThanTheyCarry` and `TestAReplayerCannotStopAResendFromAnotherPort`.

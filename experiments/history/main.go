@@ -16,9 +16,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/node"
 	"prearm/internal/api"
 	"prearm/internal/client"
+	"prearm/internal/node"
 	"prearm/internal/sim/home"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/observe"

@@ -15,15 +15,15 @@ import (
 	"prearm/internal/unit"
 )
 
-// A welcome costs as much CPU as fifty check-ins, and anyone can ask for one. So
-// handshakes have queues and a share of the cores of their own, and a flood of
-// them can delay only other handshakes.
+// A welcome costs 165 µs, as much as opening and sealing 80 check-ins, and anyone
+// can ask for one. So handshakes have queues and a share of the cores of their own, and a
+// flood of them can delay only other handshakes.
 const (
 	// maxHellos bounds one shard's queue. What does not fit is sent again by its device.
 	maxHellos = 512
 	// helloTimeout is how long a hello is worth answering.
 	helloTimeout = 2 * time.Second
-	// welcomeBatch is how many are made between rests: about 4 ms of work.
+	// welcomeBatch is how many are made between rests: about 5 ms of work.
 	welcomeBatch = 32
 	// A core rests this many times as long as it has worked on welcomes, which
 	// leaves check-ins half of it in calm, and seven eighths in a storm.

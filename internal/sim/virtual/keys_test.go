@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/client"
@@ -214,19 +212,7 @@ func (th *thief) impersonate(*operator) error {
 
 // shutOut is prearm cluster replace --stolen, with the i-th machine as the successor.
 func shutOut(stolen, i int) chore {
-	return func(o *operator) error {
-		disk := vfs.NewCrashableMem()
-		_, err := o.authority.Admit(o.ctx, o.client, api.Newcomer{Site: site(i), Replaces: site(stolen).Name, Stolen: true}, disk, folder)
-		if err != nil {
-			return err
-		}
-		m, err := o.newMachine(i, disk)
-		if err != nil {
-			return err
-		}
-		o.joined = append(o.joined, m)
-		return m.Start()
-	}
+	return admit(i, api.Newcomer{Site: site(i), Replaces: site(stolen).Name, Stolen: true})
 }
 
 // allLeased demands that the cluster comes to be sure of every device's plan.

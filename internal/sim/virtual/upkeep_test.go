@@ -77,10 +77,14 @@ func at(when time.Duration) chore {
 
 // add starts the i-th machine as a new node, in place of another if one is named.
 func add(i int, replaces string) chore {
+	return admit(i, api.Newcomer{Site: site(i), Replaces: replaces})
+}
+
+func admit(i int, newcomer api.Newcomer) chore {
 	return func(o *operator) error {
 		disk := vfs.NewCrashableMem()
 		err := o.insist(outlast, func() error {
-			_, err := o.authority.Admit(o.ctx, o.client, api.Newcomer{Site: site(i), Replaces: replaces}, disk, folder)
+			_, err := o.authority.Admit(o.ctx, o.client, newcomer, disk, folder)
 			return err
 		})
 		if err != nil {
