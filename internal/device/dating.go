@@ -78,6 +78,7 @@ func (k *disk) sendable() []checkin.Report {
 // learnTime takes the time in a reply, and reports whether any report has stopped waiting.
 func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	k, c := &d.disk, &d.calendar
+	known := c.best.known()
 	good := c.learn(d.exchange.opened, now, checkin.Moment{Era: a.Era, Time: a.Time})
 	if !c.best.known() {
 		return false
@@ -97,7 +98,8 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	if good {
 		k.waiting = nil
 	}
-	if len(waiting) > 0 {
+	// A running activation's checkpoint must get its date before the power can fail.
+	if len(waiting) > 0 || d.activated && !known {
 		k.changes++
 	}
 	return len(k.sendable()) > ready

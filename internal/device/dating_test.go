@@ -121,6 +121,16 @@ func TestAReportSaysWhatItMissedOfTheDip(t *testing.T) {
 	}
 }
 
+func TestTheFirstTimeHeardInADipDatesItsCheckpointAtOnce(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(3*time.Second, 49_700)
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Time: epoch.Add(3 * time.Second)})
+	if _, _, changed := r.Unsynced(); !changed || r.Checkpoint(r.now).Reports[0].Crossing == 0 {
+		t.Error("were power to fail now, the report would have no date")
+	}
+}
+
 func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
 	r := newRig(1)
 	r.boot()
