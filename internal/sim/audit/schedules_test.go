@@ -53,7 +53,7 @@ func TestAKilledLeaderLapsesNobody(test *testing.T) {
 }
 
 // judgeEnergy holds each report of a run with one dip to what the home truly
-// delivered. The checker holds a statement only to the reports.
+// delivered, and their sum to 1%, where the checker allows 2%.
 func (t *trial) judgeEnergy() {
 	var truth, told float64
 	t.eachLife(func(l *history.Life) {

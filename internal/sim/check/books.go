@@ -76,7 +76,7 @@ func (d *device) checkFound(r *report) {
 	promise, from := &d.findings.Settlement, d.activations[r.activation].from
 	switch listed := d.listedAsStray(r); {
 	case !r.saved():
-	case r.placed && listed:
+	case r.placed && listed && (r.event == noEvent || !isEmpty(d.outcomes[r.event])):
 		d.breaks(promise, from, "its report %d is in a record, and is also listed as fitting no event", r.number)
 	case r.placed, r.event != noEvent && r.knowable: // checkRow has judged it
 	case r.event != noEvent:
@@ -102,9 +102,8 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 			promise.cannotJudge("a report has no date, and its sensor's readings fit another event than its own")
 		}
 	}
-	empty := row.Outcome == history.Missing || row.Outcome == history.Unplaced
 	switch {
-	case empty != (row.Activations == 0) && row.Outcome != history.Unplaced:
+	case isEmpty(row.Outcome) != (row.Activations == 0) && row.Outcome != history.Unplaced:
 		d.breaks(promise, from, "is recorded as %v, with %d activations", row.Outcome, row.Activations)
 	case row.Activations < len(needed):
 		d.breaks(promise, from, "its saved report %d could be placed, but is not in its event's record, which says %v",
@@ -120,6 +119,8 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 	}
 	return held
 }
+
+func isEmpty(o history.Outcome) bool { return o == history.Missing || o == history.Unplaced }
 
 // reportsFor returns the reports that an event's record must hold, and the others that it may.
 func (d *device) reportsFor(event int) (needed, allowed []*report) {
