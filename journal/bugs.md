@@ -459,3 +459,28 @@
 - **Missed because** the flood tests judged only whether homes suffered, and never counted what was sent to the attacker's address.
 - **Fix.** [Attempts are counted, and resends padded](keys.md#replays).
 - **Kept out by** `door.TestReplaysDrawNoMoreThanTheyCarry` and `TestAReplayerCannotStopAResendFromAnotherPort`.
+
+## The last commands on the droop line went unpaid
+
+- **Symptom.** Batteries on the line were settled 2 to 9% short, and so were some whole events. A second dip within 5 s of a hand-back could be settled for twice the truth.
+- **Cause.** Once its setpoint was zero, the device took the next change in the draw for the home resuming. But earlier commands were still
+  landing. And it kept the first response's baseline for the second.
+- **Fix.** A draw that a recent command explains is still delivery. Once the home has resumed, its draw is the next response's baseline.
+- **Missed because** the test of the fix before it had one command in each response, and the checker's `energy` was being written beside it.
+- **Kept out by** `device.TestACommandThatLandsAfterTheHandBackIsStillDelivery`, `TestASecondDipStartsFromWhatTheHomeNowDraws`, and `energy` in
+  the incidents `slow-fall`, `last-second` and `still-off`, which failed before.
+
+## A well-dated report was stretched into the nearest event
+
+- **Symptom.** A faulty sensor tripped 3 s after an event had ended, and its report was settled in that event.
+- **Cause.** A date could miss by 10 s if the length fitted, and a report that a loss of power has cut short fits any length.
+- **Fix.** Only the report of a whole dip may overrule its date.
+- **Missed because** no test had both faulty sensors and reboots.
+- **Kept out by** `virtual.TestForgetfulSchedules`, whose seeds 2, 24 and 29 failed before.
+
+## A checkpoint stayed undated after the time was heard
+
+- **Symptom.** A home booted into a dip, heard the time, and lost power before its next checkpoint. Its report was `unplaced`.
+- **Cause.** Hearing the time rewrote the finished reports, but not the running one.
+- **Missed because** the checker skipped undated reports.
+- **Kept out by** `device.TestTheFirstTimeHeardInADipDatesItsCheckpointAtOnce` and seed 615 of `TestForgetfulSchedules`, which both failed before.

@@ -3,6 +3,9 @@
 **The problem.** A promise is worth what its check is worth. The check had to be independent of the code that it judges,
 cope with 2.4 million devices, and be cheap enough to follow each of 10,000 fault schedules.
 
+**Today** the checker has eleven tallies, skips no case for being hard, and counts what it cannot judge by the reason.
+[What it once let through](#what-the-checker-let-through) says how it got there. The sections before that are older.
+
 ## The checker
 
 It was written from the promises and the documents, before its author had read the ledger, the planner, the device or the
@@ -107,3 +110,49 @@ The floor that is read without an entry went uncaught in 5 runs of 15. The check
 that are lost, and the ledger counts the time left from when the plan was sent. At 1 s a sync that margin hid the stale floor, but for an instant as the last leases ran out. The bug is now planted in an incident whose disks stall
 for 12 s. There it was caught in 150 runs of 150, on 26 calls or more each time, and the shipped code passed 300 of 300. The first incident is still played, unchanged,
 since only there does a reading wait and then report something.
+
+## What the checker let through
+
+An outside review got five things past it: saved reports settled as `missing` (it skipped undated reports, and runs in which two clocks
+jumped), every energy times ten, a plan that had expired 100 ms before the crossing, "saved" said early, and anything that a liar did.
+Each had the same cause. The checker compared the system with itself, or excused a case because the truth was hard to state.
+
+**Which activation is a report of?** The checker used to infer that from numbers and dates, which are the very things that go wrong.
+The host now records it when the report first goes to the device's disk, and the inference is gone. The date that a report claims is never read.
+
+**Could it have been placed?** Always allowing `unplaced` would pass a system that never tries, and never allowing it asks for the impossible.
+So the checker has its own small solver, over the true times and the four clues that the promise allows. It was written at the same time
+as the system's, from the same sentences, and is coarser on purpose (1.5 s of length, where the system uses 0.8 s): what it can place, the system must.
+`TestForgetfulSchedules` sets one against the other. In 70 seeds they disagreed in two ways that were [the system's bugs](bugs.md#a-well-dated-report-was-stretched-into-the-nearest-event), and in four that were the checker's:
+- A report changes its number between its checkpoint and its end, if the device learns meanwhile that its disk was old.
+- A biased sensor's undated report can fit another event better than its own. Nothing can know that, so it is counted as not judged.
+- A sensor that reads a dip for ever rightly gets no plan, and its record is rightly capped at its rating.
+- An old disk may name its old version again, if the power fails before a newer one is written.
+
+**"Saved", when it is said.** We wanted the time of each sync from outside the process.
+
+| evidence | why not |
+|---|---|
+| watching the files' sizes | shows writes, and the bug in question is between the write and the sync |
+| `ptrace`, or eBPF | the first stops the node at every system call, and the second needs privileges. Neither was tried |
+| the node's own log of its commits | is the logic under test |
+| **a wrapper round the node's file system** | chosen: the same code serves virtual time, and it sees only writes and syncs |
+
+It copies what each sync covered, so it need not keep segments that the node deletes, and decodes nothing until the run is over. That costs
+25 µs for each 32 KiB (`witness.BenchmarkSync`, in memory). A node's copy of a whole run of 19,200 devices, from enrolment through a storm, was 5.4 MB,
+so about 4 ms. Those bytes do count in what a simulated node writes. "Said" is when the reply reaches the host's socket,
+because a home network would hide 60 ms. The planted bug first went uncaught: its incident had slow disks, and no dip.
+
+**Energy.** A tolerance in percent would be too tight for a brief response and too loose for a long one. What a sound device can get wrong is the
+moment of each step in power, by one reading, so that is the tolerance. It found an error at once in 2 homes of 12,000, and then
+[one that the first fix made](bugs.md#the-last-commands-on-the-droop-line-went-unpaid), of 2 to 9%.
+
+A home that loses power in mid-response cannot say what it gave after its last checkpoint. So an event in which many do is settled more
+than 2% short, and we know of no remedy but hardware that writes as the power fails. The summary shows the shortfall as `unknown_j`.
+
+**The lease.** The old rule allowed the earliest crossing that noise could explain, 6σ, which is 155 ms on the usual slope. The new one
+allows the earlier of the true crossing and the device's own reading. A device that noise trips early needs no more, so there is no tolerance at all.
+
+**Liars.** "No more than its rating could" compares a run with one that was never played. Upper bounds need no such run. For lower bounds
+the checker takes 97% of the share as what would have been, and only at times when nothing else could explain a shortfall. It bounds the power that
+is scored rather than the score, which would take a second copy of the scoring method.
