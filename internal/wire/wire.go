@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -46,43 +47,44 @@ func Flags(b []byte, flags ...bool) []byte {
 // A Reader takes values from the front of a message. After the first fault it
 // yields zeros, so a decoder checks once, at the end.
 type Reader struct {
-	rest []byte
-	bad  bool
+	message []byte
+	// at is the next byte to read. Reslicing instead would store a pointer for
+	// every number, which is slow while the garbage collector runs.
+	at  int
+	bad bool
 }
 
 // NewReader reads b, without copying it.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{message: b} }
 
 // Uint reads a number written by [Uint].
-func (r *Reader) Uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
+func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo reads a number written by [Uint], and fails if it is over limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
-	v := r.Uint()
-	if v > limit {
-		r.Fail()
-		return 0
+	var v uint64
+	var shift uint
+	for at := r.at; at < len(r.message) && shift < 64; at++ {
+		b := r.message[at]
+		v |= uint64(b&0x7f) << shift
+		if b < 0x80 {
+			overflows := shift == 63 && b > 1
+			if overflows || v > limit {
+				break
+			}
+			r.at = at + 1
+			return v
+		}
+		shift += 7
 	}
-	return v
+	r.Fail()
+	return 0
 }
 
 // Int reads a number written by [Int].
 func (r *Reader) Int() int64 {
-	v, n := binary.Varint(r.rest)
-	if n <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 // Within reads a number written by [Int], and fails if it is beyond ±limit.
@@ -108,7 +110,7 @@ func (r *Reader) Millis() time.Duration { return time.Duration(r.UpTo(1<<32)) * 
 
 // Count reads how many items follow. Each takes a byte or more, so a count
 // beyond the message's length fails before anything is allocated for it.
-func (r *Reader) Count() int { return int(r.UpTo(uint64(len(r.rest)))) }
+func (r *Reader) Count() int { return int(r.UpTo(uint64(r.Len()))) }
 
 // Bytes reads a string written by [Bytes]. The result points into the message.
 func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
@@ -124,23 +126,23 @@ func (r *Reader) Flags(flags ...*bool) {
 
 // Take reads the next n bytes. The result points into the message.
 func (r *Reader) Take(n int) []byte {
-	if n > len(r.rest) {
+	if n > r.Len() {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	start := r.at
+	r.at += n
+	return r.message[start:r.at:r.at]
 }
 
 // Len returns how many bytes are left to read.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.message) - r.at }
 
 // More reports whether anything is left to read.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.message) }
 
 // Fail marks the message as malformed.
-func (r *Reader) Fail() { r.rest, r.bad = nil, true }
+func (r *Reader) Fail() { *r = Reader{bad: true} }
 
 // Failed reports whether any read so far has failed.
 func (r *Reader) Failed() bool { return r.bad }
