@@ -73,5 +73,9 @@ func (f shieldedFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// Preallocate declines. Pebble would reserve 18 MB for each new log, which it opens
+// in mid-storm, and some file systems fill that with zeros before they return.
+func (shieldedFile) Preallocate(_, _ int64) error { return nil }
+
 func (f shieldedFile) Sync() error     { f.try(f.File.Sync); return nil }
 func (f shieldedFile) SyncData() error { f.try(f.File.SyncData); return nil }
