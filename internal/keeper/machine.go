@@ -16,6 +16,8 @@ type machine struct {
 	// leads is the term in which this replica last proposed an entry. Entries
 	// of other terms have nobody here waiting for their answers.
 	leads *atomic.Uint64
+
+	unpacked []byte // scratch
 }
 
 // NewMachine returns an empty shard, for replaying the log of a stopped node.
@@ -31,7 +33,7 @@ type result struct {
 }
 
 func (m *machine) Apply(index, term uint64, data []byte) (replica.Applied, error) {
-	entry, err := decodeEntry(data)
+	entry, err := decodeEntry(data, &m.unpacked)
 	if err != nil {
 		return replica.Applied{}, fmt.Errorf("%w; is this node older than the others?", err)
 	}
@@ -43,8 +45,9 @@ func (m *machine) Apply(index, term uint64, data []byte) (replica.Applied, error
 	return replica.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Result: r}, nil
 }
 
-func decodeEntry(data []byte) (shard.Entry, error) {
-	plain, err := unpack(data)
+// decodeEntry returns an entry whose check-ins point into data or scratch.
+func decodeEntry(data []byte, scratch *[]byte) (shard.Entry, error) {
+	plain, err := unpackInto(scratch, data)
 	if err != nil {
 		return shard.Entry{}, err
 	}
@@ -69,7 +72,7 @@ func (s *seat) read(ctx context.Context, f func(*shard.Shard)) error {
 // ReportsIn visits every report that a shard's log entry carries. It is for
 // inspecting the disk of a stopped node.
 func ReportsIn(data []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
-	entry, err := decodeEntry(data)
+	entry, err := decodeEntry(data, new([]byte))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,10 @@
 package keeper
 
 import (
+	"bytes"
+	"slices"
+	"sync"
+
 	"github.com/klauspost/compress/s2"
 
 	"prearm/internal/mesh"
@@ -14,24 +18,34 @@ const (
 	onePacket = 1300
 )
 
+// packingRoom holds buffers for pack, which needs three times the room that it fills.
+var packingRoom = sync.Pool{New: func() any { return new([]byte) }}
+
 // pack compresses a message for the network and the log. The requests of one
 // moment are much alike, and so are their answers: journal/between-nodes.md.
+// The result shares no memory with plain.
 func pack(plain []byte) []byte {
 	if len(plain) < onePacket {
-		return plain
+		return bytes.Clone(plain)
 	}
-	room := make([]byte, 1+s2.MaxEncodedLen(len(plain)))
-	room[0] = packed
-	return room[:1+len(s2.Encode(room[1:], plain))]
+	room := packingRoom.Get().(*[]byte)
+	defer packingRoom.Put(room)
+	*room = slices.Grow((*room)[:0], s2.MaxEncodedLen(len(plain)))
+	return append([]byte{packed}, s2.Encode((*room)[:cap(*room)], plain)...)
 }
 
 // unpack undoes pack.
-func unpack(message []byte) ([]byte, error) {
+func unpack(message []byte) ([]byte, error) { return unpackInto(new([]byte), message) }
+
+// unpackInto is unpack for a caller that can spare memory. The result points into scratch or message.
+func unpackInto(scratch *[]byte, message []byte) ([]byte, error) {
 	if len(message) == 0 || message[0] != packed {
 		return message, nil
 	}
-	if size, err := s2.DecodedLen(message[1:]); err != nil || size > mesh.MaxBody {
+	size, err := s2.DecodedLen(message[1:])
+	if err != nil || size > mesh.MaxBody {
 		return nil, wire.ErrMalformed
 	}
-	return s2.Decode(nil, message[1:])
+	*scratch = slices.Grow((*scratch)[:0], size)
+	return s2.Decode((*scratch)[:size], message[1:])
 }

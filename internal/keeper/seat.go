@@ -51,9 +51,10 @@ type seat struct {
 	leave context.CancelFunc
 	left  <-chan struct{}
 
-	traded unit.Instant  // when an entry last carried the neighbours' word
-	took   time.Duration // to commit the last entry
-	batch  shard.Batch   // scratch
+	traded  unit.Instant  // when an entry last carried the neighbours' word
+	took    time.Duration // to commit the last entry
+	batch   shard.Batch   // scratch
+	encoded []byte        // scratch
 }
 
 // A job is a caller's part of an entry. An empty one just waits for a commit,
@@ -178,7 +179,8 @@ func (s *seat) commit(jobs []*job) *result {
 	entry.CheckIns = s.batch
 
 	s.leads.Store(term)
-	applied, err := s.group.Propose(pack(entry.Append(make([]byte, 0, 256+len(s.batch))))).Wait()
+	s.encoded = entry.Append(s.encoded[:0])
+	applied, err := s.group.Propose(pack(s.encoded)).Wait()
 	if err != nil {
 		return &result{failed: err}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"time"
 
@@ -49,13 +50,14 @@ type arrival struct {
 
 func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	if answer {
-		out.Answers = make(Answers, 0, 2*len(batch))
+		out.Answers = make(Answers, 0, len(batch)*3/2)
 	}
 	budget, r := s.budget(), wire.NewReader(batch)
 	var room [32]arrival
+	saved := Block{Data: s.filed[:0]}
 	for r.More() {
 		for _, a := range s.fetch(&r, room[:0]) {
-			verdict := s.checkIn(&a, budget, &out.Saved)
+			verdict := s.checkIn(&a, budget, &saved)
 			if answer {
 				reply := s.reply(&a, verdict)
 				out.Answers = out.Answers.Append(verdict, &reply)
@@ -63,6 +65,10 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 		}
 	}
 	s.countVotes()
+	s.filed = saved.Data
+	if len(saved.Data) > 0 {
+		out.Saved = Block{Data: bytes.Clone(saved.Data), Minutes: saved.Minutes}
+	}
 }
 
 // fetch reads the next few requests, and touches what serving them will need.
@@ -74,8 +80,11 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 		arrivals = append(arrivals, arrival{id: id, body: body})
 	}
 	for i := range arrivals {
+		s.fetched += s.roster.positions.touch(arrivals[i].id)
+	}
+	for i := range arrivals {
 		a := &arrivals[i]
-		a.position, a.enrolled = s.roster.positions[a.id]
+		a.position, a.enrolled = s.roster.positions.find(a.id)
 	}
 	for i := range arrivals {
 		if a := &arrivals[i]; a.enrolled {

@@ -22,7 +22,7 @@ var (
 
 type roster struct {
 	members   []Member
-	positions map[checkin.DeviceID]int
+	positions positions
 	revoked   int
 	fallbacks unit.Watts
 	// pool is the fallback allowance that switched loads have not yet used.
@@ -43,7 +43,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 	}
 	members := make([]Member, len(applicants))
 	for n, a := range applicants {
-		i, known := r.positions[a.ID]
+		i, known := r.positions.find(a.ID)
 		if !known {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
 			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts, a.ID.RestoreDelay())
@@ -59,7 +59,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 func (s *Shard) enrolled() int { return len(s.roster.members) - s.roster.revoked }
 
 func (r *roster) add(m Member) {
-	r.positions[m.ID] = len(r.members)
+	r.positions.add(m.ID, len(r.members))
 	r.members = append(r.members, m)
 	if m.Revoked == 0 {
 		r.fallbacks += m.Fallback.Watts
@@ -80,7 +80,7 @@ func (s *Shard) vet(applicants []Applicant) error {
 	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
 	for _, a := range applicants {
 		old, known := fresh[a.ID]
-		if i, ok := s.roster.positions[a.ID]; ok {
+		if i, ok := s.roster.positions.find(a.ID); ok {
 			if s.roster.members[i].Revoked != 0 {
 				return fmt.Errorf("%q was revoked; enrol it under a new name, with a new key", a.Name)
 			}
@@ -124,7 +124,7 @@ func (s *Shard) fallback(a Applicant) plan.Curve {
 }
 
 func (s *Shard) revoke(id checkin.DeviceID) error {
-	i, ok := s.roster.positions[id]
+	i, ok := s.roster.positions.find(id)
 	if !ok {
 		return ErrNotEnrolled
 	}
@@ -142,7 +142,7 @@ func (s *Shard) revoke(id checkin.DeviceID) error {
 
 // Device returns what is known of one member.
 func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
-	i, ok := s.roster.positions[id]
+	i, ok := s.roster.positions.find(id)
 	if !ok {
 		return Device{}, ErrNotEnrolled
 	}
@@ -152,7 +152,7 @@ func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
 // PublicKey returns the key that a device was enrolled with, or zero if it is
 // unknown or revoked.
 func (s *Shard) PublicKey(id checkin.DeviceID) checkin.PublicKey {
-	i, ok := s.roster.positions[id]
+	i, ok := s.roster.positions.find(id)
 	if !ok || s.roster.members[i].Revoked != 0 {
 		return checkin.PublicKey{}
 	}
@@ -183,7 +183,7 @@ func (s *Shard) device(i int) Device {
 func (s *Shard) members(q Query) (members []Member) {
 	all := s.roster.members
 	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
-	switch i, ok := s.roster.positions[q.Device]; {
+	switch i, ok := s.roster.positions.find(q.Device); {
 	case q.NoMembers:
 	case q.Device == 0:
 		members = slices.Clone(all)

@@ -42,15 +42,13 @@ type Shard struct {
 	// Scratch.
 	request checkin.Request
 	encoded []byte
+	filed   []byte // a block's data, while it grows
 	fetched uint64
 }
 
 // New returns a shard to which nothing has been applied.
 func New(id ID) *Shard {
-	return &Shard{
-		id: id, loans: loans{self: id},
-		roster: roster{positions: map[checkin.DeviceID]int{}},
-	}
+	return &Shard{id: id, loans: loans{self: id}}
 }
 
 // An Outcome is what an entry leaves to be done. Nothing in it may reach a
