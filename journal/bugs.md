@@ -484,3 +484,12 @@
 - **Cause.** Hearing the time rewrote the finished reports, but not the running one.
 - **Missed because** the checker skipped undated reports.
 - **Kept out by** `device.TestTheFirstTimeHeardInADipDatesItsCheckpointAtOnce` and seed 615 of `TestForgetfulSchedules`, which both failed before.
+
+## An undated report fitted a dip that came after it
+
+- **Symptom.** One home's record said `unplaced`, though only one event could hold its report.
+- **Found by** `TestFaultSchedules`, seed 6093, in 3 runs of 10: a blank disk, a second reboot, and then a first reply that took 5 s.
+- **Cause.** The next boot bounds the end of such a report, and we let it bound only the start. With the margins, the next dip then fitted too.
+- **Fix.** The device takes the report's length off that bound.
+- **Missed because** it takes a slow reply that arrives within a second of the next dip.
+- **Kept out by** that schedule.

@@ -30,8 +30,10 @@ Honest devices pay one addition and one branch for each reading. `BenchmarkReadi
 | where | what |
 |---|---|
 | the device | [a checkpoint lacked its last second](bugs.md#a-checkpoint-lacked-its-last-second) (seed 1173); a vague time was kept only in memory, so a reboot left a report unplaced (1287); a second dip soon after a hand-back kept a stale baseline (`small/books.yaml`) |
-| settlement | [slow replies shifted an event's series](bugs.md#slow-replies-shifted-an-events-series) (4092) |
+| settlement | [slow replies shifted an event's series](bugs.md#slow-replies-shifted-an-events-series) (4092); [an undated report fitted a later dip](bugs.md#an-undated-report-fitted-a-dip-that-came-after-it) (6093) |
 | the checker | it counted up to a liar's report number, 2^53; and it raised false alarms at a report that was renumbered (1004), a second rollback (1126) and a sensor that never releases (1127, 5008) |
+
+Seed 6026 is open. In one run of ten a battery was settled for 8,253 J and had delivered 6,842, on a droop line. It was not traced.
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"prearm/internal/checkin"
+	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
 
@@ -92,7 +93,9 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 			before := fix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
 			setDate(r, before.combined(c.best.carriedTo(crossed)))
 		} else if unbounded(r) {
-			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest() // it is from an earlier boot
+			// It is from an earlier boot, so all of it came before this one.
+			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest()
+			r.Dating.NotAfter.Time = r.Dating.NotAfter.Time.Add(-max(r.Duration-plan.Drift(r.Duration), 0))
 		}
 	}
 	if good {

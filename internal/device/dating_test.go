@@ -97,8 +97,9 @@ func TestReportsOfABootThatHeardNoTimeAreBounded(t *testing.T) {
 		if early := began.Sub(d.NotBefore.Time); early < 0 || early > 10*time.Second || d.NotBefore.Era != 3 {
 			t.Errorf("report %d is not before %v, but began at %v", i+1, d.NotBefore, began)
 		}
-		if late := d.NotAfter.Time.Sub(rebooted); late < 0 || late > time.Second {
-			t.Errorf("report %d is not after %v, but the next boot was at %v", i+1, d.NotAfter, rebooted)
+		latest := rebooted.Add(-r.saved[i].Duration) // it had ended by the next boot
+		if late := d.NotAfter.Time.Sub(latest); late < 0 || late > time.Second || d.NotAfter.Time < began {
+			t.Errorf("report %d is not after %v, but began at %v, and could have until %v", i+1, d.NotAfter, began, latest)
 		}
 	}
 	if got := r.saved[1]; got.Dating.Gap != second.Sub(first) || got.Depth != 200 || got.LateStart || got.EarlyEnd {
