@@ -38,7 +38,7 @@ One shard of 36,000 devices on [slow disks](slow-disks.md), in virtual time, wit
 | 2 s | never: 4, 2 and 5 devices | 29, 27, 29 |
 
 **Doors.** A device stays with the door that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
-That alone would leave a node idle after its return. So one renewal in four goes to a door drawn afresh, when a miss costs nothing
+That alone would leave a node idle after its return. So [a device moves on](envelope.md) after a third of a lease, at a renewal, when a miss costs nothing
 (`TestDoorsEvenOut`). At first a device knew only the doors of its enrolment, so an added node took no packets and replacing all
 five would have stranded the fleet. Now one renewal in 16 asks for the doors. A revision number in every request would spread the
 news sooner, but would be paid for in five logs for ever.

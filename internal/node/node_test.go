@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"prearm/internal/topology"
 	"prearm/internal/udp"
 	"prearm/internal/udp/udptest"
+	"prearm/internal/unit"
 )
 
 // These tests have no devices. Those in sim/virtual do.
@@ -42,11 +44,21 @@ type bench struct {
 	*testing.T
 	disk *vfs.MemFS
 	net  *meshtest.Network
+	// skipped is time that has passed on every node's clocks without being played.
+	skipped *atomic.Int64
 }
+
+type skippingClock struct {
+	clock.Clock
+	skipped *atomic.Int64
+}
+
+func (c skippingClock) Now() unit.Instant { return c.Clock.Now().Add(time.Duration(c.skipped.Load())) }
+func (c skippingClock) Wall() time.Time   { return c.Clock.Wall().Add(time.Duration(c.skipped.Load())) }
 
 func onBench(t *testing.T, test func(b bench)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := bench{t, vfs.NewMem(), meshtest.NewNetwork()}
+		b := bench{t, vfs.NewMem(), meshtest.NewNetwork(), new(atomic.Int64)}
 		b.must(InitOn(b.disk, spec(), "/first"))
 		b.must(InitOn(b.disk, spec(), "/second"))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the timers of closed connections
@@ -69,7 +81,7 @@ func (b bench) try(identity, data string) (*Node, error) {
 	_, self, _ := id.holder()
 	host := b.net.Host(self.ID)
 	n, err := Start(Config{Identity: id, Data: data, Log: slog.New(slog.DiscardHandler), World: World{
-		Clock: clock.NewRuntime(), FS: b.disk, Listen: host.Listen, Dial: host.Dial,
+		Clock: skippingClock{clock.NewRuntime(), b.skipped}, FS: b.disk, Listen: host.Listen, Dial: host.Dial,
 		ListenUDP: udptest.ListenSilent,
 	}})
 	if err == nil {

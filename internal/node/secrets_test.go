@@ -101,21 +101,15 @@ func TestASecretThatNobodyHoldsIsReplaced(t *testing.T) {
 	})
 }
 
-// A day of idle nodes would take minutes to play, so the test turns back the
-// moment at which a keeper on the leader first knew of the newest secret.
 func TestSecretsRotateAndRetireByThemselves(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
-		leader := b.leader(nodes)
-		keeper, err := leader.newSecretKeeper()
-		b.must(err)
 		for i, step := range []struct {
 			passes time.Duration
 			epochs []int
 		}{{23 * time.Hour, []int{1}}, {time.Hour, []int{1, 2}}, {11 * time.Hour, []int{1, 2}}, {time.Hour, []int{2}}} {
-			keeper.since = keeper.since.Add(-step.passes)
-			b.must(keeper.step())
-			time.Sleep(time.Second)
+			b.skipped.Add(int64(step.passes))
+			time.Sleep(5 * time.Second)
 			var epochs []int
 			for _, secret := range b.secrets(nodes...) {
 				epochs = append(epochs, int(secret.Epoch))
