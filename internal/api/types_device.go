@@ -83,8 +83,8 @@ func (c *Credential) Addresses() []*directory.Node {
 	doors := make([]*directory.Node, len(c.Doors))
 	for i, udp := range c.Doors {
 		doors[i] = &directory.Node{UDP: udp}
-		if i < len(c.HTTPS) {
-			doors[i].HTTPS = c.HTTPS[i]
+		if len(c.HTTPS) > 0 { // behind a tunnel there may be fewer
+			doors[i].HTTPS = c.HTTPS[i%len(c.HTTPS)]
 		}
 	}
 	return doors
