@@ -54,7 +54,8 @@ type skippingClock struct {
 }
 
 func (c skippingClock) Now() unit.Instant { return c.Clock.Now().Add(time.Duration(c.skipped.Load())) }
-func (c skippingClock) Wall() time.Time   { return c.Clock.Wall().Add(time.Duration(c.skipped.Load())) }
+
+func (c skippingClock) Wall() time.Time { return c.Clock.Wall().Add(time.Duration(c.skipped.Load())) }
 
 func onBench(t *testing.T, test func(b bench)) {
 	synctest.Test(t, func(t *testing.T) {
