@@ -13,6 +13,7 @@ import (
 	"prearm/internal/fleet"
 	"prearm/internal/mesh"
 	"prearm/internal/topology"
+	"prearm/internal/unit"
 )
 
 // authorityActor is the audit log's name for the holder of the authority.
@@ -25,6 +26,8 @@ const leaderPollInterval = 50 * time.Millisecond
 type principal struct {
 	fleet.Token
 	secret string
+	// time is what the caller's own clock showed, or zero if it did not say.
+	time unit.UTC
 }
 
 type callerKey struct{}
@@ -47,9 +50,9 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	token, refusal := charter.Authorize(fleet.HashSecret(secret), need, s.now())
 	switch {
 	case refusal == nil:
-		return principal{token, secret}, nil
+		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
 	case isAuthority:
-		return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}}, nil
+		return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}, nil
 	}
 	return principal{}, problem(refusal)
 }

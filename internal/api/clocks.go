@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"net/http"
 	"strings"
 	"time"
 
@@ -64,3 +66,26 @@ func (m sheet) clock(c Clock) {
 // latestNow is the later of cluster time and this node's clock. Nothing is
 // refused for lying in the future unless both say so.
 func (s *Server) latestNow() unit.UTC { return max(s.now(), s.cfg.Clocks().Wall) }
+
+// earliestNow is the earliest time that any clock shows, the caller's among them.
+// Nothing is dropped or deleted for being old unless every one of them says so.
+func (s *Server) earliestNow(ctx context.Context) unit.UTC {
+	clocks, now := s.cfg.Clocks(), s.now()
+	earliest := min(now, now.Add(-clocks.Stepped))
+	for _, other := range []unit.UTC{clocks.Meter, caller(ctx).time} {
+		// The meter's time lags by a post, and a Date header is in whole seconds.
+		if other > 0 && other < now.Add(-timeline.MeterTolerance) {
+			earliest = min(earliest, other)
+		}
+	}
+	return earliest
+}
+
+// dateOf returns the time in a request's Date header, or zero.
+func dateOf(r *http.Request) unit.UTC {
+	date, err := http.ParseTime(r.Header.Get("Date"))
+	if err != nil {
+		return 0
+	}
+	return unit.FromTime(date)
+}

@@ -69,7 +69,7 @@ func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[Contract
 // edits the new one, so that two operators cannot undo each other's blocks.
 func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contract.Schedule, error)) (*body[ContractStatus], error) {
 	for {
-		charter, now := s.cfg.Charter(), s.now()
+		charter, now := s.cfg.Charter(), s.earliestNow(ctx)
 		ended := func(b contract.Block) bool { return b.To <= now }
 		schedule, err := edit(charter.Schedule.Without(ended))
 		if err != nil {

@@ -172,7 +172,7 @@ func (p Period) span(now unit.UTC, usual time.Duration) (settlement.Span, error)
 	if p.From.IsZero() {
 		span.From = span.To.Add(-usual)
 	}
-	if span.From <= 0 || span.From > span.To || span.From.Add(longestPeriod) < span.To {
+	if span.From <= 0 || span.From > span.To || span.To > unit.LastUTC || span.From.Add(longestPeriod) < span.To {
 		return span, invalid("from %v to %v: ask for a period of at most a year, with from before to", span.From, span.To)
 	}
 	return span, nil

@@ -54,7 +54,7 @@ func (s *Server) nextExport(ctx context.Context, _ *struct{}) (*body[NextExport]
 	if charter.Retention.Period == 0 {
 		return nil, huma.Error409Conflict("there is no retention period, so everything is kept: set one with prearm retention set")
 	}
-	due, err := s.cfg.Fleet.Expiring(ctx, s.now().Add(-charter.Retention.Period))
+	due, err := s.cfg.Fleet.Expiring(ctx, s.earliestNow(ctx).Add(-charter.Retention.Period))
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +114,10 @@ func (s *Server) confirmExport(ctx context.Context, in *body[ExportReceipt]) (*b
 	done, err := s.retention(brief)
 	if err != nil || slices.ContainsFunc(done.Exports, func(x Export) bool { return x.SHA256 == in.Body.SHA256 }) {
 		return reply(done, err)
+	}
+	before, now := unit.FromTime(in.Body.Plan.Before), s.earliestNow(ctx)
+	if before > now.Add(-s.cfg.Charter().Retention.Period) {
+		return nil, conflict("reports from before %v are not past the retention period, as one clock says that it is %v: check the clocks, and export again", before, now)
 	}
 	x, err := s.newExporter(ctx, in.Body.Plan)
 	if err != nil {

@@ -176,6 +176,7 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	}
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // a check on the cluster's clocks
 	if r.patience == 0 {
 		r.patience = usualPatience
 	}

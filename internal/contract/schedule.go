@@ -47,6 +47,9 @@ func (s Schedule) Check(regions []string) error {
 		return fmt.Errorf("%d blocks are too many: send at most %d, and the rest later", len(s.Blocks), MaxBlocks)
 	}
 	for i, block := range s.Blocks {
+		if block.From < 0 || block.To > unit.LastUTC {
+			return fmt.Errorf("block %d runs from %v to %v: keep it within the years 1970 to 9999", i+1, block.From, block.To)
+		}
 		// A change takes up to a lease, so a shorter block might never come into force.
 		if lease := s.Standing.Lease; block.To < block.From.Add(lease) {
 			return fmt.Errorf("block %d runs from %v to %v: make it last at least one lease, %v", i+1, block.From, block.To, lease)

@@ -55,6 +55,9 @@ func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 // no part in leases. Zero means unknown.
 type UTC int64
 
+// LastUTC ends the year 9999. RFC 3339 can write no later time.
+const LastUTC UTC = 253_402_300_799_999
+
 // FromTime truncates t to the millisecond.
 func FromTime(t time.Time) UTC { return UTC(t.UnixMilli()) }
 
