@@ -61,3 +61,17 @@ func TestAReplacedRecordingMakesNewRevisionsAndKeepsClosedOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		crossing := w.settledDip(w.armedFleet(), 1)
+		must(w.CloseStatement(w.ctx, 1, 1))
+		closed := w.exportAll(w.Client, 1)
+
+		w.ok(w.authority.ReopenStatement(w.ctx, 1))
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(1500*time.Millisecond), 49.55, 49.55)))
+		if w.exportAll(w.At(3), 1) != closed {
+			w.Error("the closed revision changed")
+		}
+	})
+}

@@ -101,6 +101,8 @@ func (b *Books) close(c Close) (string, *Refusal) {
 		return "", refuse(Conflict, "revision %d lacks shards %v: settle again when they can be heard", last.Number, last.Lacking)
 	case last.Event != *event || last.Trace != b.Meter.Trace.Around(event.Shown()).Sum():
 		return "", refuse(Conflict, "the trace round event %d has changed since revision %d: settle again", c.Event, last.Number)
+	case !last.Sale.SameTerms(b.Sales.history().at(event.Crossing)):
+		return "", refuse(Conflict, "a clock was put right after revision %d, and event %d was under another contract: settle again", last.Number, c.Event)
 	}
 	event.Closed = true
 	revisions[len(revisions)-1].Closed = true
@@ -116,6 +118,7 @@ func (b *Books) reopen(id settlement.EventID) (string, *Refusal) {
 	if refusal := b.refuseExpired(event); refusal != nil {
 		return "", refusal
 	}
+	b.keepTrace(*event) // the meter's posts can change it again
 	event.Closed = false
 	return fmt.Sprintf("reopened the statement of event %d", id), nil
 }

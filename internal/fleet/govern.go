@@ -13,12 +13,20 @@ func (s *State) found(c *Charter) string {
 	if !first && c.Epoch <= s.Charter.Epoch {
 		return ""
 	}
-	s.Charter = c
-	s.sell(c.Rollout)
+	s.adopt(c)
 	if first {
 		return fmt.Sprintf("founded cluster %q", c.Name)
 	}
 	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)
+}
+
+// adopt takes a charter from outside the log, which may be newer than the books.
+func (s *State) adopt(c *Charter) {
+	s.Charter = c
+	s.sell(c.Rollout)
+	if since := s.exportedBefore(); c.Retention.Before > since {
+		s.Exports = append(s.Exports, Export{Since: since, Before: c.Retention.Before, SHA256: c.Retention.SHA256})
+	}
 }
 
 func (s *State) reshape(r *Reshape) (string, *Refusal) {

@@ -38,8 +38,7 @@ func (s *State) answerLoss(l *Loss) string {
 		return ""
 	}
 	if l.Charter != nil && l.Charter.Newer(s.Charter) {
-		s.Charter = l.Charter
-		s.sell(s.Charter.Rollout)
+		s.adopt(l.Charter)
 	}
 	next := s.Charter.next()
 	next.Epoch++

@@ -114,7 +114,7 @@ func (b *Books) checkReplace(r *Replace) *Refusal {
 }
 
 // keepTrace saves the trace that an event's revisions were made from, before it
-// is replaced, so that their series stay the same bytes.
+// can change, so that their series stay the same bytes.
 func (b *Books) keepTrace(e settlement.Event) {
 	if len(b.Statements[e.ID]) == 0 {
 		return

@@ -27,6 +27,8 @@ type Retention struct {
 	// Before is the time up to which they have been exported, and Shards what that lets go.
 	Before unit.UTC                  `json:",omitempty"`
 	Shards map[shard.ID]shard.Expiry `json:",omitempty"`
+	// SHA256 is that of the last export.
+	SHA256 string `json:",omitempty"`
 }
 
 // Expired reports whether some of an event's reports may have been deleted.
@@ -143,6 +145,6 @@ func (s *State) expire(x *Expire) (string, *Refusal) {
 	}
 	s.Exports = append(s.Exports, x.Export)
 	s.Charter = s.Charter.next()
-	s.Charter.Retention = Retention{Period: old.Period, Before: x.Before, Shards: x.Shards}
+	s.Charter.Retention = Retention{Period: old.Period, Before: x.Before, Shards: x.Shards, SHA256: x.SHA256}
 	return fmt.Sprintf("showed an export with SHA-256 %s, and had the reports from before %v deleted", x.SHA256, x.Before), nil
 }

@@ -54,3 +54,37 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	g.refuses(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: g.now}, Reopen: true}}, "can no longer change")
 	settle(events, 1)
 }
+
+// A backup copies the books first and the charter last. After an accepted loss
+// too, the charter can be newer than the books.
+func TestAnExportThatOnlyTheCharterKnowsOfStillHolds(t *testing.T) {
+	for name, adopt := range map[string]func(*Charter) Command{
+		"a restore": func(c *Charter) Command { return Command{Found: c.Restored(c.Topology)} },
+		"a loss":    func(c *Charter) Command { return Command{Loss: &Loss{Number: 1, Charter: c}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := founded(t)
+			g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
+			g.must(Command{Revise: g.cut(1, 1, 1, 1)})
+			g.must(Command{Close: &Close{1, 1}})
+			g.must(Command{Retain: new(day)})
+			books := g.Snapshot()
+			g.now = zero.Add(2 * day)
+			export := g.expiry()
+			export.Expire.SHA256 = "first"
+			g.must(export)
+
+			charter := g.Charter
+			if err := g.Restore(books); err != nil {
+				t.Fatal(err)
+			}
+			g.must(adopt(charter))
+			g.refuses(Command{Reopen: 1}, "can no longer change")
+			g.now = zero.Add(3 * day)
+			g.must(g.expiry())
+			if len(g.Exports) != 2 || g.Exports[0] != export.Expire.Export {
+				t.Errorf("the exports are %+v", g.Exports)
+			}
+		})
+	}
+}

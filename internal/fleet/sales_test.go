@@ -34,3 +34,29 @@ func TestASaleMadeByAWrongClockIsDatedTruly(t *testing.T) {
 		}
 	}
 }
+
+// No total changes when a clock is put right, but the contract at the crossing can.
+func TestAStatementFollowsASaleWhoseTimeIsCorrected(t *testing.T) {
+	g := founded(t)
+	tick := func(since, ahead time.Duration, c Command) {
+		g.now = zero.Add(since + ahead)
+		c.Clocks = Clocks{Process: 1, At: unit.Instant(since)}
+		g.must(c)
+	}
+	settle := func(through uint64) {
+		r := g.cut(1, 1)
+		r.Cuts[0].Through = through
+		g.must(Command{Revise: r})
+	}
+	tick(0, 0, Command{})
+	tick(time.Minute, day, Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 2000, 200)}})
+	g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
+	settle(1)
+
+	tick(40*time.Minute, 0, Command{})
+	g.refuses(Command{Close: &Close{1, 1}}, "settle again")
+	settle(2)
+	if revisions := g.Statements[1]; len(revisions) != 2 || revisions[1].Sale.Share != 2200 {
+		t.Errorf("the revisions are %+v", revisions)
+	}
+}

@@ -16,6 +16,9 @@ type Sale struct {
 	Share   unit.Watts
 }
 
+// SameTerms reports whether two sales ask for the same, whenever they were made.
+func (s Sale) SameTerms(other Sale) bool { return s.Product == other.Product && s.Share == other.Share }
+
 // A Revision is one version of an event's statement. It holds no records: it
 // is a cut through the shards' logs, from which any node derives the same ones.
 type Revision struct {
@@ -56,9 +59,10 @@ func (r *Revision) Cut(id shard.ID) (Cut, bool) {
 }
 
 // Same reports whether two revisions say the same. Logs grow with every
-// check-in, so it is the totals that tell, and not the places.
+// check-in, so it is the figures that tell, and not the places.
 func (r *Revision) Same(other *Revision) bool {
-	return r.Event == other.Event && r.Trace == other.Trace && slices.Equal(r.Excluded, other.Excluded) &&
+	return r.Event == other.Event && r.Trace == other.Trace && r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
+		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }
 
