@@ -24,8 +24,9 @@ const (
 	minPollInterval = Beat * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
-	// noticeDelay is the longest that one device can see a dip before another does (promise 1).
-	noticeDelay = time.Second
+	// noticeDelay is how long a third of the devices may take to see a dip, and so
+	// to vote against calm. A reading takes 0.15 s, and the median home is at full power in 0.35 s.
+	noticeDelay = 500 * time.Millisecond
 	// minSilenceTimeout outlasts a slow commit, however short the check-in period.
 	minSilenceTimeout = 3 * time.Second
 )

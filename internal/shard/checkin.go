@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -138,17 +139,24 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if c.suspended {
 		q.Offer = 0
 	}
+	// After a release, a reboot or a lapse it may have come with a crowd.
+	crowded := len(q.Reports) > 0 || q.Left == 0
+	draw := newDraw(from.id, c.number)
 	var decide ledger.Decider
 	if !q.AckOnly {
 		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
-			return s.grant(from.id, c, a, others, b)
+			p, recall := s.grant(from.id, c, a, others, b)
+			if crowded {
+				p.Lease -= s.leaseCut(draw)
+			}
+			return p, recall
 		}
 	}
 	if s.ledger.CheckIn(i, q, decide) {
 		s.noteBreach(i, NeverGranted)
 	}
 	if !q.AckOnly {
-		s.appoint(from.id, c, a, len(q.Reports) > 0)
+		s.appoint(from.id, c, a, draw)
 	}
 	if a.Refuted {
 		s.noteBreach(i, FalseResponse)
@@ -243,9 +251,28 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall
 }
 
-// appoint decides when the device is to be heard from again.
-func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, reported bool) {
+// A draw is a random fraction, in 65,536ths, that every replica makes alike for one request.
+type draw uint16
+
+func newDraw(id checkin.DeviceID, number checkin.Number) draw {
+	return draw(rand.NewPCG(uint64(id), uint64(number)).Uint64())
+}
+
+func (d draw) between(least, most time.Duration) time.Duration {
+	return (least + (most-least)*time.Duration(d)>>16).Truncate(time.Millisecond)
+}
+
+// leaseCut spreads the ends of a crowd's leases as appoint spreads its return:
+// whoever is due back sooner has that much less. Were the region cut off next, all
+// of its leases would otherwise end in one second, too fast for others to take over.
+func (s *Shard) leaseCut(d draw) time.Duration {
 	period := s.orders.Terms.CheckIn
+	return (math.MaxUint16 - d).between(0, period*5/4-period/10)
+}
+
+// appoint decides when the device is to be heard from again.
+func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d draw) {
+	period, reported := s.orders.Terms.CheckIn, len(s.request.Reports) > 0
 	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
 
 	if a.Offer > a.Sent.Curve.Watts {
@@ -262,8 +289,7 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, repo
 		// leaves no echo, and no lull in which a gap could not be filled.
 		earliest = period / 10
 	}
-	dice := rand.NewPCG(uint64(id), uint64(c.number))
-	c.next = (earliest + time.Duration(dice.Uint64()%uint64(latest-earliest+1))).Truncate(time.Millisecond)
+	c.next = d.between(earliest, latest)
 	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
 		// It has just been released, and its lender may want its share as soon as its load is back on.
 		c.next = min(c.next, max(id.RestoreDelay(), recallAfter))
