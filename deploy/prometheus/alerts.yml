@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: "{{ $labels.region }} has armed {{ $value | humanizePercentage }} of its share."
 
+      - alert: PrearmRegionSilent
+        expr: max by (region) (prearm_region_silent_shards) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The devices in {{ $labels.region }} have fallen silent, and their leases are running out."
+
       - alert: PrearmDevicesOnFallback
         expr: 1 - max by (region) (prearm_region_leased_devices / (prearm_region_enrolled_devices > 0)) > 0.05
         for: 5m

@@ -130,6 +130,7 @@ func (m sheet) capacity(c Capacity) {
 		if r.Unknown > 0 {
 			continue // a gap in the graph is truer than a part taken for the whole
 		}
+		gauge("silent_shards", "Shards that have stopped hearing their devices.", float64(r.Silent))
 		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))
 		gauge("offered_watts", "What its devices say they could deliver.", float64(r.Offered))
 		gauge("enrolled_devices", "Devices enrolled and not revoked.", float64(r.Devices.Enrolled))

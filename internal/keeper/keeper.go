@@ -55,7 +55,7 @@ type Stats struct {
 
 // New returns a keeper that holds no seats yet.
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, seats: map[shard.ID]*seat{}, news: news{heard: map[shard.ID]bulletin{}}}
+	k := &Keeper{cfg: cfg, seats: map[shard.ID]*seat{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.handleCalls()
 	cfg.Mesh.Handle(methodNews, k.tellNews)

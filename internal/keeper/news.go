@@ -22,7 +22,7 @@ const (
 	newsEvery = 500 * time.Millisecond
 	// handOverInterval takes its place while any shard is handing over. That shard
 	// commits as often, and nodes ask halfway between, when its news is fresh.
-	handOverInterval = shard.Beat / 2
+	handOverInterval = 100 * time.Millisecond
 	// newsLife is how long a shard's appetite is believed. A loan to a shard
 	// that has gone silent would be safe, but of no use until it came back.
 	newsLife = 4 * newsEvery
@@ -31,7 +31,7 @@ const (
 // news is the newest summary of each shard that this node has come across.
 type news struct {
 	mu    sync.Mutex
-	heard map[shard.ID]bulletin
+	heard map[shard.ID]*bulletin
 }
 
 type bulletin struct {
@@ -57,17 +57,22 @@ func (k *Keeper) LastKnown(id shard.ID) (shard.Summary, bool) {
 func (n *news) of(id shard.ID) (bulletin, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	b, ok := n.heard[id]
-	return b, ok
+	if b := n.heard[id]; b != nil {
+		return *b, true
+	}
+	return bulletin{}, false
 }
 
 func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.heard[s.Shard]
+	if old == nil {
+		old = new(bulletin)
+	}
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
-		n.heard[s.Shard] = bulletin{Summary: s, stamped: stamped}
+		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
 	}
 }
 
@@ -92,7 +97,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = s.k.news.calm(now)
 	interval := newsEvery
-	if _, hurry := s.k.news.handingOver(s.id, now); hurry {
+	if s.k.HandingOver() {
 		interval = handOverInterval / 2
 	}
 	if now.Sub(s.traded) >= interval {
@@ -103,23 +108,28 @@ func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
 
 // idleTimeout returns how long the seat may go without an entry.
 func (s *seat) idleTimeout() time.Duration {
-	if itself, _ := s.k.news.handingOver(s.id, s.k.cfg.Clock.Now()); itself {
+	if own, _ := s.k.news.of(s.id); own.handingOver(s.k.cfg.Clock.Now()) {
 		return handOverInterval - s.k.Time().Sub(0)%handOverInterval
 	}
 	return idle
 }
 
-// handingOver reports whether a shard is, and whether any is.
-func (n *news) handingOver(id shard.ID, now unit.Instant) (it, anyShard bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, b := range n.heard {
-		if b.HandingOver && now.Sub(b.stamped) <= newsLife {
-			anyShard = true
-			it = it || b.Shard == id
+// HandingOver reports whether budget is moving between any shards. Until it has, each
+// delay to a renewal adds to the part of the reserve that nobody holds.
+func (k *Keeper) HandingOver() bool {
+	now := k.cfg.Clock.Now()
+	k.news.mu.Lock()
+	defer k.news.mu.Unlock()
+	for _, b := range k.news.heard {
+		if b.handingOver(now) {
+			return true
 		}
 	}
-	return it, anyShard
+	return false
+}
+
+func (b *bulletin) handingOver(now unit.Instant) bool {
+	return b.HandingOver && now.Sub(b.stamped) <= newsLife
 }
 
 func (k *Keeper) gatherNews() {
@@ -143,7 +153,7 @@ func (k *Keeper) gatherNews() {
 // untilNews returns the time until peers are next asked. In calm all nodes ask at
 // the same moments of the wall clock, which saves wake-ups.
 func (k *Keeper) untilNews() time.Duration {
-	if _, hurry := k.news.handingOver(0, k.cfg.Clock.Now()); hurry {
+	if k.HandingOver() {
 		return handOverInterval - (k.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
 	wall := k.cfg.Clock.Wall()

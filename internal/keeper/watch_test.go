@@ -35,7 +35,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
 		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsLife + 1},
 	} {
-		n := news{heard: map[shard.ID]bulletin{}}
+		n := news{heard: map[shard.ID]*bulletin{}}
 		for i, summary := range c.shards {
 			summary.Shard, summary.Index = shard.ID(i+1), 1
 			n.note(summary, start)
@@ -48,7 +48,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 }
 
 func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
-	n := news{heard: map[shard.ID]bulletin{}}
+	n := news{heard: map[shard.ID]*bulletin{}}
 	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 5}, {Lender: 3, Borrower: 2, Lent: 7}}
 	n.note(shard.Summary{Shard: 2, Index: 9, Appetite: 100, Loans: loans}, 0)
 	n.note(shard.Summary{Shard: 2, Index: 8, Appetite: 900}, 0)

@@ -187,8 +187,8 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 
 // mayLend rules out the gap that only seems so while the first devices arrive.
 func (s *Shard) mayLend() bool {
-	return len(s.roster.members) > 0 && s.ledger.Now.Slow.Sub(s.roster.openedAt) >= s.orders.Terms.Lease &&
-		s.loans.borrowed().outstanding == 0
+	firstLeaseEnds := s.roster.openedAt.Add(s.orders.Terms.Lease - s.leaseCut(0) - lendAfter)
+	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 
 // lend shares out an amount in proportion to the neighbours' appetites.

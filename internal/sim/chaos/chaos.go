@@ -59,6 +59,7 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	}
 	if len(d.storms()) == 0 {
 		d.frequency()
+		d.handOver(rand.New(rand.NewPCG(seed, 3)))
 	}
 	actions := d.actions()
 	for _, dip := range d.storms() {

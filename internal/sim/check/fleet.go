@@ -86,15 +86,11 @@ func (f *fleet) checkCapacity() {
 // loan raise a region's limit, so without this any plans could be excused.
 func (f *fleet) checkCovers() {
 	for i, region := range f.Regions {
-		cover := defaultCover
-		if region.Cover != nil {
-			cover = *region.Cover
-		}
 		for _, call := range f.calls {
 			f.findings.Overshoot.Checked++
 			due, _ := f.contractsAt(call.to)
 			before, old := f.contractsAt(call.from)
-			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(cover) / 100
+			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(region.CoverPercent()) / 100
 			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s %s was published as covering %d W for others, where its cover allows %.0f W", seconds(call.from), region.Name, borrowed, limit)

@@ -45,15 +45,24 @@ func (f *fleet) dips() []Dip {
 		nadir, _ := f.trace.extremes(s.from, s.to)
 		reported := f.lastReported(s.from)
 		dip.AtS, dip.NadirHz, dip.ReportedMW = round(s.from.Seconds()), round(nadir), reported/1e6
+		for _, call := range f.answers(s) {
+			var armed float64
+			for _, said := range call.regions {
+				armed += float64(said.Armed)
+			}
+			due, _ := f.contractsAt(call.from)
+			dip.ReportedMin = lesser(dip.ReportedMin, part(armed, due.total))
+		}
 		for t := s.from; t < s.to; t += 5 * tickEvery {
 			watts := f.over(t, delivered)
 			dip.PeakMW = max(dip.PeakMW, watts/1e6)
 			low, high := f.trace.extremes(t-actWithin, t)
+			if due, _ := f.contractsAt(t); f.sold(high, t) == 1 && high < triggerHz-f.margin {
+				dip.OfContract = lesser(dip.OfContract, part(watts, due.total))
+			}
 			// Near the top of the line, a few watts would be a large part of what is owed.
 			if owing := f.sold(high, t); owing >= 0.25 && high < triggerHz-f.margin && reported > 0 {
-				if got := part(watts, reported*owing); dip.Delivery == nil || got < *dip.Delivery {
-					dip.Delivery = &got
-				}
+				dip.Delivery = lesser(dip.Delivery, part(watts, reported*owing))
 			}
 			if f.droopAt(t) && high < triggerHz && reported > 0 {
 				got := watts / reported
@@ -65,6 +74,14 @@ func (f *fleet) dips() []Dip {
 		dips = append(dips, dip)
 	}
 	return dips
+}
+
+// lesser returns the lesser of x and a least value so far, which may be absent.
+func lesser(least *float64, x float64) *float64 {
+	if least != nil && *least <= x {
+		return least
+	}
+	return &x
 }
 
 // lastReported returns the fleet's capacity in the last whole answer before t,
@@ -149,6 +166,9 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 		if call.to < c.to && call.regions[c.region].Armed > 0 {
 			r.ZeroMS = millis(call.from - c.from)
 		}
+		if call.to < c.to {
+			r.CoverableEnd = f.coverable(call)
+		}
 	}
 	dips := f.trace.activations(0)
 	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickEvery {
@@ -157,6 +177,19 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 		}
 	}
 	return r
+}
+
+// coverable returns the part of the contract that the connected regions' offers
+// and covers allowed, by one answer.
+func (f *fleet) coverable(c call) float64 {
+	due, _ := f.contractsAt(c.from)
+	var watts float64
+	for i, region := range f.Regions {
+		if !f.cutOff(i, c.from, 0) {
+			watts += min(float64(c.regions[i].Offered), due.shares[i]*float64(100+region.CoverPercent())/100)
+		}
+	}
+	return min(1, part(watts, due.total))
 }
 
 func (f *fleet) series() Series {

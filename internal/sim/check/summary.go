@@ -132,6 +132,10 @@ type Dip struct {
 	// owed, while the frequency had been clearly low for a second. It is absent
 	// if it never was.
 	Delivery *float64 `json:"delivery,omitempty"`
+	// OfContract is the least that was delivered, as a part of the contract, while
+	// all of it had been owed for a second. ReportedMin is the least that was reported in the dip.
+	OfContract  *float64 `json:"of_contract,omitempty"`
+	ReportedMin *float64 `json:"reported_min,omitempty"`
 	// TrackingError is, under droop, the furthest that delivery strayed from
 	// the line over the second before, as a part of ReportedMW.
 	TrackingError *float64 `json:"tracking_error,omitempty"`
@@ -200,6 +204,8 @@ type CutRecovery struct {
 	// and FleetEnd what it could just before the healing, as parts of the contract.
 	FleetMin float64 `json:"fleet_min"`
 	FleetEnd float64 `json:"fleet_end"`
+	// CoverableEnd is the part that the other regions' offers and covers then allowed.
+	CoverableEnd float64 `json:"coverable_end"`
 }
 
 // A Change tells how a new contract came into force. Both times run from when

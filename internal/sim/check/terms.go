@@ -31,7 +31,6 @@ const (
 	energyWithin = 0.02
 	ceiling      = 1.05
 	enough       = 0.97
-	defaultCover = 25 // percent
 	diskCount    = 3
 )
 

@@ -56,6 +56,14 @@ type Region struct {
 	Cover *int `json:"cover_percent,omitempty"`
 }
 
+// CoverPercent returns Cover, or the default.
+func (r Region) CoverPercent() int {
+	if r.Cover == nil {
+		return 25
+	}
+	return *r.Cover
+}
+
 // A Change is a contract that fell due at a time since Zero.
 type Change struct {
 	At     time.Duration `json:"at_ns"`
@@ -148,6 +156,8 @@ type Capacity struct {
 	// Borrowed is the region's published loans: what it covers for others.
 	Borrowed unit.Watts `json:"borrowed_w,omitempty"`
 	Lent     unit.Watts `json:"lent_w,omitempty"`
+	// Offered is what its devices said that they could deliver.
+	Offered unit.Watts `json:"offered_w,omitempty"`
 	// Partial says that the answer admitted to lacking one of the region's shards.
 	Partial bool `json:"partial,omitempty"`
 }

@@ -1,0 +1,222 @@
+package virtual
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/contract"
+	"prearm/internal/sim/check"
+	"prearm/internal/sim/scenario"
+)
+
+const (
+	// enough is the part of what is owed that must be there.
+	enough = 0.97
+	// shareBackWithin is how soon a region that is healed and released has its share again.
+	shareBackWithin = 30 * time.Second
+)
+
+func skipUnlessLong(t *testing.T) {
+	if os.Getenv("PREARM_LONG") == "" {
+		t.Skip("set PREARM_LONG=1")
+	}
+}
+
+// northCut cuts the north off at 10 s, so that its leases end from about 105 s to 130 s.
+func northCut(t *testing.T) *scenario.Scenario {
+	s := shipped(t, "handover-quarter")
+	s.Name, s.Contract.Cover = t.Name(), 100
+	return s
+}
+
+// withDip gives a scenario one dip, which crosses the trigger at the given time and is released 8 s later.
+func withDip(s *scenario.Scenario, crossing time.Duration) *scenario.Scenario {
+	s.Frequency.Points = []scenario.Point{
+		{Hz: 50}, {At: crossing - time.Second, Hz: 50}, {At: crossing + time.Second, Hz: 49.6},
+		{At: crossing + 6750*time.Millisecond, Hz: 49.6}, {At: crossing + 7150*time.Millisecond, Hz: 50},
+	}
+	return s
+}
+
+func killing(s *scenario.Scenario, region string, at time.Duration) *scenario.Scenario {
+	kill := scenario.Fault{At: at, Do: scenario.Kill, Node: scenario.Targets{scenario.LeaderOf(region)}, For: new(20 * time.Second)}
+	s.Faults = append(s.Faults, kill)
+	return s
+}
+
+// demandNoHole demands 97% of what the connected regions could cover, at every
+// moment and in every dip, and each share back in time.
+func (o outcome) demandNoHole(t *testing.T) {
+	t.Helper()
+	o.demandRecovery(t)
+	coverable := 1.0
+	for _, r := range o.Recoveries {
+		if r.Cut != nil {
+			coverable = min(coverable, r.Cut.CoverableEnd)
+		}
+	}
+	o.demand(t, o.Fleet.DeliverableMin >= enough*coverable, "the reserve fell to %v at %v s, where %v could be covered",
+		o.Fleet.DeliverableMin, o.Fleet.DeliverableMinAtS, coverable)
+	for _, dip := range o.Dips {
+		o.demand(t, dip.OfContract == nil || *dip.OfContract >= enough*coverable, "the dip at %v s got too little", dip.AtS)
+	}
+	t.Logf("%+v, coverable %v", o.Fleet, coverable)
+}
+
+// demandSharesBack counts from the healing, or from the release of a dip that it fell in.
+func (o outcome) demandSharesBack(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	for _, r := range o.Recoveries {
+		i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.CutRegion && f.Region == r.Region })
+		if i < 0 {
+			continue
+		}
+		healed, limit := s.Faults[i].Until(), shareBackWithin
+		for _, dip := range s.Dips() {
+			if dip.Crossing <= healed && healed < dip.Release {
+				limit += dip.Release - healed
+			}
+		}
+		o.demand(t, r.ReportedMS <= check.Millis(limit.Milliseconds()), "%s had its share back only after %v", r.Region, r.ReportedMS)
+		t.Logf("%s had its share back after %v, of %v", r.Region, r.ReportedMS, limit)
+	}
+}
+
+func TestHandOver(t *testing.T) {
+	skipUnlessLong(t)
+	cases := map[string]func(*testing.T) *scenario.Scenario{
+		"north": northCut,
+		"short-lease": func(t *testing.T) *scenario.Scenario {
+			s := northCut(t).Scaled(3) // leases end twice as fast, and in a smaller fleet chance alone makes a hole
+			s.Contract.Lease, s.Duration = time.Minute, 110*time.Second
+			s.Faults[0].For = new(70 * time.Second)
+			return s
+		},
+		"cut-after-a-storm": func(t *testing.T) *scenario.Scenario {
+			s := withDip(northCut(t), 2*time.Second)
+			s.Faults[0].At = 13 * time.Second
+			return s
+		},
+		"lender-killed":   func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "north", 120*time.Second) },
+		"borrower-killed": func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "central", 120*time.Second) },
+		"borrower-cut-too": func(t *testing.T) *scenario.Scenario {
+			s := shipped(t, "handover-two")
+			s.Faults[1].At, s.Faults[1].For = 140*time.Second, new(150*time.Second)
+			s.Faults[0].For, s.Duration = new(280*time.Second), 325*time.Second
+			s.Frequency.Points = s.Frequency.Points[:1]
+			return s
+		},
+	}
+	for _, name := range []string{"handover", "handover-quarter", "handover-scarce", "handover-two", "handover-in-event", "handover-long"} {
+		cases[name] = func(t *testing.T) *scenario.Scenario { return shipped(t, name) }
+	}
+	for name, build := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := build(t)
+			o := play(t, s, crash)
+			o.demandNoHole(t)
+			o.demandSharesBack(t, s)
+		})
+	}
+}
+
+// The silent homes that answer such a dip stay in force until their load is back on,
+// though their leases end. The reserve may be short by that much, and no more.
+func TestADipAtAnySecondOfAHandOver(t *testing.T) {
+	skipUnlessLong(t)
+	for second := 104; second <= 134; second++ {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			t.Parallel()
+			s := withDip(northCut(t), time.Duration(second)*time.Second)
+			s.Faults[0].For, s.Duration = nil, time.Duration(second+65)*time.Second
+			o := play(t, s, crash)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+			o.demand(t, *o.Dips[0].OfContract >= enough, "the dip got %v of the contract", *o.Dips[0].OfContract)
+
+			fleet, north, sold := o.Series.Fleet, o.Series.Regions[0], s.Share().MW()
+			least := 2.0
+			for i, deliverable := range fleet.Deliverable {
+				stillOff := north.InForce[i] - north.Deliverable[i]
+				least = min(least, (deliverable+stillOff)/sold)
+			}
+			o.demand(t, least >= enough, "with the silent homes that were still in force, the reserve was only %.4f", least)
+			end := fleet.Deliverable[len(fleet.Deliverable)-1] / sold
+			o.demand(t, end >= enough, "a minute after the release the reserve is %.4f", end)
+			t.Logf("the dip got %v; the reserve fell to %v, and with the silent homes to %.4f", *o.Dips[0].OfContract, o.Fleet.DeliverableMin, least)
+		})
+	}
+}
+
+func (o outcome) demandWholeDips(t *testing.T) {
+	t.Helper()
+	o.demandRecovery(t)
+	o.demand(t, len(o.Dips) > 0, "there was no dip")
+	for _, dip := range o.Dips {
+		o.demand(t, *dip.ReportedMin >= enough, "in the dip at %v s only %v was reported", dip.AtS, *dip.ReportedMin)
+		if dip.NadirHz < 49.75 || dip.OfContract != nil { // one that only grazes the trigger is never surely owed
+			o.demand(t, *dip.OfContract >= enough, "the dip at %v s got %v of the contract", dip.AtS, *dip.OfContract)
+			t.Logf("at %v s: delivered %v, reported %v", dip.AtS, *dip.OfContract, *dip.ReportedMin)
+		}
+	}
+}
+
+func TestALongEventStaysWhole(t *testing.T) {
+	skipUnlessLong(t)
+	t.Run("long-event", func(t *testing.T) {
+		t.Parallel()
+		play(t, shipped(t, "long-event"), crash).demandWholeDips(t)
+	})
+	for file, stretch := range map[string][2]int{
+		"gb-2019-08-09.csv": {140, 420}, "nordic-2026-06-01.csv": {0, 180}, "gb-2019-03-04-ordinary.csv": {280, 240},
+	} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			s := recorded(t, file, stretch[0], stretch[1])
+			s.Contract.Product, s.Fleet.Drift = contract.Static, 0.15
+			play(t, s, crash).demandWholeDips(t)
+		})
+	}
+}
+
+// Restless homes stop so often that half a minute shows what would take ten.
+func TestHomesThatStopInADipAreReplaced(t *testing.T) {
+	t.Parallel()
+	play(t, parsed(t, `
+name: brief-restless
+duration: 80s
+regions: [{name: north, devices: 1200, mw: 0.6}]
+fleet: {drift: 0.9}
+frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [45s, 49.6], [45.4s, 50]]}
+`), crash).demandWholeDips(t)
+}
+
+func TestASilentRegionRaisesAnAlarmWithinACheckInPeriod(t *testing.T) {
+	t.Parallel()
+	s := parsed(t, `
+name: brief-silence
+duration: 70s
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 120, mw: 0.07}]
+faults: [{at: 5s, do: cut_region, region: north, for: 22s}]
+`)
+	wantSilent := func(want ...string) chore {
+		return func(o *operator) error {
+			capacity, err := o.client.Capacity(o.ctx)
+			var silent []string
+			for _, w := range capacity.Warnings {
+				if w.Code == "region_silent" && w.Severity == api.Critical {
+					silent = append(silent, w.Region)
+				}
+			}
+			if err == nil && !slices.Equal(silent, want) {
+				err = fmt.Errorf("at %v the silent regions are %q, want %q", time.Since(o.zero), silent, want)
+			}
+			return err
+		}
+	}
+	play(t, s, crash, at(4*time.Second), wantSilent(), at(25*time.Second), wantSilent("north"), at(35*time.Second), wantSilent()).demandRecovery(t)
+}
