@@ -31,6 +31,9 @@ func takesInMidDip(h *home, lease float64) {
 }
 
 var lateLeases = []doctoring{
+	{"a plan that is taken in mid-response begins another", "lease", "a second response", func(_ *story, h *home) {
+		h.facts["twice"] = began(14, 10, kilowatt)
+	}},
 	{"the lease ends 100 ms before the true crossing", "lease", "ended at 10.900 s, before its crossing at 11.000 s", func(_ *story, h *home) {
 		h.arm(kilowatt, 15.9)
 	}},

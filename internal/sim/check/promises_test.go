@@ -231,6 +231,26 @@ var doctorings = []doctoring{
 			h.move("ended", 20)
 		}
 	}},
+	{"but not once it has stopped for good", "", "", func(s *story, _ *home) {
+		raise(s, 10, plan.Curve{Watts: 2000})
+		for _, h := range s.homes[90:] {
+			h.rearm(plan.Curve{})
+			h.facts["weak"], h.facts["restored"] = able(13.9, 0), power(14, 0)
+			h.facts["stops"] = fact{14.001, (*history.Lane).Stops}
+			h.move("ended", 20)
+		}
+	}},
+	{"a response that has stopped starts again", "lease", "on a curve of 0 W", func(_ *story, h *home) {
+		h.facts["weak"], h.facts["rests"] = able(13.9, 0), power(14, 0)
+		h.facts["stops"], h.facts["again"] = fact{14.001, (*history.Lane).Stops}, power(14.01, 1000)
+	}},
+	{"a loan is over the region's cover", "overshoot", "where its cover allows 25000 W", func(s *story, _ *home) {
+		s.calls[20].Regions[0].Borrowed = 26 * unit.Kilowatt
+	}},
+	{"or within a larger one", "", "", func(s *story, _ *home) {
+		s.calls[20].Regions[0].Borrowed = 26 * unit.Kilowatt
+		s.run.Regions[0].Cover = new(26)
+	}},
 	{"a region is over without a loan", "overshoot", "in north", func(s *story, _ *home) {
 		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
 		raise(s, 20, plan.Curve{Watts: 2000})
