@@ -20,7 +20,7 @@ Our first thought was to believe unknown versions only while learning. Writing l
 | takes a step at level 1 with 1 W, and then offers 7 kW | grow there, using 210 kW of the slope | a step grows only where a new one would be placed |
 | claims a step at level 0 while the ledger is learning | keep it by renewals | no curve is renewed whose form the product does not use |
 | is the last home heard in its region, with a step at level 1 | keep thirty times its rating from being lent | a shard that is lending moves steps down to its own line |
-| is that home, and frozen for 10 s at a time | look like an event, in which nothing is lent | an event takes 2% of the members |
+| is that home, and frozen for 10 s at a time | look like an event, in which nothing is lent | loans go on in an event |
 
 Learning must still believe, or promise 5 would not hold after a restore. It raises no share meanwhile, so a lie takes only room that is idle.
 
@@ -44,13 +44,12 @@ claims made within the present quiet spell are refuted.
 ## The vote
 
 Doors counted requests, so 480 homes at the rate limit outvoted 240,000. Counting each device once at a door is not enough: a door hears 2% of
-the fleet in one window, and liars can all come to the same one. So shards count, each device at most twice in a check-in period, and leaders add
-up the shards' votes from the news that they already share.
+the fleet in one window, and liars can all come to the same one. So shards count, each device at most twice in a check-in period, and leaders take
+the word of shards that have a quarter of the devices.
 
 We first asked for half of a one-second poll. Fifty liars among 1,000 homes, voting together, carried that, since a poll has only a twentieth
-of the honest homes. It now takes two thirds, which is a tenth of the fleet, and also a quarter of all devices by their last word, which ends
-even that 15 s into a dip. The price is that a third of the fleet saying "not quiet", as homes do for 50 s after a boot, delays the word.
-A shard's own dated word used to need any two devices; it needs 2% of its members.
+of the honest homes. Two thirds still fell to a tenth of the fleet, and the hand-over needed polls five times shorter. So a poll no longer goes by a
+majority: [it fails on a third of the votes that it expects](hand-over.md#word-of-calm), which liars cannot keep out.
 
 ## Reports
 

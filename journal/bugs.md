@@ -493,3 +493,19 @@
 - **Fix.** The device takes the report's length off that bound.
 - **Missed because** it takes a slow reply that arrives within a second of the next dip.
 - **Kept out by** that schedule.
+
+## A cut just after a storm ended a region's leases all at once
+
+- **Symptom.** With the hand-over otherwise whole, a cut 10 s after the fleet's start still took the reserve to 96%, and to 88% with three regions cut.
+- **Cause.** A crowd's next check-ins were spread, but its leases were not. Whoever had not come back yet lost its plan in the same second.
+- **Fix.** [A crowd's leases are cut short](hand-over.md#what-we-got-wrong) by as much as it is due back early.
+- **Missed because** a hole of 29% hid one of 7%, and every cut began in a steady fleet.
+- **Kept out by** `shard.TestACrowdsLeasesEndEvenly`, and `virtual.TestHandOver/cut-after-a-storm`.
+
+## A long dip lost whoever stopped in it
+
+- **Symptom.** A measured dip of six minutes took reported power to 91%, and one of fourteen ended at 96.9% delivered.
+- **Cause.** Terms were frozen for every device, and a responding battery went on offering for a whole new response.
+- **Fix.** [Only a running response is frozen](long-events.md).
+- **Missed because** no measure looked inside a dip, and the loss was written down as a limit.
+- **Kept out by** `virtual.TestHomesThatStopInADipAreReplaced`, `TestALongEventStaysWhole` and the device's `long_event.txt`.

@@ -56,7 +56,7 @@ made-up recovery of 12.5 mHz a second, four of eight other seeds pass 2.5%, by u
 
 ## Restoring takes 45 s, not 40
 
-After a release, load that is still off comes back at a random moment. The design said within 40 s, which is 2.5% a second
+After a release, load that is still off comes back after a delay that [follows from the device's id](hand-over.md#a-dip-in-the-hand-over). The design said within 40 s, which is 2.5% a second
 for exactly the contract. But plans in force may be 105% of it, and 105 / 40 is 2.6. With 45 s it is 2.33, which also
 leaves room for the luck of the draw. Two things skip the draw: an owner's limit, and a device that could not hold its share
 again, since its room under the ceiling is needed by others.

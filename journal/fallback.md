@@ -23,8 +23,8 @@ a step on the line. The rest get nothing.
 
 **Ten per cent, though twenty is allowed.** A fallback cannot be changed after enrolment, so at 20% no share could ever shrink.
 
-**It takes room.** A shard keeps back from its loans the fallbacks of every device that may have no plan, so cover and
-fallbacks together stay within the share.
+**It takes no room.** A shard once kept its fallbacks back from its loans. But only half of them were delivered, and they cost the reserve
+3% in a cut of the largest region. Promise 5 counts them apart, so now all of the share is lent, and a dip in a cut may get that much more.
 
 **The price.** The same few loads carry it for ever, and they need not be drawing when the dip comes. What a region truly
 delivers on its fallbacks is in [the reserve](../docs/reserve.md).

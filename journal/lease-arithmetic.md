@@ -60,6 +60,8 @@ minute. A lease leaves the floor up to 250 ms early, and the ceiling up to 250 m
 
 ## When does a silent device leave the ceiling?
 
+Today, within two seconds of its lease's end, on [word of calm that the devices date](hand-over.md#word-of-calm). What follows is how we got there.
+
 Its lease is over, but a response that began in time may run on for 15 minutes. Waiting that out would leave a cut-off
 region uncovered for most of a 20-minute partition. The design offers the reference meter, but its trace is dated in
 cluster time, which must play no part in leases, and it is one box. So devices vouch: a request says *quiet* if its

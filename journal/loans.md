@@ -10,22 +10,18 @@ without the fleet ever passing 105%. Shards commit separately, and any message b
 | **Three totals that only rise** | Chosen. |
 
 A pair of shards has an account: *lent* and *recalled*, which only the lender raises, and *returned*, which only the
-borrower does. Leaders pass their committed summaries to every node twice a second, and a shard takes the larger of each
+borrower does. Every node asks the leaders for their committed summaries twice a second, or ten times in [a hand-over](hand-over.md), and a shard takes the larger of each
 total that it hears. There is nothing to acknowledge or to retry. A lender hears late of a return and a borrower hears
 late of a loan, so the budgets never add up to more than the contract.
 
-- A lender gives no more than its share, less its ceiling, less the fallbacks of its devices that may have no plan.
+- A lender gives no more than leaves its ceiling within 105% of the rest.
 - A borrower returns watts as its ceiling shrinks, not all at the end, so the lender refills while it drains.
-- Two lenders can both fill one borrower's appetite. It returns what is over 25% of its share in the entry that tells it of the loan.
+- Two lenders can both fill one borrower's appetite. It returns what is over its cover, a term of the contract, in the entry that tells it of the loan.
   The API publishes all that a borrower says it holds, and a lender's larger figure only up to that limit. While a contract shrinks, the limit is the old share's.
-- A gap must last 3 s, and none is lent during an event or in a new shard's first lease. Without that last rule the
+- A gap must last 3 s, and none is lent before a new shard's first leases can end. Without that last rule the
   first region to arm would borrow from all the slower ones.
 
-In `TestOthersCoverARegionThatIsCutOff` the neighbours are at their limit 17 s after the region's floor empties, and
-the region has its whole share back 11 s after it heals. Most of both is waiting for devices' next check-ins.
-
-**Left alone.** The hole between the floor emptying and the cover arriving is real. It is the time in which the
-cut-off devices *may* still hold plans, and filling it would break promise 5.
+At first the cover came 17 s after the region's floor had emptied, and we called that hole unavoidable. Most of it [was not](hand-over.md).
 
 ## A dip as the cut heals
 
@@ -41,6 +37,6 @@ With 4,800 devices and 30% of the contract cut off, one run each, from the heali
 | 16 s | 53 s | 37 s | 34 s |
 | 61 s | 101 s | 81 s | 78 s |
 
-The last column is not worth five times the check-ins. Nor can any rule meet the measure after a long dip, when the grace is spent and only the
+The last column is not worth five times the check-ins. A borrower now knows when each load is restored, and asks it back just then. Nor can any rule meet the measure after a long dip, when the grace is spent and only the
 target wait of 3 s is left. Terms are frozen until the release, promise 5 counts a load until it is restored, and load may return at 2.5% of the
 contract a second: so a loan of 17.5% takes 7 s at the very least, of which the ceiling's slack saves 2.

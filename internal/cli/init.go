@@ -19,7 +19,7 @@ nodes:          # five or more; mesh is for nodes, door for devices, api for ope
   - {name: e, mesh: "10.0.0.5:7001", door: "10.0.0.5:5683", api: "10.0.0.5:8443"}
 regions:        # fixed for good; devices is how many you expect, mw the share
   - {name: north, devices: 96000, mw: 72}
-  - {name: coast, devices: 4000, mw: 3}
+  - {name: coast, devices: 4000, mw: 3, cover_percent: 100}    # it may double for others
 contract:       # these are the defaults
   {product: static, lease: 120s, check_in: 20s, sustain: 15m, fallback_percent: 10, cover_percent: 25}
 envelope:       # fixed for good: the most that any server can ask of a home

@@ -1,0 +1,70 @@
+# A hand-over with no hole
+
+**Today** a silent region lends each watt of its share about two seconds after the lease that held it has ended, and the others arm it at their next
+check-in. Meanwhile everyone plans up to the ceiling, which pays for those two seconds. The share comes back only as fast as the region refills it.
+
+**Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
+The measure of the reserve left cuts out, so we had written this down as a limit.
+
+## The arithmetic
+
+A region's leases end over one check-in period. For 30% of the contract and 20 s that is 1.5% a second. The fleet may be between 97% and 105%, and drift
+in the silent homes takes about 0.5% of that. So from a lease's true end until another home holds its power, there are about 4.5 s. It took 25.
+
+| step | then | now |
+|---|---|---|
+| the ledger's date for a lease's end is late | 0.4 s | the same |
+| word that no dip had begun by then | 20 s | 1 s |
+| the gap must last, and be 2% of the share | 3 s | nothing: silence has shown long before |
+| news, and the borrower's echo of the last loan | 1 to 2 s | 0.2 s |
+| a home checks in and takes the share | at once, for up to 3% a second | the same |
+
+| option | |
+|---|---|
+| Standby plans, which start at a set time unless the home itself has seen a dip | Lag about 1 s. But a loan then has two phases, and the ledger a third plan. Not built. |
+| Leases of uneven length, to end more slowly | Every home would lapse sooner in an outage of the cluster. Not built. |
+| **React, and make each step short** | Chosen. |
+
+## Word of calm
+
+An expired plan stays in the ceiling until it is known that no response began under it. The old word was a flag, and had to be taken as 20 s old.
+Now a request says how long it has read calm, and how long it has held the plan that it names. The shard knows when it sent that plan, so the vote is dated
+however long it travelled. A node *asks* its peers for news, so its own clock bounds the age of the answer. No timer spans two shards.
+
+A poll lasts one beat, and hears 1% of the homes, so a majority would be 1% of the fleet lying together. But liars cannot keep honest homes out of a poll.
+So it goes by its worst votes, as many as a third of those that it expects: their date and their length are its word. Each device may vote twice in a period,
+so it takes a sixth of a shard to withhold the word for long. Just after a storm the honest have used their votes, so the calm is also no longer than the time
+since a quarter of the devices objected.
+
+One assumption is new: that a third of the homes see a dip within half a second. If they took a whole one, half a second's worth of leases could be lent twice.
+
+## Giving it back
+
+Budget that a borrower has given up and the lender has not yet filled is a hole too. So a lender recalls only 3% of the contract beyond what it has
+filled, shared among its borrowers, and they take it from the first homes to check in.
+
+## A dip in the hand-over
+
+The dip itself gets what was armed. Then the silent homes that answered it stay in force until their load is back on, though their leases end. If *S* is their
+power, promise 5 allows a reserve of at most 105% − *S*. **That is the least hole.** *S* is at most the region's share. It grows as leases end, and falls evenly to nothing
+over the 45 s after the release. For 30% of the contract the worst dip is one just before the leases end, which leaves about 84%.
+
+A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now the delay follows from the device's id, which costs no byte and gives a
+server no say, and each account leaves the ceiling at its own moment. We keep within about 6% of the bound: 3% is the lag above, frozen by the dip, and the rest is the
+4 s allowed for a sensor that is released late. So the reserve is short of 97% by no more than *S*, which is what the test demands.
+
+Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
+
+## What we got wrong
+
+- **Leases do not always end evenly.** After a storm, or the fleet's start, they all begin in one second. Now a home that came with a crowd has its lease cut by
+  as much as it is due back early, up to 23 s. No home has less left than it would in calm.
+- **A silent shard found its voice.** It counted as heard once an eighth of its devices had voted, and as they expired, old votes became an eighth. It recalled its loans
+  in mid-hand-over, and the fleet fell to 85%.
+
+## Limits
+
+- A lease of 60 s ends twice as fast, and leaves almost no margin: 97.1% with 14,400 devices. With shorter ones, or more than about half of the contract cut at once, there is a hole of some seconds.
+- Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
+- Frequency under 49.85 Hz stops the word of calm, though no dip begins.
+- A silent home whose sensor sticks responds unseen, and its share is lent all the same.
