@@ -140,10 +140,10 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	r.between = span{-forever, forever}
 	doubt := forever
 	for _, t := range d.told {
-		if d.timeUnknowable(t.at) {
+		if t.refusal || d.timeUnknowable(t.at) {
 			continue
 		}
-		if t.at <= a.from {
+		if t.at <= a.from && !d.forgot(t.at+syncWithin) {
 			r.between.from = t.asked
 		} else if t.at >= a.to {
 			r.between.to = min(r.between.to, t.at)

@@ -67,6 +67,8 @@ type grant struct {
 type telling struct {
 	at, asked       time.Duration
 	recorded, saved uint64
+	// refusal says that it neither grants nor records anything. Such a reply need not tell the time.
+	refusal bool
 }
 
 type activation struct {
