@@ -40,17 +40,27 @@ func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
 }
 
 func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
-	var r resumption
-	for _, w := range []unit.Watts{450, 410, 300, 0} {
-		r.command(w)
-	}
-	r.drawChanged(410)
-	if r.done {
-		t.Error("equipment that obeys an earlier command has resumed")
-	}
-	r.drawChanged(450)
-	if !r.done {
-		t.Error("equipment whose draw no command on its way explains has not resumed")
+	const ms = unit.Instant(time.Millisecond)
+	for _, c := range []struct {
+		what    string
+		at      unit.Instant
+		under   unit.Watts
+		resumed bool
+	}{
+		{"obeys an earlier command", 1250 * ms, 300, false},
+		{"draws what no command explains", 1250 * ms, 120, true},
+		{"seems to obey one when the hand-back is due", 1300 * ms, 300, true},
+	} {
+		var r resumption
+		r.command(0, 450, true)
+		r.drawChanged(200*ms, 450, plan.Line)
+		r.command(1000*ms, 410, false)
+		r.command(1050*ms, 300, false)
+		r.command(1100*ms, 0, false)
+		r.drawChanged(c.at, c.under, plan.Line)
+		if r.done != c.resumed {
+			t.Errorf("a battery that %s has resumed: %v", c.what, r.done)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	if d.disturbed(now) && e.Draw != d.equipment.Draw {
-		d.resumption.drawChanged(d.baseline - e.Draw)
+		d.resumption.drawChanged(now, d.baseline-e.Draw, d.response.curve.Shape)
 	}
 	if d.activated && e.Idle && d.delivered(now) > 0 {
 		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
@@ -159,9 +159,9 @@ func (d *Device) set(now unit.Instant, w unit.Watts) {
 	if d.activated {
 		d.activation.turn(now, d.delivered(now))
 	}
+	d.resumption.command(now, w, !d.disturbed(now) || d.resumption.done)
 	d.setpoint, d.due = w, now
 	d.settled = now.Add(settleTime)
-	d.resumption.command(w)
 }
 
 // disturbed reports whether the equipment's draw is the device's doing.

@@ -2,7 +2,9 @@ package device
 
 import (
 	"slices"
+	"time"
 
+	"prearm/internal/plan"
 	"prearm/internal/unit"
 )
 
@@ -12,26 +14,45 @@ import (
 // A change in the draw does not show that by itself. On the droop line several
 // commands may still be on their way, and the equipment obeys them first.
 type resumption struct {
-	commands [8]int32 // the last setpoints in watts, newest first
-	done     bool
+	commands  [8]int32     // the last setpoints in watts, newest first
+	commanded unit.Instant // when the newest was given
+	// lag is how long the equipment took to obey the first command of a response.
+	// While timing is set, that command was given at started and is still on its way.
+	lag     time.Duration
+	started unit.Instant
+	timing  bool
+	done    bool
 }
 
-func (r *resumption) command(w unit.Watts) {
+// command takes a new setpoint. AtRest says that the equipment was the home's until now.
+func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	copy(r.commands[1:], r.commands[:])
 	r.commands[0] = int32(w)
+	r.commanded = now
 	r.done = false
+	if atRest {
+		r.started = now
+		r.timing = true
+	}
 }
 
 // drawChanged takes by how much the new draw is under the baseline.
-func (r *resumption) drawChanged(under unit.Watts) {
+func (r *resumption) drawChanged(now unit.Instant, under unit.Watts, shape plan.Shape) {
+	if r.timing {
+		r.lag = now.Sub(r.started)
+		r.timing = false
+	}
 	obeyed := slices.IndexFunc(r.commands[:], func(command int32) bool {
 		w := unit.Watts(command)
 		return w > 0 && max(under-w, w-under) <= w.Percent(1)
 	})
-	switch handedBack := r.commands[0] == 0; {
-	case obeyed >= 0:
+	if obeyed >= 0 {
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
-	case handedBack:
+	}
+	// The home's own wants may have fallen by just as much as some command. But a
+	// battery obeys every command after the same lag, so by then this is the hand-back.
+	due := shape == plan.Line && now.Sub(r.commanded) >= r.lag-SamplePeriod/2
+	if handedBack := r.commands[0] == 0; handedBack && (obeyed < 0 || due) {
 		r.done = true
 	}
 }
