@@ -465,8 +465,8 @@
 - **Symptom.** Batteries on the line were settled 2 to 9% short, and so were some whole events. A second dip within 5 s of a hand-back could be settled for twice the truth.
 - **Cause.** Once its setpoint was zero, the device took the next change in the draw for the home resuming. But earlier commands were still
   landing. And it kept the first response's baseline for the second.
-- **Fix.** A draw that a recent command explains is still delivery, but only until the hand-back is due by the lag that the battery showed at the start:
-  without that, 1 home in 24,000 had its own load fall by just as much as a command. Once the home has resumed, its draw is the next response's baseline.
+- **Fix.** A draw that a recent command explains is still delivery, but only until the hand-back is overdue by the lag that the battery showed at the start:
+  without that, 1 home in 24,000 had its own load fall by just as much as a command, and was paid for up to 5 s more. Once the home has resumed, its draw is the next response's baseline.
 - **Missed because** the test of the fix before it had one command in each response, and the checker's `energy` was being written beside it.
 - **Kept out by** `device.TestACommandThatLandsAfterTheHandBackIsStillDelivery`, `TestASecondDipStartsFromWhatTheHomeNowDraws`, and `energy` in
   the incidents `slow-fall`, `last-second` and `still-off`, which failed before.

@@ -49,17 +49,18 @@ func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
 	}{
 		{"obeys an earlier command", 1250 * ms, 300, false},
 		{"draws what no command explains", 1250 * ms, 120, true},
-		{"seems to obey one when the hand-back is due", 1300 * ms, 300, true},
+		{"has not moved when the hand-back is overdue", 1350 * ms, 450, true},
+		{"seems to obey one when the hand-back is overdue", 1350 * ms, 300, true},
 	} {
 		var r resumption
 		r.command(0, 450, true)
-		r.drawChanged(200*ms, 450, plan.Line)
+		r.drawChanged(200*ms, 450)
 		r.command(1000*ms, 410, false)
 		r.command(1050*ms, 300, false)
 		r.command(1100*ms, 0, false)
-		r.drawChanged(c.at, c.under, plan.Line)
-		if r.done != c.resumed {
-			t.Errorf("a battery that %s has resumed: %v", c.what, r.done)
+		r.drawChanged(c.at, c.under)
+		if resumed := r.done || r.overdue(c.at); resumed != c.resumed {
+			t.Errorf("a battery that %s has resumed: %v", c.what, resumed)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	if d.disturbed(now) && e.Draw != d.equipment.Draw {
-		d.resumption.drawChanged(now, d.baseline-e.Draw, d.response.curve.Shape)
+		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
 	if d.activated && e.Idle && d.delivered(now) > 0 {
 		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
@@ -52,6 +52,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 
 // act moves the device on to what the present moment asks of it.
 func (d *Device) act(now unit.Instant) {
+	d.awaitBattery(now)
 	switch {
 	case !d.activated && d.meter.frequency < plan.Trigger:
 		d.activate(now)

@@ -37,7 +37,7 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 }
 
 // drawChanged takes by how much the new draw is under the baseline.
-func (r *resumption) drawChanged(now unit.Instant, under unit.Watts, shape plan.Shape) {
+func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	if r.timing {
 		r.lag = now.Sub(r.started)
 		r.timing = false
@@ -46,13 +46,31 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts, shape plan.
 		w := unit.Watts(command)
 		return w > 0 && max(under-w, w-under) <= w.Percent(1)
 	})
-	if obeyed >= 0 {
+	switch {
+	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
-	}
-	// The home's own wants may have fallen by just as much as some command. But a
-	// battery obeys every command after the same lag, so by then this is the hand-back.
-	due := shape == plan.Line && now.Sub(r.commanded) >= r.lag-SamplePeriod/2
-	if handedBack := r.commands[0] == 0; handedBack && (obeyed < 0 || due) {
+	case r.handedBack():
 		r.done = true
 	}
 }
+
+// overdue reports whether a battery, which obeys every command after the same
+// lag, must have obeyed the hand-back by now. Its draw may not show that, if the
+// home's own wants have fallen by just as much as some command.
+func (r *resumption) overdue(now unit.Instant) bool {
+	return r.handedBack() && !r.done && !r.timing && now.Sub(r.commanded) > r.lag+SamplePeriod/2
+}
+
+// awaitBattery ends a battery's delivery, in a step, once its hand-back is overdue.
+func (d *Device) awaitBattery(now unit.Instant) {
+	if d.response.curve.Shape != plan.Line || !d.resumption.overdue(now) {
+		return
+	}
+	if delivered := d.delivered(now); d.activated && delivered > 0 {
+		d.activation.turn(now, delivered)
+		d.activation.turn(now, 0)
+	}
+	d.resumption.done = true
+}
+
+func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

@@ -161,7 +161,7 @@ var plants = []plant{
 	},
 	{
 		"the last commands on the line are not counted", "slow-fall", "energy",
-		in("device/resume.go", "(obeyed < 0 || due)", "(due || true)"),
+		in("device/resume.go", "case obeyed >= 0:", "case obeyed >= 0 && !r.handedBack():"),
 	},
 	{
 		"a report's length is not used to place it", "undated", "settlement",
