@@ -123,11 +123,15 @@ The host now records it when the report first goes to the device's disk, and the
 **Could it have been placed?** Always allowing `unplaced` would pass a system that never tries, and never allowing it asks for the impossible.
 So the checker has its own small solver, over the true times and the four clues that the promise allows. It was written at the same time
 as the system's, from the same sentences, and is coarser on purpose (1.5 s of length, where the system uses 0.8 s): what it can place, the system must.
-`TestForgetfulSchedules` sets one against the other. In 70 seeds they disagreed in two ways that were [the system's bugs](bugs.md#a-well-dated-report-was-stretched-into-the-nearest-event), and in four that were the checker's:
+`TestForgetfulSchedules` sets one against the other. In about 100 seeds they disagreed in two ways that were [the system's bugs](bugs.md#a-well-dated-report-was-stretched-into-the-nearest-event), and in five that were the checker's:
 - A report changes its number between its checkpoint and its end, if the device learns meanwhile that its disk was old.
 - A biased sensor's undated report can fit another event better than its own. Nothing can know that, so it is counted as not judged.
 - A sensor that reads a dip for ever rightly gets no plan, and its record is rightly capped at its rating.
 - An old disk may name its old version again, if the power fails before a newer one is written.
+- A reply that only refuses an old disk's request tells no time.
+
+One disagreement is open, and seed 113 fails for it. After two jumps of every clock, one inside the other, a report that is rightly
+`unplaced` also makes the record say so in events that began after it was saved. They should say `missing`, or hold another report.
 
 **"Saved", when it is said.** We wanted the time of each sync from outside the process.
 
