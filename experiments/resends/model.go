@@ -1,0 +1,226 @@
+package main
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+)
+
+const (
+	doors = 5
+	// Each home of the model stands for this many, and costs as much as they do.
+	weight = 24
+	homes  = 240_000 / weight
+	sticky = 0.8
+	// noticeDelay is how long the others take to see that a door is dead.
+	noticeDelay = 0.3
+	giveUp      = 15
+	echo        = 0.3
+)
+
+type result struct{ p99, work float64 }
+
+type home struct {
+	slowness, phase float64
+	first, detour   int
+	exchange        int // 0 the report, 1 the acknowledgement, 2 done
+	timer           float64
+	quietUntil      [2]float64 // as a receipt has asked, for each exchange
+	// What each door knows: the exchange that it has last taken on, and last answered, counted from 1.
+	taken, answered [doors]int
+	repliedAt       [doors]float64
+}
+
+type job struct {
+	cost, arrived float64
+	done          func(now float64)
+}
+
+type door struct {
+	queue []job
+	debt  float64 // for packets taken in, which go before the queue
+}
+
+type storm struct {
+	world
+	policy
+	seed   uint64
+	random *rand.Rand
+	homes  []home
+	doors  [doors]door
+	agenda agenda
+	waits  []float64
+	work   float64
+}
+
+func play(w world, p policy, seed uint64) result {
+	s := &storm{world: w, policy: p, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), homes: make([]home, homes)}
+	least := weight * homes * (4*w.packet + 2*w.request)
+	drain := least / doors
+	for i := range s.homes {
+		h := &s.homes[i]
+		*h = home{slowness: s.random.NormFloat64(), phase: s.random.Float64(), first: i % doors, timer: p.timer * w.size}
+		start := 0.1 * s.random.Float64()
+		if p.fitted {
+			h.timer = max(h.timer, drain*2/3)
+		}
+		if p.turns {
+			start = max(0.1, drain*1.1) * s.random.Float64()
+		}
+		s.at(start, func(now float64) { s.send(i, 0, 0, now) })
+	}
+	for len(s.agenda) > 0 {
+		e := heap.Pop(&s.agenda).(event)
+		if e.at > giveUp {
+			break
+		}
+		e.run(e.at)
+	}
+	if len(s.waits) <= homes*99/100 {
+		return result{giveUp, s.work / least}
+	}
+	return result{s.waits[homes*99/100], s.work / least}
+}
+
+func (s *storm) send(i, exchange, try int, now float64) {
+	h := &s.homes[i]
+	if h.exchange != exchange {
+		return
+	}
+	if now < h.quietUntil[exchange] {
+		s.at(h.quietUntil[exchange], func(now float64) { s.send(i, exchange, try, now) })
+		return
+	}
+	if try == 0 {
+		h.detour = s.random.IntN(doors - 1)
+	}
+	to := h.first
+	switch {
+	case s.homeEvery == 0 && try%doors > 0:
+		to = (h.first + 1 + (h.detour+try%doors)%(doors-1)) % doors
+	case s.homeEvery > 0 && try%s.homeEvery > 0:
+		to = (h.first + 1 + (h.detour+try/s.homeEvery)%(doors-1)) % doors
+	}
+	wait := h.timer
+	if try > 0 {
+		wait = min(h.timer*math.Pow(s.growth, float64(max(0, try+1-s.steady))), 5*h.timer) * (0.75 + 0.25*s.random.Float64())
+	}
+	s.at(now+wait, func(now float64) { s.send(i, exchange, try+1, now) })
+	if to < s.dead || s.lost(i, 0, now) {
+		return
+	}
+	sigma := math.Log(s.rttP99/s.rtt) / 2.3263
+	way := s.rtt / 2 * math.Exp(sigma*(math.Sqrt(sticky)*h.slowness+math.Sqrt(1-sticky)*s.random.NormFloat64()))
+	first := h.first
+	s.at(now+way, func(now float64) { s.arrive(i, exchange, first, to, way, now) })
+}
+
+func (s *storm) arrive(i, exchange, first, to int, way, now float64) {
+	h, d := &s.homes[i], &s.doors[to]
+	d.debt += weight * s.packet
+	s.work += weight * s.packet
+	delay := s.commit
+	if len(d.queue) > 0 {
+		delay += now - d.queue[0].arrived
+	}
+	firstIsUp := first >= s.dead || now < noticeDelay
+	arrived := now
+	reply := func(now float64) {
+		h.repliedAt[to] = now
+		if !s.lost(i, 1, now) {
+			s.at(now+way, func(later float64) { s.receive(i, exchange, to, now-arrived, later) })
+		}
+	}
+	switch {
+	case h.taken[to] > exchange+1:
+	case h.answered[to] == exchange+1 && now-h.repliedAt[to] < echo: // it crossed the reply
+	case h.answered[to] == exchange+1:
+		h.answered[to] = 0 // so that no second reply is queued
+		s.enqueue(d, job{s.packet, now, func(now float64) {
+			h.answered[to] = exchange + 1
+			reply(now)
+		}})
+	case h.taken[to] == exchange+1 && s.receipts && delay > h.timer:
+		d.debt += weight * s.packet
+		s.work += weight * s.packet
+		if !s.lost(i, 1, now) {
+			s.at(now+way, func(now float64) { h.quietUntil[exchange] = now + delay })
+		}
+	case h.taken[to] == exchange+1:
+	case s.leaveAfter > 0 && to != first && firstIsUp && delay > s.leaveAfter:
+	default:
+		h.taken[to] = exchange + 1
+		s.enqueue(d, job{s.request + s.packet, now, func(now float64) {
+			s.at(now+s.commit, func(now float64) {
+				h.answered[to] = max(h.answered[to], exchange+1)
+				reply(now)
+			})
+		}})
+	}
+}
+
+func (s *storm) receive(i, exchange, from int, delay, now float64) {
+	h := &s.homes[i]
+	if h.exchange != exchange {
+		return
+	}
+	h.exchange++
+	h.first = from
+	if s.told {
+		h.timer = max(h.timer, delay)
+	}
+	if h.exchange == 2 {
+		s.waits = append(s.waits, now)
+		return
+	}
+	s.send(i, 1, 0, now)
+}
+
+func (s *storm) enqueue(d *door, j job) {
+	s.work += weight * j.cost
+	d.queue = append(d.queue, j)
+	if len(d.queue) == 1 {
+		s.serve(d, j.arrived)
+	}
+}
+
+func (s *storm) serve(d *door, now float64) {
+	j := d.queue[0]
+	done := now + d.debt + weight*j.cost
+	d.debt = 0
+	s.at(done, func(now float64) {
+		j.done(now)
+		d.queue = d.queue[1:]
+		if len(d.queue) > 0 {
+			s.serve(d, now)
+		}
+	})
+}
+
+func (s *storm) lost(i, direction int, now float64) bool {
+	if s.burst == 0 {
+		return s.random.Float64() < s.loss
+	}
+	period := uint64(now/s.burst + s.homes[i].phase)
+	return rand.New(rand.NewPCG(s.seed<<32|uint64(i), period<<1|uint64(direction))).Float64() < s.loss
+}
+
+func (s *storm) at(t float64, run func(float64)) { heap.Push(&s.agenda, event{t, run}) }
+
+type event struct {
+	at  float64
+	run func(now float64)
+}
+
+type agenda []event
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at < a[j].at }
+func (a agenda) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)        { *a = append(*a, e.(event)) }
+
+func (a *agenda) Pop() any {
+	e := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return e
+}
