@@ -66,7 +66,7 @@ func forge(s *scenario.Scenario, id node.Identity, secret seal.Secret) (packets 
 		for n := range r.Devices {
 			from := seal.Sender{Device: shard.Place(host.Name(r.Name, n), region.Shards), Epoch: secret.Epoch}
 			key, _ := keyring.Key(from)
-			sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(), old.Append(nil))
+			sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(0), old.Append(nil))
 			replay, forged := seal.AppendPost(nil, seal.Exchange{}, sealed), seal.AppendPost(nil, seal.Exchange{}, sealed)
 			forged[len(forged)-1]++
 			noise := make([]byte, len(replay))

@@ -58,7 +58,7 @@ func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q
 		}
 		from := seal.Sender{Device: d.ID, Epoch: secret.Epoch}
 		key, _ := keyring.Key(from)
-		sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(), q.Append(nil))
+		sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(0), q.Append(nil))
 		x := seal.Exchange{MessageID: uint16(i), TokenSize: 8}
 		binary.BigEndian.PutUint64(x.Token[:], uint64(q.Number))
 		open[x.MessageID] = udp.Packet{Data: seal.AppendPost(nil, x, sealed), Addr: doors[i%len(doors)]}

@@ -54,7 +54,7 @@ func storm() []packet {
 		nonce := make([]byte, day.NonceSize())
 		rand.Read(nonce)
 		plain := append(binary.BigEndian.AppendUint64(make([]byte, 4), uint64(id)), key[:]...)
-		packets[i] = packet{seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(), request), ticket{nonce, day.Seal(nil, nonce, plain, nil)}}
+		packets[i] = packet{seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(0), request), ticket{nonce, day.Seal(nil, nonce, plain, nil)}}
 	}
 	return packets
 }

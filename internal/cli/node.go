@@ -28,7 +28,6 @@ type nodeFlags struct {
 	routes            map[string]string
 	pprof, wallOffset string
 	syncLogs          string
-	packetRate        int
 	json, verbose     bool
 }
 
@@ -49,7 +48,6 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	flags.StringVar(&f.data, "data", "", "the node's data folder, `DIR`")
 	flags.StringVar(&f.bind, "bind", "", "listen on this `HOST`, such as 0.0.0.0, and not the one in the node's addresses")
 	flags.StringToStringVar(&f.routes, "route", nil, "dial a peer at another address: `NAME=HOST:PORT`")
-	flags.IntVar(&f.packetRate, "packet-rate", 0, "keep devices' packets, in and out, to `N` a second, if the network drops a faster burst")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles, to anyone, at `HOST:PORT`")
 	flags.BoolVar(&f.json, "json", false, "write the log as JSON")
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "log more")
@@ -89,7 +87,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 	}
-	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, PacketRate: f.packetRate, World: world, Log: f.logger(cmd)})
+	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, World: world, Log: f.logger(cmd)})
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		return fmt.Errorf("%w; run this node on the machine that has that address, or behind NAT give --bind 0.0.0.0", err)
 	} else if err != nil {

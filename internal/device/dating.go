@@ -11,11 +11,14 @@ import (
 // This file tells each report when it happened, as far as the device can know
 // (promise 10). A report that a later reply could date better waits for one.
 
-// A waitingReport is a report of this boot whose date the next fix will improve.
+// A waitingReport is a report whose date the next fix will improve.
 type waitingReport struct {
 	number  checkin.ReportNumber
 	crossed unit.Instant
 }
+
+// earlierBoot stands for the crossing of a report that this boot can only bound.
+const earlierBoot = never
 
 // dated returns the running activation's report, as if it ended now.
 func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Report {
@@ -89,10 +92,15 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	waiting := k.Reports[ready:]
 	for i := range waiting {
 		r := &waiting[i]
-		if crossed, ok := k.crossed(r.Number); ok {
+		crossed, waits := k.crossed(r.Number)
+		if !waits && unbounded(r) {
+			crossed, waits = earlierBoot, true
+			k.waiting = append(k.waiting, waitingReport{r.Number, crossed})
+		}
+		if waits && crossed != earlierBoot {
 			before := fix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
 			setDate(r, before.combined(c.best.carriedTo(crossed)))
-		} else if unbounded(r) {
+		} else if waits {
 			// It is from an earlier boot, so all of it came before this one.
 			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest()
 			r.Dating.NotAfter.Time = r.Dating.NotAfter.Time.Add(-max(r.Duration-plan.Drift(r.Duration), 0))

@@ -136,6 +136,7 @@ func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
 	d.file(now)
 	d.exchange.release(now)
+	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
 	d.retry.unanswered = 0
 	d.activated, d.due = false, now
 

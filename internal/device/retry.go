@@ -21,9 +21,9 @@ const (
 
 	// maxBackoff leaves time for two tries in the 15 s after a long cut.
 	maxBackoff = 7 * time.Second
-	// mostSlowing bounds a wait by the first. A cluster with a short queue can bear
-	// more tries, and a poor link needs a dozen in the 30 s after an outage.
-	mostSlowing = 10
+	// mostSlowing bounds a wait by the first. A cluster that names 400 ms hears from
+	// every device within 1.6 s of the end of an outage.
+	mostSlowing = 4
 
 	// newsGap is the least time between a request and the next that only
 	// brings a changed offer which still covers the share.
@@ -105,20 +105,30 @@ func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Dura
 		return r.home, max(r.first, firstResend)
 	}
 
-	// Every other door gets its turn before the home door has another. The
-	// detour shares a dead door's devices evenly among the rest.
+	// Every other door gets its turn before the home door has another. The detour
+	// shares a dead door's devices evenly among the rest. But in a storm the home door
+	// is more likely slow than dead, and a copy costs least there: it gets two extra turns.
+	turn := try
+	switch {
+	case !d.exchange.rearming:
+	case try == 2 || try == 4:
+		turn = 0
+	default:
+		turn -= min(try/2, 2)
+	}
 	door = r.home
-	if turn := try % doors; turn > 0 {
+	turn %= doors
+	if turn > 0 {
 		door = (r.home + 1 + (r.detour+turn)%(doors-1)) % doors
 	}
-	// Each wait is half as long again. Doubling would leave a device that met a
-	// dead door and two losses waiting for several seconds.
+	// Each wait is a third longer. Losses come in bursts of seconds, and a device
+	// that has backed off is slow to see the end of one.
 	limit := r.first
-	for range min(try, 12) {
-		limit += limit / 2
+	for range min(try, 5) {
+		limit += limit / 3
 	}
 	limit = min(limit, maxBackoff, mostSlowing*r.first, max(d.plan.Lease/8, r.first))
-	return door, limit*2/3 + d.upTo(limit/3)
+	return door, limit*3/4 + d.upTo(limit/4)
 }
 
 // requestLife is how long one request is resent. A lease counts from the first

@@ -2,14 +2,14 @@ package door
 
 import (
 	"hash/crc32"
-	"net/netip"
 	"runtime"
 	"slices"
 
 	"prearm/internal/checkin"
 	"prearm/internal/handshake"
 	"prearm/internal/seal"
-	"prearm/internal/udp"
+	"prearm/internal/storm"
+	"prearm/internal/topology"
 	"prearm/internal/unit"
 )
 
@@ -17,215 +17,239 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A caller is a request that has been opened, and the way back to its device.
 type caller struct {
-	sender             seal.Sender
-	number             checkin.Number
-	digest             uint32 // of the body
-	hasNonce           bool   // so it is told if its number cannot be used
-	askDoors           bool
-	reporting, ackOnly bool
-	renewing           bool // it holds a lease, and neither reports nor acknowledges
-	frozen             bool
-	iv                 seal.IV
-	key                seal.Key
-	size               int // of the sealed request
+	sender    seal.Sender
+	number    checkin.Number
+	digest    uint32 // of the body
+	position  int32  // among the visitors
+	size      int32  // of the sealed request
+	hasNonce  bool   // so it is told if its number cannot be used
+	askDoors  bool
+	reporting bool
+	renewing  bool // it holds a lease, and neither reports nor acknowledges
+	frozen    bool
+	iv        seal.IV
+	key       seal.Key
 
 	returnPath
 }
 
-// A returnPath is the way back to whoever sent a message.
-type returnPath struct {
-	exchange seal.Exchange
-	addr     netip.AddrPort
-	// web, if set, takes the answer instead of the socket; nil if there is none.
-	web chan<- []byte
+// An arrival is a message on its way through a clerk.
+type arrival struct {
+	caller
+	sealed   []byte
+	envelope seal.Envelope
+	body     []byte
+	// outcome is pending until a step decides it.
+	outcome Outcome
+	// reply is the body to answer with, if it is Repeated or outdated.
+	reply []byte
 }
 
-// deliver hands an answer to its HTTPS request, or else appends its datagram to out.
-func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
-	if to.web != nil {
-		to.web <- slices.Clone(answer)
-		return out
-	}
-	// Growing into the old capacity reuses that packet's memory.
-	out = slices.Grow(out, 1)[:len(out)+1]
-	p := &out[len(out)-1]
-	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, answer), to.addr
-	return out
-}
-
-func (to *returnPath) turnAway() {
-	if to.web != nil {
-		to.web <- nil
-	}
-}
-
-// A clerk opens requests or seals replies, one at a time, in its own memory.
+// A clerk takes batches of messages to the lanes, in four steps: parse, look up, open and admit.
 type clerk struct {
-	d       *Door
+	replier
 	keys    *Keys
 	keyring *seal.Keyring // of those keys
-	request checkin.Request
-	body    []byte
-	sealed  []byte
-	out     []udp.Packet
-	repeats []answered
+
+	// Scratch.
+	arrivals []arrival
+	request  checkin.Request
+	bodies   []byte
 }
 
 func (d *Door) newClerk() *clerk {
-	return &clerk{d: d}
+	return &clerk{replier: replier{d: d}}
 }
 
-// refreshKeys must be called before each batch of packets is taken.
-func (c *clerk) refreshKeys() {
-	if keys := c.d.cfg.Keys(); keys != c.keys {
-		c.keys = keys
-		c.keyring = seal.NewKeyring(keys.Secrets...)
-	}
-}
-
-// open takes packets from the inbox to the lanes. It never waits for a paced
-// socket, so reports are saved at once however slowly replies may leave. At any
-// other, replies pile up for want of cores, and it sends those before it takes on more.
-func (c *clerk) open() {
-	for c.d.ctx.Err() == nil {
-		if !c.d.cfg.Paced && c.d.outbox.piledUp() {
-			c.send(c.d.outbox.poll())
-			continue
-		}
+func (c *clerk) run() {
+	for {
 		select {
-		case <-c.d.inbox.ready:
-			c.takePackets(c.d.inbox.take(c.d.cfg.Clock.Now(), leastResend))
+		case next := <-c.d.inbox:
+			c.takePackets(next)
 		case <-c.d.ctx.Done():
+			return
 		}
 		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
 	}
 }
 
-// answer takes replies from the outbox to the socket.
-func (c *clerk) answer() {
-	for c.d.ctx.Err() == nil {
-		c.send(c.d.outbox.await(c.d.ctx))
+// catchUp takes what waits in the inbox. A lane does so before each page of replies, so
+// that a storm queues in the lanes, where it is seen, merged and batched. A flood leaves replies a share.
+func (c *clerk) catchUp() {
+	const mostDeliveries = 8
+	for range mostDeliveries {
+		select {
+		case next := <-c.d.inbox:
+			c.takePackets(next)
+		default:
+			return
+		}
 	}
 }
 
-// send seals and sends a batch of replies, unless there is none to take.
-func (c *clerk) send(from *backlog[answered]) {
-	if from == nil {
-		return
-	}
-	var outcomes tally
-	notice, now := c.d.cfg.Notice(), c.d.cfg.Clock.Now()
-	c.refreshKeys()
-	for _, a := range from.take(now, notice.Resend) {
-		outcomes[c.reply(a, notice, now)]++
-	}
-	c.d.counts.addAll(&outcomes)
-	c.d.cfg.Conn.Send(c.out)
-	c.out = c.out[:0]
-	runtime.Gosched()
-}
-
-func (c *clerk) takePackets(packets []udp.Packet) {
-	var outcomes tally
-	now := c.d.cfg.Clock.Now()
-	c.refreshKeys()
-	for _, p := range packets {
+func (c *clerk) takePackets(d *delivery) {
+	c.arrivals = c.arrivals[:0]
+	for _, p := range d.packets {
 		exchange, sealed, err := seal.ParsePost(p.Data)
 		if err != nil {
-			outcomes[Malformed]++
+			c.d.counts.add(Malformed, 1)
 			continue
 		}
-		outcomes[c.take(returnPath{exchange: exchange, addr: p.Addr}, sealed, now)]++
+		from := caller{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
+		c.arrivals = append(c.arrivals, arrival{caller: from, sealed: sealed})
 	}
-	c.d.counts.addAll(&outcomes)
-	c.d.post(c.repeats)
-	c.repeats = nil
+	c.take(c.arrivals, d.arrived)
+	deliveries.Put(d)
 }
 
-// take opens one request, and forwards it or answers it as before. It passes a hello on.
-func (c *clerk) take(path returnPath, sealed []byte, now unit.Instant) Outcome {
+// take gives each arrival its outcome, and counts those that are known.
+func (c *clerk) take(arrivals []arrival, now unit.Instant) {
+	if keys := c.d.cfg.Keys(); keys != c.keys {
+		c.keys = keys
+		c.keyring = seal.NewKeyring(keys.Secrets...)
+	}
+	for i := range arrivals {
+		arrivals[i].outcome = c.parse(&arrivals[i], now)
+	}
+	c.lookUp(arrivals)
+	c.bodies = c.bodies[:0]
+	for i := range arrivals {
+		if a := &arrivals[i]; a.outcome == pending {
+			a.outcome = c.open(a)
+		}
+	}
+	c.admit(arrivals, now)
+
+	var outcomes tally
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.outcome = c.answerAtOnce(a, now)
+		outcomes[a.outcome]++
+	}
+	c.d.counts.addAll(&outcomes)
+	c.flush()
+}
+
+// parse finds out who claims to have sent a request. It passes a hello on.
+func (c *clerk) parse(a *arrival, now unit.Instant) Outcome {
 	switch {
 	case len(c.keys.Secrets) == 0:
 		return Unheard // a notice would only send the device into a handshake
-	case handshake.IsHello(sealed):
-		return c.d.greet(path, sealed, c.keys, now)
+	case handshake.IsHello(a.sealed):
+		return c.d.greet(a.returnPath, a.sealed, c.keys, now)
 	}
-	envelope, err := seal.ParseRequest(sealed)
+	envelope, err := seal.ParseRequest(a.sealed)
 	if err != nil {
 		return Malformed
 	}
-	key, known := c.keyring.Key(envelope.Sender)
-	if !known {
-		c.d.sendPaced(path, handshake.AppendNotice(nil, envelope.IV.Request()))
-		return Expired
+	a.envelope = envelope
+	a.sender = envelope.Sender
+	a.iv = envelope.IV
+	a.size = int32(len(a.sealed))
+	return pending
+}
+
+// lookUp finds the keys of devices that have been here lately, and drops the
+// resends that another door is to serve. Nothing is believed yet, so it changes nothing.
+func (c *clerk) lookUp(arrivals []arrival) {
+	peers, now := c.d.cfg.Peers(), c.d.cfg.Clock.Now()
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	c.d.visitors.useSecrets(c.keys.Secrets)
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.position = c.d.visitors.find(a.sender.Device)
 	}
-	from := caller{returnPath: path, key: seal.Expand(key), size: len(sealed)}
-	body, err := envelope.Open(c.body[:0], from.key)
+	for i := range arrivals {
+		a := &arrivals[i]
+		switch {
+		case a.outcome != pending:
+		case c.d.defers(a, peers, now):
+			a.outcome = Deferred
+		default:
+			a.key = c.d.visitors.key(&a.caller)
+		}
+	}
+}
+
+// defers needs d.mu. A post over HTTPS is never deferred, since it says that UDP does not get through.
+func (d *Door) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
+	l := d.lanes[a.sender.Device.Shard()]
+	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
+		return false
+	}
+	return slices.ContainsFunc(peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
+}
+
+// open checks a request's seal, and reads its body.
+func (c *clerk) open(a *arrival) Outcome {
+	if a.key == (seal.Key{}) {
+		key, known := c.keyring.Key(a.sender)
+		if !known {
+			c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
+			return Expired
+		}
+		a.key = seal.Expand(key)
+	}
+	bodies, err := a.envelope.Open(c.bodies, a.key)
 	if err != nil {
 		// The device may be honest, with a key that a stolen node gave it.
-		c.d.sendPaced(path, handshake.AppendNotice(nil, envelope.IV.Request()))
+		c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
 		return Forged
 	}
-	if c.body = body; c.request.Decode(body) != nil {
+	a.body = bodies[len(c.bodies):]
+	c.bodies = bodies
+
+	q := &c.request
+	if q.Decode(a.body) != nil {
 		return Malformed
 	}
-	from.sender, from.iv, from.number = envelope.Sender, envelope.IV, c.request.Number
-	from.digest, from.hasNonce = crc32.Checksum(body, castagnoli), c.request.Nonce != 0
-	from.askDoors = c.request.AskDoors
-	from.reporting, from.ackOnly = len(c.request.Reports) > 0, c.request.AckOnly
-	from.frozen = c.request.Frozen
-	from.renewing = c.request.Left > 0 && !from.reporting && !from.ackOnly
+	a.number = q.Number
+	a.digest = crc32.Checksum(a.body, castagnoli)
+	a.hasNonce = q.Nonce != 0
+	a.askDoors = q.AskDoors
+	a.frozen = q.Frozen
+	a.reporting = len(q.Reports) > 0
+	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
+	return pending
+}
 
-	var before keptReply
-	outcome := c.d.lane(from.sender.Device.Shard()).offer(&from, body, now, &before)
-	switch outcome {
+// admit queues the requests that the shard has to see.
+func (c *clerk) admit(arrivals []arrival, now unit.Instant) {
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	c.d.visitors.useSecrets(c.keys.Secrets)
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.outcome != pending {
+			continue
+		}
+		v := c.d.visitors.enter(&a.caller)
+		a.outcome = v.admit(&a.caller, now)
+		switch {
+		case a.outcome == Repeated:
+			a.reply = slices.Clone(v.reply.bytes())
+		case a.outcome == outdated:
+			a.reply = v.restart(&a.caller)
+		case a.outcome == underway && !c.d.lane(a.sender.Device.Shard()).add(&a.caller, a.body, now):
+			v.land(&a.caller)
+			a.outcome = Overflow
+		}
+	}
+}
+
+// answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.
+func (c *clerk) answerAtOnce(a *arrival, now unit.Instant) Outcome {
+	switch a.outcome {
 	case Repeated:
-		to := from // a copy, so that only this path allocates
-		c.repeats = append(c.repeats, answered{caller: &to, body: slices.Clone(before.bytes()), repeated: true})
-		return underway
+		return c.reply(answer{to: &a.caller, body: a.reply, outcome: Repeated}, now)
 	case outdated:
 		// A replay looks just the same, so this counts against the door's limit and not the device's.
-		if !c.d.sendPaced(path, seal.AppendReply(nil, from.key, from.iv.Request(), before.bytes())) {
+		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), a.reply)) {
 			return Limited
 		}
 		return Repeated
 	default:
-		return outcome
+		return a.outcome
 	}
-}
-
-// reply adds the door's own word to a shard's reply, and seals it.
-func (c *clerk) reply(to answered, notice *Notice, now unit.Instant) Outcome {
-	var reply checkin.Reply
-	if reply.Decode(to.body) != nil {
-		to.turnAway()
-		return Malformed
-	}
-	reply.Resend = notice.Resend
-	if to.reporting && reply.Plan.Version != 0 {
-		reply.Resend = notice.AckResend // the reply to that acknowledgement sets it back
-	}
-	reply.Renew = c.asksToRenew(to.caller, now)
-	if to.askDoors {
-		reply.Doors = notice.Topology.Doors(to.sender.Device)
-	}
-	c.body = reply.Append(c.body[:0])
-	c.sealed = seal.AppendReply(c.sealed[:0], to.key, to.iv.Request(), c.body)
-	if !to.first && to.web == nil && len(c.sealed) > to.size {
-		return Limited // a replay from a forged address draws no more than it carries
-	}
-	c.out = to.deliver(c.out, c.sealed)
-	if to.repeated {
-		return Repeated
-	}
-	return Answered
-}
-
-// asksToRenew reports whether a device is to fetch a newer key. Only a plain
-// renewal in calm is asked, which keeps handshakes out of a storm's path.
-func (c *clerk) asksToRenew(to *caller, now unit.Instant) bool {
-	if !to.renewing || to.frozen || len(c.keys.Secrets) == 0 || to.sender.Epoch == c.keys.newest().Epoch {
-		return false
-	}
-	return c.d.invitesHellos(to.sender.Device.Shard(), now)
 }

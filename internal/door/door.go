@@ -4,7 +4,10 @@
 // hidden from the devices.
 //
 //	socket ▶ inbox ▶ clerks (open, admit) ▶ a lane per shard ▶ leader
-//	socket ◀──────── clerks (seal) ◀ outbox ◀───┘
+//	socket ◀─────────────────────────────── the lane (seal) ◀───┘
+//
+// Opening is cheap, so a storm queues in the lanes, where copies have been merged.
+// Package storm decides when they forward.
 package door
 
 import (
@@ -12,6 +15,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +24,8 @@ import (
 	"prearm/internal/clock"
 	"prearm/internal/seal"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
+	"prearm/internal/topology"
 	"prearm/internal/udp"
 	"prearm/internal/unit"
 )
@@ -27,32 +33,33 @@ import (
 const (
 	// batchSize is how many packets are read, opened or sealed at a time.
 	batchSize = 128
+	// inboxBatches bounds the inbox. It takes a whole storm: the kernel's buffer
+	// is far smaller, and a packet dropped there costs its device a resend.
+	inboxBatches = 4096
 	// maxClerks is as many as one reader keeps busy.
 	maxClerks = 8
-	// An emptied socket is left to fill for a while. Waking for each packet
-	// would cost more than all else that is done with it.
-	calmNap  = 25 * time.Millisecond
-	stormNap = 2 * time.Millisecond
+	// An emptied socket is left to fill for an eighth of a beat. Waking for each
+	// packet would cost more than all else that is done with it.
+	calmNap  = shard.Beat / 8
+	stormNap = storm.UrgentInterval / 8
 )
 
 // Shards is where a door sends what it has opened.
 type Shards interface {
-	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error)
+	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error)
 	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
 	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
 	Time() unit.UTC
 }
 
-// Config is a Door's world.
+// Config is a Door's world. Its functions return what is true now.
 type Config struct {
 	// Conn is the door's to close.
-	Conn udp.Conn
-	// Paced says that Conn holds senders to a rate, as [udp.Pace] does.
-	Paced bool
-	// Keys returns the present ones.
-	Keys func() *Keys
-	// Notice returns what devices are to be told now.
-	Notice func() *Notice
+	Conn     udp.Conn
+	Keys     func() *Keys
+	Topology func() topology.Topology
+	// Peers returns the other nodes that are up, and as well connected as this one.
+	Peers  func() []topology.NodeID
 	Shards Shards
 	Clock  clock.Clock
 }
@@ -61,11 +68,15 @@ type Config struct {
 type Door struct {
 	cfg    Config
 	counts counts
-	inbox  *backlog[udp.Packet]
-	outbox outbox
-	lanes  sync.Map // shard.ID to *lane
-	// stormUntil is that of the lane that saw a storm last.
+	inbox  chan *delivery
+	// stormUntil is that of the lane that saw a report last.
 	stormUntil atomic.Int64
+
+	// mu is taken once for a batch of packets, which lets their waits for memory
+	// overlap. It guards the visitors and the lanes, and orders the start of a task with Close.
+	mu       sync.Mutex
+	visitors visitors
+	lanes    map[shard.ID]*lane
 
 	greetings sync.Map      // shard.ID to chan greeting
 	welcoming chan struct{} // holds a token for each core that makes welcomes, or rests from it
@@ -73,22 +84,35 @@ type Door struct {
 
 	ctx   context.Context
 	stop  context.CancelFunc
-	mu    sync.Mutex // orders the start of a lane with Close
 	tasks sync.WaitGroup
 }
 
+// A delivery is the packets of one read.
+type delivery struct {
+	packets []udp.Packet
+	memory  []byte
+	arrived unit.Instant
+}
+
+var deliveries = sync.Pool{New: func() any { return new(delivery) }}
+
 // Open starts to serve.
 func Open(cfg Config) *Door {
-	d := &Door{cfg: cfg, inbox: newBacklog[udp.Packet](), outbox: newOutbox()}
-	d.ctx, d.stop = context.WithCancel(context.Background())
 	cores := min(runtime.GOMAXPROCS(0), maxClerks)
-	d.welcoming = make(chan struct{}, cores)
-	d.paced = make(chan udp.Packet, maxPaced)
+	d := &Door{
+		cfg:       cfg,
+		inbox:     make(chan *delivery, inboxBatches),
+		visitors:  visitors{positions: map[checkin.DeviceID]int32{}},
+		lanes:     map[shard.ID]*lane{},
+		welcoming: make(chan struct{}, cores),
+		paced:     make(chan udp.Packet, maxPaced),
+	}
+	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
 	d.tasks.Go(d.pace)
+	d.tasks.Go(d.forgetIdleKeys)
 	for range cores {
-		d.tasks.Go(d.newClerk().open)
-		d.tasks.Go(d.newClerk().answer)
+		d.tasks.Go(d.newClerk().run)
 	}
 	return d
 }
@@ -113,10 +137,15 @@ func (d *Door) read() {
 		if n == 0 {
 			continue
 		}
-		d.counts.add(Overflow, len(d.inbox.put(compact(batch[:n]), d.cfg.Clock.Now())))
+		now := d.cfg.Clock.Now()
+		select {
+		case d.inbox <- newDelivery(batch[:n], now):
+		default:
+			d.counts.add(Overflow, n)
+		}
 		switch {
 		case n == batchSize:
-		case d.inStorm(d.cfg.Clock.Now()):
+		case d.inStorm(now):
 			time.Sleep(stormNap)
 		default:
 			time.Sleep(calmNap)
@@ -126,37 +155,42 @@ func (d *Door) read() {
 
 func (d *Door) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
 
-// post queues replies. Each is counted when it is sent, or dropped.
-func (d *Door) post(replies []answered) {
-	d.counts.add(Overflow, d.outbox.put(replies, d.cfg.Clock.Now()))
-}
-
-// compact copies packets into no more memory than they need.
-func compact(batch []udp.Packet) []udp.Packet {
+// newDelivery copies packets into little more memory than they need.
+func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
 	size := 0
 	for _, p := range batch {
 		size += len(p.Data)
 	}
-	packets, memory := make([]udp.Packet, len(batch)), make([]byte, 0, size)
+	d := deliveries.Get().(*delivery)
+	d.arrived = now
+	d.memory = slices.Grow(d.memory[:0], size)
+	d.packets = append(d.packets[:0], batch...)
 	for i, p := range batch {
-		memory = append(memory, p.Data...)
-		packets[i] = udp.Packet{Data: memory[len(memory)-len(p.Data):], Addr: p.Addr}
+		d.memory = append(d.memory, p.Data...)
+		d.packets[i].Data = d.memory[len(d.memory)-len(p.Data):]
 	}
-	return packets
+	return d
 }
 
-// lane returns the lane to a shard. Only a packet under a true key gets this
-// far, so there are no more lanes than shards.
+// lane returns the lane to a shard, and needs d.mu. Only a packet under a true
+// key gets this far, so there are no more lanes than shards.
 func (d *Door) lane(id shard.ID) *lane {
-	if l, ok := d.lanes.Load(id); ok {
-		return l.(*lane)
+	l := d.lanes[id]
+	if l == nil {
+		l = &lane{d: d, id: id, wake: make(chan struct{}, 1), clerk: d.newClerk()}
+		d.lanes[id] = l
+		if d.ctx.Err() == nil {
+			d.tasks.Go(l.run)
+		}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	fresh := newLane(d, id)
-	l, known := d.lanes.LoadOrStore(id, fresh)
-	if !known && d.ctx.Err() == nil {
-		d.tasks.Go(fresh.run)
+	return l
+}
+
+func (d *Door) forgetIdleKeys() {
+	for clock.Sleep(d.ctx, keyTimeout/2) {
+		idleSince := d.cfg.Clock.Now().Add(-keyTimeout)
+		d.mu.Lock()
+		d.visitors.forgetKeys(idleSince)
+		d.mu.Unlock()
 	}
-	return l.(*lane)
 }

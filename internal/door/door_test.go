@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,12 +36,16 @@ var (
 	other   = netip.MustParseAddrPort("192.0.2.2:1000")
 )
 
+// Of the other nodes, one is up.
+const wellNode, deadNode = 2, 3
+
 // A porch is a door between a socket and a shard that are both the test's.
 type porch struct {
 	*door.Door
 	t       *testing.T
 	in, out chan udp.Packet
 	closed  chan struct{}
+	commit  atomic.Int64 // the time that the shard takes
 
 	mu      sync.Mutex
 	shard   *shard.Shard
@@ -49,9 +54,7 @@ type porch struct {
 	keys    *door.Keys
 }
 
-func withPorch(t *testing.T, test func(*porch)) { withPacedPorch(t, false, test) }
-
-func withPacedPorch(t *testing.T, paced bool, test func(*porch)) {
+func withPorch(t *testing.T, test func(*porch)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
@@ -59,11 +62,11 @@ func withPacedPorch(t *testing.T, paced bool, test func(*porch)) {
 			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
 		})
 		p.hold(cluster.Secret)
-		notice := &door.Notice{Resend: 3 * time.Second, AckResend: time.Second}
-		notice.Topology.Regions = []topology.Region{{Shards: []shard.ID{1}}}
+		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}}}}
 		p.Door = door.Open(door.Config{
-			Conn: socket{p}, Paced: paced, Shards: p, Clock: clock.NewRuntime(),
-			Notice: func() *door.Notice { return notice },
+			Conn: socket{p}, Shards: p, Clock: clock.NewRuntime(),
+			Topology: func() topology.Topology { return layout },
+			Peers:    func() []topology.NodeID { return []topology.NodeID{wellNode} },
 			Keys: func() (keys *door.Keys) {
 				p.with(func() { keys = p.keys })
 				return keys
@@ -100,7 +103,8 @@ func (p *porch) apply(e shard.Entry) shard.Outcome {
 	return p.shard.Apply(p.entries, 1, &e, true)
 }
 
-func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch, _ bool) (shard.Answers, error) {
+func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Answers, error) {
+	time.Sleep(time.Duration(p.commit.Load()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.down {
@@ -117,7 +121,7 @@ func (s socket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
 func (s socket) Close() error              { close(s.closed); return nil }
 
 func (s socket) Receive(batch []udp.Packet, _ time.Duration) (n int, err error) {
-	for ; n == 0 || len(s.in) > 0; n++ {
+	for ; n == 0 || len(s.in) > 0 && n < len(batch); n++ {
 		select {
 		case p := <-s.in:
 			batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr}
@@ -142,9 +146,12 @@ type request struct {
 	body   []byte
 }
 
-func sealed(id checkin.DeviceID, q checkin.Request) request {
+func sealed(id checkin.DeviceID, q checkin.Request) request { return sealedFor(1, id, q) }
+
+// sealedFor returns the first attempt at a request that goes to the given node.
+func sealedFor(node uint16, id checkin.DeviceID, q checkin.Request) request {
 	key := cluster.Key(id)
-	r := request{iv: seal.NewIV(), from: seal.Sender{Device: id, Epoch: key.Epoch}, key: seal.Expand(key.Value), body: q.Append(nil)}
+	r := request{iv: seal.NewIV(node), from: seal.Sender{Device: id, Epoch: key.Epoch}, key: seal.Expand(key.Value), body: q.Append(nil)}
 	r.sealed = seal.AppendRequest(nil, r.from, r.key, r.iv, r.body)
 	return r
 }
@@ -240,56 +247,6 @@ func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
 		p.send(r, other)
 		p.expect(r, 0)
 	})
-}
-
-func TestOnlyAnAcknowledgementAfterAReportIsResentSoon(t *testing.T) {
-	withPorch(t, func(p *porch) {
-		report := sealed(home, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})
-		p.send(report, there)
-		granted := p.expect(report, 1)
-		ack := sealed(home, checkin.Request{Number: 2, Offer: 900, AckOnly: true, Version: granted.Plan.Version})
-		p.send(ack, there)
-		if done := p.expect(ack, 1); granted.Resend != time.Second || done.Resend != 3*time.Second {
-			t.Errorf("told to resend after %v, and then after %v", granted.Resend, done.Resend)
-		}
-	})
-}
-
-func TestPiledUpRepliesHoldBackRequestsUnlessTheSocketIsPaced(t *testing.T) {
-	for _, paced := range []bool{false, true} {
-		withPacedPorch(t, paced, func(p *porch) {
-			saved := func() (reports uint64) {
-				time.Sleep(time.Second)
-				p.with(func() { reports = p.shard.Summary().Reports })
-				return reports
-			}
-			r := sealed(home, checkin.Request{Number: 1})
-			p.send(r, there)
-			p.expect(r, 1)
-			for number := range checkin.Number(20) { // each resend is answered, and nobody empties the socket
-				r = sealed(home, checkin.Request{Number: 2 + number})
-				p.send(r, there)
-				time.Sleep(2 * shard.Beat)
-				for resends := range 250 {
-					r = r.again()
-					p.send(r, there)
-					if resends%50 == 49 {
-						time.Sleep(30 * time.Millisecond)
-					}
-				}
-			}
-			p.send(sealed(home, checkin.Request{Number: 100, Reports: []checkin.Report{{Number: 1}}}), there)
-			before := saved()
-			for ; len(p.out) > 0; synctest.Wait() {
-				for range len(p.out) {
-					<-p.out
-				}
-			}
-			if after := saved(); (before == 1) != paced || after != 1 {
-				t.Errorf("paced is %v: %d reports saved while no reply could leave, and %d after", paced, before, after)
-			}
-		})
-	}
 }
 
 func TestBadPacketsAreDroppedAndCounted(t *testing.T) {

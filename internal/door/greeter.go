@@ -83,7 +83,7 @@ func (d *Door) hellos(id shard.ID) chan greeting {
 	if queue, ok := d.greetings.Load(id); ok {
 		return queue.(chan greeting)
 	}
-	if _, exists := d.cfg.Notice().Topology.RegionOf(id); !exists {
+	if _, exists := d.cfg.Topology().RegionOf(id); !exists {
 		return nil
 	}
 	d.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"prearm/internal/handshake/handshaketest"
 	"prearm/internal/seal"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
 )
 
 var nextSecret = seal.Secret{Epoch: 2, Value: [32]byte{2}}
@@ -129,6 +130,7 @@ func TestReplaysDrawNoMoreThanTheyCarry(t *testing.T) {
 		withPorch(t, func(p *porch) {
 			p.send(first, there)
 			p.expect(first, 1)
+			time.Sleep(storm.CrossingWait)
 			for port := range uint16(50) {
 				p.send(c.request, netip.AddrPortFrom(other.Addr(), port))
 			}

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -9,199 +10,214 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
 	"prearm/internal/unit"
 )
 
-const (
-	// quickBatch is the most requests in one call to a quick shard. For each
-	// slowAnswer that the last call took, a batch may be that much larger again,
-	// up to largestBatch: a slow sync costs the same whatever it holds.
-	quickBatch   = 4096
-	slowAnswer   = 150 * time.Millisecond
-	largestBatch = 4 * quickBatch
-	// maxWaiting bounds a lane. Copies are merged, so this holds a request from
-	// every device of a shard; what comes beyond it is dropped.
-	maxWaiting = 2 * shard.Size
+// maxBatches bounds a lane. Copies are merged, so this holds two requests from
+// every device of a shard; what comes beyond it is dropped.
+const maxBatches = 2*shard.Size/storm.MaxBatch + 1
 
-	// In calm a lane forwards on the shard's beat. A report, or a crowd of
-	// requests within one beat, is the sign of a storm: for stormFor after it the
-	// lane forwards as fast as the shard answers, unless it has only a few renewals.
-	crowd    = 512
-	stormFor = 2 * time.Second
-
-	// patience is how long a request may wait to be forwarded, beyond the time
-	// that the shard took over the batch before.
-	patience = 3 * time.Second
-)
-
-// A lane carries requests to one shard, one batch at a time. Whatever arrives
-// meanwhile makes up the next.
+// A lane carries requests to one shard and sends its replies, one batch at a time.
+// Whatever arrives meanwhile makes up the next. So batches grow when anything is
+// slow: the cores, the shard's disks or the network.
 type lane struct {
 	d    *Door
 	id   shard.ID
 	wake chan struct{}
 
-	mu         sync.Mutex
-	positions  map[checkin.DeviceID]int32
-	visitors   []visitor
+	// The door's lock guards these.
 	waiting    []*batch
+	serving    *batch
+	spare      shard.Batch // the memory of a batch that has been served
 	stormUntil unit.Instant
-	took       time.Duration // to answer the last batch; only run changes it
+
+	// Only run uses these.
+	clerk   *clerk
+	answers []answer
+	took    time.Duration // for the shard to answer the last batch
 }
 
 type batch struct {
-	requests  shard.Batch
-	callers   []caller
-	positions []int32 // of the callers' visitors
-	begun     unit.Instant
-	urgent    bool // it does not wait for the beat
+	requests shard.Batch
+	pages    []*page // of their callers
+	count    int
+	begun    unit.Instant
+	// An urgent batch has a request that a storm is waiting for.
+	urgent bool
+	// heldSince is when it was begun, or became urgent.
+	heldSince unit.Instant
 }
 
-func newLane(d *Door, id shard.ID) *lane {
-	return &lane{d: d, id: id, wake: make(chan struct{}, 1), positions: map[checkin.DeviceID]int32{}}
-}
+// A page is as many callers as are answered at a time. Pages are used again,
+// since fresh memory costs a storm more than the requests in it.
+type page [batchSize]caller
 
-// offer queues a request if it is admitted. If it is Repeated, the reply that it
-// got is copied to before.
-func (l *lane) offer(c *caller, body []byte, now unit.Instant, before *keptReply) Outcome {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	i, known := l.positions[c.sender.Device]
-	if !known {
-		i = int32(len(l.visitors))
-		l.positions[c.sender.Device], l.visitors = i, append(l.visitors, visitor{})
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+func (b *batch) add(c *caller, body []byte) {
+	if b.count%batchSize == 0 {
+		b.pages = append(b.pages, pages.Get().(*page))
 	}
-	v := &l.visitors[i]
-	if outcome := v.admit(c, now); outcome != underway {
-		if outcome == Repeated || outcome == outdated {
-			*before = v.replyTo(c)
-		}
-		return outcome
-	}
-	b := l.openBatch(now)
-	if b == nil {
-		v.land(c)
-		return Overflow
+	b.pages[b.count/batchSize][b.count%batchSize] = *c
+	b.count++
+	if cap(b.requests)-len(b.requests) < checkin.MaxBody {
+		b.requests = slices.Grow(b.requests, len(b.requests)+checkin.MaxBody) // append would grow it by only a quarter
 	}
 	b.requests = b.requests.Append(c.sender.Device, body)
-	b.callers, b.positions = append(b.callers, *c), append(b.positions, i)
-
-	crowded := len(b.callers) >= crowd
-	if (c.reporting || crowded) && now.Add(stormFor) > l.stormUntil {
-		l.stormUntil = now.Add(stormFor)
-		l.d.stormUntil.Store(int64(l.stormUntil))
-	}
-	hurries := !b.urgent && now < l.stormUntil && (crowded || !c.renewing)
-	b.urgent = b.urgent || hurries
-	if len(b.callers) == 1 || hurries {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
-	return underway
 }
 
-func (l *lane) openBatch(now unit.Instant) *batch {
-	n, full := len(l.waiting), min(quickBatch*int(1+l.took/slowAnswer), largestBatch)
-	if n > 0 && len(l.waiting[n-1].callers) < full {
-		return l.waiting[n-1]
+// add queues a request, unless the lane is full. It needs the door's lock.
+func (l *lane) add(c *caller, body []byte, now unit.Instant) bool {
+	n := len(l.waiting)
+	if n == 0 || l.waiting[n-1].count == storm.MaxBatch {
+		if n == maxBatches {
+			return false
+		}
+		l.waiting = append(l.waiting, &batch{requests: l.spare, begun: now, heldSince: now})
+		l.spare = nil
+		l.nudge()
 	}
-	waiting := 0
-	for _, b := range l.waiting {
-		waiting += len(b.callers)
+	b := l.waiting[len(l.waiting)-1]
+	b.add(c, body)
+
+	if until := now.Add(storm.Span); c.reporting && until > l.stormUntil {
+		l.stormUntil = until
+		l.d.stormUntil.Store(int64(until))
 	}
-	if waiting >= maxWaiting {
-		return nil
+	if !b.urgent && !c.renewing && now < l.stormUntil {
+		b.urgent = true
+		b.heldSince = now
+		l.nudge()
 	}
-	l.waiting = append(l.waiting, &batch{begun: now})
-	return l.waiting[n]
+	return true
+}
+
+func (l *lane) nudge() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// longestWait returns how long the lane has had an urgent request with no reply. It needs the door's lock.
+func (l *lane) longestWait(now unit.Instant) time.Duration {
+	switch {
+	case l.serving != nil && l.serving.urgent:
+		return now.Sub(l.serving.heldSince)
+	case len(l.waiting) > 0 && l.waiting[0].urgent:
+		return now.Sub(l.waiting[0].heldSince)
+	default:
+		return 0
+	}
 }
 
 func (l *lane) run() {
-	var onBeat <-chan time.Time
-	for {
-		due := false
+	for l.d.ctx.Err() == nil {
+		b, delay := l.next()
+		if b != nil {
+			l.answer(b, l.forward(b))
+			continue
+		}
+		var due <-chan time.Time
+		if delay > 0 {
+			due = time.After(delay)
+		}
 		select {
 		case <-l.wake:
-		case <-onBeat:
-			due, onBeat = true, nil
+		case <-due:
 		case <-l.d.ctx.Done():
-			return
-		}
-		for {
-			b, more := l.next(due)
-			if b == nil {
-				if more && onBeat == nil {
-					onBeat = time.After(shard.UntilBeat(l.d.cfg.Shards.Time()))
-				}
-				break
-			}
-			l.forward(b)
-			due = false
 		}
 	}
 }
 
-// next takes the oldest batch if it is time to, and says whether any is left.
-func (l *lane) next(due bool) (b *batch, more bool) {
-	now := l.d.cfg.Clock.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.waiting) > 0 && (due || l.waiting[0].urgent || now.Sub(l.waiting[0].begun) >= shard.Beat) {
-		b = l.waiting[0]
-		l.waiting = slices.Delete(l.waiting, 0, 1)
+// next takes the oldest batch, or says when that is due: zero if there is none.
+func (l *lane) next() (*batch, time.Duration) {
+	now, clusterTime := l.d.cfg.Clock.Now(), l.d.cfg.Shards.Time()
+	l.d.mu.Lock()
+	defer l.d.mu.Unlock()
+	if l.serving != nil {
+		l.spare = l.serving.requests[:0]
+		l.serving = nil
 	}
-	return b, len(l.waiting) > 0
+	if len(l.waiting) == 0 {
+		return nil, 0
+	}
+	b := l.waiting[0]
+	if delay := storm.ForwardDelay(clusterTime, now.Sub(b.heldSince), b.urgent); delay > 0 {
+		return nil, delay
+	}
+	l.waiting = slices.Delete(l.waiting, 0, 1)
+	l.serving = b
+	return b, 0
 }
 
-func (l *lane) forward(b *batch) {
+// forward returns the shard's answers, or none.
+func (l *lane) forward(b *batch) shard.Answers {
 	cfg := &l.d.cfg
-	// A batch that has waited too long is dropped unasked. Its devices have gone
-	// to other doors, and serving it would only delay those that have not.
-	var answers shard.Answers
-	if now := cfg.Clock.Now(); now.Sub(b.begun) < patience+l.took {
-		// Once asked, the shard will do the work, so its answer is waited for.
-		ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
-		heard, err := cfg.Shards.CheckIn(ctx, l.id, b.requests, b.urgent)
-		cancel()
-		l.mu.Lock()
-		if l.took = 0; err == nil {
-			answers, l.took = heard, cfg.Clock.Now().Sub(now)
-		}
-		l.mu.Unlock()
+	began := cfg.Clock.Now()
+	if storm.Abandons(began.Sub(b.begun), l.took) {
+		return nil
 	}
-	l.d.post(l.match(b, answers))
+	// Once asked, the shard will do the work, so its answer is waited for.
+	ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
+	defer cancel()
+	answers, err := cfg.Shards.CheckIn(ctx, l.id, b.requests)
+	if err != nil {
+		l.took = 0
+		return nil
+	}
+	l.took = cfg.Clock.Now().Sub(began)
+	return answers
 }
 
-// match pairs a batch with its answers, and returns the replies to send.
-func (l *lane) match(b *batch, answers shard.Answers) []answered {
-	var outcomes tally
-	now := l.d.cfg.Clock.Now()
-	replies := make([]answered, 0, len(b.callers))
-
-	l.mu.Lock()
-	for i := range b.callers {
-		c, v, outcome := &b.callers[i], &l.visitors[b.positions[i]], Unheard
-		v.land(c)
-		if len(answers) > 0 {
-			verdict, body, rest := answers.Next()
-			answers = rest
-			outcome = v.learn(c, verdict, body, now)
-			if verdict == shard.Stale && c.hasNonce {
-				outcome, body = Answered, v.restart(c, nil)
-			}
-			if outcome == Answered {
-				replies = append(replies, answered{caller: c, body: body, first: verdict == shard.Accepted})
+// answer sends a batch's replies.
+func (l *lane) answer(b *batch, answers shard.Answers) {
+	for i, p := range b.pages {
+		l.clerk.catchUp()
+		callers := p[:min(batchSize, b.count-i*batchSize)]
+		var outcomes tally
+		now := l.d.cfg.Clock.Now()
+		answers = l.match(callers, answers, now)
+		for _, a := range l.answers {
+			if a.outcome == Answered {
+				outcomes[l.clerk.reply(a, now)]++
+			} else {
+				outcomes[a.outcome]++
+				a.to.turnAway()
 			}
 		}
-		if outcome != Answered {
-			outcomes[outcome]++
-			c.turnAway()
-		}
+		l.d.counts.addAll(&outcomes)
+		l.clerk.flush()
+		clear(callers)
+		pages.Put(p)
+		runtime.Gosched() // Raft must not wait for a long batch
 	}
-	l.mu.Unlock()
+}
 
-	l.d.counts.addAll(&outcomes)
-	return replies
+// match pairs callers with the first of the answers, in l.answers, and returns the rest.
+func (l *lane) match(callers []caller, answers shard.Answers, now unit.Instant) shard.Answers {
+	l.answers = l.answers[:0]
+	l.d.mu.Lock()
+	defer l.d.mu.Unlock()
+	for i := range callers {
+		l.d.visitors.at(callers[i].position).land(&callers[i])
+	}
+	for i := range callers {
+		c := &callers[i]
+		a := answer{to: c, outcome: Unheard}
+		if len(answers) > 0 {
+			var verdict shard.Verdict
+			verdict, a.body, answers = answers.Next()
+			v := l.d.visitors.at(c.position)
+			a.outcome = v.learn(c, verdict, a.body, now)
+			a.first = verdict == shard.Accepted
+			if verdict == shard.Stale && c.hasNonce {
+				a.outcome = Answered
+				a.body = v.restart(c)
+			}
+		}
+		l.answers = append(l.answers, a)
+	}
+	return answers
 }

@@ -14,6 +14,7 @@ const (
 	Expired                  // sealed in an epoch whose secret the door does not hold
 	Forged                   // not sealed with the device's key
 	Merged                   // a copy of a request in flight, or of one just answered
+	Deferred                 // a resend that is left to the door that was asked first
 	Replayed                 // older than the device's newest request
 	Limited                  // from a device that has asked too often, or a replay beyond its limits
 	Refused                  // from a stranger or a revoked device
@@ -21,14 +22,15 @@ const (
 	Overflow                 // a queue was full
 	Unheard                  // its shard did not answer in time
 
-	underway // not yet known
+	underway // a lane or the greeter has it
+	pending  // the clerk has yet to decide
 	outdated // older than the device's newest request, but to be told so
 )
 
 func (o Outcome) String() string {
 	return [...]string{
 		"answered", "repeated", "welcomed", "directed", "expired", "forged",
-		"merged", "replayed", "limited", "refused", "malformed", "overflow", "unheard",
+		"merged", "deferred", "replayed", "limited", "refused", "malformed", "overflow", "unheard",
 	}[o]
 }
 

@@ -7,7 +7,9 @@ import (
 
 	"prearm/internal/checkin"
 	"prearm/internal/plan"
+	"prearm/internal/seal"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
 	"prearm/internal/unit"
 )
 
@@ -15,9 +17,6 @@ const (
 	// A device may forward a request every askEvery, and askBurst at once.
 	askEvery = 200 * time.Millisecond
 	askBurst = 16
-	// echo is how long after a reply a copy of its request, from the same
-	// address, is taken for chatter rather than for a sign of loss.
-	echo = leastResend
 	// maxReplays is how many copies of each attempt are answered. One is the
 	// device's own, if someone has raced it to the door.
 	maxReplays = 2
@@ -28,25 +27,28 @@ const (
 // A visitor is what a door remembers of one device. It only saves work: the
 // shard makes every one of these checks again.
 type visitor struct {
-	// newest comes from the shard's answers alone, since only the shard can tell
-	// whether a number is to be believed.
-	newest checkin.Number
-	reply  keptReply // to newest; empty if another door carried that
+	key   seal.Key // of the epoch, or none
+	epoch checkin.Epoch
+
+	flying bool
+	// attempt is the latest of the newest request to be answered, and replays counts
+	// the copies of it and of earlier ones that have been answered since.
+	attempt, replays uint8
 	// digest is that of the request which got the reply. A device with an old disk
 	// can send another under the same number, and the reply would not be true of it.
-	digest   uint32
-	answered unit.Instant
-	// attempt is the latest of that request to be answered, and replays counts the
-	// copies of it and of earlier ones that have been answered since.
-	attempt, replays uint8
-
-	inFlight checkin.Number
-	flying   bool
+	digest uint32
 	// lastAddr is where a reply last went, and lastSent when.
 	lastAddr uint32
 	lastSent unit.Instant
+
+	inFlight checkin.Number
+	// newest comes from the shard's answers alone, since only the shard can tell
+	// whether a number is to be believed.
+	newest checkin.Number
 	// credit is when the device will have its whole burst again.
-	credit unit.Instant
+	credit   unit.Instant
+	answered unit.Instant
+	reply    keptReply // to newest; empty if another door carried that
 }
 
 // A keptReply has room for any reply of a shard, and no pointer for the
@@ -78,34 +80,27 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 	return underway
 }
 
-// replyTo returns the reply to a request that admit found Repeated or outdated.
-func (v *visitor) replyTo(c *caller) (k keptReply) {
-	if c.number == v.newest {
-		return v.reply
-	}
-	k.size = uint8(len(v.restart(c, k.data[:0])))
-	return k
-}
-
-// restart appends the reply that tells a device which boot count to go on with.
+// restart returns the reply that tells a device which boot count to go on with.
 // It is smaller than any request with a nonce, so replaying one gains nothing.
-func (v *visitor) restart(c *caller, b []byte) []byte {
+func (v *visitor) restart(c *caller) []byte {
 	reply := checkin.Reply{Number: c.number, Restart: v.newest.Boot() + 1}
-	return reply.Append(b)
+	return reply.Append(nil)
 }
 
 // repeat decides whether a request that has been answered is answered again. Only
-// the device can seal a later attempt, so that always is, from any address and
-// whatever a replayer has used up.
+// the device can seal a later attempt, so that is, from any address and whatever
+// a replayer has used up, unless it has crossed the first reply.
 func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
 	case now.Sub(v.answered) > replyLife:
 		return Replayed
+	case c.iv.Attempt() > v.attempt && now.Sub(v.answered) < storm.CrossingWait && c.web == nil:
+		return Merged
 	case c.iv.Attempt() > v.attempt:
 		v.attempt = c.iv.Attempt()
 		v.replays = 0
-	case addr == v.lastAddr && now.Sub(v.lastSent) < echo && c.web == nil:
+	case addr == v.lastAddr && now.Sub(v.lastSent) < storm.CrossingWait && c.web == nil:
 		return Merged
 	case v.replays == maxReplays:
 		return Limited

@@ -17,12 +17,12 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	reply, outcome := make(chan []byte, 1), Malformed
 	if sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, seal.MaxDatagram)); err == nil {
-		c := d.newClerk()
-		c.refreshKeys()
-		outcome = c.take(returnPath{web: reply}, sealed, d.cfg.Clock.Now())
-		d.post(c.repeats)
+		post := []arrival{{caller: caller{returnPath: returnPath{web: reply}}, sealed: sealed}}
+		d.newClerk().take(post, d.cfg.Clock.Now())
+		outcome = post[0].outcome
+	} else {
+		d.counts.add(Malformed, 1)
 	}
-	d.counts.add(outcome, 1)
 
 	var sealed []byte
 	if outcome == underway || len(reply) > 0 {

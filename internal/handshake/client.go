@@ -88,7 +88,6 @@ func (c *Client) Door(door int) *directory.Node { return c.doors[door%len(c.door
 // Open makes q the open request, in place of any other.
 func (c *Client) Open(q *checkin.Request) {
 	c.body = q.Append(c.body[:0])
-	c.iv = seal.NewIV()
 	c.sent = false
 	c.waiting = true
 }
@@ -104,7 +103,7 @@ func (c *Client) Send(b []byte, door int) []byte {
 	if c.key == (seal.Key{}) {
 		return c.appendHello(b, door)
 	}
-	return c.appendAttempt(b)
+	return c.appendAttempt(b, door)
 }
 
 // search puts the next node that is not among the doors in the place of one that is.
@@ -118,9 +117,11 @@ func (c *Client) search(door int) {
 	}
 }
 
-func (c *Client) appendAttempt(b []byte) []byte {
+func (c *Client) appendAttempt(b []byte, door int) []byte {
 	if c.sent {
 		c.iv = c.iv.Next()
+	} else {
+		c.iv = seal.NewIV(c.Door(door).ID)
 	}
 	c.sent = true
 	return seal.AppendRequest(b, seal.Sender{Device: c.config.Device, Epoch: c.kept.Key.Epoch}, c.key, c.iv, c.body)
@@ -170,14 +171,14 @@ func (c *Client) Receive(message []byte, door int, reply *checkin.Reply) Result 
 	case kind == kindPiece && answersHello:
 		return c.receivePiece(message[1+len(c.nonce):], door)
 	case kind == kindWelcome && answersHello:
-		return c.receiveWelcome(message)
+		return c.receiveWelcome(message, door)
 	default:
 		return c.receiveReply(message, door, reply)
 	}
 }
 
 func (c *Client) receiveReply(message []byte, door int, reply *checkin.Reply) Result {
-	if c.key == (seal.Key{}) {
+	if c.key == (seal.Key{}) || !c.sent {
 		return Result{}
 	}
 	plain, err := seal.OpenReply(c.plain[:0], c.key, c.iv.Request(), message)
@@ -272,7 +273,7 @@ func (c *Client) useDirectory(d *directory.Directory) {
 	c.doors = doors
 }
 
-func (c *Client) receiveWelcome(message []byte) Result {
+func (c *Client) receiveWelcome(message []byte, door int) Result {
 	if c.kept.Directory == nil {
 		return Result{}
 	}
@@ -285,7 +286,7 @@ func (c *Client) receiveWelcome(message []byte) Result {
 	result := Result{Changed: key != c.kept.Key}
 	c.useKey(key)
 	if c.waiting {
-		result.Send = c.appendAttempt(nil)
+		result.Send = c.appendAttempt(nil, door)
 	}
 	return result
 }

@@ -22,16 +22,17 @@ const MaxPage = 10_000
 // slowestSummary is the longest wait for a shard that is merely slow.
 const slowestSummary = 9 * time.Second
 
+// batchTag opens a batch, whose own first byte could pass for the mark of a packed message.
+const batchTag = 0
+
 const (
 	methodCheckIn = "shard/checkin"
 	methodExtract = "shard/extract"
 )
 
-// CheckIn has a shard commit a batch, and returns its answers. An urgent batch
-// does not wait for others to share its entry.
-func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch, urgent bool) (shard.Answers, error) {
-	request := append(wire.Flags(make([]byte, 0, 1+len(batch)), urgent), batch...)
-	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(request))
+// CheckIn has a shard commit a batch, and returns its answers.
+func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
+	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(append([]byte{batchTag}, batch...)))
 	if err != nil {
 		return nil, err
 	}
@@ -42,12 +43,10 @@ func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte,
 	if request, err = unpack(request); err != nil {
 		return nil, err
 	}
-	var j job
-	r := wire.NewReader(request)
-	if r.Flags(&j.urgent); r.Failed() {
+	if len(request) == 0 || request[0] != batchTag {
 		return nil, wire.ErrMalformed
 	}
-	j.batch = request[1:]
+	j := job{batch: request[1:]}
 	if j.count, err = j.batch.Count(); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"prearm/internal/ledger"
 	"prearm/internal/replica"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
 )
@@ -18,18 +19,6 @@ import (
 const (
 	// maxJobs bounds a shard's queue. A door has one batch in it at a time.
 	maxJobs = 256
-	// fullEntry is the size, in bytes, at which an entry takes no more batches.
-	fullEntry = 512 << 10
-	// For each slowCommit that the last entry took, the next may be that much
-	// larger again, up to largestEntry: a sync costs the same whatever it holds.
-	slowCommit   = 50 * time.Millisecond
-	largestEntry = 4 << 20
-	// gather is how long an entry waits for the other doors' batches, which in
-	// calm are all sent on the same beat.
-	gather = 3 * time.Millisecond
-	// The least time from one entry to the next lies between these. Each costs
-	// the five replicas some 2 ms of CPU, however little it holds.
-	minPace, maxPace = 10 * time.Millisecond, 50 * time.Millisecond
 	// idle is the longest that a leader goes without an entry. Leases expire,
 	// and loans move, only as entries carry time into the log.
 	idle = 500 * time.Millisecond
@@ -51,10 +40,9 @@ type seat struct {
 	leave context.CancelFunc
 	left  <-chan struct{}
 
-	traded  unit.Instant  // when an entry last carried the neighbours' word
-	took    time.Duration // to commit the last entry
-	batch   shard.Batch   // scratch
-	encoded []byte        // scratch
+	traded  unit.Instant // when an entry last carried the neighbours' word
+	batch   shard.Batch  // scratch
+	encoded []byte       // scratch
 }
 
 // A job is a caller's part of an entry. An empty one just waits for a commit,
@@ -65,8 +53,8 @@ type job struct {
 	enroll     []shard.Applicant
 	revoke     checkin.DeviceID
 	suspension shard.Suspension
-	// An urgent job waits for no other, and a patient one for the next beat.
-	urgent, patient bool
+	// A patient job waits for the next beat, unless another comes that does not.
+	patient bool
 
 	answers shard.Answers
 	result  *result
@@ -109,28 +97,19 @@ func (s *seat) run() {
 		}
 		began := time.Now()
 		r := s.commit(jobs)
-		s.took = time.Since(began)
+		took := time.Since(began)
 		answers := r.Answers
 		for _, j := range jobs {
 			j.result = r
 			j.answers, answers = answers.Cut(j.count)
 			close(j.done)
 		}
-		// After a slow commit, the doors just answered are worth waiting for:
-		// a batch that missed the next entry would wait out two.
-		time.Sleep(max(s.pace()-time.Since(began), min((s.took-slowCommit)/8, shard.Beat)))
-		timer.Reset(s.idleTimeout())
+		time.Sleep(storm.CommitDelay(took))
+		timer.Reset(idle)
 	}
 }
 
-// pace slows as shards multiply. Every door calls every shard once an entry, so
-// this keeps a door to about a thousand calls a second.
-func (s *seat) pace() time.Duration {
-	groups := len(s.k.cfg.Topology().Groups)
-	return min(max(time.Duration(groups)*time.Millisecond, minPace), maxPace)
-}
-
-// await holds a job that is in no hurry until others can join it.
+// await holds a job until others can join it.
 func (s *seat) await(first *job) []*job {
 	jobs := []*job{first}
 	if first.patient {
@@ -145,17 +124,14 @@ func (s *seat) await(first *job) []*job {
 			}
 		}
 	}
-	if !jobs[len(jobs)-1].urgent {
-		time.Sleep(gather)
-	}
+	time.Sleep(storm.GatherWait)
 	return jobs
 }
 
 // collect adds the jobs that are waiting, as far as one entry can take them.
 func (s *seat) collect(jobs []*job) []*job {
 	size := len(jobs[len(jobs)-1].batch)
-	full := min(fullEntry*int(1+s.took/slowCommit), largestEntry)
-	for len(s.jobs) > 0 && size < full && !jobs[len(jobs)-1].closes() {
+	for len(s.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].closes() {
 		j := <-s.jobs
 		jobs, size = append(jobs, j), size+len(j.batch)
 	}

@@ -16,6 +16,7 @@ import (
 	"prearm/internal/mesh/meshtest"
 	"prearm/internal/replica"
 	"prearm/internal/shard"
+	"prearm/internal/storm"
 	"prearm/internal/topology"
 )
 
@@ -28,10 +29,10 @@ type cluster struct {
 	sync atomic.Int64
 }
 
-// startCluster opens one shard of a topology that has so many groups.
-func startCluster(t *testing.T, groups int) *cluster {
+// startCluster opens the shard, and waits for its leader.
+func startCluster(t *testing.T) *cluster {
 	c, meshes := &cluster{t: t}, meshtest.NewCluster(t, topology.Voters)
-	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, groups)}
+	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
 	for _, node := range meshes.Nodes {
 		c.door = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
@@ -74,34 +75,32 @@ func (c *cluster) must(err error) {
 	}
 }
 
-// ask sends an urgent batch, and returns how long its answer took.
+// ask sends a batch, and returns how long its answer took.
 func (c *cluster) ask() time.Duration {
 	began := time.Now()
-	if _, err := c.door.CheckIn(c.t.Context(), theShard, nil, true); err != nil {
+	if _, err := c.door.CheckIn(c.t.Context(), theShard, nil); err != nil {
 		c.t.Error(err)
 	}
 	return time.Since(began)
 }
 
-func TestEntriesAreFurtherApartTheMoreShardsThereAre(t *testing.T) {
-	for groups, want := range map[int]time.Duration{2: minPace, 30: 30 * time.Millisecond, 200: maxPace} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startCluster(t, groups)
-			c.ask()
-			for range 5 {
-				if got := c.ask(); got != want {
-					t.Errorf("with %d groups, entries were %v apart; want %v", groups, got, want)
-				}
+func TestEntriesKeepTheirDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.ask()
+		for range 5 {
+			if got, want := c.ask(), storm.CommitDelay(0)+storm.GatherWait; got != want {
+				t.Errorf("entries were %v apart; want %v", got, want)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
-	for commit, wait := range map[time.Duration]time.Duration{450 * time.Millisecond: 50 * time.Millisecond, 2 * time.Second: shard.Beat} {
+	for commit, wait := range map[time.Duration]time.Duration{400 * time.Millisecond: 50 * time.Millisecond, 2 * time.Second: shard.Beat} {
 		synctest.Test(t, func(t *testing.T) {
 			const turnaround = 20 * time.Millisecond
-			c := startCluster(t, 2)
+			c := startCluster(t)
 			c.ask()
 			c.sync.Store(int64(commit))
 			var other sync.WaitGroup
@@ -111,7 +110,7 @@ func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
 			})
 			c.ask()
 			time.Sleep(turnaround)
-			if got, want := c.ask(), wait-turnaround+commit; got != want {
+			if got, want := c.ask(), wait-turnaround+storm.GatherWait+commit; got != want {
 				t.Errorf("with commits of %v, its next batch took %v; want %v", commit, got, want)
 			}
 			other.Wait()
@@ -120,15 +119,13 @@ func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
 	}
 }
 
-func TestAnEntryGrowsWithTheTimeThatTheLastTook(t *testing.T) {
+func TestAnEntryIsBounded(t *testing.T) {
 	const size = 128 << 10
-	for took, want := range map[time.Duration]int{0: fullEntry, 2 * slowCommit: 3 * fullEntry, time.Minute: largestEntry} {
-		s, j := seat{jobs: make(chan *job, maxJobs), took: took}, &job{batch: make(shard.Batch, size)}
-		for range maxJobs {
-			s.jobs <- j
-		}
-		if got := size * len(s.collect([]*job{j})); got != want {
-			t.Errorf("after a commit of %v, an entry took %d bytes; want %d", took, got, want)
-		}
+	s, j := seat{jobs: make(chan *job, maxJobs)}, &job{batch: make(shard.Batch, size)}
+	for range maxJobs {
+		s.jobs <- j
+	}
+	if got := size * len(s.collect([]*job{j})); got != storm.MaxEntry {
+		t.Errorf("an entry took %d bytes; want %d", got, storm.MaxEntry)
 	}
 }

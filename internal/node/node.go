@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,11 +57,8 @@ type Config struct {
 	Bind string
 	// Routes gives other addresses at which to dial peers, by their names.
 	Routes map[string]string
-	// PacketRate, unless zero, is how many of the devices' packets, in and out,
-	// the network carries in a second.
-	PacketRate int
-	World      World
-	Log        *slog.Logger
+	World  World
+	Log    *slog.Logger
 	// SnapshotEvery and Intercept are as in [replica.Config].
 	SnapshotEvery uint64
 	Intercept     func(topology.GroupID, []byte) []byte
@@ -236,16 +232,8 @@ func (n *Node) assemble(socket udp.Conn) {
 		Shelf: n.archive.Shelf(topology.Fleet),
 	})
 	n.onClose(n.steward.Close)
-	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	if n.cfg.PacketRate > 0 {
-		socket = udp.Pace(socket, n.cfg.PacketRate)
-	}
 	n.door = door.Open(door.Config{
-		Conn: socket, Paced: n.cfg.PacketRate > 0,
-		Keys: n.doorKeys.Load, Shards: n.keeper, Clock: n.cfg.World.Clock,
-		Notice: func() *door.Notice {
-			return door.NewNotice(n.topology(), cores, n.cfg.PacketRate)
-		},
+		Conn: socket, Keys: n.doorKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.keeper, Clock: n.cfg.World.Clock,
 	})
 	n.onClose(n.door.Close)
 	n.mesh.Handle(methodCharter, n.hearCharter)

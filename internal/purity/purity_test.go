@@ -16,7 +16,7 @@ import (
 const prefix = "prearm/internal/"
 
 // cores are pure, and so is every package of ours that they import.
-var cores = []string{"device", "ledger", "planner", "shard", "settlement", "fleet", "topology"}
+var cores = []string{"device", "ledger", "planner", "shard", "settlement", "fleet", "topology", "storm"}
 
 // harmless are the other packages that a core may import. Think before adding one.
 var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/ed25519 crypto/sha256 crypto/subtle encoding/base64

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"math"
 	"time"
 
 	"prearm/internal/clock"
@@ -18,16 +19,22 @@ const methodBeat = "replica.beat"
 // claims gives the term of each group that a node says it leads.
 type claims map[GroupID]uint64
 
+// Vitals are a node's answer to a beat.
+type vitals struct {
+	claims claims
+	lag    time.Duration // of its disk
+	reach  int           // how many other nodes answer its own beats
+}
+
 // A peer is another node. The host's lock guards all but its channel.
 type peer struct {
 	stop  context.CancelFunc
 	nudge chan struct{}
 
-	up     bool
-	heard  uint64 // the beat of its last answer
-	claims claims
-	lag    time.Duration // of its disk
-	untold bool          // our own claims have changed, and it should ask for them now
+	up    bool
+	heard uint64 // the beat of its last answer
+	vitals
+	untold bool // our own claims have changed, and it should ask for them now
 }
 
 func signal(c chan struct{}) {
@@ -91,11 +98,13 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 		p.untold = false
 		h.mu.Unlock()
 
-		led, lag, err := h.askClaims(ctx, id, news)
+		answer, err := h.askVitals(ctx, id, news)
 
 		h.mu.Lock()
-		changed := p.up != (err == nil) || !maps.Equal(p.claims, led)
-		p.up, p.heard, p.claims, p.lag = err == nil, h.beats.Load(), led, lag
+		changed := p.up != (err == nil) || !maps.Equal(p.claims, answer.claims)
+		p.up = err == nil
+		p.heard = h.beats.Load()
+		p.vitals = answer
 		if changed {
 			h.reroute()
 		}
@@ -103,20 +112,20 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 	}
 }
 
-func (h *Host) askClaims(ctx context.Context, id NodeID, news bool) (claims, time.Duration, error) {
+func (h *Host) askVitals(ctx context.Context, id NodeID, news bool) (vitals, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*lostAfter*beat)
 	defer cancel()
 	reply, err := h.Mesh.Call(ctx, id, methodBeat, wire.Flags(nil, news))
 	if err != nil {
-		return nil, 0, err
+		return vitals{}, err
 	}
-	r, led := wire.NewReader(reply), claims{}
-	lag := time.Duration(r.Uint())
+	r := wire.NewReader(reply)
+	answer := vitals{claims: claims{}, lag: time.Duration(r.Uint()), reach: int(r.UpTo(math.MaxUint16))}
 	for r.More() {
 		group := readGroup(&r)
-		led[group] = r.Uint()
+		answer.claims[group] = r.Uint()
 	}
-	return led, lag, r.End()
+	return answer, r.End()
 }
 
 func (h *Host) serveBeat(_ context.Context, from NodeID, req []byte) (reply []byte, err error) {
@@ -129,6 +138,7 @@ func (h *Host) serveBeat(_ context.Context, from NodeID, req []byte) (reply []by
 	reply = wire.Uint(nil, uint64(h.disk.lag()))
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	reply = wire.Uint(reply, h.reach())
 	for group, term := range h.ownClaims() {
 		reply = wire.Uint(wire.Uint(reply, group), term)
 	}
@@ -172,4 +182,28 @@ func (h *Host) reaches(id NodeID) bool {
 	defer h.mu.Unlock()
 	p := h.peers[id]
 	return p != nil && p.up
+}
+
+// reach counts the other nodes that answer this one's beats. It needs the host's lock.
+func (h *Host) reach() (nodes int) {
+	for _, p := range h.peers {
+		if p.up {
+			nodes++
+		}
+	}
+	return nodes
+}
+
+// WellPeers returns the other nodes that are up, and reach as many nodes as this one does.
+func (h *Host) WellPeers() []NodeID {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reach := h.reach()
+	well := make([]NodeID, 0, reach)
+	for id, p := range h.peers {
+		if p.up && p.reach >= reach {
+			well = append(well, id)
+		}
+	}
+	return well
 }

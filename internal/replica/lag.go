@@ -34,6 +34,25 @@ func (g *Group) majorityLag() time.Duration {
 	return lags[min(tolerated, len(lags)-1)]
 }
 
+// cornered reports whether the seat reaches a bare majority, and so must wait for
+// a slow disk among them, while another seat reaches more nodes and might not have to.
+func (g *Group) cornered() bool {
+	if g.majorityLag() < beat {
+		return false
+	}
+	h, seats := g.host, g.seats()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	others, widest := 0, 0
+	for _, node := range seats {
+		if p := h.peers[node]; p != nil && p.up {
+			others++
+			widest = max(widest, p.reach)
+		}
+	}
+	return others == tolerated && widest > h.reach()
+}
+
 // electionTime is how long the disks may hold up one election: the candidate
 // saves two terms and its vote, and then each voter a term and a vote.
 func (g *Group) electionTime() time.Duration { return 6 * min(g.majorityLag(), longestLag) }
@@ -47,9 +66,9 @@ func (h *Host) checkDisk() {
 	}
 	h.disk.stalled.Store(int64(stalled))
 	for _, g := range groups {
-		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.majorityLag()
+		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.majorityLag() || g.cornered()
 		if g.writes.slow.Swap(slow) != slow && slow {
-			g.log.Warn("the disk is slow; this seat will not lead until it answers")
+			g.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
 		}
 	}
 }

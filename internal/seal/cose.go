@@ -26,19 +26,24 @@ type Key struct{ gcm cipher.AEAD }
 // Expand makes a key ready.
 func Expand(key [32]byte) Key { return Key{must(cipher.NewGCM(must(aes.NewCipher(key[:]))))} }
 
-// An IV is a message's nonce. A reply's is random. A request's is a random
-// RequestID and then a count of attempts, which tells a resend from a replay:
-// only the device can seal an attempt that has not been seen.
+// An IV is a message's nonce. A reply's is random. A request's is a RequestID and
+// then a count of attempts, which tells a resend from a replay: only the device
+// can seal an attempt that has not been seen.
 type IV [12]byte
 
 // A RequestID is the same in every attempt at a request, and binds the reply to it.
+// It is the low byte of the number of the node that was asked first, and ten random bytes.
 type RequestID [len(IV{}) - 1]byte
 
-// NewIV returns the IV of a request's first attempt.
-func NewIV() (iv IV) {
-	rand.Read(iv[:len(RequestID{})])
+// NewIV returns the IV of a request's first attempt, which goes to the given node.
+func NewIV(node uint16) (iv IV) {
+	iv[0] = byte(node)
+	rand.Read(iv[1:len(RequestID{})])
 	return iv
 }
+
+// AskedFirst reports whether a request's first attempt went to the given node, as far as one byte can say.
+func (iv IV) AskedFirst(node uint16) bool { return iv[0] == byte(node) }
 
 // Request returns the part of a request's IV that its attempts share.
 func (iv IV) Request() RequestID { return RequestID(iv[:]) }

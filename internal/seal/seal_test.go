@@ -15,7 +15,7 @@ var (
 	sender    = seal.Sender{Device: 0x0001_0203_0405_0607, Epoch: 9}
 	rawKey, _ = seal.NewKeyring(secret).Key(sender)
 	key       = seal.Expand(rawKey)
-	iv        = seal.NewIV()
+	iv        = seal.NewIV(0)
 	exchange  = seal.Exchange{MessageID: 513, TokenSize: 4, Token: [8]byte{1, 2, 3, 4}}
 	body      = bytes.Repeat([]byte("check-in"), 8)
 )
@@ -60,7 +60,7 @@ func TestAReplyOpensOnlyForItsRequest(t *testing.T) {
 	if got, err := seal.OpenReply(nil, key, iv.Request(), reply); err != nil || !bytes.Equal(got, body) {
 		t.Errorf("got %q, %v", got, err)
 	}
-	if _, err := seal.OpenReply(nil, key, seal.NewIV().Request(), reply); !errors.Is(err, seal.ErrForged) {
+	if _, err := seal.OpenReply(nil, key, seal.NewIV(0).Request(), reply); !errors.Is(err, seal.ErrForged) {
 		t.Errorf("opening it for a later request: %v", err)
 	}
 }

@@ -204,7 +204,7 @@ func (th *thief) impersonate(*operator) error {
 	for i, home := range th.homes {
 		key := th.stolen.Key(home.ID)
 		q := checkin.Request{Number: checkin.NewNumber(1<<24, math.MaxUint32), Version: 1 << 24, AckOnly: true}
-		sealed := seal.AppendRequest(nil, seal.Sender{Device: home.ID, Epoch: key.Epoch}, seal.Expand(key.Value), seal.NewIV(), q.Append(nil))
+		sealed := seal.AppendRequest(nil, seal.Sender{Device: home.ID, Epoch: key.Epoch}, seal.Expand(key.Value), seal.NewIV(0), q.Append(nil))
 		th.socket.Send([]udp.Packet{{Data: seal.AppendPost(nil, seal.Exchange{}, sealed), Addr: netip.MustParseAddrPort(site(i % 4).Door)}})
 	}
 	return nil

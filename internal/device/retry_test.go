@@ -1,0 +1,54 @@
+package device
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+)
+
+// sendsAfterARelease returns when and where a device sends, in a minute with no reply.
+func sendsAfterARelease(seed uint64) (times []time.Duration, doors []int) {
+	r := newRig(seed)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 400 * time.Millisecond})
+	r.run(2*time.Second, 49_700)
+	began := r.now
+	r.sent = func(_ Send, door int) {
+		if r.Rearming() {
+			times = append(times, r.now.Sub(began))
+			doors = append(doors, door)
+		}
+	}
+	r.run(time.Minute, plan.Nominal)
+	return times, doors
+}
+
+func TestInAStormTheHomeDoorGetsTwoExtraTurns(t *testing.T) {
+	for seed := range uint64(20) {
+		_, doors := sendsAfterARelease(seed)
+		home := []int{doors[0], doors[2], doors[4], doors[7]}
+		others := []int{doors[1], doors[3], doors[5], doors[6]}
+		slices.Sort(others)
+		if slices.Max(home) != 0 || !slices.Equal(others, []int{1, 2, 3, 4}) {
+			t.Errorf("it went to the doors %v", doors[:8])
+		}
+	}
+}
+
+func TestAnOutageDrawsFewResendsAndItsEndIsSoonSeen(t *testing.T) {
+	for seed := range uint64(20) {
+		times, _ := sendsAfterARelease(seed)
+		if len(times) > 48 {
+			t.Errorf("%d sends in a minute", len(times))
+		}
+		for i := range times[1:] {
+			if gap := times[i+1] - times[i]; gap > 1600*time.Millisecond+SamplePeriod {
+				t.Errorf("it was silent for %v", gap)
+			}
+		}
+	}
+}
