@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/checkin"
 	"prearm/internal/client"
 	"prearm/internal/topology"
 	"prearm/internal/unit"
@@ -86,4 +87,28 @@ func TestNoTimeSpoilsLaterAnswers(t *testing.T) {
 			w.Errorf("availability: %s: %s", resp.Status, text)
 		}
 	})
+}
+
+// The meter is not live here, so nothing shows the nodes that their clocks are wrong.
+func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Minute, 30 * day, -5 * time.Second, -day} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes := w.armedFleet()
+				w.restartWithClocksMoved(wrong)
+				crossing := time.Now().Add(2 * time.Second)
+				time.Sleep(14 * time.Second)
+				for _, h := range homes[1:] {
+					report := h.report(1, crossing.Add(wrong))
+					report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+					w.checkIn(h, report)
+				}
+				w.restartWithClocksMoved(-wrong)
+				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+				if s := must(w.Settle(w.ctx, 1)); s.Missing != 1 {
+					w.Errorf("one home did not report, and the totals are %+v", s.Totals)
+				}
+			})
+		})
+	}
 }

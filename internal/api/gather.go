@@ -110,10 +110,12 @@ func (s *Server) gather(ctx context.Context, r *settlement.Revision, cuts []sett
 			cut, arrival := cuts[0], make(chan portion, 1)
 			coming = append(coming, arrival)
 			fetching.Go(func() {
-				x, err := s.extract(ctx, cut.Shard, shard.Query{From: e.Reports().From, To: e.Reports().To, Through: cut.Through})
+				q := shard.Query{From: e.Reports().From, To: e.Reports().To, Through: cut.Through}
+				x, err := s.extract(ctx, cut.Shard, q)
 				records, reach := settlement.Fold(e, r.Around, x)
 				r.Limit(records)
-				arrival <- portion{settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records)}, records, reach, err}
+				made := settlement.Cut{Shard: cut.Shard, Through: x.Through, Totals: settlement.Total(records), FirstMinute: x.FirstMinute(q)}
+				arrival <- portion{made, records, reach, err}
 			})
 		}
 		if err := visit(<-coming[0]); err != nil {

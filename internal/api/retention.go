@@ -187,6 +187,9 @@ func (x *exporter) statementFiles(ctx context.Context, c *fleet.Case, r *settlem
 func (x *exporter) writeReports(ctx context.Context, cut ShardCut, w io.Writer) error {
 	table := settlement.NewReportsCSV(w)
 	q := keeper.ExpiringQuery{Before: x.due.Before, Through: cut.Through, Expired: x.expired.Shards[cut.Shard]}
+	if first, ok := x.due.Needed[cut.Shard]; ok {
+		q.Needed = &first
+	}
 	for {
 		brief, cancel := x.giveWay(ctx)
 		page, err := x.cfg.Shards.Expiring(brief, cut.Shard, q)

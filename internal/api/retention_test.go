@@ -144,3 +144,32 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 		}
 	})
 }
+
+// The dip was reported by a clock a week behind, so its statement rests on a
+// report that seems to be past the period.
+func TestAnExportKeepsWhatALaterClosedStatementRead(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.restartWithClocksMoved(-7 * day)
+		crossing := time.Now().Add(2 * time.Second)
+		time.Sleep(14 * time.Second)
+		report := homes[0].report(1, crossing.Add(-7*day))
+		report.Dating.Era = w.exchange(homes[0], checkin.Request{}).Era
+		w.checkIn(homes[0], report)
+		w.restartWithClocksMoved(7 * day)
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		if s := must(w.Settle(w.ctx, 1)); s.Unplaced != 1 {
+			w.Fatalf("the totals are %+v", s.Totals)
+		}
+		must(w.CloseStatement(w.ctx, 1, 1))
+		closed := must(w.file(1, client.RecordsCSV))
+
+		must(w.authority.SetRetention(w.ctx, 3*time.Minute))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		time.Sleep(35 * time.Second)
+		if again, err := w.file(1, client.RecordsCSV); again != closed {
+			w.Errorf("the closed statement has changed: %v", err)
+		}
+	})
+}

@@ -58,6 +58,8 @@ type Expiring struct {
 	Full bool
 	// Cases have only their revisions that were closed, and that it makes expire.
 	Cases []Case
+	// Needed is the first minute of each shard that a later closed revision was made from.
+	Needed map[shard.ID]int64
 }
 
 // Revisions counts the revisions of its cases.
@@ -97,7 +99,27 @@ func (b *Books) Expiring(before unit.UTC) Expiring {
 			x.Cases = append(x.Cases, c)
 		}
 	}
+	x.Needed = b.neededFrom(x.Before)
 	return x
+}
+
+// neededFrom returns the first minute of each shard that was read for the closed
+// revisions from a time on. The clocks may have been in more doubt then than now.
+func (b *Books) neededFrom(from unit.UTC) map[shard.ID]int64 {
+	needed := make(map[shard.ID]int64)
+	for _, revisions := range b.Statements {
+		for _, r := range revisions {
+			if !r.Closed || r.Event.Reports().From < from {
+				continue
+			}
+			for _, cut := range r.Cuts {
+				if first, ok := needed[cut.Shard]; !ok || cut.FirstMinute < first {
+					needed[cut.Shard] = cut.FirstMinute
+				}
+			}
+		}
+	}
+	return needed
 }
 
 func (b *Books) exportedBefore() unit.UTC {

@@ -29,6 +29,8 @@ type ExpiringQuery struct {
 	Before  unit.UTC
 	Through uint64
 	Expired shard.Expiry
+	// Needed, if set, is a minute that must be kept as well.
+	Needed *int64
 	// After leaves out the blocks up to this log entry, which earlier pages had.
 	After uint64
 }
@@ -68,6 +70,9 @@ func serveExpiring(ctx context.Context, s *seat, request []byte) ([]byte, error)
 	var answer Expiring
 	if err := s.read(ctx, func(state *shard.Shard) { answer.Expiry = state.Expiry(q.Before, q.Through) }); err != nil {
 		return nil, err
+	}
+	if q.Needed != nil {
+		answer.Expiry.Dated = min(answer.Expiry.Dated, *q.Needed)
 	}
 	var page shard.Page
 	expiring, expired := answer.Expiry.Minutes(), q.Expired.Minutes()

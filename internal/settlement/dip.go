@@ -42,6 +42,8 @@ type Surroundings struct {
 	Dips []Dip `json:",omitempty"` // in order of time
 	// Horizon holds the times at which no event has been left out.
 	Horizon Span
+	// Holes are where the meter was silent, from its first sample on.
+	Holes []Span `json:",omitempty"`
 }
 
 // Surroundings returns the events that meet a span, and their neighbours.
@@ -52,6 +54,13 @@ func (m *Meter) Surroundings(s Span) Surroundings {
 	end = min(end+neighbourEvents, first+maxEvents, len(events))
 
 	around := Surroundings{Horizon: Span{0, endOfTime}}
+	for i, known := range m.Known {
+		hole := Span{known.To, endOfTime}
+		if i+1 < len(m.Known) {
+			hole.To = m.Known[i+1].From - 1
+		}
+		around.Holes = append(around.Holes, hole)
+	}
 	if first > 0 {
 		around.Horizon.From = events[first-1].End
 	}
@@ -75,7 +84,7 @@ func (s Surroundings) meeting(span Span) []Dip {
 
 // Within returns all that placing needs if it looks no further than reach.
 func (s Surroundings) Within(reach Span) Surroundings {
-	return Surroundings{Dips: slices.Clone(s.meeting(reach)), Horizon: s.Horizon}
+	return Surroundings{Dips: slices.Clone(s.meeting(reach)), Horizon: s.Horizon, Holes: slices.Clone(spansMeeting(s.Holes, reach))}
 }
 
 // dipsOf finds an event's dips in the trace round it.

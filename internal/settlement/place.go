@@ -46,7 +46,7 @@ type Placement struct {
 }
 
 // An option is a stretch in which a report's crossing would fit an event. Event
-// zero stands for those beyond the horizon.
+// zero stands for those beyond the horizon, or in a hole of the trace.
 type option struct {
 	event    EventID
 	crossing Span
@@ -223,11 +223,26 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 		}
 		options = append(options, option{dip.Event, crossing, best, dip.Replaced})
 	}
+	if shard.Vague(r) && len(options) > 0 {
+		options = p.inHoles(options, r, when)
+	}
 	if horizon := p.around.Horizon; when.From < horizon.From {
 		options = append(options, option{crossing: Span{when.From, horizon.From}})
 	}
 	if horizon := p.around.Horizon; when.To > horizon.To {
 		options = append(options, option{crossing: Span{horizon.To, when.To}})
+	}
+	return options
+}
+
+// inHoles appends an option for each hole in the meter's trace that could hide
+// the report's dip. A recorded event that looks the same may not be the one.
+func (p *Placer) inHoles(options []option, r *checkin.Report, when Span) []option {
+	for _, hole := range spansMeeting(p.around.Holes, when) {
+		room := hole.overlap(when)
+		if room.From.Add(r.Duration) <= min(hole.To.Add(plan.ReleaseDwell), when.To) {
+			options = append(options, option{crossing: room})
+		}
 	}
 	return options
 }
@@ -322,7 +337,15 @@ func (p *Placer) mayBeIn(placement *Placement, e Event) bool {
 		return p.bounds(r).meets(near)
 	}
 	near = near.widened(r.Dating.Doubt)
-	return p.corrections.Of(r.Dating.Era).MayLie(r.Crossing, near.From, near.To)
+	correction := p.corrections.Of(r.Dating.Era)
+	if correction.MayLie(r.Crossing, near.From, near.To) {
+		return true
+	}
+	// These offsets span a day, so only a report of the event's shape counts.
+	return correction.MayLieBeside(r.Crossing, near.From, near.To) && slices.ContainsFunc(p.look(e.stay()), func(d Dip) bool {
+		crossing := d.crossingOf(r)
+		return crossing.From <= crossing.To
+	})
 }
 
 // ReportsFor returns the times for which to ask a shard, in order to place all

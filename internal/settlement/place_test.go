@@ -28,7 +28,9 @@ func surroundingsOf(squares ...square) Surroundings {
 		}
 		points = append(points, s.at+s.seconds-0.05, s.hz, s.at+s.seconds+0.05, 50)
 	}
-	points = append(points, points[len(points)-2]+15, 50)
+	for points[len(points)-2] < 2000 { // beyond every report's bounds, so that none can lie in a hole
+		points = append(points, points[len(points)-2]+15, 50)
+	}
 	return metered(corners(points...).sampled(Tick)).Surroundings(Span{0, endOfTime})
 }
 
@@ -160,4 +162,27 @@ func TestNoReportIsPlacedInAnotherEvent(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The device may have answered a second dip while the meter was silent.
+func TestAReportIsNotPlacedIfItMayLieInAHole(t *testing.T) {
+	only := square{100, 4, 49.6}
+	recorded := corners(0, 50, 99.95, 50, 100.05, 49.6, 103.95, 49.6, 104.05, 50, 150, 50).sampled(Tick)
+	meter := metered(slices.Concat(recorded, corners(300, 50, 400, 50).sampled(Tick)))
+	around := meter.Surroundings(Span{0, endOfTime})
+	for _, c := range []struct {
+		report checkin.Report
+		placed bool
+	}{
+		{only.between(1, 140), true}, {only.between(1, 390), false}, {only.dated(200, 120), false},
+	} {
+		placer := NewPlacer(around, new(shard.Extract))
+		p := placer.Place([]*shard.Filed{{Report: c.report}})[0]
+		if (p.Event == 1) != c.placed || !c.placed && !placer.mayBeIn(&p, meter.Events[0]) {
+			t.Errorf("%+v has the options %+v", c.report.Dating, p.options)
+		}
+		if again := place(around.Within(placer.Reach), c.report)[0]; again.Event != p.Event {
+			t.Errorf("%+v is in event %d, and by what a revision keeps in %d", c.report.Dating, p.Event, again.Event)
+		}
+	}
 }

@@ -48,6 +48,8 @@ type Cut struct {
 	Shard   shard.ID
 	Through uint64
 	Totals  Totals
+	// FirstMinute is the earliest of the shard's index that was read. Retention keeps it for a closed revision.
+	FirstMinute int64 `json:",omitempty"`
 }
 
 // Cut returns the revision's cut of a shard, if it has one.

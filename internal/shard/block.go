@@ -103,11 +103,25 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 
 // Minutes returns the ranges of the index, both ends included, under which lie
 // the blocks to be added.
-func (w *ExtractWriter) Minutes() (ranges [][2]int64) {
-	w.timeline.Told(w.query.From, w.query.To, maxCarry, func(from, to unit.UTC) {
-		ranges = append(ranges, [2]int64{Minute(from), Minute(to)})
-	})
-	return append(ranges, [2]int64{VagueMinutes + Minute(w.timeline.LeastSince(w.query.From)), math.MaxInt64})
+func (w *ExtractWriter) Minutes() [][2]int64 {
+	vague := [2]int64{VagueMinutes + Minute(w.timeline.LeastSince(w.query.From)), math.MaxInt64}
+	return append(datedMinutes(&w.timeline, w.query), vague)
+}
+
+func datedMinutes(t *timeline.Timeline, q Query) (ranges [][2]int64) {
+	add := func(from, to unit.UTC) { ranges = append(ranges, [2]int64{Minute(from), Minute(to)}) }
+	t.Told(q.From, q.To, maxCarry, add)
+	t.ToldBeside(q.From, q.To, maxCarry, add)
+	return ranges
+}
+
+// FirstMinute returns the earliest minute of the index that was read to answer q.
+func (x *Extract) FirstMinute(q Query) int64 {
+	first := Minute(q.From)
+	for _, r := range datedMinutes(&x.Timeline, q) {
+		first = min(first, r[0])
+	}
+	return first
 }
 
 // Add adds those of a block's reports that the query asks for, or returns [ErrPageFull].
@@ -127,7 +141,8 @@ func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) bool {
 	if q.Device != 0 && q.Device != id {
 		return false
 	}
-	return Vague(r) || w.corrections.Of(r.Dating.Era).MayLie(r.Crossing, q.From, q.To)
+	correction := w.corrections.Of(r.Dating.Era)
+	return Vague(r) || correction.MayLie(r.Crossing, q.From, q.To) || correction.MayLieBeside(r.Crossing, q.From, q.To)
 }
 
 // Bytes returns the encoded extract.

@@ -15,16 +15,12 @@ func (e Expiry) Minutes() [][2]int64 {
 	return [][2]int64{{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}}
 }
 
-// Expiry returns the one that keeps every block that a query from the given time
-// on would read. So it changes no later event's statement, whatever the clocks did.
+// Expiry returns the one that keeps every report that could be placed in an event
+// from the given time on, whatever the clocks did.
 func (s *Shard) Expiry(before unit.UTC, through uint64) Expiry {
 	const distantFuture = 1 << 47
-	q := Query{From: before, To: distantFuture, Through: through, NoMembers: true}
-	ranges := NewExtractWriter(q, s.BeginExtract(q)).Minutes()
-	dated, vague := ranges[:len(ranges)-1], ranges[len(ranges)-1]
-	e := Expiry{Through: through, Dated: Minute(before), Vague: vague[0]}
-	for _, r := range dated {
-		e.Dated = min(e.Dated, r[0])
-	}
+	t := s.timeline.AsOf(through)
+	e := Expiry{Through: through, Dated: Minute(before), Vague: VagueMinutes + Minute(t.LeastSince(before))}
+	t.Told(before, distantFuture, maxCarry, func(from, _ unit.UTC) { e.Dated = min(e.Dated, Minute(from)) })
 	return e
 }

@@ -33,6 +33,9 @@ type Correction struct {
 	// cluster, or if the era is Contradicted: the time that was believed lies outside it.
 	Range        *Range
 	Contradicted bool
+	// Beside holds the offsets that put the era next to a neighbour, if its time
+	// is in doubt and it has no Range. They are grounds for doubt, but not for belief.
+	Beside []Range
 }
 
 // A Range is the offsets from Least to Most.
@@ -41,6 +44,9 @@ type Range struct{ Least, Most time.Duration }
 func (r Range) excludes(offset time.Duration) bool {
 	return offset < r.Least-MeterTolerance || offset > r.Most+MeterTolerance
 }
+
+// puts reports whether one of the offsets puts t between from and to.
+func (r Range) puts(t, from, to unit.UTC) bool { return from <= t.Add(r.Most) && t.Add(r.Least) <= to }
 
 // Sure reports whether there is no cause to doubt the one likely offset.
 func (c Correction) Sure() bool { return len(c.Likely) == 1 && c.Range == nil }
@@ -79,7 +85,7 @@ func (c Correction) ranges(yield func(Range) bool) {
 // MayLie reports whether a time of the era can truly have been between from and to.
 func (c Correction) MayLie(t, from, to unit.UTC) bool {
 	for r := range c.ranges {
-		if from <= t.Add(r.Most) && t.Add(r.Least) <= to {
+		if r.puts(t, from, to) {
 			return true
 		}
 	}
@@ -142,6 +148,8 @@ func (t *Timeline) correction(own int) Correction {
 	}
 	if c.Contradicted || !agreed && room.bounded() {
 		c.Range = &room
+	} else if !agreed || len(fitting) == 0 {
+		c.Beside = t.beside(chain)
 	}
 	return c
 }
