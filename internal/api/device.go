@@ -180,7 +180,11 @@ func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[
 	if err != nil {
 		return nil, err
 	}
+	x, err := s.extract(ctx, in.id().Shard(), activationsIn(span, in.id()))
+	if err != nil {
+		return nil, err
+	}
 	activations := []Activation{}
-	err = s.eachActivation(ctx, in.id().Shard(), in.id(), span, events, func(a Activation) { activations = append(activations, a) })
-	return reply(activations, err)
+	events.eachActivation(&x, span, func(a Activation) { activations = append(activations, a) })
+	return reply(activations, nil)
 }

@@ -187,3 +187,15 @@ func TestBadSamplesAreRefusedWhole(t *testing.T) {
 		w.refused(err, 404, "there is no event 1")
 	})
 }
+
+func TestAQuietYearOfStraysTakesFewReads(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h, now := w.armedFleet()[0], time.Now()
+		w.checkIn(h, h.report(1, now.Add(-200*day)), h.report(2, now.Add(-time.Hour)))
+		began := time.Now()
+		strays := must(w.Strays(w.ctx, now.Add(-365*day), now))
+		if took := time.Since(began); strays.Total != 2 || took > time.Second {
+			w.Errorf("%d strays took %v of virtual time, in which a read takes one commit", strays.Total, took)
+		}
+	})
+}

@@ -43,12 +43,29 @@ func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[Strays], er
 	return reply(strays, ctx.Err())
 }
 
-// findStrays reads a day at a time, since a year of reports would not fit in memory.
+// findStrays reads as long a stretch at a time as fits in one page, or else a day,
+// since a year of reports would not fit in memory.
 func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, events knownEvents, visit func(Activation)) error {
-	for from := span.From; from <= span.To; from = from.Add(day) + 1 {
-		if err := s.eachActivation(ctx, id, 0, settlement.Span{From: from, To: min(from.Add(day), span.To)}, events, visit); err != nil {
+	stretch := span.To.Sub(span.From)
+	for from := span.From; from <= span.To; {
+		part := settlement.Span{From: from, To: min(from.Add(max(stretch, day)), span.To)}
+		read := s.extract
+		if stretch > day {
+			read = s.extractPage
+		}
+		x, err := read(ctx, id, activationsIn(part, 0))
+		if err != nil {
 			return err
 		}
+		if stretch > day && x.More != 0 {
+			stretch /= 4
+			continue
+		}
+		events.eachActivation(&x, part, visit)
+		if len(x.Reports) == 0 {
+			stretch = 2 * max(stretch, day)
+		}
+		from = part.To + 1
 	}
 	return nil
 }
@@ -75,15 +92,16 @@ func (s *Server) eventsAround(ctx context.Context, span settlement.Span) (knownE
 	return events, err
 }
 
-// eachActivation visits the activations in a span that a shard has saved: one
-// device's, or with zero, all. One with no date counts as of the latest that it can have been.
-func (s *Server) eachActivation(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span, events knownEvents, visit func(Activation)) error {
+// activationsIn asks for the reports of a span: one device's, or with zero, all.
+func activationsIn(span settlement.Span, only checkin.DeviceID) shard.Query {
 	asked := settlement.ReportsFor(span)
-	x, err := s.extract(ctx, id, shard.Query{From: asked.From, To: asked.To, Device: only, NoMembers: true})
-	if err != nil {
-		return err
-	}
-	placer, reports := settlement.NewPlacer(events.around, &x), settlement.ByDevice(&x)
+	return shard.Query{From: asked.From, To: asked.To, Device: only, NoMembers: true}
+}
+
+// eachActivation visits an extract's activations in a span. One with no date
+// counts as of the latest that it can have been.
+func (events knownEvents) eachActivation(x *shard.Extract, span settlement.Span, visit func(Activation)) {
+	placer, reports := settlement.NewPlacer(events.around, x), settlement.ByDevice(x)
 	for _, device := range slices.Sorted(maps.Keys(reports)) {
 		for _, p := range placer.Place(reports[device]) {
 			if span.Holds(p.Crossing) {
@@ -91,7 +109,6 @@ func (s *Server) eachActivation(ctx context.Context, id shard.ID, only checkin.D
 			}
 		}
 	}
-	return nil
 }
 
 func (events knownEvents) activationOf(p *settlement.Placement) Activation {
