@@ -8,6 +8,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"prearm/internal/fleet"
+	"prearm/internal/topology"
 )
 
 func namesOf(applicants []Applicant) fleet.Names {
@@ -38,8 +39,18 @@ func (s *Server) vetNames(ctx context.Context, applicants []Applicant) error {
 	var faults []Fault
 	for i, a := range applicants {
 		if region, ok := taken[fleet.KeyOf(a.Name)]; ok && len(faults) < maxFaults {
-			faults = append(faults, DeviceFault(i, fmt.Sprintf("%q is already a name in %s: give each device its own", a.Name, region)))
+			faults = append(faults, DeviceFault(i, s.explainTaken(ctx, a.Name, region)))
 		}
 	}
 	return huma.Error409Conflict("a name is taken, so no device was enrolled", details(faults)...)
+}
+
+// explainTaken says why a name belongs to another region. It is not given back when an
+// enrolment fails, since nothing shows that the enrolment cannot still take effect.
+func (s *Server) explainTaken(ctx context.Context, name, region string) string {
+	owner, _ := s.cfg.Charter().Topology.Region(region)
+	if found, err := s.findDevice(ctx, name, []topology.Region{owner}); err == nil && len(found.Devices) == 0 {
+		return fmt.Sprintf("%q is already a name in %s, from an enrolment that has not finished: repeat that one, or choose another name", name, region)
+	}
+	return fmt.Sprintf("%q is already a name in %s: give each device its own", name, region)
 }

@@ -19,8 +19,10 @@ type Books struct {
 	Exclusions map[settlement.EventID]settlement.Exclusions
 	Exports    []Export // in order of time
 	Names      Names
-	Sales      Sales
-	HalfHours  []HalfHour // in order of time
+	// NamesInDoubt says that a device may be enrolled whose name is not among them.
+	NamesInDoubt bool `json:",omitempty"`
+	Sales        Sales
+	HalfHours    []HalfHour // in order of time
 }
 
 // A HalfHour is what was surely armed in one settlement period. Both figures

@@ -57,6 +57,10 @@ type Command struct {
 	Expire *Expire        `json:",omitempty"`
 	// Claim gives devices' names to regions. If it is refused, so is the Note.
 	Claim Names `json:",omitempty"`
+	// Reclaim gives regions the names that their shards hold, and Reclaimed says
+	// that this has been done for every shard in the given epoch.
+	Reclaim   Names  `json:",omitempty"`
+	Reclaimed uint64 `json:",omitempty"`
 	// Note tells the audit log of a change that is made elsewhere.
 	Note string `json:",omitempty"`
 }

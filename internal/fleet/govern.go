@@ -14,6 +14,7 @@ func (s *State) found(c *Charter) string {
 		return ""
 	}
 	s.adopt(c)
+	s.NamesInDoubt = !first
 	if first {
 		return fmt.Sprintf("founded cluster %q", c.Name)
 	}

@@ -40,6 +40,9 @@ func (s *State) answerLoss(l *Loss) string {
 	if l.Charter != nil && l.Charter.Newer(s.Charter) {
 		s.adopt(l.Charter)
 	}
+	if l.Group == topology.Fleet {
+		s.NamesInDoubt = true
+	}
 	next := s.Charter.next()
 	next.Epoch++
 	next.Rollout = next.Rollout.relearn(s.Time)

@@ -82,13 +82,17 @@ func (s *State) claim(claim Names) *Refusal {
 	case s.Names.count()+n > maxNames:
 		return refuse(Conflict, "the fleet is full at %d names", maxNames)
 	}
-	if s.Names == nil {
-		s.Names = make(Names)
-	}
-	for region, keys := range claim {
-		s.Names[region] = s.Names[region].with(keys)
-	}
+	s.addNames(claim)
 	return nil
+}
+
+func (b *Books) addNames(names Names) {
+	if b.Names == nil {
+		b.Names = make(Names)
+	}
+	for region, keys := range names {
+		b.Names[region] = b.Names[region].with(keys)
+	}
 }
 
 // with adds keys in place. It merges from the end, so that a key moves once.

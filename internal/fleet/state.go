@@ -120,6 +120,10 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.expire(c.Expire)
 	case c.Account != nil:
 		s.account(c.Account)
+	case c.Reclaim != nil:
+		s.addNames(c.Reclaim)
+	case c.Reclaimed == s.Charter.Epoch:
+		s.NamesInDoubt = false
 	case c.Claim != nil:
 		if refusal := s.claim(c.Claim); refusal != nil {
 			return "", refusal

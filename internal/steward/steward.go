@@ -24,10 +24,11 @@ import (
 // Itself is the actor of the changes that no operator asked for.
 const Itself = "prearm"
 
-// Shards reads any shard's totals.
+// Shards reads any shard's totals and roster.
 type Shards interface {
 	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
+	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 }
 
 // Config is a Steward's world.
@@ -64,6 +65,7 @@ func New(cfg Config) *Steward {
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
 	s.done.Go(func() { s.whileLeading(ctx, accountEvery, s.account) })
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.commitNotes) })
+	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.reclaimNames) })
 	return s
 }
 
@@ -171,7 +173,8 @@ func (s *Steward) handleCommand(_ context.Context, _ replica.GroupID, req []byte
 
 // commit proposes a command once the cluster has been founded, and its epoch has begun.
 func (s *Steward) commit(c fleet.Command) (outcome, error) {
-	if s.unfounded() || s.unansweredLoss(context.Background()) != nil {
+	ctx := context.Background()
+	if s.unfounded() || s.unansweredLoss(ctx) != nil || c.Claim != nil && s.namesInDoubt(ctx) {
 		return outcome{}, replica.ErrNotLeader // not yet: the asker tries again
 	}
 	return s.propose(c)

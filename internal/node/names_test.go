@@ -1,0 +1,36 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+
+	"prearm/internal/checkin"
+	"prearm/internal/fleet"
+	"prearm/internal/shard"
+)
+
+// A backup copies the names before the shards, so it can hold a device whose name is not yet claimed.
+func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
+	onBench(t, func(b bench) {
+		old := b.start("/first", "a b c d e f")
+		home := shard.Applicant{ID: shard.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
+		_, err := old[0].keeper.Enroll(b.Context(), 1, []shard.Applicant{home})
+		b.must(err)
+		var file bytes.Buffer
+		_, err = old[0].Backup(b.Context(), &file)
+		b.must(err)
+		for _, n := range old {
+			n.Close()
+		}
+
+		backup, err := openBytes(file.Bytes(), b.authority("/first"))
+		b.must(err)
+		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
+		nodes := b.start("/third", "a b c d e f")
+		key := fleet.KeyOf("home")
+		taken, err := nodes[0].steward.Taken(b.Context(), fleet.Names{"elsewhere": {key}})
+		if err != nil || taken[key] != "north" {
+			b.Errorf("the name belongs to %q: %v", taken[key], err)
+		}
+	})
+}
