@@ -106,8 +106,24 @@ func (o *operator) recoverFrom(d node.Disaster, machines ...int) (*node.Recovery
 	return recovery, o.install(disk)
 }
 
+// changeUnderWay waits until a change of contract is under way, or until none is.
+func changeUnderWay(want bool) chore {
+	return func(o *operator) error {
+		return o.insist(3*time.Second, func() error {
+			status, err := o.client.Contract(o.ctx)
+			if err == nil && status.Changing != want {
+				err = fmt.Errorf("the contract is %+v", status)
+			}
+			return err
+		})
+	}
+}
+
 // Three machines are gone, with their identities. Of the two disks left, one
 // missed the first storm and a change of contract.
+//
+// A change that is still under way cannot end while a forgotten plan may be
+// responding: that is until 50 s after the second dip, which ends at 24 s.
 func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
 	t.Parallel()
 	fromTwoDisks := func(o *operator) error {
@@ -122,14 +138,30 @@ func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
 		}
 		return nil
 	}
-	s := upkeep("recover")
-	s.Duration = time.Minute
-	play(t, s, powerLoss,
-		at(time.Second), on(kill, 3),
-		at(7*time.Second), setShare("north", 69_000),
-		at(9*time.Second), on(destroy, 0, 1, 2), on(kill, 4), fromTwoDisks, on(start, allFive...),
-		at(58*time.Second), inForce(109_000), audited(1, "set the contract"),
-	).demandHistory(t)
+	t.Run("after a change", func(t *testing.T) {
+		t.Parallel()
+		s := upkeep("recover")
+		s.Duration = time.Minute
+		play(t, s, powerLoss,
+			at(time.Second), on(kill, 3),
+			at(7*time.Second), setShare("north", 69_000),
+			at(9*time.Second), changeUnderWay(false), pass(100*time.Millisecond),
+			on(destroy, 0, 1, 2), on(kill, 4), fromTwoDisks, on(start, allFive...),
+			at(58*time.Second), inForce(109_000), audited(1, "set the contract"),
+		).demandHistory(t)
+	})
+	t.Run("during a change", func(t *testing.T) {
+		t.Parallel()
+		s := upkeep("recover-changing")
+		s.Duration = 85 * time.Second
+		play(t, s, powerLoss,
+			at(time.Second), on(kill, 3),
+			at(9*time.Second), setShare("north", 60_000), pass(100*time.Millisecond), changeUnderWay(true),
+			on(destroy, 0, 1, 2), on(kill, 4), fromTwoDisks, on(start, allFive...),
+			at(58*time.Second), changeUnderWay(true),
+			at(83*time.Second), inForce(100_000), audited(1, "set the contract"),
+		).demandHistory(t)
+	})
 }
 
 func TestARecoveryCanDropAnEntryThatCannotBeApplied(t *testing.T) {
