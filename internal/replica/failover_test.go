@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -208,6 +209,31 @@ func TestLeadersAreSpread(t *testing.T) {
 	}
 	if len(led) != 20 {
 		t.Errorf("twenty groups should make each choice of two nodes once: %v", led)
+	}
+}
+
+func TestLeadersAreSpreadOverZones(t *testing.T) {
+	for _, zones := range []string{"aabbc", "aaabbbccc", "aaaaabbbbbccccc", "abcabcabcabcabc", "aaaaaabbbbccc"} {
+		var sites []topology.Site
+		for i, zone := range zones {
+			name := fmt.Sprint("node", i)
+			sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3", Zone: string(zone)})
+		}
+		layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 2_400_000}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		led := make([]int, len(sites))
+		for id, seats := range layout.Groups {
+			for seat, node := range seats {
+				if rank(GroupID(id), seats, seat) == 0 {
+					led[node-1]++
+				}
+			}
+		}
+		if slices.Max(led)-slices.Min(led) > 2 {
+			t.Errorf("the nodes in %s are the first choice of %v groups", zones, led)
+		}
 	}
 }
 

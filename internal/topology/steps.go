@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxMoves bounds the groups that may be short of a seat when one more move is
 // begun, and so the history being copied at once.
@@ -11,20 +14,17 @@ const maxMoves = 4
 type Survey map[NodeID][]GroupID
 
 // Steps returns what can safely be done now to fill vacant seats, empty the
-// draining nodes and even the load. Taking them and asking again, for as long
-// as there are any, ends with no two nodes more than one seat apart.
+// draining nodes, bring zones within [Topology.ZoneLimit] and even the load. No
+// step takes a zone past that limit, even if a seat must stay vacant meanwhile.
+// Taking them and asking again, for as long as there are any, ends with no two
+// nodes of one zone more than one seat apart, nor any others that a move could even.
 //
 // A seat is vacated only while the other four have caught up. It is filled only
 // once all of the group's other holders know it to be vacant: from then on its
 // old holder, even if it is running, has nobody left to vote with. The new
 // holder is then just a node that has lost its disk (promise 6).
 func (t Topology) Steps(survey Survey) []Step {
-	m := mover{survey: survey, active: t.active(), load: make(map[NodeID]int)}
-	for _, seats := range t.Groups {
-		for _, holder := range seats {
-			m.load[holder]++
-		}
-	}
+	m := t.newMover(survey)
 	var steps []Step
 	unsettled := 0
 	for g, seats := range t.Groups {
@@ -35,11 +35,11 @@ func (t Topology) Steps(survey Survey) []Step {
 			unsettled++
 		}
 	}
-	for g, seats := range t.Groups {
+	for _, g := range m.crowdedFirst() {
 		if unsettled >= maxMoves {
 			break
 		}
-		if step, ok := m.vacate(GroupID(g), seats); ok {
+		if step, ok := m.vacate(g, t.Groups[g]); ok {
 			steps = append(steps, step)
 			unsettled++
 		}
@@ -48,29 +48,68 @@ func (t Topology) Steps(survey Survey) []Step {
 }
 
 // AtRest reports whether every seat is where it should be.
-func (t Topology) AtRest() bool {
-	perfect := make(Survey)
+func (t Topology) AtRest() bool { return len(t.Steps(t.perfectSurvey())) == 0 }
+
+// perfectSurvey is that of a cluster in which every seat has caught up.
+func (t Topology) perfectSurvey() Survey {
+	survey := make(Survey)
 	for _, n := range t.Members() {
-		perfect[n.ID] = t.Held(n.ID)
+		survey[n.ID] = t.Held(n.ID)
 	}
-	return len(t.Steps(perfect)) == 0
+	return survey
 }
 
 type mover struct {
-	survey Survey
-	active []NodeID
-	load   map[NodeID]int // seats held, once the moves under way are done
+	layout    Topology
+	survey    Survey
+	active    []NodeID
+	zoneLimit int
+	load      map[NodeID]int // seats held, once the moves under way are done
 }
 
-// heir returns the least loaded node that could take a seat of a group.
-func (m mover) heir(seats Seats) NodeID {
+func (t Topology) newMover(survey Survey) mover {
+	m := mover{layout: t, survey: survey, active: t.activeByTurns(), zoneLimit: t.ZoneLimit(), load: make(map[NodeID]int)}
+	for _, seats := range t.Groups {
+		for _, holder := range seats {
+			m.load[holder]++
+		}
+	}
+	return m
+}
+
+// heir returns the least loaded node that could take one of a group's seats.
+func (m mover) heir(seats Seats, seat int) NodeID {
+	others := seats
+	others[seat] = Nobody
 	best := Nobody
 	for _, id := range m.active {
-		if _, heard := m.survey[id]; heard && !seats.Has(id) && (best == Nobody || m.load[id] < m.load[best]) {
+		_, heard := m.survey[id]
+		if !heard || seats.Has(id) || m.layout.seatsIn(m.layout.zoneOf(id), others) >= m.zoneLimit {
+			continue
+		}
+		if best == Nobody || m.load[id] < m.load[best] {
 			best = id
 		}
 	}
 	return best
+}
+
+// crowds reports whether a holder's zone has too many of a group's seats.
+func (m mover) crowds(holder NodeID, seats Seats) bool {
+	return holder != Nobody && m.layout.seatsIn(m.layout.zoneOf(holder), seats) > m.zoneLimit
+}
+
+// crowdedFirst returns every group, beginning with those in which a zone has too many seats.
+func (m mover) crowdedFirst() []GroupID {
+	var crowded, rest []GroupID
+	for g, seats := range m.layout.Groups {
+		if slices.ContainsFunc(seats[:], func(holder NodeID) bool { return m.crowds(holder, seats) }) {
+			crowded = append(crowded, GroupID(g))
+		} else {
+			rest = append(rest, GroupID(g))
+		}
+	}
+	return append(crowded, rest...)
 }
 
 func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.survey[id], g) }
@@ -84,8 +123,12 @@ func (m mover) whole(g GroupID, seats Seats) bool {
 }
 
 func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
-	seat, heir := slices.Index(seats[:], Nobody), m.heir(seats)
-	if seat < 0 || heir == Nobody {
+	seat := slices.Index(seats[:], Nobody)
+	if seat < 0 {
+		return Step{}, false
+	}
+	heir := m.heir(seats, seat)
+	if heir == Nobody {
 		return Step{}, false
 	}
 	m.load[heir]++
@@ -97,34 +140,37 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 	return Step{Group: g, Seat: seat, To: heir}, true
 }
 
+// vacate takes a seat from the holder with the most need to leave, of those that have an heir.
 func (m mover) vacate(g GroupID, seats Seats) (Step, bool) {
-	heir := m.heir(seats)
-	if heir == Nobody || !m.whole(g, seats) {
+	if !m.whole(g, seats) {
 		return Step{}, false
 	}
-	leaver := slices.MaxFunc(seats[:], func(a, b NodeID) int { return m.urge(a, g) - m.urge(b, g) })
-	if m.urge(leaver, g) < m.load[heir]+2 {
-		return Step{}, false
-	}
-	for _, holder := range seats {
-		if holder != leaver && !m.caughtUp(holder, g) {
-			return Step{}, false
+	leavers := seats
+	slices.SortStableFunc(leavers[:], func(a, b NodeID) int { return cmp.Compare(m.urge(b, g), m.urge(a, g)) })
+	for _, leaver := range leavers {
+		seat := slices.Index(seats[:], leaver)
+		heir := m.heir(seats, seat)
+		behind := slices.ContainsFunc(seats[:], func(holder NodeID) bool { return holder != leaver && !m.caughtUp(holder, g) })
+		if heir == Nobody || behind || m.urge(leaver, g) < m.load[heir]+2 {
+			continue
 		}
+		m.load[leaver]--
+		m.load[heir]++
+		return Step{Group: g, Seat: seat, From: leaver}, true
 	}
-	m.load[leaver]--
-	m.load[heir]++
-	return Step{Group: g, Seat: slices.Index(seats[:], leaver), From: leaver}, true
+	return Step{}, false
 }
 
-// urge ranks a group's holders by their need to leave it.
+// urge ranks a group's holders by their need to leave it: a draining node first,
+// then one in a zone with too many seats, and otherwise the most loaded.
 func (m mover) urge(id NodeID, g GroupID) int {
 	const aboveAnyLoad = 1 << 20
 	switch {
-	case slices.Contains(m.active, id):
-		return m.load[id]
-	case m.caughtUp(id, g):
-		return aboveAnyLoad
+	case !slices.Contains(m.active, id):
+		return 2 * aboveAnyLoad
+	case m.crowds(id, m.layout.Groups[g]):
+		return aboveAnyLoad + m.load[id]
 	default:
-		return aboveAnyLoad + 1
+		return m.load[id]
 	}
 }

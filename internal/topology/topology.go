@@ -53,12 +53,14 @@ const (
 	Removed  State = "removed"  // is refused by every other node
 )
 
-// A Site is a node's name and its addresses, each a host and a port.
+// A Site is a node's name, its addresses, each a host and a port, and its zone.
 type Site struct {
 	Name string `json:"name"`
 	Mesh string `json:"mesh"` // TCP, for other nodes
 	Door string `json:"door"` // UDP, for devices
 	API  string `json:"api"`  // HTTPS, for operators
+	// Zone names what one fault can reach, such as a building. It may be empty.
+	Zone string `json:"zone,omitempty"`
 }
 
 // A Node is one coordinator.
@@ -97,6 +99,9 @@ func New(sites []Site, regions []Region) (Topology, error) {
 	}
 	var err error
 	for _, site := range sites {
+		if err := checkZone(site, sites); err != nil {
+			return Topology{}, err
+		}
 		if t, err = t.Add(site); err != nil {
 			return Topology{}, err
 		}
@@ -107,8 +112,7 @@ func New(sites []Site, regions []Region) (Topology, error) {
 			return Topology{}, err
 		}
 	}
-	t.deal()
-	return t, nil
+	return t.deal()
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
@@ -140,21 +144,24 @@ func (t *Topology) addRegion(name string, devices int) error {
 	return nil
 }
 
-// deal hands out the seats like cards, so no two nodes' loads differ by more
-// than one. Each hand is turned so that seat 0 is spread evenly too.
-func (t *Topology) deal() {
-	firsts := make(map[NodeID]int)
+// deal gives each seat to the least loaded node whose zone has room for it. Zones
+// of different sizes can leave that uneven, so it then takes the steps that a running
+// cluster would.
+func (t Topology) deal() (Topology, error) {
+	m := t.newMover(t.perfectSurvey())
 	for g := range t.Groups {
-		hand, first := make([]NodeID, Voters), 0
-		for i := range hand {
-			hand[i] = NodeID((g*Voters+i)%len(t.Nodes) + 1)
-			if firsts[hand[i]] < firsts[hand[first]] {
-				first = i
-			}
+		for seat := range Voters {
+			heir := m.heir(t.Groups[g], seat)
+			t.Groups[g][seat] = heir
+			m.load[heir]++
 		}
-		firsts[hand[first]]++
-		t.Groups[g] = Seats(slices.Concat(hand[first:], hand[:first]))
 	}
+	var err error
+	for err == nil && !t.AtRest() {
+		t, err = t.Take(t.Steps(t.perfectSurvey())...)
+	}
+	t.Taken = 0
+	return t, err
 }
 
 func (t Topology) checkSite(s Site) error {
@@ -174,6 +181,9 @@ func (t Topology) checkSite(s Site) error {
 		return fmt.Errorf("node %q: mesh and api are both %s: give each its own port", s.Name, s.Mesh)
 	}
 	for _, n := range t.Members() {
+		if err := checkZone(s, []Site{n.Site}); err != nil {
+			return err
+		}
 		if n.Name == s.Name {
 			return fmt.Errorf("there is already a node named %q: choose another name", s.Name)
 		}
@@ -197,11 +207,18 @@ func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
 }
 
-// Doors returns the active nodes at which a device is asked to check in.
+// Doors returns the active nodes at which a device is asked to check in. If there
+// is more than one zone, they are not all in the same.
 func (t Topology) Doors(id checkin.DeviceID) (doors checkin.Doors) {
-	active := t.active()
-	for i := range min(len(active), len(doors)) {
+	active := t.activeByTurns()
+	count := min(len(active), len(doors))
+	for i := range count {
 		doors[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
+	}
+	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(NodeID(doors[0])) })
+	spread := slices.ContainsFunc(doors[:], func(door uint16) bool { return slices.Contains(elsewhere, NodeID(door)) })
+	if !spread && len(elsewhere) > 0 {
+		doors[count-1] = uint16(elsewhere[uint64(id)%uint64(len(elsewhere))])
 	}
 	return doors
 }
