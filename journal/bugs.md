@@ -510,3 +510,19 @@
 - **Fix.** [Only a running response is frozen](long-events.md).
 - **Missed because** no measure looked inside a dip, and the loss was written down as a limit.
 - **Kept out by** `virtual.TestHomesThatStopInADipAreReplaced`, `TestALongEventStaysWhole` and the device's `long_event.txt`.
+
+## One site held every seat of a group
+
+- **Symptom.** With 15 nodes listed site by site, the loss of a site stopped a third of the groups, and left a fifth of the devices with no door that they had been given.
+- **Cause.** Placement knew nothing of sites.
+- **Fix.** [Zones](zones.md).
+- **Missed because** no test lost more than two nodes of a large cluster and expected it to go on.
+- **Kept out by** `topology.TestFifteenNodesBearTheLossOfAnyOfThreeZones`, `TestNoStepCrowdsAZone` and `virtual.TestFifteenNodesBearTheLossOfEachZone`.
+
+## A test of recovery raced a change of contract
+
+- **Symptom.** `virtual.TestAClusterIsRecoveredFromTwoDisksAndTheAuthority` found the contract still changing at 58 s, in 5 runs of 24.
+- **Cause.** It destroyed the cluster 2 s after cutting a share by 1.4%. That cut had needed no new plan until shards began to plan up to the ceiling after an event. It then took about 2 s.
+  A change that a disaster interrupts rightly waits until no forgotten plan can be responding, which is 50 s after the test's second dip.
+- **Fix.** The test was wrong, and is now two: one waits for the change to end before the disaster, and one demands that an interrupted change waits, and then ends.
+- **Missed because** no test had a change under way in a disaster. The operating guide gave the wait as a lease, and now gives the rest.

@@ -29,7 +29,7 @@ charter and a survey of the nodes, and keeps no state, so its own death needs no
 topology, which counts its steps so that it never repeats.
 
 **Placement** is greedy: a seat goes from a group's most loaded holder to the least loaded outsider while they differ by two
-or more. Growing 54 groups from 5 nodes to 15 moves 180 seats, the least possible (`TestGrowthMovesNoSeatTwice`). At most four groups move at once.
+or more, as far as the [zones](zones.md) allow. Growing 54 groups from 5 nodes to 15 moves 180 seats, the least possible (`TestGrowthMovesNoSeatTwice`). At most four groups move at once.
 
 **Measured,** with real processes on one busy machine: 60,000 devices, 10 groups, 24 s leases, two events of history, one run each.
 

@@ -80,6 +80,20 @@ groups:
         annotations:
           summary: Losing one more node would stop a group.
 
+      - alert: PrearmRestartWouldWait
+        expr: count(prearm_restart_would_wait == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Restart nothing. If any of {{ $value }} nodes restarts, its groups stay stopped until the absent nodes are back.
+
+      - alert: PrearmZoneNeeded
+        expr: max by (zone) (prearm_zone_loss_stops_groups and on (instance) prearm_cluster_spare_nodes == scalar(max(prearm_cluster_spare_nodes))) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Losing zone {{ $labels.zone }} would stop {{ $value }} groups.
+
       - alert: PrearmNodeUnreachable
         expr: avg by (peer) (prearm_peer_reachable) < 0.5
         for: 2m

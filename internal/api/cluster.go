@@ -56,7 +56,7 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 	for _, n := range charter.Topology.Members() {
 		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, Node{
-			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door,
+			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door, Zone: n.Zone,
 			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, ClockAhead: wallAhead(status.Clocks),
 		})
 	}
@@ -65,6 +65,10 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 		c.Groups = append(c.Groups, g)
 		c.CanLose = min(c.CanLose, g.caughtUp()-majority)
 	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].RestartWaitsFor = c.restartWaitsFor(n.ID)
+	}
+	c.Zones = c.describeZones(charter.Topology.Zones())
 	c.Warnings = clusterWarnings(&c)
 	c.Warnings = append(c.Warnings, directoryWarnings(charter)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)

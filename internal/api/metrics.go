@@ -100,7 +100,11 @@ func (m sheet) cluster(c Cluster) {
 		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
 		if n.ID == c.Node {
 			m.gauge("build_info", "This node's version.", 1, "version", n.Version)
+			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
 		}
+	}
+	for _, z := range c.Zones {
+		m.gauge("zone_loss_stops_groups", "Working groups that would stop if the zone were lost now.", float64(len(z.Groups)), "zone", z.Name)
 	}
 	for _, g := range c.Groups {
 		group := topology.GroupID(g.ID).String()

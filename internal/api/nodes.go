@@ -35,7 +35,7 @@ type Keeping interface {
 type Newcomer struct {
 	topology.Site
 	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
-	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own."`
+	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own, and so is the zone."`
 	Stolen   bool   `json:"stolen,omitempty" doc:"The node that is replaced may still be running."`
 }
 
@@ -123,6 +123,7 @@ func (s *Server) addNode(ctx context.Context, in *body[Newcomer]) (*body[Admissi
 	}
 	if dead, err := t.Named(n.Replaces); err == nil {
 		n.Mesh, n.Door, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Door, dead.Door), cmp.Or(n.API, dead.API)
+		n.Zone = cmp.Or(n.Zone, dead.Zone)
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
 	if added, err := t.Named(n.Name); err == nil && added.Site == n.Site && n.Replaces == "" {

@@ -20,6 +20,7 @@ type Cluster struct {
 	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
 
 	Nodes    []Node    `json:"nodes"`
+	Zones    []Zone    `json:"zones,omitempty" doc:"Absent if no node has a zone."`
 	Groups   []Group   `json:"groups"`
 	Warnings []Warning `json:"warnings"`
 }
@@ -30,10 +31,21 @@ type Node struct {
 	Name       string  `json:"name"`
 	API        string  `json:"api"`
 	Door       string  `json:"door"`
+	Zone       string  `json:"zone,omitempty"`
 	Reachable  bool    `json:"reachable"`
 	Draining   bool    `json:"draining,omitempty"`
 	Version    string  `json:"version,omitempty" doc:"Of its program."`
 	ClockAhead Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
+
+	RestartWaitsFor []int `json:"restart_waits_for,omitempty" doc:"Absent nodes. If this node restarted now, groups would stop until those were back or declared stopped."`
+}
+
+// A Zone is the nodes that one fault can reach, and what their loss would do now.
+type Zone struct {
+	Name    string   `json:"name" doc:"Empty for the nodes that have no zone."`
+	Nodes   []int    `json:"nodes"`
+	Groups  []int    `json:"stops_groups,omitempty" doc:"Groups that have a majority now, and would have none without this zone."`
+	Regions []string `json:"stops_regions,omitempty" doc:"The regions that those groups serve."`
 }
 
 // A Group is one Raft group: the fleet group, which is 0, or a shard.

@@ -114,6 +114,8 @@ func clusterWarnings(c *Cluster) []Warning {
 	case c.CanLose <= 0:
 		w.add("no_spare_node", Critical, "", "Bring a node back before stopping another.", "Losing one more node would stop a group.")
 	}
+	w.restarts(c)
+	w.zones(c)
 	if len(behind) > 0 {
 		w.add("catching_up", Notice, "", "Stop no other node until it is over. If it lasts, prearm status says who waits for whom.",
 			"Groups %v have a seat that has not caught up.", behind)

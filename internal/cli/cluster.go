@@ -33,6 +33,7 @@ func newJoining(cmd *cobra.Command) *joining {
 	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
 	flags.StringVar(&j.Door, "door", "", "the `HOST:PORT` at which devices reach it, over UDP")
 	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
+	flags.StringVar(&j.Zone, "zone", "", "the `NAME` of its zone, if the cluster's nodes have zones")
 	flags.BoolVar(&j.Stolen, "stolen", false, "someone else has the machine that this one replaces, or a copy of its files")
 	outFlag(cmd, &j.out)
 	return j
@@ -57,7 +58,7 @@ func replaceCommand() *cobra.Command {
 		Use:   "replace NAME --out DIR",
 		Short: "Shut out a dead machine for good, and write the folder of its successor",
 		Long: `Shut out a dead machine for good, and write the folder of its successor, which has
-the same name and addresses unless others are given.
+the same name, addresses and zone unless others are given.
 
 With --stolen the machine may still be running, and every secret that it held is
 destroyed. Follow "When a node is stolen" in operating.md.

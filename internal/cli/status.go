@@ -69,6 +69,7 @@ func (s clusterStatus) print(t table) {
 	for _, n := range c.Nodes {
 		s.printNode(t, n)
 	}
+	s.printZones(t)
 	if waits := s.waits(); len(waits) > 0 {
 		t.line("\n%s", strings.Join(waits, "\n"))
 	}
@@ -116,6 +117,21 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 		t.row(n.Name, n.API, "draining", seats, caughtUp, leads)
 	default:
 		t.row(n.Name, n.API, "up", seats, caughtUp, leads)
+	}
+}
+
+func (s clusterStatus) printZones(t table) {
+	if len(s.Cluster.Zones) == 0 {
+		return
+	}
+	t.line("")
+	t.row("ZONE", "NODES", "ITS LOSS WOULD STOP")
+	for _, z := range s.Cluster.Zones {
+		var names []string
+		for _, id := range z.Nodes {
+			names = append(names, s.nodeName(id))
+		}
+		t.row(z.Label(), strings.Join(names, ", "), z.Stops())
 	}
 }
 

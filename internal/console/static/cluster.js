@@ -34,7 +34,7 @@ export function clusterPanel({ cluster }) {
         return el(`i.${seat?.state ?? "none"}`, { title: seat && `${group.region ?? "fleet"}: ${seat.waiting ?? seat.state.replace("_", " ")}` });
       });
       return el(`li.${tone}`, { id: `node-${node.id}`, title: `${node.api} ${node.version ?? ""}` },
-        el("span", node.name), el("span.seats", seats), el("span", state));
+        el("span", node.name, node.zone && el("span.quiet", ` ${node.zone}`)), el("span.seats", seats), el("span", state));
     })),
   ];
 

@@ -52,8 +52,15 @@ type Cluster struct {
 	stopLinks context.CancelFunc
 }
 
-// Spec returns what init needs to found the scenario's cluster at the sites.
+// Spec returns what init needs to found the scenario's cluster at the sites,
+// which it puts in the scenario's zones.
 func Spec(s *scenario.Scenario, sites []topology.Site) node.Spec {
+	sites = slices.Clone(sites)
+	if s.Cluster.Zones > 1 {
+		for i := range sites {
+			sites[i].Zone = ZoneName(s.Cluster.Zone(i))
+		}
+	}
 	spec := node.Spec{
 		Nodes:    sites,
 		Contract: node.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
@@ -66,6 +73,9 @@ func Spec(s *scenario.Scenario, sites []topology.Site) node.Spec {
 
 // NodeName returns the name of a scenario's n-th node.
 func NodeName(n int) string { return fmt.Sprintf("node-%d", n) }
+
+// ZoneName returns the name of a scenario's n-th zone.
+func ZoneName(n int) string { return fmt.Sprintf("zone-%d", n) }
 
 // New founds a cluster, and starts none of its nodes.
 func New(cfg Config) (*Cluster, error) {

@@ -57,6 +57,7 @@ type cluster struct {
 	// robbed says that a thief has lied to homes, and in their names.
 	robbed bool
 
+	layout          scenario.Cluster
 	lives           sync.WaitGroup
 	snapshots, torn atomic.Int64
 	// bugged says that a test has planted a bug, so that seats may halt or differ.
@@ -66,12 +67,13 @@ type cluster struct {
 	mishaps error
 }
 
-func newCluster(s *scenario.Scenario, how death, chatter io.Writer) (*cluster, error) {
-	c := &cluster{seed: s.Seed, death: how, chatter: chatter, tcp: meshtest.NewNetwork()}
+func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, chatter io.Writer) (*cluster, error) {
+	c := &cluster{seed: s.Seed, death: how, layout: s.Cluster, chatter: chatter, tcp: meshtest.NewNetwork()}
 	c.tcp.SetDelay(time.Duration(1+s.Seed%8) * 500 * time.Microsecond)
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
 		sites[i] = site(i)
+		sites[i].Zone = zoneOf(i)
 	}
 	disk := vfs.NewCrashableMem()
 	if err := node.InitOn(disk, rig.Spec(s, sites), folder); err != nil {

@@ -49,7 +49,13 @@ type outcome struct {
 
 // play plays a scenario to its end. With PREARM_KEEP set to a folder, the
 // history and the nodes' logs are left there for prearm sim check.
-func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o outcome) {
+func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) outcome {
+	t.Helper()
+	return playInZones(t, s, func(int) string { return "" }, how, chores...)
+}
+
+// playInZones names the zone of each node, for a scenario that has no zones of its own.
+func playInZones(t *testing.T, s *scenario.Scenario, zoneOf func(node int) string, how death, chores ...chore) (o outcome) {
 	t.Helper()
 	var record history.Folder = new(history.Memory)
 	logs, story := io.Discard, new(strings.Builder)
@@ -64,7 +70,7 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) (o out
 	var mishaps error
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(firstDay))
-		c, err := newCluster(s, how, logs)
+		c, err := newCluster(s, zoneOf, how, logs)
 		must(t, err)
 		err = conduct(t.Context(), s, c, record, story, chores)
 		c.blackout()

@@ -18,6 +18,7 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/host"
+	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
 )
 
@@ -82,6 +83,9 @@ func add(i int, replaces string) chore {
 
 func admit(i int, newcomer api.Newcomer) chore {
 	return func(o *operator) error {
+		if o.layout.Zones > 1 && newcomer.Zone == "" && newcomer.Replaces == "" {
+			newcomer.Zone = rig.ZoneName(o.layout.Zone(i))
+		}
 		disk := vfs.NewCrashableMem()
 		err := o.insist(outlast, func() error {
 			_, err := o.authority.Admit(o.ctx, o.client, newcomer, disk, folder)
