@@ -1,65 +1,146 @@
-// The bytes of docs/protocol.md. A curve is { w, level } or { w, line: true }.
+// The messages of docs/protocol.md, to bytes and back. Nothing here has state.
+// Whatever reads a message throws if it is malformed or forged.
 const crypto = require('node:crypto');
+const { Aes256Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } = require('@hpke/core');
 const cose = require('cose-js');
+const { Reader, curve, flags, int, join, option, uint } = require('./wire');
 
-const LINE = 31;
+// The first byte of each message.
+const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd0 };
 
-// Arithmetic, not shifts: JavaScript shifts only 32 bits.
-const uint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...uint(Math.floor(n / 128))]);
-const int = (n) => uint(n < 0 ? -2 * n - 1 : 2 * n);
-const curve = (c) => (c.w ? [uint(c.w), uint(c.line ? LINE : c.level)] : uint(0));
+const FORMAT = 2;
+const MAX_COUNTER = 2 ** 32 - 1;
+const MAX_REQUEST_BYTES = 1100;
+const MAX_DIRECTORY_BYTES = 16384;
+const RESEND_BYTES = 160;
+const HELLO_BYTES = 600;
+const SIGNATURE_BYTES = 64;
 
-function encodeReport(r) {
-  const power = r.power.map(([at, watts], i) => [uint(at - (i ? r.power[i - 1][0] : 0)), int(watts)]);
+const hex = (text) => Buffer.from(text, 'hex');
+const padded = (bytes, size) => join(bytes, Buffer.alloc(Math.max(size - bytes.length, 0)));
+
+// Bodies.
+
+function encodeRequest(request) {
+  const { nonce, calm } = request;
+  return join(
+    uint(FORMAT), uint(request.boot), uint(request.sequence),
+    flags(request.ackOnly, request.frozen, request.unanswered, request.askDoors),
+    uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
+    uint(request.reports.length), request.reports.map(encodeReport),
+    nonce ? option(1, hex(nonce)) : [],
+    calm ? option(4, uint(calm.seconds), uint(Math.floor(calm.sincePlan / 10))) : [],
+    0,
+  );
+}
+
+// encodeReport takes each point of power as [ms since the crossing, watts].
+function encodeReport(report) {
+  const { crossing, gap, power } = report;
+  const bound = ({ era, time } = { era: 0, time: 0 }) => [uint(era), uint(time)];
+  const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
-    uint(r.number), uint(r.crossing), uint(r.version), curve(r.curve), int(r.baseline),
-    uint(r.toFull), uint(r.duration), int(r.energy), uint(power.length), power,
+    hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
+    flags(report.lateStart, report.earlyEnd, gap !== undefined),
+    crossing ? [uint(crossing.era), uint(Math.ceil(crossing.doubt / 10))] : [bound(report.notBefore), bound(report.notAfter)],
+    gap === undefined ? [] : uint(gap),
+    uint(report.depth), uint(report.version), curve(report.curve), int(report.baseline),
+    uint(report.toFull), uint(report.duration), int(report.energy),
+    uint(power.length), power.map(point),
   ];
 }
 
-function encodeRequest(q) {
-  const flags = (q.ackOnly ? 1 : 0) | (q.frozen ? 2 : 0) | (q.quiet ? 4 : 0);
-  return Buffer.from([
-    uint(1), uint(q.boot), uint(q.sequence), flags, uint(q.offer), uint(q.version), curve(q.curve),
-    uint(q.left), curve(q.holding), uint(q.reports.length), q.reports.map(encodeReport),
-  ].flat(Infinity));
-}
+const fits = (request) => request.reports.length <= 8 && encodeRequest(request).length <= MAX_REQUEST_BYTES;
 
 function decodeReply(body) {
-  let at = 0;
-  const next = () => {
-    const byte = body.readUInt8(at++);
-    return byte < 128 ? byte : byte - 128 + 128 * next();
-  };
-  const nextCurve = () => {
-    const w = next();
-    const form = w && next();
-    return form === LINE ? { w, line: true } : { w, level: form };
-  };
-  const nextKey = () => body.toString('hex', at, at += 32);
-
-  if (next() !== 1) throw new Error('unknown format');
-  const [boot, sequence, flags] = [next(), next(), next()];
+  const read = new Reader(body);
+  if (read.uint() !== FORMAT) throw new Error(`the reply is not of format ${FORMAT}`);
   const reply = {
-    boot, sequence, confirm: (flags & 1) !== 0,
-    recorded: next(), saved: next(), time: next(), next: next(), resend: next(),
+    boot: read.uint(MAX_COUNTER),
+    sequence: read.uint(MAX_COUNTER),
+    confirm: (read.flags() & 1) !== 0,
+    recorded: read.uint(),
+    saved: read.uint(),
+    time: read.time(),
+    era: read.uint(),
+    next: read.ms(),
+    resend: read.ms(),
   };
-  const version = next();
-  if (version) reply.plan = { version, curve: nextCurve(), lease: next(), sustain: next() };
-  if (flags & 2) reply.keys = { generation: next(), up: nextKey(), down: nextKey() };
-  if (at !== body.length) throw new Error('malformed reply');
+  const version = read.uint();
+  if (version !== 0) reply.grant = { version, curve: read.curve(), lease: read.ms(), sustain: read.ms() };
+
+  const options = read.options();
+  if (options.has(1)) reply.renew = true;
+  if (options.has(2)) reply.doors = Array.from({ length: 5 }, () => options.get(2).uint());
+  if (options.has(8)) reply.restart = options.get(8).uint(MAX_COUNTER);
+  if (options.has(9)) reply.lastReport = options.get(9).uint();
+  read.end();
   return reply;
 }
 
-// seal returns the request's bytes, and a function that opens its reply and no other.
-async function seal(id, keys, request, iv = crypto.randomBytes(12)) {
-  const kid = Buffer.from(id + keys.generation.toString(16).padStart(4, '0'), 'hex');
-  const [up, down] = [keys.up, keys.down].map((key) => Buffer.from(key, 'hex'));
-  const headers = { p: { alg: 'A256GCM' }, u: { kid } };
-  return {
-    bytes: await cose.encrypt.create(headers, encodeRequest(request), { key: up }, { randomSource: () => iv }),
-    open: async (sealed) => decodeReply(await cose.encrypt.read(sealed, down, { externalAAD: iv })),
-  };
+// The seal. A traffic key is { epoch, secret }, both in hex.
+
+async function seal(id, key, requestId, attempt, body) {
+  const headers = { p: { alg: 'A256GCM' }, u: { kid: hex(id + key.epoch) } };
+  const iv = join(requestId, attempt);
+  const sealed = await cose.encrypt.create(headers, body, { key: hex(key.secret) }, { randomSource: () => iv });
+  return attempt === 0 ? sealed : padded(sealed, RESEND_BYTES);
 }
 
-module.exports = { encodeRequest, seal };
+async function openReply(key, requestId, sealed) {
+  return decodeReply(await cose.encrypt.read(sealed, hex(key.secret), { externalAAD: requestId }));
+}
+
+// The handshake.
+
+const hpke = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes256Gcm() });
+
+function encodeHello(id, nonce, serial, offset) {
+  return padded(join(Kind.HELLO, hex(id), nonce, uint(serial), uint(offset)), HELLO_BYTES);
+}
+
+function decodePiece(message) {
+  const read = new Reader(message.subarray(1));
+  return { nonce: read.bytes(16), size: read.uint(MAX_DIRECTORY_BYTES), offset: read.uint(), bytes: read.rest() };
+}
+
+// verify checks the Ed25519 signature at the end of a message, which covers the prefix and the rest of the message.
+function verify(publicKey, prefix, message) {
+  const jwk = { kty: 'OKP', crv: 'Ed25519', x: hex(publicKey).toString('base64url') };
+  const signed = join(prefix, message.subarray(0, -SIGNATURE_BYTES));
+  const good = crypto.verify(null, signed, { format: 'jwk', key: jwk }, message.subarray(-SIGNATURE_BYTES));
+  if (!good) throw new Error('the signature is bad');
+}
+
+function openDirectory(authority, bytes) {
+  verify(authority, Buffer.from('prearm directory'), bytes);
+  const read = new Reader(bytes.subarray(0, -SIGNATURE_BYTES));
+  const directory = { serial: read.uint(), lastTheft: read.uint(), nodes: [] };
+  for (let count = read.uint(); count > 0; count--) {
+    directory.nodes.push({ number: read.uint(), publicKey: read.bytes(32).toString('hex'), udp: read.string(), https: read.string() });
+  }
+  read.end();
+  return directory;
+}
+
+// openWelcome returns the traffic key. The nonce is that of our hello, and deviceKey is our private key.
+async function openWelcome(id, deviceKey, directory, nonce, message) {
+  const read = new Reader(message.subarray(1));
+  if (!read.bytes(16).equals(nonce)) throw new Error('the welcome answers another hello');
+  const number = read.uint();
+  const enc = read.bytes(32);
+  const ciphertext = read.bytes(50);
+  read.bytes(SIGNATURE_BYTES);
+  read.end();
+
+  const node = directory?.nodes.find((listed) => listed.number === number);
+  if (!node) throw new Error(`node ${number} is not in the directory`);
+  verify(node.publicKey, [Buffer.from('prearm welcome'), hex(id)], message);
+
+  const recipientKey = await hpke.kem.deserializePrivateKey(hex(deviceKey));
+  const info = join(Buffer.from('prearm key'), hex(id), nonce);
+  const plain = Buffer.from(await hpke.open({ recipientKey, enc, info }, ciphertext));
+  return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
+}
+
+module.exports = { Kind, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal };

@@ -68,7 +68,7 @@ var (
 )
 
 func newField(t *testing.T, homes []*home) *field {
-	if _, err := os.Stat(example + "/node_modules/cose-js"); err != nil {
+	if _, err := os.Stat(example + "/node_modules/@hpke/core"); err != nil {
 		t.Skip("needs the example's packages: npm install --no-package-lock --prefix examples/js-device")
 	}
 	f := &field{t: t, dir: t.TempDir()}
@@ -261,7 +261,7 @@ func (h *home) probe() {
 
 func (h *home) start() {
 	if h.is(javaScript) {
-		h.process = h.run(h.name(), "node", example+"/device.js", h.path(h.name()+".json"), h.path("js-state.json"))
+		h.process = h.run(h.name(), "node", example+"/device.js", h.path(h.name()+".json"), h.path(h.name()+".key"), h.path("js-state.json"))
 		h.feed(h.process.Stdin.Write)
 		return
 	}

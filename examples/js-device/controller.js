@@ -1,0 +1,199 @@
+// When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
+const { randomInt } = require('node:crypto');
+const { Plans, sameCurve } = require('./plans');
+const { fits } = require('./protocol');
+const { Reports } = require('./reports');
+const { Responder } = require('./respond');
+
+const REFUSAL_DELAY = 1000;
+const MIN_CHECK_IN_DELAY = 200; // a door answers five requests a second
+const ASK_DOORS_INTERVAL = 180_000;
+const CHECKPOINT_INTERVAL = 2000;
+
+class Controller {
+  #now;
+  #disk;
+  #log;
+  #link;
+  #plans;
+  #reports;
+  #responder;
+
+  #nonce = randomInt(1, 2 ** 32).toString(16).padStart(8, '0');
+  #sendNonce = true;
+  #sequence = 0;
+  #said; // the newest request
+  #open; // { madeAt, state, news } of that request, until its reply
+  #checkInAt = 0;
+  #askDoorsAt = 0;
+  #checkpointAt = 0;
+  #rearming; // { version } of the first plan since the release, until we are re-armed
+
+  // A home is { now, credential, disk, battery, log }. Its now() gives whole ms since the boot.
+  constructor(home, link) {
+    this.#now = home.now;
+    this.#disk = home.disk;
+    this.#log = home.log;
+    this.#plans = new Plans(home);
+    this.#reports = new Reports(home, this.#nonce);
+    this.#responder = new Responder(home, this.#plans);
+    this.#responder.onEnd = (crossedAt, account) => this.#onRelease(crossedAt, account);
+    this.#link = link;
+    link.onReply = (reply, request, sentAt) => this.#onReply(reply, request, sentAt);
+    link.onTheft = () => this.#onTheft();
+
+    this.#countBoot((this.#disk.state.boot ?? 0) + 1);
+  }
+
+  #countBoot(boot) { // rule 1
+    this.#disk.state.boot = boot;
+    this.#disk.sync();
+    this.#sequence = 0;
+  }
+
+  // read takes a reading of the frequency, in millihertz.
+  read(reading) {
+    this.#responder.read(reading);
+    const { activation } = this.#responder;
+    if (activation && this.#now() >= this.#checkpointAt) { // rule 12: after acting
+      this.#checkpointAt = this.#now() + CHECKPOINT_INTERVAL;
+      this.#reports.checkpoint(activation.crossedAt, activation.account({ earlyEnd: true }));
+      this.#disk.sync();
+    }
+  }
+
+  // tick does whatever has come due. Call it every few tens of milliseconds.
+  tick() {
+    this.#responder.tick();
+    const requestTimeout = Math.max(Math.min(10_000, this.#plans.lease / 4), 1250);
+    if (this.#offerFell()) { // rule 8
+      this.#ask({ news: true, offer: Math.floor(this.#responder.offer * (this.#open ? 0.8 : 1)) });
+    } else if (this.#offerReturned() || this.#holdingEnded()) {
+      this.#ask({ news: true });
+    } else if (this.#open && this.#now() - this.#open.madeAt >= requestTimeout) { // rules 4 and 1
+      this.#sendNonce = true;
+      this.#ask({ news: this.#open.news });
+    } else if (!this.#open && this.#now() >= this.#checkInAt) {
+      this.#ask();
+    }
+    this.#link.tick();
+  }
+
+  #offerFell() { return this.#responder.offer < Math.min(this.#plans.curve.w, this.#said?.offer ?? 0); }
+  #offerReturned() { return this.#said?.offer === 0 && this.#responder.offer > 0 && !this.#open; }
+  #holdingEnded() { return this.#said?.holding.w > 0 && this.#responder.holding.w === 0; }
+
+  #ask({ news = false, ackOnly = false, offer = this.#responder.offer } = {}) {
+    const { state, holding } = this.#responder;
+    const { version, curve, left } = this.#plans;
+    const reports = this.#reports.ready.slice(0, 8);
+    const plain = !news && !ackOnly && reports.length === 0 && left > 0; // rule 3
+    this.#sequence++;
+    const request = {
+      boot: this.#disk.state.boot,
+      sequence: this.#sequence,
+      ackOnly,
+      frozen: state !== 'idle',
+      unanswered: state === 'unanswered',
+      askDoors: plain && this.#now() >= this.#askDoorsAt,
+      offer, version, curve, left, holding, reports,
+      nonce: this.#sendNonce ? this.#nonce : undefined,
+      calm: ackOnly ? undefined : this.#calm(),
+    };
+    while (!fits(request)) reports.pop();
+
+    this.#said = request;
+    this.#open = { madeAt: this.#now(), state, news };
+    this.#link.ask(request, { plain, rearming: this.#rearming !== undefined });
+  }
+
+  #calm() { // rule 17
+    const { sensor } = this.#responder;
+    if (!sensor.working(this.#now()) || sensor.calmFor < 5000) return undefined;
+    return {
+      seconds: Math.min(Math.floor(sensor.calmFor / 1000), 50),
+      sincePlan: Math.min(Math.max(sensor.readAt - this.#plans.takenAt, 0), 3_600_000),
+    };
+  }
+
+  #onRelease(crossedAt, account) { // rule 15
+    this.#reports.file(crossedAt, account);
+    this.#disk.sync();
+    this.#checkpointAt = 0;
+    this.#rearming = {};
+    this.#link.doors.newRound();
+    this.#ask({ news: true });
+  }
+
+  #onTheft() {
+    this.#reports.distrustSaved();
+    this.#sendNonce = true;
+    this.#ask({ news: true });
+  }
+
+  #onReply(reply, request, sentAt) {
+    const stateChanged = this.#open.state !== this.#responder.state;
+    this.#open = undefined;
+    if (reply.restart !== undefined) { // rule 1
+      this.#log(`the disk was old: going on from boot ${reply.restart}`);
+      this.#countBoot(reply.restart);
+      this.#ask({ news: true });
+      return;
+    }
+    this.#sendNonce = false;
+    if (request.askDoors) this.#askDoorsAt = this.#now() + ASK_DOORS_INTERVAL;
+
+    const { grant } = reply;
+    const taken = grant !== undefined && this.#plans.allows(grant) && this.#suitsResponse(grant);
+    const firstSinceRelease = taken && this.#rearming !== undefined && this.#rearming.version === undefined;
+    if (taken) this.#take(grant, sentAt);
+    const moreReports = this.#settleReports(reply, request, sentAt);
+    this.#disk.sync(); // rules 5 and 16: before the next request names the version, or carries a new date
+    this.#noteRearmed(reply);
+
+    const refused = grant !== undefined && !taken;
+    if (taken && (reply.confirm || firstSinceRelease)) this.#ask({ ackOnly: true }); // rule 7
+    else if (moreReports || (refused && stateChanged)) this.#ask({ news: true }); // rules 16 and 14
+    else this.#checkInAt = this.#now() + (refused ? REFUSAL_DELAY : this.#checkInDelay(reply));
+  }
+
+  #suitsResponse({ curve }) { // rule 14
+    switch (this.#responder.state) {
+      case 'unanswered': return curve.w > 0 || this.#plans.valid || this.#plans.fallback.curve.w === 0;
+      case 'running': return sameCurve(curve, this.#responder.holding);
+      case 'stopped': return curve.w === 0;
+      default: return true;
+    }
+  }
+
+  #take(grant, sentAt) {
+    if (!this.#plans.valid || !sameCurve(grant.curve, this.#plans.curve)) this.#log(`plan for ${grant.curve.w} W`);
+    this.#plans.take(grant, sentAt);
+    this.#responder.respond(); // the frequency may be at the new threshold already
+    if (this.#rearming) this.#rearming.version ??= grant.version;
+  }
+
+  // settleReports says whether some reports should go at once. Those that the quota kept out should not.
+  #settleReports(reply, request, sentAt) {
+    const saved = request.reports.filter((report) => report.number <= reply.saved);
+    for (const report of saved) this.#log(`report ${report.number} is saved: ${report.energy} J`);
+    this.#reports.markSaved(saved);
+    this.#reports.numberAbove(reply.lastReport ?? 0);
+    this.#reports.hearTime(reply, sentAt);
+    return reply.time !== 0 && saved.length === request.reports.length && this.#reports.unsaved.length > 0;
+  }
+
+  #noteRearmed({ recorded }) {
+    if (this.#rearming?.version <= recorded && this.#reports.unsaved.length === 0) {
+      this.#rearming = undefined;
+      this.#log('re-armed');
+    }
+  }
+
+  #checkInDelay({ next }) { // rules 7 and 9
+    const halfLease = this.#plans.valid ? this.#plans.left / 2 : Infinity;
+    return Math.max(Math.min(next, this.#link.doors.longestSilence, halfLease), MIN_CHECK_IN_DELAY);
+  }
+}
+
+module.exports = { Controller };

@@ -1,0 +1,126 @@
+// Which door each message goes to, and how long to wait for its answer:
+// rules 3 and 9 of docs/protocol.md, and "The directory".
+// A door is { number, udp, https }. The credential's have no number.
+const { randomInt } = require('node:crypto');
+
+const DOOR_COUNT = 5;
+const SENDS_BEFORE_WIDENING = 10;
+const DEFAULT_RESEND_WAIT = 1000;
+const MIN_RESEND_WAIT = 100;
+const MAX_RESEND_WAIT = 7000;
+const MIN_RENEWAL_WAIT = 1000;
+
+function fromRandomStart(list) {
+  const start = list.length > 0 ? randomInt(list.length) : 0;
+  return [...list.slice(start), ...list.slice(0, start)];
+}
+
+class Doors {
+  #now;
+  #silence;
+  #nodes; // all that we may send to
+  #doors = []; // the five of them that we use
+  #home; // the door that answered last
+  #homeSince;
+  #resend = DEFAULT_RESEND_WAIT;
+
+  // A round is all the sends since the last reply, whichever requests they were for.
+  #sends = 0;
+  #turns = []; // the doors that come next
+  #straying = false; // rule 9 began this round away from home
+
+  constructor(now, credential, directory) {
+    this.#now = now;
+    this.#silence = credential.envelope.silence_s * 1000;
+    this.useNodes(directory?.nodes ?? credential.doors.map((udp, i) => ({ udp, https: credential.https?.[i] })));
+  }
+
+  // useNodes replaces the list of nodes, and keeps those of our doors that are still on it.
+  useNodes(nodes) {
+    this.#nodes = nodes;
+    this.#choose(this.#doors.map((door) => this.listed(door)));
+  }
+
+  // useNumbers takes the doors that a reply names.
+  useNumbers(numbers) {
+    this.#choose(numbers.map((number) => this.#nodes.find((node) => node.number === number)));
+  }
+
+  #choose(wanted) {
+    const candidates = new Set([...wanted.filter(Boolean), ...fromRandomStart(this.#nodes)]);
+    this.#doors = [...candidates].slice(0, DOOR_COUNT);
+    this.#turns = [];
+    this.#moveHome(this.#doors.find((door) => door.udp === this.#home?.udp) ?? this.#doors[0]);
+  }
+
+  // listed returns the node that is now at a door's address, if there is one.
+  listed(door) {
+    return this.#nodes.find((node) => node.udp === door.udp);
+  }
+
+  #moveHome(door) {
+    if (door.udp !== this.#home?.udp) this.#homeSince = this.#now();
+    this.#home = door;
+  }
+
+  // answered notes a good reply, and the resend time that it gave.
+  answered(door, resend = this.#resend) {
+    const node = this.listed(door);
+    if (node) {
+      this.#moveHome(node);
+      if (!this.#doors.includes(node)) this.#choose([node, ...this.#doors]);
+    }
+    this.#resend = Math.min(Math.max(resend, MIN_RESEND_WAIT), MAX_RESEND_WAIT);
+    this.newRound();
+  }
+
+  forgetResend() {
+    this.#resend = DEFAULT_RESEND_WAIT;
+  }
+
+  newRound() {
+    this.#sends = 0;
+    this.#turns = [];
+  }
+
+  // longestSilence is halved while one door has had us to itself, to try the others sooner (rule 9).
+  get longestSilence() {
+    return this.#now() - this.#homeSince >= this.#silence ? this.#silence / 2 : this.#silence;
+  }
+
+  // next returns where to send now, and how long to wait before the send after that.
+  next({ plain, rearming }) {
+    const door = this.#sends === 0 ? this.#firstDoor(plain) : this.#resendDoor(rearming);
+    const wait = this.#wait(plain);
+    this.#sends++;
+    return { door, wait };
+  }
+
+  #firstDoor(plain) {
+    const [other] = this.#others();
+    const longestStay = plain ? this.#silence : 2 * this.#silence;
+    this.#straying = other !== undefined && this.#now() - this.#homeSince >= longestStay;
+    return this.#straying ? other : this.#home;
+  }
+
+  #resendDoor(rearming) {
+    if (this.#straying && this.#sends === 1) return this.#home;
+    if (rearming && (this.#sends === 2 || this.#sends === 4)) return this.#home;
+    if (this.#turns.length === 0 || this.#sends === SENDS_BEFORE_WIDENING) this.#turns = [...this.#others(), this.#home];
+    return this.#turns.shift();
+  }
+
+  #others() {
+    const choice = this.#sends >= SENDS_BEFORE_WIDENING ? this.#nodes : this.#doors;
+    return fromRandomStart(choice.filter((door) => door !== this.#home));
+  }
+
+  #wait(plain) {
+    const first = this.#sends === 0;
+    const limit = Math.min(this.#resend * (4 / 3) ** this.#sends, 4 * this.#resend, MAX_RESEND_WAIT);
+    const wait = first ? limit : limit * (0.75 + Math.random() / 4);
+    return plain || (first && this.#straying) ? Math.max(wait, MIN_RENEWAL_WAIT) : wait;
+  }
+}
+
+module.exports = { Doors };

@@ -1,0 +1,190 @@
+// Gets the one open request answered: seals it, resends it, and fetches a traffic key when it needs one.
+// "Step" numbers are those of docs/protocol.md, "The handshake".
+const { randomBytes } = require('node:crypto');
+const { Doors } = require('./doors');
+const protocol = require('./protocol');
+
+const { Kind } = protocol;
+const LAST_ATTEMPT = 255;
+
+class Link {
+  // The owner sets these two.
+  onReply; // (reply, request, sentAt)
+  onTheft; // () must ask again
+
+  doors;
+  #now;
+  #credential;
+  #deviceKey;
+  #disk;
+  #transport;
+  #log;
+
+  #open; // the request that awaits a reply
+  #newest; // the same, but kept after its reply
+  #helloNonce = randomBytes(16);
+  #download; // { door, bytes } of a directory that is coming in pieces
+  #nextDoor; // overrides the next turn, after a theft
+
+  constructor({ now, credential, deviceKey, disk, transport, log }) {
+    this.#now = now;
+    this.#credential = credential;
+    this.#deviceKey = deviceKey;
+    this.#disk = disk;
+    this.#transport = transport;
+    this.#log = log;
+
+    // A new credential always takes over.
+    const text = JSON.stringify(credential);
+    if (disk.state.trust?.credential !== text) disk.state.trust = { credential: text };
+    this.doors = new Doors(now, credential, this.#trust.directory);
+  }
+
+  // trust is { credential, directory, key }, on disk.
+  get #trust() {
+    return this.#disk.state.trust;
+  }
+
+  // ask gives up any open request for this one. The urgency is { plain, rearming }, as in rule 3.
+  ask(request, urgency) {
+    this.#open = { request, urgency, body: protocol.encodeRequest(request), attempt: 0, keys: new Set() };
+    this.#newest = this.#open;
+    this.#takeTurn();
+  }
+
+  tick() {
+    if (this.#open && this.#now() >= this.#open.resendAt) this.#takeTurn();
+  }
+
+  #takeTurn() {
+    const turn = this.doors.next(this.#open.urgency);
+    const door = this.#nextDoor ?? turn.door;
+    this.#nextDoor = undefined;
+    this.#open.resendAt = this.#now() + turn.wait;
+    this.#open.mayGreet = true;
+    if (this.#trust.key) this.#sendAttempt(door);
+    else this.#sayHello(door); // step 2
+  }
+
+  async #sendAttempt(door) {
+    const open = this.#open;
+    const { key } = this.#trust;
+    const { attempt } = open;
+    if (attempt === 0) {
+      open.id = Buffer.concat([Buffer.of(door.number % 256), randomBytes(10)]);
+      open.sentAt = this.#now();
+    }
+    open.attempt = Math.min(attempt + 1, LAST_ATTEMPT);
+    open.keys.add(key);
+    this.#post(door, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body));
+  }
+
+  #sayHello(door, offset = 0) {
+    const serial = this.#trust.directory?.serial ?? 0;
+    this.#post(door, protocol.encodeHello(this.#credential.id, this.#helloNonce, serial, offset));
+  }
+
+  #post(door, message) {
+    if (this.doors.listed(door)) this.#transport.post(door, message, (answer) => this.#receive(door, answer));
+  }
+
+  async #receive(door, answer) {
+    switch (answer[0]) {
+      case Kind.REPLY: return this.#takeReply(door, answer);
+      case Kind.NOTICE: return this.#takeNotice(door, answer);
+      case Kind.PIECE: return this.#takePiece(door, answer);
+      case Kind.WELCOME: return this.#takeWelcome(door, answer);
+      default: return undefined;
+    }
+  }
+
+  async #takeReply(door, sealed) {
+    const open = this.#open;
+    if (!open) return;
+    // The reply to any attempt will do, and a handshake may have changed the key between two of them.
+    const reply = await orNothing(() => Promise.any([...open.keys].map((key) => protocol.openReply(key, open.id, sealed))));
+    const { boot, sequence } = open.request;
+    if (open !== this.#open || reply?.boot !== boot || reply.sequence !== sequence) return; // rule 2
+
+    this.#open = undefined;
+    if (reply.restart === undefined) {
+      this.doors.answered(door, reply.resend);
+      if (reply.doors) this.doors.useNumbers(reply.doors);
+      if (reply.renew) this.#sayHello(door); // step 4
+    } else {
+      this.doors.answered(door);
+    }
+    this.onReply(reply, open.request, open.sentAt);
+  }
+
+  #takeNotice(door, notice) { // step 3
+    const newest = this.#newest;
+    if (!newest.mayGreet || !newest.id?.equals(notice.subarray(1))) return;
+    newest.mayGreet = false;
+    this.#sayHello(door);
+  }
+
+  async #takePiece(door, message) { // step 5
+    const piece = await orNothing(() => protocol.decodePiece(message));
+    if (!piece?.nonce.equals(this.#helloNonce) || piece.bytes.length === 0) return;
+    if (piece.offset === 0) this.#download = { door, bytes: Buffer.alloc(0) };
+    const download = this.#download;
+    if (download?.door.udp !== door.udp || download.bytes.length !== piece.offset) return;
+
+    download.bytes = Buffer.concat([download.bytes, piece.bytes]);
+    if (download.bytes.length < piece.size) {
+      this.#sayHello(door, download.bytes.length);
+      return;
+    }
+    this.#download = undefined;
+    const directory = await orNothing(() => protocol.openDirectory(this.#credential.authority, download.bytes));
+    if (directory) this.#takeDirectory(door, directory);
+  }
+
+  #takeDirectory(door, directory) {
+    const old = this.#trust.directory;
+    if (directory.serial <= (old?.serial ?? 0) || directory.serial < this.#credential.directory_serial) return;
+    const stolen = old !== undefined && directory.lastTheft > old.serial;
+    this.#trust.directory = directory;
+    if (stolen) delete this.#trust.key;
+    this.#disk.sync();
+    this.#log(`directory ${directory.serial} lists ${directory.nodes.length} nodes${stolen ? ', after a theft' : ''}`);
+
+    this.doors.useNodes(directory.nodes);
+    const sameDoor = this.doors.listed(door);
+    if (stolen) {
+      this.doors.forgetResend();
+      this.doors.newRound();
+      this.#nextDoor = sameDoor;
+      this.onTheft();
+    } else if (sameDoor) {
+      this.#sayHello(sameDoor);
+    }
+  }
+
+  async #takeWelcome(door, welcome) { // step 6
+    const nonce = this.#helloNonce;
+    const { directory } = this.#trust;
+    const key = await orNothing(() => protocol.openWelcome(this.#credential.id, this.#deviceKey, directory, nonce, welcome));
+    const overtaken = nonce !== this.#helloNonce || directory !== this.#trust.directory;
+    if (!key || overtaken) return;
+
+    this.#helloNonce = randomBytes(16); // step 1
+    this.#trust.key = key;
+    const sameDoor = this.doors.listed(door);
+    if (this.#open && sameDoor) this.#sendAttempt(sameDoor);
+    this.#disk.sync();
+    this.#log(`traffic key of epoch ${parseInt(key.epoch, 16)}, from ${door.udp}`);
+  }
+}
+
+// orNothing returns what read does, or undefined if it throws: a bad message is a lost packet.
+async function orNothing(read) {
+  try {
+    return await read();
+  } catch {
+    return undefined;
+  }
+}
+
+module.exports = { Link };

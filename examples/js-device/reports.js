@@ -1,0 +1,148 @@
+// Numbers reports, dates them, and keeps them until they are saved: rule 16 of docs/protocol.md.
+// A name that ends in "At" is on the device's own clock, in ms since the boot. A "time" is the cluster's.
+
+const DRIFT = 1 / 2000;
+const FIX_REACH = 2_000_000; // a fix dates only what is this near to it
+const VAGUE_DOUBT = 500;
+const VAGUE_REPLIES = 3; // how many more replies to wait for, if the first is vague
+const REMEMBERED = 8; // saved reports, in case it was a thief that said so
+const MAX_GAP = 2 ** 32;
+
+// A fix is { at, time, doubt, era }. dateBy gives the same for another moment, as far as the fix can tell.
+function dateBy(fix, at) {
+  return { at, time: fix.time + at - fix.at, doubt: fix.doubt + Math.ceil(Math.abs(at - fix.at) * DRIFT), era: fix.era };
+}
+
+const earliest = (date) => date.time - date.doubt;
+const latest = (date) => date.time + date.doubt;
+const agree = (a, b) => a.era === b.era && earliest(a) <= latest(b) && earliest(b) <= latest(a);
+
+// combine makes the best of two dates of one moment.
+function combine(a, b) {
+  if (!agree(a, b)) return a.doubt < b.doubt ? a : b;
+  const from = Math.max(earliest(a), earliest(b));
+  const to = Math.min(latest(a), latest(b));
+  return { ...b, time: Math.floor((from + to) / 2), doubt: Math.ceil((to - from) / 2) };
+}
+
+class Reports {
+  #now;
+  #nonce;
+  #kept; // { number, unsaved, checkpoint, passed }, on disk
+  #passedAtBoot;
+  #fix;
+  #replies = 0;
+  #held = new Map(); // from a report that awaits a better date to its crossedAt, if that was in this boot
+  #previous; // { report, crossedAt } of this boot's last
+  #saved = [];
+
+  constructor({ now, disk }, nonce) {
+    this.#now = now;
+    this.#nonce = nonce;
+    disk.state.reports ??= { number: 0, unsaved: [] };
+    this.#kept = disk.state.reports;
+    this.#passedAtBoot = this.#kept.passed;
+    disk.beforeSync = () => { this.#kept.passed = this.#surelyPassed(now()); };
+
+    if (this.#kept.checkpoint) this.#keep(this.#kept.checkpoint);
+    for (const report of this.#kept.unsaved) {
+      if (!report.crossing && !report.notAfter) this.#held.set(report, undefined);
+    }
+  }
+
+  get unsaved() {
+    return this.#kept.unsaved;
+  }
+
+  // ready are the unsaved reports before the first that is held back.
+  get ready() {
+    const firstHeld = this.unsaved.findIndex((report) => this.#held.has(report));
+    return this.unsaved.slice(0, firstHeld < 0 ? undefined : firstHeld);
+  }
+
+  // checkpoint keeps the account of a running activation, for the next boot to file if the power fails.
+  checkpoint(crossedAt, account) {
+    this.#kept.checkpoint = this.#draft(crossedAt, account);
+  }
+
+  file(crossedAt, account) {
+    const report = this.#draft(crossedAt, account);
+    if (!this.#canDate(crossedAt) || this.#vague) this.#held.set(report, crossedAt);
+    this.#keep(report);
+    this.#previous = { report, crossedAt };
+  }
+
+  #keep(report) {
+    this.unsaved.push(report);
+    this.numberAbove(report.number);
+    delete this.#kept.checkpoint;
+  }
+
+  numberAbove(number) {
+    this.#kept.number = Math.max(this.#kept.number, number);
+  }
+
+  #draft(crossedAt, account) {
+    const report = { nonce: this.#nonce, number: this.#kept.number + 1, ...account };
+    if (this.#fix) report.crossing = dateBy(this.#fix, crossedAt);
+    else report.notBefore = this.#surelyPassed(crossedAt);
+
+    const previous = this.#previous;
+    if (previous?.report.number === report.number - 1 && crossedAt - previous.crossedAt <= MAX_GAP) {
+      const newEra = previous.report.crossing?.era !== report.crossing?.era;
+      if (newEra || !this.#canDate(crossedAt)) report.gap = crossedAt - previous.crossedAt;
+    }
+    return report;
+  }
+
+  #canDate(at) {
+    return this.#fix !== undefined && Math.abs(at - this.#fix.at) <= FIX_REACH;
+  }
+
+  get #vague() {
+    return this.#fix?.doubt > VAGUE_DOUBT && this.#replies <= VAGUE_REPLIES;
+  }
+
+  #surelyPassed(at) {
+    if (this.#fix) return { era: this.#fix.era, time: earliest(dateBy(this.#fix, at)) };
+    const before = this.#passedAtBoot;
+    return before && { era: before.era, time: before.time + at - Math.ceil(at * DRIFT) };
+  }
+
+  // hearTime takes a reply's time, and dates the reports that were waiting for it.
+  hearTime({ time, era }, sentAt) {
+    this.#replies++;
+    if (time !== 0) {
+      const halfTrip = Math.ceil((this.#now() - sentAt) / 2);
+      const fix = { at: sentAt + halfTrip, time, doubt: halfTrip + 1, era };
+      const old = this.#fix && dateBy(this.#fix, fix.at);
+      if (!old || !agree(old, fix) || fix.doubt <= old.doubt) this.#fix = fix;
+      for (const [report, crossedAt] of this.#held) redate(report, crossedAt, fix);
+    }
+    if (this.#fix && !this.#vague) this.#held.clear();
+  }
+
+  // markSaved takes those of a request's reports that the reply's `saved` covers.
+  markSaved(reports) {
+    this.#kept.unsaved = this.unsaved.filter((report) => !reports.includes(report));
+    this.#saved = [...this.#saved, ...reports].slice(-REMEMBERED);
+  }
+
+  distrustSaved() {
+    this.unsaved.unshift(...this.#saved);
+    this.#saved = [];
+  }
+}
+
+function redate(report, crossedAt, fix) {
+  if (crossedAt === undefined) { // it ended before this boot began
+    const time = latest(dateBy(fix, 0)) - report.duration;
+    const known = report.notAfter?.era === fix.era ? report.notAfter.time : Infinity;
+    report.notAfter = { era: fix.era, time: Math.min(time, known) };
+  } else {
+    const date = dateBy(fix, crossedAt);
+    report.crossing = report.crossing ? combine(report.crossing, date) : date;
+  }
+}
+
+module.exports = { Reports };

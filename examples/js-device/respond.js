@@ -1,0 +1,224 @@
+// From readings of the frequency to a setpoint and an account of it: "Curves" and rules 10 to 15 of docs/protocol.md.
+// Nothing here waits for the network or the disk.
+const { threshold } = require('./plans');
+const { NO_CURVE } = require('./wire');
+
+const ACTIVATE_BELOW = 49_800;
+const RELEASE_ABOVE = 49_850;
+const RELEASE_DELAY = 1000;
+const SENSOR_TIMEOUT = 1000;
+const MAX_RESTORE_DELAY = 45_000n;
+const MAX_POINTS = 64;
+
+// A step above level 0 comes back on after the frequency has stayed clear of it for this long:
+// after its first shedding, its second, and its third.
+const CLEAR_DELAYS = [300, 3600, Infinity];
+const CLEAR_MARGIN = 7;
+
+// A Sensor filters readings, and knows for how long they have been calm.
+class Sensor {
+  frequency; // the median of five readings, once there are five
+  readAt = -Infinity;
+  sawCalm = false; // the readings have been unbroken since a second of calm
+
+  #window = [];
+  #calmSince;
+
+  add(at, reading) {
+    if (this.silent(at)) {
+      this.#window = [];
+      this.#calmSince = undefined;
+      this.sawCalm = false;
+    }
+    this.readAt = at;
+    this.#window = [...this.#window.slice(-4), reading];
+    this.frequency = this.#window.length === 5 ? this.#window.toSorted((a, b) => a - b)[2] : undefined;
+    this.#calmSince = this.frequency > RELEASE_ABOVE ? this.#calmSince ?? at : undefined;
+    if (this.calmFor >= RELEASE_DELAY) this.sawCalm = true;
+  }
+
+  silent(at) { return at - this.readAt >= SENSOR_TIMEOUT; }
+  working(at) { return this.frequency !== undefined && !this.silent(at); }
+  get calmFor() { return this.readAt - (this.#calmSince ?? this.readAt); }
+}
+
+// A Response follows one curve, from its threshold until the equipment is handed back.
+class Response {
+  watts = 0; // what is owed
+  #sheddings = 0;
+  #lowAt; // when the frequency was last not clear of the threshold
+
+  constructor(at, terms) {
+    this.terms = terms;
+    this.endsAt = at + terms.sustain;
+  }
+
+  follow(at, frequency) {
+    const { curve } = this.terms;
+    if (curve.line) this.watts = Math.round(curve.w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1));
+    else if (curve.level === 0) this.watts = curve.w;
+    else this.#followStep(at, frequency, curve);
+  }
+
+  #followStep(at, frequency, curve) {
+    if (frequency <= threshold(curve) + CLEAR_MARGIN) this.#lowAt = at;
+    if (this.watts === 0 && frequency <= threshold(curve)) {
+      this.watts = curve.w;
+      this.#sheddings++;
+    } else if (at - this.#lowAt >= CLEAR_DELAYS[this.#sheddings - 1]) {
+      this.watts = 0;
+    }
+  }
+}
+
+// An Activation keeps the account of one dip.
+class Activation {
+  response; // once it has begun
+  #terms;
+  #lateStart;
+  #lowest = ACTIVATE_BELOW;
+  #answeredAt;
+  #toFull = 0;
+  #joules = 0;
+  #power = []; // [ms since the crossing, watts]
+
+  constructor(at, terms, lateStart) {
+    this.crossedAt = at;
+    this.#terms = terms;
+    this.#lateStart = lateStart;
+  }
+
+  answer(at, terms) {
+    this.#terms = terms;
+    this.#answeredAt = at;
+    this.response = new Response(at, terms);
+  }
+
+  // measure notes a filtered reading, and the watts that the equipment says that it delivers.
+  measure(at, frequency, watts) {
+    this.#lowest = Math.min(this.#lowest, frequency);
+    const owed = this.response?.watts;
+    if (this.#toFull === 0 && owed > 0 && watts >= 0.9 * owed) this.#toFull = Math.max(at - this.#answeredAt, 1);
+
+    const point = [at - this.crossedAt, watts];
+    const previous = this.#power.at(-1) ?? point;
+    this.#joules += ((point[0] - previous[0]) * (point[1] + previous[1])) / 2000;
+    this.#power.push(point);
+    this.#thin();
+  }
+
+  // thin drops the point that matters least, if it adds nothing or there are too many.
+  #thin() {
+    const areas = this.#power.slice(1, -1).map((point, i) => triangleArea(this.#power[i], point, this.#power[i + 2]));
+    const least = Math.min(...areas);
+    if (least === 0 || this.#power.length > MAX_POINTS) this.#power.splice(areas.indexOf(least) + 1, 1);
+  }
+
+  // account is a report up to the latest reading, but for its number and its date.
+  account({ earlyEnd }) {
+    return {
+      lateStart: this.#lateStart,
+      earlyEnd,
+      depth: ACTIVATE_BELOW - this.#lowest,
+      version: this.#terms.version,
+      curve: this.#terms.curve,
+      baseline: 0, // this battery is idle between responses
+      toFull: this.#toFull,
+      duration: this.#power.at(-1)[0],
+      energy: Math.round(this.#joules),
+      power: [...this.#power],
+    };
+  }
+}
+
+const triangleArea = ([x0, y0], [x1, y1], [x2, y2]) => Math.abs((x1 - x0) * (y2 - y0) - (x2 - x0) * (y1 - y0)) / 2;
+
+// A Responder commands the battery.
+class Responder {
+  onEnd; // (crossedAt, account), set by the owner
+  sensor = new Sensor();
+  activation;
+
+  #now;
+  #battery;
+  #plans;
+  #restoreDelay;
+  #response; // the one that has the battery, which may outlast its activation
+
+  constructor({ now, credential, battery }, plans) {
+    this.#now = now;
+    this.#battery = battery;
+    this.#plans = plans;
+    this.#restoreDelay = Number(BigInt(`0x${credential.id}`) % MAX_RESTORE_DELAY);
+  }
+
+  // state is a row of rule 14's table, or 'idle' between activations.
+  get state() {
+    if (!this.activation) return 'idle';
+    if (!this.activation.response) return 'unanswered';
+    return this.activation.response === this.#response ? 'running' : 'stopped';
+  }
+
+  get holding() {
+    return this.#response?.terms.version ? this.#response.terms.curve : NO_CURVE;
+  }
+
+  get offer() {
+    if (!this.sensor.working(this.#now()) || this.state === 'stopped') return 0;
+    const usual = this.#battery.canHold(this.#plans.sustain);
+    const running = this.state === 'running' ? this.#response.terms.curve.w : 0;
+    return this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
+  }
+
+  read(reading) {
+    this.tick();
+    const at = this.#now();
+    this.sensor.add(at, reading);
+    const { frequency } = this.sensor;
+    if (!this.activation && frequency < ACTIVATE_BELOW) { // rule 11
+      this.activation = new Activation(at, this.#plans.terms, !this.sensor.sawCalm);
+    }
+    if (!this.activation) return;
+
+    this.activation.measure(at, frequency, this.#battery.watts);
+    this.respond();
+    if (this.sensor.calmFor >= RELEASE_DELAY) this.#end({ earlyEnd: false });
+  }
+
+  // respond begins the response if its threshold has been reached, and sets what it owes (rule 12).
+  respond() {
+    const at = this.#now();
+    const { frequency } = this.sensor;
+    const { terms } = this.#plans;
+    if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger) {
+      this.activation.answer(at, terms);
+      this.#response = this.activation.response;
+    }
+    if (this.state === 'running') {
+      this.#response.follow(at, frequency);
+      this.#battery.deliver(this.#response.watts);
+    }
+  }
+
+  tick() {
+    const at = this.#now();
+    if (this.#response && (at >= this.#response.endsAt || this.#battery.atReserve)) { // rule 13
+      this.#response = undefined;
+      this.#battery.deliver(0);
+    }
+    if (this.activation && this.sensor.silent(at)) this.#end({ earlyEnd: true });
+  }
+
+  #end({ earlyEnd }) { // rule 15
+    const { activation } = this;
+    if (this.state === 'running') {
+      const delay = this.#response.watts > 0 ? this.#restoreDelay : 0;
+      this.#response.endsAt = Math.min(this.#response.endsAt, this.sensor.readAt + delay);
+    }
+    this.activation = undefined;
+    this.tick();
+    this.onEnd(activation.crossedAt, activation.account({ earlyEnd }));
+  }
+}
+
+module.exports = { Responder };
