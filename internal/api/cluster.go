@@ -71,6 +71,7 @@ func (s *Server) cluster(ctx context.Context) Cluster {
 	c.Zones = c.describeZones(charter.Topology.Zones())
 	c.Warnings = clusterWarnings(&c)
 	c.Warnings = append(c.Warnings, directoryWarnings(charter)...)
+	c.Warnings = append(c.Warnings, barWarnings(charter)...)
 	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)
 	return c
 }

@@ -122,6 +122,7 @@ func New(cfg Config) *Server {
 	s.contractRoutes()
 	s.deviceRoutes()
 	s.suspensionRoutes()
+	s.barRoutes()
 	s.eventRoutes()
 	s.statementRoutes()
 	s.exclusionRoutes()

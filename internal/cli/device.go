@@ -25,7 +25,7 @@ import (
 
 func deviceCommand() *cobra.Command {
 	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", keygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
-		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(),
+		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/internal/api"
+	"prearm/internal/checkin"
 )
 
 func deviceSuspectsCommand() *cobra.Command {
@@ -48,5 +49,35 @@ func deviceResumeAllCommand() *cobra.Command {
 			return err
 		}
 		return s.show(map[string]any{"resumed": "all"}, func(t table) { t.line("resumed every suspended device") })
+	})
+}
+
+func deviceBarCommand() *cobra.Command {
+	return onDeviceID(&cobra.Command{Use: "bar ID", Short: "Keep a device's check-ins from its shard, which they halt"}, func(s session, id checkin.DeviceID) error {
+		if err := s.Bar(s.ctx, id); err != nil {
+			return err
+		}
+		return s.show(map[string]any{"barred": id}, func(t table) { t.line("barred %v; it keeps its reports until it is let in again", id) })
+	})
+}
+
+func deviceUnbarCommand() *cobra.Command {
+	return onDeviceID(&cobra.Command{Use: "unbar ID", Short: "Let a barred device check in again"}, func(s session, id checkin.DeviceID) error {
+		if err := s.Unbar(s.ctx, id); err != nil {
+			return err
+		}
+		return s.show(map[string]any{"unbarred": id}, func(t table) { t.line("%v may check in again", id) })
+	})
+}
+
+// onDeviceID makes a command of the authority's that takes no name, since only a running shard could look it up.
+func onDeviceID(cmd *cobra.Command, run func(session, checkin.DeviceID) error) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	return byAuthority(cmd, func(s session, args []string) error {
+		var id checkin.DeviceID
+		if err := id.UnmarshalText([]byte(args[0])); err != nil {
+			return err
+		}
+		return run(s, id)
 	})
 }

@@ -27,3 +27,13 @@ func (c *Client) Resume(ctx context.Context, id checkin.DeviceID) error {
 func (c *Client) ResumeAll(ctx context.Context) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/suspensions", nil, nil)
 }
+
+// Bar keeps a device's check-ins from its shard. It needs the authority.
+func (c *Client) Bar(ctx context.Context, id checkin.DeviceID) error {
+	return c.Call(ctx, http.MethodPut, "/v1/devices/"+id.String()+"/bar", nil, nil)
+}
+
+// Unbar lets a barred device check in again. It needs the authority.
+func (c *Client) Unbar(ctx context.Context, id checkin.DeviceID) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String()+"/bar", nil, nil)
+}

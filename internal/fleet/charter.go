@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 
+	"prearm/internal/checkin"
 	"prearm/internal/contract"
 	"prearm/internal/plan"
 	"prearm/internal/shard"
@@ -27,8 +28,10 @@ type Charter struct {
 	Schedule  contract.Schedule
 	Rollout   Rollout
 	Retention Retention `json:",omitzero"`
-	Tokens    []Token
-	Keys      Keys
+	// Barred are the devices whose check-ins are kept from their shards, in order.
+	Barred []checkin.DeviceID `json:",omitempty"`
+	Tokens []Token
+	Keys   Keys
 	// Envelope goes into every credential, so it is fixed when the cluster is founded.
 	Envelope plan.Envelope
 }

@@ -55,6 +55,8 @@ type Command struct {
 	// Retain sets the retention period, and Expire puts it into effect.
 	Retain *time.Duration `json:",omitempty"`
 	Expire *Expire        `json:",omitempty"`
+	Bar    *Bar           `json:",omitempty"`
+
 	// Claim gives devices' names to regions. If it is refused, so is the Note.
 	Claim Names `json:",omitempty"`
 	// Reclaim gives regions the names that their shards hold, and Reclaimed says

@@ -118,6 +118,8 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.retain(*c.Retain)
 	case c.Expire != nil:
 		return s.expire(c.Expire)
+	case c.Bar != nil:
+		return s.bar(*c.Bar)
 	case c.Account != nil:
 		s.account(c.Account)
 	case c.Reclaim != nil:

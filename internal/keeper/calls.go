@@ -50,6 +50,9 @@ func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte,
 	if j.count, err = j.batch.Count(); err != nil {
 		return nil, err
 	}
+	if barred := s.k.cfg.Barred; barred != nil {
+		j.batch = j.batch.Without(barred())
+	}
 	if err := s.do(ctx, &j); err != nil {
 		return nil, err
 	}

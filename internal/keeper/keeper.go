@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"prearm/internal/archive"
+	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/mesh"
 	"prearm/internal/replica"
@@ -28,6 +29,8 @@ type Config struct {
 	Orders   func(shard.ID) shard.Orders
 	// Expiry, unless nil, says which of a shard's blocks may be deleted.
 	Expiry func(shard.ID) shard.Expiry
+	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
+	Barred func() []checkin.DeviceID
 }
 
 // A Keeper serves one node. It is safe for concurrent use.

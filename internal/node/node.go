@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/archive"
+	"prearm/internal/checkin"
 	"prearm/internal/clock"
 	"prearm/internal/door"
 	"prearm/internal/fleet"
@@ -213,6 +214,13 @@ func (n *Node) expiry(id shard.ID) shard.Expiry {
 	return shard.Expiry{}
 }
 
+func (n *Node) barred() []checkin.DeviceID {
+	if charter := n.Charter(); charter != nil {
+		return charter.Barred
+	}
+	return nil
+}
+
 // assemble builds the parts, each on those before it.
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = replica.NewHost(replica.Config{
@@ -223,7 +231,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	})
 	n.onClose(n.host.Shutdown)
 	n.keeper = keeper.New(keeper.Config{
-		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry,
+		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
 		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) },
 	})
 	n.onClose(n.keeper.Close)

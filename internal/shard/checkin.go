@@ -56,8 +56,11 @@ func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	budget, r := s.budget(), wire.NewReader(batch)
 	var room [32]arrival
 	saved := Block{Data: s.filed[:0]}
+	var serving checkin.DeviceID
+	defer namePanic(&serving)
 	for r.More() {
 		for _, a := range s.fetch(&r, room[:0]) {
+			serving = a.id
 			verdict := s.checkIn(&a, budget, &saved)
 			if answer {
 				reply := s.reply(&a, verdict)

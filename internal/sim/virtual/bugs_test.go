@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"prearm/internal/api"
+	"prearm/internal/checkin"
+	"prearm/internal/client"
 	"prearm/internal/ledger"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
@@ -211,6 +213,44 @@ func TestAHaltedShardStopsNoOther(t *testing.T) {
 	play(t, s, crash,
 		garbleInTheStorm,
 		at(45*time.Second), southArmed, skipAsAdvised("shard-1", "older than the others"), audited(1, "had shard-1 skip entry"),
+	).demandHistory(t)
+}
+
+// Every check-in of one home halts its shard, so a skip alone would not last a second.
+func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	var culprit checkin.DeviceID
+	plant := func(o *operator) error {
+		page, err := o.client.Devices(o.ctx, client.DeviceFilter{Region: "north", Limit: 1})
+		if err != nil {
+			return err
+		}
+		culprit = page.Devices[0].ID
+		return plantBug(func(group topology.GroupID, data []byte) []byte {
+			entry, _ := shard.DecodeEntry(data)
+			for id, body := range entry.CheckIns.Bodies {
+				if group == 1 && id == culprit && len(body) > 0 && entry.Time.Time().Sub(o.zero) > 3*time.Second {
+					panic("a bug")
+				}
+			}
+			return data
+		}, allFive...)(o)
+	}
+	bar := func(o *operator) error { return o.client.Bar(o.ctx, culprit) }
+	unbar := func(o *operator) error { return o.client.Unbar(o.ctx, culprit) }
+	northArmed := func(o *operator) error {
+		c, err := o.client.Capacity(o.ctx)
+		if err == nil && c.Regions[0].Armed < c.Regions[0].Share.Percent(90) {
+			err = fmt.Errorf("the regions are %+v", c.Regions)
+		}
+		return err
+	}
+	s := upkeep("barred")
+	s.Duration = 70 * time.Second
+	play(t, s, crash,
+		at(2*time.Second), plant, warns("seat_halted", "a bug"), at(10*time.Second), bar, skipAsAdvised("shard-1", "a bug"),
+		at(45*time.Second), northArmed, warns("barred_devices", "no plan"),
+		plantBug(func(_ topology.GroupID, data []byte) []byte { return data }, allFive...), unbar, audited(1, "lifted the bar"),
 	).demandHistory(t)
 }
 
