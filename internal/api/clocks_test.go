@@ -98,9 +98,13 @@ func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
 				w.restartWithClocksMoved(wrong)
 				crossing := time.Now().Add(2 * time.Second)
 				time.Sleep(14 * time.Second)
-				for _, h := range homes[1:] {
-					report := h.report(1, crossing.Add(wrong))
-					report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+				for i, h := range homes[1:] {
+					report, era := h.report(1, crossing.Add(wrong)), w.exchange(h, checkin.Request{}).Era
+					report.Dating.Era = era
+					if i%2 == 0 {
+						report.Dating = checkin.Dating{NotBefore: checkin.Moment{Era: era, Time: report.Crossing.Add(-time.Second)}}
+						report.Crossing = 0
+					}
 					w.checkIn(h, report)
 				}
 				w.restartWithClocksMoved(-wrong)

@@ -73,6 +73,7 @@ func serveExpiring(ctx context.Context, s *seat, request []byte) ([]byte, error)
 	}
 	if q.Needed != nil {
 		answer.Expiry.Dated = min(answer.Expiry.Dated, *q.Needed)
+		answer.Expiry.Vague = min(answer.Expiry.Vague, shard.VagueMinutes+*q.Needed)
 	}
 	var page shard.Page
 	expiring, expired := answer.Expiry.Minutes(), q.Expired.Minutes()

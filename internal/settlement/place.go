@@ -23,7 +23,7 @@ const (
 	// Tolerance is how far it may miss if nothing fits better, and it is of a
 	// whole dip whose length and depth fit. That allows for a meter whose clock is a few seconds out.
 	Tolerance = 10 * time.Second
-	// nearby is how close to an event a report that fits none must be to make
+	// nearby is how close to an event a dated report that fits none must be to make
 	// the device's record there Unplaced.
 	nearby = 30 * time.Second
 )
@@ -332,11 +332,13 @@ func (p *Placer) mayBeIn(placement *Placement, e Event) bool {
 	if placement.Ambiguous() {
 		return slices.ContainsFunc(placement.options, func(o option) bool { return o.event == e.ID })
 	}
-	r, near := &placement.Report, e.stay().widened(nearby)
+	r := &placement.Report
 	if r.Crossing == 0 {
-		return p.bounds(r).meets(near)
+		from, to := r.Dating.NotBefore, r.Dating.NotAfter
+		widest := Span{from.Time.Add(p.corrections.Of(from.Era).Widest().Least), to.Time.Add(p.corrections.Of(to.Era).Widest().Most)}
+		return widest.Hull(p.bounds(r)).meets(e.stay().widened(dateMargin + timeMargin))
 	}
-	near = near.widened(r.Dating.Doubt)
+	near := e.stay().widened(nearby + r.Dating.Doubt)
 	correction := p.corrections.Of(r.Dating.Era)
 	if correction.MayLie(r.Crossing, near.From, near.To) {
 		return true

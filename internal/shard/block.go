@@ -104,7 +104,7 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 // Minutes returns the ranges of the index, both ends included, under which lie
 // the blocks to be added.
 func (w *ExtractWriter) Minutes() [][2]int64 {
-	vague := [2]int64{VagueMinutes + Minute(w.timeline.LeastSince(w.query.From)), math.MaxInt64}
+	vague := [2]int64{VagueMinutes + firstVagueMinute(&w.timeline, w.query), math.MaxInt64}
 	return append(datedMinutes(&w.timeline, w.query), vague)
 }
 
@@ -115,9 +115,16 @@ func datedMinutes(t *timeline.Timeline, q Query) (ranges [][2]int64) {
 	return ranges
 }
 
-// FirstMinute returns the earliest minute of the index that was read to answer q.
+// firstVagueMinute returns a minute before any in which a report that q asks for was saved.
+func firstVagueMinute(t *timeline.Timeline, q Query) int64 {
+	least := t.LeastSince(q.From)
+	t.ToldBeside(q.From, distantFuture, 0, func(from, _ unit.UTC) { least = min(least, from) })
+	return Minute(least)
+}
+
+// FirstMinute returns the earliest minute, dated or vague, that was read to answer q.
 func (x *Extract) FirstMinute(q Query) int64 {
-	first := Minute(q.From)
+	first := firstVagueMinute(&x.Timeline, q)
 	for _, r := range datedMinutes(&x.Timeline, q) {
 		first = min(first, r[0])
 	}

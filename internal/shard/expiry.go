@@ -2,6 +2,8 @@ package shard
 
 import "prearm/internal/unit"
 
+const distantFuture = 1 << 47
+
 // An Expiry says which of a shard's blocks may be deleted: those up to a log
 // entry whose minutes all lie in its ranges. The zero Expiry has none.
 type Expiry struct {
@@ -18,7 +20,6 @@ func (e Expiry) Minutes() [][2]int64 {
 // Expiry returns the one that keeps every report that could be placed in an event
 // from the given time on, whatever the clocks did.
 func (s *Shard) Expiry(before unit.UTC, through uint64) Expiry {
-	const distantFuture = 1 << 47
 	t := s.timeline.AsOf(through)
 	e := Expiry{Through: through, Dated: Minute(before), Vague: VagueMinutes + Minute(t.LeastSince(before))}
 	t.Told(before, distantFuture, maxCarry, func(from, _ unit.UTC) { e.Dated = min(e.Dated, Minute(from)) })

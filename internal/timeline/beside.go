@@ -51,6 +51,15 @@ func (t *Timeline) lengthOf(c chain) (length time.Duration) {
 	return length
 }
 
+// Widest returns the least and the most of all the offsets that are not ruled out.
+func (c Correction) Widest() Range {
+	widest := Range{Unknown, -Unknown}
+	for _, r := range slices.AppendSeq(slices.Clone(c.Beside), c.ranges) {
+		widest = Range{min(widest.Least, r.Least), max(widest.Most, r.Most)}
+	}
+	return widest
+}
+
 // MayLieBeside is [Correction.MayLie] for the offsets in Beside.
 func (c Correction) MayLieBeside(t, from, to unit.UTC) bool {
 	return slices.ContainsFunc(c.Beside, func(r Range) bool { return r.puts(t, from, to) })
