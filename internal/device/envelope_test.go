@@ -158,3 +158,19 @@ func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
 		t.Errorf("it sent %v again, and has %d unsaved", resent, unsaved)
 	}
 }
+
+func TestNoPlanCutsTheFallbackShort(t *testing.T) {
+	r, grant := confinedRig(), usualPlan(1)
+	grant.Lease = time.Second
+	grant.Sustain = time.Millisecond
+	r.tell(0, checkin.Reply{Plan: grant})
+	for _, when := range []string{"after the lease", "after a reboot"} {
+		r.run(2*time.Second, plan.Nominal)
+		r.run(10*time.Second, 49_500)
+		if r.Setpoint() != 200 {
+			t.Errorf("%s, the fallback of 200 W delivers %d W", when, r.Setpoint())
+		}
+		r.run(time.Minute, plan.Nominal)
+		r.boot()
+	}
+}

@@ -168,6 +168,9 @@ func (w *witness) checkResponse() {
 			w.t.Fatalf("began on v%d, %v, at %v, holding %+v until %v (promise 1)", version, curve, w.now, b.held, b.expires)
 		}
 		p, _ := w.Plan()
+		if version == 0 {
+			p.Sustain = max(p.Sustain, w.Device.config.Sustain) // the credential's
+		}
 		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain)
 	}
 	switch setpoint := w.Setpoint(); {

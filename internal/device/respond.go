@@ -105,12 +105,21 @@ func (d *Device) start(now unit.Instant) {
 	d.response = response{
 		version:  version,
 		curve:    curve,
-		ends:     now.Add(d.plan.Sustain),
+		ends:     now.Add(d.sustain(version)),
 		followed: d.meter.frequency,
 	}
 	d.activation.use(version, curve)
 	d.activation.baseline = d.baseline
 	d.activation.answered, d.activation.owedFrom = true, now.Add(-filterDelay)
+}
+
+// sustain returns how long a response under a version may run. No plan cuts the
+// fallback shorter than the credential has it (promise 9).
+func (d *Device) sustain(version plan.Version) time.Duration {
+	if version != 0 {
+		return d.plan.Sustain
+	}
+	return max(d.plan.Sustain, min(d.config.Sustain, d.config.Envelope.Hold))
 }
 
 // follow delivers what the response owes, as far as the owner's limits allow (promise 7).
