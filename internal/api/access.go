@@ -5,15 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"regexp"
 	"time"
 
 	"prearm/internal/fleet"
 	"prearm/internal/steward"
 	"prearm/internal/unit"
 )
-
-var validTokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}$`)
 
 // NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
 func NewSecret() string { return "prearm_" + rand.Text() }
@@ -43,8 +40,8 @@ func tokenOf(t fleet.Token) Token {
 
 func (s *Server) createToken(ctx context.Context, in *body[TokenRequest]) (*body[Token], error) {
 	name := in.Body.Name
-	if !validTokenName.MatchString(name) || name == steward.Itself || name == authorityActor {
-		return nil, invalid("token name %q: use 1 to 63 letters, digits and . _ @ -, and not %q or %q", name, steward.Itself, authorityActor)
+	if err := fleet.CheckTokenName(name); err != nil {
+		return nil, invalid("%v", err)
 	}
 	role, err := fleet.ParseRole(in.Body.Role)
 	if err != nil {

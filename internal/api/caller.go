@@ -17,7 +17,7 @@ import (
 )
 
 // authorityActor is the audit log's name for the holder of the authority.
-const authorityActor = "authority"
+const authorityActor = fleet.AuthorityActor
 
 // leaderPollInterval is how often a call that waits for an election looks for its winner.
 const leaderPollInterval = 50 * time.Millisecond

@@ -150,8 +150,19 @@ func (s *Server) findDevice(ctx context.Context, name string, regions []topology
 	return page, nil
 }
 
-func (s *Server) revokeDevice(ctx context.Context, in *DevicePath) (*struct{}, error) {
+type revocation struct {
+	DevicePath
+	Disown bool `query:"disown" doc:"It was never this fleet's, so give its share to others without waiting for its lease."`
+}
+
+func (s *Server) revokeDevice(ctx context.Context, in *revocation) (*struct{}, error) {
 	d, err := s.device(ctx, in.id())
+	if err == nil && in.Disown {
+		if err := s.do(ctx, fleet.Command{Note: fmt.Sprintf("revoked and disowned device %q (%v)", d.Name, d.ID)}); err != nil {
+			return nil, err
+		}
+		return nil, s.cfg.Shards.Disown(ctx, in.id())
+	}
 	if err != nil || !d.Revoked.IsZero() {
 		return nil, err
 	}

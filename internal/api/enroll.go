@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
@@ -71,7 +72,31 @@ type enrolmentRequest struct {
 	Body   Applications
 }
 
+// An admitted device is what only its shard can say of an applicant.
+type admitted struct {
+	ID       checkin.DeviceID
+	Fallback Curve
+}
+
 func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolment], error) {
+	members, err := enrolmentErrand.send(ctx, s, in)
+	if err != nil {
+		return nil, err
+	}
+	charter := s.cfg.Charter()
+	listed, err := charter.Keys.OpenDirectory()
+	if err != nil {
+		return nil, err
+	}
+	credentials := make([]Credential, min(len(members), len(in.Body.Devices)))
+	for i := range credentials {
+		credentials[i] = credential(charter, listed, in.Body.Devices[i], members[i])
+	}
+	return reply(Enrolment{Devices: credentials}, nil)
+}
+
+// admit checks, audits and enrols the applicants. It runs on the fleet group's leader.
+func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, error) {
 	applicants, charter := in.Body.Devices, s.cfg.Charter()
 	if len(applicants) == 0 || len(applicants) > MaxEnrolment {
 		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), MaxEnrolment)
@@ -80,34 +105,44 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[Enrolm
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
 	intakes := sortIntoShards(applicants, charter.Topology)
+	var newcomers atomic.Int64
 	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
-		if err := s.checkRosterRoom(ctx, id, len(own.applicants)); err != nil {
-			return err
+		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
+		if err != nil || n == 0 {
+			return own.explain(err)
 		}
-		return own.explain(s.cfg.Shards.Vet(ctx, id, own.applicants))
+		newcomers.Add(int64(n))
+		return s.checkRosterRoom(ctx, id, n)
 	}); err != nil {
 		return nil, err
 	}
 	if in.DryRun {
-		return reply(Enrolment{Devices: []Credential{}}, s.vetNames(ctx, applicants))
+		return nil, s.vetNames(ctx, applicants)
 	}
-	listed, err := charter.Keys.OpenDirectory()
-	if err != nil {
+	if err := s.claimNames(ctx, applicants, enrolmentNote(applicants, int(newcomers.Load()))); err != nil {
 		return nil, err
 	}
-	note := fmt.Sprintf("enrolled %d devices, from %q to %q", len(applicants), applicants[0].Name, applicants[len(applicants)-1].Name)
-	if err := s.claimNames(ctx, applicants, note); err != nil {
-		return nil, err
-	}
-	credentials := make([]Credential, len(applicants))
-	err = inParallel(intakes, func(id shard.ID, own *intake) error {
+	result := make([]admitted, len(applicants))
+	return result, inParallel(intakes, func(id shard.ID, own *intake) error {
 		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
-		for i := range members {
-			credentials[own.rows[i]] = credential(charter, listed, applicants[own.rows[i]], &members[i])
+		for i, m := range members {
+			result[own.rows[i]] = admitted{ID: m.ID, Fallback: curveOf(m.Fallback)}
 		}
 		return own.explain(err)
 	})
-	return reply(Enrolment{Devices: credentials}, err)
+}
+
+// enrolmentNote returns the audit log's words for an enrolment that may repeat an earlier one.
+func enrolmentNote(applicants []Applicant, newcomers int) string {
+	names := fmt.Sprintf("from %q to %q", applicants[0].Name, applicants[len(applicants)-1].Name)
+	switch repeated := len(applicants) - newcomers; {
+	case repeated == 0:
+		return fmt.Sprintf("enrolled %d devices, %s", newcomers, names)
+	case newcomers == 0:
+		return fmt.Sprintf("fetched again the credentials of %d devices, %s", repeated, names)
+	default:
+		return fmt.Sprintf("enrolled %d devices and fetched again the credentials of %d, %s", newcomers, repeated, names)
+	}
 }
 
 func sortIntoShards(applicants []Applicant, t topology.Topology) map[shard.ID]*intake {
@@ -147,11 +182,11 @@ func (own *intake) explain(err error) error {
 	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]Fault{DeviceFault(own.rows[i], reason)})...)
 }
 
-func credential(charter *fleet.Charter, listed *directory.Directory, a Applicant, m *shard.Member) Credential {
+func credential(charter *fleet.Charter, listed *directory.Directory, a Applicant, m admitted) Credential {
 	terms := charter.Rollout.Ordered.Terms
 	c := Credential{
 		ID: m.ID, Applicant: a, Authority: charter.Keys.Authority, Serial: listed.Serial,
-		Fallback: curveOf(m.Fallback), Envelope: EnvelopeOf(charter.Envelope, m.Fallback),
+		Fallback: m.Fallback, Envelope: EnvelopeOf(charter.Envelope, m.Fallback.Plan()),
 		Lease: InSeconds(terms.Lease), Sustain: InSeconds(terms.Sustain),
 	}
 	for _, n := range listed.Choose(charter.Topology.Doors(m.ID), m.ID) {

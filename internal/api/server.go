@@ -33,9 +33,10 @@ import (
 type Shards interface {
 	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
-	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error
+	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error)
 	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)
 	Revoke(ctx context.Context, id checkin.DeviceID) error
+	Disown(ctx context.Context, id checkin.DeviceID) error
 	Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error
 	Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error)
 	Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error)
@@ -82,6 +83,8 @@ type Config struct {
 	// Survey asks every node, this one too, and returns the answers that have
 	// come when ctx ends.
 	Survey func(ctx context.Context) map[topology.NodeID]NodeStatus
+	// Relay passes a request to [Server.ServeRelayed] on the fleet group's leader.
+	Relay func(ctx context.Context, request []byte) ([]byte, error)
 	// Door returns the counts of this node's packets.
 	Door func() door.Stats
 	Log  *slog.Logger

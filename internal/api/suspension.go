@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"prearm/internal/checkin"
 	"prearm/internal/fleet"
 	"prearm/internal/shard"
 )
@@ -19,13 +20,16 @@ func (s *Server) suspensionRoutes() {
 	}, s.listSuspects)
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return nil, s.setSuspended(ctx, in, true)
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Suspend, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return nil, s.setSuspended(ctx, in, false)
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Resume, Device: in.id()})
 		})
-	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"}, s.resumeAll)
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"},
+		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.ResumeAll})
+		})
 }
 
 func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]Device], error) {
@@ -44,8 +48,16 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]Device]
 	return reply(suspects, nil)
 }
 
-func (s *Server) setSuspended(ctx context.Context, in *DevicePath, suspend bool) error {
-	d, err := s.device(ctx, in.id())
+// orderSuspension audits and carries out an order. It runs on the fleet group's leader.
+func (s *Server) orderSuspension(ctx context.Context, order shard.Suspension) (*struct{}, error) {
+	if order.Action == shard.ResumeAll {
+		return nil, s.resumeAll(ctx)
+	}
+	return nil, s.setSuspended(ctx, order.Device, order.Action == shard.Suspend)
+}
+
+func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend bool) error {
+	d, err := s.device(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -69,16 +81,16 @@ func (s *Server) setSuspended(ctx context.Context, in *DevicePath, suspend bool)
 	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID})
 }
 
-func (s *Server) resumeAll(ctx context.Context, _ *struct{}) (*struct{}, error) {
+func (s *Server) resumeAll(ctx context.Context) error {
 	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device"}); err != nil {
-		return nil, err
+		return err
 	}
 	for _, id := range s.cfg.Charter().Topology.Shards() {
 		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll}); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // suspects warns of the devices that have broken a bound, and names a few.

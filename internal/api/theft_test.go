@@ -309,3 +309,21 @@ func TestADecisionMadeWithNoQuorumReachesTheAuditLog(t *testing.T) {
 		}
 	})
 }
+
+// The sixth node has no seat in the fleet group, so it relays.
+func TestTheAuditLogTellsARepeatedEnrolmentFromANewOne(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		for _, n := range []int{2, 2, 3} {
+			must(w.At(5).Enroll(w.ctx, applicants("coast", n), nil))
+		}
+		var log []string
+		for _, entry := range must(w.Audit(w.ctx, 1)) {
+			action, _, _ := strings.Cut(entry.Action, ",")
+			log = append(log, action)
+		}
+		want := []string{"enrolled 2 devices", "fetched again the credentials of 2 devices", "enrolled 1 devices and fetched again the credentials of 2"}
+		if !slices.Equal(log, want) {
+			w.Errorf("the audit log is %q, want %q", log, want)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -59,18 +60,31 @@ It is encrypted and signed. Only the holder of authority.json can read or restor
 	})
 }
 
-// checkAudited demands that a copy of the audit log names a backup. A thief with
-// a node's identity can sign a backup, but cannot put it in an earlier copy.
-func checkAudited(path string, backup *node.Backup) error {
-	named := false
-	err := readAuditCopy(path, func(e api.AuditEntry) { named = named || e.Action == api.BackupFinished(backup.Digest) })
-	if err == nil && !named {
-		err = fmt.Errorf("%s does not name this backup, which node %d signed: it is forged, or newer than that copy of the audit log", path, backup.Signer)
+// checkAudited demands that a copy of the audit log names a backup, and did so
+// before any theft. A thief with a node's identity can sign and date a backup, and
+// with a token can have the log name it. But it cannot date the log's entry.
+func checkAudited(path string, backup *node.Backup, stolenSince time.Time) error {
+	var named *api.AuditEntry
+	err := readAuditCopy(path, func(e api.AuditEntry) {
+		if named == nil && e.Action == api.BackupFinished(backup.Digest) {
+			named = &e
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case named == nil:
+		return fmt.Errorf("%s does not name this backup, which node %d signed: it is forged, or newer than that copy of the audit log", path, backup.Signer)
+	case !stolenSince.IsZero() && !named.Time.Before(stolenSince):
+		return fmt.Errorf("%s names this backup only at %s, which is after the theft: use an earlier one", path, when(named.Time))
 	}
-	return err
+	return nil
 }
 
-type restoreFlags struct{ authority, audit, nodes, out string }
+type restoreFlags struct {
+	authority, audit, nodes, out string
+	stolenSince                  timeFlag
+}
 
 func restoreCommand() *cobra.Command {
 	var f restoreFlags
@@ -89,12 +103,17 @@ What happened after the backup is lost. Enrol, revoke and settle again whatever 
 	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the backup")
 	cmd.Flags().StringVar(&f.audit, "audit", "", "refuse the backup unless this `FILE`, from prearm audit copy, names it")
+	cmd.Flags().Var(&f.stolenSince, "stolen-since", "a node was stolen after this time: refuse a later backup, and tell homes of the theft")
 	mustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
 }
 
 func (f restoreFlags) run(w io.Writer, path string) error {
+	afterTheft := !f.stolenSince.IsZero()
+	if afterTheft && (f.audit == "" || f.nodes == "") {
+		return errors.New("--stolen-since needs --audit, which dates the backup, and --nodes, which leaves the stolen node out")
+	}
 	authority, err := node.LoadAuthority(vfs.Default, f.authority)
 	if err != nil {
 		return err
@@ -110,7 +129,10 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	}
 	backup, err := node.OpenBackup(file, size, authority)
 	if err == nil && f.audit != "" {
-		err = checkAudited(f.audit, backup)
+		err = checkAudited(f.audit, backup, f.stolenSince.Time)
+	}
+	if err == nil && afterTheft {
+		err = backup.NoteTheft(authority)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

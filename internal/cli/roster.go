@@ -49,7 +49,8 @@ func deviceListCommand() *cobra.Command {
 }
 
 func deviceRevokeListCommand() *cobra.Command {
-	return byAuthority(&cobra.Command{
+	var disown bool
+	cmd := byAuthority(&cobra.Command{
 		Use:   "revoke-list FILE",
 		Short: "Shut out for good every device in a file from prearm device list",
 		Args:  cobra.ExactArgs(1),
@@ -58,16 +59,22 @@ func deviceRevokeListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		revoke := s.Revoke
+		if disown {
+			revoke = s.Disown
+		}
 		calls, ctx := errgroup.WithContext(s.ctx)
 		calls.SetLimit(revocationsInFlight)
 		for _, id := range ids {
-			calls.Go(func() error { return s.Revoke(ctx, id) })
+			calls.Go(func() error { return revoke(ctx, id) })
 		}
 		if err := calls.Wait(); err != nil {
 			return fmt.Errorf("%w; some may have been revoked, and repeating the command is harmless", err)
 		}
 		return s.show(map[string]any{"revoked": ids}, func(t table) { t.line("revoked %d devices", len(ids)) })
 	})
+	cmd.Flags().BoolVar(&disown, "disown", false, "they were never yours: give their shares to others without waiting for their leases")
+	return cmd
 }
 
 // readDeviceIDs returns the first word of each line that has one.

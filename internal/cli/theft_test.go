@@ -35,6 +35,8 @@ func TestAnOperatorShutsOutAThief(t *testing.T) {
 	o.writes("junk.txt", o.types("device list --enrolled-since "+theft, exitOK))
 	o.types("device revoke-list junk.csv --authority safe.json", exitFailed, "junk.csv:1", "nothing was revoked")
 	o.types("device revoke-list junk.txt --authority safe.json", exitOK, "revoked 2 devices")
+	o.types("device revoke-list junk.txt --disown --authority safe.json", exitOK, "revoked 2 devices")
+	o.types("audit", exitOK, `authority revoked and disowned device "junk-1"`)
 	o.types("device list", exitOK, "ours north new", "junk-1 north revoked", "junk-2 coast revoked")
 	o.types("cluster browser-ca --authority safe.json", exitOK, "BEGIN CERTIFICATE")
 }
@@ -84,4 +86,28 @@ func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
 	other := newOperator(t)
 	other.writes("audit.jsonl", strings.Join(lines, ""))
 	other.types("audit copy audit.jsonl", exitBroken, "does not hold entry 4")
+}
+
+// A thief who has a node and a token can have the log name its backup, but only after the theft.
+func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
+	o := newOperator(t)
+	o.types("backup before.backup", exitOK)
+	time.Sleep(100 * time.Millisecond)
+	theft := time.Now().UTC().Format(time.RFC3339Nano)
+	time.Sleep(100 * time.Millisecond)
+	o.types("backup after.backup", exitOK)
+	o.types("audit copy audit.jsonl", exitOK)
+
+	o.writes("cluster.yaml", `nodes:
+  - {name: a, mesh: "a:1", door: "a:2", api: "a:3"}
+  - {name: b, mesh: "b:1", door: "b:2", api: "b:3"}
+  - {name: c, mesh: "c:1", door: "c:2", api: "c:3"}
+  - {name: d, mesh: "d:1", door: "d:2", api: "d:3"}
+  - {name: g, mesh: "g:1", door: "g:2", api: "g:3"}
+`)
+	flags := " --out restored --authority " + node.AuthorityPath(".") + " --stolen-since " + theft
+	o.types("restore before.backup"+flags, exitFailed, "needs --audit")
+	flags += " --audit audit.jsonl --nodes cluster.yaml"
+	o.types("restore after.backup"+flags, exitFailed, "after the theft")
+	o.types("restore before.backup"+flags, exitOK, "Restored")
 }

@@ -83,3 +83,15 @@ func TestAMetersTokenCanSlipNothingInBesideItsReadings(t *testing.T) {
 		}
 	}
 }
+
+// A stolen node can send the leader any command that a token allows, past the API's checks.
+func TestAGrantThatBypassesTheAPIIsStillBounded(t *testing.T) {
+	g := founded(t)
+	for _, name := range []string{"authority", "prearm", "admin\nmade nothing", ""} {
+		g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken(name, Read, "mine", zero))}, "token name")
+	}
+	g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("open", Read, "", zero))}, "needs a secret")
+	g.must(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("eternal", Operate, "eternal", zero.Add(100*MaxTokenLife)))})
+	g.now = g.now.Add(MaxTokenLife)
+	g.refuses(Command{Bearer: HashSecret("eternal"), Note: "did nothing"}, "expired")
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -77,6 +78,22 @@ type Token struct {
 	Created, Expires unit.UTC
 }
 
+// The audit log's names for the cluster itself, and for the holder of the authority.
+const (
+	ClusterActor   = "prearm"
+	AuthorityActor = "authority"
+)
+
+var validTokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}$`)
+
+// CheckTokenName refuses a name that could be misread in the audit log.
+func CheckTokenName(name string) error {
+	if !validTokenName.MatchString(name) || name == ClusterActor || name == AuthorityActor {
+		return fmt.Errorf("token name %q: use 1 to 63 letters, digits and . _ @ -, and not %q or %q", name, ClusterActor, AuthorityActor)
+	}
+	return nil
+}
+
 // NewToken returns the token that the given secret presents. It lasts for TokenLife.
 func NewToken(name string, role Role, secret string, now unit.UTC) Token {
 	return Token{Name: name, Role: role, Hash: HashSecret(secret), Created: now, Expires: now.Add(TokenLife)}
@@ -115,6 +132,13 @@ func (c *Charter) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refus
 }
 
 func (s *State) grant(token Token) (string, *Refusal) {
+	if err := CheckTokenName(token.Name); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
+	if slices.Equal(token.Hash, HashSecret("")) {
+		return "", refuse(Invalid, "a token needs a secret")
+	}
+	token.Expires = min(token.Expires, s.Time.Add(MaxTokenLife))
 	tokens := s.Charter.Tokens
 	if slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == token.Name }) {
 		return "", refuse(Conflict, "there is already a token named %q: revoke it, or choose another name", token.Name)

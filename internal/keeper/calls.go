@@ -90,15 +90,20 @@ func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.App
 }
 
 // Vet is Enroll without the effect. It lets an enrolment that spans shards be
-// refused before any has changed.
-func (k *Keeper) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) error {
-	_, err := vetCall.ask(ctx, k, id, applicants)
-	return err
+// refused before any has changed. It returns how many are not yet members.
+func (k *Keeper) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
+	return vetCall.ask(ctx, k, id, applicants)
 }
 
 // Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
 func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
+	return err
+}
+
+// Disown is Revoke for a device that was never the fleet's. Its share is free at once.
+func (k *Keeper) Disown(ctx context.Context, id checkin.DeviceID) error {
+	_, err := disownCall.ask(ctx, k, id.Shard(), id)
 	return err
 }
 
@@ -178,16 +183,24 @@ var (
 		submit: func(j *job, applicants []shard.Applicant) { j.enroll = applicants },
 		answer: func(_ *shard.Shard, _ []shard.Applicant, r *result) ([]shard.Member, error) { return r.Enrolled, r.Err },
 	}
-	vetCall = call[[]shard.Applicant, struct{}]{
+	vetCall = call[[]shard.Applicant, int]{
 		method: "shard/vet",
-		answer: func(s *shard.Shard, applicants []shard.Applicant, _ *result) (struct{}, error) {
-			return struct{}{}, s.Vet(applicants)
+		answer: func(s *shard.Shard, applicants []shard.Applicant, _ *result) (int, error) {
+			return s.Newcomers(applicants), s.Vet(applicants)
 		},
 	}
 	revokeCall = call[checkin.DeviceID, struct{}]{
 		method: "shard/revoke",
 		submit: func(j *job, id checkin.DeviceID) { j.revoke = id },
 		answer: func(_ *shard.Shard, _ checkin.DeviceID, r *result) (struct{}, error) { return struct{}{}, r.Err },
+	}
+	disownCall = call[checkin.DeviceID, struct{}]{
+		method: "shard/disown",
+		submit: func(j *job, id checkin.DeviceID) {
+			j.revoke = id
+			j.disown = true
+		},
+		answer: revokeCall.answer,
 	}
 	suspendCall = call[shard.Suspension, struct{}]{
 		method: "shard/suspend",
@@ -210,8 +223,8 @@ var (
 	}
 )
 
-// fromFleetLeader guards a call that cannot be undone. Only the authority may ask
-// for one, and it always asks the fleet group's leader, so no other node has cause to.
+// fromFleetLeader guards a call that changes the roster. The fleet group's leader
+// checks and audits every such change, so no other node has cause to ask.
 func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]byte, error)) func(context.Context, *seat, []byte) ([]byte, error) {
 	return func(ctx context.Context, s *seat, request []byte) ([]byte, error) {
 		if leader, ok := k.cfg.Host.Leader(topology.Fleet); !ok || leader != replica.Asker(ctx) {
@@ -228,10 +241,11 @@ func (k *Keeper) handleCalls() {
 		methodExpiring:      serveExpiring,
 		methodPublicKeys:    servePublicKeys,
 		summaryCall.method:  summaryCall.serve,
-		enrollCall.method:   enrollCall.serve,
+		enrollCall.method:   k.fromFleetLeader(enrollCall.serve),
 		vetCall.method:      vetCall.serve,
 		revokeCall.method:   k.fromFleetLeader(revokeCall.serve),
-		suspendCall.method:  suspendCall.serve,
+		suspendCall.method:  k.fromFleetLeader(suspendCall.serve),
+		disownCall.method:   k.fromFleetLeader(disownCall.serve),
 		suspectsCall.method: suspectsCall.serve,
 		deviceCall.method:   deviceCall.serve,
 		membersCall.method:  membersCall.serve,

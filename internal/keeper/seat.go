@@ -52,6 +52,7 @@ type job struct {
 	count      int
 	enroll     []shard.Applicant
 	revoke     checkin.DeviceID
+	disown     bool
 	suspension shard.Suspension
 	// A patient job waits for the next beat, unless another comes that does not.
 	patient bool
@@ -151,6 +152,7 @@ func (s *seat) commit(jobs []*job) *result {
 	for _, j := range jobs {
 		s.batch, count = append(s.batch, j.batch...), count+j.count
 		entry.Enroll, entry.Revoke, entry.Suspension = j.enroll, j.revoke, j.suspension // only the last can have any
+		entry.Disown = j.disown
 	}
 	entry.CheckIns = s.batch
 

@@ -140,6 +140,15 @@ func (l *Ledger) Close(i int) {
 	l.add(a, +1)
 }
 
+// WriteOff takes a closed account out of the ceiling too, on the authority's word
+// that no equipment of this fleet holds its plan.
+func (l *Ledger) WriteOff(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	*a = Account{Switched: a.Switched, restoreMillis: a.restoreMillis}
+	l.add(a, +1)
+}
+
 // Withdraw takes a device's offer, and so its share, out of the floor.
 func (l *Ledger) Withdraw(i int) {
 	a := &l.accounts[i]

@@ -91,10 +91,23 @@ func sitesOf(c *fleet.Charter) (sites []topology.Site) {
 	return sites
 }
 
+// NoteTheft makes the restored cluster tell homes that a node was stolen, as
+// [Authority.Admit] does. A backup from before the theft knows nothing of it.
+func (b *Backup) NoteTheft(authority Authority) error {
+	before, err := b.Charter.Keys.OpenDirectory()
+	if err != nil {
+		return err
+	}
+	next := successor(before, before.Nodes)
+	next.LastTheft = next.Serial
+	b.Charter.Keys.Directory = authority.sign(next)
+	return nil
+}
+
 // Restore makes a new cluster under dir, as Init does, that starts from the
 // backup. Its nodes need not be those of the old one, nor as many.
 //
-// It keeps the fleet secret and the root of trust, so the devices need no
+// It keeps the root of trust, so the devices need no
 // change. It has a new cluster id, so no node of the old cluster can join it.
 func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site, dir string) error {
 	return refound(disk, dir, authority, b.Charter, sites, b.seed)

@@ -12,7 +12,10 @@ import (
 
 	"prearm/internal/api"
 	"prearm/internal/console"
+	"prearm/internal/topology"
 )
+
+const methodRelay = "api.relay"
 
 const (
 	// maxConnections keeps a flood from taking the descriptors that the disk
@@ -58,6 +61,12 @@ func (n *Node) routes() http.Handler {
 	server := api.New(api.Config{
 		Self: n.self.ID, Shards: n.keeper, Fleet: n.steward, Keeping: n,
 		Charter: n.Charter, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Door: n.door.Stats, Log: n.log,
+		Relay: func(ctx context.Context, request []byte) ([]byte, error) {
+			return n.host.AskLeader(ctx, topology.Fleet, methodRelay, request)
+		},
+	})
+	n.host.HandleLeader(methodRelay, func(ctx context.Context, _ topology.GroupID, request []byte) ([]byte, error) {
+		return server.ServeRelayed(ctx, request)
 	})
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.door)

@@ -284,6 +284,25 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 	})
 }
 
+func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
+	takeBackup(t, func(b bench, old []*Node, file []byte) {
+		held, err := old[0].Charter().Keys.OpenDirectory()
+		b.must(err)
+		for _, n := range old {
+			n.Close()
+		}
+		backup, err := openBytes(file, b.authority("/first"))
+		b.must(err)
+		b.must(backup.NoteTheft(b.authority("/first")))
+		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites()[:5], "/third"))
+		listed, err := b.start("/third", "a b c d e")[0].Charter().Keys.OpenDirectory()
+		b.must(err)
+		if listed.LastTheft <= held.Serial || len(listed.Nodes) != 5 {
+			b.Errorf("homes hold directory %d, and are given %d nodes and a theft at %d", held.Serial, len(listed.Nodes), listed.LastTheft)
+		}
+	})
+}
+
 func TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires(t *testing.T) {
 	onBench(t, func(b bench) {
 		authority := b.authority("/first")

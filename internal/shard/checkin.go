@@ -142,13 +142,19 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if c.suspended {
 		q.Offer = 0
 	}
+	// A stolen node may have taken the device's version beyond countLimit, where
+	// c.version does not follow. Its grants must still rise if one goes unacknowledged.
+	latest := q.Version
+	if q.Version == a.Held.Version {
+		latest = max(latest, min(a.Sent.Version, checkin.MaxVersion-1))
+	}
 	// After a release, a reboot or a lapse it may have come with a crowd.
 	crowded := len(q.Reports) > 0 || q.Left == 0
 	draw := newDraw(from.id, c.number)
 	var decide ledger.Decider
 	if !q.AckOnly {
 		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
-			p, recall := s.grant(from.id, c, a, others, b)
+			p, recall := s.grant(from.id, c, a, others, b, latest)
 			if crowded {
 				p.Lease -= s.leaseCut(draw)
 			}
@@ -233,7 +239,7 @@ func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 	}
 }
 
-func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
+func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget, latest plan.Version) (plan.Plan, bool) {
 	if s.request.Version == checkin.MaxVersion {
 		return plan.Plan{}, false // it could not acknowledge another
 	}
@@ -248,7 +254,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	}
 	c.version++ // promise 3
 	// A device whose own version is beyond countLimit is still granted the next.
-	version := max(c.version, s.request.Version+1)
+	version := max(c.version, latest+1)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
 	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall

@@ -34,8 +34,10 @@ type Entry struct {
 	Orders     Orders
 	Neighbours []Neighbour
 
-	Enroll     []Applicant
-	Revoke     checkin.DeviceID
+	Enroll []Applicant
+	Revoke checkin.DeviceID
+	// Disown says that the revoked device was never the fleet's, so its share is free at once.
+	Disown     bool
 	Suspension Suspension
 	CheckIns   Batch
 }
@@ -49,7 +51,8 @@ func (e *Entry) Append(b []byte) []byte {
 	b = wire.List(b, e.Neighbours, appendNeighbour)
 	b = wire.List(b, e.Enroll, appendApplicant)
 	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
-	return wire.Bytes(wire.Uint(b, e.Revoke), e.CheckIns)
+	b = wire.Flags(wire.Uint(b, e.Revoke), e.Disown)
+	return wire.Bytes(b, e.CheckIns)
 }
 
 // DecodeEntry reads what Entry.Append wrote. The check-ins point into b.
@@ -65,7 +68,9 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	e.Neighbours = wire.ReadList(&r, readNeighbour)
 	e.Enroll = wire.ReadList(&r, readApplicant)
 	e.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
-	e.Revoke, e.CheckIns = checkin.DeviceID(r.Uint()), r.Bytes()
+	e.Revoke = checkin.DeviceID(r.Uint())
+	r.Flags(&e.Disown)
+	e.CheckIns = r.Bytes()
 	return e, r.End()
 }
 

@@ -76,6 +76,16 @@ func (s *Shard) Vet(applicants []Applicant) error {
 	return nil
 }
 
+// Newcomers returns how many of the applicants are not yet members.
+func (s *Shard) Newcomers(applicants []Applicant) (n int) {
+	for _, a := range applicants {
+		if _, known := s.roster.positions.find(a.ID); !known {
+			n++
+		}
+	}
+	return n
+}
+
 func (s *Shard) vet(applicants []Applicant) error {
 	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
 	for _, a := range applicants {
@@ -123,7 +133,7 @@ func (s *Shard) fallback(a Applicant) plan.Curve {
 	return plan.Curve{Watts: a.Rating, Level: 1 + plan.Level(uint64(a.ID)%uint64(plan.Deepest))}
 }
 
-func (s *Shard) revoke(id checkin.DeviceID) error {
+func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
 	i, ok := s.roster.positions.find(id)
 	if !ok {
 		return ErrNotEnrolled
@@ -136,6 +146,9 @@ func (s *Shard) revoke(id checkin.DeviceID) error {
 		s.ledger.Close(i)
 		s.setSuspended(i, false)
 		s.acquit()
+	}
+	if disown {
+		s.ledger.WriteOff(i)
 	}
 	return nil
 }

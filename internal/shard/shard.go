@@ -81,7 +81,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	case len(e.Enroll) > 0:
 		out.Enrolled, out.Err = s.enroll(e.Enroll)
 	case e.Revoke != 0:
-		out.Err = s.revoke(e.Revoke)
+		out.Err = s.revoke(e.Revoke, e.Disown)
 	case e.Suspension.Action != 0:
 		out.Err = s.applySuspension(e.Suspension)
 	}

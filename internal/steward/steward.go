@@ -6,6 +6,7 @@ package steward
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -22,7 +23,7 @@ import (
 )
 
 // Itself is the actor of the changes that no operator asked for.
-const Itself = "prearm"
+const Itself = fleet.ClusterActor
 
 // Shards reads any shard's totals and roster.
 type Shards interface {
@@ -158,10 +159,14 @@ func (s *Steward) ask(ctx context.Context, method string, question, answer any) 
 	return json.Unmarshal(reply, answer)
 }
 
-func (s *Steward) handleCommand(_ context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
+func (s *Steward) handleCommand(ctx context.Context, _ replica.GroupID, req []byte) ([]byte, error) {
 	var f forwarded
 	if err := json.Unmarshal(req, &f); err != nil {
 		return nil, err
+	}
+	if f.Command.Claim != nil && replica.Asker(ctx) != s.Leader() {
+		// Names are claimed for good, and only the leader's API bounds how many.
+		return nil, errors.New("only the fleet group's leader may claim names")
 	}
 	f.Command.Bearer = fleet.HashSecret(f.Secret)
 	out, err := s.commit(f.Command)

@@ -30,7 +30,7 @@ var plants = []plant{
 	},
 	{
 		"a response stops when its lease does", "long-cut", "act",
-		in("device/respond.go", "now.Add(d.plan.Sustain)", "min(d.expires, now.Add(d.plan.Sustain))"),
+		in("device/respond.go", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
 	},
 	{
 		"the release has no dwell", "storm", "act",
@@ -75,7 +75,7 @@ var plants = []plant{
 
 	{
 		"versions start again when a device reboots", "bad-network", "version",
-		in("shard/checkin.go", "version := max(c.version, s.request.Version+1)", "version := plan.Version(uint32(c.number))"),
+		in("shard/checkin.go", "version := max(c.version, latest+1)", "version := plan.Version(uint32(c.number))"),
 	},
 	{
 		"a repeated request is granted again", "bad-network", "version",
@@ -191,7 +191,7 @@ var plants = []plant{
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
-		in("device/respond.go", "now.Add(d.plan.Sustain)", "now.Add(1000 * d.plan.Sustain)"),
+		in("device/respond.go", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []edit{
 		{"shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
@@ -199,7 +199,7 @@ var plants = []plant{
 	}},
 	{
 		"an old disk is granted the version after its own", "old-cards", "version",
-		in("shard/checkin.go", "version := max(c.version, s.request.Version+1)", "version := s.request.Version + 1"),
+		in("shard/checkin.go", "version := max(c.version, latest+1)", "version := s.request.Version + 1"),
 	},
 	{
 		"a replaced recording is only erased", "wrong-meter", "settlement",
