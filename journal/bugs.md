@@ -526,3 +526,35 @@
   A change that a disaster interrupts rightly waits until no forgotten plan can be responding, which is 50 s after the test's second dip.
 - **Fix.** The test was wrong, and is now two: one waits for the change to end before the disaster, and one demands that an interrupted change waits, and then ends.
 - **Missed because** no test had a change under way in a disaster. The operating guide gave the wait as a lease, and now gives the rest.
+
+## A thief's devices kept the contract for an hour
+
+- **Symptom.** Two leases after a stolen `operate` token was undone, 6% of the contract was armed.
+- **Cause.** The thief set a lease of an hour and gave the shares to devices of its own. A revoked device stays in the ceiling until its lease ends.
+- **Fix.** [`revoke-list --disown`](drills.md#freeing-a-false-devices-share).
+- **Missed because** the false devices in earlier tests never checked in.
+- **Kept out by** `virtual.TestTheDrillForAStolenToken`.
+
+## One reply switched off a home's fallback
+
+- **Symptom.** In a dip, homes that a stolen node had answered delivered nothing on their fallback.
+- **Cause.** The fallback ran for the last plan's sustain time, which was kept on disk, and the thief said 1 ms.
+- **Fix.** It runs for at least the credential's.
+- **Missed because** the envelope bounds only from above, and the first drill did not ask for `act`.
+- **Kept out by** `device.TestNoPlanCutsTheFallbackShort`.
+
+## One version was granted twice, long after a theft
+
+- **Symptom.** Forty seconds after the thief was shut out, two requests of one home were granted the same version.
+- **Cause.** The thief had taken the version beyond what a shard counts on from. It then granted one more than the request named, whatever it had sent since.
+- **Fix.** It also counts on from the unacknowledged grant.
+- **Missed because** the first drill did not ask for `version`, and had no storm after the recovery.
+- **Kept out by** `virtual.TestTheDrillForAStolenNode`.
+
+## A stolen node could go round the API
+
+- **Symptom.** With no token it enrolled and suspended devices, unaudited. With one it could claim names without limit, and make a token that never expired or was named `authority`.
+- **Cause.** Those checks were made by the node that was asked.
+- **Fix.** [The leader makes them](drills.md#who-may-change-the-roster).
+- **Missed because** it was written down as a limit.
+- **Kept out by** `virtual.TestTheDrillForAStolenNode` and `fleet.TestAGrantThatBypassesTheAPIIsStillBounded`.

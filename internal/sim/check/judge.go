@@ -160,6 +160,7 @@ func (t *Tally) add(o *Tally) {
 	}
 	t.Checked += o.Checked
 	t.Broken += o.Broken
+	t.Last = max(t.Last, o.Last)
 	t.Examples = append(t.Examples, o.Examples...)
 	slices.Sort(t.Examples) // so that they do not depend on which lane came first
 	t.Examples = t.Examples[:min(len(t.Examples), maxExamples)]

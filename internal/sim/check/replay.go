@@ -136,6 +136,7 @@ func (d *device) judge(life *history.Life) {
 }
 
 func (d *device) breaks(promise *Tally, at time.Duration, format string, args ...any) {
+	promise.Last = max(promise.Last, at.Seconds())
 	promise.breaks(func() string {
 		return fmt.Sprintf("device %016x (%s) at %s: ", d.life.ID, d.Regions[d.life.Region].Name, seconds(at)) + fmt.Sprintf(format, args...)
 	})

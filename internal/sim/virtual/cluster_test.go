@@ -56,6 +56,10 @@ type cluster struct {
 	authority node.Authority
 	// robbed says that a thief has lied to homes, and in their names.
 	robbed bool
+	// profile has the first token, and not the authority.
+	profile client.Profile
+	// afterwards add to the history what only the operator knows.
+	afterwards []func(history.Folder) error
 
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
@@ -113,19 +117,23 @@ func (c *cluster) connect(disk vfs.FS) error {
 		return err
 	}
 	defer file.Close()
-	var profile client.Profile
-	if err := json.NewDecoder(file).Decode(&profile); err != nil {
+	if err := json.NewDecoder(file).Decode(&c.profile); err != nil {
 		return err
 	}
-	if profile, err = c.authority.Empower(profile); err != nil {
+	empowered, err := c.authority.Empower(c.profile)
+	if err != nil {
 		return err
 	}
-	c.client, err = client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
+	c.client, err = c.dial(empowered)
+	return err
+}
+
+func (c *cluster) dial(profile client.Profile) (*client.Client, error) {
+	return client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		defer cancel()
 		return c.tcp.Host(topology.Nobody).Dial(ctx, addr)
 	})
-	return err
 }
 
 func (c *cluster) logger() *slog.Logger {

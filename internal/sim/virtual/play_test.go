@@ -76,6 +76,9 @@ func playInZones(t *testing.T, s *scenario.Scenario, zoneOf func(node int) strin
 		c.blackout()
 		time.Sleep(time.Minute) // for the timers of closed connections
 		mishaps = errors.Join(err, c.mishaps, c.recordDisks(record))
+		for _, amend := range c.afterwards {
+			mishaps = errors.Join(mishaps, amend(record))
+		}
 		o.snapshots, o.torn = c.snapshots.Load(), c.torn.Load()
 	})
 	summary, err := check.Judge(record)

@@ -1,0 +1,365 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/api"
+	"prearm/internal/client"
+	"prearm/internal/fleet"
+	"prearm/internal/node"
+	"prearm/internal/plan"
+	"prearm/internal/sim/check"
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/unit"
+)
+
+// The drills follow the steps of docs/operating.md. Each has a dip before the
+// theft, one while the thief is at work, and one after the operator's last step.
+const (
+	theftAt    = 12 * time.Second
+	responseAt = 32 * time.Second
+	lastDipAt  = 72 * time.Second
+	drillShare = 110 * unit.Kilowatt
+)
+
+func drillScenario(name string) *scenario.Scenario {
+	s := upkeep(name)
+	s.Duration = lastDipAt + 14*time.Second
+	for i, hz := range []float64{50, 49.6, 49.6, 50} {
+		s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: lastDipAt + time.Duration(i)*time.Second, Hz: hz})
+	}
+	return s
+}
+
+// A drill is what the operator keeps outside the cluster, and what it does after a theft.
+type drill struct {
+	*scenario.Scenario
+	contract  api.Contract
+	auditCopy []api.AuditEntry
+	since     time.Time
+	// theirs are the devices that it has revoked, and undone is when it took its last step.
+	theirs []api.Device
+	undone time.Time
+}
+
+// prepare is the end of "Tokens".
+func (d *drill) prepare(o *operator) error {
+	status, err := o.client.Contract(o.ctx)
+	d.contract = status.Contract
+	d.since = time.Now()
+	return errors.Join(err, d.copyAudit(o))
+}
+
+func (d *drill) copyAudit(o *operator) error {
+	for {
+		var last api.AuditEntry
+		if n := len(d.auditCopy); n > 0 {
+			last = d.auditCopy[n-1]
+		}
+		page, err := o.client.ContinueAudit(o.ctx, last)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		d.auditCopy = append(d.auditCopy, page...)
+	}
+}
+
+// logged reports whether the audit log says that the stolen token did something.
+func (d *drill) logged(action string) bool {
+	return slices.ContainsFunc(d.auditCopy, func(e api.AuditEntry) bool { return e.Actor == stolenToken && strings.Contains(e.Action, action) })
+}
+
+func resetTokens(o *operator) error {
+	_, err := o.client.ResetTokens(o.ctx)
+	return err
+}
+
+// undo is steps 2 and 3 of "When a token is stolen". It acts only on what the audit log shows.
+func (d *drill) undo(o *operator) error {
+	if err := d.copyAudit(o); err != nil {
+		return err
+	}
+	for _, step := range []struct {
+		ifLogged string
+		do       chore
+	}{
+		{"set the contract", d.setContract},
+		{"enrolled", d.revokeTheirs},
+		{"suspended", func(o *operator) error { return o.client.ResumeAll(o.ctx) }},
+		{"closed", d.mendStatement},
+		{"posted the trace", d.replaceTrace},
+	} {
+		if d.logged(step.ifLogged) {
+			if err := step.do(o); err != nil {
+				return fmt.Errorf("undoing %q: %w", step.ifLogged, err)
+			}
+		}
+	}
+	d.undone = time.Now()
+	return nil
+}
+
+func (d *drill) setContract(o *operator) error {
+	status, err := o.client.SetContract(o.ctx, d.contract)
+	o.noteSale(d.contract)
+	for _, block := range status.Contract.Blocks {
+		_, cancelErr := o.client.CancelBlock(o.ctx, block.From)
+		err = errors.Join(err, cancelErr)
+	}
+	return err
+}
+
+func (d *drill) revokeTheirs(o *operator) error {
+	page, err := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 10_000})
+	for _, device := range page.Devices {
+		if !device.Enrolled.Before(d.since) {
+			d.theirs = append(d.theirs, device)
+			err = errors.Join(err, o.client.Disown(o.ctx, device.ID))
+		}
+	}
+	return err
+}
+
+func (d *drill) mendStatement(o *operator) error {
+	page, err := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 10_000})
+	err = errors.Join(err, o.client.ReopenStatement(o.ctx, 1))
+	for _, device := range page.Devices {
+		if d.logged(fmt.Sprintf("%v out of", device.ID)) {
+			_, includeErr := o.client.Include(o.ctx, 1, device.ID)
+			err = errors.Join(err, includeErr)
+		}
+	}
+	return err
+}
+
+func (d *drill) replaceTrace(o *operator) error {
+	recording := api.Recording{Reason: "a token was stolen"}
+	for t := d.since; t.Before(time.Now()); t = t.Add(50 * time.Millisecond) {
+		recording.Samples = append(recording.Samples, api.Sample{Time: t, Hz: d.Frequency.At(t.Sub(o.zero))})
+	}
+	_, replaceErr := o.client.ReplaceMeter(o.ctx, recording)
+	events, err := o.client.Events(o.ctx)
+	for _, e := range events {
+		if d.logged(fmt.Sprint("shows event ", e.ID)) && (e.End.Before(d.since) || e.End.After(time.Now())) {
+			_, eraseErr := o.client.ReplaceMeter(o.ctx, api.Recording{From: e.Start, To: e.End, Reason: recording.Reason})
+			err = errors.Join(err, eraseErr)
+		}
+	}
+	return errors.Join(replaceErr, err)
+}
+
+// armedInTime demands the whole contract, and a plan in every home, within two leases of the last step.
+func (d *drill) armedInTime(o *operator) error {
+	return o.insist(time.Until(d.undone.Add(2*d.Contract.Lease)), func() error {
+		status, err := o.client.Contract(o.ctx)
+		if c := status.Contract; err == nil && (c.Lease != d.contract.Lease || len(c.Blocks) > 0) {
+			err = fmt.Errorf("the contract is %+v", c)
+		}
+		return errors.Join(err, inForce(drillShare)(o), allLeased(0)(o))
+	})
+}
+
+// booksAreTrue demands the two true events so far, both open, with nobody left out.
+func (d *drill) booksAreTrue(o *operator) error {
+	events, err := o.client.Events(o.ctx)
+	if err != nil || len(events) != 2 {
+		return errors.Join(err, fmt.Errorf("the events are %+v", events))
+	}
+	for _, event := range events {
+		statement, err := o.client.Settle(o.ctx, event.ID)
+		if err != nil || statement.Closed || statement.Excluded > 0 {
+			return errors.Join(err, fmt.Errorf("the statement is %+v", statement))
+		}
+	}
+	return nil
+}
+
+// noteSale tells the checker of a contract that the scenario does not have.
+func (o *operator) noteSale(c api.Contract) {
+	change := history.Change{At: time.Since(o.zero), Shares: []unit.Watts{c.Shares["north"], c.Shares["south"]}}
+	o.afterwards = append(o.afterwards, func(record history.Folder) error {
+		run, err := history.ReadRun(record)
+		run.Changes = append(run.Changes, change)
+		return errors.Join(err, history.WriteRun(record, run))
+	})
+}
+
+// hideTheirs keeps the thief's devices from the checker, which knows only those
+// that a host played: their records, and the capacity reported while they were enrolled.
+func (d *drill) hideTheirs(o *operator) error {
+	if len(d.theirs) == 0 {
+		return nil
+	}
+	o.afterwards = append(o.afterwards, func(record history.Folder) error {
+		calls, callsErr := history.ReadCalls(record)
+		calls = slices.DeleteFunc(calls, func(c history.Call) bool { return c.End >= history.At(d.since) && c.Start <= history.At(d.undone) })
+		books, booksErr := history.ReadSettlement(record)
+		for i := range books.Events {
+			books.Events[i].Rows = slices.DeleteFunc(books.Events[i].Rows, func(r history.Row) bool {
+				return slices.ContainsFunc(d.theirs, func(device api.Device) bool { return uint64(device.ID) == r.Device })
+			})
+		}
+		return errors.Join(callsErr, booksErr, history.WriteCalls(record, calls), history.WriteSettlement(record, books))
+	})
+	return nil
+}
+
+// demandThreeDips demands a record of every home in every true dip, and no other event.
+func (o outcome) demandThreeDips(t *testing.T) {
+	t.Helper()
+	o.demand(t, o.Events == 3 && o.Records == 3*o.Devices && o.MissingRecords == 0 && o.UnplacedRecords == 0,
+		"%d events have %d records, %d missing and %d unplaced", o.Events, o.Records, o.MissingRecords, o.UnplacedRecords)
+}
+
+func TestTheDrillForAStolenToken(t *testing.T) {
+	t.Parallel()
+	for _, role := range []fleet.Role{fleet.Meter, fleet.Read, fleet.Operate, fleet.Administer} {
+		t.Run(role.String(), func(t *testing.T) {
+			t.Parallel()
+			d := &drill{Scenario: drillScenario("stolen-" + role.String())}
+			thief := &tokenThief{role: role}
+			shutOut := func(o *operator) error { return o.client.RevokeToken(o.ctx, stolenToken) }
+			if role == fleet.Administer {
+				shutOut = resetTokens
+			}
+			o := play(t, d.Scenario, powerLoss,
+				thief.steal, at(theftAt), d.prepare, thief.doItsWorst,
+				at(responseAt), thief.hasDoneHarm, shutOut, thief.isShutOut, d.undo, d.armedInTime, d.hideTheirs,
+				at(lastDipAt), thief.isShutOut, inForce(drillShare), d.booksAreTrue,
+			)
+			o.demandRecovery(t)
+			o.demandThreeDips(t)
+			if !role.Allows(fleet.Operate) {
+				o.demand(t, o.Counts && o.LapsedDevices == 0, "a token that can move no home cost some of the reserve")
+			}
+		})
+	}
+}
+
+// The thief runs the node at its old address to the end. It lies to homes and in
+// their names, asks the other nodes for all that it can, and uses a token that it saw.
+func TestTheDrillForAStolenNode(t *testing.T) {
+	t.Parallel()
+	d := &drill{Scenario: drillScenario("stolen-node")}
+	door, token := new(thief), &tokenThief{role: fleet.Administer}
+	peer := &insider{token: token}
+	var heard int64
+	noteHeard := func(*operator) error {
+		heard = door.heard.Load()
+		return nil
+	}
+	o := play(t, d.Scenario, crash,
+		token.steal, at(8*time.Second), d.prepare, door.steal(4), door.impersonate, peer.join(4), peer.bypassTheAPI,
+		at(theftAt+4*time.Second), token.doItsWorst,
+		at(responseAt), peer.isGivenSecrets(true), shutOut(4, 5), peer.isGivenSecrets(false), resetTokens, token.isShutOut, d.undo,
+		door.impersonate, d.armedInTime, noteHeard, d.hideTheirs,
+		at(lastDipAt), peer.isGivenSecrets(false), door.impersonate, inForce(drillShare), d.booksAreTrue,
+	)
+	o.demand(t, heard > int64(d.Devices()) && door.swallowed.Load() > 20, "the thief heard only %d requests and %d reports", heard, door.swallowed.Load())
+	o.demand(t, door.heard.Load() == heard, "the thief heard %d requests after it was shut out", door.heard.Load()-heard)
+	// The thief's own replies break three promises. Its word counts until each home
+	// has heard of the theft, and a load that its plan shed is off until it is restored.
+	for tally, until := range map[*check.Tally]time.Duration{
+		&o.Promises.Version:   responseAt + 2*d.Contract.Lease,
+		&o.Promises.Saved:     responseAt + 2*d.Contract.Lease,
+		&o.Promises.Overshoot: d.Dips()[1].Release + plan.RestoreWindow,
+	} {
+		o.demand(t, tally.Broken > 0 && tally.Last > 0, "the thief broke nothing: %+v", tally)
+		if tally.Last < until.Seconds() {
+			tally.Broken = 0
+		}
+	}
+	o.demandRecovery(t)
+	o.demandThreeDips(t)
+}
+
+// The thief can read, edit and replace the file. The operator proves that a new
+// backup restores by losing every disk.
+func TestTheDrillForAStolenBackup(t *testing.T) {
+	t.Parallel()
+	d := &drill{Scenario: drillScenario("stolen-backup")}
+	takeAnother := func(o *operator) error {
+		o.backup.Reset()
+		if err := errors.Join(backUp(o), d.copyAudit(o)); err != nil {
+			return err
+		}
+		backup, err := openBackup(o.backup.Bytes(), o.authority)
+		if err == nil && d.auditCopy[len(d.auditCopy)-1].Action != api.BackupFinished(backup.Digest) {
+			err = errors.New("the audit log does not name the new backup")
+		}
+		return err
+	}
+	lastStep := func(*operator) error {
+		d.undone = time.Now()
+		return nil
+	}
+	o := play(t, d.Scenario, powerLoss,
+		at(theftAt), d.prepare, backUp, misuseBackup,
+		at(responseAt), inForce(drillShare), takeAnother,
+		on(destroy, allFive...), restore, on(start, allFive...), lastStep, d.armedInTime,
+	)
+	o.demandRecovery(t)
+	o.demandThreeDips(t)
+}
+
+func openBackup(file []byte, authority node.Authority) (*node.Backup, error) {
+	return node.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
+}
+
+// misuseBackup searches a backup for secrets, tries another cluster's key on it, and edits it.
+func misuseBackup(o *operator) error {
+	file, m := o.backup.Bytes(), o.machines[0]
+	secrets, diskErr := node.ReadSecrets(m.disk, node.DataPath(folder, m.name))
+	page, pageErr := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 1})
+	other, otherErr := newCluster(upkeep("other"), func(int) string { return "" }, crash, nil)
+	if err := errors.Join(diskErr, pageErr, otherErr); err != nil {
+		return err
+	}
+	home := page.Devices[0]
+	for _, plain := range [][]byte{secrets[0].Value[:], home.PublicKey[:], []byte(home.Name), []byte(home.Region), []byte(site(0).Door)} {
+		if bytes.Contains(file, plain) {
+			return fmt.Errorf("the backup shows %q", plain)
+		}
+	}
+	guess := o.authority
+	guess.BackupKey = other.authority.BackupKey
+	if _, err := openBackup(file, guess); err == nil {
+		return errors.New("another cluster's key opens the backup")
+	}
+	for eighth := 1; eighth < 8; eighth++ {
+		at := len(file) * eighth / 8
+		edited := bytes.Clone(file)
+		edited[at] ^= 1
+		for _, forged := range [][]byte{edited, file[:at]} {
+			if _, err := openBackup(forged, o.authority); err == nil {
+				return fmt.Errorf("a backup that was changed at byte %d of %d restores", at, len(file))
+			}
+		}
+	}
+	return nil
+}
+
+// refusedWith reports whether a node answered a call with the given status.
+func refusedWith(status int, err error) bool {
+	problem, answered := errors.AsType[*api.Problem](err)
+	return answered && problem.Status == status
+}
+
+// shutOutEverywhere demands that no node still takes a token.
+func shutOutEverywhere(ctx context.Context, c *client.Client, nodes int) error {
+	for i := range nodes {
+		if _, err := c.At(i).Whoami(ctx); !refusedWith(http.StatusUnauthorized, err) {
+			return fmt.Errorf("node %d answers the thief: %w", i, err)
+		}
+	}
+	return nil
+}
