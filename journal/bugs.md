@@ -558,3 +558,10 @@
 - **Fix.** [The leader makes them](drills.md#who-may-change-the-roster).
 - **Missed because** it was written down as a limit.
 - **Kept out by** `virtual.TestTheDrillForAStolenNode` and `fleet.TestAGrantThatBypassesTheAPIIsStillBounded`.
+## Homes that lost power in a dip were settled short
+
+- **Symptom.** With half the homes losing power 7.4 s into a dip, the statement held 92% of the energy delivered.
+- **Cause.** Checkpoints came at 1, 2, 4 and 8 s, so up to half of a short response was on no disk.
+- **Fix.** One each time that the activation has grown by a fiftieth, and at least 0.2 s apart: now 99.3%. A dip of a minute takes 140 writes, where renewals take 4,000 a day.
+- **Missed because** the loss was written down as a limit, and the checker allowed each home its last checkpoint. It now allows only the new interval.
+- **Kept out by** `virtual.TestAStatementIsTrueThoughHalfTheHomesLosePowerInTheDip`, which failed before.

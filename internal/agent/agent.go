@@ -262,13 +262,14 @@ func (a *agent) persist(now unit.Instant) {
 	if changed {
 		a.mark = mark
 	}
-	if due := a.checkpoints.Due(a.device, now); changed || due {
+	if changed || a.checkpoints.Due(a.device, now) {
 		a.write(now)
 	}
 }
 
 func (a *agent) write(now unit.Instant) {
 	state := a.device.Checkpoint(now)
+	a.checkpoints.Written(now)
 	replace(a.writes, write{state.Append(nil), a.mark})
 }
 

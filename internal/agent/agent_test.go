@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"prearm/internal/device"
 	"prearm/internal/driver"
 	"prearm/internal/plan"
 	"prearm/internal/unit"
@@ -93,7 +92,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 		h.wantDelivering(0, "a revert timer after the kill")
 		h.start()
 		h.pass(5 * time.Second)
-		h.wantReport(share, 30*time.Second, device.LastCheckpoint+idlePoll)
+		h.wantReport(share, 30*time.Second, time.Second)
 	})
 	for seconds := range 20 {
 		inBubble(t, "by a kill has its checkpoints, whenever a renewal fell", func(t *testing.T) {

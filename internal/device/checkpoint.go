@@ -7,32 +7,31 @@ import (
 	"prearm/internal/unit"
 )
 
-// A running activation is written down after firstCheckpoint, and then at gaps
-// that double up to LastCheckpoint.
+// A loss of power loses the energy delivered since the last checkpoint. So a
+// running activation is written down each time that it has grown by a fiftieth,
+// within these bounds. On average that loses 1%, or 0.1 s of a short one (promise 10).
 const (
-	firstCheckpoint = time.Second
-	LastCheckpoint  = 8 * time.Second
+	checkpointFraction    = 50
+	minCheckpointInterval = 200 * time.Millisecond
+	maxCheckpointInterval = 8 * time.Second
 )
 
 // Checkpoints tell a shell when to write one. The zero value is ready for use.
 type Checkpoints struct {
-	crossed unit.Instant // zero outside an activation
-	next    unit.Instant
+	last unit.Instant
 }
 
-// Due reports whether a checkpoint is to be written now. Other writes do not put one off.
+// Due reports whether a checkpoint is to be written now. Ask at every reading.
 func (c *Checkpoints) Due(d *Device, now unit.Instant) bool {
-	switch {
-	case !d.activated:
-		c.crossed = 0
-	case c.crossed == 0:
-		c.crossed, c.next = now, now.Add(firstCheckpoint)
-	case now >= c.next:
-		c.next = c.next.Add(min(c.next.Sub(c.crossed), LastCheckpoint))
-		return true
+	if !d.activated {
+		return false
 	}
-	return false
+	interval := min(max(d.activation.age(now)/checkpointFraction, minCheckpointInterval), maxCheckpointInterval)
+	return now.Sub(max(c.last, d.activation.crossed)) >= interval
 }
+
+// Written notes that the shell has handed a checkpoint to its disk.
+func (c *Checkpoints) Written(now unit.Instant) { c.last = now }
 
 // Checkpoint returns the state as it would be if the running activation ended
 // now. A shell that writes this in place of what Unsynced gave, and again from

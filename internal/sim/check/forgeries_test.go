@@ -97,8 +97,8 @@ var energies = []doctoring{
 		claimAll(s, 8117)
 	}},
 	{"or 1.9%", "", "", func(s *story, _ *home) { s.host.Lag = 100 * time.Millisecond; claimAll(s, 8101) }},
-	{"power fails, and the last checkpoint is settled", "", "energy, not judged in 1 cases", func(s *story, h *home) { cutShort(h); claim(s, h, 1800) }},
-	{"or an older one", "energy", "settled for 800 J", func(s *story, h *home) { cutShort(h); claim(s, h, 800) }},
+	{"power fails, and the last checkpoint is settled", "", "energy, not judged in 1 cases", func(s *story, h *home) { cutShort(h); claim(s, h, 3400) }},
+	{"or an older one", "energy", "settled for 2800 J", func(s *story, h *home) { cutShort(h); claim(s, h, 2800) }},
 }
 
 // secondDip adds a dip that is crossed at 61 s and lasts as long as the first, if

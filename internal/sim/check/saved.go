@@ -133,22 +133,20 @@ func (d *device) losePower() {
 		// It may have left a checkpoint, which turns up as a report after the boot.
 		a.to = at
 		a.cutShort = true
-		a.recorded = a.lastCheckpoint(at)
+		a.recorded = d.lastCheckpoint(a, at)
 	case at < a.to+syncWithin && d.reportOf(d.now.activation) == nil:
 		a.report = 0
-		a.recorded = min(a.recorded, a.lastCheckpoint(at))
+		a.recorded = min(a.recorded, d.lastCheckpoint(a, at))
 	}
 }
 
 // lastCheckpoint returns how much of an activation is sure to be on the device's
-// disk at a time. Checkpoints are due at 1, 2, 4 and 8 s, and then every 8 s,
-// and each is made when the device next looks at its equipment.
-func (a *activation) lastCheckpoint(at time.Duration) time.Duration {
-	var last time.Duration
-	for next := firstCheckpoint; a.from+next+observeInterval+syncWithin <= at; next += min(next, checkpointInterval) {
-		last = next
-	}
-	return min(a.from+last, a.to)
+// disk at a time. A checkpoint is due each time that the activation has grown by
+// a fiftieth, within bounds, and is made at the next reading that its host takes.
+func (d *device) lastCheckpoint(a *activation, at time.Duration) time.Duration {
+	interval := min(max((at-a.from)/50, minCheckpointInterval), maxCheckpointInterval)
+	last := at - interval - readingInterval - syncWithin - d.host.Lag
+	return min(max(last, a.from), a.to)
 }
 
 // rolledBack forgets what the device's disk has forgotten.
@@ -163,7 +161,7 @@ func (d *device) rolledBack(r *history.Record) {
 			continue
 		}
 		a.report = 0 // unless it turns up
-		a.recorded = min(a.recorded, a.lastCheckpoint(diskAt))
+		a.recorded = min(a.recorded, d.lastCheckpoint(a, diskAt))
 	}
 }
 

@@ -23,10 +23,9 @@ const (
 	eventGap      = 5 * time.Second
 	afterCut      = 30 * time.Second
 
-	readingInterval    = 50 * time.Millisecond
-	observeInterval    = time.Second // between a device's looks at equipment that is steady
-	firstCheckpoint    = time.Second
-	checkpointInterval = 8 * time.Second
+	readingInterval       = 50 * time.Millisecond
+	minCheckpointInterval = 200 * time.Millisecond
+	maxCheckpointInterval = 8 * time.Second
 
 	energyWithin = 0.02
 	ceiling      = 1.05

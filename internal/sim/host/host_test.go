@@ -247,8 +247,8 @@ func TestAnActivationCutShortIsReportedUpToItsCheckpoint(t *testing.T) {
 			}
 		})
 		r.expectOneReportEach()
-		// The dip was 6 s old, and its last checkpoint fell in its fifth second.
-		if seconds := float64(joules) / float64(s.Share()); seconds < 3.5 || seconds > 5 {
+		// The dip was 6 s old, and its last checkpoint at most 0.25 s.
+		if seconds := float64(joules) / float64(s.Share()); seconds < 5.4 || seconds > 6 {
 			t.Errorf("the share was reported for %.1f s", seconds)
 		}
 	})

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,7 +49,6 @@ type lane struct {
 	world   *world
 	cut     []bool // by region
 	struck  []bool // by fault: whether its outage is in effect
-	outages bool   // whether any fault is one
 	phase   int
 	phaseAt history.Time
 
@@ -86,7 +84,6 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		now:       h.now(),
 		cut:       make([]bool, len(s.Regions)),
 		struck:    make([]bool, len(s.Faults)),
-		outages:   slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.CutsPower() }),
 		in:        udp.NewBatch(burst, seal.MaxDatagram),
 		out:       udp.NewBatch(burst, seal.MaxDatagram)[:0],
 		epochs:    make(map[checkin.Epoch]int),

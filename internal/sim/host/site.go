@@ -19,13 +19,15 @@ const physicsStep = time.Second
 type site struct {
 	// A calm reading touches only these and the head of the device.
 	// wake is when the home is next advanced or, without power, switched on.
-	wake    history.Time
-	booted  history.Time   // 0 without power
-	seen    history.Time   // the last time that the device was told
-	rate    float64        // of its clock
-	sensor  history.Sensor // zero while it is sound
-	device  device.Device
-	*member // the rest is touched about once a second
+	wake   history.Time
+	booted history.Time   // 0 without power
+	seen   history.Time   // the last time that the device was told
+	rate   float64        // of its clock
+	sensor history.Sensor // zero while it is sound
+	// losesPower says that some fault of the scenario will strike this home.
+	losesPower bool
+	device     device.Device
+	*member    // the rest is touched about once a second
 
 	index       int
 	lives       int // how often it has lost power
@@ -70,6 +72,9 @@ func (l *lane) introduce(s *site) {
 		ID: s.id, Region: s.region, Kind: s.home.Kind, Rating: s.home.Rating,
 		Fallback: s.config.Fallback, Envelope: s.config.Envelope, DriftPPM: s.driftPPM, Chatty: s.chatty,
 	})
+	for i, f := range l.host.config.Scenario.Faults {
+		s.losesPower = s.losesPower || f.Do.CutsPower() && s.draw(firstFault+uint64(i)) < f.Share
+	}
 	l.drawFlaws(s)
 	l.record.Off(l.now, s.index)
 }
@@ -120,7 +125,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 	}
 	at := s.clock(due)
 	s.device.Sample(at, s.sensor.Read(reading))
-	if s.device.Due() > at && s.wake > l.now {
+	if s.device.Due() > at && s.wake > l.now && !s.checkpointDue(at) {
 		return
 	}
 	l.noteActivation(s)
@@ -198,13 +203,17 @@ func (l *lane) command(s *site) {
 	}
 }
 
-// persist writes what an agent would. Checkpoints are left out where no power
-// ever fails, since nothing would read them.
+// checkpointDue is never true where power never fails, since nothing would read the checkpoint.
+func (s *site) checkpointDue(now unit.Instant) bool {
+	return s.losesPower && s.checkpoints.Due(&s.device, now)
+}
+
+// persist writes what an agent would.
 func (l *lane) persist(s *site) {
 	now := s.clock(l.now)
-	due := l.outages && s.checkpoints.Due(&s.device, now)
-	if _, mark, changed := s.device.Unsynced(); changed || due {
+	if _, mark, changed := s.device.Unsynced(); changed || s.checkpointDue(now) {
 		state, b, start := s.device.Checkpoint(now), l.filling, len(l.filling.data)
+		s.checkpoints.Written(now)
 		l.noteFiling(s, state.Filed)
 		b.data = state.Append(b.data)
 		b.writes = append(b.writes, write{s.index, s.lives, mark, extent{int64(start), int64(len(b.data) - start)}})
