@@ -1,7 +1,7 @@
 # A hand-over with no hole
 
 **Today** a silent region lends each watt of its share about two seconds after the lease that held it has ended, and the others arm it at their next
-check-in. Meanwhile everyone plans up to the ceiling, which pays for those two seconds. The share comes back only as fast as the region refills it.
+check-in. Meanwhile everyone plans for 104%, which pays for those two seconds. The share comes back only as fast as the region refills it.
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
 The measure of the reserve left cuts out, so we had written this down as a limit.
@@ -25,6 +25,16 @@ in the silent homes takes about 0.5% of that. So from a lease's true end until a
 | Leases of uneven length, to end more slowly | Every home would lapse sooner in an outage of the cluster. Not built. |
 | **React, and make each step short** | Chosen. |
 
+Each part was then taken out in turn. These are single runs in virtual time, with 12,000 devices on the field network and 30% of the contract cut off.
+
+| | least reserve | share back after |
+|---|---|---|
+| everything | 99.6% | 14 s |
+| plans stay at 102% | 97.5% | 15 s |
+| news twice a second, not ten times | 98.8% | 21 s |
+| the whole loan is recalled at once | 89.4% | 14 s |
+| a cut 3 s after a storm: with its leases spread; without | 99.4%; 72.3% | 14 s |
+
 ## Word of calm
 
 An expired plan stays in the ceiling until it is known that no response began under it. The old word was a flag, and had to be taken as 20 s old.
@@ -47,11 +57,11 @@ filled, shared among its borrowers, and they take it from the first homes to che
 
 The dip itself gets what was armed. Then the silent homes that answered it stay in force until their load is back on, though their leases end. If *S* is their
 power, promise 5 allows a reserve of at most 105% − *S*. **That is the least hole.** *S* is at most the region's share. It grows as leases end, and falls evenly to nothing
-over the 45 s after the release. For 30% of the contract the worst dip is one just before the leases end, which leaves about 84%.
+over the 45 s after the release. For 30% of the contract the worst dip is one just as the leases begin to end. *S* then reaches 18%, which leaves 87%.
 
 A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now the delay follows from the device's id, which costs no byte and gives a
-server no say, and each account leaves the ceiling at its own moment. We keep within about 6% of the bound: 3% is the lag above, frozen by the dip, and the rest is the
-4 s allowed for a sensor that is released late. So the reserve is short of 97% by no more than *S*, which is what the test demands.
+server no say, and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
+allowed for a sensor that is released late; the rest is the lag above, and the 1% that is left free. So the reserve is short of 97% by no more than *S*, which is what the test demands.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
 
@@ -66,5 +76,5 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 
 - A lease of 60 s ends twice as fast, and leaves almost no margin: 97.1% with 14,400 devices. With shorter ones, or more than about half of the contract cut at once, there is a hole of some seconds.
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
-- Frequency under 49.85 Hz stops the word of calm, though no dip begins.
-- A silent home whose sensor sticks responds unseen, and its share is lent all the same.
+- Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
+- A home whose sensor sticks after it has fallen silent responds unseen. One that was heard responding stays in the ceiling, and the last 1% of it is left for the rest.

@@ -71,8 +71,8 @@ type Request struct {
 	// Reports are the oldest that are not yet saved, in order.
 	Reports []Report
 
-	// Calm is how long the device has read above plan.Release, in whole seconds up
-	// to plan.QuietAfter. It is zero if that is under plan.ReleasedAfter.
+	// Calm is how long the grid has been calm, in whole seconds up to plan.QuietAfter,
+	// or zero. Calm begins with plan.ReleasedAfter above plan.Release, and ends under plan.Near.
 	Calm time.Duration
 	// HeldFor dates Calm, and is sent only with it: the time from taking the plan
 	// named by Version until the latest reading.

@@ -86,6 +86,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.Nonce = readNonce(&options.value)
 		case optionCalm:
 			q.readCalm(&options.value)
+		default: // skipped
 		}
 	}
 }
@@ -126,6 +127,7 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
 		case optionLastReport:
 			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
+		default: // skipped
 		}
 	}
 }

@@ -80,7 +80,10 @@ type Device struct {
 	due        unit.Instant
 	setpoint   unit.Watts
 	activated  bool // from the crossing of plan.Trigger until the release
+	shaken     bool // from a reading under plan.Near, or a gap, until plan.ReleasedAfter
 	responding bool // from the first watt owed until the equipment is handed back
+
+	calmSince unit.Instant
 
 	plan    plan.Plan
 	taken   unit.Instant

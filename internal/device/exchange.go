@@ -156,8 +156,8 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	if !x.accepted {
 		q.Nonce = d.nonce
 	}
-	if calm := d.meter.highFor(now); calm >= plan.ReleasedAfter && !q.AckOnly {
-		q.Calm = min(calm, plan.QuietAfter)
+	if d.meter.live(now) && !d.shaken && !q.AckOnly {
+		q.Calm = min(d.meter.lastReading().Sub(d.calmSince), plan.QuietAfter)
 		q.HeldFor = d.meter.lastReading().Sub(d.taken)
 	}
 	x.carried = 0

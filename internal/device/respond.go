@@ -19,6 +19,10 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 		d.due = now // it can see again, which changes its offer
 	}
 	d.meter.add(now, reading)
+	if d.shaken || d.meter.frequency < plan.Near || !d.meter.sawCalm {
+		d.calmSince = d.meter.doubted
+		d.shaken = d.meter.highFor(now) < plan.ReleasedAfter
+	}
 	if d.meter.frequency < plan.Trigger || d.activated || d.responding {
 		d.act(now)
 	}

@@ -10,7 +10,7 @@ import (
 // under it may be running. Frequency is the same across the grid, so other homes
 // can say when none is.
 
-// Calm is word that frequency had been above plan.Release for at least For, with
+// Calm is word that frequency had recovered at least For before, with
 // no dip begun as of a moment at most Age ago. The zero value is no word.
 type Calm struct {
 	Age, For time.Duration
@@ -47,6 +47,26 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 
 // ended reports whether no response can be running under the account's expired plans.
 func (l *Ledger) ended(a *Account) bool {
+	if a.stillResponding() {
+		return l.outlasted(a.expires)
+	}
 	restoreDelay := time.Duration(a.restoreMillis) * time.Millisecond
 	return l.Over(a.expires) || a.expires <= l.released && restoreDelay <= l.restored
+}
+
+// stillResponding reports whether the device was last heard responding to a dip
+// that nobody else saw. Word of calm says nothing of when that will end.
+func (a *Account) stillResponding() bool { return a.Refuted && a.Holding.Watts > 0 }
+
+// silence notes that the account's plans have expired. A response that word of calm
+// cannot end is then counted as by [Ledger.Flatten], for no more than its own watts.
+func (l *Ledger) silence(a *Account) {
+	a.state = silent
+	if a.respondingSince >= l.quietSince && a.respondingSince <= l.quiet && a.Frozen {
+		a.Refuted = true // as it would have been at its next request
+	}
+	if a.stillResponding() {
+		a.Held.Curve, a.Sent.Curve = plan.Curve{}, plan.Curve{}
+		a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
+	}
 }

@@ -89,7 +89,11 @@ func (l *Ledger) Advance(s Stamp) {
 // given moment on the slow hand. No plan's sustain time is a whole
 // plan.RestoreWindow longer than the contract's.
 func (l *Ledger) Over(t unit.Instant) bool {
-	return t <= l.quiet || l.Now.Slow >= t.Add(longestOf(l.longest.sustain+plan.RestoreWindow))
+	return t <= l.quiet || l.outlasted(t)
+}
+
+func (l *Ledger) outlasted(t unit.Instant) bool {
+	return l.Now.Slow >= t.Add(longestOf(l.longest.sustain+plan.RestoreWindow))
 }
 
 // A Decider chooses a device's next plan, or none. It sees the device's account
@@ -197,11 +201,11 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.sureUntil <= horizon {
 		a.sureUntil = 0
 	}
-	if a.state != absent && a.expires < l.Now.Slow {
-		a.state = silent
-		if l.ended(a) {
-			a.state = absent
-		}
+	if a.state == leased && a.expires < l.Now.Slow {
+		l.silence(a)
+	}
+	if a.state == silent && l.ended(a) {
+		a.state = absent
 	}
 	l.schedule(a)
 }

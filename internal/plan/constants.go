@@ -11,6 +11,9 @@ const (
 	Nominal unit.Millihertz = 50_000
 	// Release is the level above which an activation ends, after ReleaseDwell.
 	Release unit.Millihertz = 49_850
+	// Near is the level below which a device no longer vouches for calm, since
+	// another's sensor may have read Trigger.
+	Near unit.Millihertz = 49_820
 	// Trigger is the level below which an activation begins.
 	Trigger unit.Millihertz = 49_800
 	// Full is where the droop line reaches its whole share.

@@ -18,8 +18,9 @@ const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
 	high = 103 // over this, nothing is raised by choice
-	// lift raises all three to use that room, when a budget is Lifted.
-	lift = contract.CeilingPercent - Aim
+	// lifted is the least of all three for a budget that is Lifted. The rest of the
+	// ceiling is left for silent homes whose sensors have stuck, which no ledger can see.
+	lifted = 104
 )
 
 const (
@@ -41,7 +42,7 @@ type Budget struct {
 	Limit unit.Watts
 	// Lending says that the shard cannot fill its target, and would lend the rest.
 	Lending bool
-	// Lifted asks for plans right up to the ceiling, because much of the fleet's
+	// Lifted asks for plans nearly up to the ceiling, because much of the fleet's
 	// ceiling is held by plans that a new dip could not count on.
 	Lifted bool
 }
@@ -49,7 +50,7 @@ type Budget struct {
 // mark returns one of the three percentages above, in watts.
 func (b Budget) mark(percent int) unit.Watts {
 	if b.Lifted {
-		percent += lift
+		percent = max(lifted, percent+lifted-Aim)
 	}
 	return b.Target.Percent(percent)
 }

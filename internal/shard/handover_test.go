@@ -150,3 +150,20 @@ func TestInMidEventOnlyARunningResponseIsFrozen(t *testing.T) {
 		t.Error("a home with power to spare did not take its place")
 	}
 }
+
+func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	w.run(time.Minute, w.every(20*time.Second, func() { l.ask(claiming(l.held, l.Rating)) }))
+	q := claiming(l.held, l.Rating)
+	q.Frozen, q.Holding = true, q.Curve
+	l.ask(q)
+	ceiling := func() unit.Watts {
+		d, _ := w.regions[0].Device(l.ID)
+		return d.Ceiling
+	}
+	w.run(static.Sustain)
+	if q.Holding.Watts == 0 || ceiling() != q.Holding.Watts {
+		t.Errorf("it still delivers %d W, and is counted for %d W", q.Holding.Watts, ceiling())
+	}
+	w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
+}

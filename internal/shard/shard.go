@@ -143,7 +143,8 @@ func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
 	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
 	b.Lending = s.loans.shortSince != 0
-	b.Lifted = b.Limit == b.Target && (s.loans.fleetFading || s.restoring())
+	// A lender or a new contract that waits for the ceiling to shrink comes first.
+	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
 	if s.learning() {
 		b.Limit = 0
 	}

@@ -36,8 +36,11 @@ func northCut(t *testing.T) *scenario.Scenario {
 // withDip gives a scenario one dip, which crosses the trigger at the given time and is released 8 s later.
 func withDip(s *scenario.Scenario, crossing time.Duration) *scenario.Scenario {
 	s.Frequency.Points = []scenario.Point{
-		{Hz: 50}, {At: crossing - time.Second, Hz: 50}, {At: crossing + time.Second, Hz: 49.6},
-		{At: crossing + 6750*time.Millisecond, Hz: 49.6}, {At: crossing + 7150*time.Millisecond, Hz: 50},
+		{Hz: 50},
+		{At: crossing - time.Second, Hz: 50},
+		{At: crossing + time.Second, Hz: 49.6},
+		{At: crossing + 6750*time.Millisecond, Hz: 49.6},
+		{At: crossing + 7150*time.Millisecond, Hz: 50},
 	}
 	return s
 }

@@ -118,7 +118,7 @@ var plants = []plant{
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("ledger/ledger.go", "if l.ended(a) {", "if true {"),
+		in("ledger/ledger.go", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
