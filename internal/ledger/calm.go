@@ -22,6 +22,9 @@ const (
 	quietGap = 25 * time.Second
 	// quietMargin passes over the start of a quiet spell, which is dated early.
 	quietMargin = 25 * time.Second
+	// releaseDelay is how long into a calm a silent home is taken to have been
+	// released. The word is already that of the slowest third of the sensors.
+	releaseDelay = plan.ReleaseDwell + 2*time.Second
 )
 
 // NoteCalm takes in word of calm, and reports whether it was news. Plans that had
@@ -41,7 +44,7 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 		return false
 	}
 	l.released = moment
-	l.restored = c.For - plan.ReleasedAfter
+	l.restored = c.For - releaseDelay
 	return true
 }
 

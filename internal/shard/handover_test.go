@@ -80,7 +80,8 @@ func TestSilentHomesLeaveTheCeilingAsTheirLoadsComeBack(t *testing.T) {
 		w.commit(r, shard.Entry{})
 		for _, h := range r.homes {
 			d, _ := r.Device(h.ID)
-			if mayBeOff := calm < plan.ReleasedAfter+h.ID.RestoreDelay(); mayBeOff && d.Ceiling < h.plan.Curve.Watts || !mayBeOff && d.Ceiling > 0 {
+			mayBeOff := calm < max(plan.ReleasedAfter, 3*time.Second+h.ID.RestoreDelay())
+			if mayBeOff && d.Ceiling < h.plan.Curve.Watts || !mayBeOff && d.Ceiling > 0 {
 				t.Fatalf("after %v of calm, a home that restores in %v is counted for %d W of %d", calm, h.ID.RestoreDelay(), d.Ceiling, h.plan.Curve.Watts)
 			}
 		}
