@@ -106,7 +106,7 @@ func (s *seat) run() {
 			close(j.done)
 		}
 		time.Sleep(storm.CommitDelay(took))
-		timer.Reset(idle)
+		timer.Reset(s.idleTimeout())
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	// minPollInterval lets every beat close a poll, though beats come a little early or late.
 	minPollInterval = Beat * 3 / 4
+	// maxBeat is the longest between entries for which a poll expects more votes.
+	maxBeat = 500 * time.Millisecond
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
 	// noticeDelay is how long a third of the devices may take to see a dip, and so
@@ -117,7 +119,9 @@ func (s *Shard) countVotes() {
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.orders.Terms.CheckIn
-	quorum := max(min(minQuorum, present/2), int(time.Duration(present)*Beat/max(period, Beat))/3)
+	open := min(max(now.Fast.Sub(p.opened), Beat), maxBeat)
+	expected := int(time.Duration(present) * open / max(period, open))
+	quorum := max(min(minQuorum, present/2), expected/3)
 	if quorum > 0 {
 		interval := max(minPollInterval, min(period, period*3*minQuorum/time.Duration(present)))
 		if now.Fast.Sub(p.opened) < interval || p.against+len(p.moments) < 2*quorum {

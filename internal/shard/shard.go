@@ -173,7 +173,7 @@ func (s *Shard) Summary() Summary {
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
 		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
-		Fading: l.Fading, HandingOver: s.fading() || s.loans.recalling,
+		Fading: l.Fading, HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
 		Reports: s.reports, Standing: s.availability.Standing,
 	}
 }
