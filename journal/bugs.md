@@ -522,7 +522,7 @@
 ## A test of recovery raced a change of contract
 
 - **Symptom.** `virtual.TestAClusterIsRecoveredFromTwoDisksAndTheAuthority` found the contract still changing at 58 s, in 5 runs of 24.
-- **Cause.** It destroyed the cluster 2 s after cutting a share by 1.4%. That cut had needed no new plan until shards began to plan up to the ceiling after an event. It then took about 2 s.
+- **Cause.** It destroyed the cluster 2 s after cutting a share by 1.4%. Such a cut seldom needed a new plan, and the test failed once in 100 runs, until shards began to plan up to the ceiling after an event. It then took about 2 s.
   A change that a disaster interrupts rightly waits until no forgotten plan can be responding, which is 50 s after the test's second dip.
 - **Fix.** The test was wrong, and is now two: one waits for the change to end before the disaster, and one demands that an interrupted change waits, and then ends.
 - **Missed because** no test had a change under way in a disaster. The operating guide gave the wait as a lease, and now gives the rest.
