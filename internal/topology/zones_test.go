@@ -34,14 +34,22 @@ func grown(t Topology, zones string) Topology {
 	return t
 }
 
+// heldBeside counts the seats held in a node's zone. It shares no code with the placement that it judges.
+func heldBeside(t Topology, id NodeID, seats Seats) int {
+	held := 0
+	for _, n := range t.Nodes {
+		if seats.Has(n.ID) && n.Zone == t.Nodes[id-1].Zone {
+			held++
+		}
+	}
+	return held
+}
+
 // mostInAZone returns the most seats that one zone holds of a group.
 func mostInAZone(t Topology, seats Seats) int {
-	most, held := 0, map[string]int{}
-	for _, holder := range seats {
-		if n, ok := t.Node(holder); ok {
-			held[n.Zone]++
-			most = max(most, held[n.Zone])
-		}
+	most := 0
+	for _, n := range t.Nodes {
+		most = max(most, heldBeside(t, n.ID, seats))
 	}
 	return most
 }
@@ -52,7 +60,7 @@ func bestPossible(t Topology) int {
 	for i := range seats {
 		best, fewest := Nobody, Voters
 		for _, id := range t.active() {
-			if held := t.seatsIn(t.zoneOf(id), seats); !seats.Has(id) && held < fewest {
+			if held := heldBeside(t, id, seats); !seats.Has(id) && held < fewest {
 				best, fewest = id, held
 			}
 		}
@@ -85,7 +93,7 @@ func checkPlaced(t rapid.TB, top Topology) {
 		}
 	}
 	for _, zone := range top.Zones() {
-		if gap := loadGap(top, func(id NodeID) bool { return top.zoneOf(id) == zone }); gap > 1 {
+		if gap := loadGap(top, func(id NodeID) bool { return top.Nodes[id-1].Zone == zone }); gap > 1 {
 			t.Fatalf("the nodes of zone %s are %d seats apart", zone, gap)
 		}
 	}
@@ -161,7 +169,7 @@ func TestNoStepCrowdsAZone(t *testing.T) {
 				if s.To == Nobody {
 					continue
 				}
-				if held := top.seatsIn(top.zoneOf(s.To), top.Groups[s.Group]); held > max(2, bestPossible(top)) {
+				if held := heldBeside(top, s.To, top.Groups[s.Group]); held > max(2, bestPossible(top)) {
 					t.Fatalf("%+v gives one zone %d seats", s, held)
 				}
 			}
