@@ -21,8 +21,8 @@ const (
 	optionCalm  optionTag = 4
 )
 
-// heldForUnit is the unit in which Request.HeldFor is sent.
-const heldForUnit = 10 * time.Millisecond
+// HeldForUnit is the unit in which Request.HeldFor is sent.
+const HeldForUnit = 10 * time.Millisecond
 
 // The options of a reply.
 const (
@@ -71,7 +71,7 @@ func (q *Request) appendOptions(b []byte) []byte {
 	}
 	if q.Calm >= time.Second {
 		value := wire.Uint(make([]byte, 0, 8), min(q.Calm, plan.QuietAfter)/time.Second)
-		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/heldForUnit))
+		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/HeldForUnit))
 	}
 	return append(b, endOfOptions)
 }
@@ -96,7 +96,7 @@ func (q *Request) readCalm(r *wire.Reader) {
 	if q.Calm == 0 {
 		r.Fail()
 	}
-	q.HeldFor = time.Duration(r.UpTo(uint64(MaxHeldFor/heldForUnit))) * heldForUnit
+	q.HeldFor = time.Duration(r.UpTo(uint64(MaxHeldFor/HeldForUnit))) * HeldForUnit
 }
 
 func (a *Reply) appendOptions(b []byte) []byte {

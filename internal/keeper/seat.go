@@ -155,6 +155,10 @@ func (s *seat) commit(jobs []*job) *result {
 		entry.Disown = j.disown
 	}
 	entry.CheckIns = s.batch
+	var order shard.Order
+	if err := s.read(s.k.ctx, func(state *shard.Shard) { order = state.Abridge(&entry) }); err != nil {
+		return &result{failed: err}
+	}
 
 	s.leads.Store(term)
 	s.encoded = entry.Append(s.encoded[:0])
@@ -167,6 +171,7 @@ func (s *seat) commit(jobs []*job) *result {
 		return &result{failed: replica.ErrNotLeader}
 	}
 	if r.failed == nil {
+		r.Answers = order.Restore(r.Answers)
 		s.k.entries.Add(1)
 		s.k.checkIns.Add(uint64(count))
 		s.k.news.note(r.summary, entry.Stamp.Leader.At)

@@ -92,13 +92,18 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	}
 	for i := range arrivals {
 		if a := &arrivals[i]; a.enrolled {
-			c, account := &s.contacts[a.position], s.ledger.Account(a.position)
-			// These lie at most a cache line apart, from the start of each to its end.
-			s.fetched += uint64(c.number) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
-			s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
+			s.touch(a.position)
 		}
 	}
 	return arrivals
+}
+
+// touch brings a device's state into the cache.
+func (s *Shard) touch(position int) {
+	c, account := &s.contacts[position], s.ledger.Account(position)
+	// These lie at most a cache line apart, from the start of each to its end.
+	s.fetched += uint64(c.number) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
+	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
 }
 
 // checkIn serves one request.

@@ -40,6 +40,8 @@ type Entry struct {
 	Disown     bool
 	Suspension Suspension
 	CheckIns   Batch
+	// Abridged are more check-ins, which only the state before this entry can read: see [Shard.Abridge].
+	Abridged []byte
 }
 
 // Append appends the encoded entry to b.
@@ -52,7 +54,7 @@ func (e *Entry) Append(b []byte) []byte {
 	b = wire.List(b, e.Enroll, appendApplicant)
 	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
 	b = wire.Flags(wire.Uint(b, e.Revoke), e.Disown)
-	return wire.Bytes(b, e.CheckIns)
+	return wire.Bytes(wire.Bytes(b, e.CheckIns), e.Abridged)
 }
 
 // DecodeEntry reads what Entry.Append wrote. The check-ins point into b.
@@ -71,6 +73,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	e.Revoke = checkin.DeviceID(r.Uint())
 	r.Flags(&e.Disown)
 	e.CheckIns = r.Bytes()
+	e.Abridged = r.Bytes()
 	return e, r.End()
 }
 

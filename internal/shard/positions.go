@@ -17,9 +17,11 @@ type slot struct {
 	next int
 }
 
+// goldenRatio is 2⁶⁴/φ. The high bits of its multiples are evenly spread.
+const goldenRatio = 0x9e3779b97f4a7c15
+
 // home returns where the search for a device starts.
 func (p *positions) home(id checkin.DeviceID) int {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	return int(uint64(id)*goldenRatio>>32) & (len(p.slots) - 1)
 }
 

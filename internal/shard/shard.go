@@ -14,7 +14,7 @@ import (
 
 // ErrDeposed is the outcome of an entry that was stamped in one term and
 // reached the log in another. Its stamp may be older than the entries before
-// it, so it changes nothing.
+// it, so it changes nothing. Nor does one that was abridged against another state.
 var ErrDeposed = errors.New("the shard's leader changed")
 
 // A Shard is the state that every replica arrives at from the same log.
@@ -40,10 +40,11 @@ type Shard struct {
 	loss uint64
 
 	// Scratch.
-	request checkin.Request
-	encoded []byte
-	filed   []byte // a block's data, while it grows
-	fetched uint64
+	request  checkin.Request
+	encoded  []byte
+	filed    []byte // a block's data, while it grows
+	expanded Batch
+	fetched  uint64
 }
 
 // New returns a shard to which nothing has been applied.
@@ -66,7 +67,8 @@ type Outcome struct {
 // Apply applies the entry that the log holds at the given index and term.
 // Answers are made only if asked for: followers have nobody to give them to.
 func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
-	if e.Stamp.Term != term {
+	checkIns, expanded := s.expand(e)
+	if e.Stamp.Term != term || !expanded {
 		return Outcome{Err: ErrDeposed}
 	}
 	s.index = index
@@ -85,7 +87,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	case e.Suspension.Action != 0:
 		out.Err = s.applySuspension(e.Suspension)
 	}
-	s.checkIns(e.CheckIns, answer, &out)
+	s.checkIns(checkIns, answer, &out)
 	return out
 }
 

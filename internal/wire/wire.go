@@ -82,10 +82,7 @@ func (r *Reader) UpTo(limit uint64) uint64 {
 }
 
 // Int reads a number written by [Int].
-func (r *Reader) Int() int64 {
-	zigzag := r.Uint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
+func (r *Reader) Int() int64 { return unzigzag(r.Uint()) }
 
 // Within reads a number written by [Int], and fails if it is beyond ±limit.
 func (r *Reader) Within(limit int64) int64 {
