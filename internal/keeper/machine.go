@@ -42,7 +42,7 @@ func (m *machine) Apply(index, term uint64, data []byte) (replica.Applied, error
 	if mine {
 		r.summary = m.state.Summary()
 	}
-	return replica.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Result: r}, nil
+	return replica.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Work: r.Work, Result: r}, nil
 }
 
 // decodeEntry returns an entry whose check-ins point into data or scratch.

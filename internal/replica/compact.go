@@ -6,9 +6,14 @@ import (
 	"prearm/internal/clock"
 )
 
+// replayRatio is how many times a snapshot's size a restart may have to apply. A
+// higher one would write less, and start more slowly: journal/calm.md.
+const replayRatio = 10
+
 // growth is how much log a restart would have to replay.
 type growth struct {
 	bytes, entries atomic.Uint64
+	work, snapshot atomic.Uint64 // the entries' Applied.Work, and the size of the snapshot before them
 	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
@@ -21,7 +26,9 @@ func (g *growth) add(size int) {
 	g.entries.Add(1)
 }
 
-func (g *growth) reset() {
+func (g *growth) reset(snapshot []byte) {
+	g.snapshot.Store(uint64(len(snapshot)))
+	g.work.Store(0)
 	g.bytes.Store(0)
 	g.entries.Store(0)
 	g.overdue.Store(false)
@@ -34,7 +41,11 @@ func (g *growth) due(l limits, seat int) bool {
 	bytes := g.bytes.Load()
 	storm := bytes > g.seen+l.logBytes/64
 	g.seen = bytes
-	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
+	full := max(
+		float64(bytes)/float64(l.logBytes),
+		float64(g.entries.Load())/float64(l.logEntries),
+		float64(g.work.Load())/float64(max(l.logBytes, replayRatio*g.snapshot.Load())),
+	)
 	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
 }
 

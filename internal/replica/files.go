@@ -75,7 +75,10 @@ func (f folder) read(name string) ([]byte, error) {
 }
 
 // segmentFiles lets raft-wal keep its segments in a folder.
-type segmentFiles struct{ folder }
+type segmentFiles struct {
+	folder
+	tail *tail
+}
 
 func (s segmentFiles) ListDir(string) ([]string, error) { return s.fs.List(s.dir) }
 
@@ -87,7 +90,8 @@ func (s segmentFiles) Create(_, name string, _ uint64) (types.WritableFile, erro
 	if err := s.sync(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return segmentFile{file}, nil
+	s.tail.Store(segmentHeader)
+	return segmentFile{file, s.tail}, nil
 }
 
 // Delete need not sync: raft-wal removes segments that it does not list.
@@ -110,9 +114,17 @@ func (s segmentFiles) OpenWriter(_, name string) (types.WritableFile, error) {
 	if err := errors.Join(file.Sync(), s.sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return segmentFile{file}, nil
+	return segmentFile{file, s.tail}, nil
 }
 
-type segmentFile struct{ vfs.File }
+type segmentFile struct {
+	vfs.File
+	tail *tail
+}
+
+func (f segmentFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.tail.Store(offset + int64(len(p)))
+	return f.File.WriteAt(p, offset)
+}
 
 func (f segmentFile) Sync() error { return f.SyncData() }

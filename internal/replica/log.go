@@ -34,6 +34,8 @@ type logStore struct {
 	wal     *wal.WAL
 	guard   guard
 	writing chan struct{} // held for a write: snapshots cut the log while it grows
+	tail    tail
+	page    int
 
 	mu          sync.Mutex
 	first       uint64     // zero if the log is empty
@@ -106,7 +108,7 @@ func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
 	if err := l.wal.GetLog(index, entry); err != nil {
 		return err
 	}
-	if entry.Index != index || !bytes.Equal(entry.Extensions, entrySum(entry)) {
+	if entry.Index != index || !bytes.HasPrefix(entry.Extensions, entrySum(entry)) {
 		return errCorrupt
 	}
 	entry.Extensions = nil
@@ -124,6 +126,7 @@ func (l *logStore) StoreLogs(entries []*raft.Log) error {
 		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entrySum(e)}
 	}
 	return l.write("writing the log", func() error {
+		l.tail.pad(summed, l.page)
 		if err := l.wal.StoreLogs(summed); err != nil {
 			return err
 		}

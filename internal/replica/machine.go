@@ -35,6 +35,8 @@ type Applied struct {
 	// Publish, unless nil, is called next. It may write to the disk, and may be
 	// called again when the entry is replayed. It must not Read.
 	Publish func()
+	// Work is the entry's size once unpacked, if that tells better how long a replay would take.
+	Work int
 	// Result goes to the entry's proposer.
 	Result any
 }
@@ -164,6 +166,7 @@ func (g *Group) conclude(entry *raft.Log, a attempt) {
 	if g.publish(entry.Index, a.Applied) != nil {
 		return // the disk has failed, and the seat is silent
 	}
+	g.growth.work.Add(uint64(a.Work))
 	g.advance(position{entry.Term, entry.Index})
 	g.answer(entry, a.Result)
 }
@@ -222,7 +225,7 @@ func (g applier) Snapshot() (raft.FSMSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.growth.reset()
+	g.growth.reset(state)
 	return image(state), nil
 }
 
@@ -237,7 +240,7 @@ func (g applier) Restore(source io.ReadCloser) error {
 	}
 	at := g.store.snapshotted()
 	g.delivered = at.index
-	g.growth.reset()
+	g.growth.reset(state)
 	return g.replaceMachine(at, state)
 }
 

@@ -37,7 +37,7 @@ var safeguards = []struct {
 	{"the sync of history", "TestTheClusterComesBack", []edit{{"snapshot.go", "if s.shelf != nil {", "if false {"}, {"store.go", "held < s.snapshot.index", "false"}}},
 	{"the check for lost history", "TestADamagedFolder/history", []edit{{"store.go", "held < s.snapshot.index", "false"}}},
 	{"the sync of the log", "TestTheClusterComesBack", []edit{{"files.go", "{ return f.SyncData() }", "{ return nil }"}}},
-	{"the checksum on entries", "TestACorruptEntry", []edit{{"log.go", "!bytes.Equal(entry.Extensions, entrySum(entry))", "bytes.Equal(nil, entrySum(entry))"}}},
+	{"the checksum on entries", "TestACorruptEntry", []edit{{"log.go", "!bytes.HasPrefix(entry.Extensions, entrySum(entry))", "bytes.Equal(nil, entrySum(entry))"}}},
 	{"the repair of a full segment", "TestTheLogSurvives", []edit{{"segments.go", "return state, l.unseal(&state)", "return state, nil"}}},
 	{"the limit on a commit", "TestAFollowerCommitsOnly", []edit{{"serve.go", "min(req.LeaderCommitIndex, ", "max(req.LeaderCommitIndex, "}}},
 	{"skipping what a snapshot covers", "TestALongOverruledLog", []edit{{"serve.go", "\tg.skipSnapshotted(req)\n", ""}}},

@@ -14,8 +14,8 @@ import (
 
 const segmentsFile = "segments"
 
-func openWAL(f folder, size int) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f}), size}
+func openWAL(f folder, size int, t *tail) (*wal.WAL, error) {
+	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f, t}), size}
 	return wal.Open(f.dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
 		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
 }

@@ -70,11 +70,12 @@ func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error
 	if s.votes, err = openVotes(f, g); err != nil {
 		return nil, err
 	}
-	w, err := openWAL(f, l.segment)
+	log := &logStore{guard: g, writing: make(chan struct{}, 1), page: l.page}
+	log.wal, err = openWAL(f, l.segment, &log.tail)
 	if err != nil {
 		return nil, errors.Join(err, s.votes.file.Close())
 	}
-	s.log = &eagerLog{logStore: &logStore{wal: w, guard: g, writing: make(chan struct{}, 1)}, flushing: make(chan struct{}, 1)}
+	s.log = &eagerLog{logStore: log, flushing: make(chan struct{}, 1)}
 	if s.lost, err = s.log.salvage(s.snapshot); err != nil {
 		return nil, errors.Join(err, s.close())
 	}

@@ -62,6 +62,8 @@ type Outcome struct {
 	Err      error
 	// Saved are the reports that the entry saved, to be archived.
 	Saved Block
+	// Work is the size of its check-ins in bytes, with none abridged.
+	Work int
 }
 
 // Apply applies the entry that the log holds at the given index and term.
@@ -87,6 +89,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	case e.Suspension.Action != 0:
 		out.Err = s.applySuspension(e.Suspension)
 	}
+	out.Work = len(checkIns)
 	s.checkIns(checkIns, answer, &out)
 	return out
 }
