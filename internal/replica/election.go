@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (g *Group) seek(out *transport) {
 		r := g.callRoll(2*beat, func(roll) bool { return false })
 		patient := time.Since(began) < patience
 		due := time.Since(next) >= g.electionTime() || patient && out.foiled(r, above)
-		if r.shouldStand(g.id, patient) && g.adrift() && due {
+		if r.shouldStand(ranks(g.host.Topology(), g.id), patient) && g.adrift() && due {
 			above = r.floors().term
 			g.stand(above)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
@@ -77,7 +78,7 @@ func (g *Group) adrift() bool {
 // shouldStand reports whether a majority has lost the leader and the asker is
 // the best of them. While patient, it also yields to a better seat that has yet
 // to notice, and to an election under way, so that two do not split the vote.
-func (r roll) shouldStand(group GroupID, patient bool) bool {
+func (r roll) shouldStand(rank [topology.Voters]int, patient bool) bool {
 	own := r.answers[r.self]
 	backers := 0
 	for seat, a := range r.answers {
@@ -91,7 +92,7 @@ func (r roll) shouldStand(group GroupID, patient bool) bool {
 		if ready {
 			backers++
 		}
-		better := r.better(group, seat)
+		better := r.better(rank, seat)
 		if better && a.fit && (ready || patient) {
 			return false
 		}
@@ -102,24 +103,28 @@ func (r roll) shouldStand(group GroupID, patient bool) bool {
 // better reports whether a seat would make a better leader than the asker. Of
 // equal logs a veteran's wins: the log has a reading of its clock, by which the
 // ledger can bound the outage and need not empty its floor.
-func (r roll) better(group GroupID, seat int) bool {
+func (r roll) better(rank [topology.Voters]int, seat int) bool {
 	switch own, a := r.answers[r.self], r.answers[seat]; {
 	case own.last != a.last:
 		return own.last.before(a.last)
 	case own.veteran != a.veteran:
 		return a.veteran
 	default:
-		return rank(group, own.seats, seat) < rank(group, own.seats, r.self)
+		return rank[seat] < rank[r.self]
 	}
 }
 
-// rank orders seats whose logs are equal. Groups differ in their first choice,
+// ranks orders seats whose logs are equal. Groups differ in their first choice,
 // which spreads leaders over the nodes, and in their second, which spreads a
 // lost node's share.
-func rank(group GroupID, seats topology.Seats, seat int) int {
+func ranks(t topology.Topology, group GroupID) (rank [topology.Voters]int) {
 	const n = topology.Voters
-	sorted := seats
-	slices.Sort(sorted[:])
-	place := slices.Index(sorted[:], seats[seat])
-	return (place + n - int(group)%n) * (1 + int(group)/n%(n-1)) % n
+	seats := t.Seats(group)
+	byNode := []int{0, 1, 2, 3, 4}
+	slices.SortStableFunc(byNode, func(a, b int) int { return cmp.Compare(seats[a], seats[b]) })
+	first, stride := slices.Index(byNode, t.FirstChoice(group)), 1+int(group)/n%(n-1)
+	for place, seat := range byNode {
+		rank[seat] = (place + n - first) * stride % n
+	}
+	return rank
 }

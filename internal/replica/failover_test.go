@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -199,11 +200,13 @@ func TestProposalsAreBoundedAndNeverHang(t *testing.T) {
 
 func TestLeadersAreSpread(t *testing.T) {
 	led := map[[2]NodeID]int{} // by first and second choice
+	var layout topology.Topology
 	for id := range GroupID(20) {
 		seats := topology.Seats(slices.Concat(everyone[id%5:], everyone[:id%5]))
+		layout.Groups = append(layout.Groups, seats)
 		var order [topology.Voters]NodeID
 		for seat, node := range seats {
-			order[rank(id, seats, seat)] = node
+			order[ranks(layout, id)[seat]] = node
 		}
 		led[[2]NodeID(order[:2])]++
 	}
@@ -226,13 +229,34 @@ func TestLeadersAreSpreadOverZones(t *testing.T) {
 		led := make([]int, len(sites))
 		for id, seats := range layout.Groups {
 			for seat, node := range seats {
-				if rank(GroupID(id), seats, seat) == 0 {
+				if ranks(layout, GroupID(id))[seat] == 0 {
 					led[node-1]++
 				}
 			}
 		}
 		if slices.Max(led)-slices.Min(led) > 2 {
 			t.Errorf("the nodes in %s are the first choice of %v groups", zones, led)
+		}
+	}
+}
+
+func TestLeadersAreSpreadOverAnyNumberOfNodes(t *testing.T) {
+	for nodes := 5; nodes <= 30; nodes++ {
+		var sites []topology.Site
+		for n := range nodes {
+			sites = append(sites, topology.Site{Name: fmt.Sprint("n", n), Mesh: fmt.Sprint("h:1", n), Door: fmt.Sprint("h:2", n), API: fmt.Sprint("h:3", n)})
+		}
+		layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 100_000 * nodes}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		led := map[NodeID]int{}
+		for id, seats := range layout.Groups {
+			rank := ranks(layout, GroupID(id))
+			led[seats[slices.Index(rank[:], 0)]]++
+		}
+		if most := slices.Max(slices.Collect(maps.Values(led))); most > 3 {
+			t.Errorf("of %d nodes with two shards each, one leads %d groups", nodes, most)
 		}
 	}
 }

@@ -1,0 +1,23 @@
+package topology
+
+import "slices"
+
+// FirstChoice returns the seat that should lead a group, when nothing else decides.
+// Each group in turn goes to whichever of its holders has been given the fewest.
+func (t Topology) FirstChoice(id GroupID) (seat int) {
+	led := make(map[NodeID]int)
+	var choice NodeID
+	for g, seats := range t.Groups[:min(int(id)+1, len(t.Groups))] {
+		holders := slices.Sorted(slices.Values(seats[:]))
+		choice = Nobody
+		for i := range holders {
+			holder := holders[(g+i)%Voters] // so that a tie goes to each in turn
+			if holder != Nobody && (choice == Nobody || led[holder] < led[choice]) {
+				choice = holder
+			}
+		}
+		led[choice]++
+	}
+	seats := t.Seats(id)
+	return max(slices.Index(seats[:], choice), 0)
+}
