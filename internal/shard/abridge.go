@@ -180,17 +180,20 @@ func appendBriefs(b []byte, briefs []*brief) []byte {
 	return b
 }
 
-// expand returns all of an entry's check-ins: the whole ones, and then those that were
-// abridged. It reports false if they were abridged against another state than this.
-func (s *Shard) expand(e *Entry) (Batch, bool) {
-	if len(e.Abridged) == 0 {
-		return e.CheckIns, true
+// expand rebuilds abridged requests, in the shard's scratch memory. It reports false
+// if they were abridged against another state than this.
+func (s *Shard) expand(abridged []byte) ([]arrival, bool) {
+	s.expanded = s.expanded[:0]
+	if len(abridged) == 0 {
+		return nil, true
 	}
-	r := wire.NewReader(e.Abridged)
+	r := wire.NewReader(abridged)
 	index, now := r.Uint(), unit.Instant(r.Int())
 	position := readPosition(&r, len(s.contacts))
 	count := int(r.UpTo(maxAbridged))
-	columns := make([]int64, count*(1+len(figures{})))
+	size := count * (1 + len(figures{}))
+	s.columns = slices.Grow(s.columns[:0], size)
+	columns := s.columns[:size]
 	for field := range 1 + len(figures{}) {
 		r.Column(columns[field*count:][:count])
 	}
@@ -204,19 +207,18 @@ func (s *Shard) expand(e *Entry) (Batch, bool) {
 		positions[i] = int64(position)
 	}
 	for _, position := range positions {
-		s.fetched += uint64(s.roster.members[position].ID)
 		s.touch(int(position))
 	}
-	batch := append(s.expanded[:0], e.CheckIns...)
+	s.arrivals = s.arrivals[:0]
 	for i, position := range positions {
 		actual := s.expect(int(position), now)
 		for field := range actual {
 			actual[field] += differences[field*count+i]
 		}
-		q := actual.request()
-		s.encoded = q.Append(s.encoded[:0])
-		batch = batch.Append(s.roster.members[position].ID, s.encoded)
+		// The request goes through its bytes, so that it is checked as any other is.
+		q, start := actual.request(), len(s.expanded)
+		s.expanded = q.Append(s.expanded)
+		s.arrivals = append(s.arrivals, arrival{id: s.contacts[position].id, body: s.expanded[start:], position: int(position), enrolled: true})
 	}
-	s.expanded = batch
-	return batch, true
+	return s.arrivals, true
 }

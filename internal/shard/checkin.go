@@ -23,6 +23,7 @@ const lull = 50 * time.Millisecond
 // A contact is what it takes to admit a device's next request, and to give its
 // last one the same answer again.
 type contact struct {
+	id     checkin.DeviceID // as in the roster, which is not in the cache
 	number checkin.Number
 	// version is the highest that it has been sent or has named, as far as countLimit allows.
 	version   plan.Version
@@ -49,25 +50,29 @@ type arrival struct {
 	saved checkin.ReportNumber
 }
 
-func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
+// checkIns serves an entry's whole requests, and then those that were abridged.
+func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outcome) {
 	if answer {
-		out.Answers = make(Answers, 0, len(batch)*3/2)
+		out.Answers = make(Answers, 0, out.Work*3/2)
 	}
-	budget, r := s.budget(), wire.NewReader(batch)
-	var room [32]arrival
-	saved := Block{Data: s.filed[:0]}
+	budget, saved := s.budget(), Block{Data: s.filed[:0]}
 	var serving checkin.DeviceID
 	defer namePanic(&serving)
-	for r.More() {
-		for _, a := range s.fetch(&r, room[:0]) {
-			serving = a.id
-			verdict := s.checkIn(&a, budget, &saved)
+	serve := func(arrivals []arrival) {
+		for i := range arrivals {
+			serving = arrivals[i].id
+			verdict := s.checkIn(&arrivals[i], budget, &saved)
 			if answer {
-				reply := s.reply(&a, verdict)
+				reply := s.reply(&arrivals[i], verdict)
 				out.Answers = out.Answers.Append(verdict, &reply)
 			}
 		}
 	}
+	var room [32]arrival
+	for r := wire.NewReader(whole); r.More(); {
+		serve(s.fetch(&r, room[:0]))
+	}
+	serve(abridged)
 	s.countVotes()
 	s.filed = saved.Data
 	if len(saved.Data) > 0 {
@@ -102,7 +107,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 func (s *Shard) touch(position int) {
 	c, account := &s.contacts[position], s.ledger.Account(position)
 	// These lie at most a cache line apart, from the start of each to its end.
-	s.fetched += uint64(c.number) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
+	s.fetched += uint64(c.id) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
 	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
 }
 

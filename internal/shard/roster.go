@@ -48,7 +48,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
 			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts, a.ID.RestoreDelay())
 			r.add(m)
-			s.contacts = append(s.contacts, contact{rating: a.Rating, filing: filing{activeUntil: s.age}})
+			s.contacts = append(s.contacts, contact{id: a.ID, rating: a.Rating, filing: filing{activeUntil: s.age}})
 		}
 		members[n] = r.members[i]
 	}

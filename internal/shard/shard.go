@@ -43,7 +43,9 @@ type Shard struct {
 	request  checkin.Request
 	encoded  []byte
 	filed    []byte // a block's data, while it grows
-	expanded Batch
+	expanded []byte // the bodies of arrivals
+	arrivals []arrival
+	columns  []int64
 	fetched  uint64
 }
 
@@ -69,7 +71,7 @@ type Outcome struct {
 // Apply applies the entry that the log holds at the given index and term.
 // Answers are made only if asked for: followers have nobody to give them to.
 func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
-	checkIns, expanded := s.expand(e)
+	abridged, expanded := s.expand(e.Abridged)
 	if e.Stamp.Term != term || !expanded {
 		return Outcome{Err: ErrDeposed}
 	}
@@ -89,8 +91,8 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	case e.Suspension.Action != 0:
 		out.Err = s.applySuspension(e.Suspension)
 	}
-	out.Work = len(checkIns)
-	s.checkIns(checkIns, answer, &out)
+	out.Work = len(e.CheckIns) + len(s.expanded)
+	s.checkIns(e.CheckIns, abridged, answer, &out)
 	return out
 }
 

@@ -60,6 +60,9 @@ func Restore(snapshot []byte) (*Shard, error) {
 	if err := r.End(); err != nil {
 		return nil, fmt.Errorf("shard snapshot: %w", err)
 	}
+	for position := range s.contacts {
+		s.contacts[position].id = s.roster.members[position].ID
+	}
 	return s, nil
 }
 
