@@ -23,7 +23,7 @@ import (
 )
 
 // hearing is how long a reading of capacity waits for a shard that has no leader or no majority.
-const hearing = shard.Beat + 400*time.Millisecond
+const hearing = shard.SlowBeat + 400*time.Millisecond
 
 func (s *Server) capacityRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/capacity", id: "get-capacity", summary: "Read the reserve now"},

@@ -40,8 +40,7 @@ const (
 	maxClerks = 8
 	// An emptied socket is left to fill for an eighth of a beat. Waking for each
 	// packet would cost more than all else that is done with it.
-	calmNap  = shard.Beat / 8
-	stormNap = storm.UrgentInterval / 8
+	napsPerBeat = 8
 )
 
 // Shards is where a door sends what it has opened.
@@ -50,6 +49,8 @@ type Shards interface {
 	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
 	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
 	Time() unit.UTC
+	// Beat returns how often they commit when there is no storm.
+	Beat() time.Duration
 }
 
 // Config is a Door's world. Its functions return what is true now.
@@ -146,9 +147,9 @@ func (d *Door) read() {
 		switch {
 		case n == batchSize:
 		case d.inStorm(now):
-			time.Sleep(stormNap)
+			time.Sleep(storm.UrgentInterval / napsPerBeat)
 		default:
-			time.Sleep(calmNap)
+			time.Sleep(d.cfg.Shards.Beat() / napsPerBeat)
 		}
 	}
 }

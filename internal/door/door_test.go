@@ -113,6 +113,8 @@ func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Ans
 	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
 }
 
+func (p *porch) Beat() time.Duration { return shard.Beat }
+
 func (p *porch) Time() unit.UTC { return unit.FromTime(time.Now()) }
 
 type socket struct{ *porch }

@@ -134,6 +134,7 @@ func (l *lane) run() {
 // next takes the oldest batch, or says when that is due: zero if there is none.
 func (l *lane) next() (*batch, time.Duration) {
 	now, clusterTime := l.d.cfg.Clock.Now(), l.d.cfg.Shards.Time()
+	beat := l.d.cfg.Shards.Beat()
 	l.d.mu.Lock()
 	defer l.d.mu.Unlock()
 	if l.serving != nil {
@@ -144,7 +145,7 @@ func (l *lane) next() (*batch, time.Duration) {
 		return nil, 0
 	}
 	b := l.waiting[0]
-	if delay := storm.ForwardDelay(clusterTime, now.Sub(b.heldSince), b.urgent); delay > 0 {
+	if delay := storm.ForwardDelay(clusterTime, now.Sub(b.heldSince), beat, b.urgent); delay > 0 {
 		return nil, delay
 	}
 	l.waiting = slices.Delete(l.waiting, 0, 1)

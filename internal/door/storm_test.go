@@ -16,7 +16,7 @@ func report(number checkin.Number) checkin.Request {
 
 // took sends a request just after a beat, and returns how long its reply took.
 func (p *porch) took(q checkin.Request) time.Duration {
-	time.Sleep(shard.UntilBeat(p.Time()) + time.Millisecond)
+	time.Sleep(shard.UntilBeat(p.Time(), shard.Beat) + time.Millisecond)
 	began := time.Now()
 	p.send(sealed(home, q), there)
 	<-p.out

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"prearm/internal/checkin"
 	"prearm/internal/replica"
@@ -53,6 +54,9 @@ func decodeEntry(data []byte, scratch *[]byte) (shard.Entry, error) {
 	}
 	return shard.DecodeEntry(plain)
 }
+
+// Interval implements [replica.Steady].
+func (*machine) Interval() time.Duration { return idle }
 
 func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
 

@@ -32,6 +32,8 @@ const (
 type news struct {
 	mu    sync.Mutex
 	heard map[shard.ID]*bulletin
+	// restlessUntil is when the last word of a restless shard grows old.
+	restlessUntil unit.Instant
 }
 
 type bulletin struct {
@@ -73,6 +75,9 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
+		if restless(&s) {
+			n.restlessUntil = max(n.restlessUntil, stamped.Add(newsLife))
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *seat) run() {
 func (s *seat) await(first *job) []*job {
 	jobs := []*job{first}
 	if first.patient {
-		beat := time.NewTimer(shard.UntilBeat(s.k.Time()))
+		beat := time.NewTimer(shard.UntilBeat(s.k.Time(), s.k.Beat()))
 		defer beat.Stop()
 		for due := false; !due && jobs[len(jobs)-1].patient; {
 			select {

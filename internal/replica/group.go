@@ -137,6 +137,9 @@ func (g *Group) start(f *floors, out *transport) (*raft.Raft, error) {
 		Logger:             hclog.NewNullLogger(),
 		NoLegacyTelemetry:  true,
 	}
+	if steady, ok := g.newMachine().(Steady); ok {
+		config.CommitTimeout = steady.Interval()
+	}
 	node, err := raft.NewRaft(config, applier{g}, scribe{g.store.log, g}, g.store.votes, g.store, out)
 	if err != nil {
 		return nil, err

@@ -27,6 +27,12 @@ type Machine interface {
 	Restore(snapshot []byte) error
 }
 
+// A Steady machine's leader always proposes again within Interval. That entry tells the
+// followers of the last commit, so they need no message of their own for it.
+type Steady interface {
+	Interval() time.Duration
+}
+
 // Applied is what an entry leaves to be done outside the machine.
 type Applied struct {
 	// Block, unless empty, joins the group's history, filed under Minutes.

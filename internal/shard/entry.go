@@ -18,8 +18,12 @@ const format = 1
 // waits for the same moments of cluster time, so that one entry serves them all.
 const Beat = 200 * time.Millisecond
 
+// SlowBeat takes its place while nothing at all is happening. Each entry costs
+// every replica a page of disk, however little it holds: journal/calm.md.
+const SlowBeat = 2 * Beat
+
 // UntilBeat returns the time from now to the next beat.
-func UntilBeat(now unit.UTC) time.Duration { return Beat - now.Sub(0)%Beat }
+func UntilBeat(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
 
 // An Entry is one record of a shard's log: all that its leader knew and was
 // asked at one moment. Every part but the stamp may be empty.

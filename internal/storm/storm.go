@@ -19,7 +19,7 @@ import (
 // Doors forward at the same moments of cluster time, so that one entry serves them
 // all: each costs the five replicas some 2 ms of CPU, however little it holds.
 const (
-	// UrgentInterval is the time between those moments in a storm. In calm it is shard.Beat.
+	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' beat.
 	UrgentInterval = 40 * time.Millisecond
 	// Span is how long a storm lasts after its latest report.
 	Span = 2 * time.Second
@@ -33,8 +33,8 @@ const (
 )
 
 // ForwardDelay returns how much longer a door holds a batch, which it began to hold age ago.
-func ForwardDelay(now unit.UTC, age time.Duration, urgent bool) time.Duration {
-	interval := shard.Beat
+func ForwardDelay(now unit.UTC, age, beat time.Duration, urgent bool) time.Duration {
+	interval := beat
 	if urgent {
 		interval = UrgentInterval
 	}

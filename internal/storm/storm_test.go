@@ -43,7 +43,7 @@ func TestDoorsForwardTogether(t *testing.T) {
 		{UrgentInterval, 5 * ms, true, 0},
 		{UrgentInterval, 5 * ms, false, shard.Beat - UrgentInterval},
 	} {
-		if got := ForwardDelay(beat.Add(c.after), c.age, c.urgent); got != c.want {
+		if got := ForwardDelay(beat.Add(c.after), c.age, shard.Beat, c.urgent); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

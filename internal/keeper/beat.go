@@ -1,0 +1,30 @@
+package keeper
+
+import (
+	"time"
+
+	"prearm/internal/shard"
+	"prearm/internal/unit"
+)
+
+// shortCheckIn is the check-in period below which a slow beat would be a noticeable part of it.
+const shortCheckIn = 25 * shard.SlowBeat
+
+// Beat returns how often shards now commit, unless there is a storm. Nodes may
+// differ on it for a moment, which costs only some entries.
+func (k *Keeper) Beat() time.Duration { return k.news.beat(k.cfg.Clock.Now()) }
+
+func (n *news) beat(now unit.Instant) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now < n.restlessUntil {
+		return shard.Beat
+	}
+	return shard.SlowBeat
+}
+
+// restless reports whether a shard needs the whole cluster to keep the quick beat:
+// budget is on the move, a twentieth of its devices are responding, or they check in often.
+func restless(s *shard.Summary) bool {
+	return s.HandingOver || s.Responding > s.Present/20 || s.Orders.Terms.CheckIn < shortCheckIn
+}
