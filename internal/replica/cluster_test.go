@@ -165,7 +165,11 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 		},
 	}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
-		index, err := p.Group(id).Propose(entry).Wait()
+		g := p.Group(id)
+		if g == nil { // it was closed since the host looked
+			return nil, ErrNotLeader
+		}
+		index, err := g.Propose(entry).Wait()
 		if err != nil {
 			return nil, err
 		}
