@@ -119,7 +119,7 @@ func (s *Shard) Abridge(e *Entry) Order {
 	var whole Batch
 	order := make(Order, 0, count)
 	briefs := make([]brief, 0, count)
-	var room [32]arrival
+	var room [fetchAhead]arrival
 	for r := wire.NewReader(e.CheckIns); r.More(); {
 		for _, a := range s.fetch(&r, room[:0]) {
 			place := len(order) + len(briefs)
@@ -206,11 +206,13 @@ func (s *Shard) expand(abridged []byte) ([]arrival, bool) {
 		position = int((uint64(position) + uint64(step)) % uint64(len(s.contacts)))
 		positions[i] = int64(position)
 	}
-	for _, position := range positions {
-		s.touch(int(position))
-	}
 	s.arrivals = s.arrivals[:0]
 	for i, position := range positions {
+		if i%fetchAhead == 0 {
+			for _, ahead := range positions[i:min(i+fetchAhead, count)] {
+				s.touch(int(ahead))
+			}
+		}
 		actual := s.expect(int(position), now)
 		for field := range actual {
 			actual[field] += differences[field*count+i]

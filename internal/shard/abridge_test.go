@@ -104,3 +104,42 @@ func TestARenewalTakesUnderFiveBytesOfTheLog(t *testing.T) {
 		t.Error("time was spent on abridging a storm")
 	}
 }
+
+// BenchmarkCalm is applying and answering one renewal, from an entry of each kind.
+func BenchmarkCalm(b *testing.B) {
+	for _, kind := range []string{"whole", "abridged"} {
+		b.Run(kind, func(b *testing.B) {
+			const perEntry = 1000
+			w := newWorld(b, 1, static, shard.Size)
+			r := w.regions[0]
+			w.run(3 * time.Second)
+			w.dice.Shuffle(len(r.homes), func(i, j int) { r.homes[i], r.homes[j] = r.homes[j], r.homes[i] })
+			b.ResetTimer()
+			for n := 0; n < b.N; n += perEntry {
+				b.StopTimer()
+				w.now += shard.SlowBeat
+				e := w.stamped(r, shard.Entry{CheckIns: w.renewals(r, perEntry)})
+				var order shard.Order
+				if kind == "abridged" {
+					order = r.Abridge(&e)
+				}
+				for _, h := range r.homes[:perEntry] {
+					h.sequence++
+					h.open = []byte{}
+				}
+				r.index++
+				b.StartTimer()
+				answers := r.Apply(r.index, r.term, &e, true).Answers
+				b.StopTimer()
+				answers = order.Restore(answers)
+				for _, h := range r.homes[:perEntry] {
+					var reply []byte
+					_, reply, answers = answers.Next()
+					h.opened = w.now
+					w.receive(h, reply)
+				}
+				r.homes = append(r.homes[perEntry:], r.homes[:perEntry]...)
+			}
+		})
+	}
+}

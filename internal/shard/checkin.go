@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"prearm/internal/checkin"
@@ -19,6 +20,9 @@ const recallAfter = time.Second
 
 // lull is the longest mean time between check-ins that a shard aims for.
 const lull = 50 * time.Millisecond
+
+// fetchAhead is how many devices' state is brought into the cache at once.
+const fetchAhead = 32
 
 // A contact is what it takes to admit a device's next request, and to give its
 // last one the same answer again.
@@ -68,11 +72,16 @@ func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outc
 			}
 		}
 	}
-	var room [32]arrival
+	var room [fetchAhead]arrival
 	for r := wire.NewReader(whole); r.More(); {
 		serve(s.fetch(&r, room[:0]))
 	}
-	serve(abridged)
+	for arrivals := range slices.Chunk(abridged, fetchAhead) {
+		for i := range arrivals {
+			s.touch(arrivals[i].position)
+		}
+		serve(arrivals)
+	}
 	s.countVotes()
 	s.filed = saved.Data
 	if len(saved.Data) > 0 {
@@ -108,7 +117,7 @@ func (s *Shard) touch(position int) {
 	c, account := &s.contacts[position], s.ledger.Account(position)
 	// These lie at most a cache line apart, from the start of each to its end.
 	s.fetched += uint64(c.id) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
-	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.Holding.Watts) + uint64(s.ledger.SureFor(account))
+	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.SentAt()) + uint64(s.ledger.SureFor(account))
 }
 
 // checkIn serves one request.

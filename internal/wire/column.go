@@ -12,23 +12,29 @@ import (
 // Column appends the numbers, but not their count. None may be math.MinInt64/2 or
 // less, nor math.MaxInt64/2 or more.
 func Column(b []byte, numbers []int64) []byte {
-	var all, others, runs []uint64
-	run := uint64(0)
+	count := 0
 	for _, n := range numbers {
-		zigzag := uint64(n<<1 ^ n>>63)
-		all = append(all, zigzag)
-		if n == 0 {
-			run++
-			continue
+		if n != 0 {
+			count++
 		}
-		others = append(others, zigzag-1)
-		runs = append(runs, run)
-		run = 0
 	}
-	if 2*len(others) >= len(numbers) {
-		return appendCodes(Uint(b, len(numbers)), all)
+	if 2*count >= len(numbers) {
+		all := make([]uint64, len(numbers))
+		for i, n := range numbers {
+			all[i] = zigzag(n)
+		}
+		return appendCodes(Uint(b, len(all)), all)
 	}
-	return appendCodes(appendCodes(Uint(b, len(others)), runs), others)
+	runs, others := make([]uint64, 0, count), make([]uint64, 0, count)
+	runStart := 0
+	for i, n := range numbers {
+		if n != 0 {
+			runs = append(runs, uint64(i-runStart))
+			others = append(others, zigzag(n)-1)
+			runStart = i + 1
+		}
+	}
+	return appendCodes(appendCodes(Uint(b, count), runs), others)
 }
 
 // Column fills numbers with what [Column] wrote of as many.
@@ -55,6 +61,7 @@ func (r *Reader) Column(numbers []int64) {
 	}
 }
 
+func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }
 func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 
 // maxOrder is the highest order of code: the most low bits that are sent as they are.
@@ -87,7 +94,7 @@ func appendCodes(b []byte, numbers []uint64) []byte {
 		return b
 	}
 	order := bestOrder(numbers)
-	var w bitWriter
+	w := bitWriter{bytes: make([]byte, 0, len(numbers)*(order+4)/8+1)}
 	for _, n := range numbers {
 		n += 1 << order
 		width := bits.Len64(n) - 1
