@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/fleet"
 	"prearm/internal/seal"
@@ -139,6 +142,32 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		b.command(nodes, fleet.Command{Publish: authority.sign(successor(listed, listed.Nodes[:5]))})
 		if given() {
 			b.Error("it was given the secrets")
+		}
+	})
+}
+
+// A backup is encrypted, so a search of its file would find nothing whatever it held.
+func TestAnOpenedBackupHoldsNoSecret(t *testing.T) {
+	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
+		backup, err := openBytes(file, b.authority("/first"))
+		b.must(err)
+		b.must(b.disk.MkdirAll("/opened", 0o700))
+		for _, member := range backup.members.File {
+			plain, err := b.disk.Create(b.disk.PathJoin("/opened", member.Name), vfs.WriteCategoryUnspecified)
+			b.must(err)
+			b.must(readMember(backup.members, member.Name, func(r io.Reader) error {
+				_, err := io.Copy(plain, r)
+				return err
+			}))
+			b.must(plain.Close())
+		}
+		for _, secret := range b.secrets(nodes...) {
+			if paths := b.filesWith(secret, "/opened"); len(paths) > 0 {
+				b.Errorf("the secret of epoch %d is in %v", secret.Epoch, paths)
+			}
+		}
+		if manifest := b.read("/opened/" + manifestName); strings.Contains(manifest, "PRIVATE KEY") || !strings.Contains(manifest, "Tokens") {
+			b.Errorf("the manifest is %s", manifest)
 		}
 	})
 }
