@@ -160,3 +160,26 @@ allows the earlier of the true crossing and the device's own reading. A device t
 **Liars.** "No more than its rating could" compares a run with one that was never played. Upper bounds need no such run. For lower bounds
 the checker takes 97% of the share as what would have been, and only at times when nothing else could explain a shortfall. It bounds the power that
 is scored rather than the score, which would take a second copy of the scoring method.
+
+## A second review
+
+Someone who had written none of the checker forged a real history (2,000 homes, with liars, old disks and a wrong meter) in 24 ways, with a reader
+written from [the format's page](../docs/history.md). Fifteen were rejected for the right reason. Eight passed, and a false loan was rejected only for a side effect.
+All 24 are now rejected, and `check/loopholes_test.go` keeps their kinds.
+
+| what passed | because | now |
+|---|---|---|
+| an event stated 3 s late, with **every** record `missing` and no energy | the statement had only to overlap the true event, and the other checks went by its start and end | both lie within 100 ms of the truth |
+| an event stated 20 s too long, with a liar paid for them | the same | the same |
+| an empty series to score by, or none, or one 800 ms early | it was judged only with liars, only where it had samples, and to a second | it is judged in every run, over all of the event, to 250 ms and a round trip |
+| a step that was answered far above its threshold, and so a lease that had ended before it | the device's own word said when it had crossed | the true frequency must have been there |
+| a checkpoint that was never sent | that was counted as lost with the power, unless a later report followed | the history says whether the disk had it |
+| a loan that nobody lent | a region's own figure raised its limit, and one that relearns publishes its whole cover | a loan counts as far as others lend it, or had lent it |
+
+Reading found four more. A lapsed plan still counted as a plan that liars had left alone. One wrong clock, with any fault of the meter, excused every
+reply. A sensor that failed late in a run removed its home's earlier, unfinished wait. A response that had stopped for good still counted as reserve.
+
+**A wrong guess.** We first held the series between the least and the most of the *fleet's* power near each moment. That failed a true history
+(`TestClockSchedules/57`): some homes rose while others fell, and each is dated with its own error, so the reports' sum had a peak that the fleet never had. The bounds are now sums of each home's extremes.
+
+**Still loose.** With a wrong clock the series may be a second out. Liars are allowed their ratings in every sum, since promise 8 allows them that.

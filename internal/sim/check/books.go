@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -211,42 +210,5 @@ func outcome(a *activation, r *report) (_ history.Outcome, sure bool) {
 		return history.NoShare, r.energy == 0
 	default:
 		return history.Delivered, r.energy > 0
-	}
-}
-
-// checkEvents holds the statements' events to those of the true frequency.
-func (f *fleet) checkEvents() {
-	promise := &f.findings.Settlement
-	// The meter reads whole millihertz, twenty times a second. So a dip that
-	// grazes the trigger may go either way, as may two that are just 5 s apart.
-	const grazing, sampling = 0.002, 100 * time.Millisecond
-	// A glitch that it can read only twice is no event. One that it must read three times is.
-	const twice, thrice = 100 * time.Millisecond, 150 * time.Millisecond
-	for _, event := range f.trace.without(thrice-1).events(triggerHz-grazing, eventGap-sampling) {
-		if event.to+eventGap > f.Duration {
-			continue
-		}
-		promise.Checked++
-		n := 0
-		for _, stated := range f.books.Events {
-			n += count(f.stated(stated).meets(event))
-		}
-		if n != 1 {
-			promise.breaks(func() string { return fmt.Sprintf("the event at %s has %d statements", seconds(event.from), n) })
-		}
-	}
-	rows, possible := 0, f.trace.without(twice).events(triggerHz+grazing, eventGap+sampling)
-	for _, stated := range f.books.Events {
-		rows += len(stated.Rows)
-		s, n := f.stated(stated), 0
-		for _, event := range possible {
-			n += count(event.meets(s))
-		}
-		if n != 1 {
-			promise.breaks(func() string { return fmt.Sprintf("the statement for %s covers %d events", seconds(s.from), n) })
-		}
-	}
-	if rows > f.findings.rows && promise.Broken == 0 {
-		promise.breaks(func() string { return fmt.Sprintf("%d records are of devices that do not exist", rows-f.findings.rows) })
 	}
 }

@@ -25,9 +25,9 @@ func (d *device) judgeLiar(life *history.Life) {
 		rows, stated := d.rowsIn(event), d.stated(event)
 		limit := float64(life.Rating) * d.longestActivation(stated).Seconds()
 		switch {
-		case len(rows) > 1:
+		case len(rows) != 1:
 			d.breaks(promise, stated.from, "lies, and has %d records in the event's statement", len(rows))
-		case len(rows) == 1 && (rows[0].Energy < 0 || float64(rows[0].Energy) > math.Ceil(limit)):
+		case rows[0].Energy < 0 || float64(rows[0].Energy) > math.Ceil(limit):
 			d.breaks(promise, stated.from, "lies, and is settled for %d J, where its rating could give %.0f J", rows[0].Energy, limit)
 		}
 	}
@@ -84,16 +84,9 @@ func (f *fleet) checkContained() {
 			promise.breaks(func() string { return fmt.Sprintf("node %d stopped unbidden: %s", i, why) })
 		}
 	}
-	var liars float64
 	for i, region := range f.findings.regions {
 		if region.liars > 0 {
 			f.checkHonestPlans(i)
-		}
-		liars += region.liars
-	}
-	if liars > 0 {
-		for _, event := range f.books.Events {
-			f.checkResponse(event, liars)
 		}
 	}
 }
@@ -144,36 +137,4 @@ func (f *fleet) disturbed(region int) []span {
 		spans = append(spans, span{c.from, c.from + 2*f.Lease})
 	}
 	return spans
-}
-
-// checkResponse holds the power by which an event is scored to what the honest
-// homes delivered within a second of each moment, plus the liars' ratings.
-func (f *fleet) checkResponse(event history.Event, liars float64) {
-	promise, stated := &f.findings.Contained, f.stated(event)
-	if event.Response == nil {
-		promise.cannotJudge("the history lacks the power by which an event was scored")
-		return
-	}
-	promise.Checked++
-	first := f.sinceZero(int64(event.Response.From))
-	for i, watts := range event.Response.Watts {
-		at := first + time.Duration(i)*event.Response.Step
-		if !stated.has(at) || at+actWithin >= f.Duration {
-			continue
-		}
-		least, most := math.Inf(1), 0.0
-		for t := at - actWithin; t <= at+actWithin; t += tickEvery {
-			least = min(least, float64(f.totals.settled[f.totals.tick(t)]))
-			most = max(most, f.over(t, delivered))
-		}
-		least *= 1 - energyWithin
-		most = most*(1+energyWithin) + liars
-		if float64(watts) < least || float64(watts) > most {
-			promise.breaks(func() string {
-				return fmt.Sprintf("at %s the fleet is scored on %d W, but its honest homes and its liars' ratings allow %.0f to %.0f W",
-					seconds(at), watts, least, most)
-			})
-			return
-		}
-	}
 }

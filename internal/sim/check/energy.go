@@ -85,7 +85,7 @@ func (d *device) whyUnsettled(activation int) string {
 		return ""
 	case r != nil && r.saved():
 		return "more than one event fits a report, or none, so its energy is in no statement"
-	case r == nil && a.report == 0 && a.to < forever:
+	case r == nil && !d.onDisk(activation) && a.to < forever:
 		return "a home lost power or its disk, and no report of its activation turned up"
 	default:
 		return "a report was not yet saved when the run ended, so its statement is not final"
@@ -107,18 +107,6 @@ func (f *fleet) checkStatementsEnergy() []Statement {
 		}
 	}
 	return statements
-}
-
-// addSettledPower adds the home's power, as far as its records must show it, to the fleet's.
-func (d *device) addSettledPower() {
-	for _, r := range d.reports {
-		if a := &d.activations[r.activation]; r.placed {
-			for _, m := range d.during(span{a.from, a.recorded}) {
-				d.totals.settled.add(d.totals.tick(max(m.from, a.from)), int64(m.delivered))
-				d.totals.settled.add(d.totals.tick(min(m.to, a.recorded)), -int64(m.delivered))
-			}
-		}
-	}
 }
 
 // eventOf returns the statement of the event in which an activation began. A device

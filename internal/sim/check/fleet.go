@@ -31,6 +31,7 @@ func (f *fleet) summarise() *Summary {
 	f.checkCapacity()
 	f.checkCovers()
 	f.checkContained()
+	f.checkScores()
 	s.Statements = f.checkStatementsEnergy()
 	whole := true
 	for i, region := range f.Regions {
@@ -101,7 +102,9 @@ func (f *fleet) checkCovers() {
 }
 
 // loans returns a region's published loans at each tick. Between two whole
-// answers they may have been as either says.
+// answers they may have been as either says. A loan counts only as far as the other
+// regions are said to lend it. A region that relearns its plans publishes its whole
+// cover with no lender, and that keeps its loans where they were.
 func (f *fleet) loans(region int) []float64 {
 	loans := make([]float64, f.totals.ticks)
 	raise := func(s span, watts float64) {
@@ -112,9 +115,12 @@ func (f *fleet) loans(region int) []float64 {
 	since, last := f.totals.start, 0.0
 	for _, call := range f.calls {
 		said := call.regions[region]
-		raise(span{since, call.to}, max(last, float64(said.Borrowed)))
-		if last = max(last, float64(said.Borrowed)); !said.Partial {
-			since, last = call.from, float64(said.Borrowed)
+		borrowed := min(float64(said.Borrowed), max(call.lentTo(region), last))
+		last = max(last, borrowed)
+		raise(span{since, call.to}, last)
+		if !said.Partial {
+			since = call.from
+			last = borrowed
 		}
 	}
 	raise(span{since, f.Duration}, last)

@@ -128,7 +128,7 @@ func secondDip(s *story, seconds float64) {
 func undated(s *story, h *home, back float64) {
 	h.forget(19.26, 80)
 	h.facts["off"], h.facts["on"] = fact{1, (*history.Lane).Off}, fact{2, (*history.Lane).On}
-	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(11.3, 67)
+	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(12, 67)
 	h.facts["off again"], h.facts["on again"] = fact{20, (*history.Lane).Off}, fact{back, (*history.Lane).On}
 	h.facts["report"] = h.reports(back+0.5, 3, 10, checkin.Report{Number: 1, Energy: measured})
 	h.facts["saved"] = got(back+0.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 1})
@@ -154,7 +154,7 @@ func undatedInBoth(s *story, h *home) {
 	secondDip(s, 8)
 	undated(s, h, 75)
 	h.facts["on between"], h.facts["off between"] = fact{50, (*history.Lane).On}, fact{70, (*history.Lane).Off}
-	h.facts["began 2"], h.facts["full 2"] = began(61.1, 0, fallback), power(61.3, 67)
+	h.facts["began 2"], h.facts["full 2"] = began(61.1, 0, fallback), power(62, 67)
 	h.facts["ended 2"], h.facts["filed 2"] = fact{69.25, (*history.Lane).Ended}, filed(69.255, 2)
 	h.facts["report"] = h.reports(75.5, 3, 10, checkin.Report{Number: 1, Energy: measured}, checkin.Report{Number: 2, Energy: measured})
 	h.facts["saved"] = got(75.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 2})
@@ -314,7 +314,7 @@ var faultyHomes = []doctoring{
 	{"its next report has an old number, and is called saved and thrown away", "settlement energy", couldBePlaced, func(s *story, h *home) {
 		secondDip(s, 8)
 		rollBack(h)
-		h.facts["began 2"], h.facts["full 2"], h.facts["filed 2"] = began(61.1, 0, fallback), power(61.3, 67), filed(69.255, 1)
+		h.facts["began 2"], h.facts["full 2"], h.facts["filed 2"] = began(61.1, 0, fallback), power(62, 67), filed(69.255, 1)
 		h.facts["report 2"] = h.reports(69.26, 5, 10, checkin.Report{Number: 1, Energy: measured})
 		h.facts["saved 2"] = got(69.45, checkin.Reply{Number: 5, Saved: 1})
 		s.books.Events[1].Rows[0] = history.Row{Device: 1}

@@ -166,7 +166,7 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 		if call.to < c.to && call.regions[c.region].Armed > 0 {
 			r.ZeroMS = millis(call.from - c.from)
 		}
-		if call.to < c.to {
+		if call.to < c.to && !slices.ContainsFunc(call.regions, isPartial) {
 			r.CoverableEnd = f.coverable(call)
 		}
 	}
@@ -178,6 +178,8 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 	}
 	return r
 }
+
+func isPartial(said history.Capacity) bool { return said.Partial }
 
 // coverable returns the part of the contract that the connected regions' offers
 // and covers allowed, by one answer.

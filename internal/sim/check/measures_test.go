@@ -68,7 +68,7 @@ func TestAReportMayBeLostOnlyWithThePowerAtItsRelease(t *testing.T) {
 		s.books.Events[0].Rows[0] = history.Row{Device: 1}
 		summary := s.judge(t)
 		expect(t, "unfinished", summary.Storms[0].Unfinished, unfinished)
-		expect(t, "unsaved", summary.UnsavedAtEnd, unfinished)
+		expect(t, "unsaved", summary.UnsavedAtEnd, 1) // a checkpoint is on its disk either way
 	}
 }
 
@@ -132,6 +132,6 @@ func TestEventsOfATrace(t *testing.T) {
 		points = append(points, history.Point{At: time.Duration(second) * time.Second, Hz: hz})
 	}
 	f := newTrace(points)
-	expect(t, "the number of events", len(f.events(triggerHz, eventGap)), 2)
+	expect(t, "the number of events", len(f.stays(releaseHz, triggerHz, eventGap)), 2)
 	expect(t, "the number of activations", len(f.activations(0)), 3)
 }

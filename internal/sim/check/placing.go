@@ -3,8 +3,6 @@ package check
 import (
 	"slices"
 	"time"
-
-	"prearm/internal/sim/history"
 )
 
 // This file works out in which event each report truly happened, and whether the
@@ -163,13 +161,23 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	return c
 }
 
-// timeUnknowable reports whether both of the cluster's sources of time were
-// wrong: its nodes' clocks, and the reference meter's.
+// timeUnknowable reports whether both of the cluster's sources of time were wrong.
+// One wrong clock is outvoted among the three nodes that any reply needs, and a
+// meter that reads the wrong frequency still tells the time.
 func (w *world) timeUnknowable(at time.Duration) bool {
-	running := func(do string) bool {
-		return slices.ContainsFunc(w.Faults, func(f history.Fault) bool { return f.Do == do && w.lasting(f).has(at) })
+	var meterWrong bool
+	var wrongClocks []int
+	for _, f := range w.Faults {
+		switch {
+		case !w.lasting(f).has(at):
+		case f.Do == "meter" && f.Hz == 0:
+			meterWrong = true
+		case f.Do == "clock":
+			wrongClocks = append(wrongClocks, f.Nodes...)
+		}
 	}
-	return running("meter") && running("clock")
+	slices.Sort(wrongClocks)
+	return meterWrong && len(slices.Compact(wrongClocks)) > 1
 }
 
 // levelShown returns the deepest level that an activation's power bears witness to.

@@ -23,7 +23,7 @@ type doctoring struct {
 func onFallback(s *story, h *home) {
 	report := activationReport
 	report.Version = 0
-	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(11.3, 67)
+	h.facts["began"], h.facts["full"] = began(11.1, 0, fallback), power(12, 67)
 	h.facts["report"] = h.reports(19.26, 3, 10, report)
 	s.books.Events[0].Rows[0].Outcome = history.Fallback
 }
@@ -40,7 +40,7 @@ func droop(s *story) {
 	for _, h := range s.homes {
 		h.arm(line, 120)
 		h.rearm(line)
-		h.facts["full"] = power(11.3, 667)
+		h.facts["full"] = power(12, 667)
 	}
 }
 
@@ -61,6 +61,8 @@ func cutShort(h *home) {
 func cutShortTwice(s *story, h *home) {
 	glitch(s, 0, 0.5)
 	invent(s)
+	s.books.Events[1].Start = utc(41)
+	s.books.Events[1].End = utc(41.5)
 	h.move("filed", 12.1)
 	h.forget(15, 80)
 	h.facts["off"], h.facts["on"] = fact{15, (*history.Lane).Off}, fact{40.9, (*history.Lane).On}
@@ -100,7 +102,7 @@ var doctorings = []doctoring{
 		delete(h.facts, "full")
 	}},
 	{"follows the droop line", "", "", func(s *story, _ *home) { droop(s) }},
-	{"falls short of the droop line", "act", "delivered 400 W", func(s *story, h *home) { droop(s); h.facts["full"] = power(11.3, 400) }},
+	{"falls short of the droop line", "act", "delivered 400 W", func(s *story, h *home) { droop(s); h.facts["full"] = power(12, 400) }},
 
 	{"the lease ends in mid-response", "", "", func(_ *story, h *home) { h.arm(kilowatt, 18) }},
 	{"the lease ends above its step", "", "", func(_ *story, h *home) {
@@ -255,13 +257,7 @@ var doctorings = []doctoring{
 		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
 		raise(s, 20, plan.Curve{Watts: 2000})
 	}},
-	{"and with one", "", "", func(s *story, _ *home) {
-		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
-		raise(s, 20, plan.Curve{Watts: 2000})
-		for _, call := range s.calls[20:] {
-			call.Regions[0].Borrowed = 20 * unit.Kilowatt
-		}
-	}},
+	{"and with one", "", "", func(s *story, _ *home) { overOnLoan(s, 20*unit.Kilowatt, 20*unit.Kilowatt) }},
 	{"a smaller contract is given a lease", "", "", func(s *story, _ *home) {
 		s.run.Changes = []history.Change{{At: after(5), Shares: []unit.Watts{90_000}}}
 	}},
@@ -297,7 +293,7 @@ var doctorings = []doctoring{
 }
 
 func TestDoctoredHistories(t *testing.T) {
-	for _, d := range slices.Concat(doctorings, lateLeases, earlySavings, energies, placings, liars, envelopes, faultyHomes) {
+	for _, d := range slices.Concat(doctorings, lateLeases, earlySavings, energies, placings, liars, envelopes, faultyHomes, falseBooks, falseResponses) {
 		t.Run(d.name, func(t *testing.T) {
 			s := faultless()
 			d.doctor(s, s.homes[0])

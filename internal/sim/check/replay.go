@@ -102,7 +102,7 @@ type moment struct {
 	fallback, carriedFallback bool
 	version                   uint64        // of follows
 	owes                      history.Curve // is follows, or that of a plan which it has taken since
-	planned                   int32         // the share of its latest plan, valid or not
+	planned                   int32         // the share of its latest plan, unless that lapsed through no fault of the home
 	asked, delivered, able    int32
 	acked                     int32 // the share of its latest acknowledged plan, if unexpired
 	activation                int   // the latest, or -1
@@ -132,7 +132,7 @@ func (d *device) judge(life *history.Life) {
 	d.addFreshPower()
 	d.addAcknowledged()
 	d.addPlanned()
-	d.addSettledPower()
+	d.addScoreBounds()
 }
 
 func (d *device) breaks(promise *Tally, at time.Duration, format string, args ...any) {
@@ -200,6 +200,9 @@ func (d *device) advance(t time.Duration) {
 			now.leased, now.plan = false, history.Curve{}
 			if now.active && !now.started {
 				now.settled = now.from // only now does its fallback come to be owed
+			}
+			if !d.misled() {
+				now.planned = 0
 			}
 			d.lapsed = d.lapsed || now.from >= 0 && !d.misled() && !d.cutOff(d.life.Region, now.from, afterCut)
 		}

@@ -65,9 +65,8 @@ func (d *device) addFreshPower() {
 	var atTrigger, atFull int32
 	for i := range d.moments {
 		m := &d.moments[i]
-		able := m.able * int32(count(m.limits == 0))
-		shallow := max(min(owed(m.plan, 0), able)-m.delivered, 0)
-		deep := max(min(owed(m.plan, deepest), able)-m.delivered, 0)
+		shallow := max(m.deliverable(0)-m.delivered, 0)
+		deep := max(m.deliverable(deepest)-m.delivered, 0)
 		tick := d.totals.tick(m.from - d.host.Offset)
 		region.freshAtTrigger.add(tick, int64(shallow-atTrigger))
 		region.freshAtFull.add(tick, int64(deep-atFull))

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -107,6 +108,9 @@ func (d *device) responds() {
 	}
 	a.responded = now.from
 	d.checkStart()
+	if low, own := d.lowest(), thresholdHz(int(now.follows.Level)); low > own+d.margin && now.follows.Level > 0 {
+		d.breaks(&d.findings.Lease, now.from, "responded at %.3f Hz, above its own threshold of %.2f Hz", low, own)
+	}
 	if now.started {
 		return // its threshold is the trigger, where its lease has been judged
 	}
@@ -121,6 +125,23 @@ func (d *device) responds() {
 		d.breaks(&d.findings.Lease, now.from, "reached its threshold at %s, after its lease had ended at %s, and used the plan",
 			seconds(crossed), seconds(g.expiry))
 	}
+}
+
+// lowest returns the lowest frequency that the device can have read in its present activation.
+func (d *device) lowest() float64 {
+	low, _ := d.trace.extremes(d.activations[d.now.activation].from-actWithin, d.now.from)
+	return low
+}
+
+// mayAsk returns the most that the device's curves can have asked of it in its present activation.
+func (d *device) mayAsk() int32 {
+	now := &d.now
+	own := now.follows.Watts
+	if now.follows.Line {
+		height := (triggerHz - d.lowest() + d.margin) / (triggerHz - fullHz)
+		own = min(own, int32(math.Ceil(height*float64(own))))
+	}
+	return max(own, now.carried.Watts)
 }
 
 // stops takes a response out of force. What the device owes stays as it was, and
@@ -159,6 +180,8 @@ func (d *device) power(r *history.Record) {
 			d.breaks(&d.findings.Lease, now.from, "asked for %d W outside any activation", r.Asked)
 		} else if r.Asked > limit {
 			d.breaks(&d.findings.Lease, now.from, "asked for %d W on a curve of %d W", r.Asked, limit)
+		} else if r.Asked > d.mayAsk() {
+			d.breaks(&d.findings.Lease, now.from, "asked for %d W, where its line asks for at most %d W", r.Asked, d.mayAsk())
 		} else if a := &d.activations[now.activation]; now.asked == 0 && d.life.Switched {
 			a.switches++
 			d.findings.switchesMax = max(d.findings.switchesMax, a.switches)

@@ -114,12 +114,46 @@ func (d *device) toldSaved(request int, number uint64, said time.Duration) {
 	}
 }
 
+// onDisk reports whether the device's disk must hold the report of an activation
+// that is over, or a checkpoint of it.
+func (d *device) onDisk(activation int) bool {
+	a := &d.activations[activation]
+	if a.report != 0 {
+		return true
+	}
+	if a.to == forever || d.rolledBackSince(a.from) {
+		return false
+	}
+	synced := func(f filing) bool { return f.activation == activation && f.at+syncWithin <= a.powerLost }
+	return a.recorded > a.from || slices.ContainsFunc(d.filings, synced)
+}
+
+// withheld reports whether the device never sent a report that its disk must have held,
+// although the cluster went on answering it. A device may wait for the first replies
+// of a boot, which give it its numbers and the time.
+func (d *device) withheld(activation int) bool {
+	const plenty = 4
+	if !d.onDisk(activation) || d.reportOf(activation) != nil || d.awaitsEarlier(activation) {
+		return false
+	}
+	since, answered := max(d.activations[activation].to, d.booted)+actWithin, map[time.Duration]bool{}
+	for _, t := range d.told {
+		if t.asked > since {
+			answered[t.asked] = true
+		}
+	}
+	return len(answered) >= plenty
+}
+
+// awaitsEarlier reports whether a report of an earlier activation is still unsaved, and may stand in this one's way.
+func (d *device) awaitsEarlier(activation int) bool {
+	return slices.ContainsFunc(d.reports, func(r report) bool { return r.activation < activation && !r.saved() })
+}
+
 // passedOver reports whether the device never sent a report that its disk must
 // have held, although it sent a later one.
 func (d *device) passedOver(activation int) bool {
-	a := &d.activations[activation]
-	held := a.report != 0 || a.recorded > a.from && !d.rolledBackSince(a.from)
-	return held && d.reportOf(activation) == nil && slices.ContainsFunc(d.reports, func(r report) bool { return r.activation > activation })
+	return d.onDisk(activation) && d.reportOf(activation) == nil && slices.ContainsFunc(d.reports, func(r report) bool { return r.activation > activation })
 }
 
 // losePower notes which reports may go with a device's memory.
@@ -187,7 +221,7 @@ func (d *device) rolledBackSince(t time.Duration) bool {
 // awaitsSaving reports whether the device still has a report to get saved.
 func (d *device) awaitsSaving() bool {
 	for i := range d.activations {
-		if r := d.reportOf(i); d.activations[i].report != 0 && (r == nil || !r.saved()) {
+		if r := d.reportOf(i); d.onDisk(i) && (r == nil || !r.saved()) {
 			return true
 		}
 	}
@@ -205,6 +239,9 @@ func (d *device) checkSaved() {
 		case d.passedOver(i):
 			promise.Checked++
 			d.breaks(promise, a.to, "never sent its report %d, though it sent later ones", a.filed)
+		case d.withheld(i):
+			promise.Checked++
+			d.breaks(promise, a.to, "never sent its report %d, though the cluster went on answering it", a.filed)
 		}
 	}
 }

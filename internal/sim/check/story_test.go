@@ -29,6 +29,8 @@ type story struct {
 	lateSyncs [5]float64
 	unwatched bool
 	stored    []history.Stored
+	// forgeScore changes the true power, by which the events are otherwise scored.
+	forgeScore func(*history.Response)
 }
 
 type home struct {
@@ -140,7 +142,10 @@ func (h *home) reports(s float64, n checkin.Number, v plan.Version, reports ...c
 func (s *story) measure(t *testing.T) {
 	folder := new(history.Memory)
 	writeLane(t, folder, 0, s.homes, zero.Add(s.run.Duration))
+	score := &history.Response{From: utc(0), Step: 50 * time.Millisecond}
+	score.Watts = make([]unit.Watts, s.run.Duration/score.Step)
 	err := history.ReadLane(folder, 0, 0, func(life *history.Life) {
+		addToScore(score, life)
 		var joules float64
 		var last history.Record
 		for _, r := range life.Records {
@@ -158,12 +163,30 @@ func (s *story) measure(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, event := range s.books.Events {
+	if s.forgeScore != nil {
+		s.forgeScore(score)
+	}
+	for n, event := range s.books.Events {
+		s.books.Events[n].Response = cmp.Or(event.Response, score)
 		for i, row := range event.Rows {
 			if row.Energy == measured {
 				event.Rows[i].Energy = s.homes[row.Device-1].energy
 			}
 		}
+	}
+}
+
+// addToScore adds all that an honest home delivers.
+func addToScore(score *history.Response, life *history.Life) {
+	var last int32
+	for _, r := range life.Records {
+		if life.Liar || r.Kind != history.Power && r.Kind != history.Off {
+			continue
+		}
+		for i := max(int(r.At.Sub(zero)/score.Step), 0); i < len(score.Watts); i++ {
+			score.Watts[i] += unit.Watts(r.Watts - last)
+		}
+		last = r.Watts
 	}
 }
 

@@ -50,6 +50,8 @@ const (
 	// Two dips cannot be told apart if their lengths or depths differ by less than these.
 	lengthDoubt  = 1500 * time.Millisecond
 	depthDoubtHz = 0.02
+	// seriesWithin is how early or late a report may show its home's power, on a perfect network.
+	seriesWithin = 250 * time.Millisecond
 	// sensorErrorHz is how far out a sound sensor may be.
 	sensorErrorHz = 0.01
 	// usable is the part of what homes could give now that they could still promise a lease later.

@@ -33,8 +33,9 @@ type totals struct {
 	start   time.Duration // of the first tick; at most zero
 	ticks   int
 	waiting sum
-	settled sum // the honest homes' power that statements must show
-	regions []regionTotals
+	// The least and the most power by which the honest homes may be scored.
+	scoredLeast, scoredMost sum
+	regions                 []regionTotals
 }
 
 type regionTotals struct {
@@ -43,7 +44,7 @@ type regionTotals struct {
 	shed                         sum // the switched loads' part of delivered
 	// What a new dip would add to delivered, at those two levels.
 	freshAtTrigger, freshAtFull sum
-	// The shares of the latest plans, valid or not, and what the homes could give.
+	// The shares of the latest plans, and what the homes could give.
 	planned, able sum
 	// inForce is what each judged level adds to the one above it.
 	inForce []sum
@@ -71,7 +72,8 @@ func (w *world) judgedLevels() (first, n int) {
 func newTotals(w *world) *totals {
 	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickEvery), regions: make([]regionTotals, len(w.Regions))}
 	t.ticks = t.tick(w.Duration)
-	t.waiting, t.settled = make(sum, t.ticks), make(sum, t.ticks)
+	t.waiting = make(sum, t.ticks)
+	t.scoredLeast, t.scoredMost = make(sum, t.ticks), make(sum, t.ticks)
 	_, levels := w.judgedLevels()
 	for i := range t.regions {
 		r := &t.regions[i]
@@ -93,7 +95,8 @@ func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(t
 
 func (t *totals) accumulate() {
 	t.waiting.accumulate()
-	t.settled.accumulate()
+	t.scoredLeast.accumulate()
+	t.scoredMost.accumulate()
 	for _, r := range t.regions {
 		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged}, r.inForce...) {
 			s.accumulate()
@@ -118,6 +121,19 @@ func most(curves [3]history.Curve, level int) int64 {
 	return int64(max(owed(curves[0], level), owed(curves[1], level), owed(curves[2], level)))
 }
 
+// deliverable returns what the device would truly deliver at a level, under a valid plan.
+// A device responds once in an activation, so from then on only that response counts.
+func (m *moment) deliverable(level int) int32 {
+	if m.limits != 0 {
+		return 0
+	}
+	watts := min(owed(m.plan, level), m.able)
+	if m.active && m.started {
+		return min(watts, owed(m.follows, level))
+	}
+	return watts
+}
+
 // addPower adds the device to its region's sums over time.
 func (d *device) addPower() {
 	region := &d.totals.regions[d.life.Region]
@@ -127,8 +143,7 @@ func (d *device) addPower() {
 	for i := range d.moments {
 		m := &d.moments[i]
 		tick := d.totals.tick(m.from - d.host.Offset)
-		able := m.able * int32(count(m.limits == 0))
-		shallow, deep := min(owed(m.plan, 0), able), min(owed(m.plan, deepest), able)
+		shallow, deep := m.deliverable(0), m.deliverable(deepest)
 		region.atTrigger.add(tick, int64(shallow-atTrigger))
 		region.atFull.add(tick, int64(deep-atFull))
 		// Delivery is compared with the frequency, which the host played by its own clock.

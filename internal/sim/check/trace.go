@@ -16,6 +16,8 @@ func (s span) has(t time.Duration) bool { return s.from <= t && t < s.to }
 
 func (s span) meets(o span) bool { return max(s.from, o.from) < min(s.to, o.to) }
 
+func (s span) covers(o span) bool { return s.from <= o.from && o.to <= s.to }
+
 func (s span) widened(by time.Duration) span { return span{s.from - by, s.to + by} }
 
 func anyHas(spans []span, t time.Duration) bool {
@@ -103,10 +105,10 @@ func (f trace) without(longest time.Duration) trace {
 	return f
 }
 
-// events returns the stays under the release level that touch the given
-// frequency, with those that are under gap apart merged.
-func (f trace) events(touch float64, gap time.Duration) []span {
-	stays := slices.DeleteFunc(f.below(releaseHz), func(s span) bool {
+// stays returns the stays under one frequency that touch a lower one, with those
+// that are less than gap apart merged.
+func (f trace) stays(under, touch float64, gap time.Duration) []span {
+	stays := slices.DeleteFunc(f.below(under), func(s span) bool {
 		low, _ := f.extremes(s.from, s.to)
 		return low > touch
 	})

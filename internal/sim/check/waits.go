@@ -16,7 +16,7 @@ type wait struct {
 
 func (d *device) measureWaits() {
 	seen := -1
-	for _, a := range d.activations {
+	for i, a := range d.activations {
 		s := d.storm(a.from)
 		if s < 0 || !d.storms[s].has(a.from) {
 			continue
@@ -30,11 +30,17 @@ func (d *device) measureWaits() {
 			continue // the history ended first, or the power did
 		}
 		saved, recorded := d.rearmed(a)
-		if done := max(saved, recorded); done <= d.misreadsFrom { // a faulty sensor may never release it
+		if done := max(saved, recorded); !d.heldUpBySensor(i, done) {
 			d.addWait(s, from, saved, done)
 		}
 	}
 	d.missedStorms(seen+1, len(d.storms))
+}
+
+// heldUpBySensor reports whether a faulty sensor may have made a wait longer: by
+// putting off the release, or by tripping the device again before it was done.
+func (d *device) heldUpBySensor(i int, done time.Duration) bool {
+	return slices.ContainsFunc(d.activations[i:], func(a activation) bool { return a.to > d.misreadsFrom && a.from < done })
 }
 
 // missedStorms counts as waiting for ever a device that had power throughout a

@@ -34,6 +34,8 @@ type world struct {
 	latestReleases []span
 	// releases are the true frequency's, in order. Waits are reported by these.
 	releases []time.Duration
+	// scoreDoubt is how early or late a true report may show its home's power.
+	scoreDoubt time.Duration
 
 	calls       []call // those that were answered, by their start
 	longestCall time.Duration
@@ -45,6 +47,16 @@ type call struct {
 	span
 	node    int
 	regions []history.Capacity
+}
+
+// lentTo returns the most that a region can have borrowed: all that the others lend.
+func (c *call) lentTo(region int) (watts float64) {
+	for i, said := range c.regions {
+		if i != region {
+			watts += float64(said.Lent)
+		}
+	}
+	return watts
 }
 
 // A cut is a time for which a region reached no node.
@@ -73,6 +85,11 @@ func readWorld(folder history.Folder) (*world, error) {
 	if err := w.takeCalls(calls); err != nil {
 		return nil, err
 	}
+	for i, event := range w.books.Events {
+		if event.Response == nil {
+			return nil, fmt.Errorf("settlement.json lacks the power by which event %d was scored", i)
+		}
+	}
 	w.sortBooks()
 	return &w, nil
 }
@@ -87,9 +104,10 @@ func (w *world) derive() error {
 	}
 	w.margin = 0.001 + neverSigmas*w.NoiseHz
 	w.follow(newTrace(w.Frequency))
-	w.events = w.trace.events(triggerHz, eventGap)
+	w.events = w.trace.stays(releaseHz, triggerHz, eventGap)
 	w.findReleases()
 	w.findDips()
+	w.scoreDoubt = w.datingDoubt()
 	w.latestReleases = w.trace.activations(sensorErrorHz)
 	return nil
 }

@@ -27,7 +27,7 @@ type Event struct {
 	End   unit.UTC `json:"end_ms"` // zero if it was still running
 	// Partial says that the statement admitted to lacking a shard.
 	Partial bool `json:"partial,omitempty"`
-	// Response is what the event was scored by. Only a run with liars records it.
+	// Response is what the event was scored by.
 	Response *Response `json:"response,omitempty"`
 	// Rows are as the API gave them, doubles and all.
 	Rows []Row `json:"-"`

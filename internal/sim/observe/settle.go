@@ -78,10 +78,9 @@ func (o *Observer) statement(ctx context.Context, event api.Event) (history.Even
 		return settled, err
 	}
 	settled.Partial = len(statement.Lacking) > 0
-	if o.scenario.Fleet.Hostile.Share > 0 {
-		if settled.Response, err = o.response(ctx, event.ID, statement.Revision); err != nil {
-			return settled, err
-		}
+	settled.Response, err = o.response(ctx, event.ID, statement.Revision)
+	if err != nil {
+		return settled, err
 	}
 	records, w := io.Pipe()
 	defer records.Close()

@@ -1,0 +1,83 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// This file holds the statements' events to those of the true frequency. The
+// other checks of a statement go by its own start and end, so those must be true.
+
+const (
+	// The meter reads whole millihertz, twenty times a second. So a dip that
+	// grazes a level may go either way, as may two that are just 5 s apart.
+	meterDoubtHz = 0.002
+	meterDoubt   = 100 * time.Millisecond
+	// A glitch that the meter can read only twice is no event. One that it must read three times is.
+	readTwice  = 100 * time.Millisecond
+	readThrice = 150 * time.Millisecond
+)
+
+func (f *fleet) checkEvents() {
+	promise := &f.findings.Settlement
+	sure := f.trace.without(readThrice - 1)
+	for _, event := range sure.stays(releaseHz-meterDoubtHz, triggerHz-meterDoubtHz, eventGap-meterDoubt) {
+		// The meter stops with the run, and must have had time to see the dip.
+		event.to = min(event.to, f.Duration-actWithin)
+		if low, _ := sure.extremes(event.from, event.to); event.from >= event.to || low > triggerHz-meterDoubtHz {
+			continue
+		}
+		promise.Checked++
+		f.checkStated(event)
+	}
+	possible := f.trace.without(readTwice).stays(releaseHz+meterDoubtHz, triggerHz+meterDoubtHz, eventGap+meterDoubt)
+	rows := 0
+	for _, event := range f.books.Events {
+		rows += len(event.Rows)
+		f.checkHappened(f.stated(event), possible)
+	}
+	if rows > f.findings.rows && promise.Broken == 0 {
+		promise.breaks(func() string { return fmt.Sprintf("%d records are of devices that do not exist", rows-f.findings.rows) })
+	}
+}
+
+// checkStated demands one statement for an event, which covers all of it.
+func (f *fleet) checkStated(event span) {
+	var statements []span
+	for _, e := range f.books.Events {
+		if stated := f.stated(e); stated.meets(event) {
+			statements = append(statements, stated)
+		}
+	}
+	switch promise := &f.findings.Settlement; {
+	case len(statements) != 1:
+		promise.breaks(func() string {
+			return fmt.Sprintf("the event at %s has %d statements", seconds(event.from), len(statements))
+		})
+	case !statements[0].widened(meterDoubt).covers(event):
+		promise.breaks(func() string {
+			return fmt.Sprintf("the event from %s to %s is stated as only %s to %s",
+				seconds(event.from), seconds(event.to), seconds(statements[0].from), seconds(statements[0].to))
+		})
+	}
+}
+
+// checkHappened demands that a statement lies within one of the events that the meter could have seen.
+func (f *fleet) checkHappened(stated span, possible []span) {
+	events := slices.DeleteFunc(slices.Clone(possible), func(event span) bool { return !event.meets(stated) })
+	if stated.to == forever {
+		stated.to = f.Duration - eventGap // it could not be known to have ended
+	}
+	switch promise := &f.findings.Settlement; {
+	case len(events) != 1:
+		promise.breaks(func() string {
+			return fmt.Sprintf("the statement for %s covers %d events", seconds(stated.from), len(events))
+		})
+	case !events[0].widened(meterDoubt).covers(stated):
+		promise.breaks(func() string {
+			return fmt.Sprintf("the statement from %s to %s is longer than its event, of %s to %s",
+				seconds(stated.from), seconds(stated.to), seconds(events[0].from), seconds(events[0].to))
+		})
+	}
+}

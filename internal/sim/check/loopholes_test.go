@@ -1,0 +1,140 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/sim/history"
+	"prearm/internal/unit"
+)
+
+// The forgeries in this file were made by a reviewer, and once passed as true.
+
+// overOnLoan takes north 20 kW over its share, and has every answer publish the given loan.
+func overOnLoan(s *story, borrowed, lent unit.Watts) {
+	s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
+	raise(s, 20, plan.Curve{Watts: 2000})
+	for i := range s.calls {
+		s.calls[i].Regions[0].Borrowed = borrowed
+		s.calls[i].Regions = append(s.calls[i].Regions, history.Capacity{Region: "south", Lent: lent})
+	}
+}
+
+// relearns has north publish its whole cover, and south lend nothing, from 10 s on.
+func relearns(s *story) {
+	for _, call := range s.calls[10:] {
+		call.Regions[0].Borrowed = 25_000
+		call.Regions[1].Lent = 0
+	}
+}
+
+func wrongTime(meter history.Fault, clocks ...int) func(*story, *home) {
+	return func(s *story, h *home) {
+		meter.Do = "meter"
+		meter.From = at(-10)
+		s.run.Faults = []history.Fault{meter, {Do: "clock", From: at(-10), Nodes: clocks, By: time.Hour}}
+		secondDip(s, 8)
+		undated(s, h, 50)
+		h.facts["off for good"] = fact{55, (*history.Lane).Off}
+		unplace(s, 0, 1)
+	}
+}
+
+var falseBooks = []doctoring{
+	{"the event starts late, so that every report is a stray", "settlement", "stated as only 13.750 s", func(s *story, _ *home) {
+		event := &s.books.Events[0]
+		event.Start = utc(13.75)
+		s.books.Unmatched = s.disks[0]
+		for i, row := range event.Rows {
+			event.Rows[i] = history.Row{Device: row.Device}
+		}
+	}},
+	{"the event ends early", "settlement", "to 18.000 s", func(s *story, _ *home) { s.books.Events[0].End = utc(18) }},
+	{"the event ends late, and a liar is paid for that", "settlement", "longer than its event", func(s *story, h *home) {
+		lie(s, h)
+		s.books.Events[0].Response = nil
+		s.books.Events[0].End = utc(40)
+		s.books.Events[0].Rows[0].Energy = 60_000
+	}},
+	{"the event never ends", "settlement", "longer than its event", func(s *story, _ *home) { s.books.Events[0].End = 0 }},
+	{"an event that ends with the run has no statement", "settlement", "0 statements", func(s *story, _ *home) {
+		s.run.Duration = 22 * time.Second
+		s.books.Events = nil
+		s.books.Unmatched = s.disks[0]
+	}},
+	{"a liar has no record", "contained", "has 0 records", func(s *story, h *home) {
+		lie(s, h)
+		s.books.Events[0].Rows = s.books.Events[0].Rows[1:]
+	}},
+	{"with no liars, the score is 5% high", "energy", "scored on 105000 W", func(s *story, _ *home) {
+		s.forgeScore = func(r *history.Response) { r.Watts[300] = 105_000 }
+	}},
+	{"or half a second early", "energy", "at 10.800 s the fleet is scored", func(s *story, _ *home) {
+		s.forgeScore = func(r *history.Response) { r.From -= 500 }
+	}},
+	{"or stops in mid-event", "energy", "scored only from", func(s *story, _ *home) {
+		s.forgeScore = func(r *history.Response) { r.Watts = r.Watts[:300] }
+	}},
+	{"a checkpoint is never sent", "saved", "went on answering it", func(s *story, h *home) {
+		cutShort(h)
+		h.forget(19.01, 80)
+		for i := range 4 {
+			at, number := 30+float64(i), checkin.Number(3+i)
+			h.facts[string(rune('a'+i))] = sent(at, number, 10)
+			h.facts[string(rune('A'+i))] = got(at+0.1, checkin.Reply{Number: number, Recorded: 10})
+		}
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+	}},
+	{"two clocks and the meter's are wrong, so a report is unplaced", "", "", wrongTime(history.Fault{By: time.Hour}, 0, 1)},
+	{"or only one clock and the meter's", "settlement energy", couldBePlaced, wrongTime(history.Fault{By: time.Hour}, 0)},
+	{"or two clocks and the meter's frequency", "settlement energy", couldBePlaced, wrongTime(history.Fault{Hz: 49.7}, 0, 1)},
+}
+
+var falseResponses = []doctoring{
+	{"a device says that it reached its step while its lease was valid", "lease", "above its own threshold", func(_ *story, h *home) {
+		onStep(h, 11.65, 11.85)
+		h.move("responds", 11.2)
+	}},
+	{"a line is answered in full at two thirds of its depth", "lease", "its line asks for at most", func(s *story, h *home) {
+		droop(s)
+		h.facts["more"] = power(14, 1000)
+	}},
+	{"a liar lets the others' plans lapse", "contained", "planned for 0 W", func(s *story, h *home) {
+		lie(s, h)
+		for _, other := range s.homes[1:] {
+			reply := granting(3, 20, kilowatt, 30)
+			reply.Saved, reply.Recorded = 1, 10
+			other.facts["fresh grant"] = got(19.45, reply)
+		}
+		for _, call := range s.calls[49:] {
+			call.Regions[0].Armed = 0
+		}
+	}},
+	{"a loan has no lender", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 20_000, 0) }},
+	{"a region that relearns keeps its loan", "", "", func(s *story, _ *home) { overOnLoan(s, 20_000, 20_000); relearns(s) }},
+	{"but gains none", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 5000, 5000); relearns(s) }},
+}
+
+func TestASensorThatFailsLaterExcusesNoWait(t *testing.T) {
+	s := faultless()
+	h := s.homes[0]
+	delete(h.facts, "recorded")
+	h.facts["fails"] = fact{70, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: 50}) }}
+	if storm := s.judge(t).Storms[0]; storm.Unfinished != 1 {
+		t.Errorf("%d of %d devices are unfinished, want 1", storm.Unfinished, storm.Devices)
+	}
+}
+
+func TestAResponseThatHasStoppedIsNoReserve(t *testing.T) {
+	s := faultless()
+	s.run.Sustain = 5 * time.Second
+	for _, h := range s.homes[:30] {
+		h.facts["restored"] = power(17, 0)
+		h.facts["stops"] = fact{17.001, (*history.Lane).Stops}
+	}
+	if fleet := s.judge(t).Fleet; fleet.DeliverableMin != 0.7 {
+		t.Errorf("the fleet's reserve was %v at the least, want 0.7", fleet.DeliverableMin)
+	}
+}

@@ -1,0 +1,120 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file judges the series of the fleet's power, from which an event's score
+// and so its pay are worked out. A wrong series breaks promise 10, or promise 8
+// if the fleet has liars.
+
+// addScoreBounds adds the least and the most that the home's reports may show at
+// each tick. Each home's dates are out by their own amount, so a bound is the sum
+// of the homes' extremes, and not the extreme of their sum.
+func (d *device) addScoreBounds() {
+	delivered, settled := steps{{at: -forever}}, steps{{at: -forever}}
+	for i := range d.moments {
+		delivered = delivered.then(d.moments[i].from, d.moments[i].delivered)
+	}
+	for i := range d.activations {
+		a, r := &d.activations[i], d.reportOf(i)
+		if r == nil || !r.placed {
+			continue
+		}
+		for _, m := range d.during(span{a.from, a.recorded}) {
+			settled = settled.then(max(m.from, a.from), m.delivered)
+		}
+		settled = settled.then(a.recorded, 0)
+	}
+	d.addExtreme(d.totals.scoredLeast, settled, slices.Min)
+	d.addExtreme(d.totals.scoredMost, delivered, slices.Max)
+}
+
+// steps are the changes of a home's power, in order.
+type steps []shareChange
+
+func (s steps) then(at time.Duration, watts int32) steps {
+	if s[len(s)-1].watts == watts {
+		return s
+	}
+	return append(s, shareChange{at, watts})
+}
+
+// addExtreme adds, at each tick, an extreme of the power within scoreDoubt of that tick.
+func (d *device) addExtreme(total sum, power steps, extreme func([]int32) int32) {
+	var edges []time.Duration // at which a change enters or leaves the window
+	watts := make([]int32, len(power))
+	for i, change := range power {
+		watts[i] = change.watts
+		if i > 0 {
+			edges = append(edges, change.at-d.scoreDoubt, change.at+d.scoreDoubt)
+		}
+	}
+	slices.Sort(edges)
+	after := func(t time.Duration) int {
+		return sort.Search(len(power), func(i int) bool { return power[i].at > t })
+	}
+	var last int32
+	for _, at := range edges {
+		now := extreme(watts[after(at-d.scoreDoubt)-1 : after(at+d.scoreDoubt)])
+		total.add(d.totals.tick(at), int64(now-last))
+		last = now
+	}
+}
+
+func (f *fleet) checkScores() {
+	var liars float64
+	for _, region := range f.findings.regions {
+		liars += region.liars
+	}
+	promise := &f.findings.Energy
+	if liars > 0 {
+		promise = &f.findings.Contained
+	}
+	for _, event := range f.books.Events {
+		promise.Checked++
+		if fault := f.scoreFault(event, liars); fault != "" {
+			promise.breaks(func() string { return fault })
+		}
+	}
+}
+
+// scoreFault holds an event's series to what the honest homes delivered around
+// each moment, plus the liars' ratings. It returns what is wrong, or nothing.
+func (f *fleet) scoreFault(event history.Event, liars float64) string {
+	stated, series := f.stated(event), event.Response
+	first := f.sinceZero(int64(series.From))
+	end := first + time.Duration(len(series.Watts))*series.Step
+	if first > stated.from || end < min(stated.to, f.Duration-actWithin) {
+		return fmt.Sprintf("the event at %s is scored only from %s to %s", seconds(stated.from), seconds(first), seconds(end))
+	}
+	for i, watts := range series.Watts {
+		at := first + time.Duration(i)*series.Step
+		if !stated.has(at) || at+actWithin >= f.Duration {
+			continue
+		}
+		tick := f.totals.tick(at)
+		least := float64(f.totals.scoredLeast[tick]) * (1 - energyWithin)
+		most := float64(f.totals.scoredMost[tick])*(1+energyWithin) + liars
+		if float64(watts) < least || float64(watts) > most {
+			return fmt.Sprintf("at %s the fleet is scored on %d W, but its honest homes and its liars' ratings allow %.0f to %.0f W",
+				seconds(at), watts, least, most)
+		}
+	}
+	return ""
+}
+
+// datingDoubt returns how far in time a true series may lie from the homes' power.
+// A home learns the time over the network, and a wrong time can be corrected only roughly.
+func (w *world) datingDoubt() time.Duration {
+	if slices.ContainsFunc(w.Faults, func(f history.Fault) bool { return f.Do == "clock" }) {
+		return actWithin
+	}
+	lag := time.Duration(w.hostLag() * float64(time.Millisecond))
+	return min(seriesWithin+w.RTT+lag, actWithin)
+}
