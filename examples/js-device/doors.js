@@ -8,6 +8,7 @@ const SENDS_BEFORE_WIDENING = 10;
 const DEFAULT_RESEND_WAIT = 1000;
 const MIN_RESEND_WAIT = 100;
 const MAX_RESEND_WAIT = 7000;
+const OUTAGE_INTERVAL = 1600;
 const MIN_RENEWAL_WAIT = 1000;
 
 function fromRandomStart(list) {
@@ -117,7 +118,7 @@ class Doors {
 
   #wait(plain) {
     const first = this.#sends === 0;
-    const limit = Math.min(this.#resend * (4 / 3) ** this.#sends, 4 * this.#resend, MAX_RESEND_WAIT);
+    const limit = Math.min(this.#resend * (4 / 3) ** this.#sends, Math.max(4 * this.#resend, OUTAGE_INTERVAL), MAX_RESEND_WAIT);
     const wait = first ? limit : limit * (0.75 + Math.random() / 4);
     return plain || (first && this.#straying) ? Math.max(wait, MIN_RENEWAL_WAIT) : wait;
   }

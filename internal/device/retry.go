@@ -21,9 +21,10 @@ const (
 
 	// maxBackoff leaves time for two tries in the 15 s after a long cut.
 	maxBackoff = 7 * time.Second
-	// mostSlowing bounds a wait by the first. A cluster that names 400 ms hears from
-	// every device within 1.6 s of the end of an outage.
-	mostSlowing = 4
+	// A wait grows to mostSlowing times the first, or to outageInterval if that is
+	// longer. That is how soon a cluster hears from every device after an outage.
+	mostSlowing    = 4
+	outageInterval = 1600 * time.Millisecond
 
 	// newsGap is the least time between a request and the next that only
 	// brings a changed offer which still covers the share.
@@ -124,10 +125,10 @@ func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Dura
 	// Each wait is a third longer. Losses come in bursts of seconds, and a device
 	// that has backed off is slow to see the end of one.
 	limit := r.first
-	for range min(try, 5) {
+	for range min(try, 10) {
 		limit += limit / 3
 	}
-	limit = min(limit, maxBackoff, mostSlowing*r.first, max(d.plan.Lease/8, r.first))
+	limit = min(limit, maxBackoff, max(mostSlowing*r.first, outageInterval), max(d.plan.Lease/8, r.first))
 	return door, limit*3/4 + d.upTo(limit/4)
 }
 

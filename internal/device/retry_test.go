@@ -14,7 +14,7 @@ func sendsAfterARelease(seed uint64) (times []time.Duration, doors []int) {
 	r := newRig(seed)
 	r.boot()
 	r.run(time.Second, plan.Nominal)
-	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 400 * time.Millisecond})
+	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 300 * time.Millisecond})
 	r.run(2*time.Second, 49_700)
 	began := r.now
 	r.sent = func(_ Send, door int) {

@@ -68,6 +68,7 @@ type Config struct {
 // A Door serves devices over UDP and, as an http.Handler, over HTTPS.
 type Door struct {
 	cfg    Config
+	cores  int
 	counts counts
 	inbox  chan *delivery
 	// stormUntil is that of the lane that saw a report last.
@@ -102,6 +103,7 @@ func Open(cfg Config) *Door {
 	cores := min(runtime.GOMAXPROCS(0), maxClerks)
 	d := &Door{
 		cfg:       cfg,
+		cores:     min(cores, runtime.NumCPU()),
 		inbox:     make(chan *delivery, inboxBatches),
 		visitors:  visitors{positions: map[checkin.DeviceID]int32{}},
 		lanes:     map[shard.ID]*lane{},

@@ -182,6 +182,7 @@ func (l *lane) answer(b *batch, answers shard.Answers) {
 		answers = l.match(callers, answers, now)
 		for _, a := range l.answers {
 			if a.outcome == Answered {
+				a.waited = now.Sub(b.begun)
 				outcomes[l.clerk.reply(a, now)]++
 			} else {
 				outcomes[a.outcome]++

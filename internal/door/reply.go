@@ -44,7 +44,8 @@ func (to *returnPath) turnAway() {
 type answer struct {
 	to      *caller
 	body    []byte
-	outcome Outcome // once it is sent
+	outcome Outcome       // once it is sent
+	waited  time.Duration // at this door
 	// first is set if the shard had not seen the request before.
 	first bool
 }
@@ -55,7 +56,7 @@ type replier struct {
 	// What the replies of this batch say; looked up for the first.
 	keys   *Keys
 	layout topology.Topology
-	resend time.Duration
+	crowd  int // this node's part of the fleet
 
 	body, sealed []byte
 	out          []udp.Packet
@@ -72,9 +73,9 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	if r.keys == nil {
 		r.keys = r.d.cfg.Keys()
 		r.layout = r.d.cfg.Topology()
-		r.resend = resendDelay(r.layout)
+		r.crowd = devicesPerNode(r.layout)
 	}
-	reply.Resend = r.resend
+	reply.Resend = storm.ResendDelay(r.crowd, r.d.cores, a.waited)
 	reply.Renew = r.asksToRenew(to, now)
 	if to.askDoors {
 		reply.Doors = r.layout.Doors(to.sender.Device)
@@ -106,10 +107,10 @@ func (r *replier) asksToRenew(to *caller, now unit.Instant) bool {
 	return r.d.invitesHellos(to.sender.Device.Shard(), now)
 }
 
-func resendDelay(t topology.Topology) time.Duration {
+func devicesPerNode(t topology.Topology) int {
 	devices := 0
 	for _, region := range t.Regions {
 		devices += region.Devices
 	}
-	return storm.ResendDelay(devices, len(t.Members()))
+	return devices / max(len(t.Members()), 1)
 }

@@ -2,8 +2,8 @@
 // door forwards, when a leader commits, how long a device waits for a reply, and
 // which resends a door serves. The device's half is in device/retry.go.
 //
-// Nothing here knows how fast a node is, and nothing needs to. Batches grow when a
-// node is slow, which makes it cheaper for each request. And a resend that comes too
+// Nobody tells it how fast a node is. Batches grow when a node is
+// slow, which makes it cheaper for each request. And a resend that comes too
 // soon costs little: the door that has the request merges it, and the others defer
 // to that door. journal/resends.md has the measurements.
 package storm
@@ -58,18 +58,25 @@ func Abandons(waited, took time.Duration) bool {
 	return waited >= plan.RequestLife/3+took
 }
 
-// A device's first wait for a reply. A shorter one finds a dead door or a lost
-// packet sooner. But even a merged copy is a packet, so a larger crowd waits longer.
+// A device's first wait for a reply. A shorter one finds a dead door or a lost packet
+// sooner. But even a merged copy is a packet, so the wait grows with a node's crowd:
+// by a part that more cores do not shorten, and a part that they share. Being out
+// by a factor of two costs about a tenth of the wait.
 const (
-	MinResendDelay       = 400 * time.Millisecond
-	maxResendDelay       = 4 * time.Second
-	resendDelayPerDevice = 8 * time.Microsecond
+	MinResendDelay = 300 * time.Millisecond
+	maxResendDelay = 4 * time.Second
+
+	serialDelayPerDevice = 4 * time.Microsecond
+	sharedDelayPerDevice = 10 * time.Microsecond
 )
 
-// ResendDelay returns the wait that replies name, in a cluster of the given size.
-func ResendDelay(devices, nodes int) time.Duration {
-	delay := resendDelayPerDevice * time.Duration(devices/max(nodes, 1))
-	return min(max(delay, MinResendDelay), maxResendDelay)
+// ResendDelay returns the wait that a reply names, at a node with so many devices and
+// cores. If the request has waited long, the node is slower than it looks, or a peer is.
+func ResendDelay(devices, cores int, waited time.Duration) time.Duration {
+	perDevice := serialDelayPerDevice + sharedDelayPerDevice/time.Duration(cores)
+	expected := max(perDevice*time.Duration(devices), MinResendDelay)
+	measured := min(waited/2, 3*expected) // an election says little of the next wait
+	return min(max(expected, measured), maxResendDelay)
 }
 
 const (

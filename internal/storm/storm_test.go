@@ -14,7 +14,7 @@ func TestHowTheConstantsRelate(t *testing.T) {
 		"a beat of calm is also one of a storm":                  shard.Beat%UrgentInterval == 0,
 		"a leader is ready for each beat of a storm":             GatherWait+CommitDelay(0) < UrgentInterval,
 		"a door that keeps its beat is not late":                 !Defers(1, 3*UrgentInterval),
-		"a door is late before the first resends reach it":       Defers(1, MinResendDelay*3/4),
+		"a door is late before the first resends reach it":       Defers(1, MinResendDelay),
 		"a resend after a lost reply is not taken to cross it":   CrossingWait < MinResendDelay,
 		"a storm outlasts an acknowledgement's first resends":    Span >= 4*MinResendDelay,
 		"a request is resent at least twice in its life":         2*maxResendDelay < plan.RequestLife,
@@ -49,12 +49,22 @@ func TestDoorsForwardTogether(t *testing.T) {
 	}
 }
 
-func TestTheResendDelayFollowsOnlyTheCrowd(t *testing.T) {
+func TestTheResendDelayFollowsTheCrowdAndTheQueue(t *testing.T) {
+	const ms = time.Millisecond
 	for _, c := range []struct {
-		devices, nodes int
-		want           time.Duration
-	}{{0, 0, MinResendDelay}, {240_000, 5, MinResendDelay}, {2_400_000, 15, 1280 * time.Millisecond}, {24_000_000, 5, maxResendDelay}} {
-		if got := ResendDelay(c.devices, c.nodes); got != c.want {
+		devices, cores int
+		waited, want   time.Duration
+	}{
+		{0, 1, 0, MinResendDelay},
+		{0, 1, shard.Beat, MinResendDelay},
+		{48_000, 4, 0, 312 * ms},
+		{48_000, 1, 0, 672 * ms},
+		{48_000, 4, 1500 * ms, 750 * ms},
+		{48_000, 4, time.Minute, 936 * ms},
+		{160_000, 4, 0, 1040 * ms},
+		{5_000_000, 4, 0, maxResendDelay},
+	} {
+		if got := ResendDelay(c.devices, c.cores, c.waited); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
