@@ -26,6 +26,9 @@ const (
 	maxBeat = 500 * time.Millisecond
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
+	// maxSurplus bounds the objections that a poll did not need, and leaves to the next.
+	// Without them, chance would leave one of a small shard's polls in 70 to the liars.
+	maxSurplus = 2 * minQuorum
 	// noticeDelay is how long a third of the devices may take to see a dip, and so
 	// to vote against calm. A reading takes 0.15 s, and the median home is at full power in 0.35 s.
 	noticeDelay = 500 * time.Millisecond
@@ -137,7 +140,8 @@ func (s *Shard) closePoll() {
 		c.length = min(p.lengths[rank], now.Slow.Sub(c.disturbed)+plan.ReleaseDwell)
 		s.noteCalm(s.ownCalm())
 	}
-	*p = poll{opened: now.Fast, moments: p.moments[:0], lengths: p.lengths[:0]}
+	surplus := min(max(p.against-quorum, 0), maxSurplus)
+	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0]}
 }
 
 // ownCalm returns the word of the last poll that was carried.

@@ -249,6 +249,37 @@ func TestLiarsCannotVoteADipAway(t *testing.T) {
 	}
 }
 
+// A poll of 1,000 homes hears ten of them, so now and then chance leaves one to the liars.
+func TestAFifthOfASmallShardFindsNoPollToItself(t *testing.T) {
+	for seed := range uint64(8) {
+		w := armed(t, seed, static, 1000)
+		r := w.regions[0]
+		var liars []*liar
+		for position := range 200 {
+			liars = append(liars, w.liar(position))
+		}
+		w.run(static.CheckIn)
+		w.quiet = false
+		began := w.now
+		w.run(2 * time.Second)
+		for len(liars) >= 6 {
+			for _, l := range liars[:6] {
+				d, _ := r.Device(l.ID)
+				q := claiming(d.Sent, 0)
+				q.Calm, q.HeldFor = plan.QuietAfter, checkin.MaxHeldFor
+				l.sequence++
+				q.Number = l.number()
+				r.inbox = append(r.inbox, packet{home: l.home, body: q.Append(nil)})
+			}
+			liars = liars[6:]
+			w.run(2 * tick)
+			if calm := r.Summary().Calm; calm.For > 0 && w.now-calm.Age > began+time.Second {
+				t.Fatalf("seed %d: the shard found calm %v into a dip", seed, w.now-calm.Age-began)
+			}
+		}
+	}
+}
+
 func (w *world) restore(r *region, backup []byte) {
 	var err error
 	if r.Shard, err = shard.Restore(backup); err != nil {
