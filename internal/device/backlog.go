@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 
 	"prearm/internal/checkin"
@@ -9,7 +10,8 @@ import (
 
 const (
 	// MaxBacklog bounds the unsaved reports: over three years of events. Beyond
-	// it, the oldest of those with the least energy makes way and is counted.
+	// it, the shortest of those with the least energy makes way and is counted.
+	// So a flapping sensor pushes out only its own false trips.
 	MaxBacklog = 1024
 	// detailedReports is how many of the newest keep the shape of their power.
 	// The rest keep its mean, which brings a full backlog to about 70 kB.
@@ -48,7 +50,8 @@ func level(r *checkin.Report) {
 func (k *disk) dropLeast() {
 	least := 0
 	for i := range k.Reports {
-		if k.Reports[i].Energy < k.Reports[least].Energy {
+		r, lowest := &k.Reports[i], &k.Reports[least]
+		if cmp.Or(cmp.Compare(r.Energy, lowest.Energy), cmp.Compare(r.Duration, lowest.Duration)) < 0 {
 			least = i
 		}
 	}

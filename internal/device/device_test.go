@@ -49,6 +49,21 @@ func TestALongDroopResponseFitsOneReport(t *testing.T) {
 	}
 }
 
+// With no share, every report has the same energy.
+func TestAFlappingSensorPushesOutNoRealDip(t *testing.T) {
+	r := armedRig(1, plan.Curve{})
+	r.run(4*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	real := r.stored().Reports[0]
+	for range MaxBacklog {
+		r.run(300*time.Millisecond, 49_790)
+		r.run(2*time.Second, plan.Nominal)
+	}
+	if _, dropped := r.Backlog(); dropped != 1 || r.stored().Reports[0].ID() != real.ID() {
+		t.Errorf("%d were dropped, and the oldest is %+v", dropped, r.stored().Reports[0])
+	}
+}
+
 func TestAFullBacklogDropsTheLeastAndDrains(t *testing.T) {
 	r := armedRig(1, plan.Curve{})
 	r.run(3*time.Minute, plan.Nominal)
