@@ -60,6 +60,9 @@ func (s *Server) replaceMeter(ctx context.Context, in *body[Recording]) (*struct
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReason(in.Body.Reason); err != nil {
+		return nil, err
+	}
 	from, to := in.Body.Period()
 	if from.IsZero() || to.IsZero() {
 		return nil, invalid("there are no samples: give from and to")

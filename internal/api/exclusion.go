@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"strings"
+	"unicode"
 
 	"prearm/internal/fleet"
 	"prearm/internal/settlement"
@@ -39,8 +40,19 @@ func (s *Server) exclude(ctx context.Context, in *exclusionRequest) (*struct{}, 
 	if reason == "" || strings.ContainsAny(reason[:1], "=+-@") {
 		return nil, invalid("reason %q: say why, and start with a word", in.Body.Reason)
 	}
+	if err := checkReason(reason); err != nil {
+		return nil, err
+	}
 	if _, err := s.device(ctx, in.id()); err != nil {
 		return nil, err
 	}
 	return nil, s.do(ctx, fleet.Command{Exclude: &fleet.Exclude{Event: in.Event, Device: in.id(), Reason: reason}})
+}
+
+// checkReason keeps out of the audit log whatever could forge or hide a line of it on a terminal.
+func checkReason(reason string) error {
+	if strings.ContainsFunc(reason, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return invalid("reason %q: write it on one line, with no control characters", reason)
+	}
+	return nil
 }

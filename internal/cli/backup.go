@@ -49,7 +49,7 @@ It is encrypted and signed. Only the holder of authority.json can read or restor
 				return err
 			}
 			result.File, result.Bytes, result.Begun, result.Digest = args[0], size, seal.Begun.Time(), seal.Digest
-			return file.Sync()
+			return nil
 		})
 		if err != nil {
 			return err

@@ -166,7 +166,10 @@ func (s session) findDevice(name, region string) (api.Device, error) {
 	var id checkin.DeviceID
 	if id.UnmarshalText([]byte(name)) == nil {
 		device, err := s.Device(s.ctx, id)
-		if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Status != http.StatusNotFound {
+		problem, refused := errors.AsType[*api.Problem](err)
+		unknown := refused && problem.Status == http.StatusNotFound
+		elsewhere := err == nil && region != "" && device.Region != region
+		if !unknown && !elsewhere {
 			return device, err
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -136,6 +138,10 @@ func (o operator) enrols() {
 
 	o.types("device show home --region coast", exitFailed, "no device has the name")
 	o.types("device show "+credential.ID.String(), exitOK, "a water_heater of 3000 W in coast", "state new")
+	o.types("device suspend "+credential.ID.String()+" --region north", exitFailed, "no device has the name")
+	o.types("device bar "+credential.ID.String(), exitOK, "barred")
+	o.types("status", exitOK, "barred_devices")
+	o.types("device unbar "+credential.ID.String(), exitOK)
 	o.types("device suspend tank", exitOK, "suspended tank")
 	o.types("device suspects", exitOK, "tank coast suspended")
 	o.types("device resume tank", exitOK, "resumed tank")
@@ -195,7 +201,10 @@ func (o operator) settles() {
 	if !strings.Contains(o.reads("records.csv"), ",home,north,battery,missing,0,,") || !strings.HasSuffix(o.reads("records.parquet"), "PAR1") || !strings.HasPrefix(o.reads("series.csv"), "t,f_hz,") {
 		o.Errorf("the files are wrong:\n%s", o.reads("records.csv"))
 	}
+	o.types("settle --csv same --series ./same", exitFailed, "its own")
+	o.types("device exclude home --event 1 --reason gone\x1b[2J", exitFailed, "one line")
 	o.types("settle 1 --revision 1 --close", exitOK, "closed")
+	o.types("settle 1 --revision 1 --reopen", exitFailed, "[reopen revision]")
 	o.types("events", exitOK, "closed 1")
 	o.types("strays --json", exitOK, `"total": 0`)
 	o.types("availability --from "+start, exitOK, "MEAN ARMED")
@@ -213,11 +222,17 @@ func (o operator) correctsAndExpires() {
 
 	o.types("retention show", exitOK, "kept for ever")
 	o.types("retention set 1w", exitFailed, "write it as 400d")
+	o.types("retention set 1ns", exitFailed, "write it as 400d")
 	o.types("retention set 1d", exitOK, "kept for 1d")
 	o.types("retention export old", exitBroken, "prearm settle 2 --close")
 	o.types("settle 2 --close --csv records.csv", exitOK)
 	o.types("retention export old", exitOK, "EXPORTED AND DELETED BEFORE")
 	o.types("settle 2 --csv again.csv", exitFailed, "have been exported and deleted")
+	o.types("settle 2 --csv again.csv --exports .", exitFailed, "lacks")
+	o.types("settle 2 --csv again.csv --exports old", exitOK, "closed")
+	if o.reads("again.csv") != o.reads("records.csv") {
+		o.Errorf("from the export, the records are %q", o.reads("again.csv"))
+	}
 
 	files, err := filepath.Glob("old/*")
 	o.ok(err)
@@ -227,6 +242,10 @@ func (o operator) correctsAndExpires() {
 	if kept, err := fs.ReadFile(export, "event-2-revision-1-records.csv"); err != nil || string(kept) != o.reads("records.csv") {
 		o.Errorf("the export %v has the records %q, %v", files, kept, err)
 	}
+	for _, name := range files {
+		o.writes(name, strings.Replace(o.reads(name), "Z,", "Z;", 1))
+	}
+	o.types("settle 2 --csv again.csv --exports old", exitFailed, "has been changed")
 }
 
 func (o operator) sharesAccess() {
@@ -236,6 +255,29 @@ func (o operator) sharesAccess() {
 	o.Setenv("PREARM_TOKEN", secret)
 	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
 	o.types("token list", exitFailed, `token "wall" has the role read`)
+}
+
+// As root, --csv /dev/null would otherwise put a plain file in the device's place.
+func TestOnlyAPlainFileIsWrittenOver(t *testing.T) {
+	t.Chdir(t.TempDir())
+	o := operator{T: t}
+	write := func(w io.Writer) error {
+		_, err := io.WriteString(w, "new")
+		return err
+	}
+	socket, err := net.Listen("unix", "socket")
+	o.ok(err)
+	defer socket.Close()
+	if writeWhole("socket", write) == nil {
+		t.Error("a socket was replaced by a file")
+	}
+
+	o.writes("file", "old")
+	o.ok(os.Symlink("file", "link"))
+	o.ok(writeWhole("link", write))
+	if o.reads("file") != "new" {
+		t.Error("a link was replaced, and its file left as it was")
+	}
 }
 
 func FuzzSheet(f *testing.F) {

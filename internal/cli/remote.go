@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/internal/client"
+	"prearm/internal/durable"
 	"prearm/internal/node"
 )
 
@@ -167,17 +168,26 @@ func (s session) progress(format string) func(args ...any) {
 	}
 }
 
-// writeWhole makes a file appear only once all of it is written, for its owner's eyes only.
+// writeWhole makes a file appear only once all of it is on the disk, for its owner's eyes only.
 func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file, and would be replaced by one: give another name", path)
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err)) // without the draft's name
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Close()); err != nil {
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
 }
 
 // timeFlag reads a time in RFC 3339, or a date.

@@ -57,7 +57,7 @@ func parsePeriod(text string) (time.Duration, error) {
 		days, err = strconv.ParseUint(number, 10, 15)
 		period = time.Duration(days) * 24 * time.Hour
 	}
-	if err != nil || period <= 0 {
+	if err != nil || period < time.Second {
 		return 0, fmt.Errorf("period %q: write it as 400d or 36h, or say forever", text)
 	}
 	return period, nil

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"net/http"
+	"path/filepath"
 	"strconv"
 
 	"github.com/dustin/go-humanize/english"
@@ -18,6 +21,7 @@ type settleFlags struct {
 	revision             int
 	close, reopen        bool
 	csv, parquet, series string
+	exports              string
 }
 
 func settleCommand() *cobra.Command {
@@ -45,10 +49,21 @@ until it is closed. The exit status is 1 if it lacks a shard.`,
 	flags.StringVar(&f.csv, "csv", "", "write one record for each device to `FILE`")
 	flags.StringVar(&f.parquet, "parquet", "", "write the same records as Parquet to `FILE`")
 	flags.StringVar(&f.series, "series", "", "write the fleet's power at 20 Hz to `FILE`")
+	flags.StringVar(&f.exports, "exports", "", "take an expired statement's files from this `FOLDER` of prearm retention export")
+	cmd.MarkFlagsMutuallyExclusive("revision", "reopen")
 	return cmd
 }
 
 func (f *settleFlags) run(s session, args []string) error {
+	paths := map[client.File]string{client.RecordsCSV: f.csv, client.RecordsParquet: f.parquet, client.SeriesCSV: f.series}
+	maps.DeleteFunc(paths, func(_ client.File, path string) bool { return path == "" })
+	distinct := make(map[string]bool)
+	for _, path := range paths {
+		distinct[filepath.Clean(path)] = true
+	}
+	if len(distinct) < len(paths) {
+		return errors.New("two flags name the same file: give each its own")
+	}
 	event, err := s.chooseEvent(args)
 	if err != nil {
 		return err
@@ -62,13 +77,8 @@ func (f *settleFlags) run(s session, args []string) error {
 	if err != nil {
 		return err
 	}
-	for file, path := range map[client.File]string{client.RecordsCSV: f.csv, client.RecordsParquet: f.parquet, client.SeriesCSV: f.series} {
-		if path == "" {
-			continue
-		}
-		if err := writeWhole(path, func(w io.Writer) error {
-			return s.Export(s.ctx, event, statement.Revision, file, &byteCounter{w: w, tell: s.progress("wrote %d MB of " + string(file))})
-		}); err != nil {
+	for file, path := range paths {
+		if err := writeWhole(path, func(w io.Writer) error { return f.export(s, statement, file, w) }); err != nil {
 			return fmt.Errorf("exporting %s: %w", path, err)
 		}
 	}
@@ -84,6 +94,17 @@ func (f *settleFlags) run(s session, args []string) error {
 		return broken(fmt.Errorf("the statement lacks shards %v: settle again when they can be heard", statement.Lacking))
 	}
 	return nil
+}
+
+func (f *settleFlags) export(s session, statement api.Statement, file client.File, w io.Writer) error {
+	err := s.Export(s.ctx, statement.Event, statement.Revision, file, &byteCounter{w: w, tell: s.progress("wrote %d MB of " + string(file))})
+	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Status != http.StatusGone {
+		return err
+	}
+	if f.exports == "" {
+		return fmt.Errorf("%w; give its folder with --exports", err)
+	}
+	return s.copyFromExports(f.exports, statement, file, w)
 }
 
 func (s session) chooseEvent(args []string) (uint64, error) {
