@@ -72,6 +72,9 @@ func (b *Books) revise(r settlement.Revision, byToken bool) (string, *Refusal) {
 	if byToken && len(revisions) >= maxRevisions {
 		return "", refuse(Forbidden, "event %d already has %d revisions: close it, or settle it with --authority", event.ID, len(revisions))
 	}
+	if refusal := b.refuseHeavy(event.ID); byToken && refusal != nil {
+		return "", refusal
+	}
 	if b.Statements == nil {
 		b.Statements = make(map[settlement.EventID][]settlement.Revision)
 	}

@@ -18,13 +18,16 @@ type Exclude struct {
 	Reason string
 }
 
-func (b *Books) exclude(x *Exclude) (string, *Refusal) {
+func (b *Books) exclude(x *Exclude, byToken bool) (string, *Refusal) {
 	event, refusal := b.event(x.Event)
 	if refusal != nil {
 		return "", refusal
 	}
 	if event.Closed {
 		return "", refuse(Conflict, "the statement of event %d is closed: reopen it first, with prearm settle --reopen", x.Event)
+	}
+	if refusal := b.refuseHeavy(x.Event); byToken && x.Reason != "" && refusal != nil {
+		return "", refusal
 	}
 	list := b.Exclusions[x.Event]
 	i, found := list.Find(x.Device)

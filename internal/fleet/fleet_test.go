@@ -14,6 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"prearm/internal/checkin"
 	"prearm/internal/contract"
 	"prearm/internal/plan"
 	"prearm/internal/settlement"
@@ -356,4 +357,39 @@ func FuzzApply(f *testing.F) {
 			t.Fatal("a replica that was restored from a snapshot has diverged")
 		}
 	})
+}
+
+// Each revision repeats its exclusions, so 5,100 requests of a token used to add 110 MB to every snapshot.
+func TestTokensCannotSwellTheBooks(t *testing.T) {
+	const events = 60
+	g := founded(t)
+	g.post(dipping(time.Minute, 8*time.Second).record(0, events*time.Minute, time.Second))
+	var most settlement.Exclusions
+	for id := range checkin.DeviceID(maxExclusions) {
+		most = append(most, settlement.Exclusion{Device: id, Reason: "x"})
+	}
+	g.Exclusions = map[settlement.EventID]settlement.Exclusions{}
+	stored := 0
+	for id := settlement.EventID(1); id < events; id++ {
+		g.Exclusions[id] = most
+		for n := range maxRevisions {
+			r := g.cut(id, n)
+			r.Excluded = most
+			if _, refusal := g.revise(*r, true); refusal != nil {
+				break
+			}
+			stored += len(most)
+		}
+	}
+	if first := len(g.Statements[1]) * len(most); first > 100_000 || stored > 1_000_000 {
+		t.Errorf("revisions hold %d exclusions, %d of them in one event", stored, first)
+	}
+
+	exclude := Command{Exclude: &Exclude{Event: events, Device: 1, Reason: "x"}, Bearer: HashSecret("secret")}
+	g.refuses(exclude, "--authority")
+	exclude.Bearer = nil
+	g.must(exclude)
+	r := g.cut(events, 1)
+	r.Excluded = g.Exclusions[events]
+	g.must(Command{Revise: r})
 }

@@ -109,7 +109,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Revise != nil:
 		return s.revise(*c.Revise, c.Bearer != nil)
 	case c.Exclude != nil:
-		return s.exclude(c.Exclude)
+		return s.exclude(c.Exclude, c.Bearer != nil)
 	case c.Close != nil:
 		return s.close(*c.Close)
 	case c.Reopen != 0:
