@@ -421,6 +421,7 @@
 - **Cause.** Nothing counted. The third rest was 43 s, and three was only the most that we had seen. We could not make it happen again on the recordings,
   in 300,000 runs of one load, but a grid that returns to the step after a minute does it every time.
 - **Fix.** After its third shedding a load stays off until the release. The three recordings are still followed within 3.6%.
+- **Missed because** the tests played recordings and looked at the power, and none drew a grid to make the count large.
 - **Kept out by** `device.TestALoadIsShedAtMostThreeTimesInAnActivation`, which failed with four.
 
 ## Slow replies shifted an event's series
@@ -565,3 +566,73 @@
 - **Fix.** One each time that the activation has grown by a fiftieth, and at least 0.2 s apart: now 99.3%. A dip of a minute takes 140 writes, where renewals take 4,000 a day.
 - **Missed because** the loss was written down as a limit, and the checker allowed each home its last checkpoint. It now allows only the new interval.
 - **Kept out by** `virtual.TestAStatementIsTrueThoughHalfTheHomesLosePowerInTheDip`, which failed before.
+## A clock that was ahead destroyed things for good
+
+- **Symptom.** All nodes restarted a month ahead. Setting the contract dropped every booked block. An export deleted a statement that was a minute old, and no event of the next 20 days could ever be settled.
+- **Fix.** Nothing goes for being old unless the cluster's clock, the live meter's and the caller's all say so.
+- **Missed because** the tests of clocks gave no orders while the time was wrong, and those of orders had a true clock.
+- **Kept out by** `api.TestAClockThatIsAheadDropsNoBlock` and `TestAClockThatIsAheadDeletesNoReportEarly`, which failed before.
+
+## One block made the contract unreadable
+
+- **Symptom.** A block that ended at `9999-12-31T23:59:59-23:00` was booked. In UTC that is the year 10000, which JSON cannot write, so an answer that held the contract broke its connection.
+- **Missed because** the fuzz test's times were all in UTC.
+- **Kept out by** `api.TestNoTimeSpoilsLaterAnswers`, which failed before.
+
+## A statement changed when it should not, and stayed when it should
+
+- **Symptom.** After a reopening, a post of the meter changed the closed revision's series. And once a clock had been put right, settling again kept the wrong contract and score, and that could be closed.
+- **Cause.** Only a replacement saved the old trace. Two revisions were taken to be the same if their totals were.
+- **Missed because** every test reopened by replacing, and changed a statement only by adding reports.
+- **Kept out by** `api.TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas` and `fleet.TestAStatementFollowsASaleWhoseTimeIsCorrected`, which failed before.
+
+## A silent meter hid a wrong clock, or a dip
+
+- **Symptom.** Nodes restarted a minute ahead, with no live meter, and every saved report was `missing`. A report with no date was put in a look-alike event, though its own dip could lie in a hole of the trace.
+  And one that fitted no event made records `unplaced` up to 30 s after it had been saved.
+- **Fix.** [Such records say unplaced](placement.md#what-it-cannot-know), within the report's bounds.
+- **Missed because** the simulated meter always confirms the first and last eras of a run, and its true recording is imported before settling.
+- **Kept out by** `api.TestAReportByAClockThatNothingConfirmsIsNeverMissing`, `settlement.TestAReportIsNotPlacedIfItMayLieInAHole` and seed 113 of `virtual.TestForgetfulSchedules`, which fail without the fixes.
+
+## A backup's parts are of different ages
+
+- **Symptom.** The books are copied first, then the shards, then the charter. After a restore, a name enrolled meanwhile could be enrolled again in another region. An export made meanwhile was
+  known only to the charter, so an expired statement could be reopened. An accepted loss in the fleet group does the same.
+- **Fix.** The books take the last export from such a charter. The leader claims every enrolled name again, and enrolment waits for that.
+- **Missed because** nothing was enrolled or exported during a test's backup.
+- **Kept out by** `node.TestARestoreClaimsTheNameOfEveryDevice` and `fleet.TestAnExportThatOnlyTheCharterKnowsOfStillHolds`, which failed before.
+
+## A skipped check-in came back
+
+- **Symptom.** A device sends a request until it is answered. If that met a bug, the shard would halt again just after the skip. Suspending or revoking the device needs that shard.
+- **Fix.** A panic names the device, and `prearm device bar` keeps it out by the charter. A hang names nobody.
+- **Missed because** the planted bug struck once.
+- **Kept out by** `virtual.TestAHomeThatHaltsItsShardIsBarredAndLosesNothing` and `shard.TestAPanicNamesTheDeviceThatWasBeingServed`.
+
+## A quiet year of strays took a thousand commits
+
+- **Symptom.** 14 s for three shards, and in proportion for more, while it held one of a node's two places for exports.
+- **Fix.** It reads as long a stretch as fits in a page.
+- **Missed because** the tests asked for a day. **Kept out by** `api.TestAQuietYearOfStraysTakesFewReads`, which failed before.
+
+## A token could swell every snapshot
+
+- **Symptom.** Each revision repeats its exclusions, so 5,100 requests could add 110 MB to the fleet group's state, and that for each event.
+- **Missed because** each list had a bound, and nobody multiplied them. **Kept out by** `fleet.TestTokensCannotSwellTheBooks`, which failed before.
+
+## Liars had one poll in 70 to themselves
+
+- **Symptom.** A shard of 1,000 homes found calm 7 s into a dip. **Fix.** [Surplus objections carry over](hand-over.md#word-of-calm).
+- **Missed because** the test's liars spent all their votes on the first poll, and it looked only at the ceiling, two minutes later.
+- **Kept out by** `shard.TestAFifthOfASmallShardFindsNoPollToItself`, which failed before.
+
+## A flapping sensor pushed out real reports
+
+- **Symptom.** A device with no share gives no energy, so a full backlog dropped its oldest report, and kept 1,024 false trips. Now the shortest goes.
+- **Missed because** the test's reports all had energy. **Kept out by** `device.TestAFlappingSensorPushesOutNoRealDip`, which failed before.
+
+## The command line did other than it was told
+
+- **Symptom.** `--csv` replaced a pipe with a plain file, as it would `/dev/null`. Two flags with one file left one of them. An id with `--region` suspended a device of another region.
+  `settle --revision 1 --reopen --close` failed, and left the statement open. `retention set 1ns` meant for ever. A reason's control characters reached the terminal from the audit log.
+- **Missed because** the tests typed only what the guide does. **Kept out by** `cli.TestAnOperatorsDay` and `TestOnlyAPlainFileIsWrittenOver`.

@@ -44,7 +44,8 @@ however long it travelled. A node *asks* its peers for news, so its own clock bo
 A poll lasts one beat, and hears 1% of the homes, so a majority would be 1% of the fleet lying together. But liars cannot keep honest homes out of a poll.
 So it goes by its worst votes, as many as a third of those that it expects: their date and their length are its word. Each device may vote twice in a period,
 so it takes a sixth of a shard to withhold the word for long. Just after a storm the honest have used their votes, so the calm is also no longer than the time
-since a quarter of the devices objected.
+since a quarter of the devices objected. A poll of 1,000 homes hears only ten, so by chance a tenth of them carried 2 dips in 12. Up to six objections that a poll did not need
+therefore count in the next. Each is still used once, so withholding the word costs what it did.
 
 One assumption is new: that a third of the homes see a dip within half a second. If they took a whole one, half a second's worth of leases could be lent twice.
 

@@ -47,4 +47,10 @@ Reading fewer of a device's reports only drops constraints, so it can leave a re
 
 ## What it cannot know
 
-A dip that devices answered and that the meter never recorded is not among the options. If an undated report of it fits exactly one recorded event, it is placed there, until the missing trace is imported and the event settled again.
+**A dip in a hole of the trace.** Every hole that is long enough to hide it is one more option for a poorly dated report, so it stays unplaced until the missing trace is imported.
+Holes count from the meter's first sample on, and a gap of under 30 s is not one.
+
+**A clock that nothing confirms.** If all nodes restart wrong while the meter is silent, the step looks like an outage. An era with no two confirmed neighbours is only taken to lie within a day of each neighbour.
+A report that fits no event by its date, but has the shape of one in that range, makes the record unplaced. It is never placed by that, which would pay for a false trip. The price, for a cluster
+with no live meter, is that settling reads a day more of reports. We did not leave the range open: one clock set to 2100 would have made every later statement read the whole archive.
+So a record can still say `missing` if the true outages on both sides of such an era exceed a day.

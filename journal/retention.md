@@ -16,8 +16,9 @@ before it acts on a new expiry. A block at or below the synced mark is never wri
 ## What goes
 
 Deleting the log's start up to some entry is simplest, but one report dated a year ahead would hold everything up, or else change a later
-statement. So a block goes only if it was exported and **no query from the horizon on would read it.** The shard works that out from the same
-ranges of the index that a statement scans, wrong clocks included, so later statements keep their bytes by construction. A report that comes
+statement. So a block goes only if it was exported and **no query from the horizon on would read it.** The shard works that out from the
+ranges of the index in which a later event's reports can lie, wrong clocks included. Each revision also notes the first minute that it read, and that is kept
+for every later one that is closed, since the clocks may have been in more doubt then than now. A report that comes
 after the export stays until the next. A block that also holds a later report waits for that one.
 
 Pebble keeps blocks in files of their own, which compaction does not rewrite. We feared that they would stay. With nine tenths of two
@@ -28,6 +29,7 @@ interleaved shards pruned, 100 MB became 13 MB at once (`TestPruningGivesTheSpac
 [A revision is derived](settlement.md#a-revision-is-a-cut-not-a-file) from the reports, so it goes with them. Storing its records instead
 would keep 7.7 MB of Parquet for each event, against about 12 MB of reports: most of the space would not come back. So the export has each closed
 revision's three files, and the cluster keeps the totals and the export's SHA-256. Asked for the records, it answers 410, and never other bytes.
+`prearm settle --exports` then takes them from the export that has that checksum.
 
 The export is a zip that is not compressed, so that its bytes do not depend on a compressor. It is checked by being made again, which doubles the
 reading but needs no state between the two requests. One holds at most 16 events.
