@@ -147,6 +147,22 @@ func TestAWelcomeCannotBeReplayed(t *testing.T) {
 	}
 }
 
+func TestAnOldWelcomeDoesNotBringBackAnOldKey(t *testing.T) {
+	before, after := newCluster(5), newCluster(5)
+	after.Directory = before.Directory
+	after.Signer = before.Signer
+	after.Secret.Epoch++
+	client := newClient(before, handshake.Kept{Directory: before.Directory})
+	client.Open(&checkin.Request{})
+	old := asking(before, checkin.Reply{})(client.Send(nil, 0))
+	client.Receive(old, 0, nil)
+	getsIn(client, asking(after, checkin.Reply{}))
+	client.Receive(old, 0, new(checkin.Reply))
+	if key := client.Kept().Key; key != after.Key(home) {
+		t.Errorf("the device holds a key of epoch %d", key.Epoch)
+	}
+}
+
 func TestForgedNoticesCostOneHelloForEachSend(t *testing.T) {
 	c := newCluster(5)
 	client := newClient(c, handshake.Kept{Directory: c.Directory, Key: c.Key(home)})

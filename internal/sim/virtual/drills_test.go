@@ -250,7 +250,8 @@ func TestTheDrillForAStolenToken(t *testing.T) {
 func TestTheDrillForAStolenNode(t *testing.T) {
 	t.Parallel()
 	d := &drill{Scenario: drillScenario("stolen-node")}
-	door, token := new(thief), &tokenThief{role: fleet.Administer}
+	// An administrator's token would discard the secrets that the thief has stolen.
+	door, token := new(thief), &tokenThief{role: fleet.Operate}
 	peer := &insider{token: token}
 	var heard int64
 	noteHeard := func(*operator) error {
