@@ -20,6 +20,10 @@ const (
 	slowRatio  = 4   // if that is so many times longer than three others take
 	stuckAfter = 200 // beats in one write, after which the node stops
 
+	// patientSyncs is the most syncs in a write that holds up nobody, each of which
+	// has stuckAfter. A snapshot syncs the history, its file and its folder.
+	patientSyncs = 3
+
 	// patience is how long a seat waits for a better one to stand for election.
 	patience = 3 * beat
 	// raftTimeout runs the library's own elections, which are only a backstop.

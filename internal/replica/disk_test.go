@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -239,4 +240,40 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A snapshot syncs the history, its file and its folder. A disk that answers
+// each of them within the limit for one write has not stopped answering.
+func TestASlowSnapshotStopsNoNode(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		const delay = (stuckAfter - 10) * beat
+		var slowSyncs atomic.Int32
+		c.onSync(f[0], "", func() error {
+			if bytes.Contains(debug.Stack(), []byte("durable.Replace")) && slowSyncs.Add(1) <= 2 {
+				time.Sleep(delay)
+			}
+			return nil
+		})
+		c.mustSave(leader, 60)
+		select {
+		case err := <-c.node(f[0]).fatal:
+			t.Fatal(err)
+		case <-time.After(3 * delay):
+		}
+		if slowSyncs.Load() < 2 {
+			t.Error("no snapshot was saved")
+		}
+	})
+}
+
+func TestASnapshotThatNeverEndsStopsTheNode(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		release := make(chan struct{})
+		defer close(release)
+		c.onSync(f[0], snapshotFile, func() error { <-release; return nil })
+		c.mustSave(leader, 60)
+		c.stops(f[0], time.Minute+5*time.Second, "saving a snapshot", "has not answered")
+	})
 }

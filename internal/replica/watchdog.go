@@ -22,6 +22,14 @@ type write struct {
 	urgent bool
 }
 
+// limit returns after how many beats the write is stuck.
+func (w *write) limit() uint64 {
+	if w.urgent {
+		return stuckAfter
+	}
+	return patientSyncs * stuckAfter
+}
+
 // urgent also tells the host's gauge how long the write took.
 func (g *Group) urgent(what string, f func() error) error {
 	h := g.host
@@ -64,8 +72,8 @@ func (g *Group) checkWrites() (oldest time.Duration) {
 		if w.urgent {
 			oldest = max(oldest, time.Duration(now-w.began)*beat)
 		}
-		if now-w.began >= stuckAfter {
-			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, stuckAfter*beat))
+		if now-w.began >= w.limit() {
+			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(w.limit())*beat))
 		}
 	}
 	return oldest
