@@ -644,3 +644,11 @@
 - **Fix.** A write that holds up nobody has 20 s for each of three syncs. A write to the log still has 20 s, so a dead disk stops its node as soon as before.
 - **Missed because** it takes a snapshot that begins in the stall's six seconds, with nothing of the log left to sync.
 - **Kept out by** `replica.TestASlowSnapshotStopsNoNode` and the incident `stalled-disks`, which both failed before.
+
+## A wrong clock refilled every liar's quota
+
+- **Symptom.** `sim run --chaos=9108`: a liar had 140,502 bytes in the archive, where its quota was 131,081.
+- **Cause.** The nodes restarted with every clock 72 h ahead. Quotas refilled by cluster time, so each liar earned 24 KiB at once.
+- **Fix.** Bytes are earned by the ledger's slow hand, which never outruns true time. None are earned while the shard is down; an honest home needs a sixteenth of them.
+- **Missed because** it was [chosen](belief.md#reports), as harmless, and no test had both a full quota and a wrong clock.
+- **Kept out by** `shard.TestWrongClocksRefillNoQuota`, which failed before.

@@ -377,6 +377,35 @@ func TestReportsBeyondTheBoundsAreNotYetSaved(t *testing.T) {
 	}
 }
 
+func TestWrongClocksRefillNoQuota(t *testing.T) {
+	w := newWorld(t, 1, static, 1)
+	l, r := w.liar(0), w.regions[0]
+	var saved checkin.ReportNumber
+	fillQuota := func() (stored int) {
+		for range 1000 {
+			report := checkin.Report{Number: saved + 1, Power: make([]checkin.Breakpoint, checkin.MaxBreakpoints)}
+			reply, out := l.ask(checkin.Request{Reports: []checkin.Report{report}})
+			saved = max(saved, reply.Saved)
+			stored += len(storedIn(t, out))
+		}
+		return stored
+	}
+	if stored := fillQuota(); stored == 0 || stored == 1000 {
+		t.Fatalf("%d of 1000 reports were stored at first", stored)
+	}
+
+	// The whole cluster restarts, so that nothing but its clocks says how long it was down.
+	r.term++
+	e := w.stamped(r, shard.Entry{})
+	e.Stamp.Leader.Clock++
+	e.Time = e.Time.Add(72 * time.Hour)
+	r.index++
+	r.Apply(r.index, r.term, &e, true)
+	if stored := fillQuota(); stored > 0 {
+		t.Errorf("%d more reports were stored, though no time has passed", stored)
+	}
+}
+
 // A replica that is restored from a snapshot before every entry must stay the
 // same as one that never is.
 func TestLiesDoNotPartTheReplicas(t *testing.T) {

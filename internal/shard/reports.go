@@ -54,8 +54,9 @@ type filing struct {
 	// count is the highest number saved, but rises by at most one with each
 	// report, so that a forged number does not carry it away.
 	count checkin.ReportNumber
-	// quotaFull is the shard's age at which the device has its whole burst again.
-	quotaFull time.Duration
+	// quotaFull is when the device has its whole burst again. It is on the
+	// ledger's slow hand, which no wrong clock can hurry.
+	quotaFull unit.Instant
 	// activeUntil is the shard's age at the device's enrolment, plus the length
 	// of every activation saved since.
 	activeUntil time.Duration
@@ -119,8 +120,9 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 	}
 	s.bound(report, from.position)
 	s.encoded = report.Append(s.encoded[:0])
-	quotaFull := max(f.quotaFull, s.age) + time.Duration(len(s.encoded)+reportOverhead)*byteInterval
-	if quotaFull > s.age+QuotaBurst*byteInterval {
+	now := s.ledger.Now.Slow
+	quotaFull := max(f.quotaFull, now).Add(time.Duration(len(s.encoded)+reportOverhead) * byteInterval)
+	if quotaFull.Sub(now) > QuotaBurst*byteInterval {
 		s.noteBreach(from.position, OverQuota)
 		return false
 	}

@@ -22,7 +22,7 @@ type Shard struct {
 	id       ID
 	index    uint64 // of the last entry applied
 	timeline timeline.Timeline
-	// age is at least the true time since the shard's first entry. Quotas refill by it.
+	// age is at least the true time since the shard's first entry. It bounds a device's active time.
 	age    time.Duration
 	orders Orders
 
@@ -101,7 +101,7 @@ const maxAgeStep = 30 * 24 * time.Hour
 
 // advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast
 // hand misses the time for which the whole cluster was down, and only cluster
-// time knows that. A wrong clock can thus refill a quota early, but never late.
+// time knows that. A wrong clock can thus make the shard too old, but never too young.
 func (s *Shard) advance(e *Entry) timeline.Gap {
 	before, lastEntry, age := s.ledger.Now, s.timeline.Now, s.age
 	s.ledger.Advance(e.Stamp)

@@ -98,7 +98,7 @@ func readContact(r *wire.Reader) contact {
 	c.voter = voter{objected: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
 	c.filing = filing{
 		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
-		quotaFull: time.Duration(r.Int()), activeUntil: time.Duration(r.Int()),
+		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()),
 	}
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))
 	c.breachedAt = time.Duration(r.Int())

@@ -187,7 +187,7 @@ var plants = []plant{
 	},
 	{
 		"there is no quota", "greedy", "contained",
-		in("shard/reports.go", "if quotaFull > s.age+QuotaBurst*byteInterval {", "if false {"),
+		in("shard/reports.go", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
