@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 )
 
 // Ports hands out loopback addresses that stay free while their process is
@@ -17,16 +18,35 @@ type Ports struct {
 }
 
 const (
-	lowestPort = 12_000
-	blockSize  = 100
-	blocks     = 200
+	blockSize = 100
+	// maxBlocks keeps clear of the low ports, where a machine's own services are.
+	maxBlocks      = 200
+	firstPlainPort = 1024 // those below need privileges
+
+	// ephemeralRangeFile says on Linux which ports outgoing connections are given.
+	// Other systems begin at usualEphemeralPort or above.
+	ephemeralRangeFile = "/proc/sys/net/ipv4/ip_local_port_range"
+	usualEphemeralPort = 32_768
 )
+
+// blocksBelow returns the first port of each block under an ephemeral range,
+// which is given as the kernel writes it.
+func blocksBelow(ephemeralRange string) (firsts []int) {
+	var limit int
+	if _, err := fmt.Sscan(ephemeralRange, &limit); err != nil {
+		limit = usualEphemeralPort
+	}
+	for first := (limit/blockSize - 1) * blockSize; first >= firstPlainPort && len(firsts) < maxBlocks; first -= blockSize {
+		firsts = append(firsts, first)
+	}
+	return firsts
+}
 
 // Next returns an address that is free for both TCP and UDP.
 func (p *Ports) Next() (string, error) {
 	for {
 		if p.next == p.end && !p.claim() {
-			return "", errors.New("no loopback port from 12000 to 32000 is free: end some other runs")
+			return "", errors.New("no loopback port below the kernel's ephemeral range is free: end some other runs, or raise net.ipv4.ip_local_port_range")
 		}
 		addr := loopback(p.next)
 		if p.next++; free(addr) {
@@ -36,8 +56,10 @@ func (p *Ports) Next() (string, error) {
 }
 
 func (p *Ports) claim() bool {
-	for _, block := range rand.Perm(blocks) {
-		first := lowestPort + block*blockSize
+	ephemeralRange, _ := os.ReadFile(ephemeralRangeFile) // if there is none, the usual one is assumed
+	firsts := blocksBelow(string(ephemeralRange))
+	for _, block := range rand.Perm(len(firsts)) {
+		first := firsts[block]
 		if l, err := net.Listen("tcp", loopback(first)); err == nil {
 			p.claims, p.next, p.end = append(p.claims, l), first+1, first+blockSize
 			return true
