@@ -7,8 +7,10 @@ import (
 	"prearm/internal/unit"
 )
 
-// shortCheckIn is the check-in period below which a slow beat would be a noticeable part of it.
-const shortCheckIn = 25 * shard.SlowBeat
+// shortCheckIn is the least check-in period, 20 s, that can bear the slow beat. The ledger
+// takes a lease to end later by the time for which its request was held. When a region is
+// cut off, the reserve is short by that time's part of a check-in period.
+const shortCheckIn = 50 * shard.SlowBeat
 
 // Beat returns how often shards now commit, unless there is a storm. Nodes may
 // differ on it for a moment, which costs only some entries.

@@ -13,7 +13,7 @@ func TestOneRestlessShardKeepsTheQuickBeatForAll(t *testing.T) {
 	for name, change := range map[string]func(*shard.Summary){
 		"a hand-over":   func(s *shard.Summary) { s.HandingOver = true },
 		"a dip":         func(s *shard.Summary) { s.Responding = 51 },
-		"a short lease": func(s *shard.Summary) { s.Orders.Terms.CheckIn = 5 * time.Second },
+		"a short lease": func(s *shard.Summary) { s.Orders.Terms.CheckIn = 10 * time.Second },
 	} {
 		n, now := news{heard: map[shard.ID]*bulletin{}}, unit.Instant(time.Hour)
 		calm := shard.Summary{Shard: 1, Index: 1, Present: 1000, Responding: 50, Orders: shard.Orders{Terms: contract.Terms{CheckIn: 20 * time.Second}}}
