@@ -173,3 +173,50 @@ func TestAnExportKeepsWhatALaterClosedStatementRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportSurvivesARestartAndARestore(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		for event := range uint64(2) {
+			time.Sleep(time.Duration(event) * 3 * time.Minute)
+			w.settledDip(homes, event+1)
+			must(w.CloseStatement(w.ctx, event+1, 1))
+		}
+		later := must(w.file(2, client.RecordsCSV))
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+
+		// Two nodes have not pruned when the backup is taken, and three have.
+		w.stop(1, 2)
+		time.Sleep(35 * time.Second)
+		w.start(1)
+		w.start(2)
+		w.awaitHealth()
+		var file bytes.Buffer
+		w.ok(w.Backup(w.ctx, &file))
+		w.stop(1, 2, 3, 4, 5)
+		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
+		backup := must(node.OpenBackup(bytes.NewReader(file.Bytes()), int64(file.Len()), authority))
+		w.ok(w.disk.RemoveAll(folder))
+		w.ok(backup.Restore(w.disk, authority, backup.Sites(), folder))
+		for id := topology.NodeID(1); id <= 5; id++ {
+			w.start(id)
+		}
+		w.web.CloseIdleConnections()
+		w.connect()
+		defer w.web.CloseIdleConnections()
+		w.awaitHealth()
+
+		w.refused(w.Export(w.ctx, 1, 1, client.RecordsCSV, io.Discard), 410, "prearm retention show")
+		if must(w.file(2, client.RecordsCSV)) != later {
+			w.Error("the later statement has changed")
+		}
+		time.Sleep(2 * time.Minute)
+		export, receipt := w.exportNext()
+		kept := must(fs.ReadFile(export, "event-2-revision-1-records.csv"))
+		if exports := must(w.authority.ConfirmExport(w.ctx, receipt)).Exports; len(exports) != 2 || string(kept) != later || exportedReports(export) != len(homes)-1 {
+			w.Errorf("the exports are %+v, and the second has %d reports", exports, exportedReports(export))
+		}
+	})
+}
