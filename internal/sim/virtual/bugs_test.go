@@ -19,6 +19,7 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/checkin"
 	"prearm/internal/client"
+	"prearm/internal/keeper"
 	"prearm/internal/ledger"
 	"prearm/internal/shard"
 	"prearm/internal/topology"
@@ -216,7 +217,7 @@ func TestAHaltedShardStopsNoOther(t *testing.T) {
 	).demandHistory(t)
 }
 
-// Every check-in of one home halts its shard, so a skip alone would not last a second.
+// One home's report halts its shard. The home sends it until it is saved, so a skip alone would not last.
 func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	var culprit checkin.DeviceID
@@ -226,13 +227,12 @@ func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
 			return err
 		}
 		culprit = page.Devices[0].ID
-		return plantBug(func(group topology.GroupID, data []byte) []byte {
-			entry, _ := shard.DecodeEntry(data)
-			for id, body := range entry.CheckIns.Bodies {
-				if group == 1 && id == culprit && len(body) > 0 && entry.Time.Time().Sub(o.zero) > 3*time.Second {
+		return plantBug(func(_ topology.GroupID, data []byte) []byte {
+			_ = keeper.ReportsIn(data, func(id checkin.DeviceID, _ checkin.ReportNumber) { // the fleet group's entries hold none
+				if id == culprit {
 					panic("a bug")
 				}
-			}
+			})
 			return data
 		}, allFive...)(o)
 	}
@@ -248,8 +248,8 @@ func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
 	s := upkeep("barred")
 	s.Duration = 70 * time.Second
 	play(t, s, crash,
-		at(2*time.Second), plant, warns("seat_halted", "a bug"), at(10*time.Second), bar, skipAsAdvised("shard-1", "a bug"),
-		at(45*time.Second), northArmed, warns("barred_devices", "no plan"),
+		at(2*time.Second), plant, at(30*time.Second), warns("seat_halted", "a bug"), bar, skipAsAdvised("shard-1", "a bug"),
+		at(52*time.Second), northArmed, warns("barred_devices", "no plan"),
 		plantBug(func(_ topology.GroupID, data []byte) []byte { return data }, allFive...), unbar, audited(1, "lifted the bar"),
 	).demandHistory(t)
 }
