@@ -652,3 +652,12 @@
 - **Fix.** Bytes are earned by the ledger's slow hand, which never outruns true time. None are earned while the shard is down; an honest home needs a sixteenth of them.
 - **Missed because** it was [chosen](belief.md#reports), as harmless, and no test had both a full quota and a wrong clock.
 - **Kept out by** `shard.TestWrongClocksRefillNoQuota`, which failed before.
+
+## Brief responses were settled 3% to 11% out
+
+- **Symptom.** `sim run --chaos=9103`: every home lost its disk in a dip, and came back for its last 0.2 s. Those responses were settled for 10,311 J of 10,696 J. Harsh schedule 86 was 2.7% over.
+- **Cause.** A device summed its energy as trapezoids between readings, but added a point at each command. So a change of power counted from half a reading ago, unless a command fell in that reading.
+  On the droop line the rise often had one and the fall had none, which lost 25 ms of power. A load that stayed off gained 25 ms.
+- **Fix.** Each reading holds until the next. That is exact in the simulator, whose equipment moves at readings. Real equipment moves between them, so a load that is still off at the release is settled 25 ms short on average, and never over.
+- **Missed because** 25 ms is within what one record is allowed, and is 2% of an event only if nearly all its responses last under 1.3 s.
+- **Kept out by** `device.TestEnergyDoesNotDependOnWhenCommandsAreGiven`, schedule 9103 and harsh schedule 86, which all failed before.

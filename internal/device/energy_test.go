@@ -96,3 +96,20 @@ func TestALoadIsShedAtMostThreeTimesInAnActivation(t *testing.T) {
 		t.Errorf("the load was shed %d times", sheds)
 	}
 }
+
+func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	for _, commanded := range []bool{false, true} {
+		var a activation
+		a.turn(0, 0)
+		if commanded {
+			a.turn(50*ms, 0) // a new setpoint, just before the reading
+		}
+		a.measure(50*ms, 1000, 1000)
+		a.measure(100*ms, 1000, 1000)
+		a.measure(150*ms, 0, 0)
+		if got := a.report(150 * ms).Energy; got != 100 {
+			t.Errorf("with a command as the power rose (%v), 1 kW for 0.1 s is %d J", commanded, got)
+		}
+	}
+}

@@ -45,12 +45,13 @@ func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
 	}
 }
 
-// turn records a point from which delivery may change.
+// turn records a point from which delivery may change. For the energy each
+// reading holds until the next, so that a rise and a fall are counted equally late.
 func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
 	p := checkin.Breakpoint{After: a.age(now), Watts: delivered}
 	if n := len(a.power.points); n > 0 {
 		last := a.power.points[n-1]
-		a.energy += float64(last.Watts+p.Watts) / 2 * (p.After - last.After).Seconds()
+		a.energy += float64(last.Watts) * (p.After - last.After).Seconds()
 	}
 	a.power.add(p, float64(max(a.curve.Watts.Percent(2), 5)))
 }

@@ -17,7 +17,7 @@ import (
 
 // onceFailed are the seeds that have ever failed; the journal says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
-var onceFailed = []uint64{20, 89, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9620, 203441, 217671}
+var onceFailed = []uint64{20, 89, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
 
 // seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
 // few and those that once failed.
@@ -76,7 +76,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 0, 528, 597, 617) {
+	for _, seed := range seeds(t, 0, 86, 528, 597, 617) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))
