@@ -661,3 +661,11 @@
 - **Fix.** Each reading holds until the next. That is exact in the simulator, whose equipment moves at readings. Real equipment moves between them, so a load that is still off at the release is settled 25 ms short on average, and never over.
 - **Missed because** 25 ms is within what one record is allowed, and is 2% of an event only if nearly all its responses last under 1.3 s.
 - **Kept out by** `device.TestEnergyDoesNotDependOnWhenCommandsAreGiven`, schedule 9103 and harsh schedule 86, which all failed before.
+## Clocks that were a little wrong shifted the score
+
+- **Symptom.** With every node's clock 0.9 s fast, the fleet's power was scored 0.9 s late, far outside the band that is paid. Nothing warned.
+- **Cause.** A step of under a second is not held back, and a date inside one event was believed, even where the report's length ruled it out.
+- **Fix.** A date that the dip's shape rules out is moved to the nearest likely crossing. **An error of up to about 0.4 s still fits the shape, and still shifts the score.**
+  Mending that takes a finer comparison of cluster time with the meter's.
+- **Missed because** chaos moves clocks by 3 s or more, and the series was judged only with liars, and to a second.
+- **Kept out by** `virtual.TestClocksThatAreSlightlyWrongShiftNoScore`.

@@ -182,4 +182,6 @@ reply. A sensor that failed late in a run removed its home's earlier, unfinished
 **A wrong guess.** We first held the series between the least and the most of the *fleet's* power near each moment. That failed a true history
 (`TestClockSchedules/57`): some homes rose while others fell, and each is dated with its own error, so the reports' sum had a peak that the fleet never had. The bounds are now sums of each home's extremes.
 
-**Still loose.** With a wrong clock the series may be a second out. Liars are allowed their ratings in every sum, since promise 8 allows them that.
+**An allowance that hid a bug.** Runs with a wrong clock were at first allowed a second. Without that, [clocks 0.9 s out shifted the score](bugs.md#clocks-that-were-a-little-wrong-shifted-the-score).
+
+**Still loose.** A home that lost power may be a second out in the series. Liars are allowed their ratings in every sum, since promise 8 allows them that.

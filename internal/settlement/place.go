@@ -162,11 +162,14 @@ func (p *Placer) options(r *checkin.Report) []option {
 // sharpenedDate returns when a report most likely began, within the one event that
 // its date allows. A date from a slow round trip can be seconds out, which would
 // shift its power in the event's series, so the dip's shape is believed before it.
+// A good date stands unless the shape rules it out: a clock can be a second wrong unnoticed.
 func (p *Placer) sharpenedDate(r *checkin.Report, only option) unit.UTC {
+	var fitting []option
 	if r.Dating.Doubt <= dateMargin {
-		return only.best
+		fitting = p.fits(nil, r, only.crossing.widened(timeline.MeterTolerance), only.best)
+	} else {
+		fitting = p.fits(nil, r, only.crossing, 0)
 	}
-	fitting := p.fits(nil, r, only.crossing, 0)
 	if len(fitting) != 1 || fitting[0].event != only.event {
 		return only.best
 	}
@@ -213,13 +216,17 @@ func (p *Placer) look(when Span) []Dip {
 // time in when. Its date, if it has one, is the best guess.
 func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.UTC) []option {
 	for _, dip := range p.look(when.widened(timeMargin)) {
-		crossing := dip.crossingOf(r).overlap(when)
+		byShape := dip.crossingOf(r)
+		crossing := byShape.overlap(when)
 		if crossing.From > crossing.To {
 			continue
 		}
-		best := min(max(date, crossing.From), crossing.To)
-		if date == 0 || shard.Vague(r) {
+		best := date
+		switch {
+		case date == 0 || shard.Vague(r):
 			best = (crossing.From + crossing.To) / 2
+		case !byShape.Holds(date):
+			best = byShape.inside(date)
 		}
 		options = append(options, option{dip.Event, crossing, best, dip.Replaced})
 	}
@@ -233,6 +240,13 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 		options = append(options, option{crossing: Span{horizon.To, when.To}})
 	}
 	return options
+}
+
+// inside moves a time that lies outside a span of crossings to the nearest likely one.
+// The span's ends are its margins, and no likely time at all.
+func (s Span) inside(t unit.UTC) unit.UTC {
+	margin := min(timeMargin, s.To.Sub(s.From)/2)
+	return min(max(t, s.From.Add(margin)), s.To.Add(-margin))
 }
 
 // inHoles appends an option for each hole in the meter's trace that could hide

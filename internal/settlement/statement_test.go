@@ -80,7 +80,7 @@ const streetCSV = `event,revision,device,name,region,kind,status,activations,rep
 1,2,0001000000000003,cut-off,north,battery,fallback,1,1,0,80,700,2027-01-15T08:00:21.000Z,300,9000,80,640,640,
 1,2,0001000000000004,silent,north,battery,missing,0,,,,,,,,,,,
 1,2,0001000000000005,twice,north,battery,delivered,2,2 3,9,2000,700,2027-01-15T08:00:28.000Z,300,18000,2000,16640,640,
-1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:20.725Z,300,9000,3000,24000,0,
+1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:21.125Z,300,9000,3000,24000,0,
 1,2,0001000000000007,other-dip,north,battery,unplaced,0,,,,,,,,,,,
 1,2,0001000000000008,undated,north,battery,missing,0,,,,,,,,,,,
 1,2,000100000000000b,revoked-after,north,battery,missing,0,,,,,,,,,,,

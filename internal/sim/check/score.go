@@ -31,8 +31,12 @@ func (d *device) addScoreBounds() {
 		}
 		settled = settled.then(a.recorded, 0)
 	}
-	d.addExtreme(d.totals.scoredLeast, settled, slices.Min)
-	d.addExtreme(d.totals.scoredMost, delivered, slices.Max)
+	doubt := d.scoreDoubt
+	if d.booted > 0 {
+		doubt = actWithin // it may have had no date, and seen only a part of the dip
+	}
+	d.addExtreme(d.totals.scoredLeast, settled, doubt, slices.Min)
+	d.addExtreme(d.totals.scoredMost, delivered, doubt, slices.Max)
 }
 
 // steps are the changes of a home's power, in order.
@@ -45,14 +49,14 @@ func (s steps) then(at time.Duration, watts int32) steps {
 	return append(s, shareChange{at, watts})
 }
 
-// addExtreme adds, at each tick, an extreme of the power within scoreDoubt of that tick.
-func (d *device) addExtreme(total sum, power steps, extreme func([]int32) int32) {
+// addExtreme adds, at each tick, an extreme of the power within a doubt of that tick.
+func (d *device) addExtreme(total sum, power steps, doubt time.Duration, extreme func([]int32) int32) {
 	var edges []time.Duration // at which a change enters or leaves the window
 	watts := make([]int32, len(power))
 	for i, change := range power {
 		watts[i] = change.watts
 		if i > 0 {
-			edges = append(edges, change.at-d.scoreDoubt, change.at+d.scoreDoubt)
+			edges = append(edges, change.at-doubt, change.at+doubt)
 		}
 	}
 	slices.Sort(edges)
@@ -61,7 +65,7 @@ func (d *device) addExtreme(total sum, power steps, extreme func([]int32) int32)
 	}
 	var last int32
 	for _, at := range edges {
-		now := extreme(watts[after(at-d.scoreDoubt)-1 : after(at+d.scoreDoubt)])
+		now := extreme(watts[after(at-doubt)-1 : after(at+doubt)])
 		total.add(d.totals.tick(at), int64(now-last))
 		last = now
 	}
@@ -110,11 +114,8 @@ func (f *fleet) scoreFault(event history.Event, liars float64) string {
 }
 
 // datingDoubt returns how far in time a true series may lie from the homes' power.
-// A home learns the time over the network, and a wrong time can be corrected only roughly.
+// A home learns the time over the network. A wrong clock excuses nothing (promise 10).
 func (w *world) datingDoubt() time.Duration {
-	if slices.ContainsFunc(w.Faults, func(f history.Fault) bool { return f.Do == "clock" }) {
-		return actWithin
-	}
 	lag := time.Duration(w.hostLag() * float64(time.Millisecond))
 	return min(seriesWithin+w.RTT+lag, actWithin)
 }
