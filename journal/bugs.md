@@ -669,3 +669,11 @@
   Mending that takes a finer comparison of cluster time with the meter's.
 - **Missed because** chaos moves clocks by 3 s or more, and the series was judged only with liars, and to a second.
 - **Kept out by** `virtual.TestClocksThatAreSlightlyWrongShiftNoScore`.
+
+## Reports that could be placed were not
+
+- **Symptom.** A checkpoint of 7 s with no date was taken to fit a dip of 2 s too. And a report 82 mHz too deep was taken to fit a dip with a flat bottom.
+- **Found by** `TestClockSchedules` 175, and `TestForgetfulSchedules` 80, 95 and 169.
+- **Cause.** One flag stood for a lost sensor, after which an activation runs on for 10 s, and for lost power, after which it does not. Every dip was allowed a nadir that the meter had missed.
+- **Fix.** A checkpoint says `power_lost`, and only a sharp dip gets that allowance.
+- **Missed because** the unit tests asked that the true event is never ruled out, and seldom that another is. **Kept out by** `settlement.TestPlacing` and those seeds.

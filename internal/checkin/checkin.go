@@ -145,6 +145,8 @@ type Report struct {
 	// LateStart says that the dip may have begun before the device could see it,
 	// and EarlyEnd that the device lost its power or its sensor before the release.
 	LateStart, EarlyEnd bool
+	// PowerLost says that an early end was not for want of readings, so the dip lasted for all of Duration.
+	PowerLost bool
 	// ToFull runs from crossing the curve's own threshold until the equipment
 	// delivered what was owed. It is zero if nothing was owed, or delivered.
 	ToFull time.Duration

@@ -43,7 +43,7 @@ type Dating struct {
 func (p *Report) appendDating(b []byte) []byte {
 	d := &p.Dating
 	b = wire.Uint(b, p.Crossing)
-	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0)
+	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost)
 	if p.Crossing != 0 {
 		b = wire.Uint(b, d.Era)
 		b = wire.Uint(b, (d.Doubt+DoubtStep-1)/DoubtStep)
@@ -59,7 +59,7 @@ func (p *Report) appendDating(b []byte) []byte {
 func (p *Report) readDating(r *wire.Reader) {
 	p.Crossing = unit.UTC(r.UpTo(maxUTC))
 	var hasGap bool
-	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap)
+	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost)
 	d := &p.Dating
 	*d = Dating{}
 	if p.Crossing != 0 {

@@ -50,6 +50,7 @@ func (d *Device) Checkpoint(now unit.Instant) State {
 	ending.activation.measure(now, d.delivered(now), d.setpoint)
 	report := ending.dated(now, state.Filed)
 	report.EarlyEnd = true
+	report.PowerLost = d.meter.live(now)
 	state.Reports = append(slices.Clip(state.Reports), report)
 	return state
 }

@@ -98,6 +98,9 @@ func dipsOf(e Event, trace Trace) []Dip {
 		anything.MaxDepth = plan.Trigger
 	}
 	trace = trace.tamed()
+	if e.Over && trace.during(e.stay()).restsAt(e.Nadir) {
+		anything.MaxDepth = depth + depthMargin
+	}
 	mayCross := trace.below(plan.Trigger + levelMargin)
 	mustCross := trace.below(plan.Trigger - levelMargin)
 	mustHold := union(trace.below(plan.Release-levelMargin), plan.ReleaseDwell-timeMargin)
@@ -148,6 +151,23 @@ func (tr Trace) below(level unit.Millihertz) (spans []Span) {
 		}
 	}
 	return spans
+}
+
+// restsAt reports whether three samples in a row lie at a nadir. It is then not
+// so sharp that a device could have read much lower between two of them.
+func (tr Trace) restsAt(nadir unit.Millihertz) bool {
+	const flatness unit.Millihertz = 10
+	inARow := 0
+	for _, s := range tr {
+		inARow++
+		if s.Frequency > nadir+flatness {
+			inARow = 0
+		}
+		if inARow == 3 {
+			return true
+		}
+	}
+	return false
 }
 
 func (tr Trace) lowest(s Span) unit.Millihertz {

@@ -270,8 +270,11 @@ func (d Dip) crossingOf(r *checkin.Report) Span {
 		minDepth = 0
 	}
 	if r.EarlyEnd {
-		ends = Span{0, ends.To.Add(plan.BlindTimeout)}
+		ends.From = 0
 		minDepth = 0
+	}
+	if r.EarlyEnd && !r.PowerLost {
+		ends.To = ends.To.Add(plan.BlindTimeout)
 	}
 	if r.Depth != 0 && (r.Depth < minDepth || r.Depth > d.MaxDepth) {
 		return Span{1, 0}

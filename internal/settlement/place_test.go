@@ -95,6 +95,15 @@ func TestPlacing(t *testing.T) {
 		"power lost in mid-dip": {
 			[]checkin.Report{changed(long.between(1, 400), func(r *checkin.Report) { r.Duration, r.EarlyEnd = 17*time.Second, true })}, []int{4},
 		},
+		"a sensor lost in mid-dip, which goes on for ten seconds": {
+			[]checkin.Report{changed(long.between(150, 250), func(r *checkin.Report) { r.Duration, r.EarlyEnd = 9*time.Second, true })}, []int{several},
+		},
+		"power lost at that length": {
+			[]checkin.Report{changed(long.between(150, 250), func(r *checkin.Report) { r.Duration, r.EarlyEnd, r.PowerLost = 9*time.Second, true, true })}, []int{4},
+		},
+		"too deep for a flat dip": {
+			[]checkin.Report{changed(twin.between(110, 150), func(r *checkin.Report) { r.Depth += 80 })}, []int{none},
+		},
 		"a boot in mid-dip": {
 			[]checkin.Report{changed(long.between(205, 215), func(r *checkin.Report) { r.Duration, r.LateStart = 11*time.Second, true })}, []int{4},
 		},

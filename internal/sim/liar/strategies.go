@@ -202,6 +202,7 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 	}
 	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
+	r.PowerLost = r.EarlyEnd != r.LateStart
 }
 
 // fillDisks files the most bytes that a request can carry, in reports that are
