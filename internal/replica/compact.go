@@ -8,7 +8,7 @@ import (
 
 // replayRatio is how many times a snapshot's size a restart may have to apply. A
 // higher one would write less, and start more slowly: journal/calm.md.
-const replayRatio = 5
+const replayRatio = 6
 
 // growth is how much log a restart would have to replay.
 type growth struct {

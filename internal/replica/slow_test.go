@@ -78,7 +78,7 @@ func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
 }
 
 // Entries that are small on disk may still be long to replay.
-func TestASnapshotIsDueOnceReplayingWouldCostFiveOfThem(t *testing.T) {
+func TestASnapshotIsDueOnceReplayingWouldCostSixOfThem(t *testing.T) {
 	var g growth
 	l := limitsFor(defaultSnapshotEvery)
 	g.reset(make([]byte, 4<<20))
@@ -86,7 +86,7 @@ func TestASnapshotIsDueOnceReplayingWouldCostFiveOfThem(t *testing.T) {
 		g.add(1)
 		g.work.Add(1 << 20)
 	}
-	if got := g.entries.Load(); got != 20 {
+	if got := g.entries.Load(); got != 24 {
 		t.Errorf("a snapshot of 4 MB is due after %d MB of work", got)
 	}
 }
