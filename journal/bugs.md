@@ -677,3 +677,10 @@
 - **Cause.** One flag stood for a lost sensor, after which an activation runs on for 10 s, and for lost power, after which it does not. Every dip was allowed a nadir that the meter had missed.
 - **Fix.** A checkpoint says `power_lost`, and only a sharp dip gets that allowance.
 - **Missed because** the unit tests asked that the true event is never ruled out, and seldom that another is. **Kept out by** `settlement.TestPlacing` and those seeds.
+## Five of 25 nodes led every shard
+
+- **Symptom.** None was seen. Working out the first choice of leader for each size of cluster gave a busiest node with 5.3 times the mean load at 25 nodes, 2.5 at six, and 2.0 at seven.
+- **Cause.** The first choice was the group's number modulo five, among its holders. Seats are dealt five at a time, and the two fell in step.
+- **Fix.** Each group in turn goes to whichever of its holders has been given the fewest.
+- **Missed because** the test had five nodes, and the benchmarks five, ten and fifteen.
+- **Kept out by** `replica.TestLeadersAreSpreadOverAnyNumberOfNodes`.

@@ -1,5 +1,8 @@
 # What calm costs is waking up
 
+**Today** a calm shard commits every 400 ms, and a renewal takes 4 bytes of its log. A node's logs come to 11 GB a day, and by our arithmetic snapshots add 3.
+The target was 15. CPU fell by about 15%, to 0.68 cores on a very busy machine, which [misses the target](#what-cpu-is-left) of 0.4.
+
 **Problem.** At 240,000 devices calm is 12,000 renewals a second, and the five nodes together should use under one
 core. The first version used 1.45. A renewal's real work is about 15 µs, so five sixths of that was something else.
 The hint was that a fleet of 4,000 already cost 0.42.
@@ -42,3 +45,57 @@ At full size, on the benchmarks' machine, the first two seconds of twelve storms
 
 **What it costs.** A node's first beat is up to 100 ms later, and its pings up to 200. A leader that is cut off may think that it leads for
 500 ms longer; it can commit nothing, and every read is a commit. The gain needs wall clocks that agree to a few ms; nothing else does.
+
+## From 39 GB a day to 15
+
+That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 225 kB before they hold anything. No one cure was enough.
+
+| change | what it does |
+|---|---|
+| [Abridged entries](../internal/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
+| [Padding](../internal/replica/padding.go) | A write ends on a page, so the next does not write that page again |
+| [A slow beat](../internal/keeper/beat.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
+| Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
+
+240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off; `cost.json` includes it.
+
+| in periods of 10 s, after the first | a node's writes, kB/s | cores, whole cluster |
+|---|---|---|
+| 5725bc2 | 489, 464, 469 | 0.91, 0.73, 0.72 |
+| 7f382ae | 131, 128, 137 | 0.66, 0.71, 0.63 |
+
+No snapshot falls in so short a run. The shards' come to 38 MB about every 18 minutes, which is 35 kB/s, and makes 14.4 GB a day in all. That is arithmetic, and it leaves little margin.
+These are the bytes that a process writes. The file system's journal adds its own.
+
+**What it costs elsewhere.**
+- In dead calm a change of offer, or a reading of capacity, waits up to 400 ms. A reading still goes through a committed entry. One that meets a dead shard takes 800 ms, not 600.
+- A device's first wait for an acknowledgement's reply is 400 ms, so in calm more of those are sent twice.
+- The ledger takes a lease to end later by the time for which its request was held. At a lease of 60 s that took a hand-over's reserve from 97.4% to 95.6%, which failed its test.
+  So short leases keep the quick beat. At 120 s the reserve was 98.6%.
+- A device takes the middle of a round trip for the moment that it was told, so a longer hold puts its clock ahead, by up to 100 ms more. That is within the doubt that it states.
+- A restart replays two or three times as many check-ins: some 6.5 million on average, or 4 s of one core. We have not timed it.
+- A log cannot be read without its snapshot, except for requests with reports, which stay whole. A leader with a corrupt account logs that one device's requests wrongly, until
+  the [hashes](state-hashes.md) outvote it. An entry names the index that it was abridged against, and at any other it has no effect.
+- A leader spends about 1 µs on abridging a request, so a storm's entries are left whole. A follower spends nothing more: `BenchmarkCalm` gave 1,014 and 906 ns whole, and 1,024 and 872 abridged.
+
+**Not built.** *One log for all of a node's groups* would need five syncs a second at the quick beat. But a refill, a move and a salvage each rest on a group's own folder.
+*Sending entries late to two followers* spares a third of the syncs, and leaves three fresh copies where there were five.
+
+## What CPU is left
+
+Of 0.57 cores in one profile, 0.24 were the door's, 0.13 applying and abridging, 0.08 the scheduler's, 0.06 TLS and 0.04 Raft's. The door's part is mostly the kernel's, for each packet.
+The rest is tried most easily with a fleet so small that only the fixed cost is left: 4,800 devices in nine shards. The counts are steady, and the cores are not.
+
+| | writes a second | switches of thread a second | cores |
+|---|---|---|---|
+| the beat of 200 ms | 2,117 | 8,198 | 0.32 |
+| 400 ms | 1,907 | 10,807 | 0.50 |
+| **and no empty append to announce a commit** | 1,613 | 8,182 | 0.38 |
+| that, and the mesh yields before it writes | 1,473 | 8,220 | 0.37 |
+| that, and one thread of Go | 919 | 5,568 | 0.28 |
+| that, and a timer slack of 300 µs | 985 | 3,432 | 0.23 |
+| four threads and that slack; the mesh waits 0.5 ms before it writes | 1,425 | 7,716 | 0.34 |
+
+**Wrong guess.** We thought that half the entries would be half the messages. But Raft tells followers of a commit after 200 ms without an entry, each at a random moment, so the slow beat first made things worse.
+
+One thread and the slack were worth 4 to 8% at full size. We kept neither: one thread stalls on each sync in a storm, and a Go program that uses C cannot set the slack of the runtime's own threads.

@@ -39,5 +39,5 @@ what is there. With Pebble's value separation only the keys are compacted, and e
 **Catching up in a storm.** A wiped node fetched 500 MB in 6.4 s, census included. A storm of 2,400 entries a second during that time had
 a commit p99 of 92 ms, against 54 ms with no refill. All five nodes shared one disk, and the machine was much busier during the refill.
 
-**Snapshots** are due after 8 to 12 MB of log, or 8,192 to 12,288 entries, by the seat's number so that a group's seats take turns. A node takes one
+**Snapshots** are due after 8 to 12 MB of log, 8,192 to 12,288 entries, or [six times their size in work](calm.md#from-39-gb-a-day-to-15), by the seat's number so that a group's seats take turns. A node takes one
 at a time. While a group's log grows by over 250 kB a second they are put off, up to 32 MB, so that a storm does not wait for one.

@@ -13,7 +13,7 @@ import (
 
 // In calm a request says little that its shard does not know: the next number, the
 // plan that it was last sent, nearly the same offer. So the log keeps only how each
-// differs from what was expected, which is 4 bytes in place of 31. Every replica
+// differs from what was expected, which is about 4 bytes in place of 31. Every replica
 // rebuilds the very bytes that the device sent, and applies those.
 //
 // A request with a report is never abridged, so a log shows what it has saved
