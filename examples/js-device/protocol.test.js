@@ -1,10 +1,9 @@
 // Checks every test vector of docs/protocol.md, and that damaged ones are refused.
 const assert = require('node:assert/strict');
-const crypto = require('node:crypto');
 const { test } = require('node:test');
 const protocol = require('./protocol');
 const { decodeAck, encodePost } = require('./transport');
-const { ID, hex, unusedVectors, vector } = require('./testing');
+const { ID, hex, privateKey, unusedVectors, vector } = require('./testing');
 const { join } = require('./wire');
 
 const requestId = hex('000102030405060708090a');
@@ -25,12 +24,7 @@ const reply = {
   renew: true, doors: [1, 2, 3, 4, 5],
 };
 
-// publicHalf wraps a private key as PKCS #8 (RFC 8410), which is how node:crypto takes one.
-function publicHalf(curve, privateKey) {
-  const oid = { x25519: '6e', ed25519: '70' }[curve];
-  const key = crypto.createPrivateKey({ format: 'der', type: 'pkcs8', key: hex(`302e020100300506032b65${oid}04220420${privateKey}`) });
-  return Buffer.from(key.export({ format: 'jwk' }).x, 'base64url').toString('hex');
-}
+const publicHalf = (curve, bytes) => Buffer.from(privateKey(curve, bytes).export({ format: 'jwk' }).x, 'base64url').toString('hex');
 
 // damaged returns every copy of a message that has one byte changed, after the first.
 const damaged = (bytes) => [...bytes.keys()].slice(1).map((i) => Buffer.from(bytes.with(i, bytes[i] ^ 1)));

@@ -1,0 +1,255 @@
+// Plays the rules of docs/protocol.md on a make-believe clock. The test stands in for the link and the cluster.
+const assert = require('node:assert/strict');
+const { test } = require('node:test');
+const { Controller } = require('./controller');
+const { encodeRequest } = require('./protocol');
+const { ID, newHome } = require('./testing');
+
+const CALM = 50_000;
+const DIP = 49_500;
+const EPOCH = 1_767_225_600_000; // the cluster's time at the first boot
+const STEP = { w: 2000, level: 0 };
+
+const grant = (version, changes) => ({ grant: { version, curve: STEP, lease: 120_000, sustain: 900_000, ...changes } });
+
+class Bench {
+  constructor(synced, bootTime = EPOCH) {
+    this.home = newHome(synced);
+    this.bootTime = bootTime;
+    this.link = {
+      doors: { longestSilence: 40_000, newRound() {} },
+      tick() {},
+      ask: (request) => {
+        const disk = JSON.parse(this.home.disk.synced);
+        assert.deepEqual([request.boot, request.version], [disk.boot, disk.plan.version], 'synced before they are named');
+        this.request = request;
+        this.sentAt = this.home.time;
+      },
+    };
+    this.controller = new Controller(this.home, this.link);
+  }
+
+  // run passes time at one frequency, or with no readings.
+  run(ms, frequency) {
+    for (let i = 0; i < ms; i += 50) {
+      this.home.time += 50;
+      if (frequency) this.controller.read(frequency);
+      this.controller.tick();
+    }
+  }
+
+  // dip ends just after the release, and returns when the filtered readings crossed.
+  dip(ms = 2000) {
+    const crossedAt = this.home.time + 150;
+    this.run(ms, DIP);
+    this.run(1150, CALM);
+    return crossedAt;
+  }
+
+  // reply gives the cluster's time as of the middle of the round trip.
+  reply(fields) {
+    const time = this.bootTime + (this.sentAt + this.home.time) / 2;
+    this.link.onReply({ recorded: 0, saved: 0, time, era: 1, next: 20_000, ...fields }, this.request, this.sentAt);
+  }
+
+  get watts() { return this.home.battery.watts; }
+}
+
+// armed returns a device with a plan of version 1, a good fix and no open request.
+function armed(changes) {
+  const bench = new Bench();
+  bench.run(50, CALM);
+  bench.reply();
+  bench.run(200, CALM);
+  bench.reply({ ...grant(1, changes), confirm: true });
+  bench.reply({ recorded: 1 });
+  bench.run(2000, CALM);
+  return bench;
+}
+
+test('rule 1: an old disk takes the numbers that it is told', () => {
+  const bench = new Bench();
+  bench.run(50, CALM);
+  const { nonce } = bench.request;
+  bench.reply({ restart: 9, ...grant(5) });
+  const { boot, sequence, version } = bench.request;
+  assert.deepEqual([boot, sequence, version, bench.request.nonce], [9, 1, 0, nonce]);
+  bench.reply({ lastReport: 30 });
+  bench.dip();
+  assert.equal(bench.request.nonce, undefined);
+  assert.equal(bench.request.reports[0].number, 31);
+  bench.run(10_000, CALM);
+  assert.equal(bench.request.nonce, nonce, 'after giving a request up for its age');
+});
+
+test('rules 6 and 12: the lease runs from the sending, and then the fallback takes over', () => {
+  const bench = armed();
+  bench.run(18_000, CALM);
+  bench.run(3000, CALM);
+  bench.reply({ ...grant(2), confirm: true });
+  assert.equal(bench.request.left, 120_000 - 60 - 3000);
+  bench.run(117_000, CALM);
+  bench.run(150, DIP);
+  assert.equal(bench.watts, 300);
+});
+
+test('the envelope: a grant that breaks it is refused whole, and asked for again', () => {
+  const outside = [
+    { curve: { w: 5001, level: 0 } }, { lease: 3_600_001 }, { sustain: 3_600_001 }, { version: 1 }, { version: 2 ** 40 },
+    { curve: STEP, trigger_mhz: 49_700 },
+  ];
+  for (const changes of outside) {
+    const bench = armed();
+    bench.home.credential.envelope.trigger_mhz = changes.trigger_mhz ?? 49_799;
+    bench.run(18_000, CALM);
+    const { sequence } = bench.request;
+    bench.reply({ ...grant(2, changes), confirm: true });
+    bench.run(1000, CALM);
+    const { request } = bench;
+    assert.deepEqual([request.sequence, request.ackOnly, request.version], [sequence + 1, false, 1], JSON.stringify(changes));
+  }
+});
+
+test('rule 8: an offer that falls below the share is news, and 80% if it overtakes a request', () => {
+  const bench = armed();
+  bench.home.battery.spare = 1900;
+  bench.run(50, CALM);
+  assert.equal(bench.request.offer, 1900);
+  bench.home.battery.spare = 1800;
+  bench.run(50, CALM);
+  assert.equal(bench.request.offer, 1440);
+});
+
+test('rules 10 and 11: two wild readings start nothing, and a silent sensor ends the activation', () => {
+  const bench = armed();
+  bench.run(100, DIP);
+  bench.run(500, CALM);
+  assert.equal(bench.watts, 0);
+  bench.run(1150, DIP);
+  bench.run(1000);
+  const [{ earlyEnd, duration }] = bench.request.reports;
+  assert.deepEqual([bench.request.offer, earlyEnd, duration], [0, true, 1000]);
+});
+
+test('rule 13: the sustain time ends a response, and rule 14 lets no second one begin', () => {
+  const bench = armed({ sustain: 1000 });
+  bench.run(1100, DIP);
+  assert.equal(bench.watts, 2000);
+  bench.run(20_000, DIP);
+  bench.reply(grant(2));
+  bench.run(1000, DIP);
+  assert.deepEqual([bench.watts, bench.request.offer, bench.request.version], [0, 0, 1]);
+});
+
+test('rule 14: a running response takes only its own curve, and one that has not begun begins at once', () => {
+  const running = armed();
+  running.run(18_000, DIP);
+  running.reply(grant(2, { curve: { w: 2500, level: 0 } }));
+  running.run(1000, DIP);
+  assert.equal(running.request.version, 1);
+  running.reply({ ...grant(3), confirm: true });
+  assert.deepEqual([running.request.version, running.request.holding], [3, STEP]);
+
+  const waiting = armed({ curve: { w: 0 } });
+  waiting.run(18_000, DIP);
+  assert.ok(waiting.request.frozen && waiting.request.unanswered);
+  waiting.reply(grant(2));
+  assert.equal(waiting.watts, 2000);
+});
+
+test('rule 15: the release is reported at once, re-arming takes two trips, and the load comes back by its id', () => {
+  const bench = armed();
+  const crossedAt = bench.dip();
+  const releasedAt = bench.home.time;
+  const [report] = bench.request.reports;
+  assert.deepEqual([report.crossing.time, report.duration, report.energy, report.lateStart], [EPOCH + crossedAt, 3000, 5950, false]);
+  bench.reply({ saved: 1, ...grant(2) });
+  assert.deepEqual([bench.request.ackOnly, bench.request.reports, bench.request.holding], [true, [], STEP]);
+  bench.reply({ recorded: 2 });
+
+  while (bench.watts > 0) bench.run(50, CALM);
+  assert.equal(bench.home.time - releasedAt, Math.ceil(Number(BigInt(`0x${ID}`) % 45_000n) / 50) * 50);
+  assert.equal(bench.request.holding.w, 0);
+});
+
+test('a step above level 0 comes back on after 0.3 s, then after 3.6 s, then not at all', () => {
+  const bench = armed({ curve: { w: 2000, level: 10 } });
+  for (const [clearFor, watts] of [[350, 0], [3650, 0], [20_000, 2000]]) {
+    bench.run(200, 49_700);
+    bench.run(5000, 49_707);
+    bench.run(clearFor, 49_708);
+    assert.equal(bench.watts, 2000);
+    bench.run(50, 49_708);
+    assert.equal(bench.watts, watts);
+  }
+});
+
+test('long, restless responses keep to 64 points, and their requests to 1,100 bytes', () => {
+  const bench = armed({ curve: { w: 5000, line: true } });
+  for (let dips = 0; dips < 6; dips++) {
+    for (let i = 0; i < 100; i++) bench.run(200, 49_550 + ((i * 37) % 200));
+    bench.run(1150, CALM);
+  }
+  assert.equal(bench.request.reports[0].power.length, 64);
+  assert.ok(encodeRequest(bench.request).length <= 1100);
+  const last = bench.request.reports.at(-1).number;
+  bench.reply({ saved: last });
+  assert.equal(bench.request.reports[0].number, last + 1, 'the rest follow at once');
+});
+
+test('rule 16: with no fix, reports wait for the first reply, and give their gap', () => {
+  const bench = new Bench();
+  const crossings = [bench.dip(), bench.dip()];
+  assert.deepEqual(bench.request.reports, []);
+  bench.reply();
+  const [first, second] = bench.request.reports;
+  assert.deepEqual([first.lateStart, first.gap, second.crossing.time], [true, undefined, EPOCH + crossings[1]]);
+  assert.equal(second.gap, second.crossing.time - first.crossing.time);
+});
+
+test('rule 16: vague fixes hold a report back for three more replies, and no longer', () => {
+  const bench = new Bench();
+  bench.dip();
+  for (let replies = 0; replies < 4; replies++) {
+    assert.deepEqual(bench.request.reports, []);
+    bench.run(1400, CALM);
+    bench.reply();
+  }
+  assert.equal(bench.request.reports.length, 1);
+});
+
+test('rule 16: a dip between two power cuts, with no network, is bounded on both sides', () => {
+  const first = armed();
+  const second = new Bench(first.home.disk.synced, EPOCH + 60_000);
+  second.run(2000, CALM);
+  second.run(2200, DIP);
+  const third = new Bench(second.home.disk.synced, EPOCH + 100_000);
+  third.run(50, CALM);
+  assert.deepEqual(third.request.reports, []);
+  third.reply();
+  const [{ crossing, earlyEnd, duration, notBefore, notAfter }] = third.request.reports;
+  assert.deepEqual([crossing, earlyEnd, duration], [undefined, true, 2000]);
+  assert.deepEqual(notBefore, { era: 1, time: EPOCH + 249 + 2150 - 2 });
+  assert.deepEqual(notAfter, { era: 1, time: EPOCH + 100_002 - 2000 });
+});
+
+test('rule 17: calm is told after 5 s', () => {
+  const bench = armed();
+  assert.equal(bench.request.calm, undefined);
+  bench.run(18_000, CALM);
+  assert.deepEqual(bench.request.calm, { seconds: 20, sincePlan: 20_000 });
+});
+
+test('a report beyond the quota waits for next, and a theft makes saved ones unsaved', () => {
+  const bench = armed({ curve: { w: 0 } });
+  bench.dip();
+  const refused = bench.request;
+  bench.reply({ next: 5000 });
+  bench.run(4950, CALM);
+  assert.equal(bench.request, refused);
+  bench.run(50, CALM);
+  bench.reply({ saved: 1 });
+  assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.unsaved, []);
+  bench.link.onTheft();
+  assert.deepEqual([bench.request.reports, bench.request.nonce], [refused.reports, refused.reports[0].nonce]);
+});
