@@ -107,7 +107,8 @@ class Controller {
     this.#link.ask(request, { plain, rearming: this.#rearming !== undefined });
   }
 
-  #calm() { // rule 17
+  // calm ends at 49.85 Hz, which is sooner than rule 17 asks, so that one timer serves the release as well.
+  #calm() {
     const { sensor } = this.#responder;
     if (!sensor.working(this.#now()) || sensor.calmFor < 5000) return undefined;
     return {

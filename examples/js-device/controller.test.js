@@ -84,8 +84,7 @@ test('rule 1: an old disk takes the numbers that it is told', () => {
 
 test('rules 6 and 12: the lease runs from the sending, and then the fallback takes over', () => {
   const bench = armed();
-  bench.run(18_000, CALM);
-  bench.run(3000, CALM);
+  bench.run(18_000 + 3000, CALM); // the renewal takes 3 s
   bench.reply({ ...grant(2), confirm: true });
   assert.equal(bench.request.left, 120_000 - 60 - 3000);
   bench.run(117_000, CALM);
@@ -108,6 +107,12 @@ test('the envelope: a grant that breaks it is refused whole, and asked for again
     const { request } = bench;
     assert.deepEqual([request.sequence, request.ackOnly, request.version], [sequence + 1, false, 1], JSON.stringify(changes));
   }
+});
+
+test('the envelope: a plan with a short sustain time does not cut the fallback short', () => {
+  const bench = armed({ lease: 1000, sustain: 1000 });
+  bench.run(5000, DIP);
+  assert.equal(bench.watts, 300);
 });
 
 test('rule 8: an offer that falls below the share is news, and 80% if it overtakes a request', () => {

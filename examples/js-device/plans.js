@@ -46,7 +46,7 @@ class Plans {
       version: 0,
       curve: w > 0 ? { w, ...form } : NO_CURVE,
       trigger: Math.min(threshold(form), envelope.trigger_mhz),
-      sustain: Math.min(this.sustain, toMs(envelope.hold_s)),
+      sustain: Math.min(Math.max(this.sustain, toMs(this.#credential.sustain_s)), toMs(envelope.hold_s)),
     };
   }
 
