@@ -63,7 +63,8 @@ func (r *resumption) overdue(now unit.Instant) bool {
 
 // awaitBattery ends a battery's delivery, in a step, once its hand-back is overdue.
 func (d *Device) awaitBattery(now unit.Instant) {
-	if d.response.curve.Shape != plan.Line || !d.resumption.overdue(now) {
+	battery := d.response.curve.Shape == plan.Line || d.equipment.Draw < 0 // nothing else follows a line, or exports
+	if !battery || !d.resumption.overdue(now) {
 		return
 	}
 	if delivered := d.delivered(now); d.activated && delivered > 0 {

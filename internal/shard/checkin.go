@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -175,7 +174,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
 			p, recall := s.grant(from.id, c, a, others, b, latest)
 			if crowded {
-				p.Lease -= s.leaseCut(draw)
+				p.Lease -= draw.leaseCut(s.orders.Terms.CheckIn)
 			}
 			return p, recall
 		}
@@ -279,23 +278,35 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall
 }
 
-// A draw is a random fraction, in 65,536ths, that every replica makes alike for one request.
-type draw uint16
+// A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.
+type draw struct {
+	interval, phase uint16
+}
 
 func newDraw(id checkin.DeviceID, number checkin.Number) draw {
-	return draw(rand.NewPCG(uint64(id), uint64(number)).Uint64())
+	bits := rand.NewPCG(uint64(id), uint64(number)).Uint64()
+	return draw{interval: uint16(bits), phase: uint16(bits >> 16)}
 }
 
-func (d draw) between(least, most time.Duration) time.Duration {
-	return (least + (most-least)*time.Duration(d)>>16).Truncate(time.Millisecond)
+func between(least, most time.Duration, fraction uint16) time.Duration {
+	return (least + (most-least)*time.Duration(fraction)>>16).Truncate(time.Millisecond)
 }
 
-// leaseCut spreads the ends of a crowd's leases as appoint spreads its return:
-// whoever is due back sooner has that much less. Were the region cut off next, all
-// of its leases would otherwise end in one second, too fast for others to take over.
-func (s *Shard) leaseCut(d draw) time.Duration {
-	period := s.orders.Terms.CheckIn
-	return (math.MaxUint16 - d).between(0, period*5/4-period/10)
+// usual returns the time from one check-in to the next in calm.
+func (d draw) usual(period time.Duration) time.Duration {
+	return between(period*3/4, period*5/4, d.interval)
+}
+
+// inCrowd puts a device that came with a crowd partway through a usual interval, and
+// returns the rest of it. That leaves no echo, and no lull in which a gap could not be filled.
+func (d draw) inCrowd(period time.Duration) time.Duration {
+	return between(period/10, d.usual(period), d.phase)
+}
+
+// leaseCut puts its lease as far on. Were the region cut off next, all of its leases
+// would otherwise end in one second, too fast for others to take over.
+func (d draw) leaseCut(period time.Duration) time.Duration {
+	return d.usual(period) - d.inCrowd(period)
 }
 
 // appoint decides when the device is to be heard from again.
@@ -307,17 +318,15 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d dr
 		// A gap waits for the next device with power to spare, and a small shard has few.
 		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
 	}
-	earliest, latest := period*3/4, period*5/4
 	switch {
 	case a.Recalled:
-		earliest = min(recallAfter, earliest)
-		latest = earliest * 5 / 4
+		soon := min(recallAfter, period*3/4)
+		c.next = between(soon, soon*5/4, d.interval)
 	case reported || !a.Sure():
-		// It came with a crowd. Spreading the crowd over the whole period
-		// leaves no echo, and no lull in which a gap could not be filled.
-		earliest = period / 10
+		c.next = d.inCrowd(period)
+	default:
+		c.next = d.usual(period)
 	}
-	c.next = d.between(earliest, latest)
 	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
 		// It has just been released, and its lender may want its share as soon as its load is back on.
 		c.next = min(c.next, max(id.RestoreDelay(), recallAfter))

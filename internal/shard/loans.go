@@ -187,7 +187,7 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 
 // mayLend rules out the gap that only seems so while the first devices arrive.
 func (s *Shard) mayLend() bool {
-	firstLeaseEnds := s.roster.openedAt.Add(s.orders.Terms.Lease - s.leaseCut(0) - lendAfter)
+	firstLeaseEnds := s.roster.openedAt.Add(s.orders.Terms.Lease - s.orders.Terms.CheckIn*5/4 - lendAfter)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 
