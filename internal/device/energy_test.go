@@ -113,3 +113,21 @@ func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
 		}
 	}
 }
+
+// The household's load has grown to the inverter's limit, so the draw does not move at the hand-back.
+func TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 2500}, Lease: time.Minute, Sustain: 4 * time.Second}})
+	r.run(time.Second, 49_600)
+	r.natural.Draw = -3000
+	for range 12 {
+		r.run(time.Second, 49_600)
+		r.observe()
+	}
+	r.run(2*time.Second, plan.Nominal)
+	if got := r.stored().Reports[0].Energy; got > 10_500 {
+		t.Errorf("2500 W for 4 s are reported as %d J", got)
+	}
+}
