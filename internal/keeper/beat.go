@@ -19,14 +19,18 @@ func (k *Keeper) Beat() time.Duration { return k.news.beat(k.cfg.Clock.Now()) }
 func (n *news) beat(now unit.Instant) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if now < n.restlessUntil {
+	switch {
+	case now < n.handOverUntil:
+		return shard.HandOverBeat
+	case now < n.restlessUntil:
 		return shard.Beat
+	default:
+		return shard.SlowBeat
 	}
-	return shard.SlowBeat
 }
 
 // restless reports whether a shard needs the whole cluster to keep the quick beat:
-// budget is on the move, a twentieth of its devices are responding, or they check in often.
+// a twentieth of its devices are responding, or they check in often.
 func restless(s *shard.Summary) bool {
-	return s.HandingOver || s.Responding > s.Present/20 || s.Orders.Terms.CheckIn < shortCheckIn
+	return s.Responding > s.Present/20 || s.Orders.Terms.CheckIn < shortCheckIn
 }

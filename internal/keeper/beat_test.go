@@ -23,7 +23,11 @@ func TestOneRestlessShardKeepsTheQuickBeatForAll(t *testing.T) {
 		other.Shard = 2
 		change(&other)
 		n.note(other, now)
-		if during, after := n.beat(now), n.beat(now.Add(newsLife)); before != shard.SlowBeat || during != shard.Beat || after != shard.SlowBeat {
+		want := shard.Beat
+		if other.HandingOver {
+			want = shard.HandOverBeat
+		}
+		if during, after := n.beat(now), n.beat(now.Add(newsLife)); before != shard.SlowBeat || during != want || after != shard.SlowBeat {
 			t.Errorf("before, during and after %s the beat is %v, %v and %v", name, before, during, after)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	newsEvery = 500 * time.Millisecond
 	// handOverInterval takes its place while any shard is handing over. That shard
 	// commits as often, and nodes ask halfway between, when its news is fresh.
-	handOverInterval = 100 * time.Millisecond
+	handOverInterval = shard.HandOverBeat
 	// newsLife is how long a shard's appetite is believed. A loan to a shard
 	// that has gone silent would be safe, but of no use until it came back.
 	newsLife = 4 * newsEvery
@@ -34,6 +34,8 @@ type news struct {
 	heard map[shard.ID]*bulletin
 	// restlessUntil is when the last word of a restless shard grows old.
 	restlessUntil unit.Instant
+	// handOverUntil is the same for a shard that is handing over.
+	handOverUntil unit.Instant
 }
 
 type bulletin struct {
@@ -75,6 +77,9 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
+		if s.HandingOver {
+			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsLife))
+		}
 		if restless(&s) {
 			n.restlessUntil = max(n.restlessUntil, stamped.Add(newsLife))
 		}
@@ -102,7 +107,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = s.k.news.calm(now)
 	interval := newsEvery
-	if s.k.HandingOver() {
+	if s.k.handingOver() {
 		interval = handOverInterval / 2
 	}
 	if now.Sub(s.traded) >= interval {
@@ -113,29 +118,14 @@ func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
 
 // idleTimeout returns how long the seat may go without an entry.
 func (s *seat) idleTimeout() time.Duration {
-	if own, _ := s.k.news.of(s.id); own.handingOver(s.k.cfg.Clock.Now()) {
+	if own, _ := s.k.news.of(s.id); own.HandingOver && s.k.handingOver() {
 		return handOverInterval - s.k.Time().Sub(0)%handOverInterval
 	}
 	return idle
 }
 
-// HandingOver reports whether budget is moving between any shards. Until it has, each
-// delay to a renewal adds to the part of the reserve that nobody holds.
-func (k *Keeper) HandingOver() bool {
-	now := k.cfg.Clock.Now()
-	k.news.mu.Lock()
-	defer k.news.mu.Unlock()
-	for _, b := range k.news.heard {
-		if b.handingOver(now) {
-			return true
-		}
-	}
-	return false
-}
-
-func (b *bulletin) handingOver(now unit.Instant) bool {
-	return b.HandingOver && now.Sub(b.stamped) <= newsLife
-}
+// handingOver reports whether budget is moving between any shards.
+func (k *Keeper) handingOver() bool { return k.Beat() == shard.HandOverBeat }
 
 func (k *Keeper) gatherNews() {
 	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
@@ -158,7 +148,7 @@ func (k *Keeper) gatherNews() {
 // untilNews returns the time until peers are next asked. In calm all nodes ask at
 // the same moments of the wall clock, which saves wake-ups.
 func (k *Keeper) untilNews() time.Duration {
-	if k.HandingOver() {
+	if k.handingOver() {
 		return handOverInterval - (k.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
 	wall := k.cfg.Clock.Wall()

@@ -21,9 +21,7 @@ import (
 
 const (
 	// minPollInterval lets every beat close a poll, though beats come a little early or late.
-	minPollInterval = Beat * 3 / 4
-	// maxBeat is the longest between entries for which a poll expects more votes.
-	maxBeat = 500 * time.Millisecond
+	minPollInterval = HandOverBeat * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
 	// maxSurplus bounds the objections that a poll did not need, and leaves to the next.
@@ -122,7 +120,7 @@ func (s *Shard) countVotes() {
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.orders.Terms.CheckIn
-	open := min(max(now.Fast.Sub(p.opened), Beat), maxBeat)
+	open := min(max(now.Fast.Sub(p.opened), HandOverBeat), SlowBeat)
 	expected := int(time.Duration(present) * open / max(period, open))
 	quorum := max(min(minQuorum, present/2), expected/3)
 	if quorum > 0 {

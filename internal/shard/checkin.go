@@ -166,8 +166,8 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if q.Version == a.Held.Version {
 		latest = max(latest, min(a.Sent.Version, checkin.MaxVersion-1))
 	}
-	// After a release, a reboot or a lapse it may have come with a crowd.
-	crowded := len(q.Reports) > 0 || q.Left == 0
+	// After a release, a reboot, a lapse or a recall it may have come with a crowd.
+	crowded := len(q.Reports) > 0 || q.Left == 0 || a.Recalled
 	draw := newDraw(from.id, c.number)
 	var decide ledger.Decider
 	if !q.AckOnly {
@@ -183,7 +183,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		s.noteBreach(i, NeverGranted)
 	}
 	if !q.AckOnly {
-		s.appoint(from.id, c, a, draw)
+		s.appoint(from.id, c, a, draw, crowded)
 	}
 	if a.Refuted {
 		s.noteBreach(i, FalseResponse)
@@ -310,7 +310,7 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 }
 
 // appoint decides when the device is to be heard from again.
-func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d draw) {
+func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
 	period, reported := s.orders.Terms.CheckIn, len(s.request.Reports) > 0
 	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
 
@@ -322,7 +322,7 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d dr
 	case a.Recalled:
 		soon := min(recallAfter, period*3/4)
 		c.next = between(soon, soon*5/4, d.interval)
-	case reported || !a.Sure():
+	case crowded || !a.Sure():
 		c.next = d.inCrowd(period)
 	default:
 		c.next = d.usual(period)

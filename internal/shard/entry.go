@@ -22,6 +22,10 @@ const Beat = 200 * time.Millisecond
 // every replica a page of disk, however little it holds: journal/calm.md.
 const SlowBeat = 2 * Beat
 
+// HandOverBeat takes its place while budget is moving between shards. The wait
+// for a beat comes four times into the lag of a hand-over.
+const HandOverBeat = Beat / 2
+
 // UntilBeat returns the time from now to the next beat.
 func UntilBeat(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
 
