@@ -684,3 +684,11 @@
 - **Fix.** Each group in turn goes to whichever of its holders has been given the fewest.
 - **Missed because** the test had five nodes, and the benchmarks five, ten and fifteen.
 - **Kept out by** `replica.TestLeadersAreSpreadOverAnyNumberOfNodes`.
+## A battery was paid for 4.5 s after its sustain time
+
+- **Symptom.** In a dip that outlasted the sustain time, five batteries of 1,600 were settled for 5% too much.
+- **Cause.** Each was giving all that its inverter could, and its household had meanwhile come to draw as much. So its draw did not move at the hand-back,
+  and it counted that as delivery until it had settled. The timer that ends this was kept for the droop line.
+- **Fix.** It serves any equipment that is exporting.
+- **Missed because** a static response nearly always ends after its release, outside its report.
+- **Kept out by** `device.TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad` (23 kJ for 10, before).

@@ -1,7 +1,7 @@
 # A hand-over with no hole
 
-**Today** a silent region lends each watt of its share about two seconds after the lease that held it has ended, and the others arm it at their next
-check-in. Meanwhile everyone plans for 104%, which pays for those two seconds. The share comes back only as fast as the region refills it.
+**Today** a silent region lends each watt of its share about 1.4 s after the lease that held it has ended, and the others arm it at their next
+check-in. Meanwhile everyone plans for 104.5%, which pays for that lag. The share comes back only as fast as the region refills it.
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
 The measure of the reserve left cuts out, so we had written this down as a limit.
@@ -13,8 +13,8 @@ in the silent homes takes about 0.5% of that. So from a lease's true end until a
 
 | step | then | now |
 |---|---|---|
-| the ledger's date for a lease's end is late | 0.4 s | the same |
-| word that no dip had begun by then | 20 s | 1 s |
+| the ledger's date for a lease's end is late | 0.4 s | 0.3 s |
+| word that no dip had begun by then | 20 s | 0.8 s |
 | the gap must last, and be 2% of the share | 3 s | nothing: silence has shown long before |
 | news, and the borrower's echo of the last loan | 1 to 2 s | 0.2 s |
 | a home checks in and takes the share | at once, for up to 3% a second | the same |
@@ -41,7 +41,7 @@ An expired plan stays in the ceiling until it is known that no response began un
 Now a request says how long it has read calm, and how long it has held the plan that it names. The shard knows when it sent that plan, so the vote is dated
 however long it travelled. A node *asks* its peers for news, so its own clock bounds the age of the answer. No timer spans two shards.
 
-A poll lasts one beat, and hears 1% of the homes, so a majority would be 1% of the fleet lying together. But liars cannot keep honest homes out of a poll.
+A poll lasts one beat, which in a hand-over is 100 ms. It hears 0.5% of the homes, so a majority would be 0.5% of the fleet lying together. But liars cannot keep honest homes out of a poll.
 So it goes by its worst votes, as many as a third of those that it expects: their date and their length are its word. Each device may vote twice in a period,
 so it takes a sixth of a shard to withhold the word for long. Just after a storm the honest have used their votes, so the calm is also no longer than the time
 since a quarter of the devices objected. A poll of 1,000 homes hears only ten, so by chance a tenth of them carried 2 dips in 12. Up to six objections that a poll did not need
@@ -62,14 +62,15 @@ over the 45 s after the release. For 30% of the contract the worst dip is one ju
 
 A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now the delay follows from the device's id, which costs no byte and gives a
 server no say, and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
-allowed for a sensor that is released late; the rest is the lag above, and the 1% that is left free. So the reserve is short of 97% by no more than *S*, which is what the test demands.
+allowed for a sensor that is released late; the rest is the lag above, and the 0.5% that is left free. So the reserve is short of 97% by no more than *S*, which is what the test demands.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
 
 ## What we got wrong
 
-- **Leases do not always end evenly.** After a storm, or the fleet's start, they all begin in one second. Now a home that came with a crowd has its lease cut by
-  as much as it is due back early, up to 23 s. No home has less left than it would in calm.
+- **Leases do not always end evenly.** After a storm, or the fleet's start, they all begin in one second. Now a home that came with a crowd is put partway through
+  a usual interval, and its lease as far on. No home has less left than it would in calm. Our first try spread the crowd evenly over 1.25 periods, so its first returns overlapped
+  its second, and it left out homes that had been recalled. Leases then ended a third faster than in calm.
 - **A silent shard found its voice.** It counted as heard once an eighth of its devices had voted, and as they expired, old votes became an eighth. It recalled its loans
   in mid-hand-over, and the fleet fell to 85%.
 
@@ -78,4 +79,4 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 - A lease of 60 s ends twice as fast, and leaves almost no margin: 97.1% with 14,400 devices. With shorter ones, or more than about half of the contract cut at once, there is a hole of some seconds.
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
-- A home whose sensor sticks after it has fallen silent responds unseen. One that was heard responding stays in the ceiling, and the last 1% of it is left for the rest.
+- A home whose sensor sticks after it has fallen silent responds unseen. One that was heard responding stays in the ceiling, and the last 0.5% of it is left for the rest.

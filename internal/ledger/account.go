@@ -84,7 +84,8 @@ func (a *Account) Ceiling() plan.Curve {
 
 // grant notes a plan about to be sent.
 func (a *Account) grant(p plan.Plan, now *Clock) {
-	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(longestOf(p.Lease))}
+	// The lease began with the request, and the device takes its own clock's drift off it.
+	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(p.Lease)}
 	a.expires = max(a.expires, a.Sent.ends)
 	// Its lease starts with the request, and so after the held plan was sent.
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))

@@ -18,9 +18,9 @@ const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
 	high = 103 // over this, nothing is raised by choice
-	// lifted is the least of all three for a budget that is Lifted. The rest of the
-	// ceiling is left for silent homes whose sensors have stuck, which no ledger can see.
-	lifted = 104
+	// liftedPermille takes the place of low and Aim in a budget that is Lifted. The rest of
+	// the ceiling is left for silent homes whose sensors have stuck, which no ledger can see.
+	liftedPermille = 1045
 )
 
 const (
@@ -49,10 +49,14 @@ type Budget struct {
 
 // mark returns one of the three percentages above, in watts.
 func (b Budget) mark(percent int) unit.Watts {
-	if b.Lifted {
-		percent = max(lifted, percent+lifted-Aim)
+	switch {
+	case !b.Lifted:
+		return b.Target.Percent(percent)
+	case percent == high:
+		return b.Target.Percent(contract.CeilingPercent)
+	default:
+		return b.Target * liftedPermille / 1000
 	}
-	return b.Target.Percent(percent)
 }
 
 // repaying reports whether a loan is on its way back.
