@@ -692,3 +692,13 @@
 - **Fix.** It serves any equipment that is exporting.
 - **Missed because** a static response nearly always ends after its release, outside its report.
 - **Kept out by** `device.TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad` (23 kJ for 10, before).
+
+## A stuck home left the ceiling when its region was cut off
+
+- **Symptom.** In two schedules with stuck sensors and a cut (148, and harsh 111), the plans in force came to 107% of a contract of 210 kW.
+- **Cause.** A charger's sensor stuck, it responded, and then it fell silent. Word of calm took it out of the ceiling, and when it came back its response was not believed.
+  Plans at 102% had hidden this; in a hand-over they go nearly to the ceiling.
+- **Fix.** A home that was last heard responding in the midst of a calm stays until its sustain time is over, and one that comes back responding is counted again.
+  A lender keeps back one rating for those that stick unseen.
+- **Missed because** stuck sensors and cuts that outlast a lease were never drawn together.
+- **Kept out by** `shard.TestAStuckSensorThatFallsSilentStaysInTheCeiling`, and both schedules.

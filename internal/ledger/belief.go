@@ -14,6 +14,12 @@ import (
 // the request claimed a plan that was never granted.
 func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	holding := l.believedHolding(a, q.Holding)
+	if a.state == absent && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
+		// Its sensor stuck while it was silent, and its room has gone to another.
+		// The response is counted again, so that nothing more is raised, but is not renewed.
+		holding = q.Holding
+		a.Refuted = true
+	}
 	replanned := false
 	switch q.Version {
 	case a.Held.Version:

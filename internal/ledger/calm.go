@@ -43,6 +43,9 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 	if moment <= l.released {
 		return false
 	}
+	if began := l.Now.Slow.Add(-c.For); l.released == 0 || began > l.released {
+		l.calmSince = began
+	}
 	l.released = moment
 	l.restored = c.For - releaseDelay
 	return true
@@ -61,15 +64,21 @@ func (l *Ledger) ended(a *Account) bool {
 // that nobody else saw. Word of calm says nothing of when that will end.
 func (a *Account) stillResponding() bool { return a.Refuted && a.Holding.Watts > 0 }
 
-// silence notes that the account's plans have expired. A response that word of calm
-// cannot end is then counted as by [Ledger.Flatten], for no more than its own watts.
-func (l *Ledger) silence(a *Account) {
-	a.state = silent
-	if a.respondingSince >= l.quietSince && a.respondingSince <= l.quiet && a.Frozen {
-		a.Refuted = true // as it would have been at its next request
+// keepResponseOnly counts a silent account as [Ledger.Flatten] would, for no more than its own watts.
+func (a *Account) keepResponseOnly() {
+	a.Held.Curve, a.Sent.Curve = plan.Curve{}, plan.Curve{}
+	a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
+}
+
+// retire takes an account whose plans have ended out of the ceiling. One that was
+// last heard responding, well into a calm that has not been broken since, is refuted and stays.
+func (l *Ledger) retire(a *Account) {
+	granted := a.Sent.ends.Add(-a.Sent.Lease)
+	inCalm := a.Sent.ends != 0 && granted > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
+	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.outlasted(a.expires) {
+		a.Refuted = true
+		a.keepResponseOnly()
+		return
 	}
-	if a.stillResponding() {
-		a.Held.Curve, a.Sent.Curve = plan.Curve{}, plan.Curve{}
-		a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
-	}
+	a.state = absent
 }

@@ -38,6 +38,8 @@ type Ledger struct {
 	// restore delay is at most restored were back on when that was heard.
 	released unit.Instant
 	restored time.Duration
+	// calmSince is when the calm that ran until released began.
+	calmSince unit.Instant
 	// Nothing expires before these, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
 }
@@ -202,10 +204,13 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 		a.sureUntil = 0
 	}
 	if a.state == leased && a.expires < l.Now.Slow {
-		l.silence(a)
+		a.state = silent
+		if a.stillResponding() {
+			a.keepResponseOnly()
+		}
 	}
 	if a.state == silent && l.ended(a) {
-		a.state = absent
+		l.retire(a)
 	}
 	l.schedule(a)
 }

@@ -45,18 +45,21 @@ type Budget struct {
 	// Lifted asks for plans nearly up to the ceiling, because much of the fleet's
 	// ceiling is held by plans that a new dip could not count on.
 	Lifted bool
+	// Unseen is what lifting must leave free under the ceiling.
+	Unseen unit.Watts
 }
 
 // mark returns one of the three percentages above, in watts.
 func (b Budget) mark(percent int) unit.Watts {
-	switch {
-	case !b.Lifted:
-		return b.Target.Percent(percent)
-	case percent == high:
-		return b.Target.Percent(contract.CeilingPercent)
-	default:
-		return b.Target * liftedPermille / 1000
+	usual := b.Target.Percent(percent)
+	if !b.Lifted {
+		return usual
 	}
+	lifted := b.Target.Percent(contract.CeilingPercent) - b.Unseen
+	if percent != high {
+		lifted = min(lifted, b.Target*liftedPermille/1000)
+	}
+	return max(usual, lifted)
 }
 
 // repaying reports whether a loan is on its way back.

@@ -153,18 +153,27 @@ func TestInMidEventOnlyARunningResponseIsFrozen(t *testing.T) {
 }
 
 func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
-	w, l := armedLiar(t, static, 0)
-	w.run(time.Minute, w.every(20*time.Second, func() { l.ask(claiming(l.held, l.Rating)) }))
-	q := claiming(l.held, l.Rating)
-	q.Frozen, q.Holding = true, q.Curve
-	l.ask(q)
-	ceiling := func() unit.Watts {
-		d, _ := w.regions[0].Device(l.ID)
-		return d.Ceiling
+	for name, c := range map[string]struct{ calm, unheard time.Duration }{
+		"heard in a long calm":       {calm: time.Minute},
+		"heard before any was quiet": {},
+		"heard only afterwards":      {unheard: 2 * static.Lease},
+	} {
+		w := newWorld(t, 1, static, 400)
+		l := w.liar(0)
+		l.ask(checkin.Request{Offer: l.Rating})
+		w.run(20*time.Second+c.calm, w.every(10*time.Second, func() { l.ask(claiming(l.held, l.Rating)) }))
+		w.run(c.unheard)
+		q := claiming(l.held, l.Rating)
+		q.Frozen, q.Holding = true, q.Curve
+		l.ask(q)
+		ceiling := func() unit.Watts {
+			d, _ := w.regions[0].Device(l.ID)
+			return d.Ceiling
+		}
+		w.run(static.Sustain)
+		if q.Holding.Watts == 0 || ceiling() != q.Holding.Watts {
+			t.Errorf("%s: it still delivers %d W, and is counted for %d W", name, q.Holding.Watts, ceiling())
+		}
+		w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
 	}
-	w.run(static.Sustain)
-	if q.Holding.Watts == 0 || ceiling() != q.Holding.Watts {
-		t.Errorf("it still delivers %d W, and is counted for %d W", q.Holding.Watts, ceiling())
-	}
-	w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
 }

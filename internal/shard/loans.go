@@ -180,9 +180,18 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	unlent := gap - s.loans.lent().standing
 	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendAfter && s.mayLend() {
 		// Only what no device here can be using may go (promise 5).
-		free := s.ownBudget() - s.needs()
+		free := s.ownBudget() - s.needs() - s.unseen()
 		s.lend(min(unlent, free), neighbours)
 	}
+}
+
+// unseen is what a shard that has silent homes neither lends nor lifts its plans into.
+// The sensor of one may have stuck before its lease ended, and nobody would know.
+func (s *Shard) unseen() unit.Watts {
+	if s.silent() || s.ledger.Present < s.enrolled() {
+		return s.roster.largest
+	}
+	return 0
 }
 
 // mayLend rules out the gap that only seems so while the first devices arrive.

@@ -26,7 +26,8 @@ type roster struct {
 	revoked   int
 	fallbacks unit.Watts
 	// pool is the fallback allowance that switched loads have not yet used.
-	pool unit.Watts
+	pool    unit.Watts
+	largest unit.Watts // the highest rating
 	// openedAt is when, on the slow hand, the first device was enrolled.
 	openedAt unit.Instant
 }
@@ -61,6 +62,7 @@ func (s *Shard) enrolled() int { return len(s.roster.members) - s.roster.revoked
 func (r *roster) add(m Member) {
 	r.positions.add(m.ID, len(r.members))
 	r.members = append(r.members, m)
+	r.largest = max(r.largest, m.Rating)
 	if m.Revoked == 0 {
 		r.fallbacks += m.Fallback.Watts
 	} else {

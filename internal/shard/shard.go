@@ -152,6 +152,7 @@ func (s *Shard) budget() planner.Budget {
 	b.Lending = s.loans.shortSince != 0
 	// A lender or a new contract that waits for the ceiling to shrink comes first.
 	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
+	b.Unseen = s.unseen()
 	if s.learning() {
 		b.Limit = 0
 	}

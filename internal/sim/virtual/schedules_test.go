@@ -17,7 +17,7 @@ import (
 
 // onceFailed are the seeds that have ever failed; the journal says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
-var onceFailed = []uint64{20, 89, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
+var onceFailed = []uint64{20, 89, 148, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
 
 // seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
 // few and those that once failed.
