@@ -76,7 +76,8 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 
 ## Limits
 
-- A lease of 60 s ends twice as fast, and leaves almost no margin: 97.1% with 14,400 devices. With shorter ones, or more than about half of the contract cut at once, there is a hole of some seconds.
+- A lease of 60 s ends twice as fast, and leaves little margin: 97.4 to 98.5% with 14,400 devices. It was 95 to 97% until crowds were spread better and the beat was halved.
+  Leases that end at over about 4% of the contract a second leave a hole of some seconds.
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
 - A home whose sensor sticks after it has fallen silent responds unseen. One that is heard responding, before or after, is counted. For the rest a lender keeps back
