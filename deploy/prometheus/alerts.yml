@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $value }} devices in {{ $labels.region }} have broken a bound."
 
+      - alert: PrearmDevicesBarred
+        expr: max(prearm_barred_devices) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} devices are barred, and can save no report."
+
       - alert: PrearmContractStuck
         expr: min(prearm_contract_changing) == 1
         for: 20m

@@ -39,6 +39,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := sheet(out)
 	m.traffic(c.Server)
 	m.access(c.Server)
+	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.Charter().Barred)))
 	m.cluster(c.cluster(ctx))
 	if capacity, err := c.tick(ctx); err == nil {
 		m.capacity(capacity)
