@@ -145,7 +145,7 @@
 
 - **Symptom.** On nodes of one core, 240,000 devices with no lease had not finished after 13 s, and of 480,000 only 3% had.
 - **Found by** `experiments/storms/overload.yaml`, with every seed.
-- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestABacklogServesTheNewestOnlyOnceTheOldestIsLate`; the threads only by that scenario.
+- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestALateDoorLeavesAResendToTheDoorAskedFirst`, now that [copies queue nowhere](resends.md); the threads only by that scenario.
 
 ## One wild sample made an event
 
@@ -702,3 +702,18 @@
   A lender keeps back one rating for those that stick unseen.
 - **Missed because** stuck sensors and cuts that outlast a lease were never drawn together.
 - **Kept out by** `shard.TestAStuckSensorThatFallsSilentStaysInTheCeiling`, and both schedules.
+## A leader that two nodes could not hear kept a slow disk in its quorum
+
+- **Symptom.** With syncs of 1 s on that leader, a storm's p99 was 26 s, where killing it gave 2.3 s.
+- **Cause.** It still reached a majority, but only by counting its own disk. It judged that disk by the majority that it reached, which was just as slow.
+- **Fix.** Beats say how many nodes each one reaches. A seat with a bare and slow majority steps aside if another reaches more. Doors defer only to a peer that reaches as many as they do.
+- **Missed because** links were only ever cut round a whole node, and never together with a slow disk.
+- **Kept out by** `virtual.TestAnAilingNodeCostsLittleMoreThanADeadOne`, which failed before.
+
+## A report from an earlier boot was bounded by a vague time
+
+- **Symptom.** Its `not_after` was 9 s later than it need be.
+- **Cause.** The first reply set it, even one to a request that had been open for 9 s.
+- **Fix.** It waits for a good fix, or three more replies, as this boot's reports do.
+- **Missed because** in the one test, the first reply happened to meet a fresh request. New waits between resends changed that.
+- **Kept out by** `device.TestReportsOfABootThatHeardNoTimeAreBounded`, unchanged.

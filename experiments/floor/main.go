@@ -36,7 +36,7 @@ const (
 
 var (
 	resend     = flag.Duration("resend", time.Second, "how long a device waits for a reply")
-	packetRate = flag.Int("packet-rate", 0, "as for prearm node, on servers and hosts alike")
+	packetRate = flag.Int("packet-rate", 0, "the most packets a second, in and out, of a server or a host")
 )
 
 // paced gives conn its part of the machine's packet rate.
@@ -44,7 +44,7 @@ func paced(conn udp.Conn, parts int) udp.Conn {
 	if *packetRate == 0 {
 		return conn
 	}
-	return udp.Pace(conn, *packetRate/parts)
+	return pace(conn, *packetRate/parts)
 }
 
 func main() {

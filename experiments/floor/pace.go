@@ -1,10 +1,12 @@
-package udp
+package main
 
 import (
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"prearm/internal/udp"
 )
 
 const (
@@ -15,20 +17,20 @@ const (
 	maxDebt = 32 * paceBurst
 )
 
-type paced struct {
-	Conn
+type pacedConn struct {
+	udp.Conn
 	limiter *rate.Limiter
 }
 
-// Pace makes senders wait, so that the packets which conn sends and receives
+// pace makes senders wait, so that the packets which conn sends and receives
 // come to at most perSecond. Linux does not always make them: a virtual
 // interface whose queue is full drops what it is given and reports success.
-// journal/packet-rate.md has the measurements.
-func Pace(conn Conn, perSecond int) Conn {
-	return paced{conn, rate.NewLimiter(rate.Limit(perSecond), paceBurst)}
+// Nodes once did this too: journal/packet-rate.md.
+func pace(conn udp.Conn, perSecond int) udp.Conn {
+	return pacedConn{conn, rate.NewLimiter(rate.Limit(perSecond), paceBurst)}
 }
 
-func (p paced) Receive(batch []Packet, wait time.Duration) (int, error) {
+func (p pacedConn) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
 	n, err := p.Conn.Receive(batch, wait)
 	if now := time.Now(); p.limiter.TokensAt(now) > -maxDebt {
 		p.limiter.ReserveN(now, min(n, paceBurst))
@@ -36,7 +38,7 @@ func (p paced) Receive(batch []Packet, wait time.Duration) (int, error) {
 	return n, err
 }
 
-func (p paced) Send(batch []Packet) {
+func (p pacedConn) Send(batch []udp.Packet) {
 	for packets := range slices.Chunk(batch, paceBurst) {
 		time.Sleep(p.limiter.ReserveN(time.Now(), len(packets)).Delay())
 		p.Conn.Send(packets)
