@@ -24,60 +24,79 @@ type world struct {
 	request     float64 // to commit and apply a request
 	commit      float64 // the delay of a commit
 	dead        int     // doors that die as the storm begins
-	size        float64 // the homes of a node, over 48,000. The timers grow with it.
+	size        float64 // the homes of a node, over 48,000
+	cores       float64 // that a node seems to have
 }
+
+type order int
+
+const (
+	inOrder order = iota
+	reportsFirst
+	acksFirst
+)
 
 type policy struct {
 	name string
-	// timer is the wait before the first resend. If fitted, it is at least the time that a door needs for its reports.
+	// timer is the wait before the first resend; zero goes by the crowd and the cores.
+	// If fitted, it is the time that a door truly needs for its reports.
 	timer  float64
 	fitted bool
-	// steady is how many waits pass before they start to grow, each by the factor growth.
-	steady int
-	growth float64
-	// homeEvery says that every so many sends go to the first door. Zero visits all doors in turn.
-	homeEvery int
-	// leaveAfter, unless zero, is the delay beyond which a door leaves a resend to the first door, if that is up.
+	growth float64 // of each wait over the last
+	// returns is how many extra turns the first door gets.
+	returns int
+	// leaveAfter, unless zero, is the delay beyond which a door defers to the first door, if that is up.
 	leaveAfter float64
-	// told says that a reply names its own delay as the next timer.
+	// told says that a reply's own delay lengthens the next timer.
 	told bool
 	// turns spreads the first sends over the time that a door truly needs.
 	turns bool
 	// receipts says that a late door answers a copy by naming its delay.
 	receipts bool
+	order    order
+}
+
+var chosen = policy{name: "chosen", growth: 4.0 / 3, returns: 2, leaveAfter: 0.25, told: true}
+
+func but(name string, change func(*policy)) policy {
+	p := chosen
+	p.name = "  " + name
+	change(&p)
+	return p
 }
 
 var policies = []policy{
-	{name: "before: all doors in turn, 300 ms", timer: 0.3, steady: 1, growth: 1.5},
-	{name: "  with the timer told the true rate", timer: 0.3, fitted: true, steady: 1, growth: 1.5},
-	{name: "turns at the true rate", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2, turns: true},
-	{name: "first door every other time, 400 ms", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2},
-	{name: "  and a late door defers to it", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15},
-	{name: "  and replies name their delay: chosen", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true},
-	{name: "chosen, but 300 ms", timer: 0.3, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true},
-	{name: "chosen, but 500 ms", timer: 0.5, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true},
-	{name: "chosen, but waits grow by half", timer: 0.4, steady: 1, growth: 1.5, homeEvery: 2, leaveAfter: 0.15, told: true},
-	{name: "chosen, but five waits are equal", timer: 0.4, steady: 5, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true},
-	{name: "chosen, but all doors in turn", timer: 0.4, steady: 1, growth: 1.3, leaveAfter: 0.15, told: true},
-	{name: "chosen, but a door always defers", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 1e-9, told: true},
-	{name: "chosen, with receipts", timer: 0.4, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true, receipts: true},
-	{name: "chosen, told the true rate", timer: 0.4, fitted: true, steady: 1, growth: 1.3, homeEvery: 2, leaveAfter: 0.15, told: true},
+	{name: "before, with a timer of 300 ms", timer: 0.3, growth: 1.5},
+	{name: "before, told the true rate", fitted: true, growth: 1.5},
+	chosen,
+	but("no door defers", func(p *policy) { p.leaveAfter = 0 }),
+	but("a door always defers", func(p *policy) { p.leaveAfter = 1e-9 }),
+	but("no extra turns", func(p *policy) { p.returns = 0 }),
+	but("always 400 ms", func(p *policy) { p.timer, p.told = 0.4, false }),
+	but("replies name no delay", func(p *policy) { p.told = false }),
+	but("waits grow by half", func(p *policy) { p.growth = 1.5 }),
+	but("receipts for copies", func(p *policy) { p.receipts = true }),
+	but("reports first", func(p *policy) { p.order = reportsFirst }),
+	but("acknowledgements first", func(p *policy) { p.order = acksFirst }),
+	but("turns at the true rate", func(p *policy) { p.turns = true }),
+	but("told the true rate", func(p *policy) { p.fitted = true }),
 }
 
 var named = []world{
-	{"home 1", 0.12, 0.9, 0.01, 0, 3e-6, 12e-6, 0.04, 0, 1},
-	{"home 1 kill", 0.12, 0.9, 0.01, 0, 3e-6, 12e-6, 0.04, 1, 1},
-	{"field 1", 0.12, 0.9, 0.01, 2, 3e-6, 12e-6, 0.04, 0, 1},
-	{"field 1 kill", 0.12, 0.9, 0.01, 2, 3e-6, 12e-6, 0.04, 1, 1},
-	{"field 4", 0.12, 0.9, 0.01, 2, 0.8e-6, 3e-6, 0.04, 0, 1},
-	{"zone lost", 0.12, 0.9, 0.01, 2, 0.8e-6, 3e-6, 0.1, 2, 1},
-	{"slow net", 0.001, 0.001, 0, 0, 4e-6, 0, 0.04, 0, 1},
-	{"growth", 0.12, 0.9, 0.01, 0, 13e-6, 0, 0.06, 0, 3.33},
+	{"home 1", 0.12, 0.9, 0.01, 0, 3e-6, 12e-6, 0.04, 0, 1, 1},
+	{"home 1 kill", 0.12, 0.9, 0.01, 0, 3e-6, 12e-6, 0.04, 1, 1, 1},
+	{"field 1", 0.12, 0.9, 0.01, 2, 3e-6, 12e-6, 0.04, 0, 1, 1},
+	{"starved", 0.12, 0.9, 0.01, 2, 3e-6, 12e-6, 0.04, 0, 1, 4},
+	{"field 4", 0.12, 0.9, 0.01, 2, 0.8e-6, 3e-6, 0.04, 0, 1, 4},
+	{"zone lost", 0.12, 0.9, 0.01, 2, 0.8e-6, 3e-6, 0.1, 2, 1, 4},
+	{"slow net", 0.001, 0.001, 0, 0, 4e-6, 0, 0.04, 0, 1, 4},
+	{"growth", 0.12, 0.9, 0.01, 0, 13e-6, 0, 0.06, 0, 3.33, 4},
 }
 
 func drawWorld(r *rand.Rand) world {
 	between := func(least, most float64) float64 { return least * math.Pow(most/least, r.Float64()) }
 	w := world{rtt: between(0.02, 0.3), loss: between(0.001, 0.03), commit: between(0.02, 0.15), dead: r.IntN(3), size: 1}
+	w.cores = float64(int(1) << r.IntN(3)) // which says nothing of its speed
 	w.rttP99 = w.rtt * between(2, 8)
 	w.burst = float64(r.IntN(2)) * between(0.3, 3)
 	w.request = between(2e-6, 30e-6)
@@ -86,7 +105,7 @@ func drawWorld(r *rand.Rand) world {
 }
 
 func main() {
-	draws := flag.Int("draws", 40, "how many worlds to draw at random")
+	draws := flag.Int("draws", 24, "how many worlds to draw at random")
 	flag.Parse()
 	worlds := slices.Clone(named)
 	random := rand.New(rand.NewPCG(1, 2))

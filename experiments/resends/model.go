@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"math/rand/v2"
@@ -37,8 +38,9 @@ type job struct {
 }
 
 type door struct {
-	queue []job
-	debt  float64 // for packets taken in, which go before the queue
+	queues [2][]job // the first is served first
+	busy   bool
+	debt   float64 // for packets taken in, which go before the queue
 }
 
 type storm struct {
@@ -59,10 +61,10 @@ func play(w world, p policy, seed uint64) result {
 	drain := least / doors
 	for i := range s.homes {
 		h := &s.homes[i]
-		*h = home{slowness: s.random.NormFloat64(), phase: s.random.Float64(), first: i % doors, timer: p.timer * w.size}
+		*h = home{slowness: s.random.NormFloat64(), phase: s.random.Float64(), first: i % doors, timer: cmp.Or(p.timer, max(0.3, w.size*48_000*(4e-6+10e-6/w.cores)))}
 		start := 0.1 * s.random.Float64()
 		if p.fitted {
-			h.timer = max(h.timer, drain*2/3)
+			h.timer = max(0.3, drain*2/3)
 		}
 		if p.turns {
 			start = max(0.1, drain*1.1) * s.random.Float64()
@@ -94,16 +96,17 @@ func (s *storm) send(i, exchange, try int, now float64) {
 	if try == 0 {
 		h.detour = s.random.IntN(doors - 1)
 	}
+	turn := try - min(try/2, s.returns)
+	if try%2 == 0 && try/2 <= s.returns {
+		turn = 0
+	}
 	to := h.first
-	switch {
-	case s.homeEvery == 0 && try%doors > 0:
-		to = (h.first + 1 + (h.detour+try%doors)%(doors-1)) % doors
-	case s.homeEvery > 0 && try%s.homeEvery > 0:
-		to = (h.first + 1 + (h.detour+try/s.homeEvery)%(doors-1)) % doors
+	if turn%doors > 0 {
+		to = (h.first + 1 + (h.detour+turn%doors)%(doors-1)) % doors
 	}
 	wait := h.timer
 	if try > 0 {
-		wait = min(h.timer*math.Pow(s.growth, float64(max(0, try+1-s.steady))), 5*h.timer) * (0.75 + 0.25*s.random.Float64())
+		wait = min(h.timer*math.Pow(s.growth, float64(try)), max(4*h.timer, 1.6)) * (0.75 + 0.25*s.random.Float64())
 	}
 	s.at(now+wait, func(now float64) { s.send(i, exchange, try+1, now) })
 	if to < s.dead || s.lost(i, 0, now) {
@@ -112,16 +115,18 @@ func (s *storm) send(i, exchange, try int, now float64) {
 	sigma := math.Log(s.rttP99/s.rtt) / 2.3263
 	way := s.rtt / 2 * math.Exp(sigma*(math.Sqrt(sticky)*h.slowness+math.Sqrt(1-sticky)*s.random.NormFloat64()))
 	first := h.first
-	s.at(now+way, func(now float64) { s.arrive(i, exchange, first, to, way, now) })
+	s.at(now+way, func(now float64) { s.arrive(i, exchange, try, first, to, way, now) })
 }
 
-func (s *storm) arrive(i, exchange, first, to int, way, now float64) {
+func (s *storm) arrive(i, exchange, try, first, to int, way, now float64) {
 	h, d := &s.homes[i], &s.doors[to]
 	d.debt += weight * s.packet
 	s.work += weight * s.packet
 	delay := s.commit
-	if len(d.queue) > 0 {
-		delay += now - d.queue[0].arrived
+	for _, queue := range d.queues {
+		if len(queue) > 0 {
+			delay = max(delay, s.commit+now-queue[0].arrived)
+		}
 	}
 	firstIsUp := first >= s.dead || now < noticeDelay
 	arrived := now
@@ -136,7 +141,7 @@ func (s *storm) arrive(i, exchange, first, to int, way, now float64) {
 	case h.answered[to] == exchange+1 && now-h.repliedAt[to] < echo: // it crossed the reply
 	case h.answered[to] == exchange+1:
 		h.answered[to] = 0 // so that no second reply is queued
-		s.enqueue(d, job{s.packet, now, func(now float64) {
+		s.enqueue(d, exchange, job{s.packet, now, func(now float64) {
 			h.answered[to] = exchange + 1
 			reply(now)
 		}})
@@ -147,10 +152,10 @@ func (s *storm) arrive(i, exchange, first, to int, way, now float64) {
 			s.at(now+way, func(now float64) { h.quietUntil[exchange] = now + delay })
 		}
 	case h.taken[to] == exchange+1:
-	case s.leaveAfter > 0 && to != first && firstIsUp && delay > s.leaveAfter:
+	case s.leaveAfter > 0 && try <= 6 && to != first && firstIsUp && delay > s.leaveAfter:
 	default:
 		h.taken[to] = exchange + 1
-		s.enqueue(d, job{s.request + s.packet, now, func(now float64) {
+		s.enqueue(d, exchange, job{s.request + s.packet, now, func(now float64) {
 			s.at(now+s.commit, func(now float64) {
 				h.answered[to] = max(h.answered[to], exchange+1)
 				reply(now)
@@ -167,7 +172,7 @@ func (s *storm) receive(i, exchange, from int, delay, now float64) {
 	h.exchange++
 	h.first = from
 	if s.told {
-		h.timer = max(h.timer, delay)
+		h.timer = min(max(h.timer, delay/2), 3*h.timer)
 	}
 	if h.exchange == 2 {
 		s.waits = append(s.waits, now)
@@ -176,25 +181,34 @@ func (s *storm) receive(i, exchange, from int, delay, now float64) {
 	s.send(i, 1, 0, now)
 }
 
-func (s *storm) enqueue(d *door, j job) {
+func (s *storm) enqueue(d *door, exchange int, j job) {
 	s.work += weight * j.cost
-	d.queue = append(d.queue, j)
-	if len(d.queue) == 1 {
+	rank := 0
+	if s.order == reportsFirst && exchange == 1 || s.order == acksFirst && exchange == 0 {
+		rank = 1
+	}
+	d.queues[rank] = append(d.queues[rank], j)
+	if !d.busy {
 		s.serve(d, j.arrived)
 	}
 }
 
 func (s *storm) serve(d *door, now float64) {
-	j := d.queue[0]
-	done := now + d.debt + weight*j.cost
-	d.debt = 0
-	s.at(done, func(now float64) {
+	queue := &d.queues[0]
+	if len(*queue) == 0 {
+		queue = &d.queues[1]
+	}
+	d.busy = len(*queue) > 0
+	if !d.busy {
+		return
+	}
+	j := (*queue)[0]
+	*queue = (*queue)[1:]
+	s.at(now+d.debt+weight*j.cost, func(now float64) {
 		j.done(now)
-		d.queue = d.queue[1:]
-		if len(d.queue) > 0 {
-			s.serve(d, now)
-		}
+		s.serve(d, now)
 	})
+	d.debt = 0
 }
 
 func (s *storm) lost(i, direction int, now float64) bool {
