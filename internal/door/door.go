@@ -71,6 +71,8 @@ type Door struct {
 	cores  int
 	counts counts
 	inbox  chan *delivery
+	// answering holds a token for each core that sends a lane's replies.
+	answering chan struct{}
 	// stormUntil is that of the lane that saw a report last.
 	stormUntil atomic.Int64
 
@@ -110,6 +112,7 @@ func Open(cfg Config) *Door {
 		welcoming: make(chan struct{}, cores),
 		paced:     make(chan udp.Packet, maxPaced),
 	}
+	d.answering = make(chan struct{}, d.cores)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
 	d.tasks.Go(d.pace)

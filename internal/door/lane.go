@@ -172,8 +172,11 @@ func (l *lane) forward(b *batch) shard.Answers {
 	return answers
 }
 
-// answer sends a batch's replies.
+// answer sends a batch's replies. Lanes take turns at that by whole batches. If they
+// shared the cores evenly, a small shard's homes would overtake a large one's.
 func (l *lane) answer(b *batch, answers shard.Answers) {
+	l.d.answering <- struct{}{}
+	defer func() { <-l.d.answering }()
 	for i, p := range b.pages {
 		l.clerk.catchUp()
 		callers := p[:min(batchSize, b.count-i*batchSize)]
