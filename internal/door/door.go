@@ -159,6 +159,9 @@ func (d *Door) read() {
 	}
 }
 
+// InStorm reports whether a report has come lately.
+func (d *Door) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
+
 func (d *Door) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
 
 // newDelivery copies packets into little more memory than they need.

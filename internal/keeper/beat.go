@@ -32,5 +32,15 @@ func (n *news) beat(now unit.Instant) time.Duration {
 // restless reports whether a shard needs the whole cluster to keep the quick beat:
 // a twentieth of its devices are responding, or they check in often.
 func restless(s *shard.Summary) bool {
-	return s.Responding > s.Present/20 || s.Orders.Terms.CheckIn < shortCheckIn
+	return inDip(s) || s.Orders.Terms.CheckIn < shortCheckIn
+}
+
+func inDip(s *shard.Summary) bool { return s.Responding > s.Present/20 }
+
+// InDip reports whether a twentieth of some shard's devices are responding, so that a storm may come.
+func (k *Keeper) InDip() bool {
+	now := k.cfg.Clock.Now()
+	k.news.mu.Lock()
+	defer k.news.mu.Unlock()
+	return now < k.news.dipUntil
 }

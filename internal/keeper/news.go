@@ -36,6 +36,8 @@ type news struct {
 	restlessUntil unit.Instant
 	// handOverUntil is the same for a shard that is handing over.
 	handOverUntil unit.Instant
+	// dipUntil is the same for a shard that is in a dip.
+	dipUntil unit.Instant
 }
 
 type bulletin struct {
@@ -79,6 +81,9 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
 		if s.HandingOver {
 			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsLife))
+		}
+		if inDip(&s) {
+			n.dipUntil = max(n.dipUntil, stamped.Add(newsLife))
 		}
 		if restless(&s) {
 			n.restlessUntil = max(n.restlessUntil, stamped.Add(newsLife))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type World struct {
 	ListenUDP func(addr string) (udp.Conn, error)
 	// HeedTunnel, unless nil, is as in package udp.
 	HeedTunnel func(conn udp.Conn, public string) udp.Conn
+	// CollectGarbage, unless nil, is called when a storm may come.
+	CollectGarbage func()
 }
 
 // RealWorld is this machine.
@@ -46,6 +49,7 @@ func RealWorld() World {
 	return World{
 		Clock: clock.System{}, Boot: clock.Boot(), FS: vfs.Default,
 		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, HeedTunnel: udp.HeedTunnel,
+		CollectGarbage: runtime.GC,
 	}
 }
 
@@ -154,6 +158,9 @@ func (n *Node) start() (err error) {
 	n.tasks.Go(n.spreadCharter)
 	n.tasks.Go(n.moveSeats)
 	n.tasks.Go(secrets.run)
+	if collect := n.cfg.World.CollectGarbage; collect != nil {
+		n.tasks.Go(func() { prepareForStorms(n.ctx, n.expectsStorm, collect) })
+	}
 	n.onClose(n.tasks.Wait)
 	return n.serveAPI(ports.api)
 }

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"prearm/internal/clock"
+	"prearm/internal/shard"
+)
+
+// collectInterval is the least time between two collections that are made ahead of a storm.
+const collectInterval = 20 * time.Second
+
+// prepareForStorms collects garbage during a dip. That leaves the heap room for the
+// storm, in which a collection would take about 0.3 s of a core.
+func prepareForStorms(ctx context.Context, expected func() bool, collect func()) {
+	for clock.Sleep(ctx, shard.SlowBeat) {
+		if expected() {
+			collect()
+			clock.Sleep(ctx, collectInterval)
+		}
+	}
+}
+
+func (n *Node) expectsStorm() bool { return n.keeper.InDip() && !n.door.InStorm() }
