@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -112,6 +113,35 @@ func TestTheFleetIsDoneSoonAfterAnOutage(t *testing.T) {
 			t.Logf("99%% were done %v after it ended", after)
 			o.demand(t, o.Kept(), "broken: %v", o.Broken())
 			o.demand(t, after <= 4*time.Second, "that is over 4 s")
+		})
+	}
+}
+
+// TestStormsInDrawnWorlds plays networks, distances and disks that no constant was fitted to.
+func TestStormsInDrawnWorlds(t *testing.T) {
+	for _, seed := range seeds(t, 1, 30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 14))
+			upTo := func(most time.Duration) time.Duration {
+				return time.Duration(1+random.Int64N(most.Milliseconds())) * time.Millisecond
+			}
+			s := parsed(t, fmt.Sprint("name: drawn-", seed, homeStorm))
+			s.Seed = seed
+			s.Cluster.Zones, s.Cluster.ZoneRTT = 3, upTo(60*time.Millisecond)
+			n := &s.Network
+			n.RTT = upTo(300 * time.Millisecond)
+			n.RTTP99 = n.RTT * time.Duration(2+random.IntN(6))
+			n.Loss, n.Sticky, n.Burst = random.Float64()*0.03, random.Float64(), upTo(3*time.Second)
+			sync := upTo(100 * time.Millisecond)
+			o := play(t, s, crash, slowCase{machines: []int{0, 1, 2, 3, 4}, sync: sync}.strike, at(s.Duration), mendDisks)
+
+			// Two slow round trips, a burst, the longest wait for a resend, and two commits that each wait for another.
+			limit := 2*n.RTTP99 + n.Burst + 1600*time.Millisecond + 4*(sync+2*s.Cluster.ZoneRTT)
+			p99 := time.Duration(o.Storms[0].WaitMS.P99) * time.Millisecond
+			t.Logf("p99 %v of %v allowed, on %+v with syncs of %v", p99, limit, *n, sync)
+			o.demandRecovery(t)
+			o.demand(t, p99 <= limit, "that is too long")
 		})
 	}
 }
