@@ -56,7 +56,7 @@ type replier struct {
 	// What the replies of this batch say; looked up for the first.
 	keys   *Keys
 	layout topology.Topology
-	crowd  int // this node's part of the fleet
+	node   storm.Node
 
 	body, sealed []byte
 	out          []udp.Packet
@@ -73,9 +73,9 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	if r.keys == nil {
 		r.keys = r.d.cfg.Keys()
 		r.layout = r.d.cfg.Topology()
-		r.crowd = devicesPerNode(r.layout)
+		r.node = storm.Node{Devices: devicesPerNode(r.layout), Cores: r.d.cores, Tunnelled: udp.Tunnelled(r.d.cfg.Conn)}
 	}
-	reply.Resend = storm.ResendDelay(r.crowd, r.d.cores, a.waited)
+	reply.Resend = r.node.ResendDelay(a.waited)
 	reply.Renew = r.asksToRenew(to, now)
 	if to.askDoors {
 		reply.Doors = r.layout.Doors(to.sender.Device)

@@ -60,21 +60,33 @@ func Abandons(waited, took time.Duration) bool {
 
 // A device's first wait for a reply. A shorter one finds a dead door or a lost packet
 // sooner. But even a merged copy is a packet, so the wait grows with a node's crowd:
-// by a part that more cores do not shorten, and a part that they share. Being out
-// by a factor of two costs about a tenth of the wait.
+// by the time for a device's four packets, and by work that the cores share.
 const (
 	MinResendDelay = 300 * time.Millisecond
 	maxResendDelay = 4 * time.Second
 
-	serialDelayPerDevice = 4 * time.Microsecond
-	sharedDelayPerDevice = 10 * time.Microsecond
+	packetsDelay = 4 * time.Microsecond
+	workDelay    = 10 * time.Microsecond
+	// tunnelSlowing is how much longer packets take through a TUN or TAP interface.
+	// They then queue before the door, where it cannot time them.
+	tunnelSlowing = 3
 )
 
-// ResendDelay returns the wait that a reply names, at a node with so many devices and
-// cores. If the request has waited long, the node is slower than it looks, or a peer is.
-func ResendDelay(devices, cores int, waited time.Duration) time.Duration {
-	perDevice := serialDelayPerDevice + sharedDelayPerDevice/time.Duration(cores)
-	expected := max(perDevice*time.Duration(devices), MinResendDelay)
+// A Node is what a door can see of its own machine and load.
+type Node struct {
+	Devices, Cores int
+	Tunnelled      bool
+}
+
+// ResendDelay returns the wait that a reply names. If its request has waited long,
+// the node is slower than it looks, or a peer is.
+func (n Node) ResendDelay(waited time.Duration) time.Duration {
+	packets := packetsDelay
+	if n.Tunnelled {
+		packets *= tunnelSlowing
+	}
+	perDevice := packets + workDelay/time.Duration(n.Cores)
+	expected := max(perDevice*time.Duration(n.Devices), MinResendDelay)
 	measured := min(waited/2, 3*expected) // an election says little of the next wait
 	return min(max(expected, measured), maxResendDelay)
 }

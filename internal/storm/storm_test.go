@@ -52,19 +52,20 @@ func TestDoorsForwardTogether(t *testing.T) {
 func TestTheResendDelayFollowsTheCrowdAndTheQueue(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
-		devices, cores int
-		waited, want   time.Duration
+		node         Node
+		waited, want time.Duration
 	}{
-		{0, 1, 0, MinResendDelay},
-		{0, 1, shard.Beat, MinResendDelay},
-		{48_000, 4, 0, 312 * ms},
-		{48_000, 1, 0, 672 * ms},
-		{48_000, 4, 1500 * ms, 750 * ms},
-		{48_000, 4, time.Minute, 936 * ms},
-		{160_000, 4, 0, 1040 * ms},
-		{5_000_000, 4, 0, maxResendDelay},
+		{Node{0, 1, false}, 0, MinResendDelay},
+		{Node{0, 1, false}, shard.Beat, MinResendDelay},
+		{Node{48_000, 4, false}, 0, 312 * ms},
+		{Node{48_000, 1, false}, 0, 672 * ms},
+		{Node{48_000, 4, true}, 0, 696 * ms},
+		{Node{48_000, 4, false}, 1500 * ms, 750 * ms},
+		{Node{48_000, 4, false}, time.Minute, 936 * ms},
+		{Node{160_000, 4, false}, 0, 1040 * ms},
+		{Node{5_000_000, 4, false}, 0, maxResendDelay},
 	} {
-		if got := ResendDelay(c.devices, c.cores, c.waited); got != c.want {
+		if got := c.node.ResendDelay(c.waited); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
