@@ -717,3 +717,11 @@
 - **Fix.** It waits for a good fix, or three more replies, as this boot's reports do.
 - **Missed because** in the one test, the first reply happened to meet a fresh request. New waits between resends changed that.
 - **Kept out by** `device.TestReportsOfABootThatHeardNoTimeAreBounded`, unchanged.
+
+## Small responses were scored low
+
+- **Symptom.** In shallow dips on the droop line, the fleet was scored on up to a tenth less power than its homes gave (harsh schedule 140, forgetful 179).
+- **Cause.** A report's outline could stray by 2% of the *plan*, or 5 W. That is most of what a battery gives near the top of its line, and homes that see one frequency all cut the same corners.
+- **Fix.** It may stray by 1% of the reading, or half a watt. A report still has at most 64 points.
+- **Missed because** the series was judged only in runs with liars, whose ratings hid it.
+- **Kept out by** `device.TestAnOutlineIsTrueAtAnySizeOfResponse` and harsh schedule 140, which both failed before.

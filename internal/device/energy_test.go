@@ -131,3 +131,20 @@ func TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad(t *testing.T) {
 		t.Errorf("2500 W for 4 s are reported as %d J", got)
 	}
 }
+
+func TestAnOutlineIsTrueAtAnySizeOfResponse(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	for _, rating := range []unit.Watts{75, 3000} {
+		// A battery stands low on its line, and its power falls by a fifth after a second.
+		a := activation{curve: plan.Curve{Watts: rating, Shape: plan.Line}}
+		high := rating / 15
+		low := high * 4 / 5
+		a.measure(0, high, high)
+		a.measure(1000*ms, high, high)
+		a.measure(1050*ms, low, low)
+		a.measure(2000*ms, low, low)
+		if points := a.report(2000 * ms).Power; len(points) != 4 {
+			t.Errorf("a step from %d W to %d W is drawn as %v", high, low, points)
+		}
+	}
+}

@@ -10,6 +10,13 @@ import (
 	"prearm/internal/unit"
 )
 
+// A report's power may be off by 1% of each reading, or by a reading's rounding.
+// Homes err alike, so their errors add up in the series that the fleet is scored on (promise 10).
+const (
+	outlineTolerance    = 0.01
+	minOutlineTolerance = 0.5 // watts
+)
+
 // An activation gathers what its report will say.
 type activation struct {
 	crossed  unit.Instant
@@ -53,7 +60,7 @@ func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
 		last := a.power.points[n-1]
 		a.energy += float64(last.Watts) * (p.After - last.After).Seconds()
 	}
-	a.power.add(p, float64(max(a.curve.Watts.Percent(2), 5)))
+	a.power.add(p, max(outlineTolerance*float64(delivered), minOutlineTolerance))
 }
 
 func (a *activation) report(now unit.Instant) checkin.Report {
