@@ -725,3 +725,11 @@
 - **Fix.** It may stray by 1% of the reading, or half a watt. A report still has at most 64 points.
 - **Missed because** the series was judged only in runs with liars, whose ratings hid it.
 - **Kept out by** `device.TestAnOutlineIsTrueAtAnySizeOfResponse` and harsh schedule 140, which both failed before.
+
+## A battery took its own response for the home's baseline
+
+- **Symptom.** A battery that hovered at the top of the droop line was settled for a third to two thirds of what it gave (forgetful schedule 31, one run in four).
+- **Cause.** When a hand-back was overdue, the device took the last draw as its new baseline. That draw could have been read before the battery obeyed. If the next command came before the next reading, the wrong baseline stayed.
+- **Fix.** The baseline is taken only from a reading made since the equipment resumed.
+- **Missed because** it needs a command at the very reading at which a hand-back becomes overdue.
+- **Kept out by** `device.TestABaselineIsNotTakenFromAReadingOfTheResponse`, which failed before, and the seed.

@@ -148,3 +148,27 @@ func TestAnOutlineIsTrueAtAnySizeOfResponse(t *testing.T) {
 		}
 	}
 }
+
+func TestABaselineIsNotTakenFromAReadingOfTheResponse(t *testing.T) {
+	r := newRig(1)
+	r.natural = Equipment{Draw: 500, Least: -3000, Lasting: -3000}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000, Shape: plan.Line}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Plan: grant, Next: time.Minute, Resend: time.Second})
+	r.run(time.Second, 49_700)
+	if r.Setpoint() == 0 {
+		t.Fatal("the battery has not responded")
+	}
+
+	// The battery is handed back and then needed again, and is not read in between.
+	for _, f := range []unit.Millihertz{49_830, 49_700} {
+		for range 20 {
+			r.now = r.now.Add(SamplePeriod)
+			r.Sample(r.now, f)
+		}
+	}
+	if got := r.Baseline(); got != 500 {
+		t.Errorf("the home draws 500 W, and its response is measured against %d W", got)
+	}
+}

@@ -41,6 +41,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
 	}
 	d.equipment = e
+	d.resumption.read = now
 	if !d.responding && e.Draw > d.baseline {
 		d.settled = now // it has resumed, and more
 	}
@@ -70,7 +71,7 @@ func (d *Device) act(now unit.Instant) {
 	if d.activated {
 		d.activation.depth = max(d.activation.depth, plan.Trigger-max(d.meter.frequency, 0))
 	}
-	if d.activated && d.resumption.done {
+	if d.activated && d.resumption.readSince() {
 		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
 	}
 	if d.activated && !d.activation.answered {

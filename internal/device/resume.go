@@ -22,6 +22,9 @@ type resumption struct {
 	started unit.Instant
 	timing  bool
 	done    bool
+	// read is when the equipment was last read. Shown says that a change in its draw showed it done.
+	read  unit.Instant
+	shown bool
 }
 
 // command takes a new setpoint. AtRest says that the equipment was the home's until now.
@@ -30,6 +33,7 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	r.commands[0] = int32(w)
 	r.commanded = now
 	r.done = false
+	r.shown = false
 	if atRest {
 		r.started = now
 		r.timing = true
@@ -51,7 +55,14 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
 	case r.handedBack():
 		r.done = true
+		r.shown = true
 	}
+}
+
+// readSince reports whether the equipment has been read since it resumed. A
+// hand-back can be overdue before that, while the last draw is still the response's.
+func (r *resumption) readSince() bool {
+	return r.shown || r.done && r.read.Sub(r.commanded) >= r.lag
 }
 
 // overdue reports whether a battery, which obeys every command after the same
