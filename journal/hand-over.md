@@ -71,6 +71,8 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 - **Leases do not always end evenly.** After a storm, or the fleet's start, they all begin in one second. Now a home that came with a crowd is put partway through
   a usual interval, and its lease as far on. No home has less left than it would in calm. Our first try spread the crowd evenly over 1.25 periods, so its first returns overlapped
   its second, and it left out homes that had been recalled. Leases then ended a third faster than in calm.
+- **The last spare homes come too late.** When the offers only just cover the gap, every one of them must check in, which takes a whole period. The reserve
+  sagged to 96% of what they could give. So a shard that will need most of its spare power calls those homes three times as often, from when the leases are overdue.
 - **A silent shard found its voice.** It counted as heard once an eighth of its devices had voted, and as they expired, old votes became an eighth. It recalled its loans
   in mid-hand-over, and the fleet fell to 85%.
 

@@ -317,6 +317,9 @@ func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d dr
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap waits for the next device with power to spare, and a small shard has few.
 		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
+		if s.loans.scarce {
+			period = min(period, max(2*recallAfter, s.orders.Terms.CheckIn/3))
+		}
 	}
 	switch {
 	case a.Recalled:

@@ -197,13 +197,13 @@ func readApplicant(r *wire.Reader) Applicant {
 
 func appendNeighbour(b []byte, n Neighbour) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, n.Shard), n.Epoch), n.Appetite)
-	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending)
+	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending, n.Silent)
 	return wire.List(b, n.Loans, appendLoan)
 }
 
 func readNeighbour(r *wire.Reader) Neighbour {
 	n := Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Share: unit.Watts(r.Uint()), Fading: unit.Watts(r.Uint())}
-	r.Flags(&n.Lending)
+	r.Flags(&n.Lending, &n.Silent)
 	n.Loans = wire.ReadList(r, readLoan)
 	return n
 }

@@ -29,15 +29,15 @@ type Neighbour struct {
 	Shard    ID
 	Epoch    uint64
 	Appetite unit.Watts
-	// Share and Fading are as in its summary. Lending says that it has budget on loan.
-	Share, Fading unit.Watts
-	Lending       bool
-	Loans         []Loan // those with the shard that is being told
+	// Share, Fading and Silent are as in its summary. Lending says that it has budget on loan.
+	Share, Fading   unit.Watts
+	Lending, Silent bool
+	Loans           []Loan // those with the shard that is being told
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite, Share: m.Orders.Share, Fading: m.Fading, Lending: m.Lent > 0}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite, Share: m.Orders.Share, Fading: m.Fading, Lending: m.Lent > 0, Silent: m.Silent}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -55,6 +55,8 @@ type loans struct {
 	shortSince unit.Instant
 	// fleetFading says that fadingPercent of the whole contract is overdue.
 	fleetFading bool
+	// scarce says that covering it would take most of the shard's spare power.
+	scarce bool
 	// recalling says that the shard could fill budget that is still on loan.
 	recalling bool
 }
@@ -103,6 +105,7 @@ func (s *Shard) trade(neighbours []Neighbour) {
 	}
 	fleet := s.survey(neighbours)
 	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
+	s.loans.scarce = s.loans.fleetFading && s.scarce(fleet)
 	s.giveBack(usable)
 	s.recallFillable(neighbours, fleet)
 	s.lendUnfillable(neighbours)
@@ -111,6 +114,7 @@ func (s *Shard) trade(neighbours []Neighbour) {
 // A survey sums this shard and its neighbours.
 type survey struct {
 	shares, fading unit.Watts
+	silentShares   unit.Watts
 	lendersShares  unit.Watts // counting this shard as a lender
 }
 
@@ -119,11 +123,23 @@ func (s *Shard) survey(neighbours []Neighbour) survey {
 	for _, n := range neighbours {
 		sum.shares += n.Share
 		sum.fading += n.Fading
+		if n.Silent {
+			sum.silentShares += n.Share
+		}
 		if n.Lending {
 			sum.lendersShares += n.Share
 		}
 	}
 	return sum
+}
+
+// scarce reports whether the shard's part of what is being handed over is over two thirds of
+// its spare power. Devices that come at their usual pace would then take it up too slowly.
+func (s *Shard) scarce(fleet survey) bool {
+	share := s.orders.Share
+	moving := max(fleet.fading, fleet.silentShares)
+	part := portion(moving, share, max(share, fleet.shares-moving))
+	return 3*min(part, share.Percent(s.orders.Cover)) > 2*(s.ledger.Fillable-share)
 }
 
 // fading reports whether so many leases are about to end that the shard is handing over.
