@@ -24,6 +24,7 @@ import (
 	"prearm/internal/checkin"
 	"prearm/internal/client"
 	"prearm/internal/driver/emulator"
+	"prearm/internal/planner"
 	"prearm/internal/seal"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/rig"
@@ -277,6 +278,7 @@ func (h *home) status() (s agent.Status) {
 }
 
 // awaitArmed takes the cluster's word, except for a home that it has never heard.
+// It waits for the planner's aim: a first plan may be lifted above that, and is then trimmed before the dip.
 func (h *home) awaitArmed() {
 	h.eventually(h.name()+" to be armed", func() (any, bool) {
 		if h.is(isolated) {
@@ -288,7 +290,7 @@ func (h *home) awaitArmed() {
 		if len(page.Devices) == 1 {
 			h.owed = page.Devices[0].Armed
 		}
-		return []any{page, err}, h.owed >= shares[h.kind]
+		return []any{page, err}, h.owed >= shares[h.kind] && h.owed <= shares[h.kind]*planner.Aim/100
 	})
 }
 
