@@ -172,3 +172,44 @@ func TestABaselineIsNotTakenFromAReadingOfTheResponse(t *testing.T) {
 		t.Errorf("the home draws 500 W, and its response is measured against %d W", got)
 	}
 }
+
+// A kettle goes on during the response, and takes just what the battery was giving.
+// So the hand-back changes nothing, and the draw looks like the response's own.
+func TestABatteryOnAStepResumesThoughItsDrawStaysTheSame(t *testing.T) {
+	r := armedLoad(0)
+	r.natural = Equipment{Draw: 0, Least: -3000, Lasting: -3000}
+	r.observe()
+	r.run(3*time.Second, 49_600)
+	r.natural.Draw = -3000
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	r.run(3*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	if second := r.stored().Reports[1]; second.Baseline != -3000 || second.Energy != 0 {
+		t.Errorf("it had nothing more to give, and reports %d J against %d W", second.Energy, second.Baseline)
+	}
+}
+
+func TestALoadThatResumesInTheNextDipIsReportedAsAStep(t *testing.T) {
+	r := armedLoad(0)
+	r.run(3*time.Second, 49_600)
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	// The car takes a while to agree, and meanwhile there is a dip that asks nothing of it.
+	r.plan.Curve = plan.Curve{}
+	for range 14 {
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, 49_600)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	second := r.stored().Reports[1]
+	if second.Energy != 1800 {
+		t.Errorf("3 kW for 0.6 s is reported as %d J", second.Energy)
+	}
+	if lastOff := second.Power[1]; lastOff.Watts != 3000 || lastOff.After != 700*time.Millisecond {
+		t.Errorf("the load was off until 0.7 s, and the report draws %v", second.Power)
+	}
+}

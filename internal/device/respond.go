@@ -34,11 +34,13 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
+	delivered := d.delivered(now)
 	if d.disturbed(now) && e.Draw != d.equipment.Draw {
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
-	if d.activated && e.Idle && d.delivered(now) > 0 {
-		d.activation.turn(now, d.delivered(now)) // delivery ends in a step, and not in a ramp
+	lastResponseOver := d.resumption.done && !d.activation.answered
+	if d.activated && delivered > 0 && (e.Idle || lastResponseOver) {
+		d.activation.turn(now, delivered) // delivery ends in a step, and not in a ramp
 	}
 	d.equipment = e
 	d.resumption.read = now
