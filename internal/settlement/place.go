@@ -101,24 +101,21 @@ func withoutCopies(reports []*shard.Filed) []*shard.Filed {
 // Place places one device's reports, which are in the order that they happened.
 func (p *Placer) Place(reports []*shard.Filed) []Placement {
 	placements := make([]Placement, len(reports))
-	var chain []*Placement // those that fit any event
 	for i, f := range reports {
-		next := &placements[i]
-		*next = Placement{Filed: f, options: p.options(&f.Report), run: i}
+		placements[i] = Placement{Filed: f, run: i}
 		if i > 0 {
-			next.follow(&placements[i-1])
-		}
-		if len(next.options) > 0 {
-			chain = append(chain, next)
+			placements[i].follow(&placements[i-1])
 		}
 	}
-	for i := 1; i < len(chain); i++ {
-		least, most := distance(chain[i-1], chain[i])
-		chain[i].narrow(chain[i-1], least, most)
-	}
-	for i := len(chain) - 1; i > 0; i-- {
-		least, most := distance(chain[i-1], chain[i])
-		chain[i-1].narrow(chain[i], -most, -least)
+	p.listOptions(placements)
+	alone := slices.Clone(placements)
+	if suspects := narrowAll(placements); len(suspects) > 0 {
+		// They fit no event after all, and what they ruled out for others is possible again.
+		placements = alone
+		for _, i := range suspects {
+			placements[i].options = nil
+		}
+		narrowAll(placements)
 	}
 	for i := range placements {
 		p.decide(&placements[i])
@@ -126,12 +123,57 @@ func (p *Placer) Place(reports []*shard.Filed) []Placement {
 	return placements
 }
 
-// options lists the ways in which a report fits the events, taken alone. It
+// listOptions gives each of one device's reports its first options. A report with no
+// date must leave room for the rest of its run, whether or not those fit any event.
+func (p *Placer) listOptions(placements []Placement) {
+	var next *Placement // the nearest later report with no date
+	var nextLatest unit.UTC
+	for i := range slices.Backward(placements) {
+		this := &placements[i]
+		if this.Report.Crossing != 0 {
+			this.options = p.options(&this.Report)
+			continue
+		}
+		when := p.bounds(&this.Report)
+		if next != nil && next.run == this.run {
+			least, _ := distance(this, next)
+			when.To = min(when.To, nextLatest.Add(-least))
+		}
+		this.options = p.fits(nil, &this.Report, when.widened(dateMargin), 0)
+		next = this
+		nextLatest = when.To
+	}
+}
+
+// narrowAll lets each of one device's reports rule out options of its neighbours.
+// It returns the places of those that were found by their length and depth, and
+// that a known distance contradicts. A faulty sensor can make one dip look like another.
+func narrowAll(placements []Placement) (suspects []int) {
+	var chain []int // those that fit any event
+	for i := range placements {
+		if len(placements[i].options) > 0 {
+			chain = append(chain, i)
+		}
+	}
+	for i := 1; i < len(chain); i++ {
+		first, second := &placements[chain[i-1]], &placements[chain[i]]
+		least, most := distance(first, second)
+		agree := second.narrow(first, least, most)
+		if !agree && first.run == second.run {
+			suspects = append(suspects, chain[i-1], chain[i])
+		}
+	}
+	for i := len(chain) - 1; i > 0; i-- {
+		first, second := &placements[chain[i-1]], &placements[chain[i]]
+		least, most := distance(first, second)
+		first.narrow(second, -most, -least)
+	}
+	return slices.DeleteFunc(suspects, func(i int) bool { return !shard.Vague(&placements[i].Report) })
+}
+
+// options lists the ways in which a dated report fits the events, taken alone. It
 // uses the strongest evidence under which anything fits.
 func (p *Placer) options(r *checkin.Report) []option {
-	if r.Crossing == 0 {
-		return p.fits(nil, r, p.bounds(r).widened(dateMargin), 0)
-	}
 	correction := p.corrections.Of(r.Dating.Era)
 	byDate := p.byDate(r, correction.Likely)
 	if correction.Sure() && len(byDate) == 1 {
@@ -311,9 +353,9 @@ func distance(first, second *Placement) (least, most time.Duration) {
 }
 
 // narrow keeps what lies from least to most after some option of another
-// report. If nothing does, one of the two is not what it seems, and neither
-// tells on the other.
-func (p *Placement) narrow(other *Placement, least, most time.Duration) {
+// report. If nothing does, one of the two is not what it seems: it then keeps
+// everything, and returns false.
+func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
 	allowed := make([]Span, len(other.options))
 	for i, o := range other.options {
 		allowed[i] = Span{o.crossing.From.Add(least), o.crossing.To.Add(most)}
@@ -329,6 +371,7 @@ func (p *Placement) narrow(other *Placement, least, most time.Duration) {
 	if len(kept) > 0 {
 		p.options = kept
 	}
+	return len(kept) > 0
 }
 
 func (p *Placer) decide(placement *Placement) {

@@ -92,6 +92,19 @@ func TestPlacing(t *testing.T) {
 		"two of triplets":                  {[]checkin.Report{twin.between(1, 400), twin.between(1, 400)}, []int{several, several}},
 		"two of triplets, and their gap":   {[]checkin.Report{twin.between(1, 400), changed(twin.between(1, 400), after(40))}, []int{2, 3}},
 		"a twin, and the gap to another":   {[]checkin.Report{twin.between(1, 400), changed(deep.between(1, 400), after(170))}, []int{2, 5}},
+		"a gap that their shapes contradict": {
+			[]checkin.Report{deep.between(1, 400), changed(deep.between(1, 400), after(100))}, []int{none, none},
+		},
+		"neither of those two tells on a third": {
+			[]checkin.Report{twin.between(1, 400), changed(deep.between(1, 400), after(130)), changed(deep.between(1, 400), after(100))},
+			[]int{several, none, none},
+		},
+		"the time after a false trip, and the gap to it": {
+			[]checkin.Report{twin.between(90, 150), changed(square{0, 0.3, 49.79}.between(120, 150), after(45))}, []int{1, none},
+		},
+		"a date outweighs a shape": {
+			[]checkin.Report{twin.dated(130, 0.1), changed(deep.between(1, 400), after(40))}, []int{2, none},
+		},
 		"power lost in mid-dip": {
 			[]checkin.Report{changed(long.between(1, 400), func(r *checkin.Report) { r.Duration, r.EarlyEnd = 17*time.Second, true })}, []int{4},
 		},
