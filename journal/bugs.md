@@ -733,3 +733,36 @@
 - **Fix.** The baseline is taken only from a reading made since the equipment resumed.
 - **Missed because** it needs a command at the very reading at which a hand-back becomes overdue.
 - **Kept out by** `device.TestABaselineIsNotTakenFromAReadingOfTheResponse`, which failed before, and the seed.
+
+## A battery on a step kept an old baseline
+
+- **Symptom.** Schedule 1126: a battery was settled for 16,935 J in a second dip, where it delivered 4,956 J. Its disk had been rolled back, which had nothing to do with it.
+- **Cause.** During the first response the home came to want just what the battery was giving, so the hand-back did not change the draw. The next dip came within 5 s, and was measured against the old baseline.
+- **Fix.** A battery's hand-back is taken as obeyed once it is overdue. That rule held only on the droop line, and now holds for all equipment that can export.
+- **Missed because** the same coincidence had been mended only where it was found, on the line.
+- **Kept out by** `device.TestABatteryOnAStepResumesThoughItsDrawStaysTheSame`, which failed before.
+
+## A load that resumed in the next dip was reported as a ramp
+
+- **Symptom.** Clock schedule 189: a charger that was still off from one dip resumed 0.5 s into the next, and was settled for half of that energy.
+- **Cause.** No command fell in the second activation, so its report joined two readings that were far apart.
+- **Fix.** Holding each reading until the next mended the energy. The report's power, by which the fleet is scored, now has the step too.
+- **Missed because** every other change of power follows a command, and is read closely.
+- **Kept out by** `device.TestALoadThatResumesInTheNextDipIsReportedAsAStep`, which failed before.
+
+## A biased sensor moved a home's reports one event on
+
+- **Symptom.** Forgetful schedule 88: one record held two reports that were known to be 16 s apart, in an event of 2 s.
+- **Cause.** A sensor that read 50 mHz low made one dip look like the next, and that report drew the sound one before it along. The gap to the last report contradicted this, but a contradiction was ignored.
+  Nor did a report that fitted no event tell anything of the others' times.
+- **Fix.** An undated report must leave room for the later ones of its run. Where a known gap contradicts two reports' shapes, those without a good date are unplaced, and tell nothing of others.
+- **Missed because** the property test has only sound sensors.
+- **Kept out by** four cases of `settlement.TestPlacing`, and that schedule, which all failed before.
+
+## The checker confused reports after a rollback
+
+- **Symptom.** Forgetful schedules 77 and 162 failed, although their statements were true.
+- **Cause.** In 77 two reports had one number; one was settled and one a stray, and the checker took the listing for both. In 162 an old checkpoint was saved in place of its report, and the checker wanted the report's outcome.
+- **Fix.** Each listing stands for one report. A record's outcome must be that of the form whose energy it has.
+- **Missed because** checkpoints used to be too rare to leave a short report, or one from before a turn to the fallback.
+- **Kept out by** the stories in `check/lookalikes_test.go`.

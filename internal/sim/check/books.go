@@ -65,24 +65,42 @@ func (r *report) mayBeIn(event span) bool {
 	return !r.placed && (r.event == noEvent || !r.knowable && r.between.meets(event.widened(actWithin)))
 }
 
-func (d *device) listedAsStray(r *report) bool {
-	_, listed := slices.BinarySearchFunc(d.books.Unmatched, history.ReportID{Device: d.life.ID, Number: r.number}, compareReports)
-	return listed
+// listings returns how often a report's number is listed as fitting no event.
+func (d *device) listings(r *report) (n int) {
+	id := history.ReportID{Device: d.life.ID, Number: r.number}
+	first, _ := slices.BinarySearchFunc(d.books.Unmatched, id, compareReports)
+	for first+n < len(d.books.Unmatched) && d.books.Unmatched[first+n] == id {
+		n++
+	}
+	return n
 }
+
+// namesakes counts the reports that have r's number and pass a test. After a
+// rollback several may, and each listing stands for only one of them.
+func (d *device) namesakes(r *report, test func(*report) bool) (n int) {
+	for i := range d.reports {
+		n += count(d.reports[i].number == r.number && test(&d.reports[i]))
+	}
+	return n
+}
+
+func inNoRecord(r *report) bool { return !r.placed }
+
+func mustBeListed(r *report) bool { return r.saved() && !r.placed && r.event == noEvent }
 
 // checkFound demands that a saved report is in a record, or that the books say why not.
 func (d *device) checkFound(r *report) {
 	promise, from := &d.findings.Settlement, d.activations[r.activation].from
-	switch listed := d.listedAsStray(r); {
+	switch listings := d.listings(r); {
 	case !r.saved():
-	case r.placed && listed && (r.event == noEvent || !isEmpty(d.outcomes[r.event])):
+	case r.placed && listings > d.namesakes(r, inNoRecord) && (r.event == noEvent || !isEmpty(d.outcomes[r.event])):
 		d.breaks(promise, from, "its report %d is in a record, and is also listed as fitting no event", r.number)
 	case r.placed, r.event != noEvent && r.knowable: // checkRow has judged it
 	case r.event != noEvent:
 		if d.outcomes[r.event] == history.Missing {
 			d.breaks(promise, from, "its saved report %d could not be placed, but its event's record says missing", r.number)
 		}
-	case listed:
+	case listings >= d.namesakes(r, mustBeListed):
 	case d.books.MoreUnmatched:
 		promise.cannotJudge("a report is of no event, and the API's list of those was too long to give whole")
 	default:
@@ -94,10 +112,11 @@ func (d *device) checkFound(r *report) {
 func (d *device) checkRow(event int, row history.Row) []*report {
 	promise, from := &d.findings.Settlement, d.stated(d.books.Events[event]).from
 	needed, allowed := d.reportsFor(event)
-	held, found := choose(needed, allowed, row, d.capped(event, row))
+	capped := d.capped(event, row)
+	held, found := choose(needed, allowed, row, capped)
 	for _, r := range held {
 		r.placed = true
-		if r.event != event && d.mistakable(r) {
+		if r.event != event && (d.mistakable(r) || len(d.misleaders(r)) > 0) {
 			promise.cannotJudge("a report has no date, and its sensor's readings fit another event than its own")
 		}
 	}
@@ -112,8 +131,8 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 	case !found:
 		d.breaks(promise, from, "is settled for %d J in %d activations, which is not what it reported of this event", row.Energy, row.Activations)
 	case len(held) == 1 && row.Outcome != history.Unplaced:
-		if want, sure := outcome(&d.activations[held[0].activation], held[0]); sure && row.Outcome != want {
-			d.breaks(promise, from, "is recorded as %v, but its report %d shows %v", row.Outcome, held[0].number, want)
+		if want := d.outcomesOf(held[0], int64(row.Energy), capped); !slices.Contains(want, row.Outcome) {
+			d.breaks(promise, from, "is recorded as %v, but its report %d shows %v", row.Outcome, held[0].number, want[0])
 		}
 	}
 	return held
@@ -129,10 +148,10 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 		switch {
 		case r.event == event && r.knowable:
 			needed = append(needed, r)
-		case r.placed || d.listedAsStray(r):
+		case r.placed || d.listings(r) >= d.namesakes(r, inNoRecord):
 		case r.event == event,
 			r.event == noEvent && d.activations[r.activation].meets(near),
-			d.mistakable(r) && r.between.meets(near):
+			(d.mistakable(r) || d.misledInto(r, near)) && r.between.meets(near):
 			allowed = append(allowed, r)
 		}
 	}
@@ -177,8 +196,8 @@ func choose(needed, allowed []*report, row history.Row, capped bool) (held []*re
 		} else {
 			r = allowed[next-len(needed)]
 		}
-		fits := func(own int64) bool { return search(next+1, reports-1, energy-own) }
-		if fits(r.energy) || slices.ContainsFunc(r.checkpoints, fits) {
+		fits := func(f form) bool { return search(next+1, reports-1, energy-f.energy) }
+		if slices.ContainsFunc(r.forms, fits) {
 			held = append(held, r)
 			return true
 		}
@@ -200,15 +219,22 @@ func choose(needed, allowed []*report, row history.Row, capped bool) (held []*re
 // maxDeadEnds bounds that search. It is enough for 16 doubtful reports in one record.
 const maxDeadEnds = 1 << 17
 
-// outcome returns what a record of this activation alone must say. A share
-// that delivered nothing may be recorded either way.
-func outcome(a *activation, r *report) (_ history.Outcome, sure bool) {
-	switch {
-	case r.version == 0:
-		return history.Fallback, true
-	case a.answer.Watts == 0:
-		return history.NoShare, r.energy == 0
-	default:
-		return history.Delivered, r.energy > 0
+// outcomesOf returns what a record may say that holds this report alone, in a form
+// with the given energy. A share that delivered nothing may be recorded either way.
+func (d *device) outcomesOf(r *report, energy int64, capped bool) (outcomes []history.Outcome) {
+	hadShare := d.activations[r.activation].answer.Watts > 0
+	for _, f := range r.forms {
+		switch {
+		case f.energy < energy, f.energy > energy && !capped:
+		case f.version == 0:
+			outcomes = append(outcomes, history.Fallback)
+		case hadShare && f.energy > 0:
+			outcomes = append(outcomes, history.Delivered)
+		case !hadShare && f.energy == 0:
+			outcomes = append(outcomes, history.NoShare)
+		default:
+			outcomes = append(outcomes, history.Delivered, history.NoShare)
+		}
 	}
+	return outcomes
 }

@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"prearm/internal/sim/history"
 )
 
 // This file works out in which event each report truly happened, and whether the
@@ -106,8 +108,38 @@ func (d *device) locate() {
 				others = others || dip.event != c.event
 			}
 		}
-		c.knowable = (own || c.timed) && !others
+		c.knowable = (own || c.timed) && !others && len(d.misleaders(c.report)) == 0
 	}
+}
+
+// misleaders returns the activations of a faulty sensor that came after an undated
+// report, in its boot. The system knows how far apart they all are, and so cannot
+// tell which of them to believe.
+func (d *device) misleaders(r *report) (later []*activation) {
+	if r.timed || d.misreadsFrom == forever {
+		return nil
+	}
+	for i := range d.reports {
+		other := &d.reports[i]
+		a := &d.activations[other.activation]
+		if other.activation > r.activation && a.booted == d.activations[r.activation].booted && d.mistakable(other) {
+			later = append(later, a)
+		}
+	}
+	return later
+}
+
+// misledInto reports whether a faulty sensor could draw a sound report into another
+// event: with the report moved there, every one of its misleaders lies in an event too.
+func (d *device) misledInto(r *report, event span) bool {
+	misleaders, began := d.misleaders(r), d.activations[r.activation].from
+	for _, a := range misleaders {
+		moved := span{event.from + a.from - began, min(event.to, d.Duration) + a.from - began}
+		if !slices.ContainsFunc(d.books.Events, func(e history.Event) bool { return d.stated(e).meets(moved) }) {
+			return false
+		}
+	}
+	return len(misleaders) > 0
 }
 
 // keepOrder returns for each report the first dip that it can be of, given the

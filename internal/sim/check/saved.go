@@ -18,15 +18,20 @@ const neverFiled = math.MaxUint64
 
 // A report is one that the device has sent.
 type report struct {
-	number, version uint64
-	activation      int
-	energy          int64
-	// checkpoints are the energies of other forms of it, which an old disk sent in its place.
-	checkpoints []int64
-	sent        time.Duration
-	said        time.Duration // when "saved" first left the cluster, or forever
+	number     uint64
+	activation int
+	// forms has what it first said, and then any checkpoint that an old disk sent in its place.
+	forms []form
+	sent  time.Duration
+	said  time.Duration // when "saved" first left the cluster, or forever
 
 	placement
+}
+
+// A form is what one copy of a report says.
+type form struct {
+	version uint64
+	energy  int64
 }
 
 // A filing says that an activation's report went to the device's disk.
@@ -73,7 +78,7 @@ func (d *device) reportOf(activation int) *report {
 }
 
 func (d *device) reported(r *history.Record) {
-	at, energy := d.now.from, int64(r.Energy)
+	at, says := d.now.from, form{r.Version, int64(r.Energy)}
 	d.highestSent = max(d.highestSent, r.Report)
 	i := d.filedAs(r.Report)
 	if i < 0 {
@@ -83,14 +88,12 @@ func (d *device) reported(r *history.Record) {
 	d.activations[i].report = r.Report
 	switch first := d.reportOf(i); {
 	case first == nil:
-		d.reports = append(d.reports, report{
-			number: r.Report, version: r.Version, activation: i, energy: energy, sent: at, said: forever,
-		})
+		d.reports = append(d.reports, report{number: r.Report, activation: i, forms: []form{says}, sent: at, said: forever})
 	case d.rolledBackSince(first.sent):
-		if !first.saved() && first.energy != energy && !slices.Contains(first.checkpoints, energy) {
-			first.checkpoints = append(first.checkpoints, energy)
+		if !first.saved() && !slices.Contains(first.forms, says) {
+			first.forms = append(first.forms, says)
 		}
-	case first.version != r.Version || first.energy != energy:
+	case says != first.forms[0]:
 		// The cluster keeps the first copy that it hears, which may be any of them.
 		d.breaks(&d.findings.Saved, at, "sent a different report under the number %d", r.Report)
 	}

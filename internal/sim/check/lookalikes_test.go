@@ -1,0 +1,85 @@
+package check
+
+import (
+	"prearm/internal/checkin"
+	"prearm/internal/plan"
+	"prearm/internal/sim/history"
+)
+
+// The stories in this file have reports that can be taken for one another.
+
+// numberedTwice has a home with an old disk lose power early in a second dip. That
+// report is also its number 1, and fits either event. The number is listed so many times.
+func numberedTwice(s *story, h *home, listings int) {
+	secondDip(s, 8)
+	rollBack(h)
+	h.forget(61, 80)
+	h.facts["began 2"] = began(61.1, 0, fallback)
+	h.facts["filed 2"] = filed(61.2, 1)
+	h.facts["off 2"] = fact{61.25, (*history.Lane).Off}
+	h.facts["on 2"] = fact{75, (*history.Lane).On}
+	h.facts["report 2"] = sent(75.5, 5, 10, checkin.Report{Number: 1})
+	h.facts["saved 2"] = got(75.6, checkin.Reply{Number: 5, Saved: 1})
+	unplace(s, 1)
+	for range listings {
+		s.books.Unmatched = append(s.books.Unmatched, history.ReportID{Device: 1, Number: 1})
+	}
+}
+
+// olderFormSaved has a home with no share turn to its fallback in mid-dip. That report
+// is lost on the way, and an old disk then sends a checkpoint from before the turn.
+func olderFormSaved(s *story, h *home, recorded history.Outcome) {
+	h.forget(11.2, 80)
+	h.arm(plan.Curve{}, 17)
+	h.facts["checkpoint"] = filed(11.3, 1)
+	h.facts["turns"] = began(12.1, 0, fallback)
+	h.facts["full"] = power(12.3, 67)
+	h.facts["ended"] = fact{19.25, (*history.Lane).Ended}
+	h.facts["lost"] = h.reports(19.26, 3, 10, checkin.Report{Number: 1, Energy: measured})
+	h.facts["restored"] = power(20, 0)
+	rollBack(h)
+	h.facts["old disk"] = fact{30.1, func(l *history.Lane, now history.Time, i int) { l.RolledBack(now, i, at(11.6), 10, 1) }}
+	h.facts["report"] = sent(31.5, 4, 10, checkin.Report{Number: 1, Version: 10})
+	h.facts["saved"] = got(31.6, checkin.Reply{Number: 4, Saved: 1})
+	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: recorded, Activations: 1}
+}
+
+// sensorFailsBetween has a home answer two dips in one boot, without hearing the
+// time. Only the first fits its first report. Its sensor fails before the second.
+func sensorFailsBetween(s *story, h *home) {
+	secondDip(s, 4)
+	undated(s, h, 75)
+	h.move("off again", 70)
+	h.facts["restored"] = power(20, 0)
+	h.facts["fails"] = fact{30, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: -10}) }}
+	h.facts["began 2"] = began(61.1, 0, fallback)
+	h.facts["full 2"] = power(62, 67)
+	h.facts["ended 2"] = fact{65.25, (*history.Lane).Ended}
+	h.facts["filed 2"] = filed(65.255, 2)
+	h.facts["report"] = h.reports(75.5, 3, 10, checkin.Report{Number: 1, Energy: measured}, checkin.Report{Number: 2, Energy: 218})
+	h.facts["saved"] = got(75.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 2})
+	unplace(s, 0, 1)
+}
+
+var lookalikes = []doctoring{
+	{"of two reports with one number, one is settled and one listed", "", "", func(s *story, h *home) { numberedTwice(s, h, 1) }},
+	{"or both are listed", "settlement", "is also listed", func(s *story, h *home) { numberedTwice(s, h, 2) }},
+
+	{"an old checkpoint is saved in place of its report", "", "", func(s *story, h *home) { olderFormSaved(s, h, history.NoShare) }},
+	{"and is recorded with the report's outcome", "settlement", "is recorded as fallback", func(s *story, h *home) { olderFormSaved(s, h, history.Fallback) }},
+
+	{"a faulty sensor casts doubt on the report before", "", "", sensorFailsBetween},
+	{"but does not make it missing", "settlement", "record says missing", func(s *story, h *home) {
+		sensorFailsBetween(s, h)
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+	}},
+	{"nor draw it to where the faulty one would be in no event", "settlement energy", "not what it reported", func(s *story, h *home) {
+		sensorFailsBetween(s, h)
+		s.books.Events[1].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1, Energy: measured}
+	}},
+	{"nor cast doubt on another boot's", "settlement energy", couldBePlaced, func(s *story, h *home) {
+		sensorFailsBetween(s, h)
+		h.facts["off between"] = fact{40, (*history.Lane).Off}
+		h.facts["on between"] = fact{41, (*history.Lane).On}
+	}},
+}
