@@ -37,6 +37,9 @@ A *dip* is what a sound device would see of an event, if its sensor may be 25 mH
 to about 1 s, and on a slow one it is as loose as it must be. A report's *option* is the span in which its crossing must lie to be of that dip. Between two reports of a device lies a least distance (the first one's length) or a
 known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
 
+A faulty sensor can make one dip look like another, so times come before shapes. An undated report must leave room for the later ones whose gaps are known, even those that fit nothing.
+If a known gap contradicts two reports' options, those without a good date lose all of theirs, and the passes are made again. A faulty sensor whose story contradicts nothing is believed.
+
 A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
 
 A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of where any clock would put it. A record that holds another report keeps that one's status.
