@@ -689,6 +689,7 @@
 - **Symptom.** In a dip that outlasted the sustain time, five batteries of 1,600 were settled for 5% too much.
 - **Cause.** Each was giving all that its inverter could, and its household had meanwhile come to draw as much. So its draw did not move at the hand-back,
   and it counted that as delivery until it had settled. The timer that ends this was kept for the droop line.
+  The same gave a second dip an old baseline in schedule 1126, where a battery was settled for 16,935 J of 4,956 J (`device.TestABatteryOnAStepResumesThoughItsDrawStaysTheSame`).
 - **Fix.** It serves any equipment that is exporting.
 - **Missed because** a static response nearly always ends after its release, outside its report.
 - **Kept out by** `device.TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad` (23 kJ for 10, before).
@@ -733,14 +734,6 @@
 - **Fix.** The baseline is taken only from a reading made since the equipment resumed.
 - **Missed because** it needs a command at the very reading at which a hand-back becomes overdue.
 - **Kept out by** `device.TestABaselineIsNotTakenFromAReadingOfTheResponse`, which failed before, and the seed.
-
-## A battery on a step kept an old baseline
-
-- **Symptom.** Schedule 1126: a battery was settled for 16,935 J in a second dip, where it delivered 4,956 J. Its disk had been rolled back, which had nothing to do with it.
-- **Cause.** During the first response the home came to want just what the battery was giving, so the hand-back did not change the draw. The next dip came within 5 s, and was measured against the old baseline.
-- **Fix.** A battery's hand-back is taken as obeyed once it is overdue. That rule held only on the droop line, and now holds for all equipment that can export.
-- **Missed because** the same coincidence had been mended only where it was found, on the line.
-- **Kept out by** `device.TestABatteryOnAStepResumesThoughItsDrawStaysTheSame`, which failed before.
 
 ## A load that resumed in the next dip was reported as a ramp
 
