@@ -664,6 +664,7 @@
 ## Clocks that were a little wrong shifted the score
 
 - **Symptom.** With every node's clock 0.9 s fast, the fleet's power was scored 0.9 s late, far outside the band that is paid. Nothing warned.
+  `TestClockSchedules/37` shifted it by 3 s, after a restart with three wrong clocks.
 - **Cause.** A step of under a second is not held back, and a date inside one event was believed, even where the report's length ruled it out.
 - **Fix.** A date that the dip's shape rules out is moved to the nearest likely crossing. **An error of up to about 0.4 s still fits the shape, and still shifts the score.**
   Mending that takes a finer comparison of cluster time with the meter's.

@@ -184,4 +184,6 @@ reply. A sensor that failed late in a run removed its home's earlier, unfinished
 
 **An allowance that hid a bug.** Runs with a wrong clock were at first allowed a second. Without that, [clocks 0.9 s out shifted the score](bugs.md#clocks-that-were-a-little-wrong-shifted-the-score).
 
+Sweeps then showed two more mistakes of ours: an undated report of a part of a dip can lie anywhere in its event, and a faulty sensor's activation can run on through a later one.
+
 **Still loose.** A home that lost power may be a second out in the series. Liars are allowed their ratings in every sum, since promise 8 allows them that.

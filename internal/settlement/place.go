@@ -119,6 +119,9 @@ func (p *Placer) Place(reports []*shard.Filed) []Placement {
 	}
 	for i := range placements {
 		p.decide(&placements[i])
+		if i > 0 {
+			placements[i].keepAfter(&placements[i-1])
+		}
 	}
 	return placements
 }
@@ -204,11 +207,13 @@ func (p *Placer) options(r *checkin.Report) []option {
 // sharpenedDate returns when a report most likely began, within the one event that
 // its date allows. A date from a slow round trip can be seconds out, which would
 // shift its power in the event's series, so the dip's shape is believed before it.
-// A good date stands unless the shape rules it out: a clock can be a second wrong unnoticed.
+// A good date stands unless the shape rules it out: a clock can be a little wrong
+// unnoticed, and a correction can be of a step that was itself the correction.
 func (p *Placer) sharpenedDate(r *checkin.Report, only option) unit.UTC {
 	var fitting []option
 	if r.Dating.Doubt <= dateMargin {
-		fitting = p.fits(nil, r, only.crossing.widened(timeline.MeterTolerance), only.best)
+		fitting = p.fits(nil, r, only.crossing.widened(Tolerance), only.best)
+		fitting = slices.DeleteFunc(fitting, func(o option) bool { return o.event != only.event })
 	} else {
 		fitting = p.fits(nil, r, only.crossing, 0)
 	}
@@ -383,6 +388,18 @@ func (p *Placer) decide(placement *Placement) {
 		placement.Crossing = p.corrections.Of(r.Dating.Era).Best(r.Crossing)
 	} else {
 		placement.Crossing = p.bounds(r).To
+	}
+}
+
+// keepAfter gives a report its date back, if the dip's shape has moved it onto
+// the device's report before. A dip gives a device only one activation.
+func (p *Placement) keepAfter(before *Placement) {
+	if p.Event == 0 || p.Event != before.Event {
+		return
+	}
+	dated := p.options[0].crossing
+	if p.Crossing < dated.From && p.Crossing < before.Crossing.Add(before.Report.Duration) {
+		p.Crossing = (dated.From + dated.To) / 2
 	}
 }
 

@@ -26,6 +26,13 @@ func (d *device) addScoreBounds() {
 		if r == nil || !r.placed {
 			continue
 		}
+		if !r.timed && (a.cutShort || a.from <= a.booted+actWithin) {
+			d.addAnywhere(a, r)
+			continue
+		}
+		if a.to > d.misreadsFrom {
+			continue // it may run on through later events, whose records cannot hold it
+		}
 		for _, m := range d.during(span{a.from, a.recorded}) {
 			settled = settled.then(max(m.from, a.from), m.delivered)
 		}
@@ -33,10 +40,26 @@ func (d *device) addScoreBounds() {
 	}
 	doubt := d.scoreDoubt
 	if d.booted > 0 {
-		doubt = actWithin // it may have had no date, and seen only a part of the dip
+		doubt = actWithin // its report may be dated by the dip's shape alone
 	}
 	d.addExtreme(d.totals.scoredLeast, settled, doubt, slices.Min)
 	d.addExtreme(d.totals.scoredMost, delivered, doubt, slices.Max)
+}
+
+// addAnywhere allows for an undated report of a part of a dip, which nothing can
+// place within its event. Its power may show at any moment there.
+func (d *device) addAnywhere(a *activation, r *report) {
+	if r.event == noEvent {
+		return
+	}
+	var peak int32
+	for _, m := range d.during(a.span) {
+		peak = max(peak, m.delivered)
+	}
+	event := d.stated(d.books.Events[r.event])
+	d.totals.scoredMost.add(d.totals.tick(event.from), int64(peak))
+	d.totals.scoredMost.add(d.totals.tick(event.to), -int64(peak))
+	d.findings.Energy.cannotJudge("an undated report is of a part of a dip, so nothing knows when in its event it gave its power")
 }
 
 // steps are the changes of a home's power, in order.
@@ -97,14 +120,17 @@ func (f *fleet) scoreFault(event history.Event, liars float64) string {
 	if first > stated.from || end < min(stated.to, f.Duration-actWithin) {
 		return fmt.Sprintf("the event at %s is scored only from %s to %s", seconds(stated.from), seconds(first), seconds(end))
 	}
+	// A report has few points, so it smooths the watts that noise asks of a line.
+	due, _ := f.contractsAt(stated.from)
+	ripple := due.total / 1000
 	for i, watts := range series.Watts {
 		at := first + time.Duration(i)*series.Step
 		if !stated.has(at) || at+actWithin >= f.Duration {
 			continue
 		}
 		tick := f.totals.tick(at)
-		least := float64(f.totals.scoredLeast[tick]) * (1 - energyWithin)
-		most := float64(f.totals.scoredMost[tick])*(1+energyWithin) + liars
+		least := float64(f.totals.scoredLeast[tick])*(1-energyWithin) - ripple
+		most := float64(f.totals.scoredMost[tick])*(1+energyWithin) + ripple + liars
 		if float64(watts) < least || float64(watts) > most {
 			return fmt.Sprintf("at %s the fleet is scored on %d W, but its honest homes and its liars' ratings allow %.0f to %.0f W",
 				seconds(at), watts, least, most)
