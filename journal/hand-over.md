@@ -69,7 +69,7 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 ## What we got wrong
 
 - **Leases do not always end evenly.** After a storm, or the fleet's start, they all begin in one second. Now a home that came with a crowd is put partway through
-  a usual interval, and its lease as far on. No home has less left than it would in calm. Our first try spread the crowd evenly over 1.25 periods, so its first returns overlapped
+  a usual interval, and its lease as far on. No home has over 2 s less left than it might in calm. Our first try spread the crowd evenly over 1.25 periods, so its first returns overlapped
   its second, and it left out homes that had been recalled. Leases then ended a third faster than in calm.
 - **The last spare homes come too late.** When the offers only just cover the gap, every one of them must check in, which takes a whole period. The reserve
   sagged to 96% of what they could give. So a shard that will need most of its spare power calls those homes three times as often, from when the leases are overdue.
@@ -78,7 +78,7 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 
 ## Limits
 
-- A lease of 60 s ends twice as fast, and leaves little margin: 97.4 to 98.5% with 14,400 devices. It was 95 to 97% until crowds were spread better and the beat was halved.
+- A lease of 60 s ends twice as fast, and leaves 98.2 to 98.6% with 14,400 devices. It was 95 to 97% until crowds were spread better and the beat was halved.
   Leases that end at over about 4% of the contract a second leave a hole of some seconds.
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.

@@ -298,15 +298,16 @@ func (d draw) usual(period time.Duration) time.Duration {
 }
 
 // inCrowd puts a device that came with a crowd partway through a usual interval, and
-// returns the rest of it. That leaves no echo, and no lull in which a gap could not be filled.
+// returns the rest of it, after a pause for the crowd to clear. That leaves no echo, and
+// no long lull in which a gap could not be filled.
 func (d draw) inCrowd(period time.Duration) time.Duration {
-	return between(period/10, d.usual(period), d.phase)
+	return (period/10 + d.usual(period) - d.leaseCut(period)).Truncate(time.Millisecond)
 }
 
 // leaseCut puts its lease as far on. Were the region cut off next, all of its leases
 // would otherwise end in one second, too fast for others to take over.
 func (d draw) leaseCut(period time.Duration) time.Duration {
-	return d.usual(period) - d.inCrowd(period)
+	return between(0, d.usual(period), d.phase)
 }
 
 // appoint decides when the device is to be heard from again.
