@@ -163,7 +163,7 @@ func (t *trial) registrar() clerk {
 		t.guests.Store(uint64(c.ID), nil)
 		enrolled, logged = append(enrolled, c), append(logged, fmt.Sprintf("admin enrolled 1 devices, from %q", c.Name))
 		if d.dice.IntN(2) == 0 && d.insist("revoke "+c.Name, func(ctx context.Context, node *client.Client) error { return node.Revoke(ctx, c.ID) }) {
-			revoked[c.ID], logged = true, append(logged, fmt.Sprintf("admin revoked device %q", c.Name))
+			revoked[c.ID], logged = true, append(logged, fmt.Sprintf("authority revoked device %q", c.Name))
 		}
 		for _, c := range []api.Credential{c, enrolled[d.dice.IntN(len(enrolled))]} {
 			d.call("look up "+c.Name, func(ctx context.Context, node *client.Client) error { return shows(ctx, node, c) })
