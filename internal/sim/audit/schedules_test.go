@@ -12,13 +12,33 @@ import (
 // TestSchedules plays faults that are nastier than chaos draws, while operators work.
 func TestSchedules(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"flapping", "loans", "regicide", "amnesia", "sleepers"} {
+	for _, name := range []string{"flapping", "loans", "regicide", "amnesia", "sleepers", "zones"} {
 		t.Run(name, func(test *testing.T) {
 			t := newTrial(test, name)
 			t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant())
 			t.doneWithin30s(t.play())
 		})
 	}
+}
+
+// TestLiars has liars and faulty sensors among the homes while nodes fail and operators work.
+func TestLiars(test *testing.T) {
+	t := newTrial(test, "liars")
+	t.employ(t.registrar(), t.doorman(), t.meterReader(), t.accountant())
+	s := t.play()
+	if s.Promises.Contained.Checked == 0 {
+		t.Error("promise 8 was not put to the test")
+	}
+	t.doneWithin30s(s)
+}
+
+// TestWrongClocks has clocks out by the time between two dips, so that a report
+// which is dated by them fits the wrong one. There is no accountant, because
+// the meter's false events are withdrawn while it would be settling them.
+func TestWrongClocks(test *testing.T) {
+	t := newTrial(test, "clocks")
+	t.employ(t.registrar(), t.doorman())
+	t.doneWithin30s(t.play())
 }
 
 // TestContractChanges moves a quarter of the contract to and fro between two

@@ -212,8 +212,10 @@ func (t *trial) judge() *check.Summary {
 		t.Errorf("seed %d: broken %q, unrecovered %q", t.Seed, s.Broken(), lacks)
 	}
 	p, checked := s.Promises, 0
-	for _, tally := range []check.Tally{p.Act, p.Lease, p.Capacity, p.Version, p.Saved, p.Settlement, p.Overshoot, p.Owner} {
-		if checked += tally.Checked; tally.Checked == 0 {
+	tallies := []check.Tally{p.Act, p.Lease, p.Capacity, p.Version, p.Saved, p.Settlement, p.Overshoot, p.Owner, p.Envelope, p.Energy}
+	for _, tally := range tallies {
+		checked += tally.Checked
+		if tally.Checked == 0 {
 			t.Errorf("a promise was not put to the test: %+v", p)
 		}
 	}
