@@ -637,13 +637,13 @@
   `settle --revision 1 --reopen --close` failed, and left the statement open. `retention set 1ns` meant for ever. A reason's control characters reached the terminal from the audit log.
 - **Missed because** the tests typed only what the guide does. **Kept out by** `cli.TestAnOperatorsDay` and `TestOnlyAPlainFileIsWrittenOver`.
 
-## A slow snapshot stopped a node whose disk still answered
+## A slow write stopped a node whose disk still answered
 
-- **Symptom.** With syncs of 12 s, a node stopped, saying that its disk had not answered for 20 s.
-- **Cause.** A snapshot syncs the history, its file and its folder, and the watchdog timed all three as one write.
-- **Fix.** A write that holds up nobody has 20 s for each of three syncs. A write to the log still has 20 s, so a dead disk stops its node as soon as before.
-- **Missed because** it takes a snapshot that begins in the stall's six seconds, with nothing of the log left to sync.
-- **Kept out by** `replica.TestASlowSnapshotStopsNoNode` and the incident `stalled-disks`, which both failed before.
+- **Symptom.** With syncs of 12 s, or even of 5 s, a node stopped, saying that its disk had not answered for 20 s.
+- **Cause.** A snapshot syncs the history, its file and its folder, and a write to the log that meets a change of segments waits for four syncs. The watchdog gave each write 20 s in all.
+- **Fix.** A write has 20 s for each sync. Nearly every write to the log has one, so a dead disk nearly always stops its node as soon as before; a leader still steps aside after 1.5 s.
+- **Missed because** a snapshot or a new segment must begin while the disk is that slow.
+- **Kept out by** `replica.TestASlowSnapshotStopsNoNode`, `TestASlowChangeOfSegmentsStopsNoNode` and the incident `stalled-disks`, which all failed before.
 
 ## A wrong clock refilled every liar's quota
 

@@ -36,7 +36,7 @@ single write.
 | A follower with an overruled log is sent snapshots for ever (raft#697) * | Appends are trimmed of what the snapshot covers |
 | A follower commits to the end of its own log, past what the leader checked * | The transport caps the commit index |
 | Replication backs off to 10 s * | The transport probes every 100 ms and reports no failure |
-| A leader with a hung disk goes on leading (raft#503) * | It steps aside after 1.5 s, if three other disks are well; the node stops after 20 s, or 60 s in a snapshot's three syncs |
+| A leader with a hung disk goes on leading (raft#503) * | It steps aside after 1.5 s, if three other disks are well; the node stops after 20 s for each sync that the write waits for |
 | A leader syncs before it sends, and heartbeats wait behind a follower's sync * | See [slow disks](slow-disks.md) |
 | A vote is saved in two writes (raft#661) | One write, in place, within one sector |
 | Certain words in an error count as a granted pre-vote | The transport returns one fixed error |

@@ -18,11 +18,7 @@ const (
 	lostAfter  = 5   // beats without an answer from a node
 	slowAfter  = 15  // beats in one write, after which a leader steps aside
 	slowRatio  = 4   // if that is so many times longer than three others take
-	stuckAfter = 200 // beats in one write, after which the node stops
-
-	// patientSyncs is the most syncs in a write that holds up nobody, each of which
-	// has stuckAfter. A snapshot syncs the history, its file and its folder.
-	patientSyncs = 3
+	stuckAfter = 200 // beats for each sync of a write, after which the node stops
 
 	// patience is how long a seat waits for a better one to stand for election.
 	patience = 3 * beat

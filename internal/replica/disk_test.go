@@ -267,6 +267,39 @@ func TestASlowSnapshotStopsNoNode(t *testing.T) {
 	})
 }
 
+// A write that waits for a new segment waits for four syncs: two of the list of
+// segments, the folder's, and its own.
+func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
+	smallSegments := roomy
+	smallSegments.segment = tiny.segment
+	inCluster(t, smallSegments, func(c *cluster) {
+		leader, f := c.settle()
+		const delay = (stuckAfter - 10) * beat
+		// raft-wal changes segments under a mutex, which would stop virtual time.
+		// So those syncs take their time in the write that would wait for them.
+		var owed, slowSyncs atomic.Int64
+		c.onSync(f[0], "", func() error {
+			switch stack := debug.Stack(); {
+			case bytes.Contains(stack, []byte("runRotate")):
+				owed.Add(1)
+			case bytes.Contains(stack, []byte("StoreLogs")) && owed.Load() > 0 && slowSyncs.Load() == 0:
+				slowSyncs.Store(owed.Load() + 1)
+				time.Sleep(time.Duration(slowSyncs.Load()) * delay)
+			}
+			return nil
+		})
+		c.mustSave(leader, 200)
+		select {
+		case err := <-c.node(f[0]).fatal:
+			t.Fatal(err)
+		case <-time.After(5 * delay):
+		}
+		if got := slowSyncs.Load(); got != 4 {
+			t.Errorf("the write waited for %d syncs, want 4", got)
+		}
+	})
+}
+
 func TestASnapshotThatNeverEndsStopsTheNode(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, f := c.settle()

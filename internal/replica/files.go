@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"sync/atomic"
 
 	"prearm/internal/durable"
 
@@ -77,7 +78,8 @@ func (f folder) read(name string) ([]byte, error) {
 // segmentFiles lets raft-wal keep its segments in a folder.
 type segmentFiles struct {
 	folder
-	tail *tail
+	tail  *tail
+	syncs *atomic.Uint64
 }
 
 func (s segmentFiles) ListDir(string) ([]string, error) { return s.fs.List(s.dir) }
@@ -87,6 +89,7 @@ func (s segmentFiles) Create(_, name string, _ uint64) (types.WritableFile, erro
 	if err != nil {
 		return nil, err
 	}
+	s.syncs.Add(1)
 	if err := s.sync(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 	wal "github.com/hashicorp/raft-wal"
@@ -36,6 +37,11 @@ type logStore struct {
 	writing chan struct{} // held for a write: snapshots cut the log while it grows
 	tail    tail
 	page    int
+
+	// segmentSyncs counts the syncs that changes of segments have begun, and
+	// syncsAtLastWrite is that count as the last write began.
+	segmentSyncs     atomic.Uint64
+	syncsAtLastWrite uint64
 
 	mu          sync.Mutex
 	first       uint64     // zero if the log is empty
@@ -189,7 +195,11 @@ func (l *logStore) span() (first, last uint64, err error) {
 func (l *logStore) write(what string, f func() error) error {
 	l.writing <- struct{}{}
 	defer func() { <-l.writing }()
-	return l.guard.urgent(what, f)
+	// raft-wal changes segments in the background, and this write may have to wait for it.
+	before := l.syncsAtLastWrite
+	l.syncsAtLastWrite = l.segmentSyncs.Load()
+	syncs := func() uint64 { return 1 + l.segmentSyncs.Load() - before }
+	return l.guard.urgent(what, syncs, f)
 }
 
 // holds reports whether the log has the very entry at p.

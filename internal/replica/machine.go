@@ -182,7 +182,7 @@ func (g *Group) publish(index uint64, a Applied) error {
 		return nil
 	}
 	// It is urgent, but its time says nothing of how long a sync takes.
-	return g.watch(fmt.Sprint("saving the effects of entry ", index), true, func() error {
+	return g.watch(fmt.Sprint("saving the effects of entry ", index), true, oneSync, func() error {
 		if len(a.Block) > 0 {
 			if err := g.store.shelf.Put(index, a.Block, a.Minutes); err != nil {
 				return err

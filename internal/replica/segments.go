@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"sync/atomic"
 
 	"github.com/hashicorp/go-hclog"
 	wal "github.com/hashicorp/raft-wal"
@@ -14,8 +15,8 @@ import (
 
 const segmentsFile = "segments"
 
-func openWAL(f folder, size int, t *tail) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f, t}), size}
+func openWAL(f folder, size int, t *tail, syncs *atomic.Uint64) (*wal.WAL, error) {
+	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f, t, syncs}), size, syncs}
 	return wal.Open(f.dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
 		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
 }
@@ -25,6 +26,7 @@ type segmentList struct {
 	folder
 	filer *segment.Filer
 	size  int
+	syncs *atomic.Uint64
 }
 
 func (l segmentList) Load(string) (state types.PersistentState, err error) {
@@ -46,6 +48,7 @@ func (l segmentList) CommitState(state types.PersistentState) error {
 	if err != nil {
 		return err
 	}
+	l.syncs.Add(2) // the file's and the folder's
 	return l.replace(segmentsFile, b)
 }
 

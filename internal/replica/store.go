@@ -17,7 +17,7 @@ import (
 type guard interface {
 	// urgent runs a write that holds up the group; patient, one that does not.
 	// After any failure neither runs anything.
-	urgent(what string, write func() error) error
+	urgent(what string, syncs syncCount, write func() error) error
 	patient(what string, write func() error) error
 	fail(error)
 }
@@ -25,9 +25,9 @@ type guard interface {
 // unguarded serves a store that no seat is running on.
 type unguarded struct{}
 
-func (unguarded) urgent(_ string, write func() error) error  { return write() }
-func (unguarded) patient(_ string, write func() error) error { return write() }
-func (unguarded) fail(error)                                 {}
+func (unguarded) urgent(_ string, _ syncCount, write func() error) error { return write() }
+func (unguarded) patient(_ string, write func() error) error             { return write() }
+func (unguarded) fail(error)                                             {}
 
 // A store is all that one seat keeps on disk. Its rule is that the shelf is
 // synced as far as the snapshot, and the log goes on from there.
@@ -71,7 +71,7 @@ func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error
 		return nil, err
 	}
 	log := &logStore{guard: g, writing: make(chan struct{}, 1), page: l.page}
-	log.wal, err = openWAL(f, l.segment, &log.tail)
+	log.wal, err = openWAL(f, l.segment, &log.tail, &log.segmentSyncs)
 	if err != nil {
 		return nil, errors.Join(err, s.votes.file.Close())
 	}

@@ -74,7 +74,7 @@ func (v *voteStore) ballot() ballot {
 // save returns no error, on which the library would panic. A failure has
 // silenced the seat by the time that it returns.
 func (v *voteStore) save(b ballot) {
-	_ = v.guard.urgent("saving a vote", func() error {
+	_ = v.guard.urgent("saving a vote", oneSync, func() error {
 		if _, err := v.file.WriteAt(withChecksum(b.encode()), 0); err != nil {
 			return err
 		}

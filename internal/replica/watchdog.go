@@ -20,33 +20,36 @@ type write struct {
 	what   string
 	began  uint64 // in beats
 	urgent bool
+	syncs  syncCount
 }
 
-// limit returns after how many beats the write is stuck.
-func (w *write) limit() uint64 {
-	if w.urgent {
-		return stuckAfter
-	}
-	return patientSyncs * stuckAfter
-}
+// A syncCount returns how many syncs a write waits for, as far as is known yet. Each may take stuckAfter.
+type syncCount func() uint64
+
+func oneSync() uint64 { return 1 }
+
+// snapshotSyncs are those of the history, the file and its folder. No other patient write has more.
+func snapshotSyncs() uint64 { return 3 }
 
 // urgent also tells the host's gauge how long the write took.
-func (g *Group) urgent(what string, f func() error) error {
+func (g *Group) urgent(what string, syncs syncCount, f func() error) error {
 	h := g.host
 	began, first := h.Clock.Now(), h.beats.Load()
-	err := g.watch(what, true, f)
+	err := g.watch(what, true, syncs, f)
 	awake := time.Duration(h.beats.Load()-first+1) * beat // a pause is not the disk's doing
 	h.disk.latest.Store(int64(min(h.Clock.Now().Sub(began), awake)))
 	return err
 }
 
-func (g *Group) patient(what string, f func() error) error { return g.watch(what, false, f) }
+func (g *Group) patient(what string, f func() error) error {
+	return g.watch(what, false, snapshotSyncs, f)
+}
 
-func (g *Group) watch(what string, urgent bool, f func() error) error {
+func (g *Group) watch(what string, urgent bool, syncs syncCount, f func() error) error {
 	if g.ctx.Err() != nil {
 		return context.Cause(g.ctx)
 	}
-	w := &write{what, g.host.beats.Load(), urgent}
+	w := &write{what, g.host.beats.Load(), urgent, syncs}
 	g.writes.mu.Lock()
 	g.writes.open = append(g.writes.open, w)
 	g.writes.mu.Unlock()
@@ -72,8 +75,8 @@ func (g *Group) checkWrites() (oldest time.Duration) {
 		if w.urgent {
 			oldest = max(oldest, time.Duration(now-w.began)*beat)
 		}
-		if now-w.began >= w.limit() {
-			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(w.limit())*beat))
+		if limit := w.syncs() * stuckAfter; now-w.began >= limit {
+			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(limit)*beat))
 		}
 	}
 	return oldest
