@@ -760,3 +760,12 @@
 - **Fix.** Each listing stands for one report. A record's outcome must be that of the form whose energy it has.
 - **Missed because** checkpoints used to be too rare to leave a short report, or one from before a turn to the fallback.
 - **Kept out by** the stories in `check/lookalikes_test.go`.
+
+## The checker credited a device with what it could not know
+
+- **Symptom.** Forgetful schedules 213 and 216: the checker wanted a report placed, where two events truly fitted all that the device knew.
+- **Cause.** In 213 a home booted 0.9 s before a dip. It had not read a second of calm, so it might have joined a longer dip near its end; the checker counted that second up to the crossing.
+  In 216 a home heard the time 56 ms before its disk was rolled back, and the checker took that time to be on the disk.
+- **Fix.** A report is whole only after a second of calm in its boot. A time from an earlier boot counts only if the power lasted the 250 ms that a disk may take.
+- **Missed because** each needs a fault within a quarter of a second of something else.
+- **Kept out by** two pairs of stories in `check/lookalikes_test.go`, one on each side of each limit.

@@ -61,7 +61,49 @@ func sensorFailsBetween(s *story, h *home) {
 	unplace(s, 0, 1)
 }
 
+// bootsJustBefore has a home boot at a time and answer a second, shorter dip without
+// hearing the time. Its stay begins at 60.75 s. The report is unplaced.
+func bootsJustBefore(s *story, h *home, boots float64) {
+	secondDip(s, 4)
+	undatedInSecond(s, h, 1, boots)
+}
+
+// hearsThenLosesPower has a home hear the time at 30.1 s, between two like dips, and
+// lose power at a time. Its report of the second dip is unplaced.
+func hearsThenLosesPower(s *story, h *home, off float64) {
+	secondDip(s, 8)
+	undatedInSecond(s, h, off, 50)
+	h.facts["off first"] = fact{1, (*history.Lane).Off}
+	h.facts["on first"] = fact{29, (*history.Lane).On}
+	h.facts["asks"] = sent(30, 3, 10)
+	h.facts["hears"] = got(30.1, checkin.Reply{Number: 3, Recorded: 10})
+}
+
+// undatedInSecond has a home miss the first dip, and answer the second in a boot that
+// hears no time. It reports in a later boot, and both of its records say unplaced.
+func undatedInSecond(s *story, h *home, off, on float64) {
+	ended := h.facts["ended 2"]
+	h.forget(11, 80)
+	h.facts["off"] = fact{off, (*history.Lane).Off}
+	h.facts["on"] = fact{on, (*history.Lane).On}
+	h.facts["began 2"] = began(61.1, 0, fallback)
+	h.facts["full 2"] = power(62, 67)
+	h.facts["ended 2"] = ended
+	h.facts["filed 2"] = filed(ended.at+0.005, 1)
+	h.facts["off again"] = fact{70, (*history.Lane).Off}
+	h.facts["on again"] = fact{75, (*history.Lane).On}
+	h.facts["report"] = h.reports(75.5, 4, 10, checkin.Report{Number: 1, Energy: measured})
+	h.facts["saved"] = got(75.6, checkin.Reply{Number: 4, Recorded: 10, Saved: 1})
+	unplace(s, 0, 1)
+}
+
 var lookalikes = []doctoring{
+	{"a home saw under a second of calm, so its report may be of the end of a longer dip", "", "", func(s *story, h *home) { bootsJustBefore(s, h, 59.9) }},
+	{"or it saw enough", "settlement energy", couldBePlaced, func(s *story, h *home) { bootsJustBefore(s, h, 59.4) }},
+
+	{"the time that a home heard goes with its power", "", "", func(s *story, h *home) { hearsThenLosesPower(s, h, 30.3) }},
+	{"or was on its disk", "settlement energy", couldBePlaced, func(s *story, h *home) { hearsThenLosesPower(s, h, 30.4) }},
+
 	{"of two reports with one number, one is settled and one listed", "", "", func(s *story, h *home) { numberedTwice(s, h, 1) }},
 	{"or both are listed", "settlement", "is also listed", func(s *story, h *home) { numberedTwice(s, h, 2) }},
 

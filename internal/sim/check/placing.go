@@ -166,14 +166,15 @@ func (d *device) keepOrder(step int) []int {
 }
 
 func (d *device) gatherClues(r *report, a *activation) clues {
-	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && a.from > a.booted+actWithin}
+	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && d.sawCalmBefore(a)}
 	r.between = span{-forever, forever}
 	doubt := forever
 	for _, t := range d.told {
 		if t.refusal || d.timeUnknowable(t.at) {
 			continue
 		}
-		if t.at <= a.from && !d.forgot(t.at+syncWithin) {
+		remembered := t.at >= a.booted || !t.unsynced && !d.forgot(t.at+syncWithin)
+		if t.at <= a.from && remembered {
 			r.between.from = t.asked
 		} else if t.at >= a.to {
 			r.between.to = min(r.between.to, t.at)
@@ -191,6 +192,23 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	}
 	c.level = d.levelShown(a)
 	return c
+}
+
+// sawCalmBefore reports whether a device had surely read a release's worth of calm
+// between its boot and an activation. If not, it may have joined a dip that was under way.
+func (w *world) sawCalmBefore(a *activation) bool {
+	const enough = releaseDwell + 2*readingInterval
+	calmFrom := a.booted
+	for _, stay := range w.unsettled {
+		if min(stay.from, a.from)-calmFrom > enough {
+			return true
+		}
+		calmFrom = max(calmFrom, stay.to)
+		if calmFrom >= a.from {
+			return false
+		}
+	}
+	return a.from-calmFrom > enough
 }
 
 // timeUnknowable reports whether both of the cluster's sources of time were wrong.

@@ -69,6 +69,8 @@ type telling struct {
 	recorded, saved uint64
 	// refusal says that it neither grants nor records anything. Such a reply need not tell the time.
 	refusal bool
+	// unsynced says that the power failed before the disk was sure to have it.
+	unsynced bool
 }
 
 type activation struct {

@@ -159,8 +159,11 @@ func (d *device) passedOver(activation int) bool {
 	return d.onDisk(activation) && d.reportOf(activation) == nil && slices.ContainsFunc(d.reports, func(r report) bool { return r.activation > activation })
 }
 
-// losePower notes which reports may go with a device's memory.
+// losePower notes which replies and reports may go with a device's memory.
 func (d *device) losePower() {
+	for i := len(d.told) - 1; i >= 0 && d.now.from < d.told[i].at+syncWithin; i-- {
+		d.told[i].unsynced = true
+	}
 	if d.now.activation < 0 {
 		return
 	}

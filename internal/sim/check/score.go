@@ -26,7 +26,7 @@ func (d *device) addScoreBounds() {
 		if r == nil || !r.placed {
 			continue
 		}
-		if !r.timed && (a.cutShort || a.from <= a.booted+actWithin) {
+		if !r.timed && (a.cutShort || !d.sawCalmBefore(a)) {
 			d.addAnywhere(a, r)
 			continue
 		}

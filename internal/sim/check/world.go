@@ -27,6 +27,8 @@ type world struct {
 	margin    float64 // hertz by which no reading is ever wrong
 	demands   [deepest + 1][]demand
 	events    []span
+	// unsettled are the times in which a reading may be under the release level.
+	unsettled []span
 	// storms are the widest activations that noise could explain.
 	storms      []span
 	dipsInOrder []dip
@@ -115,6 +117,7 @@ func (w *world) derive() error {
 // follow works out what a trace asks of a device.
 func (w *world) follow(f trace) {
 	w.trace = f
+	w.unsettled = f.below(releaseHz + w.margin)
 	w.storms = f.activations(w.margin)
 	for level := range w.demands {
 		w.demands[level] = f.demands(level, w.NoiseHz)
