@@ -57,7 +57,7 @@ class Controller {
     const { activation } = this.#responder;
     if (activation && this.#now() >= this.#checkpointAt) { // rule 12: after acting
       this.#checkpointAt = this.#now() + CHECKPOINT_INTERVAL;
-      this.#reports.checkpoint(activation.crossedAt, activation.account({ earlyEnd: true }));
+      this.#reports.checkpoint(activation.crossedAt, activation.account({ earlyEnd: true, powerLost: true }));
       this.#disk.sync();
     }
   }

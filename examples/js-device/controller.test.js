@@ -232,8 +232,8 @@ test('rule 16: a dip between two power cuts, with no network, is bounded on both
   third.run(50, CALM);
   assert.deepEqual(third.request.reports, []);
   third.reply();
-  const [{ crossing, earlyEnd, duration, notBefore, notAfter }] = third.request.reports;
-  assert.deepEqual([crossing, earlyEnd, duration], [undefined, true, 2000]);
+  const [{ crossing, earlyEnd, powerLost, duration, notBefore, notAfter }] = third.request.reports;
+  assert.deepEqual([crossing, earlyEnd, powerLost, duration], [undefined, true, true, 2000]);
   assert.deepEqual(notBefore, { era: 1, time: EPOCH + 249 + 2150 - 2 });
   assert.deepEqual(notAfter, { era: 1, time: EPOCH + 100_002 - 2000 });
 });

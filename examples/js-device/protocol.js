@@ -41,7 +41,7 @@ function encodeReport(report) {
   const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
-    flags(report.lateStart, report.earlyEnd, gap !== undefined),
+    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost),
     crossing ? [uint(crossing.era), uint(Math.ceil(crossing.doubt / 10))] : [bound(report.notBefore), bound(report.notAfter)],
     gap === undefined ? [] : uint(gap),
     uint(report.depth), uint(report.version), curve(report.curve), int(report.baseline),

@@ -115,10 +115,11 @@ class Activation {
   }
 
   // account is a report up to the latest reading, but for its number and its date.
-  account({ earlyEnd }) {
+  account({ earlyEnd, powerLost = false }) {
     return {
       lateStart: this.#lateStart,
       earlyEnd,
+      powerLost,
       depth: ACTIVATE_BELOW - this.#lowest,
       version: this.#terms.version,
       curve: this.#terms.curve,
