@@ -1,5 +1,7 @@
 # Acknowledgements first
 
+**Today** replies leave in order, and there is one timer: see [resends](resends.md). This design needed to be told the network's rate.
+
 **Problem.** `growth` took about 5 s against a target of 4, and we had put that down to the machines' network. Their counters said otherwise:
 most nodes had sent their last reply after 3.5 s. But 2% of devices lose a packet of the second exchange, and each then waited
 2.5 s, because an acknowledgement queued behind all the reports and its timer had to outlast that queue. Those 2% were the p99.

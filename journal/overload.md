@@ -1,5 +1,8 @@
 # Overload was a cliff
 
+**Today** a queue is always served in order: it forms [where copies are merged](resends.md), and a batch that has waited over 3 s is dropped. The four threads remain.
+The loads below have not been measured again since.
+
 **Problem.** We gave each node one core in place of four, took every device's lease away, and released the fleet.
 120,000 devices took 2 s. Of 240,000, half had not finished after 12 s. Yet the cores were a third idle.
 

@@ -1,5 +1,7 @@
 # When the network is slower than the cores
 
+**Today** there is no `--packet-rate` for nodes, and no pacing: [a node allows for a tunnel by itself](resends.md), and still sends again what that drops.
+
 **Problem.** `storm` took 0.7 s on one machine and 1.5 s on separate ones, whose nodes used under two of their four cores. These were
 virtual machines, and all of a machine's packets pass through one thread of a tunnel: about 4 µs each, so 250,000 a second, in and out
 together. Counters showed two things. A node received 238,000 packets where 150,000 would do, which were resends. And its interface dropped

@@ -1,38 +1,73 @@
-# When a device resends
+# Resends that need no tuning
 
-**Problem.** With a node killed at the peak, a fifth of the fleet has sent its report to a dead door, and nothing tells
-it so. On a home network 4% of devices lose one of their four packets. Either way p99 is a resend's timer, not our
-work. The design said "about 1 s", because in the transport spike resends at 250 ms doubled the server's CPU and its p99.
+**Today** nobody tells a node its speed. A resend that comes too soon is made cheap, so the timer need only be roughly right.
+The cluster's rules are [one page](../internal/storm/storm.go), and the device's [another](../internal/device/retry.go).
 
-## Measured
+1. A request's id names the door that was asked first. A door that is over 250 ms behind **defers** resends to that door, if it is well.
+2. In a storm a device's second and fourth resends go back to its first door, which merges them.
+3. Replies name the first wait: from the node's devices, its cores and whether it is behind a tunnel, or half the reply's own delay if that is more.
+4. Doors forward together, every 40 ms. A lane has one batch in flight and sends its own replies, so batches grow when anything is slow.
 
-240,000 devices, five nodes of 4 cores on one quiet 32-core machine, three runs with fresh seeds. The scenarios were
-shortened, and the kill moved to 0.15 s after the release, which is the storm's true peak. p99 of the wait, in ms:
+It holds up a little better than the rules that it replaced, on about a fifth less CPU. **It misses several targets**: [the figures](../docs/benchmarks.md).
 
-| first resend after | `storm` | `storm-kill` | `storm-home-kill` | CPU a device in `storm`, µs over calm |
-|---|---|---|---|---|
-| 1 s | 807, 673, 681 | 1,407, 1,429, 1,404 | 2,915, 2,904, 2,902 | 52, 44, 43 |
-| 600 ms | 683, 705, 618 | 1,002, 1,024, 1,040 | 2,036, 2,039, 2,029 | 45, 45, 40 |
-| 400 ms | 637, 678, 688 | 845, 851, 835 | 1,638, 1,696, 1,620 | 41, 44, 44 |
-| 250 ms | 671, 642, 630 | 738, 730, 729 | 1,435, 1,439, 1,432 | 43, 42, 42 |
+**Problem.** [The first timer](resend-timer.md) had been fitted to one network. A resend went to another door, which could not know that it was
+a copy, and committed it again. So a timer too short for the queue doubled the work, and nodes on a slow network needed `--packet-rate`. Round it had
+grown a second timer, an outbox with two classes, queues that turned into stacks, and three limits that grew with the last commit's time. All of those are gone.
 
-**Our guess was wrong:** we expected 250 ms to hurt the plain storm, as in the spike. It cost nothing that we could
-measure. The spike's one server held a queue of 2 s, so nearly every device resent several times; each of our doors has
-a fifth of the fleet, and drains in about the time of one resend. What matters is the timer *against the queue*.
+## A model first
 
-**Chosen:** the cluster names the timer in every reply, from its own size: 24 µs for each device per core, between
-300 ms and 4 s. That is 300 ms for the contract and 960 ms for 2.4 million devices on 15 nodes. A fixed timer suits one
-size only, and a device cannot learn it from calm round trips, which say nothing of a storm's queue.
+`go run ./experiments/resends` has five doors, each one server: 3 µs a packet and 12 µs a request on one core. Its last column is for 24 worlds drawn
+at random: round trips, loss, bursts, dead doors, and costs over a range of 15 to 1 that the node's cores say nothing about. p99 in seconds, one seed.
 
-That held only where packets are cheap. On virtual machines 300 ms was too soon, and a node's
-[packet rate](packet-rate.md) now lengthens the timer, up to 4 s, and an acknowledgement has [its own](acknowledgements-first.md).
+| | home, 1 core | with a kill | field, starved | field, 4 cores | at random, over the best: median, worst |
+|---|---|---|---|---|---|
+| before, with a timer of 300 ms | 5.96 | 6.42 | 6.14 | 2.35 | 1.79, 3.95 |
+| before, told the true rate | 2.68 | 3.34 | 3.22 | 2.35 | 1.01, 1.38 |
+| **chosen** | 2.72 | 3.11 | 3.40 | 2.19 | 1.13, 1.50 |
+| but no door defers | 3.31 | 3.61 | 4.84 | 2.19 | 1.44, 2.19 |
+| but a door always defers | 2.83 | 3.26 | 4.33 | 2.39 | 1.21, 1.82 |
+| but no extra turns for the first door | 3.05 | 4.20 | 3.46 | 2.18 | 1.22, 1.51 |
+| but always 400 ms | 2.97 | 3.41 | 3.34 | 2.36 | 1.19, 1.68 |
+| but replies name no delay | 2.72 | 3.11 | 3.37 | 2.19 | 1.15, 1.50 |
+| with receipts: "I have it, wait so long" | 2.78 | 3.15 | 3.43 | 2.19 | 1.18, 1.50 |
+| with reports served first | 2.60 | 2.98 | 3.20 | 2.16 | 1.19, 1.46 |
+| with acknowledgements first | 3.10 | 3.40 | 3.48 | 2.21 | 1.13, 1.44 |
+| with turns handed out at the true rate | 3.13 | 3.58 | 3.35 | 2.58 | 1.14, 1.67 |
 
-## Also changed
+Deferring is most of the gain. A rate that is measured beforehand could gain a tenth more, but it would not reach the homes: they check in every 20 s,
+and a dip may last two. A reply's own delay does little in the model. We kept it because real copies cost more, and it is the only rule that sees a starved node.
 
-- **Back-off by halves, not doubles.** The slowest device of `storm-home-kill` took 4 to over 7 s: a dead door and two
-  losses reach the long waits of a doubling timer.
-- **A plain renewal still waits 1 s.** In calm a door holds requests for up to 200 ms, and nothing hangs on the answer.
+## What the real thing taught us
 
-## Not tried
+Single runs of `storm-home` with one core a node, on shared machines whose speed wandered by a third. The counts are one door's, where 96,000 answers would do.
 
-Sending each first request to two doors would hide a dead one entirely, for twice the packets in every storm.
+| | p99, s | what the door's counters showed |
+|---|---|---|
+| first build, 400 ms | 4.3, 4.9 | 170,000 answers. The queue formed in the inbox, where no copy is merged and no lane looks late |
+| lanes empty the inbox before each page of replies | 3.1, 4.4 | the queue moved to the lanes; 330,000 packets came in, on another machine |
+| there: without deferring; with 550 ms | 5.3; 3.4 | 221,000 answers; 107,000 |
+| the timer goes by the cores: 670 ms | 2.8 | about 110,000 answers. But the largest region took 2.88 s, and the smallest 2.16 |
+| lanes take turns by whole batches | 2.8 | every region within 4%. A collection of garbage cost 0.3 s, so a node now collects in the dip |
+
+That last change moves work out of the five seconds in which a storm's CPU is counted. It does not spare it.
+
+**Wrong guesses.**
+
+- *That copies could be made free, and the timer fixed.* A merged copy is still 3 µs of the kernel's and ours, and a chatty home sends twenty of each.
+- *That a tunnel would need no special case.* Its queue is before the door, which sees no delay at all. `storm` on separate machines took 1.71 s with the usual timer, and
+  1.28 with one that allows for the tunnel. So `udp.HeedTunnel` stays. The old code with its flag took 1.92 on those machines.
+- *That every second send could go to the first door, always.* With two doors dead, short leases lapsed. It now has two extra turns, and only in a storm.
+- *That keeping expanded keys would halve the cost of opening.* A key that is cold in memory costs about half as much as a new one, and one pair of runs
+  showed no difference. We kept them because they spare 1.3 kB of garbage a packet. They cost 768 bytes a device.
+- *That twelve cores could measure this.* With seven for 240,000 homes the simulator is the slower side. Its late copies look like lost replies.
+
+## After an outage
+
+Waits grow by a third, to 1.6 s. They used to grow by half, to 3 s, so an outage draws 1.8 times the resends. In virtual time, on the home network, 99% are done 2.7 to 3.3 s after
+a cut or a full outage ends (`virtual.TestTheFleetIsDoneSoonAfterAnOutage`). With a limit of 2 s, one run took 4.2. Nodes of one core name a longer wait, and so a limit of 2.7 s.
+
+## What remains
+
+On one core the queue takes about 2 s to drain, and the slowest homes then need most of a second. No one cost is large: the kernel has about half, and the ideal node, which
+stores nothing, spends 31 µs a device where ours spends 55 to 60. Serving reports before acknowledgements is worth 0.1 s in the model, and is not built.
+A starved node still starts with a timer for four cores. The losers that were built are the variants `serve-all`, `fixed-timer` and `no-key-cache`.

@@ -1,0 +1,40 @@
+# The first resend timer
+
+**Today** [other rules](resends.md) hold. This is how the first timer was chosen.
+
+**Problem.** With a node killed at the peak, a fifth of the fleet has sent its report to a dead door, and nothing tells
+it so. On a home network 4% of devices lose one of their four packets. Either way p99 is a resend's timer, not our
+work. The design said "about 1 s", because in the transport spike resends at 250 ms doubled the server's CPU and its p99.
+
+## Measured
+
+240,000 devices, five nodes of 4 cores on one quiet 32-core machine, three runs with fresh seeds. The scenarios were
+shortened, and the kill moved to 0.15 s after the release, which is the storm's true peak. p99 of the wait, in ms:
+
+| first resend after | `storm` | `storm-kill` | `storm-home-kill` | CPU a device in `storm`, µs over calm |
+|---|---|---|---|---|
+| 1 s | 807, 673, 681 | 1,407, 1,429, 1,404 | 2,915, 2,904, 2,902 | 52, 44, 43 |
+| 600 ms | 683, 705, 618 | 1,002, 1,024, 1,040 | 2,036, 2,039, 2,029 | 45, 45, 40 |
+| 400 ms | 637, 678, 688 | 845, 851, 835 | 1,638, 1,696, 1,620 | 41, 44, 44 |
+| 250 ms | 671, 642, 630 | 738, 730, 729 | 1,435, 1,439, 1,432 | 43, 42, 42 |
+
+**Our guess was wrong:** we expected 250 ms to hurt the plain storm, as in the spike. It cost nothing that we could
+measure. The spike's one server held a queue of 2 s, so nearly every device resent several times; each of our doors has
+a fifth of the fleet, and drains in about the time of one resend. What matters is the timer *against the queue*.
+
+**Chosen:** the cluster names the timer in every reply, from its own size: 24 µs for each device per core, between
+300 ms and 4 s. That is 300 ms for the contract and 960 ms for 2.4 million devices on 15 nodes. A fixed timer suits one
+size only, and a device cannot learn it from calm round trips, which say nothing of a storm's queue.
+
+That held only where packets are cheap. On virtual machines 300 ms was too soon, and a node's
+[packet rate](packet-rate.md) now lengthens the timer, up to 4 s, and an acknowledgement has [its own](acknowledgements-first.md).
+
+## Also changed
+
+- **Back-off by halves, not doubles.** The slowest device of `storm-home-kill` took 4 to over 7 s: a dead door and two
+  losses reach the long waits of a doubling timer.
+- **A plain renewal still waits 1 s.** In calm a door holds requests for up to 200 ms, and nothing hangs on the answer.
+
+## Not tried
+
+Sending each first request to two doors would hide a dead one entirely, for twice the packets in every storm.
