@@ -769,3 +769,13 @@
 - **Fix.** A report is whole only after a second of calm in its boot. A time from an earlier boot counts only if the power lasted the 250 ms that a disk may take.
 - **Missed because** each needs a fault within a quarter of a second of something else.
 - **Kept out by** two pairs of stories in `check/lookalikes_test.go`, one on each side of each limit.
+
+## A hand-back that was called off cost a battery its energy
+
+- **Symptom.** Forgetful schedules 1 and 63: a battery at the top of the droop line was settled for 4 J of 6 J, and for 2 J of 6 J.
+- **Cause.** It was a moment slower than it had been timed, and the next command came just as its hand-back was overdue. So it never resumed, but its report held 0 W until the next reading of its draw.
+  In 63 a reading at exactly the lag also became the baseline.
+- **Fix.** After a command the report goes on from the last reading. A reading counts as one since the resumption only half a sample after the lag.
+  The price: if a battery's draw does not move at its hand-back, a response that begins before its next reading, within a second, keeps the old baseline.
+- **Missed because** it needs a lag within a few milliseconds of a whole number of samples, and a command at that very sample.
+- **Kept out by** `device.TestAHandBackThatIsCalledOffCostsNoEnergy`, which failed before.

@@ -184,7 +184,9 @@ func TestABatteryOnAStepResumesThoughItsDrawStaysTheSame(t *testing.T) {
 	for r.Setpoint() > 0 {
 		r.run(SamplePeriod, plan.Nominal)
 	}
-	r.run(2*time.Second, plan.Nominal)
+	r.run(time.Second, plan.Nominal)
+	r.observe() // as a shell does every second
+	r.run(time.Second, plan.Nominal)
 	r.run(3*time.Second, 49_600)
 	r.run(2*time.Second, plan.Nominal)
 	if second := r.stored().Reports[1]; second.Baseline != -3000 || second.Energy != 0 {
@@ -211,5 +213,28 @@ func TestALoadThatResumesInTheNextDipIsReportedAsAStep(t *testing.T) {
 	}
 	if lastOff := second.Power[1]; lastOff.Watts != 3000 || lastOff.After != 700*time.Millisecond {
 		t.Errorf("the load was off until 0.7 s, and the report draws %v", second.Power)
+	}
+}
+
+// The battery is a moment slower than it was timed, so a new command calls off the hand-back.
+func TestAHandBackThatIsCalledOffCostsNoEnergy(t *testing.T) {
+	for _, readMeanwhile := range []bool{false, true} {
+		r := newRig(1)
+		r.boot()
+		r.run(time.Second, plan.Nominal)
+		r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1500, Shape: plan.Line}, Lease: time.Minute, Sustain: time.Minute}})
+		r.run(time.Second, 49_700)
+		r.set(r.now, 0)
+		r.now = r.now.Add(SamplePeriod)
+		if readMeanwhile {
+			r.resumption.read = r.now
+		}
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, 49_700)
+		r.run(time.Second, 49_700)
+		want := unit.Joules(500 * (r.activation.age(r.now) - 150*time.Millisecond).Seconds())
+		if got := r.Checkpoint(r.now).Reports[0].Energy; got < want-1 || got > want+1 {
+			t.Errorf("read meanwhile %v: it gave %d J without a break, and reports %d J", readMeanwhile, want, got)
+		}
 	}
 }

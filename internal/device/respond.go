@@ -174,12 +174,16 @@ func (d *Device) set(now unit.Instant, w unit.Watts) {
 	if w == d.setpoint {
 		return
 	}
+	delivered := d.delivered(now)
 	if d.activated {
-		d.activation.turn(now, d.delivered(now))
+		d.activation.turn(now, delivered)
 	}
 	d.resumption.command(now, w, !d.disturbed(now) || d.resumption.done)
 	d.setpoint, d.due = w, now
 	d.settled = now.Add(settleTime)
+	if d.activated && d.delivered(now) != delivered {
+		d.activation.turn(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed
+	}
 }
 
 // disturbed reports whether the equipment's draw is the device's doing.

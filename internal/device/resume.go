@@ -62,14 +62,19 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 // readSince reports whether the equipment has been read since it resumed. A
 // hand-back can be overdue before that, while the last draw is still the response's.
 func (r *resumption) readSince() bool {
-	return r.shown || r.done && r.read.Sub(r.commanded) >= r.lag
+	return r.shown || r.done && r.hadTimeToObey(r.read)
 }
 
 // overdue reports whether a battery, which obeys every command after the same
 // lag, must have obeyed the hand-back by now. Its draw may not show that, if the
 // home's own wants have fallen by just as much as some command.
 func (r *resumption) overdue(now unit.Instant) bool {
-	return r.handedBack() && !r.done && !r.timing && now.Sub(r.commanded) > r.lag+SamplePeriod/2
+	return r.handedBack() && !r.done && !r.timing && r.hadTimeToObey(now)
+}
+
+// hadTimeToObey reports whether the newest command is older than the lag, which is timed only roughly.
+func (r *resumption) hadTimeToObey(at unit.Instant) bool {
+	return at.Sub(r.commanded) > r.lag+SamplePeriod/2
 }
 
 // awaitBattery ends a battery's delivery, in a step, once its hand-back is overdue.
