@@ -45,7 +45,7 @@ func TestARealPrometheusWatchesARealCluster(t *testing.T) {
 	kill(5)
 	server.awaitAlerts(t, "NodeUnreachable")
 	kill(4)
-	server.awaitAlerts(t, "NoSpareNode", "NodeUnreachable")
+	server.awaitAlerts(t, "NoSpareNode", "NodeUnreachable", "RestartWouldWait")
 	kill(3)
 	server.awaitAlerts(t, "ContractShort", "MeterSilent", "NoLeader", "NodeUnreachable", "RegionShort")
 	kill(2)

@@ -104,7 +104,11 @@ func (m sheet) cluster(c Cluster) {
 			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
 		}
 	}
-	for _, z := range c.Zones {
+	zones := c.Zones
+	if len(zones) == 0 {
+		zones = []Zone{{}} // a series that is absent cannot be told from one that is misspelt
+	}
+	for _, z := range zones {
 		m.gauge("zone_loss_stops_groups", "Working groups that would stop if the zone were lost now.", float64(len(z.Groups)), "zone", z.Name)
 	}
 	for _, g := range c.Groups {
