@@ -779,3 +779,11 @@
   The price: if a battery's draw does not move at its hand-back, a response that begins before its next reading, within a second, keeps the old baseline.
 - **Missed because** it needs a lag within a few milliseconds of a whole number of samples, and a command at that very sample.
 - **Kept out by** `device.TestAHandBackThatIsCalledOffCostsNoEnergy`, which failed before.
+
+## Comparing states doubled the wait on slow disks
+
+- **Symptom.** At 2 s a sync, a reading of capacity took up to 7 s, and the p99 wait was 13 s where it is now 4.6.
+- **Found by** `TestSlowDisksCostOnlyTime`, in which replicas compare their states every few seconds.
+- **Cause.** Each checkpoint is a log entry with a sync of its own, and whatever follows waits for it.
+- **Fix.** The interval is at least a hundred times what committing the last checkpoint took.
+- **Missed because** its cost was counted in CPU only, and the 2 s case is not in the short tests.

@@ -32,6 +32,11 @@ const (
 	longestDeferral = 10
 	// hashingRatio stretches the interval for a large state: to so many times what taking it cost.
 	hashingRatio = 2000
+	// commitRatio stretches it for slow disks, where a checkpoint's own sync delays
+	// every entry behind it: to so many times what committing the last one took.
+	commitRatio = 100
+	// longestCommit caps that time, because the process may have been paused.
+	longestCommit = 3 * time.Second
 	// A seat asks for the others' hashes so many times, hashPollInterval apart.
 	hashPolls        = 10
 	hashPollInterval = 500 * time.Millisecond
@@ -43,6 +48,7 @@ const (
 type comparison struct {
 	checkpoint atomic.Uint64 // the index of the newest
 	cost       atomic.Int64  // how long it held up the machine
+	commitTime atomic.Int64  // how long the last that this seat proposed held up the log
 	// agreed is the newest checkpoint at which a majority shared this seat's hash.
 	// disputed is the newest at which hashes differed and none had a majority.
 	agreed, disputed atomic.Uint64
@@ -87,7 +93,7 @@ func (h *Host) proposeCheckpoints() {
 
 func (g *Group) checkpointDue(calm time.Duration) bool {
 	c := &g.comparison
-	interval := max(g.host.limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()))
+	interval := max(g.host.limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()), commitRatio*time.Duration(c.commitTime.Load()))
 	return c.waited >= interval && calm >= calmWait || c.waited >= longestDeferral*interval
 }
 
@@ -102,7 +108,9 @@ func (g *Group) proposeCheckpoint() {
 	}
 	go func() { // so that one group's slow disk holds up no other
 		defer g.work.Done()
-		g.proposeRecord(g.reign.Load(), record{checkpoint, after})
+		began := time.Now()
+		_, _ = g.proposeRecord(g.reign.Load(), record{checkpoint, after}).Wait() // if it fails, the next will do
+		g.comparison.commitTime.Store(int64(min(time.Since(began), longestCommit)))
 	}()
 }
 
