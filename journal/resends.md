@@ -8,7 +8,7 @@ The cluster's rules are [one page](../internal/storm/storm.go), and the device's
 3. Replies name the first wait: from the node's devices, its cores and whether it is behind a tunnel, or half the reply's own delay if that is more.
 4. Doors forward together, every 40 ms. A lane has one batch in flight and sends its own replies, so batches grow when anything is slow.
 
-It holds up a little better than the rules that it replaced, on about a fifth less CPU. **It misses several targets**: [the figures](../docs/benchmarks.md).
+On one core a node, it and [the work behind the door](cost-behind-the-door.md) took a fifth off the wait and a third off the CPU. **It misses several targets**: [the figures](#the-figures).
 
 **Problem.** [The first timer](resend-timer.md) had been fitted to one network. A resend went to another door, which could not know that it was
 a copy, and committed it again. So a timer too short for the queue doubled the work, and nodes on a slow network needed `--packet-rate`. Round it had
@@ -60,6 +60,37 @@ That last change moves work out of the five seconds in which a storm's CPU is co
 - *That keeping expanded keys would halve the cost of opening.* A key that is cold in memory costs about half as much as a new one, and one pair of runs
   showed no difference. We kept them because they spare 1.3 kB of garbage a packet. They cost 768 bytes a device.
 - *That twelve cores could measure this.* With seven for 240,000 homes the simulator is the slower side. Its late copies look like lost replies.
+
+## The figures
+
+240,000 devices, five nodes; p99 in seconds, and every run is shown. The scenarios were cut to 18 to 24 s, with the release at 9.3 s, so the last few devices were
+sometimes not done. "Before" is 5725bc2. On one quiet 32-core machine, in turn, with fresh seeds and a real disk; "after" is a229329 for one core and 790caad for four:
+
+| | cores | target | before | after | µs a device: before; after |
+|---|---|---|---|---|---|
+| `storm-home` | 1 | 2.5 | 3.29, 2.83, 2.84 | **2.65**, 2.31, 2.27 | 80, 70, 74; 56, 47, 48 |
+| `storm-home-kill` | 1 | 3.5 | | 2.86 | 47 |
+| `storm-field` | 1 | 3 | | **3.41** | 59 |
+| `storm-field` | 4 | 2.5 | | **2.51** | 74 |
+| `storm-starved` | 4 | 3.5 | | **4.39** | 72 |
+| `storm` | 4 | no worse | 0.72 | **0.77** | 54; 49 |
+| `storm-kill` | 4 | no worse | 0.93, 0.91, 0.93 | **1.00, 0.95, 0.96** | 56, 53, 52; 45, 41, 43 |
+
+**The second `storm-kill` after the change exited 1, which means a broken promise, and its output was not kept.** Eight more runs of that commit, with one core a node,
+kept every promise. It is not explained. Every other run exited 0.
+
+On separate virtual machines at 790caad, one run each, with the scenario's own seed. A node of one core was pinned to one of its machine's four, so its tunnel ran on the others.
+
+| | cores | before | after | ideal |
+|---|---|---|---|---|
+| `storm` | 4 | 1.92, with `--packet-rate 280000` | **1.28**; the target is 1 | |
+| `storm-home` | 1 | 3.14 | **2.95**; 2.97 if followers apply late | 1.59 |
+| the same, with 60% of the homes in one region | 1 | | 2.99 | |
+| the same, with 1% sending everything a hundred times, not twenty | 1 | | 3.24 | |
+| `storm-field-kill` | 1 | | 3.85; the target is 4 | |
+
+On twelve shared cores the uneven fleet took 4.4 and 5.0 s, and the noisy one 4.3 and 5.3, against 2.8 to 3.6. In the one uneven run that we looked into,
+the lanes were idle for the first 2.7 s, waiting for the simulator. `zone-loss`, `growth` and the older home rows on four cores were not run.
 
 ## After an outage
 
