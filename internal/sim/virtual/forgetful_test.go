@@ -10,7 +10,7 @@ import (
 // TestForgetfulSchedules sets the checker's idea of where a report can be placed
 // against the system's. One region is cut off through several dips, alike and
 // unlike, while its homes lose power again and again and the nodes' clocks jump.
-// The seeds that always run have each found a bug.
+// The seeds that are named have each found a bug.
 func TestForgetfulSchedules(t *testing.T) {
 	for _, seed := range seeds(t, 0, 24, 31, 88, 95, 113, 615) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 var onceFailed = []uint64{20, 89, 148, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
 
 // seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
-// few and those that once failed.
+// few and the last that failed. A long run has 200, and all that ever failed.
 func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
 	first, last := uint64(1), few
 	if named := os.Getenv("PREARM_SEEDS"); named != "" {
@@ -30,6 +30,8 @@ func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
 		onceFailed = nil
 	} else if os.Getenv("PREARM_LONG") != "" {
 		last = 200
+	} else {
+		onceFailed = onceFailed[max(len(onceFailed)-1, 0):]
 	}
 	for seed := first; seed <= last; seed++ {
 		if !slices.Contains(onceFailed, seed) {
