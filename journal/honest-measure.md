@@ -3,6 +3,8 @@
 **Today** the simulator's network has a memory, nodes can be starved or far apart, and `--ideal` shows what the homes and their network cost by
 themselves. About a tenth of a node's CPU on loopback is still the kernel delivering its packets to the simulator.
 
+Later work is timed against 5725bc2, the first commit with all of this. [Its figures](resends.md#the-figures) are in the "before" columns.
+
 **Problem.** The first targets were met on a network that drew every round trip and every loss afresh. On that network a resend is a second
 lottery ticket, so a short timer always looks good. Real slow homes stay slow, and real losses come in runs. We also could not say how much of a wait was ours.
 
