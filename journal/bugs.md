@@ -787,3 +787,13 @@
 - **Cause.** Each checkpoint is a log entry with a sync of its own, and whatever follows waits for it.
 - **Fix.** The interval is at least a hundred times what committing the last checkpoint took.
 - **Missed because** its cost was counted in CPU only, and the 2 s case is not in the short tests.
+
+## A lender refilled the room that it had kept for a stuck home
+
+- **Symptom.** For a second after a cut had healed, the plans in force came to 105.5% of a contract of 210 kW.
+- **Found by** the audit: `TestSlowSchedules`, seed 7100055.
+- **Cause.** A home's sensor stuck after its region was cut off, and it responded unseen. The region had kept back one rating from its loans for such a home.
+  But the first homes to come back were given that room, while the borrower was still at its own ceiling and the stuck home had not yet been heard.
+- **Fix.** While a shard lends and has silent homes, no raise may go into that room.
+- **Missed because** plans aim at 102%. It takes a dip in the cut, whose loads are still off, to fill both ceilings.
+- **Kept out by** that schedule, which failed four times of four before. Stuck homes that add up to more than one rating are still [a limit](hand-over.md#limits).

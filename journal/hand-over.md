@@ -83,4 +83,4 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
 - A home whose sensor sticks after it has fallen silent responds unseen. One that is heard responding, before or after, is counted. For the rest a lender keeps back
-  one home's rating, and plans stop 0.5% short of the ceiling. Many such homes in a small fleet could still pass it: nothing tells them from the others but waiting out the sustain time.
+  one home's rating until all are heard again, and plans stop 0.5% short of the ceiling. Many such homes in a small fleet could still pass it: nothing tells them from the others but waiting out the sustain time.

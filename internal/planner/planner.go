@@ -47,6 +47,9 @@ type Budget struct {
 	Lifted bool
 	// Unseen is what lifting must leave free under the ceiling.
 	Unseen unit.Watts
+	// Lent says that others are using part of the shard's share. They may fill their ceilings,
+	// so no raise at all may go into Unseen.
+	Lent bool
 }
 
 // mark returns one of the three percentages above, in watts.
@@ -197,5 +200,9 @@ func Suits(c plan.Curve, switched bool, product contract.Product) bool {
 }
 
 func (d *decision) room(form plan.Curve) unit.Watts {
-	return d.others.Room(d.a, form, d.Product, d.Limit.Percent(contract.CeilingPercent))
+	ceiling := d.Limit.Percent(contract.CeilingPercent)
+	if d.Lent {
+		ceiling = max(0, ceiling-d.Unseen)
+	}
+	return d.others.Room(d.a, form, d.Product, ceiling)
 }

@@ -201,7 +201,7 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	}
 }
 
-// unseen is what a shard that has silent homes neither lends nor lifts its plans into.
+// unseen is what a shard that has silent homes neither lends, nor lifts its plans into, nor refills while it lends.
 // The sensor of one may have stuck before its lease ended, and nobody would know.
 func (s *Shard) unseen() unit.Watts {
 	if s.silent() || s.ledger.Present < s.enrolled() {

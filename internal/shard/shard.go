@@ -153,6 +153,7 @@ func (s *Shard) budget() planner.Budget {
 	// A lender or a new contract that waits for the ceiling to shrink comes first.
 	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
 	b.Unseen = s.unseen()
+	b.Lent = own < s.orders.Share
 	if s.learning() {
 		b.Limit = 0
 	}

@@ -163,7 +163,7 @@ func TestSlowDisksCostOnlyTime(t *testing.T) {
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
 // that nodes die with entries sent but not synced, and in slow elections.
 func TestSlowSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 95) {
+	for _, seed := range seeds(t, 1, 95, 7100055) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
