@@ -1,6 +1,6 @@
 # A hand-over with no hole
 
-**Today** a silent region lends each watt of its share about 1.4 s after the lease that held it has ended, and the others arm it at their next
+**Today** a silent region lends each watt of its share about 1.1 s after the lease that held it has ended, and the others arm it at their next
 check-in. Meanwhile everyone plans for 104.5%, which pays for that lag. The share comes back only as fast as the region refills it.
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
@@ -14,7 +14,7 @@ in the silent homes takes about 0.5% of that. So from a lease's true end until a
 | step | then | now |
 |---|---|---|
 | the ledger's date for a lease's end is late | 0.4 s | 0.3 s |
-| word that no dip had begun by then | 20 s | 0.8 s |
+| word that no dip had begun by then | 20 s | 0.5 s, or 0.8 s in a small fleet |
 | the gap must last, and be 2% of the share | 3 s | nothing: silence has shown long before |
 | news, and the borrower's echo of the last loan | 1 to 2 s | 0.2 s |
 | a home checks in and takes the share | at once, for up to 3% a second | the same |
@@ -47,7 +47,20 @@ so it takes a sixth of a shard to withhold the word for long. Just after a storm
 since a quarter of the devices objected. A poll of 1,000 homes hears only ten, so by chance a tenth of them carried 2 dips in 12. Up to six objections that a poll did not need
 therefore count in the next. Each is still used once, so withholding the word costs what it did.
 
-One assumption is new: that a third of the homes see a dip within half a second. If they took a whole one, half a second's worth of leases could be lent twice.
+One assumption is new: that a third of the homes see a dip within 0.2 s. A reading takes 0.15 s, and a silent home needs one too before it responds.
+If the others took a whole second and the silent homes no time, 0.8 s' worth of leases could be lent twice.
+
+We first allowed 0.5 s, and two tests failed now and then by a hair. The borrowers were at most 1% of the contract behind their aim, and mostly at it.
+The rest was lost in the lender's ceiling, which held 1.5 s' worth of ended leases. In a small fleet chance makes that over 3% of the contract.
+A dip then freezes it there, and 4 to 5 s of restored homes come on top.
+
+| least reserve, in virtual time | 0.5 s | 0.2 s |
+|---|---|---|
+| a lease of 60 s, 8 runs each | 98.1 to 98.9% | 99.4 to 100.0% |
+| a dip at 114 to 121 s, with the silent homes still in force; 14 and 8 runs | 97.3 to 99.8% | 98.5 to 99.5% |
+
+One run of all 31 seconds then gave 98.0% at the least. A step in frequency on a network with no delay is the hardest case for the shorter allowance. In six such runs the plans in force stayed under 104.4%.
+We also tried dating a calm by the earliest of its words, which frees restored homes up to 1.5 s sooner. It gave no gain that 8 runs could show, and it spends the margin for a late release, so we left it out.
 
 ## Giving it back
 
@@ -78,7 +91,7 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 
 ## Limits
 
-- A lease of 60 s ends twice as fast, and leaves 98.2 to 98.6% with 14,400 devices. It was 95 to 97% until crowds were spread better and the beat was halved.
+- A lease of 60 s ends twice as fast, and leaves 99.4% or more with 14,400 devices. It was 95 to 97% until crowds were spread better, the beat was halved and the word of calm made fresher.
   Leases that end at over about 4% of the contract a second leave a hole of some seconds.
 - Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.

@@ -28,8 +28,8 @@ const (
 	// Without them, chance would leave one of a small shard's polls in 70 to the liars.
 	maxSurplus = 2 * minQuorum
 	// noticeDelay is how long a third of the devices may take to see a dip, and so
-	// to vote against calm. A reading takes 0.15 s, and the median home is at full power in 0.35 s.
-	noticeDelay = 500 * time.Millisecond
+	// to vote against calm. A reading takes 0.15 s, and the silent homes need one too before they respond.
+	noticeDelay = 200 * time.Millisecond
 	// minSilenceTimeout outlasts a slow commit, however short the check-in period.
 	minSilenceTimeout = 3 * time.Second
 )
