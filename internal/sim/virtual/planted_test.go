@@ -113,7 +113,7 @@ var plants = []plant{
 		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
 	},
 	{
-		"the ceiling forgets load that is still off", "still-off", "overshoot",
+		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
 		in("ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
