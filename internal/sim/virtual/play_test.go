@@ -143,7 +143,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 		zero := time.Now().Add(player.Lead())
 		observer.Begin(zero)
 		devices.SetZero(zero)
-		finish := c.operate(ctx, zero, devices, chores)
+		finish := c.operate(ctx, zero, devices, observer.Note, chores)
 		err = player.Play(ctx, zero)
 		awaitEnd(ctx, s, c, devices, zero)
 		err = errors.Join(err, finish())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/chaos"
+	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
 )
 
@@ -78,7 +79,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 0, 86, 140, 528, 597, 617) {
+	for _, seed := range seeds(t, 0, 86, 140, 528, 597, 617, 7200022) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))
@@ -114,18 +115,26 @@ func lendFirst(s *scenario.Scenario, random *rand.Rand) (from, until time.Durati
 	return delay - 15*time.Second, until
 }
 
-func (c *cluster) harass(random *rand.Rand, from, until time.Time) {
+// harass cuts and slows the links between nodes. Each cut goes in the history, like any fault.
+func (o *operator) harass(random *rand.Rand, from, until time.Time) {
 	var mending sync.WaitGroup
 	upTo := func(ms int) time.Duration { return time.Duration(1+random.IntN(ms)) * time.Millisecond }
+	cut := fault.Blow{Fault: scenario.Fault{Do: scenario.Isolate}, Index: 1000} // clear of the scenario's own
 	for time.Sleep(time.Until(from)); time.Until(until) > 0; time.Sleep(upTo(800)) {
-		a, b, length := random.IntN(len(c.machines)), random.IntN(len(c.machines)), min(upTo(4000), time.Until(until))
-		c.tcp.SetDelay(upTo([]int{2, 2, 30, 300}[random.IntN(4)]))
-		c.sever(a, b, true)
+		a, b, length := random.IntN(len(o.machines)), random.IntN(len(o.machines)), min(upTo(4000), time.Until(until))
+		o.tcp.SetDelay(upTo([]int{2, 2, 30, 300}[random.IntN(4)]))
+		o.sever(a, b, true)
+		cut.Index++
+		cut.Node, cut.At = a, time.Now()
+		o.note(cut)
+		mended := cut
 		mending.Go(func() {
 			time.Sleep(length)
-			c.sever(a, b, false)
+			o.sever(a, b, false)
+			mended.At, mended.Undone = time.Now(), true
+			o.note(mended)
 		})
 	}
 	mending.Wait()
-	c.tcp.SetDelay(time.Millisecond)
+	o.tcp.SetDelay(time.Millisecond)
 }

@@ -17,6 +17,7 @@ import (
 	"prearm/internal/api"
 	"prearm/internal/node"
 	"prearm/internal/sim/chaos"
+	"prearm/internal/sim/fault"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
@@ -28,6 +29,7 @@ type operator struct {
 	ctx     context.Context
 	zero    time.Time
 	devices *host.Host
+	note    func(fault.Blow) // writes a fault in the history
 	joined  []*machine
 	backup  bytes.Buffer
 }
@@ -36,8 +38,8 @@ type operator struct {
 type chore func(*operator) error
 
 // operate does the chores in order. What it returns waits for the last.
-func (c *cluster) operate(ctx context.Context, zero time.Time, devices *host.Host, chores []chore) (finish func() error) {
-	o, done := &operator{cluster: c, ctx: ctx, zero: zero, devices: devices}, make(chan error, 1)
+func (c *cluster) operate(ctx context.Context, zero time.Time, devices *host.Host, note func(fault.Blow), chores []chore) (finish func() error) {
+	o, done := &operator{cluster: c, ctx: ctx, zero: zero, devices: devices, note: note}, make(chan error, 1)
 	go func() {
 		defer close(done)
 		for i, do := range chores {
