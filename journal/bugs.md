@@ -797,3 +797,13 @@
 - **Fix.** While a shard lends and has silent homes, no raise may go into that room.
 - **Missed because** plans aim at 102%. It takes a dip in the cut, whose loads are still off, to fill both ceilings.
 - **Kept out by** that schedule, which failed four times of four before. Stuck homes that add up to more than one rating are still [a limit](hand-over.md#limits).
+
+## Two homes that never restored their load held up a change of contract
+
+- **Symptom.** A region's share was cut from 160 to 140 kW, it never said that it had shrunk, and so the other region never grew.
+- **Found by** `TestNoLieHarmsAnotherHome/keep_holding-static`, in about one run of four.
+- **Cause.** Two homes with no plan said that 3,680 W each were still off: 5.3% of the new share, which stays in the ceiling. The planner cut the others to 101% and no further, so the ceiling stayed at 106.3%.
+  Sensors that stick would do the same.
+- **Fix.** While the ceiling is over its limit, and there is no event, the planner aims at no more than 104% less what responses hold beyond their plans. The price is that much reserve, which is under those homes' ratings.
+- **Missed because** the shard's test had one such home, which fits in the 4% between the plans and the ceiling.
+- **Kept out by** `shard.TestPlansMakeWayForResponsesThatNeverEnd`, which failed before.

@@ -23,6 +23,8 @@ type Totals struct {
 	Exposed unit.Watts
 	// Fading is their part of the ceiling, which will be free once their leases end.
 	Fading unit.Watts
+	// Stranded is what the running responses of present devices add to their plans. No cut frees it.
+	Stranded unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
 	// Present devices may hold a valid plan.
@@ -55,6 +57,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.Present, true)
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
+	t.Stranded += sign * max(0, a.Holding.Watts-planned.Watts)
 	t.Offered += sign * a.Offer
 	if a.Sure() {
 		t.Fillable += sign * a.Offer

@@ -50,11 +50,20 @@ type Budget struct {
 	// Lent says that others are using part of the shard's share. They may fill their ceilings,
 	// so no raise at all may go into Unseen.
 	Lent bool
+	// Stranded is room that responses hold in a ceiling that must shrink. The plans make way for it.
+	Stranded unit.Watts
 }
 
 // mark returns one of the three percentages above, in watts.
 func (b Budget) mark(percent int) unit.Watts {
 	usual := b.Target.Percent(percent)
+	if b.Stranded > 0 {
+		left := b.Limit.Percent(contract.CeilingPercent) - b.Stranded
+		if percent != high {
+			left -= b.Target.Percent(high - Aim)
+		}
+		return max(0, min(usual, left))
+	}
 	if !b.Lifted {
 		return usual
 	}

@@ -156,8 +156,16 @@ func (s *Shard) budget() planner.Budget {
 	b.Lent = own < s.orders.Share
 	if s.learning() {
 		b.Limit = 0
+	} else if s.needs() > b.Limit && s.fewHolding() {
+		b.Stranded = s.ledger.Stranded
 	}
 	return b
+}
+
+// fewHolding reports whether at most a twentieth of the devices are believed to have their
+// load off. More than that is an event, whose responses end by themselves and are waited for.
+func (s *Shard) fewHolding() bool {
+	return s.ledger.Holding <= max(minQuorum, s.ledger.Present/20)
 }
 
 // restoring reports whether a twentieth of the devices are released, but still have
