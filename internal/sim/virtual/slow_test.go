@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"prearm/internal/sim/fault"
+	"prearm/internal/sim/scenario"
 )
 
 // A drag says how long a sync that begins now takes.
@@ -160,10 +163,21 @@ func TestSlowDisksCostOnlyTime(t *testing.T) {
 	}
 }
 
+// noteSlowDisks writes in the history that every node's disk may be slow, until mended is called.
+func (o *operator) noteSlowDisks() (mended func()) {
+	note := func(undone bool) {
+		for n := range o.machines {
+			o.note(fault.Blow{Fault: scenario.Fault{Do: "slow_disk"}, Index: 1000, Node: n, At: time.Now(), Undone: undone})
+		}
+	}
+	note(false)
+	return func() { note(true) }
+}
+
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
 // that nodes die with entries sent but not synced, and in slow elections.
 func TestSlowSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 95, 7100055) {
+	for _, seed := range seeds(t, 1, 95, 7300055, 7100055) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
@@ -173,6 +187,7 @@ func TestSlowSchedules(t *testing.T) {
 				until = max(until, f.Until())
 			}
 			play(t, s, how, func(o *operator) error {
+				defer o.noteSlowDisks()()
 				for ; time.Since(o.zero) < until; time.Sleep(time.Second) {
 					most := []int{5, 50, 200, 2000}[random.IntN(4)]
 					o.machines[random.IntN(len(o.machines))].drag.Store(new(steady(time.Duration(random.IntN(most)) * time.Millisecond)))
