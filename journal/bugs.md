@@ -807,3 +807,11 @@
 - **Fix.** While the ceiling is over its limit, and there is no event, the planner aims at no more than 104% less what responses hold beyond their plans. The price is that much reserve, which is under those homes' ratings.
 - **Missed because** the shard's test had one such home, which fits in the 4% between the plans and the ceiling.
 - **Kept out by** `shard.TestPlansMakeWayForResponsesThatNeverEnd`, which failed before.
+
+## A home on a slow line gave up every request before its reply
+
+- **Symptom.** One home ended a run with no plan, though its line lost little.
+- **Found by** `TestHarshSchedules`, seed 111, in about 2 runs of 5: round trips of 2 to 4 s, and a lease of 12 s.
+- **Cause.** A request was given up after a quarter of the lease, and only the newest request's reply is taken.
+- **Fix.** It lives for twice the last round trip if that is longer, up to half the lease.
+- **Missed because** no home stayed slow until the network had a memory.

@@ -190,6 +190,7 @@ func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
 		return false
 	}
 	x.open, d.due = false, now
+	d.retry.roundTrip = now.Sub(x.opened)
 	d.answered(now, door, a.Resend)
 	if a.Restart != 0 {
 		d.restartNumbers(now, a.Restart)

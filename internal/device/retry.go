@@ -44,6 +44,7 @@ type retry struct {
 	unanswered int          // sends since its last answer, whichever request they were of
 	detour     int          // where among the other doors the resends begin
 	first      time.Duration
+	roundTrip  time.Duration // from the first sending of the last request that was answered
 }
 
 // answered notes a reply from a door, and the wait for a reply that it names.
@@ -134,7 +135,10 @@ func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Dura
 
 // requestLife is how long one request is resent. A lease counts from the first
 // send, so an older request would earn a plan that is mostly spent. A tiny lease
-// must not make the device give up every request before a reply can come.
+// must not make the device give up every request before a reply can come, and
+// neither must a slow line: that gets twice its last round trip, up to half the lease.
 func (d *Device) requestLife() time.Duration {
-	return min(plan.RequestLife, max(d.plan.Lease, contract.MinLease)/4)
+	lease := max(d.plan.Lease, contract.MinLease)
+	life := min(max(lease/4, 2*d.retry.roundTrip), lease/2)
+	return min(life, plan.RequestLife)
 }

@@ -52,3 +52,20 @@ func TestAnOutageDrawsFewResendsAndItsEndIsSoonSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLineGetsTimeForItsReplies(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	short := usualPlan(1)
+	short.Lease = 12 * time.Second
+	r.tell(0, checkin.Reply{Plan: short, Next: time.Second})
+	for roundTrip, want := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 3 * time.Second, 2500 * time.Millisecond: 5 * time.Second, 9 * time.Second: 6 * time.Second,
+	} {
+		r.retry.roundTrip = roundTrip
+		if got := r.requestLife(); got != want {
+			t.Errorf("after a round trip of %v a request lives for %v, want %v", roundTrip, got, want)
+		}
+	}
+}
