@@ -1,0 +1,37 @@
+# The audits
+
+Today: [the promises](../docs/promises.md#the-audit) has the latest result. This page has what is still open, and what each audit found.
+
+## Open
+
+**A battery is settled for too much** in `TestHarshSchedules` with seed 7300053: 20,044 J for 14,524. It failed three of the eleven runs that finished, and each time
+by 5,520 J, whatever the share. The device's own report of its second response is wrong: that lasts 4 s, and begins 0.3 s after the hand-back from the first.
+So its baseline seems to be 1,380 W out, which is close to its share. Our guess is that the home's own draw fell by that much, so that the hand-back did not show, and the old
+baseline was kept. That is the price which bd7c47d's entry in [the bugs](bugs.md) names. The event's sum stayed within 2%.
+
+**`contained` blames liars for faults that the history lacks.** Harsh schedules cut single links, and slow ones slow the disks, but neither writes that among
+the run's faults. If the reported capacity then sags in a region that has liars, the checker sees no other cause. In harsh 7200022, which failed five times of six,
+the shard granted nothing for two seconds and held two elections, and the sag lasted a second. Harsh 7300091, slow 7300055 and slow 7300064 broke the same case, and were not traced.
+Too little was reported each time, so promise 2 held. Writing those faults into the history would mend it, but would also excuse most of each such run from this case.
+
+## What each audit found
+
+| commit | seed | found |
+|---|---|---|
+| 27e3b80 | 3672900 | No promise broken, but five trials did not recover until they were run again on a quiet disk. The system [did not bear slow disks](slow-disks.md). |
+| 7463824 | 4035100 | One trial failed, for [a fault in the simulator's homes](bugs.md#a-simulated-homes-meter-disagreed-with-its-truth). |
+| 63a5baf | 3880300 | Nothing. `.ci/run` then failed on [a slow commit](bugs.md#three-seats-cut-their-logs-together). |
+| b2fccb9 | 4232000 | Nothing, in fourteen trials and 300 schedules. There were seven promises then. |
+| 790caad | 5100100 | The first trials with liars, wrong clocks and zones. All three failed, because the audit still looked for a revocation under a token's name, not the authority's. |
+| a229329 | 7100000 | Slow 7100055 broke promise 5: [a lender refilled the room that it had kept](bugs.md#a-lender-refilled-the-room-that-it-had-kept-for-a-stuck-home). Forgetful 7100007 settled 4 J for 12, and passed twice after bd7c47d. |
+| 27f322c | 7200000 | Harsh 7200022, above. |
+| 382f8c6 | 7300000 | The other four above. |
+
+Each of the last three played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the last of them also cut the power of separate machines.
+All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## A second reader
+
+The checker and the simulator grew up together, so they could share a mistake. A script of 130 lines, written from `docs/history.md` alone and not kept here, judged
+promises 2, 3 and 4 in all 128 histories of real processes, and found none broken. It did fail a history in which a watt had been added, three nodes' syncs dropped, or a statement emptied.
+In runs with no liars its bound on capacity often equalled the reported figure to the watt. It does not place a faulty sensor's reports, nor those that overlapping rollbacks bring back.
