@@ -9,10 +9,11 @@ by 5,520 J, whatever the share. The device's own report of its second response i
 So its baseline seems to be 1,380 W out, which is close to its share. Our guess is that the home's own draw fell by that much, so that the hand-back did not show, and the old
 baseline was kept. That is the price which bd7c47d's entry in [the bugs](bugs.md) names. The event's sum stayed within 2%.
 
-**`contained` blames liars for faults that the history lacks.** Harsh schedules cut single links, and slow ones slow the disks, but neither writes that among
+**`contained` blames liars for faults that the history lacks.** Harsh schedules cut single links, and slow ones slow the disks, but at 382f8c6 neither wrote that among
 the run's faults. If the reported capacity then sags in a region that has liars, the checker sees no other cause. In harsh 7200022, which failed five times of six,
 the shard granted nothing for two seconds and held two elections, and the sag lasted a second. Harsh 7300091, slow 7300055 and slow 7300064 broke the same case, and were not traced.
-Too little was reported each time, so promise 2 held. Writing those faults into the history would mend it, but would also excuse most of each such run from this case.
+Too little was reported each time, so promise 2 held. Writing such faults into the history mends it, but also excuses most of each such run from this case.
+163e000 has since done so for slow disks; the two slow seeds were not played again.
 
 ## What each audit found
 
