@@ -13,7 +13,7 @@ baseline was kept. That is the price which bd7c47d's entry in [the bugs](bugs.md
 the run's faults. If the reported capacity then sags in a region that has liars, the checker sees no other cause. In harsh 7200022, which failed five times of six,
 the shard granted nothing for two seconds and held two elections, and the sag lasted a second. Harsh 7300091, slow 7300055 and slow 7300064 broke the same case, and were not traced.
 Too little was reported each time, so promise 2 held. Writing such faults into the history mends it, but also excuses most of each such run from this case.
-163e000 has since done so for slow disks; the two slow seeds were not played again.
+3ec72a6 and 163e000 have since done so, for links and for disks. The audit has not played these seeds again.
 
 ## What each audit found
 
