@@ -815,3 +815,11 @@
 - **Cause.** A request was given up after a quarter of the lease, and only the newest request's reply is taken.
 - **Fix.** It lives for twice the last round trip if that is longer, up to half the lease.
 - **Missed because** no home stayed slow until the network had a memory.
+
+## A change of segments made an ordinary disk look slow
+
+- **Symptom.** With every disk at 2 s a sync, a leader stepped aside, and its shard went unreported for 11 s.
+- **Found by** `TestSlowDisksCostOnlyTime`, in 3 runs of 16. It has passed 32 of 32 since.
+- **Cause.** A write that meets a change of segments waits for four syncs, and four times the others' lag is what counts as slow.
+- **Fix.** The gauge divides a write's age by the syncs that it is known to wait for.
+- **Missed because** the test's log did not fill a segment until writes were padded.

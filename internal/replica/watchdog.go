@@ -65,7 +65,8 @@ func (g *Group) watch(what string, urgent bool, syncs syncCount, f func() error)
 	return err
 }
 
-// checkWrites stops the node if a write is stuck, and returns the age of the oldest urgent one.
+// checkWrites stops the node if a write is stuck, and returns the age of the oldest urgent
+// one for each of its syncs: a write of four syncs does not show a disk four times as slow.
 func (g *Group) checkWrites() (oldest time.Duration) {
 	g.writes.mu.Lock()
 	open := slices.Clone(g.writes.open)
@@ -73,7 +74,7 @@ func (g *Group) checkWrites() (oldest time.Duration) {
 	now := g.host.beats.Load()
 	for _, w := range open {
 		if w.urgent {
-			oldest = max(oldest, time.Duration(now-w.began)*beat)
+			oldest = max(oldest, time.Duration(now-w.began)*beat/time.Duration(w.syncs()))
 		}
 		if limit := w.syncs() * stuckAfter; now-w.began >= limit {
 			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(limit)*beat))
