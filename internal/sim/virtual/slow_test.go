@@ -163,15 +163,20 @@ func TestSlowDisksCostOnlyTime(t *testing.T) {
 	}
 }
 
-// noteSlowDisks writes in the history that every node's disk may be slow, until mended is called.
-func (o *operator) noteSlowDisks() (mended func()) {
-	note := func(undone bool) {
-		for n := range o.machines {
-			o.note(fault.Blow{Fault: scenario.Fault{Do: "slow_disk"}, Index: 1000, Node: n, At: time.Now(), Undone: undone})
-		}
+// slowDisk gives a machine's disk a time for each sync. One of 100 ms or more is
+// a fault in the history, until the next call for that machine.
+func (o *operator) slowDisk(n int, sync time.Duration, standing map[int]fault.Blow) {
+	if last, slow := standing[n]; slow {
+		last.At, last.Undone = time.Now(), true
+		o.note(last)
+		delete(standing, n)
 	}
-	note(false)
-	return func() { note(true) }
+	o.machines[n].drag.Store(new(steady(sync)))
+	if sync >= 100*time.Millisecond {
+		unique := 1000 + int(time.Since(o.zero).Milliseconds()) // and clear of the scenario's own
+		standing[n] = fault.Blow{Fault: scenario.Fault{Do: "slow_disk"}, Index: unique, Node: n, At: time.Now()}
+		o.note(standing[n])
+	}
 }
 
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
@@ -187,10 +192,13 @@ func TestSlowSchedules(t *testing.T) {
 				until = max(until, f.Until())
 			}
 			play(t, s, how, func(o *operator) error {
-				defer o.noteSlowDisks()()
+				standing := map[int]fault.Blow{}
 				for ; time.Since(o.zero) < until; time.Sleep(time.Second) {
 					most := []int{5, 50, 200, 2000}[random.IntN(4)]
-					o.machines[random.IntN(len(o.machines))].drag.Store(new(steady(time.Duration(random.IntN(most)) * time.Millisecond)))
+					o.slowDisk(random.IntN(len(o.machines)), time.Duration(random.IntN(most))*time.Millisecond, standing)
+				}
+				for n := range standing {
+					o.slowDisk(n, 0, standing)
 				}
 				return nil
 			}, mendDisks).demandRecovery(t)
