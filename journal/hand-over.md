@@ -97,3 +97,6 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
 - A home whose sensor sticks after it has fallen silent responds unseen. One that is heard responding, before or after, is counted. For the rest a lender keeps back
   one home's rating until all are heard again, and plans stop 0.5% short of the ceiling. Many such homes in a small fleet could still pass it: nothing tells them from the others but waiting out the sustain time.
+
+**Slow sensors.** A second reader noticed that a notice delay of 0.2 s assumes a reading every 50 ms, while the agent accepts slower sensors.
+Those now date their word back by their own extra delay (`device.TestASlowSensorDatesItsWordOfCalmBack`). The time that a dip takes to cross the grid is not allowed for.

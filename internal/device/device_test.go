@@ -241,3 +241,19 @@ func BenchmarkCalmSample(b *testing.B) {
 		r.Sample(r.now, plan.Nominal+unit.Millihertz(r.now>>20&7))
 	}
 }
+
+func TestASlowSensorDatesItsWordOfCalmBack(t *testing.T) {
+	for gap, want := range map[time.Duration]time.Duration{SamplePeriod: 0, 300 * time.Millisecond: 500 * time.Millisecond} {
+		r := armedRig(1, plan.Curve{Watts: 1000})
+		r.run(10*time.Second, plan.Nominal)
+		for range 5 {
+			r.now = r.now.Add(gap)
+			r.Sample(r.now, plan.Nominal)
+		}
+		var q checkin.Request
+		r.vouchForCalm(&q)
+		if back := r.now.Sub(r.taken) - q.HeldFor; q.Calm == 0 || back != want {
+			t.Errorf("with a reading every %v, a calm of %v is dated %v back, want %v", gap, q.Calm, back, want)
+		}
+	}
+}

@@ -157,8 +157,7 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 		q.Nonce = d.nonce
 	}
 	if d.meter.live(now) && !d.shaken && !q.AckOnly {
-		q.Calm = min(d.meter.lastReading().Sub(d.calmSince), plan.QuietAfter)
-		q.HeldFor = d.meter.lastReading().Sub(d.taken)
+		d.vouchForCalm(q)
 	}
 	x.carried = 0
 	if n := len(q.Reports); n > 0 {
@@ -167,6 +166,18 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	x.open, x.opened = true, now
 	x.committed, x.offer, x.holding = q.Answered(), q.Offer, q.Holding
 	x.confirm, x.pressing = false, false
+}
+
+// vouchForCalm says how long the grid has been calm, and as of when. The cluster
+// allows for a sensor at SamplePeriod, so a slower one dates its word back (promise 5).
+func (d *Device) vouchForCalm(q *checkin.Request) {
+	delay := d.meter.extraDelay()
+	seen := d.meter.lastReading().Add(-delay)
+	if delay > 0 && seen < max(d.taken, d.calmSince) {
+		return
+	}
+	q.Calm = min(seen.Sub(d.calmSince), plan.QuietAfter)
+	q.HeldFor = seen.Sub(d.taken)
 }
 
 // fit returns as many of the oldest reports as are sure to fit one request.

@@ -25,8 +25,9 @@ type meter struct {
 	recent    [4]unit.Millihertz
 	frequency unit.Millihertz
 	// sawCalm says that the readings have run unbroken since a time of calm.
-	sawCalm bool
-	staleAt unit.Instant // never, once the readings have stopped
+	sawCalm   bool
+	gapMillis uint16       // between the last two readings, if they were under StaleAfter apart
+	staleAt   unit.Instant // never, once the readings have stopped
 	// doubted is when frequency was last not known to be above plan.Release.
 	doubted unit.Instant
 }
@@ -43,6 +44,10 @@ func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
 	p, q := max(min(a, b), min(c, d)), min(max(a, b), max(c, d))
 	m.frequency = max(min(p, q), min(max(p, q), reading))
 
+	m.gapMillis = 0
+	if m.live(now) {
+		m.gapMillis = uint16(now.Sub(m.lastReading()).Milliseconds())
+	}
 	switch {
 	case !m.live(now):
 		m.doubted = now
@@ -53,6 +58,11 @@ func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
 		m.sawCalm = true
 	}
 	m.staleAt = now.Add(StaleAfter)
+}
+
+// extraDelay is how much longer the median takes to follow a change than at SamplePeriod.
+func (m *meter) extraDelay() time.Duration {
+	return max(2*time.Duration(m.gapMillis)*time.Millisecond-filterDelay, 0)
 }
 
 func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleAt != never }
