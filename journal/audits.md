@@ -36,3 +36,7 @@ All seven of their failures came from the 1,500 schedules in virtual time, whose
 The checker and the simulator grew up together, so they could share a mistake. A script of 130 lines, written from `docs/history.md` alone and not kept here, judged
 promises 2, 3 and 4 in all 128 histories of real processes, and found none broken. It did fail a history in which a watt had been added, three nodes' syncs dropped, or a statement emptied.
 In runs with no liars its bound on capacity often equalled the reported figure to the watt. It does not place a faulty sensor's reports, nor those that overlapping rollbacks bring back.
+
+**Also open, from the long run at 640010d.** `TestFaultSchedules/9103` once settled an event for 246 J of 253, which is over 2%; every home had lost its disk, so only
+responses of a few joules were left. It passed eight times afterwards, and is not traced. `TestScenarios/dip-as-it-heals` restores load at 2.6 to 2.8% a second, where
+its fleet is allowed 2.75, and failed one run of seven. Plans now stand nearer the ceiling after an event, and each home's delay is fixed by its id.
