@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"prearm/internal/cli/clitest"
-	"prearm/internal/client"
+	"prearm/api/client"
 	"prearm/internal/sim/proc"
 )
 

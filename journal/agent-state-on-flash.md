@@ -19,7 +19,7 @@ filled to the last block it started, renewed and took an opt-out. With the disk 
 Not syncing renewals, by reserving a range of versions ahead, would save nearly everything. But after a reboot the device would name
 a version that it never took, and naming a version is the acknowledgement. We did not try it.
 
-**Chosen:** the ring (`internal/flash`): 128 pages, each record checksummed and numbered, never written over the last good one. A property test
+**Chosen:** the ring (`internal/agent/flash`): 128 pages, each record checksummed and numbered, never written over the last good one. A property test
 tears writes sector by sector.
 
 ## Wrong guesses

@@ -37,7 +37,7 @@ Each node's beats, pings and news ran on tickers of their own phase, and each of
 | 120,000 devices, nodes of two cores, a shared machine | cores |
 |---|---|
 | before | 0.60, 0.61, 0.55 |
-| tickers [in step](../internal/clock/clock.go) on the wall clock | 0.55, 0.51, 0.57 |
+| tickers [in step](../internal/sys/clock/clock.go) on the wall clock | 0.55, 0.51, 0.57 |
 | and no heartbeat to a follower that took an append in the last 500 ms | 0.47, 0.43, 0.48 |
 
 At full size, on the benchmarks' machine, the first two seconds of twelve storms went from 0.87 to 1.12 cores (7d0ffd4) to 0.66 to 0.76
@@ -52,9 +52,9 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 
 | change | what it does |
 |---|---|
-| [Abridged entries](../internal/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
-| [Padding](../internal/replica/padding.go) | A write ends on a page, so the next does not write that page again |
-| [A slow beat](../internal/keeper/beat.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
+| [Abridged entries](../internal/core/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
+| [Padding](../internal/cluster/multiraft/padding.go) | A write ends on a page, so the next does not write that page again |
+| [A slow beat](../internal/node/shardserver/beat.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
 
 240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off; `cost.json` includes it.

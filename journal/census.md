@@ -12,7 +12,7 @@ libraries that we tried lost 240,000 of 240,000 saved records that way (`experim
 4. *Distrust every start*, and ask the others. In a model with 300 random schedules the plain library lost data in 49 and this
    in none (`experiments/census`). We built it.
 
-**The rules** (`internal/replica/census.go`). A vote lives for one second.
+**The rules** (`internal/cluster/multiraft/census.go`). A vote lives for one second.
 
 1. For 1.1 s after starting, a seat says nothing at all.
 2. It asks the other four for their term and the end of their log, until one round, of under a second, is either
@@ -28,7 +28,7 @@ it would have with its memory whole. Rules 1 and 4 close the gap in time: a vote
 counted together with votes cast before the census began, so the census sees their term.
 
 **The timing rules had only been argued.** Now each rule is taken out in turn, through the compiler's overlay, and a test must fail
-(`PREARM_LONG=1 go test ./internal/replica -run Safeguard -v`):
+(`PREARM_LONG=1 go test ./internal/cluster/multiraft -run Safeguard -v`):
 
 | taken out | what the test sees |
 |---|---|

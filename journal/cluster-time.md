@@ -18,7 +18,7 @@ These options were weighed by argument; only the last was built.
 | Time committed by the fleet group | believed while that node leads, unless voted on | stops, and shards must work without that group |
 | The median of the nodes' clocks | outvoted | works with any three nodes, which a shard needs anyway |
 
-The pings that find dead peers, five a second, carry the sender's monotonic and wall readings (`internal/mesh/time.go`). A node turns each into an offset from its
+The pings that find dead peers, five a second, carry the sender's monotonic and wall readings (`internal/cluster/mesh/time.go`). A node turns each into an offset from its
 own monotonic clock, and takes the median of those made in the last 5 s. A ping that was held up is dated by the sender's monotonic reading, or a node that wakes from a
 pause would take its peers' clocks to be slow. A node has no time until it has heard two peers, and with fewer than three clocks it keeps the offset that it has.
 
@@ -38,10 +38,10 @@ And when all five stepped back, time ran at half speed: an error that changes fr
 
 There are three witnesses: the wall clock, the monotonic clock, and the meter, whose posts tell the time if they keep pace with the monotonic clock (an import does not).
 
-**Holding over** (`internal/mesh/steady.go`). Once the meter has agreed with a node's clock, to within 2 s, a step of over 1 s is left out of that node's vote. It is let in
+**Holding over** (`internal/cluster/mesh/steady.go`). Once the meter has agreed with a node's clock, to within 2 s, a step of over 1 s is left out of that node's vote. It is let in
 when the meter sides with it, or after an hour with no word from the meter. The meter never sets the time: it only chooses between two that the node's own clock has shown.
 
-**The timeline** (`internal/timeline`). Time is still wrong if most nodes start with wrong clocks, if no meter has confirmed them, or if the meter jumps with them. So every log entry carries
+**The timeline** (`internal/core/timeline`). Time is still wrong if most nodes start with wrong clocks, if no meter has confirmed them, or if the meter jumps with them. So every log entry carries
 the meter's time and the leader's monotonic clock, and the state machine cuts time into *eras*, in each of which the error is constant. A step within a term, or across a
 failover of under 3 s, is measured; an outage is not. Among eras joined by measured steps we believe the time on which cluster and meter agreed, and if they agreed on several, the one that time came back to. Failing that,
 every time that either showed is a candidate, if it puts the era after the one before and before the one after. If none does, any offset that would is a candidate.

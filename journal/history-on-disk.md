@@ -21,7 +21,7 @@ node has, even after a power cut. Before a snapshot the leader sends what is mis
 one at a time over all its groups, and rests as long as the write took. It refuses the snapshot until it has everything. A backup is
 the same snapshot and the same pieces, written to a file.
 
-**A year in Pebble** (`go test ./internal/archive -run - -bench . -benchtime 1x`): 72,000 blocks of 50 kB over 12 groups, written as fast
+**A year in Pebble** (`go test ./internal/cluster/archive -run - -bench . -benchtime 1x`): 72,000 blocks of 50 kB over 12 groups, written as fast
 as they would go, on a machine busy with other work. The files were still in the page cache when reopened.
 
 | | blocks in the tree | **blocks in blob files** (two runs) |

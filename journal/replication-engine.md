@@ -50,7 +50,7 @@ goes on remembering where the emptied log ended, and looks for those entries at 
 extension field, because raft-wal stamps every segment with its built-in codec's number and so cannot reopen a log in any other.
 
 **Cost.** Twelve groups on five nodes in one process, over loopback TLS and one shared virtual disk, with a state machine that
-only stores history (`go test ./internal/replica -run - -bench . -benchtime 1x`). Latency runs from a node that is mostly not
+only stores history (`go test ./internal/cluster/multiraft -run - -bench . -benchtime 1x`). Latency runs from a node that is mostly not
 the leader. Single runs on a machine busy with other work; two figures are two runs, with 20 threads and with 8.
 
 | load | cores, all five nodes | commit p50, ms | p99, ms |

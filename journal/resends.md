@@ -1,7 +1,7 @@
 # Resends that need no tuning
 
 **Today** nobody tells a node its speed. A resend that comes too soon is made cheap, so the timer need only be roughly right.
-The cluster's rules are [one page](../internal/storm/storm.go), and the device's [another](../internal/device/retry.go).
+The cluster's rules are [one page](../internal/core/storm/storm.go), and the device's [another](../device/retry.go).
 
 1. A request's id names the door that was asked first. A door that is over 250 ms behind **defers** resends to that door, if it is well.
 2. In a storm a device's second and fourth resends go back to its first door, which merges them.

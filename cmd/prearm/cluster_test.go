@@ -13,15 +13,15 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/cli/clitest"
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api/client"
+	"prearm/internal/sys/clock"
 	"prearm/internal/node"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }

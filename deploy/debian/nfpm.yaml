@@ -19,8 +19,8 @@ contents:
   - { src: deploy/prometheus/*.yml, dst: /usr/share/prearm/prometheus/ }
   - { src: deploy/grafana/*.json, dst: /usr/share/prearm/grafana/ }
   - { src: docs/*.md, dst: /usr/share/doc/prearm/ }
-  - { src: internal/console/static/vendor/uplot/LICENSE, dst: /usr/share/doc/prearm/LICENSE.uplot }
-  - { src: internal/console/static/vendor/inter/LICENSE, dst: /usr/share/doc/prearm/LICENSE.inter }
+  - { src: internal/node/console/static/vendor/uplot/LICENSE, dst: /usr/share/doc/prearm/LICENSE.uplot }
+  - { src: internal/node/console/static/vendor/inter/LICENSE, dst: /usr/share/doc/prearm/LICENSE.inter }
   - { src: "${STAGE}/completion.bash", dst: /usr/share/bash-completion/completions/prearm, expand: true }
   - { src: "${STAGE}/completion.zsh", dst: /usr/share/zsh/vendor-completions/_prearm, expand: true }
   - { src: "${STAGE}/completion.fish", dst: /usr/share/fish/vendor_completions.d/prearm.fish, expand: true }

@@ -13,14 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
+	"prearm/protocol/checkin"
 	"prearm/internal/node"
-	"prearm/internal/seal"
-	"prearm/internal/shard"
+	"prearm/protocol/seal"
+	"prearm/internal/core/shard"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 func must[T any](v T, err error) T {

@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 const (

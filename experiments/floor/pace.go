@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/node"
 	"prearm/internal/sim/home"
 	"prearm/internal/sim/host"

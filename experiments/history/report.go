@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/seal"
+	"prearm/api"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/seal"
 	"prearm/internal/sim/host"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/unit"
 )
 
 const (

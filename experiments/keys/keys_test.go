@@ -15,9 +15,9 @@ import (
 	mathrand "math/rand/v2"
 	"testing"
 
-	"prearm/internal/checkin"
-	"prearm/internal/handshake"
-	"prearm/internal/seal"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
 )
 
 // devices is one door's part of the fleet, so that a cache is as cold as in a storm.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"prearm/internal/driver"
-	"prearm/internal/unit"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
 )
 
 // How equipment is held and watched. See journal/revert-timers.md.

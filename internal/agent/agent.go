@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/clock"
-	"prearm/internal/device"
-	"prearm/internal/driver"
-	"prearm/internal/handshake"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"prearm/internal/driver"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -10,16 +10,16 @@ import (
 	"path/filepath"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/driver"
-	"prearm/internal/driver/lines"
-	"prearm/internal/driver/modbus"
-	"prearm/internal/driver/ocpp"
-	"prearm/internal/driver/shelly"
-	"prearm/internal/driver/sunspec"
-	"prearm/internal/unit"
-	"prearm/internal/yamlfile"
+	"prearm/api"
+	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/lines"
+	"prearm/internal/agent/driver/modbus"
+	"prearm/internal/agent/driver/ocpp"
+	"prearm/internal/agent/driver/shelly"
+	"prearm/internal/agent/driver/sunspec"
+	"prearm/internal/sys/yamlfile"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // A Sensor gives the grid's frequency.

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/directory"
-	"prearm/internal/handshake"
-	"prearm/internal/plan"
-	"prearm/internal/seal"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
+	"prearm/protocol/seal"
 )
 
 // httpsAfter is how many sends go unanswered before HTTPS is tried as well. It

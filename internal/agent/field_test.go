@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/agent"
-	"prearm/internal/api"
-	"prearm/internal/checkin"
 	"prearm/internal/cli"
-	"prearm/internal/client"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // TestMain lets this binary stand in for prearm.

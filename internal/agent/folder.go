@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/durable"
-	"prearm/internal/flash"
+	"prearm/device"
+	"prearm/internal/agent/flash"
+	"prearm/internal/sys/durable"
+	"prearm/protocol/checkin"
 )
 
 // A folder is the agent's state on disk. The opt-out and the probe's result

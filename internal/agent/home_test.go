@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/clock"
-	"prearm/internal/device"
-	"prearm/internal/directory"
-	"prearm/internal/driver"
-	"prearm/internal/handshake"
-	"prearm/internal/handshake/handshaketest"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/directory"
-	"prearm/internal/durable"
-	"prearm/internal/handshake"
+	"prearm/api"
+	"prearm/internal/sys/durable"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
 )
 
 // MakeKey returns the device's key that is in a file, and first makes it if there is none.

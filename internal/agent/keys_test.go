@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"prearm/internal/handshake"
+	"prearm/protocol/handshake"
 )
 
 func TestARestartNeedsNoHandshake(t *testing.T) {

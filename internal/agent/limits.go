@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/driver"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/driver"
-	"prearm/internal/unit"
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 func TestTheOwnersLimits(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // PageConfig says where the owner's page is served.

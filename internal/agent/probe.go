@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"prearm/internal/api"
-	"prearm/internal/driver"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/driver"
+	"prearm/internal/agent/driver"
 )
 
 func TestAProbe(t *testing.T) {

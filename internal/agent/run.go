@@ -11,9 +11,9 @@ import (
 	"net/http"
 	"time"
 
-	"prearm/internal/clock"
-	"prearm/internal/flash"
-	"prearm/internal/handshake"
+	"prearm/internal/agent/flash"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/handshake"
 )
 
 // Run runs a device until ctx ends. Only a mistake in its files stops it from

@@ -3,9 +3,9 @@ package agent
 import (
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A Mode is what a device is doing, in a word.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/device"
-	"prearm/internal/driver"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/device"
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
 )
 
 const (

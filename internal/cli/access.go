@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/fleet"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/core/fleet"
 )
 
 func tokenCommand() *cobra.Command {

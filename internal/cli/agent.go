@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"prearm/api/client"
 	"prearm/internal/agent"
-	"prearm/internal/client"
-	"prearm/internal/reference"
+	"prearm/internal/agent/refmeter"
 )
 
 func agentCommand() *cobra.Command {
@@ -64,7 +64,7 @@ func runReferenceMeter(ctx context.Context, config agent.Config, log *slog.Logge
 	if err != nil {
 		return err
 	}
-	meter := reference.Meter{Read: sensor.Frequency, Post: cluster.PostMeter, State: config.State, Log: log}
+	meter := refmeter.Meter{Read: sensor.Frequency, Post: cluster.PostMeter, State: config.State, Log: log}
 	return errors.Join(meter.Run(ctx), sensor.Close())
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/sys/clock"
 )
 
 // auditPollInterval is how far a followed copy may lag the cluster's log.

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/node"
 )
 

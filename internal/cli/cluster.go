@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/internal/node"
-	"prearm/internal/topology"
 )
 
 func clusterCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/contract"
-	"prearm/internal/unit"
-	"prearm/internal/yamlfile"
+	"prearm/api"
+	"prearm/internal/sys/yamlfile"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // A contractFile is a contract as people write it, in megawatts and durations.

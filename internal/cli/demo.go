@@ -8,7 +8,7 @@ import (
 	"github.com/mattn/go-isatty"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/demo"
+	"prearm/internal/sim/demo"
 )
 
 // leastDemo gives the smallest region enough homes to choose from.

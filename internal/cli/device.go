@@ -17,10 +17,10 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 func deviceCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
+	"prearm/api"
 )
 
 func meterCommand() *cobra.Command {

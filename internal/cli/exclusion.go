@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
+	"prearm/api"
 )
 
 func deviceExcludeCommand() *cobra.Command {

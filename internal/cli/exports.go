@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 )
 
 // copyFromExports copies one file of an expired statement from the export that

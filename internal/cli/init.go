@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"prearm/api/topology"
 	"prearm/internal/node"
-	"prearm/internal/topology"
 )
 
 const exampleCluster = `name: home

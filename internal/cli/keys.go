@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"prearm/api"
 	"prearm/internal/agent"
-	"prearm/internal/api"
 )
 
 func keysCommand() *cobra.Command {

@@ -16,10 +16,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/clock"
-	"prearm/internal/mesh"
+	"prearm/internal/cluster/mesh"
 	"prearm/internal/node"
 	"prearm/internal/sim/witness"
+	"prearm/internal/sys/clock"
 )
 
 type nodeFlags struct {

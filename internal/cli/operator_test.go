@@ -16,11 +16,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
+	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/node"
 	"prearm/internal/sim/proc"
-	"prearm/internal/topology"
+	"prearm/protocol/checkin"
 )
 
 // An operator types commands at five nodes on loopback.

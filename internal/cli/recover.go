@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
+	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/node"
-	"prearm/internal/topology"
 )
 
 func skipCommand() *cobra.Command {

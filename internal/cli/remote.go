@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/client"
-	"prearm/internal/durable"
+	"prearm/api/client"
 	"prearm/internal/node"
+	"prearm/internal/sys/durable"
 )
 
 // A session is one command's connection to a cluster, and its output.

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/durable"
+	"prearm/api"
+	"prearm/internal/sys/durable"
 )
 
 func retentionCommand() *cobra.Command {

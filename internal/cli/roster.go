@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/checkin"
 )
 
 const (

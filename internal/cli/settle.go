@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 )
 
 type settleFlags struct {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api/client"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 type simHostFlags struct {

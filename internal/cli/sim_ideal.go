@@ -7,12 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"prearm/internal/contract"
 	"prearm/internal/node"
 	"prearm/internal/sim/ideal"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/contract"
 )
 
 func simIdealCommand() *cobra.Command {

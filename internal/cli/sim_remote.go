@@ -12,16 +12,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/internal/node"
-	"prearm/internal/sim/gather"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
+	"prearm/internal/sim/multihost"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/topology"
+	"prearm/internal/sys/clock"
 )
 
 // These commands play one scenario on many machines. docs/simulator.md has the procedure.
@@ -141,7 +141,7 @@ type memberFlags struct {
 	index, packetRate     int
 }
 
-func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, client.Profile, *gather.Member, string) error) *cobra.Command {
+func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, client.Profile, *multihost.Member, string) error) *cobra.Command {
 	cmd.Args = cobra.NoArgs
 	cmd.Flags().StringVar(&f.observer, "observer", "", "the `HOST:PORT` that prearm sim observe listens on")
 	cmd.Flags().StringVar(&f.profilePath, "profile", "", "the operator's profile `FILE`")
@@ -150,7 +150,7 @@ func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, clie
 		if err != nil {
 			return err
 		}
-		member, err := gather.Join(cmd.Context(), f.observer, profile.Token, clock.NewRuntime())
+		member, err := multihost.Join(cmd.Context(), f.observer, profile.Token, clock.NewRuntime())
 		if err != nil {
 			return err
 		}
@@ -181,7 +181,7 @@ the devices, and send it their history.`,
 	return mustGive(f.command(cmd, f.join), "index")
 }
 
-func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *gather.Member, scratch string) error {
+func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *multihost.Member, scratch string) error {
 	ctx, dir := cmd.Context(), history.Dir(scratch)
 	cluster, err := client.New(profile)
 	if err != nil {
@@ -227,7 +227,7 @@ func simAwaitCommand() *cobra.Command {
   prearm sim await --observer watcher:7390 --profile profile.json && kill $node`,
 	}
 	cmd.Flags().DurationVar(&at, "at", 0, "wait only until this long after time zero")
-	return f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *gather.Member, _ string) error {
+	return f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *multihost.Member, _ string) error {
 		if cmd.Flags().Changed("at") {
 			return member.AwaitMoment(cmd.Context(), at)
 		}
@@ -247,7 +247,7 @@ func simDiskCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&f.index, "node", 0, "the node's number, from 0")
 	cmd.Flags().StringVar(&data, "data", "", "its data folder, `DIR`")
-	return mustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *gather.Member, scratch string) error {
+	return mustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *multihost.Member, scratch string) error {
 		if err := run.RecordDisk(history.Dir(scratch), f.index, data); err != nil {
 			return err
 		}

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"prearm/internal/api"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/protocol/unit"
 )
 
 type clusterStatus struct {

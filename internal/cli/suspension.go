@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
+	"prearm/api"
+	"prearm/protocol/checkin"
 )
 
 func deviceSuspectsCommand() *cobra.Command {

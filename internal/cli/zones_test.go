@@ -8,7 +8,7 @@ import (
 	"testing"
 	"text/tabwriter"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/node"
 )
 

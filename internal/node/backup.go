@@ -12,11 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/archive"
-	"prearm/internal/fleet"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/apiserver"
+	"prearm/protocol/unit"
 )
 
 // A backup's contents are a zip file, with a member for each group and then a manifest.
@@ -120,7 +120,7 @@ func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Charter, s
 		return err
 	}
 	authority.Cluster = newClusterID()
-	token, charter := api.NewSecret(), old.Restored(t)
+	token, charter := apiserver.NewSecret(), old.Restored(t)
 	// The operator's own token may be newer than the backup.
 	name := fmt.Sprint("restore-", charter.Epoch)
 	charter.Tokens = append(slices.Clip(charter.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))

@@ -11,9 +11,9 @@ import (
 
 	"filippo.io/age"
 
-	"prearm/internal/mesh"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/protocol/unit"
 )
 
 // A backup file is a zip of two members. The first is the contents, encrypted

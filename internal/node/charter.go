@@ -13,9 +13,9 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/fleet"
-	"prearm/internal/mesh"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
 )
 
 const methodCharter = "node.charter"

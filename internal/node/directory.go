@@ -11,12 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/directory"
-	"prearm/internal/fleet"
-	"prearm/internal/handshake"
-	"prearm/internal/topology"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
 )
 
 // nodeKey returns the key with which a node speaks to homes. A node's number is

@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"prearm/internal/durable"
+	"prearm/internal/sys/durable"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )

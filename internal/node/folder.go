@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/archive"
-	"prearm/internal/durable"
-	"prearm/internal/mesh"
-	"prearm/internal/replica"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/sys/durable"
 )
 
 // What a data folder holds.
@@ -114,7 +114,9 @@ func explain(err error) error {
 
 func (f *folder) path(name string) string { return f.disk.PathJoin(f.dir, name) }
 
-func (f *folder) storage() replica.Storage { return replica.Storage{FS: f.disk, Dir: f.path(raftDir)} }
+func (f *folder) storage() multiraft.Storage {
+	return multiraft.Storage{FS: f.disk, Dir: f.path(raftDir)}
+}
 
 func (f *folder) close() error { return f.lock.Close() }
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
-	"prearm/internal/durable"
+	"prearm/internal/sys/durable"
+	"prearm/protocol/checkin"
 )
 
 // files lists everything under dir, but for the archive, whose files are Pebble's.

@@ -12,11 +12,11 @@ import (
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/client"
-	"prearm/internal/durable"
-	"prearm/internal/handshake"
-	"prearm/internal/mesh"
-	"prearm/internal/topology"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/sys/durable"
+	"prearm/protocol/handshake"
 )
 
 // operatorFolder lies beside the nodes' folders, so no node may have its name.

@@ -11,12 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/durable"
-	"prearm/internal/fleet"
-	"prearm/internal/plan"
-	"prearm/internal/topology"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/apiserver"
+	"prearm/internal/sys/durable"
+	"prearm/protocol/plan"
 )
 
 // Init makes a new cluster under dir: a folder for each node, and one for the
@@ -26,7 +27,7 @@ func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
 
 // InitOn is Init on the given file system.
 func InitOn(disk vfs.FS, spec Spec, dir string) error {
-	token := api.NewSecret()
+	token := apiserver.NewSecret()
 	charter, err := spec.charter(token, time.Now())
 	if err != nil {
 		return err

@@ -7,12 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/archive"
-	"prearm/internal/checkin"
-	"prearm/internal/keeper"
-	"prearm/internal/shard"
-	"prearm/internal/topology"
-	"prearm/internal/wire"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/shardserver"
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
 )
 
 // Inspect visits every report on a stopped node's disk, in its logs or in its
@@ -47,6 +47,6 @@ func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit fun
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
 		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
-		f.storage().Entries(g, func(_ uint64, entry []byte) error { return keeper.ReportsIn(entry, logged) }),
+		f.storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(entry, logged) }),
 	)
 }

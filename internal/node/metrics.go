@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 func (n *Node) metrics() []prometheus.Collector {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
-	"prearm/internal/checkin"
-	"prearm/internal/fleet"
-	"prearm/internal/shard"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 )
 
 // A backup copies the names before the shards, so it can hold a device whose name is not yet claimed.

@@ -15,18 +15,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/archive"
-	"prearm/internal/checkin"
-	"prearm/internal/clock"
-	"prearm/internal/door"
-	"prearm/internal/fleet"
-	"prearm/internal/keeper"
-	"prearm/internal/mesh"
-	"prearm/internal/replica"
-	"prearm/internal/shard"
-	"prearm/internal/steward"
-	"prearm/internal/topology"
-	"prearm/internal/udp"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/gateway"
+	"prearm/internal/node/shardserver"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
 )
 
 // A World is all that a node touches, so that a test can run it in memory.
@@ -64,7 +64,7 @@ type Config struct {
 	Routes map[string]string
 	World  World
 	Log    *slog.Logger
-	// SnapshotEvery and Intercept are as in [replica.Config].
+	// SnapshotEvery and Intercept are as in [multiraft.Config].
 	SnapshotEvery uint64
 	Intercept     func(topology.GroupID, []byte) []byte
 }
@@ -79,10 +79,10 @@ type Node struct {
 	folder  *folder
 	mesh    *mesh.Mesh
 	archive *archive.Archive
-	host    *replica.Host
-	keeper  *keeper.Keeper
-	steward *steward.Steward
-	door    *door.Door
+	host    *multiraft.Host
+	keeper  *shardserver.Keeper
+	steward *fleetserver.Steward
+	door    *gateway.Door
 
 	// charter is the newest on disk, and seated the newest whose seats are held.
 	// With an empty disk, charter has version zero and the identity's topology.
@@ -90,7 +90,7 @@ type Node struct {
 	adopting         chan struct{} // a lock that may be held across a sync
 	toSeat, toSpread chan struct{}
 	toKeep           chan struct{}
-	doorKeys         atomic.Pointer[door.Keys]
+	doorKeys         atomic.Pointer[gateway.Keys]
 	toRefill         chan topology.GroupID
 	witnesses        witnesses
 	dismissals       dismissals
@@ -230,24 +230,24 @@ func (n *Node) barred() []checkin.DeviceID {
 
 // assemble builds the parts, each on those before it.
 func (n *Node) assemble(socket udp.Conn) {
-	n.host = replica.NewHost(replica.Config{
+	n.host = multiraft.NewHost(multiraft.Config{
 		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
 		Topology: n.topology, Log: n.log, Fatal: n.diskFault, Refill: n.requestRefill,
 		SnapshotEvery: n.cfg.SnapshotEvery, Intercept: n.cfg.Intercept,
 		Pruned: func(id topology.GroupID) uint64 { return n.expiry(shard.ID(id)).Through },
 	})
 	n.onClose(n.host.Shutdown)
-	n.keeper = keeper.New(keeper.Config{
+	n.keeper = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
 		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) },
 	})
 	n.onClose(n.keeper.Close)
-	n.steward = steward.New(steward.Config{
+	n.steward = fleetserver.New(fleetserver.Config{
 		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
 		Shelf: n.archive.Shelf(topology.Fleet),
 	})
 	n.onClose(n.steward.Close)
-	n.door = door.Open(door.Config{
+	n.door = gateway.Open(gateway.Config{
 		Conn: socket, Keys: n.doorKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.keeper, Clock: n.cfg.World.Clock,
 	})
 	n.onClose(n.door.Close)

@@ -19,14 +19,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/clock"
-	"prearm/internal/mesh"
-	"prearm/internal/mesh/meshtest"
-	"prearm/internal/replica"
-	"prearm/internal/topology"
-	"prearm/internal/udp"
-	"prearm/internal/udp/udptest"
-	"prearm/internal/unit"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/mesh/meshtest"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/internal/sys/udp/udptest"
+	"prearm/protocol/unit"
 )
 
 // These tests have no devices. Those in sim/virtual do.
@@ -123,7 +123,7 @@ func (b bench) edit(path, old, with string) {
 
 func caughtUp(nodes ...*Node) (seats int) {
 	for _, n := range nodes {
-		seats += len(slices.DeleteFunc(n.host.Status(), func(s replica.Status) bool { return !s.CaughtUp }))
+		seats += len(slices.DeleteFunc(n.host.Status(), func(s multiraft.Status) bool { return !s.CaughtUp }))
 	}
 	return seats
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"prearm/internal/clock"
-	"prearm/internal/shard"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
 )
 
 // collectInterval is the least time between two collections that are made ahead of a storm.

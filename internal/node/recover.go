@@ -7,15 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/archive"
-	"prearm/internal/fleet"
-	"prearm/internal/keeper"
-	"prearm/internal/mesh"
-	"prearm/internal/replica"
-	"prearm/internal/shard"
-	"prearm/internal/steward"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/shardserver"
+	"prearm/protocol/unit"
 )
 
 // A Survivor is the data folder of a stopped node, or a copy of it.
@@ -51,7 +51,7 @@ type RecoveredGroup struct {
 	// Cut says that the operator had the end of its log dropped.
 	Cut bool
 
-	remains *replica.Remains
+	remains *multiraft.Remains
 }
 
 // Complete reports whether nothing saved can be missing: whatever was saved is on
@@ -168,9 +168,9 @@ func (r *Recovery) replay(dropFrom map[string]int64) error {
 	return nil
 }
 
-func (r *Recovery) replayGroup(id topology.GroupID, remains *replica.Remains) (until unit.UTC, err error) {
+func (r *Recovery) replayGroup(id topology.GroupID, remains *multiraft.Remains) (until unit.UTC, err error) {
 	if id == topology.Fleet {
-		snapshot, err := remains.Replay(steward.NewMachine(r.adopt))
+		snapshot, err := remains.Replay(fleetserver.NewMachine(r.adopt))
 		if err != nil {
 			return 0, err
 		}
@@ -178,7 +178,7 @@ func (r *Recovery) replayGroup(id topology.GroupID, remains *replica.Remains) (u
 		err = state.Restore(snapshot)
 		return state.Time, err
 	}
-	snapshot, err := remains.Replay(keeper.NewMachine(shard.ID(id)))
+	snapshot, err := remains.Replay(shardserver.NewMachine(shard.ID(id)))
 	if err != nil {
 		return 0, err
 	}

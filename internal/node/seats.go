@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"prearm/internal/fleet"
-	"prearm/internal/replica"
-	"prearm/internal/shard"
-	"prearm/internal/steward"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
 )
 
 // followCharter holds the seats that the charter gives this node, and no others.
@@ -71,7 +71,7 @@ func (n *Node) requestRefill(g topology.GroupID) {
 
 // refill empties a seat that has stepped aside, and opens it again for its peers to fill.
 func (n *Node) refill(g topology.GroupID) error {
-	if seat := n.host.Group(g); seat == nil || seat.Status().Phase != replica.Stopped {
+	if seat := n.host.Group(g); seat == nil || seat.Status().Phase != multiraft.Stopped {
 		return nil // it has moved meanwhile
 	}
 	if err := n.dropSeat(g); err != nil {
@@ -159,7 +159,7 @@ func (n *Node) step(c *fleet.Charter) error {
 	}
 	why := describe(c.Topology, steps)
 	n.log.Info("moving seats", "steps", why)
-	return n.steward.Do(ctx, steward.Itself, fleet.Command{Reshape: &fleet.Reshape{From: c.Topology, To: next, Why: why}})
+	return n.steward.Do(ctx, fleetserver.Itself, fleet.Command{Reshape: &fleet.Reshape{From: c.Topology, To: next, Why: why}})
 }
 
 func describe(t topology.Topology, steps []topology.Step) string {

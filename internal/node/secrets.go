@@ -12,14 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/door"
-	"prearm/internal/fleet"
-	"prearm/internal/handshake"
-	"prearm/internal/mesh"
-	"prearm/internal/seal"
-	"prearm/internal/steward"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/gateway"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 const (
@@ -52,7 +52,7 @@ func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
 // newSecretKeeper gives the door the secrets that are on the disk.
 func (n *Node) newSecretKeeper() (*secretKeeper, error) {
 	k := &secretKeeper{Node: n, seen: new(fleet.Charter)}
-	n.doorKeys.Store(new(door.Keys))
+	n.doorKeys.Store(new(gateway.Keys))
 	var err error
 	k.held, err = ReadSecrets(n.folder.disk, n.folder.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -123,7 +123,7 @@ func (k *secretKeeper) keep(c *fleet.Charter, offered []seal.Secret) error {
 		k.since = k.cfg.World.Clock.Now()
 	}
 	signer := handshake.Signer{Node: uint16(k.self.ID), Key: k.cfg.Identity.SigningKey.Private()}
-	k.doorKeys.Store(&door.Keys{Secrets: named, Directory: listed, Signer: signer})
+	k.doorKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer})
 	return nil
 }
 
@@ -180,7 +180,7 @@ func (k *secretKeeper) lead(c *fleet.Charter) error {
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, rotationTimeout)
 	defer cancel()
-	if err := k.steward.Do(ctx, steward.Itself, fleet.Command{Rotate: &step}); err != nil {
+	if err := k.steward.Do(ctx, fleetserver.Itself, fleet.Command{Rotate: &step}); err != nil {
 		k.log.Debug("could not rotate the secrets, and will try again", "why", err)
 	}
 	return k.keep(k.Charter(), []seal.Secret{fresh})

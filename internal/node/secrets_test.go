@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/fleet"
-	"prearm/internal/seal"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/seal"
 )
 
 // secrets returns those that all of the nodes hold, on disk and in their doors.

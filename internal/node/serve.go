@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"prearm/internal/api"
-	"prearm/internal/console"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/node/apiserver"
+	"prearm/internal/node/console"
 )
 
 const methodRelay = "api.relay"
@@ -58,7 +58,7 @@ func (n *Node) serveAPI(listener net.Listener) error {
 }
 
 func (n *Node) routes() http.Handler {
-	server := api.New(api.Config{
+	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.keeper, Fleet: n.steward, Keeping: n,
 		Charter: n.Charter, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Door: n.door.Stats, Log: n.log,
 		Relay: func(ctx context.Context, request []byte) ([]byte, error) {

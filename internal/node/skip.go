@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/clock"
-	"prearm/internal/fleet"
-	"prearm/internal/replica"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
 )
 
 const skipPollInterval = 200 * time.Millisecond
@@ -21,7 +21,7 @@ const skipPollInterval = 200 * time.Millisecond
 // the one that is halted.
 func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error {
 	for !n.hasSkipped(ctx, group, index) {
-		if err := n.host.Skip(group, index); err != nil && !errors.Is(err, replica.ErrNotLeader) {
+		if err := n.host.Skip(group, index); err != nil && !errors.Is(err, multiraft.ErrNotLeader) {
 			return err
 		}
 		if !clock.Sleep(ctx, skipPollInterval) {
@@ -34,7 +34,7 @@ func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, n
 
 func (n *Node) hasSkipped(ctx context.Context, group topology.GroupID, index uint64) bool {
 	for _, status := range n.statuses(ctx) {
-		if slices.ContainsFunc(status.Seats, func(s replica.Status) bool { return s.Group == group && s.Skipped == index }) {
+		if slices.ContainsFunc(status.Seats, func(s multiraft.Status) bool { return s.Group == group && s.Skipped == index }) {
 			return true
 		}
 	}

@@ -7,12 +7,12 @@ import (
 	"os"
 	"time"
 
-	"prearm/internal/contract"
-	"prearm/internal/fleet"
-	"prearm/internal/plan"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
-	"prearm/internal/yamlfile"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/yamlfile"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A Spec describes a cluster that is to be made.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/fleet"
-	"prearm/internal/mesh"
-	"prearm/internal/replica"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/apiserver"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // A status is what one node says of itself.
 type status struct {
-	api.NodeStatus
+	apiserver.NodeStatus
 	// Seated is the version of the charter whose seats it holds.
 	Seated uint64
 }
@@ -61,8 +61,8 @@ func (n *Node) ask(ctx context.Context, nodes []mesh.NodeID, method string, requ
 	return replies
 }
 
-func (n *Node) survey(ctx context.Context) map[mesh.NodeID]api.NodeStatus {
-	survey := make(map[mesh.NodeID]api.NodeStatus)
+func (n *Node) survey(ctx context.Context) map[mesh.NodeID]apiserver.NodeStatus {
+	survey := make(map[mesh.NodeID]apiserver.NodeStatus)
 	for id, r := range n.statuses(ctx) {
 		survey[id] = r.NodeStatus
 	}
@@ -83,7 +83,7 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
-	return json.Marshal(status{api.NodeStatus{Version: Version(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
+	return json.Marshal(status{apiserver.NodeStatus{Version: Version(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
 }
 
 // Version returns the program's version, as the Go toolchain stamped it.
@@ -99,7 +99,7 @@ var Version = sync.OnceValue(func() string {
 //
 // The note for the audit log needs the very quorum that the decision is to
 // bring back, so it waits until then.
-func (n *Node) Decide(d replica.Decision, note fleet.Command) {
+func (n *Node) Decide(d multiraft.Decision, note fleet.Command) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
 	n.steward.NoteWhenLeading(note)
 	n.host.Decide(d)

@@ -19,13 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
-	"prearm/internal/clock"
-	"prearm/internal/fleet"
-	"prearm/internal/mesh"
-	"prearm/internal/shard"
-	"prearm/internal/steward"
-	"prearm/internal/topology"
-	"prearm/internal/wire"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/wire"
 )
 
 func (b bench) identity(dir, name string) Identity {
@@ -268,7 +268,7 @@ func TestAForgedBackupDoesNotRestore(t *testing.T) {
 
 func TestARestoreContinuesTheAuditLog(t *testing.T) {
 	takeBackup(t, func(b bench, old []*Node, file []byte) {
-		before, err := old[0].steward.Audit(b.Context(), steward.AuditQuery{})
+		before, err := old[0].steward.Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		for _, n := range old {
 			n.Close()
@@ -276,7 +276,7 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 		backup, err := openBytes(file, b.authority("/first"))
 		b.must(err)
 		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
-		after, err := b.start("/third", "a b c d e f")[0].steward.Audit(b.Context(), steward.AuditQuery{})
+		after, err := b.start("/third", "a b c d e f")[0].steward.Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		if n := len(before); n == 0 || len(after) <= n || !slices.Equal(after[:n], before) || !after[n].Follows(before[n-1]) {
 			b.Errorf("the log was %+v, and is %+v", before, after)

@@ -4,9 +4,9 @@ import (
 	"crypto/sha256"
 	"sync"
 
-	"prearm/internal/fleet"
-	"prearm/internal/mesh"
-	"prearm/internal/topology"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
 )
 
 // A node takes a charter from its own seat in the fleet group, or when enough

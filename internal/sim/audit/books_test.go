@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 )
 
 // meterReader imports last week's dips, a call for each, and closes their statements.

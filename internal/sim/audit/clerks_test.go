@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/handshake/handshaketest"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/unit"
 )
 
 // A clerk is one operator's program. It makes one call at a time, each to any

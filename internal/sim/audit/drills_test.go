@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sim/rig"
 )
 

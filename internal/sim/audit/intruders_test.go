@@ -14,18 +14,18 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/fleet"
-	"prearm/internal/handshake"
-	"prearm/internal/handshake/handshaketest"
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
 	"prearm/internal/node"
-	"prearm/internal/seal"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/rig"
-	"prearm/internal/topology"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 // TestIntruders floods the doors, forges, sends bad input and stands in for a

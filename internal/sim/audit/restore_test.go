@@ -15,7 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/node"
 	"prearm/internal/sim/rig"
 )

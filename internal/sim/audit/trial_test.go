@@ -17,9 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api/client"
 	"prearm/internal/cli/clitest"
-	"prearm/internal/client"
-	"prearm/internal/clock"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
@@ -28,7 +27,8 @@ import (
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/contract"
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/contract"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func responds(s float64) fact { return fact{s, (*history.Lane).Responds} }

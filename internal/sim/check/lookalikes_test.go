@@ -1,9 +1,9 @@
 package check
 
 import (
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 // The stories in this file have reports that can be taken for one another.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The forgeries in this file were made by a reviewer, and once passed as true.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
 )
 
 func expect[T comparable](t *testing.T, what string, got, want T) {

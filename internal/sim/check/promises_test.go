@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A doctoring changes the faultless story, mostly its first home. It must break

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A story is a history written by hand, for a test to doctor. As told by

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/clock"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 // A Node is a coordinator as seen from outside. Its methods are called one at

@@ -5,10 +5,10 @@ package grid
 import (
 	"time"
 
-	"prearm/internal/contract"
-	"prearm/internal/plan"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A Grid is an area's spinning mass, and its defences other than the fleet.

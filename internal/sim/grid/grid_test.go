@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/contract"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 const loss = 1000 * unit.Megawatt

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // A Settlement is what the API said at the end of the run.

@@ -3,8 +3,8 @@ package history
 import (
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // Responds records that the device read the crossing of its curve's own

@@ -3,9 +3,9 @@ package history
 import (
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A Sensor is how a faulty one reads.

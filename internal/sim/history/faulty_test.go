@@ -6,8 +6,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 func TestLiesAndFaultsAreReadBack(t *testing.T) {

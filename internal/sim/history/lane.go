@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const laneMagic = "prearm lane 1\n"

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 var (

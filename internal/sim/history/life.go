@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // A Life is all that was recorded of one device.

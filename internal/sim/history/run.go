@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // Time is true time, in nanoseconds since 1970: one reading of the machine's

@@ -1,9 +1,9 @@
 package home
 
 import (
-	"prearm/internal/device"
+	"prearm/device"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // dice are one home's own, so that its life does not depend on who hosts it.

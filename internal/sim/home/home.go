@@ -6,11 +6,11 @@ import (
 	"math"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
+	"prearm/device"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // An appliance is one kind of equipment. Its times are in seconds.

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
+	"prearm/device"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 const (

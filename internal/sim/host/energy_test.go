@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // Households here change so fast that hundreds do so within one dip.

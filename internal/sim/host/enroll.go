@@ -9,11 +9,11 @@ import (
 	"net"
 	"net/netip"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/handshake"
+	"prearm/api"
+	"prearm/device"
 	"prearm/internal/sim/home"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
 )
 
 // Name returns the name under which a region's n-th device is enrolled, from 0.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/device"
-	"prearm/internal/handshake"
-	"prearm/internal/plan"
+	"prearm/device"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/liar"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // Purposes of draws, far above those of the faults.

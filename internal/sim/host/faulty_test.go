@@ -6,9 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/plan"
 )
 
 func ofKind(life *history.Life, kind history.Kind) []history.Record {

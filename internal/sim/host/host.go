@@ -18,12 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/clock"
+	"prearm/api"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/unit"
 )
 
 // An Enroller enrols devices, as a client.Client does.

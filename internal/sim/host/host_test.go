@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"prearm/internal/plan"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"prearm/internal/device"
+	"prearm/device"
 )
 
 // A Disk is the file that stands for all of a host's devices' flash.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/directory"
-	"prearm/internal/handshake"
+	"prearm/api"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
 )
 
 // Key returns a simulated device's own key. It follows from the device's seed, so

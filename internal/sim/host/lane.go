@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/directory"
-	"prearm/internal/handshake"
-	"prearm/internal/seal"
+	"prearm/device"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 const (

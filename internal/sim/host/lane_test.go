@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/device"
-	"prearm/internal/plan"
+	"prearm/device"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // BenchmarkReadings takes the whole fleet's readings on one core, with the

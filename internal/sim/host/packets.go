@@ -3,9 +3,9 @@ package host
 import (
 	"encoding/binary"
 
-	"prearm/internal/handshake"
-	"prearm/internal/seal"
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
 )
 
 // A CoAP token holds the device's place in its lane, in four bytes. Homes share a

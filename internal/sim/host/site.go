@@ -3,13 +3,13 @@ package host
 import (
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/device"
-	"prearm/internal/handshake"
-	"prearm/internal/plan"
+	"prearm/device"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/liar"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // physicsStep is how often a home is advanced while nothing is asked of it.

@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 // pollInterval is how often an idle host looks at a socket. On average it adds

@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/contract"
-	"prearm/internal/plan"
-	"prearm/internal/seal"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"prearm/internal/checkin"
-	"prearm/internal/plan"
-	"prearm/internal/unit"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The most that the codec lets a request say.

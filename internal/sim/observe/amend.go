@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/clock"
-	"prearm/internal/contract"
+	"prearm/api"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/contract"
 )
 
 // amend books the scenario's delivery blocks at time zero, and changes the

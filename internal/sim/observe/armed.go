@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/clock"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/clock"
-	"prearm/internal/contract"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 const (

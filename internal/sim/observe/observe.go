@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/client"
-	"prearm/internal/contract"
+	"prearm/api/client"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/contract"
 )
 
 // An Observer watches one run.

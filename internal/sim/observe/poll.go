@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/clock"
-	"prearm/internal/shard"
+	"prearm/api"
+	"prearm/internal/core/shard"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 // DefaultPoll sees what the reported capacity does in a failover.

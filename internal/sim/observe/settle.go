@@ -13,11 +13,11 @@ import (
 	"strconv"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
 )
 
 // ErrPartial comes with a settlement that admits to lacking a shard.

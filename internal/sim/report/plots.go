@@ -5,10 +5,10 @@ import (
 	"math"
 	"strconv"
 
-	"prearm/internal/contract"
-	"prearm/internal/plan"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 )
 
 // A plot is what report.js draws in the element that bears its name.

@@ -11,7 +11,7 @@ import (
 	"io/fs"
 	"regexp"
 
-	"prearm/internal/console"
+	"prearm/internal/node/console"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 )

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/console/browser"
+	"prearm/internal/node/console/browser"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/report"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // aRun is one dip, with a node killed in its storm.

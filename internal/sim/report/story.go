@@ -10,7 +10,7 @@ import (
 
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 // A story is a run and its verdict, with the words that the page needs.

@@ -14,12 +14,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/client"
+	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/internal/node"
 	"prearm/internal/sim/link"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/topology"
 )
 
 // A Config says what to build, and where.

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/clock"
 	"prearm/internal/sim/rig"
+	"prearm/internal/sys/clock"
 )
 
 // profile fetches every process's CPU profile over the first storm, or over

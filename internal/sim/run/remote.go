@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api/client"
 	"prearm/internal/sim/fault"
-	"prearm/internal/sim/gather"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/multihost"
 	"prearm/internal/sim/observe"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 // gatherPatience is how long other machines may take to come up, and to send
@@ -58,7 +58,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 	if err := observer.AwaitCluster(ctx, gatherPatience); err != nil {
 		return err
 	}
-	collector, err := gather.Collect(r.Listener, gather.CollectorConfig{
+	collector, err := multihost.Collect(r.Listener, multihost.CollectorConfig{
 		Scenario: s, Hosts: r.Hosts, Secret: r.Profile.Token, Dir: r.Out.History(), Quota: r.Quota,
 		Now: func() history.Time { return observer.Stamp(time.Now()) },
 	})
@@ -124,7 +124,7 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 	return ctx.Err()
 }
 
-func (r Remote) collect(ctx context.Context, observer *observe.Observer, collector *gather.Collector, chatter *log.Logger) error {
+func (r Remote) collect(ctx context.Context, observer *observe.Observer, collector *multihost.Collector, chatter *log.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
 	chatter.Print("the run is over; waiting for the hosts' histories")

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"prearm/internal/client"
-	"prearm/internal/clock"
+	"prearm/api/client"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/observe"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 const (

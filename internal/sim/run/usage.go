@@ -10,10 +10,10 @@ import (
 	"sort"
 	"time"
 
-	"prearm/internal/clock"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 )
 
 const (

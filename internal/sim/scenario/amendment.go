@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/contract"
-	"prearm/internal/unit"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // An Amendment changes the contract while the fleet runs. What it leaves out

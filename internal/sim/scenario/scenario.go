@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/contract"
-	"prearm/internal/unit"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // A Scenario is a fleet, a grid, a network and a list of faults. Its times

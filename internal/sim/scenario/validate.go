@@ -7,7 +7,7 @@ import (
 
 	"prearm/internal/sim/liar"
 
-	"prearm/internal/contract"
+	"prearm/protocol/contract"
 )
 
 // A keyError says what is wrong with one key.

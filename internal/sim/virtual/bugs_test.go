@@ -16,13 +16,13 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/keeper"
-	"prearm/internal/ledger"
-	"prearm/internal/shard"
-	"prearm/internal/topology"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/shardserver"
+	"prearm/protocol/checkin"
 )
 
 // A bug runs as part of applying each entry, and returns what the state machine is to get.
@@ -228,7 +228,7 @@ func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
 		}
 		culprit = page.Devices[0].ID
 		return plantBug(func(_ topology.GroupID, data []byte) []byte {
-			_ = keeper.ReportsIn(data, func(id checkin.DeviceID, _ checkin.ReportNumber) { // the fleet group's entries hold none
+			_ = shardserver.ReportsIn(data, func(id checkin.DeviceID, _ checkin.ReportNumber) { // the fleet group's entries hold none
 				if id == culprit {
 					panic("a bug")
 				}

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/protocol/unit"
 )
 
 // twinDips has two dips of one shape, 30 s apart, so that a date which is 30 s

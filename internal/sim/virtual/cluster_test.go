@@ -15,14 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/client"
-	"prearm/internal/mesh/meshtest"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/node"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sim/witness"
-	"prearm/internal/topology"
 )
 
 const (

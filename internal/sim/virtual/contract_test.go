@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 func TestTheContractChangesUnderARunningFleet(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 // socketBuffer is how many datagrams wait at a socket; more are lost.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
+	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/node"
-	"prearm/internal/topology"
-	"prearm/internal/unit"
+	"prearm/protocol/unit"
 )
 
 func setShare(region string, share unit.Watts) chore {

@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/client"
-	"prearm/internal/fleet"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/core/fleet"
 	"prearm/internal/node"
-	"prearm/internal/plan"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The drills follow the steps of docs/operating.md. Each has a dip before the

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/udp"
 )
 
 // A wiretap keeps the datagrams that devices send, and counts both ways.

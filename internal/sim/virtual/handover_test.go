@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/contract"
+	"prearm/api"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/contract"
 )
 
 const (

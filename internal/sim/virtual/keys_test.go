@@ -11,18 +11,18 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/directory"
-	"prearm/internal/handshake"
-	"prearm/internal/handshake/handshaketest"
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/node"
-	"prearm/internal/plan"
-	"prearm/internal/seal"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/plan"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 func discardKeys(o *operator) error {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/contract"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
+	"prearm/protocol/contract"
 )
 
 // TestScenarios plays the project's scenarios at a fiftieth of their size, or

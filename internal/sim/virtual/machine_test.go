@@ -17,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"prearm/api/topology"
 	"prearm/internal/node"
 	"prearm/internal/sim/witness"
-	"prearm/internal/topology"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/unit"
 )
 
 // A machine is one node's disk, clock and cables. It is a fault.Node.

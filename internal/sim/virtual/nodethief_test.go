@@ -11,17 +11,17 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/clock"
-	"prearm/internal/fleet"
-	"prearm/internal/handshake/handshaketest"
-	"prearm/internal/mesh"
-	"prearm/internal/seal"
-	"prearm/internal/shard"
-	"prearm/internal/topology"
-	"prearm/internal/wire"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/seal"
+	"prearm/protocol/wire"
 )
 
 // An insider is a stolen node on the mesh. It says anything but what Raft says.

@@ -16,15 +16,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
-	"prearm/internal/clock"
+	"prearm/api"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/observe"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/udp"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
 )
 
 // patience is how long a cluster with no fault may take to form or to settle.

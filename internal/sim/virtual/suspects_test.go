@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/contract"
+	"prearm/api"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/unit"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // checkSuspects holds every run to this: however the nodes, the network and the

@@ -11,17 +11,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/api"
-	"prearm/internal/checkin"
-	"prearm/internal/client"
-	"prearm/internal/clock"
-	"prearm/internal/contract"
-	"prearm/internal/fleet"
-	"prearm/internal/handshake"
-	"prearm/internal/handshake/handshaketest"
-	"prearm/internal/seal"
-	"prearm/internal/udp"
-	"prearm/internal/unit"
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/node"
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/fault"

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/api"
+	"prearm/api"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/checkin"
 	"prearm/internal/node"
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
 )
 
 // RecordDisk adds to the history the reports that stopped node n holds in its

@@ -10,9 +10,9 @@ import (
 	wal "github.com/hashicorp/raft-wal"
 	"github.com/hashicorp/raft-wal/segment"
 
-	"prearm/internal/checkin"
-	"prearm/internal/keeper"
+	"prearm/internal/node/shardserver"
 	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
 )
 
 // The layout of raft-wal's segment files: a header that starts with a magic
@@ -77,6 +77,6 @@ func reportsIn(frame []byte, visit func(checkin.DeviceID, checkin.ReportNumber))
 	defer func() { _ = recover() }()
 	var entry raft.Log
 	if new(wal.BinaryCodec).Decode(frame, &entry) == nil && entry.Type == raft.LogCommand {
-		_ = keeper.ReportsIn(entry.Data, visit)
+		_ = shardserver.ReportsIn(entry.Data, visit)
 	}
 }

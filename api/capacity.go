@@ -1,0 +1,134 @@
+package api
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Capacity is the reserve as one node read it, during one call.
+type Capacity struct {
+	Time    time.Time        `json:"time" doc:"When the reading began, by the cluster's clock."`
+	Node    int              `json:"node" doc:"The node that read it."`
+	Product contract.Product `json:"product" enum:"static,droop" doc:"The product that shards are ordered to provide now."`
+	Change  *Change          `json:"change,omitempty" doc:"Present while a change of contract rolls out."`
+
+	Fleet    Reserve        `json:"fleet"`
+	Regions  []Region       `json:"regions"`
+	Shards   []ShardReading `json:"shards"`
+	Loans    []Loan         `json:"loans"`
+	Warnings []Warning      `json:"warnings"`
+}
+
+// A Region is one region's part of the reserve.
+type Region struct {
+	Name string `json:"name"`
+	Reserve
+}
+
+// A Reserve sums some shards. Its shares and loans cover all of them; its
+// other figures cover only those that were heard.
+type Reserve struct {
+	Share      unit.Watts `json:"share_w" doc:"What the contract asks for."`
+	Ordered    unit.Watts `json:"ordered_w" doc:"The share that shards are ordered to fill now. During a change it is the lesser of the old and the new."`
+	ShareLimit unit.Watts `json:"share_limit_w" doc:"The share that bounds the plans in force. During a change it is still the old one."`
+
+	Armed     unit.Watts `json:"armed_w" doc:"The floor: what is surely armed. A shard that was not heard adds nothing."`
+	Ceiling   unit.Watts `json:"ceiling_w" doc:"What might respond."`
+	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w."`
+	Planned   unit.Watts `json:"planned_w" doc:"The newest plans sent, acknowledged or not."`
+	Offered   unit.Watts `json:"offered_w" doc:"What devices say they could deliver."`
+	Fallbacks unit.Watts `json:"fallbacks_w" doc:"Every enrolled device's fallback."`
+	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
+
+	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz."`
+	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`
+
+	Lent        unit.Watts `json:"lent_w" doc:"Budget that other regions cover."`
+	Borrowed    unit.Watts `json:"borrowed_w" doc:"Budget covered for other regions. While a region relearns its plans in a new epoch, the most that this can be."`
+	BorrowLimit unit.Watts `json:"borrow_limit_w" doc:"The most that the contract lets it cover for other regions."`
+
+	Devices Headcount `json:"devices"`
+	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`
+
+	Silent    int        `json:"silent_shards" doc:"Shards that answered, but have heard hardly any of their devices for most of a check-in period."`
+	Unknown   int        `json:"unknown_shards" doc:"Shards that were not heard."`
+	LastKnown *LastKnown `json:"last_known,omitempty" doc:"What the unheard shards last said, if this node knows. It is in no other figure."`
+}
+
+// A Headcount sorts devices by what the ledger knows of them.
+type Headcount struct {
+	Enrolled   int `json:"enrolled"`
+	Leased     int `json:"leased" doc:"Surely hold a valid plan."`
+	Armed      int `json:"armed" doc:"Leased, with a share."`
+	Fallback   int `json:"fallback" doc:"May be on their fallback: enrolled and not leased."`
+	Pending    int `json:"pending" doc:"Were sent new terms, and have not yet acknowledged them."`
+	Responding int `json:"responding" doc:"Last said that an activation is running."`
+	Suspect    int `json:"suspect" doc:"Have broken a bound in the last hour, and are not suspended."`
+	Suspended  int `json:"suspended"`
+}
+
+// LastKnown holds old figures, apart from current ones.
+type LastKnown struct {
+	Age     Seconds    `json:"age_s" doc:"Of the oldest."`
+	Armed   unit.Watts `json:"armed_w"`
+	Ceiling unit.Watts `json:"ceiling_w"`
+	Devices Headcount  `json:"devices"`
+}
+
+// A ShardReading is what one shard added to a Capacity.
+type ShardReading struct {
+	ID       checkin.ShardID `json:"id"`
+	Region   string          `json:"region"`
+	Heard    bool            `json:"heard"`
+	Learning bool            `json:"learning,omitempty" doc:"Restored from a backup, and waiting for forgotten plans to expire."`
+	Ordered  unit.Watts      `json:"ordered_w"`
+	Armed    unit.Watts      `json:"armed_w"`
+	Ceiling  unit.Watts      `json:"ceiling_w"`
+	Devices  Headcount       `json:"devices"`
+
+	LastKnown *LastKnown `json:"last_known,omitempty"`
+}
+
+// A Loan is budget that one region covers for another.
+type Loan struct {
+	Lender   string     `json:"lender" doc:"The region that cannot fill its share."`
+	Borrower string     `json:"borrower" doc:"The region that covers for it."`
+	Watts    unit.Watts `json:"w" doc:"The larger of the two sides' accounts."`
+}
+
+// A Change is a new contract on its way in. Shares shrink first, and grow only
+// when no shard is left to wait for.
+type Change struct {
+	Since   time.Time         `json:"since"`
+	Waiting []checkin.ShardID `json:"waiting_for_shards"`
+}
+
+// The severities of a Warning.
+const (
+	Notice   = "notice"
+	Degraded = "warning"
+	Critical = "critical"
+)
+
+// A Warning is something that an operator should know, and what to do about it.
+type Warning struct {
+	Code     string `json:"code" doc:"Stable, for programs."`
+	Severity string `json:"severity" enum:"notice,warning,critical"`
+	Region   string `json:"region,omitempty"`
+	Message  string `json:"message"`
+	Remedy   string `json:"remedy"`
+}
+
+// Seconds is a duration, as JSON has it.
+type Seconds float64
+
+// InSeconds converts d.
+func InSeconds(d time.Duration) Seconds { return Seconds(d.Seconds()) }
+
+// Duration converts s, to the nearest millisecond.
+func (s Seconds) Duration() time.Duration {
+	return time.Duration(float64(s) * float64(time.Second)).Round(time.Millisecond)
+}

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"prearm/api"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+)
+
+// An Anchor is what was fixed, off line, when the cluster was founded. A home
+// trusts its credential for good, so a node that has been stolen must not be
+// able to write one of its own choosing.
+type Anchor struct {
+	Authority checkin.PublicKey `json:"authority"`
+	// Envelope is every device's, but for the fallback.
+	Envelope api.Envelope `json:"envelope"`
+}
+
+// checkCredentials makes sure that a node has answered applicants truly.
+func (c *Client) checkCredentials(ctx context.Context, applicants []api.Applicant, credentials []api.Credential) error {
+	if c.anchor == nil {
+		return nil
+	}
+	keys, err := c.Keys(ctx)
+	if err != nil {
+		return err
+	}
+	listed, err := directory.Open(c.anchor.Authority, keys.Directory)
+	for i := 0; err == nil && i < len(credentials); i++ {
+		err = c.anchor.Check(applicants[i], &credentials[i], listed)
+	}
+	if err != nil {
+		return fmt.Errorf("a node's answer is not to be trusted, as %w: enrol again if nodes have just been changed, and otherwise treat that node as stolen", err)
+	}
+	return nil
+}
+
+// Check says what is wrong with an applicant's credential, given a true directory.
+func (a *Anchor) Check(applicant api.Applicant, c *api.Credential, listed *directory.Directory) error {
+	envelope := c.Envelope
+	envelope.Fallback = a.Envelope.Fallback
+	switch {
+	case c.Applicant != applicant:
+		return errors.New("a credential is for other equipment")
+	case c.Authority != a.Authority || c.Serial > listed.Serial:
+		return errors.New("a credential names another authority or directory")
+	case envelope != a.Envelope || c.Envelope.Fallback > c.Rating:
+		return errors.New("a credential has another envelope")
+	}
+	seen := make(map[string]bool, len(c.Doors))
+	for _, door := range c.Addresses() {
+		if n := listed.At(door.UDP); n == nil || n.HTTPS != door.HTTPS {
+			return fmt.Errorf("the authority has not signed the door %s", door.UDP)
+		}
+		seen[door.UDP] = true
+	}
+	if len(seen) < min(len(listed.Nodes), len(checkin.Doors{})) {
+		return errors.New("a credential has too few doors")
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"prearm/api"
+	"prearm/protocol/checkin"
+)
+
+func fetch[T any](ctx context.Context, c *Client, r request) (T, error) {
+	var out T
+	err := c.call(ctx, r, &out)
+	return out, err
+}
+
+func get(path string) request { return request{method: http.MethodGet, path: path} }
+
+// quick is a read that a node answers from what it can see at once.
+func quick(path string) request {
+	return request{method: http.MethodGet, path: path, patience: quickPatience}
+}
+
+// Ready returns nil if a node is ready to serve devices.
+func (c *Client) Ready(ctx context.Context) error { return c.call(ctx, quick("/readyz"), nil) }
+
+// Whoami returns the name and role of the client's token.
+func (c *Client) Whoami(ctx context.Context) (api.Token, error) {
+	return fetch[api.Token](ctx, c, quick("/v1/whoami"))
+}
+
+// Capacity reads the reserve now.
+func (c *Client) Capacity(ctx context.Context) (api.Capacity, error) {
+	return fetch[api.Capacity](ctx, c, quick("/v1/capacity"))
+}
+
+// WatchCapacity passes on a reading a second, until ctx ends or the node is lost.
+func (c *Client) WatchCapacity(ctx context.Context, each func(api.Capacity)) error {
+	body, err := c.open(ctx, quick("/v1/capacity/stream"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for lines := bufio.NewReader(body); ; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		if data, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
+			var capacity api.Capacity
+			if err := json.Unmarshal(data, &capacity); err != nil {
+				return err
+			}
+			each(capacity)
+		}
+	}
+}
+
+// Cluster returns one node's view of the nodes and groups.
+func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
+	return fetch[api.Cluster](ctx, c, quick("/v1/cluster"))
+}
+
+// Contract returns the contract.
+func (c *Client) Contract(ctx context.Context) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, quick("/v1/contract"))
+}
+
+// SetContract sets the standing contract, and books or changes blocks. Other
+// booked blocks stay. It returns once the change has begun.
+func (c *Client) SetContract(ctx context.Context, contract api.Contract) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract", body: contract})
+}
+
+// CancelBlock cancels the booked block that starts at the given time.
+func (c *Client) CancelBlock(ctx context.Context, from time.Time) (api.ContractStatus, error) {
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano)})
+}
+
+// Device returns what the cluster knows of a device.
+func (c *Client) Device(ctx context.Context, id checkin.DeviceID) (api.Device, error) {
+	return fetch[api.Device](ctx, c, get("/v1/devices/"+id.String()))
+}
+
+// A DeviceFilter narrows the roster. Its zero value is the first page of all of it.
+type DeviceFilter struct {
+	Region, Name, After string
+	Limit               int // of the page; 100 if zero
+}
+
+// Devices returns a page of the roster.
+func (c *Client) Devices(ctx context.Context, f DeviceFilter) (api.DevicePage, error) {
+	query := url.Values{"region": {f.Region}, "name": {f.Name}, "after": {f.After}}
+	if f.Limit != 0 {
+		query.Set("limit", fmt.Sprint(f.Limit))
+	}
+	return fetch[api.DevicePage](ctx, c, get("/v1/devices?"+query.Encode()))
+}
+
+// Activations returns a device's saved reports.
+func (c *Client) Activations(ctx context.Context, id checkin.DeviceID) ([]api.Activation, error) {
+	return fetch[[]api.Activation](ctx, c, get("/v1/devices/"+id.String()+"/activations"))
+}
+
+// Revoke shuts a device out for good. It needs the authority.
+func (c *Client) Revoke(ctx context.Context, id checkin.DeviceID) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String(), nil, nil)
+}
+
+// Disown revokes a device that was never the fleet's, and frees its share at once.
+func (c *Client) Disown(ctx context.Context, id checkin.DeviceID) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/devices/"+id.String()+"?disown=true", nil, nil)
+}
+
+// Frequency returns the last minutes of the reference meter's trace.
+func (c *Client) Frequency(ctx context.Context) (api.Trace, error) {
+	return fetch[api.Trace](ctx, c, get("/v1/frequency"))
+}
+
+// Events returns every event, oldest first.
+func (c *Client) Events(ctx context.Context) ([]api.Event, error) {
+	return fetch[[]api.Event](ctx, c, get("/v1/events?limit=0"))
+}
+
+// Settle makes a new revision of an event's statement if more has been saved
+// since the last, and returns the latest.
+func (c *Client) Settle(ctx context.Context, event uint64) (api.Statement, error) {
+	path := fmt.Sprintf("/v1/events/%d/statements", event)
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, patience: longPatience})
+}
+
+// Statements returns every revision of an event's statement.
+func (c *Client) Statements(ctx context.Context, event uint64) ([]api.Statement, error) {
+	return fetch[[]api.Statement](ctx, c, get(fmt.Sprintf("/v1/events/%d/statements", event)))
+}
+
+// CloseStatement makes the given revision, which must be the latest, final.
+func (c *Client) CloseStatement(ctx context.Context, event uint64, revision int) (api.Statement, error) {
+	path := fmt.Sprintf("/v1/events/%d/statements/%d/close", event, revision)
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path})
+}
+
+// ReopenStatement lets a closed statement have new revisions. It needs the authority.
+func (c *Client) ReopenStatement(ctx context.Context, event uint64) error {
+	return c.Call(ctx, http.MethodPost, fmt.Sprintf("/v1/events/%d/reopen", event), nil, nil)
+}
+
+// A File is one of the forms in which a statement is exported.
+type File string
+
+// The files of a statement.
+const (
+	RecordsCSV     File = "records.csv"
+	RecordsParquet File = "records.parquet"
+	SeriesCSV      File = "series.csv"
+)
+
+// Export copies one file of a revision to w. If it fails, what w got is not whole.
+func (c *Client) Export(ctx context.Context, event uint64, revision int, file File, w io.Writer) error {
+	body, err := c.Open(ctx, http.MethodGet, fmt.Sprintf("/v1/events/%d/statements/%d/%s", event, revision, file))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, body)
+	return err
+}
+
+func period(from, to time.Time) string {
+	query := url.Values{}
+	for name, t := range map[string]time.Time{"from": from, "to": to} {
+		if !t.IsZero() {
+			query.Set(name, t.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return query.Encode()
+}
+
+// Strays lists saved activations that are in no statement: those of the period,
+// and all that are undated. With zero times the period is the last day.
+func (c *Client) Strays(ctx context.Context, from, to time.Time) (api.Strays, error) {
+	return fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: "/v1/strays?" + period(from, to), patience: longPatience})
+}
+
+// Availability returns the half hours of a period; with zero times, of the last day.
+func (c *Client) Availability(ctx context.Context, from, to time.Time) ([]api.HalfHour, error) {
+	return fetch[[]api.HalfHour](ctx, c, get("/v1/availability?"+period(from, to)))
+}
+
+// Tokens lists the tokens, without their secrets.
+func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
+	return fetch[[]api.Token](ctx, c, quick("/v1/tokens"))
+}
+
+// CreateToken makes a token with the usual life, and returns it with its secret.
+func (c *Client) CreateToken(ctx context.Context, name, role string) (api.Token, error) {
+	return c.RequestToken(ctx, api.TokenRequest{Name: name, Role: role})
+}
+
+// RequestToken makes a token, and returns it with its secret.
+func (c *Client) RequestToken(ctx context.Context, r api.TokenRequest) (api.Token, error) {
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/tokens", body: r, once: true})
+}
+
+// ResetTokens ends every token, and returns a new one that may administer. It needs the authority.
+func (c *Client) ResetTokens(ctx context.Context) (api.Token, error) {
+	return fetch[api.Token](ctx, c, request{method: http.MethodPost, path: "/v1/token-resets"})
+}
+
+// RevokeToken ends a token.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil, nil)
+}
+
+// Keys returns the signed directory, and the epochs of the secrets.
+func (c *Client) Keys(ctx context.Context) (api.Keys, error) {
+	return fetch[api.Keys](ctx, c, get("/v1/keys"))
+}
+
+// RotateKeys returns once there is a new secret behind the devices' traffic keys.
+func (c *Client) RotateKeys(ctx context.Context, r api.Rotation) (api.Keys, error) {
+	return fetch[api.Keys](ctx, c, request{method: http.MethodPost, path: "/v1/keys/rotations", body: r})
+}
+
+// Publish gives the cluster a newer directory that the authority has signed.
+func (c *Client) Publish(ctx context.Context, directory []byte) error {
+	return c.Call(ctx, http.MethodPut, "/v1/keys/directory", api.Publication{Directory: directory}, nil)
+}

@@ -1,0 +1,217 @@
+// Package client calls a cluster's API, through whichever node answers.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"prearm/api"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// How long a node may take to begin its answer before the next is tried: one
+	// that is paused accepts a request and says nothing.
+	quickPatience = 3 * time.Second
+	slowPatience  = 10 * time.Second // for the nodes after it, in case all wait for slow disks
+	usualPatience = 40 * time.Second
+	longPatience  = 10 * time.Minute
+)
+
+// A Client is safe for concurrent use. An error that a node gave is an *api.Problem.
+type Client struct {
+	nodes   []string
+	token   string
+	anchor  *Anchor
+	http    *http.Client
+	current atomic.Int64 // the node to try first
+}
+
+// A Dialer opens TCP connections.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// New returns a client for the profile's cluster. It makes no call yet.
+func New(p Profile) (*Client, error) {
+	return NewWithDialer(p, (&net.Dialer{Timeout: connectTimeout}).DialContext)
+}
+
+// NewWithDialer is New, on a network of the caller's.
+func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(p.CA)) {
+		return nil, errors.New("the profile's ca holds no certificate: use the profile that prearm init wrote")
+	}
+	if len(p.Nodes) == 0 {
+		return nil, errors.New("the profile names no nodes: list their API addresses under nodes")
+	}
+	transport := &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     &tls.Config{RootCAs: roots, ServerName: p.ServerName, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: 8,
+		IdleConnTimeout:     time.Minute,
+	}
+	if p.Authority != nil {
+		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
+	}
+	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: &http.Client{Transport: transport}}, nil
+}
+
+// At returns a client that calls only the profile's i-th node, and shares c's connections.
+func (c *Client) At(i int) *Client {
+	return &Client{nodes: c.nodes[i : i+1], token: c.token, anchor: c.anchor, http: c.http}
+}
+
+// WithToken returns a client that has another token, and shares c's connections.
+func (c *Client) WithToken(secret string) *Client {
+	return &Client{nodes: c.nodes, token: secret, anchor: c.anchor, http: c.http}
+}
+
+// Prefer makes c try the i-th node first, counting round the list. Many
+// clients that start together use it to spread their load.
+func (c *Client) Prefer(i int) { c.current.Store(int64(i % len(c.nodes))) }
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+type request struct {
+	method, path string
+	body         any
+	patience     time.Duration // usualPatience if zero
+	once         bool          // a repeat would not be harmless
+}
+
+// Call sends in as JSON, unless it is nil, and decodes the answer into out,
+// unless that is nil. The request may reach more than one node.
+func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
+	return c.call(ctx, request{method: method, path: path, body: in}, out)
+}
+
+// Open returns the body of an answer, for the caller to read and close.
+func (c *Client) Open(ctx context.Context, method, path string) (io.ReadCloser, error) {
+	return c.open(ctx, request{method: method, path: path, patience: longPatience})
+}
+
+func (c *Client) call(ctx context.Context, r request, out any) error {
+	var err error
+	for range c.nodes {
+		var body io.ReadCloser
+		if body, err = c.open(ctx, r); err != nil {
+			return err
+		}
+		var text []byte
+		text, err = io.ReadAll(body)
+		body.Close()
+		switch {
+		case err == nil && out == nil:
+			return nil
+		case err == nil:
+			return json.Unmarshal(text, out)
+		case r.once || ctx.Err() != nil:
+			return err
+		}
+	}
+	return err
+}
+
+// open tries each node in turn, until one answers or refuses.
+func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
+	var payload []byte
+	if r.body != nil {
+		var err error
+		if payload, err = json.Marshal(r.body); err != nil {
+			return nil, err
+		}
+	}
+	first := int(c.current.Load())
+	var failure error
+	for i := range c.nodes {
+		node := (first + i) % len(c.nodes)
+		body, err := c.try(ctx, c.nodes[node], r, payload)
+		if r.patience == quickPatience {
+			r.patience = slowPatience
+		}
+		problem, answered := errors.AsType[*api.Problem](err)
+		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
+			c.Prefer(node)
+			return body, err
+		}
+		if answered || failure == nil {
+			failure = err
+		}
+		if ctx.Err() != nil || r.once && !undelivered(err) {
+			c.Prefer(node + 1)
+			return nil, err
+		}
+	}
+	if errors.As(failure, new(x509.UnknownAuthorityError)) {
+		failure = fmt.Errorf("the profile is for another cluster, or is from before a restore; use this cluster's operator/profile.json: %w", failure)
+	} else if _, answered := errors.AsType[*api.Problem](failure); !answered {
+		failure = fmt.Errorf("no node answered; check that they run, and the addresses in the profile: %w", failure)
+	}
+	return nil, failure
+}
+
+func undelivered(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+func (c *Client) try(ctx context.Context, node string, r request, payload []byte) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	req, err := http.NewRequestWithContext(ctx, r.method, "https://"+node+r.path, bytes.NewReader(payload))
+	if err != nil {
+		cancel(err)
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // a check on the cluster's clocks
+	if r.patience == 0 {
+		r.patience = usualPatience
+	}
+	timer := time.AfterFunc(r.patience, func() { cancel(fmt.Errorf("silent for %v", r.patience)) })
+	resp, err := c.http.Do(req)
+	timer.Stop()
+	if err != nil {
+		cancel(err)
+		return nil, err
+	}
+	body := &answer{resp.Body, timer, r.patience, cancel}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return body, nil
+	}
+	defer body.Close()
+	problem := &api.Problem{Title: resp.Status, Status: resp.StatusCode}
+	_ = json.NewDecoder(body).Decode(problem) // a proxy's error page leaves the status to speak
+	return nil, problem
+}
+
+// An answer is a body that fails when its node falls silent.
+type answer struct {
+	body     io.ReadCloser
+	timer    *time.Timer
+	patience time.Duration
+	cancel   context.CancelCauseFunc
+}
+
+func (a *answer) Read(p []byte) (int, error) {
+	a.timer.Reset(a.patience)
+	defer a.timer.Stop()
+	return a.body.Read(p)
+}
+
+func (a *answer) Close() error {
+	defer a.cancel(nil)
+	return a.body.Close()
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+)
+
+// enrolmentsAtOnce keeps the node busy while this side encodes and decodes.
+const enrolmentsAtOnce = 4
+
+// Enroll enrols any number of devices, and returns their credentials in the
+// same order. Enrolling a device again gives the same credential. If progress
+// is not nil, it is told how many are done.
+func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress func(done int)) ([]api.Credential, error) {
+	credentials := make([]api.Credential, len(devices))
+	err := inBatches(ctx, devices, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+		var out api.Enrolment
+		if err := c.Call(ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: batch}, &out); err != nil {
+			return err
+		}
+		if len(out.Devices) != len(batch) {
+			return fmt.Errorf("asked to enrol %d devices, and got %d credentials", len(batch), len(out.Devices))
+		}
+		copy(credentials[first:], out.Devices)
+		return nil
+	})
+	if err == nil {
+		err = c.checkCredentials(ctx, devices, credentials)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// Vet returns the error that Enroll would meet, and enrols nothing.
+func (c *Client) Vet(ctx context.Context, devices []api.Applicant, progress func(done int)) error {
+	return inBatches(ctx, devices, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
+		return c.Call(ctx, http.MethodPost, "/v1/devices?dry_run=true", api.Applications{Devices: batch}, nil)
+	})
+}
+
+func inBatches(ctx context.Context, devices []api.Applicant, progress func(int), send func(context.Context, int, []api.Applicant) error) error {
+	var (
+		mu   sync.Mutex
+		done int
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(enrolmentsAtOnce)
+	for first := 0; first < len(devices); first += api.MaxEnrolment {
+		batch := devices[first:min(first+api.MaxEnrolment, len(devices))]
+		group.Go(func() error {
+			if err := send(ctx, first, batch); err != nil {
+				return renumber(err, first)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if done += len(batch); progress != nil {
+				progress(done)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// renumber makes a problem count devices from the start of the caller's list,
+// and not of one batch.
+func renumber(err error, first int) error {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		for i, fault := range problem.Errors {
+			if row, ok := fault.Device(); ok {
+				problem.Errors[i] = api.DeviceFault(first+row, fault.Message)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"prearm/api"
+)
+
+// traceReach is how far from an event the trace can affect its statement.
+const traceReach = 35 * time.Second
+
+// PostMeter adds samples, in order of time, to the reference meter's trace.
+func (c *Client) PostMeter(ctx context.Context, samples []api.Sample) error {
+	return c.postSamples(ctx, "/v1/meter", samples, api.MaxSamples)
+}
+
+// ImportMeter is PostMeter, but stops at samples that contradict the trace.
+func (c *Client) ImportMeter(ctx context.Context, samples []api.Sample) error {
+	return c.postSamples(ctx, "/v1/meter?must_agree=true", samples, api.MaxSamples)
+}
+
+// postSamples sends so many at a time, or fewer where the cluster finds that too much work.
+func (c *Client) postSamples(ctx context.Context, path string, samples []api.Sample, atOnce int) error {
+	for chunk := range slices.Chunk(samples, atOnce) {
+		err := c.Call(ctx, http.MethodPost, path, api.Trace{Samples: chunk}, nil)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge && len(chunk) > 1 {
+			err = c.postSamples(ctx, path, chunk, (len(chunk)+1)/2)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EventsDuring returns the events that meet a period, oldest first.
+func (c *Client) EventsDuring(ctx context.Context, from, to time.Time) ([]api.Event, error) {
+	events, err := c.Events(ctx)
+	return slices.DeleteFunc(events, func(e api.Event) bool { return e.End.Before(from) || e.Start.After(to) }), err
+}
+
+// ReplaceMeter puts a true recording, of any length, in the place of what the
+// meter said of the same period. It then makes a new revision of each statement
+// that was affected. If it fails part of the way, it can be repeated. It
+// needs the authority.
+func (c *Client) ReplaceMeter(ctx context.Context, r api.Recording) (api.Replacement, error) {
+	from, to := r.Period()
+	from, to = from.Add(-traceReach), to.Add(traceReach)
+	before, err := c.EventsDuring(ctx, from, to)
+	if err != nil {
+		return api.Replacement{}, err
+	}
+	for _, part := range split(r) {
+		if err := c.Call(ctx, http.MethodPut, "/v1/meter", part, nil); err != nil {
+			return api.Replacement{}, err
+		}
+	}
+	after, err := c.EventsDuring(ctx, from, to)
+	if err != nil {
+		return api.Replacement{}, err
+	}
+
+	replacement := api.Replacement{Events: after, Withdrawn: []api.Event{}}
+	remains := make(map[uint64]bool, len(after))
+	for i, e := range after {
+		remains[e.ID] = true
+		if e.Statement == nil {
+			continue
+		}
+		statement, err := c.Settle(ctx, e.ID)
+		if err != nil {
+			return replacement, fmt.Errorf("the trace is replaced, but event %d must still be settled: %w", e.ID, err)
+		}
+		after[i].Statement = &statement
+	}
+	for _, e := range before {
+		if !remains[e.ID] {
+			e.State = "withdrawn"
+			replacement.Withdrawn = append(replacement.Withdrawn, e)
+		}
+	}
+	return replacement, nil
+}
+
+// split cuts a recording into parts that each fit a request. A part starts with
+// the last sample of the one before, so that nothing old is left between them.
+func split(r api.Recording) []api.Recording {
+	var parts []api.Recording
+	for len(r.Samples) > api.MaxSamples {
+		part := r
+		part.Samples = r.Samples[:api.MaxSamples]
+		part.To = time.Time{}
+		parts = append(parts, part)
+		r.Samples = r.Samples[api.MaxSamples-1:]
+		r.From = time.Time{}
+	}
+	return append(parts, r)
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	"prearm/api"
+)
+
+// AddNode adds a node, or replaces a dead one. Seats move to it once it runs.
+func (c *Client) AddNode(ctx context.Context, n api.Newcomer) (api.Admission, error) {
+	return fetch[api.Admission](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: n, once: n.Replaces != ""})
+}
+
+// DrainNode returns once a node's seats are set to move to the others.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(name)+"/drain", nil, nil)
+}
+
+// RemoveNode shuts out a node that has been drained.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil, nil)
+}
+
+// Decide gives the authority's word to the waiting seats of every node within
+// reach. It calls each itself, as no node takes a decision from another.
+func (c *Client) Decide(ctx context.Context, d api.Decision) (api.Told, error) {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return api.Told{}, err
+	}
+	d.Time = cluster.Time
+	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
+	var told api.Told
+	for i, n := range cluster.Nodes {
+		if n.Reachable && failures[i] == nil {
+			told.Nodes = append(told.Nodes, n.Name)
+		}
+	}
+	if len(told.Nodes) == 0 {
+		return told, cmp.Or(failures...)
+	}
+	return told, nil
+}
+
+// callEach calls every node within reach at once, and returns their errors in the order of the nodes.
+func (c *Client) callEach(cluster api.Cluster, call func(one *Client) error) []error {
+	failures := make([]error, len(cluster.Nodes))
+	var calls sync.WaitGroup
+	for i, n := range cluster.Nodes {
+		if n.Reachable {
+			calls.Go(func() { failures[i] = call(&Client{nodes: []string{n.API}, token: c.token, http: c.http}) })
+		}
+	}
+	calls.Wait()
+	return failures
+}
+
+// Backup copies a backup to w. If it fails, what w got is not whole.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	body, err := c.Open(ctx, http.MethodGet, "/v1/backup")
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, body)
+	return err
+}
+
+// Skip has a halted group leave out the entry that it cannot apply.
+func (c *Client) Skip(ctx context.Context, skip api.Skip) error {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	// Only the group's leader can refuse, and the others would wait for it in vain.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var done atomic.Bool
+	failures := c.callEach(cluster, func(one *Client) error {
+		err := one.Call(ctx, http.MethodPost, "/v1/skips", skip, nil)
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusConflict {
+			stop(err)
+		}
+		done.CompareAndSwap(false, err == nil)
+		return err
+	})
+	if done.Load() {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), cmp.Or(failures...))
+}

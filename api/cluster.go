@@ -1,0 +1,250 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/api/auditlog"
+	"prearm/api/topology"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/directory"
+	"prearm/protocol/unit"
+)
+
+// Cluster is the nodes and their groups, as one node sees them. It needs no quorum.
+type Cluster struct {
+	Name     string        `json:"name"`
+	Time     time.Time     `json:"time"`
+	Clock    Clock         `json:"clock"`
+	Node     int           `json:"node" doc:"The node that answered."`
+	Epoch    uint64        `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
+	KeyEpoch checkin.Epoch `json:"key_epoch"`
+	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
+
+	Nodes    []Node    `json:"nodes"`
+	Zones    []Zone    `json:"zones,omitempty" doc:"Absent if no node has a zone."`
+	Groups   []Group   `json:"groups"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// A Node is one coordinator.
+type Node struct {
+	ID         int     `json:"id"`
+	Name       string  `json:"name"`
+	API        string  `json:"api"`
+	Door       string  `json:"door"`
+	Zone       string  `json:"zone,omitempty"`
+	Reachable  bool    `json:"reachable"`
+	Draining   bool    `json:"draining,omitempty"`
+	Version    string  `json:"version,omitempty" doc:"Of its program."`
+	ClockAhead Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
+
+	RestartWaitsFor []int `json:"restart_waits_for,omitempty" doc:"Absent nodes. If this node restarted now, groups would stop until those were back or declared stopped."`
+}
+
+// A Zone is the nodes that one fault can reach, and what their loss would do now.
+type Zone struct {
+	Name    string   `json:"name" doc:"Empty for the nodes that have no zone."`
+	Nodes   []int    `json:"nodes"`
+	Groups  []int    `json:"stops_groups,omitempty" doc:"Groups that have a majority now, and would have none without this zone."`
+	Regions []string `json:"stops_regions,omitempty" doc:"The regions that those groups serve."`
+}
+
+// A Group is one Raft group: the fleet group, which is 0, or a shard.
+type Group struct {
+	ID     int    `json:"id"`
+	Region string `json:"region,omitempty"`
+	Leader *int   `json:"leader,omitempty" doc:"The node that leads it, if any is known to."`
+	Seats  []Seat `json:"seats"`
+}
+
+// The states of a Seat.
+const (
+	SeatLeading    = "leader"
+	SeatFollowing  = "follower"
+	SeatCatchingUp = "catching_up"
+	SeatInCensus   = "census"
+	SeatHalted     = "halted"
+	SeatUnknown    = "unknown"
+)
+
+// A Seat is one of a group's five places.
+type Seat struct {
+	Node       int    `json:"node" doc:"Zero while the seat is vacant."`
+	State      string `json:"state" enum:"leader,follower,catching_up,census,halted,unknown"`
+	Applied    uint64 `json:"applied" doc:"The last log entry applied."`
+	Waiting    string `json:"waiting,omitempty" doc:"Why it has not caught up."`
+	WaitingFor []int  `json:"waiting_for,omitempty" doc:"Nodes that must answer before this seat may take part."`
+
+	Halt       *Halt       `json:"halt,omitempty" doc:"The log entry that it cannot apply."`
+	Agreed     uint64      `json:"agreed" doc:"The last log entry at which a majority had this seat's state."`
+	Disputed   uint64      `json:"disputed,omitempty" doc:"A later entry at which the states differed, and none had a majority."`
+	Divergence *Divergence `json:"divergence,omitempty" doc:"When its state was last outvoted, and refilled."`
+}
+
+// A Contract is what has been sold: terms, standing shares, and blocks of time
+// in which other shares apply.
+type Contract struct {
+	Product  contract.Product      `json:"product" enum:"static,droop"`
+	Lease    Seconds               `json:"lease_s" doc:"How long a plan lives."`
+	CheckIn  Seconds               `json:"check_in_s,omitempty" doc:"The mean time between renewals; unless given it stays as it is, or a sixth of the lease if it was that."`
+	Sustain  Seconds               `json:"sustain_s" doc:"How long a device must be able to hold its share."`
+	Fallback *int                  `json:"fallback_percent,omitempty" doc:"The part of a region's share handed out as fallbacks at enrolment; unless given it stays as it is."`
+	Covers   map[string]int        `json:"cover_percent,omitempty" doc:"By region, how much it may take on for others, as a percentage of its own share. A region that is left out stays as it is; at first that is 25."`
+	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
+	Blocks   []Block               `json:"blocks,omitempty" doc:"To book, or to change those with the same start. Other booked blocks stay."`
+}
+
+// A Block is a period of delivery with shares of its own.
+type Block struct {
+	From    time.Time             `json:"from"`
+	To      time.Time             `json:"to"`
+	Product *contract.Product     `json:"product,omitempty" enum:"static,droop" doc:"Unless given, the standing product when it is first booked."`
+	Shares  map[string]unit.Watts `json:"shares_w" doc:"A region left out keeps its standing share, or the one already booked."`
+}
+
+// ContractStatus is the contract, and how far it has come into force.
+type ContractStatus struct {
+	Contract Contract `json:"contract"`
+	Ordered  Contract `json:"ordered" doc:"What shards are ordered to provide now."`
+	Revision uint64   `json:"revision" doc:"Of the orders."`
+	Changing bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
+}
+
+// A Token is a credential for this API.
+type Token struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role" enum:"meter,read,operate,administer,authority"`
+	Created time.Time `json:"created,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
+	Secret  string    `json:"secret,omitempty" doc:"Shown once, when the token is made."`
+}
+
+// A TokenRequest asks for a new token.
+type TokenRequest struct {
+	Name string  `json:"name"`
+	Role string  `json:"role" enum:"meter,read,operate,administer"`
+	Life Seconds `json:"life_s,omitempty" doc:"How long it lasts: 90 days unless given, and 366 at most."`
+}
+
+// Keys is the public side of what protects the devices' traffic.
+type Keys struct {
+	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory."`
+	Directory []byte            `json:"directory" doc:"The authority's signed list of nodes, as homes are given it."`
+	Serial    uint64            `json:"serial" doc:"The directory's."`
+	Nodes     []directory.Node  `json:"nodes" doc:"What the directory lists."`
+	Secrets   []Secret          `json:"secrets" doc:"Those that are good now, oldest first."`
+}
+
+// A Secret names one of those from which traffic keys are derived. No route gives its value.
+type Secret struct {
+	Epoch checkin.Epoch `json:"epoch"`
+	Made  time.Time     `json:"made"`
+}
+
+// A Rotation asks for a new secret.
+type Rotation struct {
+	Discard bool `json:"discard,omitempty" doc:"Destroy the old secrets now, and not in 12 hours. Every home must then make a handshake before its next check-in."`
+}
+
+// A Publication is a new directory.
+type Publication struct {
+	Directory []byte `json:"directory"`
+}
+
+// An AuditEntry is one change, and who asked for it.
+type AuditEntry struct {
+	Number uint64    `json:"number"`
+	Time   time.Time `json:"time"`
+	Actor  string    `json:"actor" doc:"A token's name, authority, or prearm itself."`
+	Action string    `json:"action"`
+	Hash   string    `json:"hash" doc:"SHA-256, in hex, of five lines: the hash before, number, time in Unix milliseconds, actor, action."`
+}
+
+// A Problem is an error, as RFC 9457 has it.
+type Problem struct {
+	Title  string  `json:"title"`
+	Status int     `json:"status"`
+	Detail string  `json:"detail,omitempty"`
+	Errors []Fault `json:"errors,omitempty"`
+}
+
+// A Fault is one thing wrong with a request.
+type Fault struct {
+	Location string `json:"location,omitempty" doc:"Such as body.devices[3]."`
+	Message  string `json:"message"`
+}
+
+func (p *Problem) Error() string {
+	text := p.Detail
+	if text == "" {
+		text = p.Title
+	}
+	for _, fault := range p.Errors {
+		text += "\n  " + fault.Location + ": " + fault.Message
+	}
+	return text
+}
+
+// Label returns the zone's name for people to read.
+func (z Zone) Label() string { return cmp.Or(z.Name, "(none)") }
+
+// Stops says in words what the zone's loss would stop.
+func (z Zone) Stops() string {
+	var parts []string
+	shards := len(z.Groups)
+	if slices.Contains(z.Groups, int(topology.Fleet)) {
+		parts = append(parts, "the fleet group")
+		shards--
+	}
+	if shards > 0 {
+		parts = append(parts, fmt.Sprintf("%d of the shards of %s", shards, strings.Join(z.Regions, ", ")))
+	}
+	return cmp.Or(strings.Join(parts, " and "), "nothing")
+}
+
+// AuditPage is the most entries of the audit log that one call returns.
+const AuditPage = 1000
+
+// Follows reports whether e is whole, and comes straight after previous. The
+// first entry follows the zero AuditEntry.
+func (e AuditEntry) Follows(previous AuditEntry) bool {
+	hash := auditlog.Hash(previous.Hash, e.Number, unit.FromTime(e.Time), e.Actor, e.Action)
+	return e.Number == previous.Number+1 && e.Hash == hash
+}
+
+// CaughtUp reports whether the seat counts towards its group's majority.
+func (s Seat) CaughtUp() bool { return s.State == SeatLeading || s.State == SeatFollowing }
+
+// CaughtUp returns how many of the group's seats count towards its majority.
+func (g Group) CaughtUp() (n int) {
+	for _, seat := range g.Seats {
+		if seat.CaughtUp() {
+			n++
+		}
+	}
+	return n
+}
+
+// A Clock is how the cluster's time compares with what can check it.
+type Clock struct {
+	Stepped    Seconds  `json:"stepped_s" doc:"How far it has leapt in the last hour, unless the meter has confirmed it since."`
+	MeterAhead *Seconds `json:"meter_ahead_s,omitempty" doc:"How far the reference meter's clock is ahead of it, while the meter posts live."`
+}
+
+// A Halt is a log entry that a seat cannot apply.
+type Halt struct {
+	Index uint64 `json:"index"`
+	Cause string `json:"cause"`
+}
+
+// A Divergence says that a seat's state differed from the majority's, and was thrown away.
+type Divergence struct {
+	Count int       `json:"count" doc:"Times since its node started."`
+	Index uint64    `json:"index" doc:"The log entry at which it was last found."`
+	Time  time.Time `json:"time"`
+}

@@ -1,0 +1,214 @@
+package api
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// MaxEnrolment is the most devices that one request may enrol.
+const MaxEnrolment = 10_000
+
+// An Applicant is a device to be enrolled. Its name and region fix its id.
+type Applicant struct {
+	Name      string            `json:"name"`
+	Region    string            `json:"region"`
+	Kind      checkin.Kind      `json:"kind" enum:"battery,water_heater,ev_charger"`
+	Rating    unit.Watts        `json:"rating_w"`
+	PublicKey checkin.PublicKey `json:"public_key" doc:"The public half of the X25519 key that the device made for itself."`
+}
+
+// Applications is a request to enrol devices.
+type Applications struct {
+	Devices []Applicant `json:"devices"`
+}
+
+// An Enrolment answers Applications, in their order.
+type Enrolment struct {
+	Devices []Credential `json:"devices"`
+}
+
+// A Credential is all that a device is given at enrolment. It holds no secret.
+type Credential struct {
+	ID checkin.DeviceID `json:"id"`
+	Applicant
+	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory of nodes."`
+	Serial    uint64            `json:"directory_serial" doc:"That of the oldest directory to believe."`
+	Fallback  Curve             `json:"fallback"`
+	Envelope  Envelope          `json:"envelope"`
+	Lease     Seconds           `json:"lease_s"`
+	Sustain   Seconds           `json:"sustain_s"`
+	Doors     []string          `json:"doors" doc:"UDP addresses of some nodes."`
+	HTTPS     []string          `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
+}
+
+// An Envelope is the most that any server can ask of a device, besides its rating.
+type Envelope struct {
+	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start."`
+	Fallback unit.Watts      `json:"fallback_w"`
+	Lease    Seconds         `json:"lease_s"`
+	Hold     Seconds         `json:"hold_s" doc:"The longest sustain time of a plan."`
+	Silence  Seconds         `json:"silence_s" doc:"The longest that the device may be told to stay away."`
+	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
+}
+
+// EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
+func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
+	return Envelope{
+		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump,
+		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence),
+	}
+}
+
+// Plan returns the envelope as a device holds it.
+func (e Envelope) Plan() plan.Envelope {
+	return plan.Envelope{
+		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump,
+		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(),
+	}
+}
+
+// Handshake returns what the device with the credential and its own key needs to get a traffic key.
+func (c *Credential) Handshake(key handshake.DeviceKey) *handshake.Config {
+	return &handshake.Config{Device: c.ID, Key: key, Authority: c.Authority, Serial: c.Serial, Doors: c.Addresses()}
+}
+
+// Addresses returns the doors at which the device is to start.
+func (c *Credential) Addresses() []*directory.Node {
+	doors := make([]*directory.Node, len(c.Doors))
+	for i, udp := range c.Doors {
+		doors[i] = &directory.Node{UDP: udp}
+		if len(c.HTTPS) > 0 { // behind a tunnel there may be fewer
+			doors[i].HTTPS = c.HTTPS[i%len(c.HTTPS)]
+		}
+	}
+	return doors
+}
+
+// A Curve is the power owed at each frequency.
+type Curve struct {
+	Watts unit.Watts `json:"w"`
+	Shape string     `json:"shape" enum:"step,line"`
+	Level plan.Level `json:"level" doc:"Where a step rises, in tens of millihertz below 49.8 Hz."`
+}
+
+// CurveOf returns a curve as the API shows it.
+func CurveOf(c plan.Curve) Curve {
+	if c.Shape == plan.Line {
+		return Curve{Watts: c.Watts, Shape: "line"}
+	}
+	return Curve{Watts: c.Watts, Shape: "step", Level: c.Level}
+}
+
+// Plan returns the curve as a device holds it.
+func (c Curve) Plan() plan.Curve {
+	if c.Shape == "line" {
+		return plan.Curve{Shape: plan.Line}.WithWatts(c.Watts)
+	}
+	return plan.Curve{Level: c.Level}.WithWatts(c.Watts)
+}
+
+// A Device is what the cluster knows of one device.
+type Device struct {
+	ID checkin.DeviceID `json:"id"`
+	Applicant
+	State    string    `json:"state" enum:"new,armed,standby,responding,fallback,suspended,revoked" doc:"A device on standby holds a plan with no share."`
+	Fallback Curve     `json:"fallback"`
+	Enrolled time.Time `json:"enrolled"`
+	Revoked  time.Time `json:"revoked,omitzero"`
+	Heard    time.Time `json:"heard,omitzero"`
+
+	Offer     unit.Watts           `json:"offer_w"`
+	Held      *Plan                `json:"held,omitempty" doc:"The plan that it last acknowledged."`
+	Sent      *Plan                `json:"sent,omitempty" doc:"The plan that it was last granted."`
+	LeaseLeft Seconds              `json:"lease_left_s" doc:"How much longer the held plan is surely valid."`
+	Armed     unit.Watts           `json:"armed_w"`
+	Ceiling   unit.Watts           `json:"ceiling_w"`
+	Saved     checkin.ReportNumber `json:"reports_saved"`
+
+	Breaches []string `json:"breaches,omitempty" doc:"The bounds that it has broken in the last hour: never_granted, false_response, over_rating, over_time, over_quota or over_count."`
+}
+
+// A Plan is a leased curve.
+type Plan struct {
+	Version plan.Version `json:"version"`
+	Curve   Curve        `json:"curve"`
+	Lease   Seconds      `json:"lease_s"`
+	Sustain Seconds      `json:"sustain_s"`
+}
+
+// A DevicePage is part of the roster.
+type DevicePage struct {
+	Devices []Device `json:"devices"`
+	Next    string   `json:"next,omitempty" doc:"Pass as after for the next page."`
+}
+
+// An Activation is one saved report.
+type Activation struct {
+	Device   checkin.DeviceID     `json:"device"`
+	Number   checkin.ReportNumber `json:"number"`
+	Event    uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
+	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,late" doc:"Why it is in no statement: several events fit it, or none. A late one came after its statement was closed."`
+	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
+	Curve    Curve                `json:"curve"`
+	Crossing time.Time            `json:"crossing,omitzero"`
+	Baseline unit.Watts           `json:"baseline_w"`
+	ToFull   Seconds              `json:"to_full_s"`
+	Duration Seconds              `json:"duration_s"`
+	Energy   unit.Joules          `json:"energy_j"`
+}
+
+const deviceLocation = "body.devices[%d]"
+
+// DeviceFault says what is wrong with the i-th of some Applications.
+func DeviceFault(i int, message string) Fault {
+	return Fault{Location: fmt.Sprintf(deviceLocation, i), Message: message}
+}
+
+// Device returns the i of a DeviceFault.
+func (f Fault) Device() (i int, ok bool) {
+	_, err := fmt.Sscanf(f.Location, deviceLocation, &i)
+	return i, err == nil
+}
+
+// MaxFaults is the most faults in one answer: enough to show what kind of thing is wrong with a file.
+const MaxFaults = 20
+
+// A name goes into CSV files, so it may not start as a spreadsheet's formula does.
+var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
+
+// CheckApplicants returns the first faults of a list, for a fleet with the given regions.
+func CheckApplicants(applicants []Applicant, regions []string) []Fault {
+	var faults []Fault
+	seen := make(map[string]bool, len(applicants))
+	for i, a := range applicants {
+		fault := func(format string, args ...any) {
+			faults = append(faults, DeviceFault(i, fmt.Sprintf(format, args...)))
+		}
+		switch {
+		case !validDeviceName.MatchString(a.Name):
+			fault("name %q: use 1 to 64 letters, digits and _ . : / @ -, starting with a letter or digit", a.Name)
+		case !slices.Contains(regions, a.Region):
+			fault("unknown region %q: use one of %v", a.Region, regions)
+		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
+			fault("a rating of %d W: use 1 to %d", a.Rating, checkin.MaxWatts)
+		case a.PublicKey == checkin.PublicKey{}:
+			fault("%q has no public key: prearm device keygen makes one, on the device", a.Name)
+		case seen[a.Name]:
+			fault("%q is listed twice: give each device its own name", a.Name)
+		default:
+			seen[a.Name] = true
+		}
+		if len(faults) == MaxFaults {
+			break
+		}
+	}
+	return faults
+}

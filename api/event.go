@@ -1,0 +1,170 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// MaxSamples is the most samples that one request may post.
+const MaxSamples = 100_000
+
+// A Sample is one reading of the reference meter.
+type Sample struct {
+	Time time.Time `json:"t"`
+	Hz   float64   `json:"hz"`
+}
+
+// A Trace is samples in order of time, to be joined by straight lines.
+type Trace struct {
+	Samples []Sample `json:"samples"`
+}
+
+// A Recording is a true trace, to take the place of a wrong one.
+type Recording struct {
+	Samples []Sample  `json:"samples" doc:"With none, the period is left as a hole."`
+	From    time.Time `json:"from,omitzero" required:"false" doc:"The start of what is replaced; unless given, the first sample."`
+	To      time.Time `json:"to,omitzero" required:"false" doc:"Its end; unless given, the last sample."`
+	Reason  string    `json:"reason" minLength:"1" maxLength:"200" doc:"For the audit log."`
+	Reopen  bool      `json:"reopen,omitempty" doc:"Reopen the closed statements within 35 s of the period. Their closed revisions stay as they are."`
+}
+
+// A Replacement is what came of replacing a recording.
+type Replacement struct {
+	// Events are those of the period now. Any that had a statement has a new revision.
+	Events    []Event `json:"events"`
+	Withdrawn []Event `json:"withdrawn"`
+}
+
+// An Event is a stay below 49.85 Hz that touched 49.8 Hz.
+type Event struct {
+	ID       uint64    `json:"id"`
+	Start    time.Time `json:"start" doc:"When frequency fell below 49.85 Hz."`
+	Crossing time.Time `json:"crossing" doc:"When it first touched 49.8 Hz."`
+	End      time.Time `json:"end" doc:"When it came back, or the last sample if it has not."`
+	Nadir    float64   `json:"nadir_hz"`
+	State    string    `json:"state" enum:"running,unsettled,provisional,closed,withdrawn" doc:"An event runs until the trace shows 5 s of calm after it."`
+
+	Statement *Statement `json:"statement,omitempty" doc:"The latest revision."`
+}
+
+// A Statement is one revision of an event's settlement.
+type Statement struct {
+	Event     uint64            `json:"event"`
+	Revision  int               `json:"revision" doc:"From 1. Zero is a draft, which is not kept."`
+	Made      time.Time         `json:"made"`
+	Closed    bool              `json:"closed"`
+	Withdrawn bool              `json:"withdrawn,omitempty" doc:"The trace no longer shows the event."`
+	Lacking   []checkin.ShardID `json:"lacking_shards" doc:"Shards that could not be heard. Their devices have no records in this revision."`
+
+	Product contract.Product `json:"product" enum:"static,droop"`
+	Share   unit.Watts       `json:"share_w" doc:"The contract at the crossing."`
+	Totals
+	Regions []RegionTotals `json:"regions"`
+	Score   Score          `json:"score" doc:"By the method of 2021, which also penalises being early."`
+	Lenient Score          `json:"lenient_score" doc:"The same, with no penalty for being early."`
+	Peak    unit.Watts     `json:"peak_w" doc:"The fleet's greatest response."`
+}
+
+// Totals sum a statement's records.
+type Totals struct {
+	Records     int         `json:"records"`
+	Delivered   int         `json:"delivered"`
+	NoShare     int         `json:"no_share"`
+	Fallback    int         `json:"fallback"`
+	Missing     int         `json:"missing"`
+	Unplaced    int         `json:"unplaced" doc:"Devices with a saved report that may be this event's, and none that surely is."`
+	Excluded    int         `json:"excluded" doc:"Devices that the operator has left out."`
+	Activations int         `json:"activations"`
+	Energy      unit.Joules `json:"energy_j"`
+}
+
+// Grounds say why a device is to be left out of a statement.
+type Grounds struct {
+	Reason string `json:"reason" minLength:"1" maxLength:"200"`
+}
+
+// An Exclusion is a device that is left out of a statement. Its record stays, with the reason and no figures.
+type Exclusion struct {
+	Device checkin.DeviceID `json:"device"`
+	Reason string           `json:"reason"`
+}
+
+// RegionTotals are one region's Totals.
+type RegionTotals struct {
+	Name string `json:"name"`
+	Totals
+}
+
+// A Score is performance by the Dynamic Containment method.
+type Score struct {
+	Error float64 `json:"error" doc:"The worst distance outside the band, as a part of the contract."`
+	K     float64 `json:"k" doc:"The pay factor: 1 up to an error of 0.03, and 0 from 0.07."`
+}
+
+// A Series is an event's frequency and power, for plotting. Value i of each
+// list lies i steps after From.
+type Series struct {
+	Revision int          `json:"revision"`
+	From     time.Time    `json:"from"`
+	Step     Seconds      `json:"step_s"`
+	Hz       []float64    `json:"hz"`
+	Response []unit.Watts `json:"response_w" doc:"Reported delivery against the baseline."`
+	Owed     []unit.Watts `json:"owed_w" doc:"The contract's curve at that frequency."`
+	Lower    []unit.Watts `json:"lower_w" doc:"The scoring band."`
+	Upper    []unit.Watts `json:"upper_w"`
+}
+
+// Strays are saved activations that are in no statement.
+type Strays struct {
+	Activations []Activation      `json:"activations"`
+	Total       int               `json:"total" doc:"More than are listed, if the limit was reached."`
+	Lacking     []checkin.ShardID `json:"lacking_shards"`
+}
+
+// A HalfHour is the availability of one settlement period.
+type HalfHour struct {
+	From   time.Time  `json:"from"`
+	Share  unit.Watts `json:"share_w" doc:"The contract at its start."`
+	Mean   unit.Watts `json:"armed_mean_w" doc:"The floor's mean over the whole half hour. Time not accounted for counts as zero."`
+	Lowest unit.Watts `json:"armed_lowest_w" doc:"The floor was never below this. Zero until the half hour has ended."`
+}
+
+// Period returns what the recording replaces.
+func (r Recording) Period() (from, to time.Time) {
+	if n := len(r.Samples); n > 0 {
+		from, to = r.Samples[0].Time, r.Samples[n-1].Time
+	}
+	return cmp.Or(r.From, from), cmp.Or(r.To, to)
+}
+
+// CheckSamples returns the first sample that a meter's trace cannot hold, and why.
+func CheckSamples(samples []Sample, now time.Time) (int, error) {
+	var last unit.UTC
+	for i, sample := range samples {
+		at := unit.FromTime(sample.Time)
+		switch {
+		case !(sample.Hz >= leastHz && sample.Hz <= mostHz):
+			return i, fmt.Errorf("%g Hz is no grid's frequency: give %d to %d Hz, or leave the sample out", sample.Hz, leastHz, mostHz)
+		case sample.Time.Year() < 2000:
+			return i, fmt.Errorf("%v is too long ago: give the time in UTC", at)
+		case at <= last:
+			return i, fmt.Errorf("%v is not after the sample before: sort the samples, at least 1 ms apart", at)
+		case sample.Time.After(now.Add(meterLead)):
+			return i, fmt.Errorf("%v is in the future: set the meter's clock", at)
+		}
+		last = at
+	}
+	return 0, nil
+}
+
+const (
+	// meterLead is how far a meter's clock may be ahead of the cluster's.
+	meterLead = time.Minute
+	// A meter that reads outside these is broken, or not reading hertz.
+	leastHz, mostHz = 40, 60
+)

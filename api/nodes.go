@@ -1,0 +1,41 @@
+package api
+
+import (
+	"prearm/api/topology"
+	"time"
+)
+
+// A Newcomer is a node that is to join the cluster.
+type Newcomer struct {
+	topology.Site
+	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
+	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own, and so is the zone."`
+	Stolen   bool   `json:"stolen,omitempty" doc:"The node that is replaced may still be running."`
+}
+
+// An Admission is what a new node's identity is made from.
+type Admission struct {
+	Node     topology.NodeID   `json:"node"`
+	Topology topology.Topology `json:"topology"`
+}
+
+// A Decision is the operator's word to the seats that are waiting in a census. Each node must be sent it.
+type Decision struct {
+	Stopped    []string  `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
+	AcceptLoss bool      `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
+	Time       time.Time `json:"time" doc:"The cluster's time, which names the decision: send each node the same."`
+}
+
+// Told lists the nodes that heard a Decision.
+type Told struct {
+	Nodes []string `json:"nodes"`
+}
+
+// BackupFinished returns the audit log's words for the backup with the given digest.
+func BackupFinished(digest string) string { return "finished the backup whose digest is " + digest }
+
+// A Skip names a log entry that a group cannot apply.
+type Skip struct {
+	Group string `json:"group" doc:"As prearm status names it: fleet, or such as shard-1."`
+	Index uint64 `json:"index" minimum:"1"`
+}

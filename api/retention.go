@@ -1,0 +1,51 @@
+package api
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+)
+
+// A RetentionPeriod is how long saved reports are to be kept.
+type RetentionPeriod struct {
+	Period Seconds `json:"period_s" minimum:"0" maximum:"3200000000" doc:"Zero keeps them for ever. Nothing is deleted until it has been exported."`
+}
+
+// Retention is the period, and the exports that have put it into effect.
+type Retention struct {
+	RetentionPeriod
+	Exports []Export `json:"exports" doc:"Oldest first. What they hold is deleted from the nodes."`
+}
+
+// An Export is a file that holds the reports of a period, and the closed statements that rest on them.
+type Export struct {
+	Since  time.Time `json:"since,omitzero" required:"false"`
+	Before time.Time `json:"before"`
+	SHA256 string    `json:"sha256" pattern:"^[0-9a-f]{64}$"`
+}
+
+// An ExportPlan fixes the bytes of an export.
+type ExportPlan struct {
+	Since  time.Time  `json:"since,omitzero" required:"false" doc:"Where the last export ended."`
+	Before time.Time  `json:"before"`
+	Shards []ShardCut `json:"shards"`
+}
+
+// A ShardCut is a place in a shard's log.
+type ShardCut struct {
+	Shard   checkin.ShardID `json:"shard"`
+	Through uint64          `json:"through" minimum:"1"`
+}
+
+// NextExport is what is past the retention period, as far as one export can hold it.
+type NextExport struct {
+	Plan *ExportPlan `json:"plan,omitempty" doc:"Left out if nothing can be exported."`
+	More bool        `json:"more" doc:"Another export can follow at once."`
+	Open uint64      `json:"open_event,omitempty" doc:"An event that is past the period, and holds up what follows until its statement is closed."`
+}
+
+// An ExportReceipt shows that its sender holds an export.
+type ExportReceipt struct {
+	Plan   ExportPlan `json:"plan"`
+	SHA256 string     `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Of the file, as read back from where it is kept."`
+}

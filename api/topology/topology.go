@@ -1,0 +1,286 @@
+// Package topology says which nodes there are, which shards make up each
+// region, and which node holds each seat of each group. It is pure, and a
+// Topology is never changed in place: every change returns a new one.
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"regexp"
+	"slices"
+
+	"prearm/protocol/checkin"
+)
+
+// ShardSize is the number of devices that a shard is planned for.
+const ShardSize = 50_000
+
+// A NodeID names a node. Ids count from 1 and are never used again.
+type NodeID uint16
+
+// Nobody is the holder of a vacant seat.
+const Nobody NodeID = 0
+
+// A GroupID names a Raft group: Fleet, or the shard with the same number.
+type GroupID uint16
+
+// Fleet is the group that keeps the charter and the books.
+const Fleet GroupID = 0
+
+func (g GroupID) String() string {
+	if g == Fleet {
+		return "fleet"
+	}
+	return fmt.Sprintf("shard-%d", uint16(g))
+}
+
+// Voters is the number of seats in every group, for ever.
+const Voters = 5
+
+// Seats gives the holder of each seat of one group.
+type Seats [Voters]NodeID
+
+// Has reports whether the node holds one of the seats.
+func (s Seats) Has(id NodeID) bool { return slices.Contains(s[:], id) }
+
+// A State is where a node is in its life.
+type State string
+
+// A node's states, in the order that it passes through them.
+const (
+	Active   State = "active"
+	Draining State = "draining" // is giving up its seats, and takes no more
+	Removed  State = "removed"  // is refused by every other node
+)
+
+// A Site is a node's name, its addresses, each a host and a port, and its zone.
+type Site struct {
+	Name string `json:"name"`
+	Mesh string `json:"mesh"` // TCP, for other nodes
+	Door string `json:"door"` // UDP, for devices
+	API  string `json:"api"`  // HTTPS, for operators
+	// Zone names what one fault can reach, such as a building. It may be empty.
+	Zone string `json:"zone,omitempty"`
+}
+
+// A Node is one coordinator.
+type Node struct {
+	ID NodeID `json:"id"`
+	Site
+	State State `json:"state"`
+}
+
+// A Region is a part of the grid with its own share of the contract.
+type Region struct {
+	Name string `json:"name"`
+	// Devices is how many are expected. It fixes the number of shards.
+	Devices int               `json:"devices"`
+	Shards  []checkin.ShardID `json:"shards"`
+}
+
+// A Topology is the shape of a cluster.
+type Topology struct {
+	Nodes   []Node   `json:"nodes"` // node n is at n-1; the removed stay
+	Regions []Region `json:"regions"`
+	Groups  []Seats  `json:"groups"` // group g is at g
+	// Taken counts the steps so far. So no topology comes round again, and a
+	// step worked out from an old one can be told.
+	Taken int `json:"taken"`
+}
+
+// New lays out a cluster. It ignores the regions' Shards, and numbers its own.
+func New(sites []Site, regions []Region) (Topology, error) {
+	var t Topology
+	if len(sites) < Voters {
+		return t, fmt.Errorf("%d nodes are too few: list at least %d, as every group has that many voters", len(sites), Voters)
+	}
+	if len(regions) == 0 {
+		return t, errors.New("there are no regions: list at least one")
+	}
+	var err error
+	for _, site := range sites {
+		if err := checkZone(site, sites); err != nil {
+			return Topology{}, err
+		}
+		if t, err = t.Add(site); err != nil {
+			return Topology{}, err
+		}
+	}
+	t.Groups = make([]Seats, 1)
+	for _, r := range regions {
+		if err := t.addRegion(r.Name, r.Devices); err != nil {
+			return Topology{}, err
+		}
+	}
+	return t.deal()
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+func checkName(of, name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%s name %q: use 1 to 63 letters, digits, dots, dashes and underscores", of, name)
+	}
+	return nil
+}
+
+func (t *Topology) addRegion(name string, devices int) error {
+	if err := checkName("region", name); err != nil {
+		return err
+	}
+	if _, ok := t.Region(name); ok {
+		return fmt.Errorf("region %q is listed twice: give each its own name", name)
+	}
+	shards := (devices-1)/ShardSize + 1
+	if devices < 1 || len(t.Groups)+shards > math.MaxUint16 {
+		return fmt.Errorf("region %q cannot have %d devices: give the number that you expect to enrol", name, devices)
+	}
+	r := Region{Name: name, Devices: devices}
+	for range shards {
+		r.Shards = append(r.Shards, checkin.ShardID(len(t.Groups)))
+		t.Groups = append(t.Groups, Seats{})
+	}
+	t.Regions = append(t.Regions, r)
+	return nil
+}
+
+// deal gives each seat to the least loaded node whose zone has room for it. Zones
+// of different sizes can leave that uneven, so it then takes the steps that a running
+// cluster would.
+func (t Topology) deal() (Topology, error) {
+	m := t.newMover(t.perfectSurvey())
+	for g := range t.Groups {
+		for seat := range Voters {
+			heir := m.heir(t.Groups[g], seat)
+			t.Groups[g][seat] = heir
+			m.load[heir]++
+		}
+	}
+	var err error
+	for err == nil && !t.AtRest() {
+		t, err = t.Take(t.Steps(t.perfectSurvey())...)
+	}
+	t.Taken = 0
+	return t, err
+}
+
+func (t Topology) checkSite(s Site) error {
+	if err := checkName("node", s.Name); err != nil {
+		return err
+	}
+	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"door", s.Door}, {"api", s.API}} {
+		host, port, err := net.SplitHostPort(a.addr)
+		if err != nil || host == "" || port == "" {
+			return fmt.Errorf("node %q: %s address %q: write it as host:port", s.Name, a.key, a.addr)
+		}
+		if net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf("node %q: %s address %q: give the one that others dial; prearm node --bind says where to listen", s.Name, a.key, a.addr)
+		}
+	}
+	if s.Mesh == s.API {
+		return fmt.Errorf("node %q: mesh and api are both %s: give each its own port", s.Name, s.Mesh)
+	}
+	for _, n := range t.Members() {
+		if err := checkZone(s, []Site{n.Site}); err != nil {
+			return err
+		}
+		if n.Name == s.Name {
+			return fmt.Errorf("there is already a node named %q: choose another name", s.Name)
+		}
+		if n.Door == s.Door || n.Mesh == s.Mesh || n.API == s.API || n.Mesh == s.API || n.API == s.Mesh {
+			return fmt.Errorf("node %q has an address of node %q: give each its own", s.Name, n.Name)
+		}
+	}
+	return nil
+}
+
+// Node returns the node with the given id, even if it has been removed.
+func (t Topology) Node(id NodeID) (Node, bool) {
+	if id == Nobody || int(id) > len(t.Nodes) {
+		return Node{}, false
+	}
+	return t.Nodes[id-1], true
+}
+
+// Members returns the nodes that have not been removed.
+func (t Topology) Members() []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
+}
+
+// Doors returns the active nodes at which a device is asked to check in. If there
+// is more than one zone, they are not all in the same.
+func (t Topology) Doors(id checkin.DeviceID) (doors checkin.Doors) {
+	active := t.activeByTurns()
+	count := min(len(active), len(doors))
+	for i := range count {
+		doors[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
+	}
+	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(NodeID(doors[0])) })
+	spread := slices.ContainsFunc(doors[:], func(door uint16) bool { return slices.Contains(elsewhere, NodeID(door)) })
+	if !spread && len(elsewhere) > 0 {
+		doors[count-1] = uint16(elsewhere[uint64(id)%uint64(len(elsewhere))])
+	}
+	return doors
+}
+
+// Named returns the member with the given name.
+func (t Topology) Named(name string) (Node, error) {
+	var names []string
+	for _, n := range t.Members() {
+		if n.Name == name {
+			return n, nil
+		}
+		names = append(names, n.Name)
+	}
+	return Node{}, fmt.Errorf("there is no node named %q: use one of %v", name, names)
+}
+
+// Region returns the region with the given name.
+func (t Topology) Region(name string) (Region, bool) {
+	for _, r := range t.Regions {
+		if r.Name == name {
+			return r, true
+		}
+	}
+	return Region{}, false
+}
+
+// RegionOf returns the region that a shard is part of.
+func (t Topology) RegionOf(id checkin.ShardID) (Region, bool) {
+	for _, r := range t.Regions {
+		if slices.Contains(r.Shards, id) {
+			return r, true
+		}
+	}
+	return Region{}, false
+}
+
+// Shards returns every shard's id, in order.
+func (t Topology) Shards() []checkin.ShardID {
+	var all []checkin.ShardID
+	for _, r := range t.Regions {
+		all = append(all, r.Shards...)
+	}
+	return all
+}
+
+// Seats returns who holds a group's seats: Nobody, if there is no such group.
+func (t Topology) Seats(g GroupID) Seats {
+	if int(g) >= len(t.Groups) {
+		return Seats{}
+	}
+	return t.Groups[g]
+}
+
+// Held returns the groups in which a node holds a seat.
+func (t Topology) Held(id NodeID) []GroupID {
+	var held []GroupID
+	for g, seats := range t.Groups {
+		if seats.Has(id) {
+			held = append(held, GroupID(g))
+		}
+	}
+	return held
+}

@@ -1,0 +1,149 @@
+package device
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A timedRig is a rig whose clock runs fast or slow, with a cluster that tells the true time.
+type timedRig struct {
+	*rig
+	ppm     int64
+	version plan.Version
+	saved   []checkin.Report
+}
+
+func (r *timedRig) trueTime() unit.UTC {
+	return epoch.Add(time.Duration(int64(r.now) + int64(r.now)/1_000_000*r.ppm))
+}
+
+// online answers every request for a minute.
+func (r *timedRig) online() {
+	asked := false
+	r.sent = func(Send, int) { asked = true }
+	for range time.Minute / SamplePeriod {
+		r.run(SamplePeriod, plan.Nominal)
+		if !asked {
+			continue
+		}
+		asked = false
+		reply := checkin.Reply{Number: r.request.Number, Time: r.trueTime(), Era: 3, Next: 5 * time.Second}
+		r.version++
+		reply.Plan = plan.Plan{Version: r.version, Lease: time.Minute, Sustain: time.Minute}
+		for _, report := range r.request.Reports {
+			r.saved = append(r.saved, report)
+			reply.Saved = report.Number
+		}
+		r.Receive(r.now, 0, &reply)
+	}
+}
+
+// dip returns the true time at which it began.
+func (r *timedRig) dip(length time.Duration, f unit.Millihertz) unit.UTC {
+	r.run(5*time.Second, plan.Nominal)
+	began := r.trueTime()
+	r.run(length, f)
+	r.run(5*time.Second, plan.Nominal)
+	return began
+}
+
+func TestAMonthOfflineLeavesAnHonestDate(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	for _, ppm := range []int64{-490, -50, 5, 50, 490} {
+		r := &timedRig{rig: newRig(1), ppm: ppm}
+		r.boot()
+		r.online()
+		r.now = r.now.Add(month / 2)
+		middle := r.dip(8*time.Second, 49_600)
+		r.now = r.now.Add(month / 2)
+		last := r.dip(8*time.Second, 49_600)
+		r.now = r.now.Add(time.Hour)
+		r.online()
+		if len(r.saved) != 2 {
+			t.Fatalf("%d ppm: %d reports were saved, want 2", ppm, len(r.saved))
+		}
+		for i, began := range []unit.UTC{middle, last} {
+			if got := r.saved[i]; got.Crossing.Sub(began).Abs() > got.Dating.Doubt+2*SamplePeriod {
+				t.Errorf("%d ppm: report %d is %v out, but admits to %v", ppm, i+1, got.Crossing.Sub(began), got.Dating.Doubt)
+			}
+		}
+		if doubt := r.saved[1].Dating.Doubt; doubt > 2*time.Second {
+			t.Errorf("%d ppm: a dip an hour before the next reply is dated to within %v, want 2 s", ppm, doubt)
+		}
+	}
+}
+
+func TestReportsOfABootThatHeardNoTimeAreBounded(t *testing.T) {
+	r := &timedRig{rig: newRig(1)}
+	r.boot()
+	r.online()
+	r.boot()
+	first := r.dip(3*time.Second, 49_700)
+	second := r.dip(6*time.Second, 49_600)
+	r.boot()
+	rebooted := r.trueTime()
+	r.run(time.Minute, plan.Nominal)
+	r.online()
+
+	if len(r.saved) != 2 {
+		t.Fatalf("%d reports were saved, want 2", len(r.saved))
+	}
+	for i, began := range []unit.UTC{first, second} {
+		d := r.saved[i].Dating
+		if early := began.Sub(d.NotBefore.Time); early < 0 || early > 10*time.Second || d.NotBefore.Era != 3 {
+			t.Errorf("report %d is not before %v, but began at %v", i+1, d.NotBefore, began)
+		}
+		latest := rebooted.Add(-r.saved[i].Duration) // it had ended by the next boot
+		if late := d.NotAfter.Time.Sub(latest); late < 0 || late > time.Second || d.NotAfter.Time < began {
+			t.Errorf("report %d is not after %v, but began at %v, and could have until %v", i+1, d.NotAfter, began, latest)
+		}
+	}
+	if got := r.saved[1]; got.Dating.Gap != second.Sub(first) || got.Depth != 200 || got.LateStart || got.EarlyEnd {
+		t.Errorf("the second report is %+v, want a whole dip 200 mHz deep, %v after the first", got, second.Sub(first))
+	}
+}
+
+func TestAReportSaysWhatItMissedOfTheDip(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(3*time.Second, 49_700)
+	if got := r.Checkpoint(r.now).Reports[0]; !got.LateStart || !got.EarlyEnd {
+		t.Errorf("a checkpoint of a dip that was running at boot is %+v", got)
+	}
+	r.run(5*time.Second, plan.Nominal)
+	r.run(3*time.Second, 49_700)
+	r.run(time.Minute, 0)
+	if got := r.stored().Reports[1]; got.LateStart || !got.EarlyEnd {
+		t.Errorf("the report of a dip in which the sensor died is %+v", got)
+	}
+}
+
+func TestTheFirstTimeHeardInADipDatesItsCheckpointAtOnce(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(3*time.Second, 49_700)
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Time: epoch.Add(3 * time.Second)})
+	if _, _, changed := r.Unsynced(); !changed || r.Checkpoint(r.now).Reports[0].Crossing == 0 {
+		t.Error("were power to fail now, the report would have no date")
+	}
+}
+
+func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(2*time.Second, plan.Nominal)
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Time: epoch.Add(time.Second)})
+	r.run(3*time.Second, 49_700)
+	r.run(2*time.Second, plan.Nominal)
+	got := r.stored().Reports[0]
+	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Doubt <= vague || off.Abs() > got.Dating.Doubt {
+		t.Errorf("the report is dated %v, give or take %v", got.Crossing, got.Dating.Doubt)
+	}
+	if len(r.request.Reports) > 0 {
+		t.Error("it was sent without waiting for a better fix")
+	}
+}

@@ -1,0 +1,206 @@
+// Package device is the whole mind of one device: readings and replies go in,
+// setpoints and requests come out. It has no clock, socket, disk or goroutine,
+// so the agent and the simulator run the same code. Start with respond.go.
+//
+// A shell owns one Device and calls it from one goroutine:
+//
+//	a frequency reading      Sample
+//	news of the equipment    Observe
+//	a reply, once opened     Receive
+//	word of a stolen node    NoteTheft
+//	a write is on disk       Synced
+//
+// After any of these, and whenever the time given by Due has come, it calls
+// Tick and sends what that asks for, applies Setpoint, and starts writing
+// whatever Unsynced returns.
+package device
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Config is what a device is given at enrolment.
+type Config struct {
+	ID       checkin.DeviceID
+	Rating   unit.Watts
+	Fallback plan.Curve
+	// Envelope bounds all that a server can ask. Left zero, it allows any
+	// contract, and the fallback given here.
+	Envelope plan.Envelope
+	// Lease and Sustain are the contract's, and serve until a plan says
+	// otherwise. Zero means two minutes and fifteen.
+	Lease, Sustain time.Duration
+	// Doors is how many addresses the shell has for the cluster; at least one.
+	Doors int
+	// Seed must be drawn afresh at each boot. It keeps devices from all resending
+	// at once, and tells this boot from one that an old disk has forgotten.
+	Seed uint64
+}
+
+// Equipment is the state of what a device controls, in watts drawn from the
+// grid: negative when it exports. The device works out what that is worth
+// against its baseline, so a driver need not know that a response is running.
+type Equipment struct {
+	// Draw is what it draws now.
+	Draw unit.Watts
+	// Least is the lowest draw that the owner's limits allow now: zero for a
+	// load that may be shed, or minus a battery's greatest discharge.
+	Least unit.Watts
+	// Lasting is the lowest draw that it could keep to for the sustain time,
+	// were it to start at the end of a new lease. See [Device.Terms].
+	Lasting unit.Watts
+	// Idle says that a load is known to want no power, as when the car has left.
+	// Keeping it off then delivers nothing.
+	Idle bool
+	// RunningOut says that the owner's limits will not allow the present draw for
+	// another [RunningOutHorizon]. It is heeded only during a response.
+	RunningOut bool
+}
+
+// RunningOutHorizon is the warning that a device gives before its response must
+// stop. Another home can be found in a second or two.
+const RunningOutHorizon = 15 * time.Second
+
+// OffLimits, as Least or Lasting, says that the equipment must be left alone.
+const OffLimits = checkin.MaxWatts
+
+const never = unit.Instant(math.MaxInt64)
+
+// A Device is one device during one boot.
+type Device struct {
+	// A calm sample touches only these, which share a cache line.
+	meter      meter
+	due        unit.Instant
+	setpoint   unit.Watts
+	activated  bool // from the crossing of plan.Trigger until the release
+	shaken     bool // from a reading under plan.Near, or a gap, until plan.ReleasedAfter
+	responding bool // from the first watt owed until the equipment is handed back
+
+	calmSince unit.Instant
+
+	plan    plan.Plan
+	taken   unit.Instant
+	expires unit.Instant
+
+	equipment  Equipment
+	baseline   unit.Watts
+	settled    unit.Instant // until then the draw still shows the last response
+	resumption resumption
+
+	response   response
+	activation activation
+
+	nonce    checkin.Nonce
+	exchange exchange
+	retry    retry
+	calendar calendar
+	disk     disk
+
+	// booted and bootVersion are what the envelope's bound on versions counts from.
+	booted      unit.Instant
+	bootVersion plan.Version
+
+	config Config
+	random rand.PCG
+}
+
+// Boot starts a device from what its disk holds: the zero State the first
+// time. It has no lease, since its clock has started afresh.
+func Boot(config Config, state State, now unit.Instant) *Device {
+	config.confine()
+	d := &Device{
+		meter:     newMeter(now),
+		plan:      plan.Plan{Version: state.Version},
+		equipment: Equipment{Least: OffLimits, Lasting: OffLimits},
+		taken:     now,
+		expires:   now,
+		settled:   now,
+		config:    config,
+
+		booted:      now,
+		bootVersion: state.Version,
+	}
+	d.plan.Lease = config.Lease
+	d.plan.Sustain = min(cmp.Or(state.Sustain, config.Sustain), config.Envelope.Hold)
+	state.Boot++
+	d.nonce = drawNonce(config.Seed, state.Boot, now)
+	d.disk = disk{State: state, changes: 1, lastCrossed: never}
+	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
+	d.random.Seed(config.Seed, uint64(state.Boot))
+	d.retry = retry{home: d.intn(config.Doors), since: now, first: firstResend}
+	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))
+	return d
+}
+
+// Setpoint is the power to deliver: the equipment should draw this much less
+// than Baseline. Zero means that it is the owner's again.
+func (d *Device) Setpoint() unit.Watts { return d.setpoint }
+
+// Baseline is what the equipment would draw if it were left alone. It stands
+// still from the start of a response until the equipment has been restored.
+func (d *Device) Baseline() unit.Watts { return d.baseline }
+
+// Frequency is the filtered reading.
+func (d *Device) Frequency() unit.Millihertz { return d.meter.frequency }
+
+// Plan returns the newest plan taken, and when its lease ends.
+func (d *Device) Plan() (p plan.Plan, expires unit.Instant) { return d.plan, d.expires }
+
+// Terms returns the times for which Equipment.Lasting is to be worked out.
+func (d *Device) Terms() (lease, sustain time.Duration) { return d.plan.Lease, d.plan.Sustain }
+
+// Activated reports whether frequency has crossed plan.Trigger and not yet been released.
+func (d *Device) Activated() bool { return d.activated }
+
+// Answer returns the terms with which the device answers the activation that
+// is running, or answered the last one. Version zero is the fallback.
+func (d *Device) Answer() (plan.Version, plan.Curve) { return d.activation.version, d.activation.curve }
+
+// Answered reports whether that activation has reached its curve's threshold.
+func (d *Device) Answered() bool { return d.activation.answered }
+
+// Response returns the terms of the response that is running or not yet
+// restored, if there is one. Version zero is the fallback.
+func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {
+	if !d.responding {
+		return 0, plan.Curve{}, false
+	}
+	return d.response.version, d.response.curve, true
+}
+
+// HandBack returns the latest that the running response will hold the equipment.
+func (d *Device) HandBack() unit.Instant { return d.response.ends }
+
+// Rearming reports whether the device is in the wait: released, but not yet
+// told that its reports are saved and a fresh plan is recorded.
+func (d *Device) Rearming() bool { return d.exchange.rearming }
+
+// Due returns when Tick must next be called. A Sample that changes anything
+// brings it forward to the present.
+func (d *Device) Due() unit.Instant { return min(d.due, d.meter.staleAt) }
+
+// leased is the one test of a lease. It is made where a plan is used, so a
+// timer that never fires cannot stretch one (promise 1).
+func (d *Device) leased(now unit.Instant) bool { return now < d.expires }
+
+// held returns the curve of the valid plan, or no share.
+func (d *Device) held(now unit.Instant) plan.Curve {
+	if !d.leased(now) {
+		return plan.Curve{}
+	}
+	return d.plan.Curve
+}
+
+func (d *Device) intn(n int) int { return int(d.random.Uint64() % uint64(n)) }
+
+// upTo draws a time evenly from zero up to limit.
+func (d *Device) upTo(limit time.Duration) time.Duration {
+	return time.Duration(d.random.Uint64() % uint64(max(limit, 1)))
+}

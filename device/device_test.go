@@ -1,0 +1,259 @@
+package device
+
+import (
+	"math"
+	"reflect"
+	"testing"
+	"time"
+	"unsafe"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+func armedRig(seed uint64, curve plan.Curve) *rig {
+	r := newRig(seed)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: curve, Lease: 2 * time.Minute, Sustain: time.Hour}})
+	return r
+}
+
+func (r *rig) answer(a checkin.Reply) {
+	a.Number, a.Time, a.Next = r.request.Number, epoch.Add(time.Duration(r.now)), 20*time.Second
+	r.Receive(r.now, r.retry.home, &a)
+	r.serve()
+}
+
+// swing rides a frequency that keeps a battery on the move, and then releases.
+func (r *rig) swing(d time.Duration) {
+	for t := time.Duration(0); t < d; t += SamplePeriod {
+		r.run(SamplePeriod, unit.FromHz(49.65+0.1*math.Sin(t.Seconds()/5)))
+	}
+	r.run(2*time.Second, plan.Nominal)
+}
+
+func TestALongDroopResponseFitsOneReport(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 2000, Shape: plan.Line})
+	r.swing(10 * time.Minute)
+	report := r.request.Reports[0]
+	var drawn float64
+	for i, p := range report.Power[1:] {
+		drawn += float64(p.Watts+report.Power[i].Watts) / 2 * (p.After - report.Power[i].After).Seconds()
+	}
+	const want = 1000 * 600 // half of the share, on average
+	if len(report.Power) != checkin.MaxBreakpoints || math.Abs(float64(report.Energy)/want-1) > 0.01 || math.Abs(drawn/want-1) > 0.02 {
+		t.Errorf("%d breakpoints enclose %.0f J and the report says %d J; want %d, and both near %d J",
+			len(report.Power), drawn, report.Energy, checkin.MaxBreakpoints, want)
+	}
+}
+
+// With no share, every report has the same energy.
+func TestAFlappingSensorPushesOutNoRealDip(t *testing.T) {
+	r := armedRig(1, plan.Curve{})
+	r.run(4*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	real := r.stored().Reports[0]
+	for range MaxBacklog {
+		r.run(300*time.Millisecond, 49_790)
+		r.run(2*time.Second, plan.Nominal)
+	}
+	if _, dropped := r.Backlog(); dropped != 1 || r.stored().Reports[0].ID() != real.ID() {
+		t.Errorf("%d were dropped, and the oldest is %+v", dropped, r.stored().Reports[0])
+	}
+}
+
+func TestAFullBacklogDropsTheLeastAndDrains(t *testing.T) {
+	r := armedRig(1, plan.Curve{})
+	r.run(3*time.Minute, plan.Nominal)
+	for n := 1; n <= MaxBacklog+2; n++ {
+		if n == 7 || n == 30 {
+			r.swing(time.Second)
+		} else {
+			r.swing(time.Duration(3+n%2*200) * time.Second)
+		}
+	}
+	if unsaved, dropped := r.Backlog(); unsaved != MaxBacklog || dropped != 2 {
+		t.Fatalf("%d unsaved and %d dropped, want %d and 2", unsaved, dropped, MaxBacklog)
+	}
+	// The rig decodes every request, which refuses one that is too large.
+	var saved checkin.ReportNumber
+	for began := r.now; len(r.request.Reports) > 0 && r.request.Reports[0].Number > saved && r.now == began; {
+		for _, report := range r.request.Reports {
+			if saved = report.Number; saved == 7 || saved == 30 {
+				t.Errorf("report %d was kept, though it had the least energy", saved)
+			}
+		}
+		r.answer(checkin.Reply{Saved: saved})
+	}
+	if unsaved, _ := r.Backlog(); unsaved != 0 || saved != MaxBacklog+2 {
+		t.Errorf("%d are unsaved after report %d, want the backlog to drain without a pause", unsaved, saved)
+	}
+}
+
+func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
+	r := newRig(1)
+	r.config.Fallback = plan.Curve{Watts: 300, Level: 16}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.run(300*time.Millisecond, 49_750)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Lease: 2 * time.Minute, Sustain: time.Hour}})
+	if r.run(time.Second, 49_600); r.Setpoint() != 300 {
+		t.Errorf("below its step it gives %d W, not its fallback's 300", r.Setpoint())
+	}
+}
+
+func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
+	const slow = 6 * time.Second
+	r := armedRig(1, plan.Curve{Watts: 2500})
+	r.swing(time.Second)
+	for released := r.now; r.Rearming(); r.run(SamplePeriod, plan.Nominal) {
+		if r.now.Sub(released) > 3*slow {
+			t.Fatalf("still waiting after %d requests", r.exchange.sequence)
+		}
+		r.natural.Lasting++ // 2% in two or three seconds
+		r.observe()
+		if offer := r.Offer(r.now); short(offer, min(r.plan.Curve.Watts, r.request.Offer)) {
+			t.Fatalf("it has %d W, and has let the cluster believe in %d", offer, r.request.Offer)
+		}
+		if q := r.request; r.now.Sub(r.exchange.opened) >= slow {
+			reply := checkin.Reply{Saved: 1, Recorded: q.Version}
+			if !q.AckOnly {
+				reply.Plan = plan.Plan{Version: q.Version + 1, Curve: plan.Curve{Watts: q.Offer}, Lease: 2 * time.Minute, Sustain: time.Hour}
+			}
+			r.answer(reply)
+		}
+	}
+}
+
+func TestRestoringIsARamp(t *testing.T) {
+	const devices = 4000
+	var back [plan.RestoreWindow / time.Second]int
+	for seed := range uint64(devices) {
+		r := armedRig(seed, plan.Curve{Watts: 1000})
+		r.run(time.Second, 49_600)
+		for r.Activated() {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		released := r.now
+		back[r.response.ends.Sub(released)/time.Second]++
+	}
+	for start := range len(back) - 9 {
+		n := 0
+		for _, count := range back[start : start+10] {
+			n += count
+		}
+		if n > devices/4 {
+			t.Errorf("%d of %d come back in the ten seconds from %d s, which is over 2.5%% a second", n, devices, start)
+		}
+	}
+}
+
+func TestDoorsEvenOut(t *testing.T) {
+	const devices, dead = 600, 1
+	var whileDead, after [5]int
+	for seed := range uint64(devices) {
+		r := armedRig(seed, plan.Curve{})
+		door, live := -1, func(door int) bool { return door != dead }
+		r.sent = func(_ Send, to int) { door = to }
+		renew := func(times int) {
+			for range times {
+				for door = -1; door < 0 || !live(door); r.serve() {
+					r.now = r.exchange.next
+				}
+				r.Receive(r.now, door, &checkin.Reply{
+					Number: r.request.Number, Next: 20 * time.Second,
+					Plan: plan.Plan{Version: r.plan.Version + 1, Lease: 2 * time.Minute},
+				})
+				r.serve()
+			}
+		}
+		renew(2)
+		whileDead[door]++
+		live = func(int) bool { return true }
+		renew(15)
+		after[door]++
+	}
+	for door := range 5 {
+		if n := whileDead[door]; door != dead && (n < 110 || n > 190) {
+			t.Errorf("with door %d dead the devices are at %v, want about 150 at each of four", dead, whileDead)
+		}
+		if n := after[door]; n < 90 || n > 150 {
+			t.Errorf("five minutes after it returned they are at %v, want about 120 each", after)
+		}
+	}
+}
+
+func TestCalendarKeepsItsBestFix(t *testing.T) {
+	at := func(ms int64) unit.Instant { return unit.Instant(ms * int64(time.Millisecond)) }
+	var c calendar
+	for _, step := range []struct {
+		why        string
+		sent, got  int64
+		said, zero unit.UTC
+	}{
+		{"the first fix", 0, 1000, 5100, 4600},
+		{"a quicker one is better", 2000, 2020, 7010, 5000},
+		{"a slow one is not", 3000, 5000, 8010, 5000},
+		{"but it is once the clock has had time to drift", 4e6, 4e6 + 2000, 4e6 + 6500, 5500},
+		{"and so is one that shows cluster time to have stepped", 4e6 + 3000, 4e6 + 9000, 4e6 + 96_000, 90_000},
+	} {
+		if c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said}); c.best.carriedTo(0).Time != step.zero {
+			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.carriedTo(0).Time, step.zero)
+		}
+	}
+}
+
+func TestCalmCostsOneCacheLineAndNoAllocation(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	if n := testing.AllocsPerRun(100, func() { r.run(time.Second, plan.Nominal) }); n != 0 {
+		t.Errorf("a calm second allocates %v times", n)
+	}
+	if end := unsafe.Offsetof(Device{}.responding) + 1; end > 64 {
+		t.Errorf("the hot fields take %d bytes", end)
+	}
+}
+
+func FuzzState(f *testing.F) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.swing(time.Second)
+	r.answer(checkin.Reply{Plan: usualPlan(2)})
+	if got := r.stored(); !reflect.DeepEqual(got, r.Device.disk.State) {
+		f.Fatalf("read back %+v, want %+v", got, r.Device.disk.State)
+	}
+	f.Add(r.disk)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var state, again State
+		if state.Decode(data) != nil {
+			return
+		}
+		if err := again.Decode(state.Append(nil)); err != nil || !reflect.DeepEqual(state, again) {
+			t.Fatalf("%+v became %+v, %v", state, again, err)
+		}
+	})
+}
+
+func BenchmarkCalmSample(b *testing.B) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	for b.Loop() {
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, plan.Nominal+unit.Millihertz(r.now>>20&7))
+	}
+}
+
+func TestASlowSensorDatesItsWordOfCalmBack(t *testing.T) {
+	for gap, want := range map[time.Duration]time.Duration{SamplePeriod: 0, 300 * time.Millisecond: 500 * time.Millisecond} {
+		r := armedRig(1, plan.Curve{Watts: 1000})
+		r.run(10*time.Second, plan.Nominal)
+		for range 5 {
+			r.now = r.now.Add(gap)
+			r.Sample(r.now, plan.Nominal)
+		}
+		var q checkin.Request
+		r.vouchForCalm(&q)
+		if back := r.now.Sub(r.taken) - q.HeldFor; q.Calm == 0 || back != want {
+			t.Errorf("with a reading every %v, a calm of %v is dated %v back, want %v", gap, q.Calm, back, want)
+		}
+	}
+}

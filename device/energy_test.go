@@ -1,0 +1,240 @@
+package device
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// armedLoad returns a charger of 3 kW that holds a plan for all of it.
+func armedLoad(level plan.Level) *rig {
+	r := newRig(1)
+	r.natural = Equipment{Draw: 3000}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000, Level: level}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Plan: grant, Next: time.Minute, Resend: time.Second})
+	r.serve()
+	return r
+}
+
+func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
+	for name, then := range map[string]Equipment{
+		"the car has left":            {Idle: true},
+		"it resumes at a lower power": {Draw: 1000},
+	} {
+		r := armedLoad(0)
+		r.run(3*time.Second, 49_600)
+		r.natural = then
+		r.natural.Least, r.natural.Lasting = OffLimits, OffLimits
+		r.observe()
+		r.run(6*time.Second, 49_600)
+		r.run(2*time.Second, plan.Nominal)
+		if got := r.stored().Reports[0].Energy; got < 8400 || got > 9000 {
+			t.Errorf("%s after 3 s at 3 kW, and the report says %d J", name, got)
+		}
+	}
+}
+
+func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	for _, c := range []struct {
+		what    string
+		at      unit.Instant
+		under   unit.Watts
+		resumed bool
+	}{
+		{"obeys an earlier command", 1250 * ms, 300, false},
+		{"draws what no command explains", 1250 * ms, 120, true},
+		{"has not moved when the hand-back is overdue", 1350 * ms, 450, true},
+		{"seems to obey one when the hand-back is overdue", 1350 * ms, 300, true},
+	} {
+		var r resumption
+		r.command(0, 450, true)
+		r.drawChanged(200*ms, 450)
+		r.command(1000*ms, 410, false)
+		r.command(1050*ms, 300, false)
+		r.command(1100*ms, 0, false)
+		r.drawChanged(c.at, c.under)
+		if resumed := r.done || r.overdue(c.at); resumed != c.resumed {
+			t.Errorf("a battery that %s has resumed: %v", c.what, resumed)
+		}
+	}
+}
+
+func TestASecondDipStartsFromWhatTheHomeNowDraws(t *testing.T) {
+	r := armedLoad(0)
+	r.run(3*time.Second, 49_600)
+	r.natural = Equipment{Draw: 1000}
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	r.run(time.Second, 49_600)
+	if got := r.Baseline(); got != 1000 {
+		t.Errorf("the load resumed at 1000 W, and the next response is measured against %d W", got)
+	}
+}
+
+func TestALoadIsShedAtMostThreeTimesInAnActivation(t *testing.T) {
+	r, sheds := armedLoad(10), 0
+	for range 6 {
+		before := r.Setpoint()
+		r.run(time.Second, 49_690)
+		if r.Setpoint() != 3000 {
+			t.Fatal("the load is on below its step")
+		}
+		if before == 0 {
+			sheds++
+		}
+		r.run(time.Minute, 49_750)
+	}
+	if sheds != 3 {
+		t.Errorf("the load was shed %d times", sheds)
+	}
+}
+
+func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	for _, commanded := range []bool{false, true} {
+		var a activation
+		a.turn(0, 0)
+		if commanded {
+			a.turn(50*ms, 0) // a new setpoint, just before the reading
+		}
+		a.measure(50*ms, 1000, 1000)
+		a.measure(100*ms, 1000, 1000)
+		a.measure(150*ms, 0, 0)
+		if got := a.report(150 * ms).Energy; got != 100 {
+			t.Errorf("with a command as the power rose (%v), 1 kW for 0.1 s is %d J", commanded, got)
+		}
+	}
+}
+
+// The household's load has grown to the inverter's limit, so the draw does not move at the hand-back.
+func TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad(t *testing.T) {
+	r := newRig(1)
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 2500}, Lease: time.Minute, Sustain: 4 * time.Second}})
+	r.run(time.Second, 49_600)
+	r.natural.Draw = -3000
+	for range 12 {
+		r.run(time.Second, 49_600)
+		r.observe()
+	}
+	r.run(2*time.Second, plan.Nominal)
+	if got := r.stored().Reports[0].Energy; got > 10_500 {
+		t.Errorf("2500 W for 4 s are reported as %d J", got)
+	}
+}
+
+func TestAnOutlineIsTrueAtAnySizeOfResponse(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	for _, rating := range []unit.Watts{75, 3000} {
+		// A battery stands low on its line, and its power falls by a fifth after a second.
+		a := activation{curve: plan.Curve{Watts: rating, Shape: plan.Line}}
+		high := rating / 15
+		low := high * 4 / 5
+		a.measure(0, high, high)
+		a.measure(1000*ms, high, high)
+		a.measure(1050*ms, low, low)
+		a.measure(2000*ms, low, low)
+		if points := a.report(2000 * ms).Power; len(points) != 4 {
+			t.Errorf("a step from %d W to %d W is drawn as %v", high, low, points)
+		}
+	}
+}
+
+func TestABaselineIsNotTakenFromAReadingOfTheResponse(t *testing.T) {
+	r := newRig(1)
+	r.natural = Equipment{Draw: 500, Least: -3000, Lasting: -3000}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 3000, Shape: plan.Line}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Plan: grant, Next: time.Minute, Resend: time.Second})
+	r.run(time.Second, 49_700)
+	if r.Setpoint() == 0 {
+		t.Fatal("the battery has not responded")
+	}
+
+	// The battery is handed back and then needed again, and is not read in between.
+	for _, f := range []unit.Millihertz{49_830, 49_700} {
+		for range 20 {
+			r.now = r.now.Add(SamplePeriod)
+			r.Sample(r.now, f)
+		}
+	}
+	if got := r.Baseline(); got != 500 {
+		t.Errorf("the home draws 500 W, and its response is measured against %d W", got)
+	}
+}
+
+// A kettle goes on during the response, and takes just what the battery was giving.
+// So the hand-back changes nothing, and the draw looks like the response's own.
+func TestABatteryOnAStepResumesThoughItsDrawStaysTheSame(t *testing.T) {
+	r := armedLoad(0)
+	r.natural = Equipment{Draw: 0, Least: -3000, Lasting: -3000}
+	r.observe()
+	r.run(3*time.Second, 49_600)
+	r.natural.Draw = -3000
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	r.run(time.Second, plan.Nominal)
+	r.observe() // as a shell does every second
+	r.run(time.Second, plan.Nominal)
+	r.run(3*time.Second, 49_600)
+	r.run(2*time.Second, plan.Nominal)
+	if second := r.stored().Reports[1]; second.Baseline != -3000 || second.Energy != 0 {
+		t.Errorf("it had nothing more to give, and reports %d J against %d W", second.Energy, second.Baseline)
+	}
+}
+
+func TestALoadThatResumesInTheNextDipIsReportedAsAStep(t *testing.T) {
+	r := armedLoad(0)
+	r.run(3*time.Second, 49_600)
+	for r.Setpoint() > 0 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	// The car takes a while to agree, and meanwhile there is a dip that asks nothing of it.
+	r.plan.Curve = plan.Curve{}
+	for range 14 {
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, 49_600)
+	}
+	r.run(2*time.Second, plan.Nominal)
+	second := r.stored().Reports[1]
+	if second.Energy != 1800 {
+		t.Errorf("3 kW for 0.6 s is reported as %d J", second.Energy)
+	}
+	if lastOff := second.Power[1]; lastOff.Watts != 3000 || lastOff.After != 700*time.Millisecond {
+		t.Errorf("the load was off until 0.7 s, and the report draws %v", second.Power)
+	}
+}
+
+// The battery is a moment slower than it was timed, so a new command calls off the hand-back.
+func TestAHandBackThatIsCalledOffCostsNoEnergy(t *testing.T) {
+	for _, readMeanwhile := range []bool{false, true} {
+		r := newRig(1)
+		r.boot()
+		r.run(time.Second, plan.Nominal)
+		r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1500, Shape: plan.Line}, Lease: time.Minute, Sustain: time.Minute}})
+		r.run(time.Second, 49_700)
+		r.set(r.now, 0)
+		r.now = r.now.Add(SamplePeriod)
+		if readMeanwhile {
+			r.resumption.read = r.now
+		}
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, 49_700)
+		r.run(time.Second, 49_700)
+		want := unit.Joules(500 * (r.activation.age(r.now) - 150*time.Millisecond).Seconds())
+		if got := r.Checkpoint(r.now).Reports[0].Energy; got < want-1 || got > want+1 {
+			t.Errorf("read meanwhile %v: it gave %d J without a break, and reports %d J", readMeanwhile, want, got)
+		}
+	}
+}

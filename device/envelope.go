@@ -1,0 +1,32 @@
+package device
+
+import (
+	"cmp"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// confine fills in what a config leaves out, and cuts its fallback down to its envelope.
+func (c *Config) confine() {
+	c.Lease = cmp.Or(c.Lease, 2*time.Minute)
+	c.Sustain = cmp.Or(c.Sustain, 15*time.Minute)
+	if c.Envelope == (plan.Envelope{}) {
+		c.Envelope = contract.WidestEnvelope(c.Lease)
+		c.Envelope.Fallback = c.Fallback.Watts
+	}
+	c.Fallback = c.Fallback.WithWatts(min(c.Fallback.Watts, c.Envelope.Fallback, c.Rating))
+	if c.Fallback.Threshold() > c.Envelope.Trigger {
+		c.Fallback = plan.Curve{}
+	}
+}
+
+// allows reports whether a grant fits the envelope (promise 9). One that does
+// not is refused whole: the cluster counts on every plan that is acknowledged,
+// so a device must not acknowledge one that it has cut down.
+func (d *Device) allows(now unit.Instant, grant plan.Plan) bool {
+	e := &d.config.Envelope
+	return e.Allows(grant, d.config.Rating) && grant.Version <= e.HighestVersion(d.bootVersion, now.Sub(d.booted))
+}

@@ -1,0 +1,176 @@
+package device
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const days49 = (1 << 32) * time.Millisecond
+
+func usualPlan(version plan.Version) plan.Plan {
+	return plan.Plan{Version: version, Curve: plan.Curve{Watts: 1000, Level: 10}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+}
+
+// confinedRig has sent its first request.
+func confinedRig() *rig {
+	r := newRig(1)
+	r.config.Envelope = plan.Envelope{
+		Trigger: 49_700, Fallback: 200, Lease: 5 * time.Minute, Hold: 20 * time.Minute, Silence: 40 * time.Second, Jump: 1 << 32,
+	}
+	r.config.Fallback = plan.Curve{Watts: 300, Level: 10}
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	return r
+}
+
+// tell answers the open request with exactly the given reply.
+func (r *rig) tell(door int, a checkin.Reply) {
+	a.Number = r.request.Number
+	r.Receive(r.now, door, &a)
+	r.serve()
+}
+
+func TestAGrantOutsideTheEnvelopeIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*plan.Plan){
+		"nothing":          nil,
+		"over the rating":  func(p *plan.Plan) { p.Curve.Watts = 3001 },
+		"a higher trigger": func(p *plan.Plan) { p.Curve.Level = 9 },
+		"the droop line":   func(p *plan.Plan) { p.Curve = plan.Curve{Watts: 1000, Shape: plan.Line} },
+		"a long lease":     func(p *plan.Plan) { p.Lease = 5*time.Minute + time.Millisecond },
+		"a long hold":      func(p *plan.Plan) { p.Sustain = 20*time.Minute + time.Millisecond },
+		"a jump":           func(p *plan.Plan) { p.Version = 1 << 33 },
+		"the last version": func(p *plan.Plan) { p.Version = math.MaxUint64 },
+	} {
+		r, grant := confinedRig(), usualPlan(1)
+		want := grant.Curve.Watts
+		if spoil != nil {
+			spoil(&grant)
+			want = r.config.Envelope.Fallback
+		}
+		r.tell(0, checkin.Reply{Plan: grant})
+		r.run(time.Second, 49_500)
+		if taken := r.stored().Version != 0; taken != (spoil == nil) || r.Setpoint() != want {
+			t.Errorf("%s: taken is %v, and it delivers %d W, want %d", name, taken, r.Setpoint(), want)
+		}
+	}
+}
+
+func TestNoReplyKeepsADeviceAway(t *testing.T) {
+	r := confinedRig()
+	r.tell(0, checkin.Reply{Next: days49, Resend: days49})
+	sends := 0
+	r.sent = func(Send, int) { sends++ }
+	r.run(r.config.Envelope.Silence+maxBackoff+time.Second, plan.Nominal)
+	if sends < 2 {
+		t.Errorf("%d sends, want a request and a resend", sends)
+	}
+}
+
+func TestATinyLeaseLeavesTimeForTheNextReply(t *testing.T) {
+	r, grant := confinedRig(), usualPlan(1)
+	grant.Lease = time.Millisecond
+	r.tell(0, checkin.Reply{Plan: grant, Resend: minResend, Confirm: true})
+	asked := r.request.Number
+	r.run(time.Second, plan.Nominal)
+	if r.request.Number != asked {
+		t.Errorf("it gave up %d requests in a second", r.request.Number-asked)
+	}
+}
+
+func TestAThiefCannotUseUpTheVersions(t *testing.T) {
+	r := confinedRig()
+	for range 200 {
+		r.run(2*time.Second, plan.Nominal)
+		for jump := plan.Version(1 << 52); jump > 0 && r.exchange.open; jump /= 2 {
+			if grant := usualPlan(r.plan.Version + jump); r.allows(r.now, grant) {
+				r.tell(0, checkin.Reply{Plan: grant, Confirm: true})
+			}
+		}
+	}
+	stolen := r.plan.Version
+	r.run(2*time.Second, plan.Nominal)
+	r.tell(1, checkin.Reply{Plan: usualPlan(stolen + 1000)})
+	if stolen < 1<<32 || stolen > 1<<33 || r.plan.Version != stolen+1000 {
+		t.Errorf("the thief reached version %d, and the true cluster then %d", stolen, r.plan.Version)
+	}
+}
+
+func TestNoDoorKeepsADeviceToItself(t *testing.T) {
+	for name, reply := range map[string]func(*rig) checkin.Reply{
+		"long naps": func(r *rig) checkin.Reply {
+			return checkin.Reply{Plan: usualPlan(r.plan.Version + 1), Next: 39 * time.Second}
+		},
+		"no plan":        func(*rig) checkin.Reply { return checkin.Reply{Next: 39 * time.Second} },
+		"no peace":       func(r *rig) checkin.Reply { return checkin.Reply{Plan: usualPlan(r.plan.Version + 1), Confirm: true} },
+		"a plan refused": func(*rig) checkin.Reply { return checkin.Reply{Plan: usualPlan(1 << 50), Resend: minResend} },
+	} {
+		r := confinedRig()
+		thief := r.retry.home
+		door := thief
+		r.sent = func(_ Send, to int) { door = to }
+		deadline := unit.Instant(3*r.config.Envelope.Silence + time.Second)
+		for door == thief && r.now < deadline {
+			r.tell(thief, reply(r))
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		if door == thief {
+			t.Errorf("%s: no other door was asked in %v", name, time.Duration(deadline))
+		}
+	}
+}
+
+func TestAnOldStateCannotWidenANewEnvelope(t *testing.T) {
+	r := confinedRig()
+	d := Boot(r.config, State{Sustain: days49}, 0)
+	if _, sustain := d.Terms(); sustain != r.config.Envelope.Hold {
+		t.Errorf("the fallback may run for %v", sustain)
+	}
+}
+
+func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	for n := range checkin.ReportNumber(maxReceipts + 1) {
+		r.swing(time.Second)
+		r.answer(checkin.Reply{Saved: n + 1})
+	}
+	r.NoteTheft(r.now, 2)
+	r.serve()
+	if r.request.Nonce == 0 || r.retry.home != 2 {
+		t.Errorf("it went to door %d with %+v, want a request with its nonce at the door that told it", r.retry.home, r.request)
+	}
+	var resent []checkin.ReportNumber
+	for range 10 {
+		r.run(2*time.Second, plan.Nominal)
+		for _, report := range r.request.Reports {
+			if !slices.Contains(resent, report.Number) {
+				resent = append(resent, report.Number)
+			}
+		}
+		r.answer(checkin.Reply{Saved: r.exchange.carried})
+	}
+	if unsaved, _ := r.Backlog(); unsaved != 0 || !slices.Equal(resent, []checkin.ReportNumber{2, 3, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("it sent %v again, and has %d unsaved", resent, unsaved)
+	}
+}
+
+func TestNoPlanCutsTheFallbackShort(t *testing.T) {
+	r, grant := confinedRig(), usualPlan(1)
+	grant.Lease = time.Second
+	grant.Sustain = time.Millisecond
+	r.tell(0, checkin.Reply{Plan: grant})
+	for _, when := range []string{"after the lease", "after a reboot"} {
+		r.run(2*time.Second, plan.Nominal)
+		r.run(10*time.Second, 49_500)
+		if r.Setpoint() != 200 {
+			t.Errorf("%s, the fallback of 200 W delivers %d W", when, r.Setpoint())
+		}
+		r.run(time.Minute, plan.Nominal)
+		r.boot()
+	}
+}

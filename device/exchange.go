@@ -1,0 +1,270 @@
+package device
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// exchange is the device's side of the check-in.
+type exchange struct {
+	sequence uint32 // of the newest request
+	open     bool   // its reply is still awaited
+	opened   unit.Instant
+	// next is when to resend the open request, or else to open another.
+	next unit.Instant
+
+	// What the newest request said.
+	committed bool
+	offer     unit.Watts
+	holding   plan.Curve
+	// carried is the number of its last report, or zero.
+	carried checkin.ReportNumber
+
+	// accepted says that the cluster is known to take this boot's numbers.
+	accepted  bool
+	restarted bool // the last reply said that it does not
+
+	confirm  bool // the plan just taken is to be acknowledged at once
+	pressing bool // the next request is more than a renewal
+	rearming bool
+	// fresh is the first plan granted for a request made since the release.
+	fresh plan.Version
+}
+
+// release starts the wait. The open request is given up, because its grant
+// would not be fresh.
+func (x *exchange) release(now unit.Instant) {
+	x.open, x.next = false, now
+	x.confirm, x.pressing = false, true
+	x.rearming, x.fresh = true, 0
+}
+
+// A Send is what Tick asks the shell to send.
+type Send uint8
+
+const (
+	// SendNothing leaves the network alone.
+	SendNothing Send = iota
+	// SendNew asks for the request to be sealed, kept and sent.
+	SendNew
+	// SendAgain asks for the bytes that were kept to be sent again.
+	SendAgain
+)
+
+// Tick lets time pass, and says what to send to which door. For SendNew it
+// fills in q, which must be encoded before the device is called again.
+func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int) {
+	d.meter.expire(now)
+	d.act(now)
+
+	x := &d.exchange
+	synced := d.disk.synced == d.disk.changes
+	news := d.newsAt(now)
+	routine := now < news && !x.open && !x.pressing && !x.rearming && len(d.disk.Reports) == 0 && d.leased(now)
+	switch {
+	case !synced:
+		// Numbers, versions, keys and reports are all synced before they are sent.
+	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
+		d.compose(now, q, now >= news)
+		q.AskDoors = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
+		send, news = SendNew, never
+	case now >= x.next:
+		send = SendAgain
+	}
+	if send != SendNothing {
+		var wait time.Duration
+		door, wait = d.route(now, routine)
+		x.next = now.Add(wait)
+	}
+
+	d.due = never
+	if synced {
+		d.due = min(x.next, news)
+	}
+	if d.responding {
+		d.due = min(d.due, d.response.ends)
+	}
+	if d.activated {
+		d.due = min(d.due, d.meter.blindAt())
+	}
+	return send, door
+}
+
+// newsAt returns when the cluster should hear how the device has changed
+// since its last request: never, if that can wait for the renewal.
+func (d *Device) newsAt(now unit.Instant) unit.Instant {
+	x := &d.exchange
+	held, offer := d.held(now), d.Offer(now)
+	switch {
+	case d.overstated(now):
+		return now
+	case d.holding().Watts == 0 && !covers(held, x.holding):
+		return now // the ceiling keeps room that is no longer needed
+	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
+		return x.opened.Add(newsGap)
+	default:
+		return never
+	}
+}
+
+// overstated reports whether the floor counts watts that are not there.
+func (d *Device) overstated(now unit.Instant) bool {
+	return short(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
+}
+
+// covers reports whether c owes at least as much as other at every frequency.
+func covers(c, other plan.Curve) bool {
+	return other.Watts == 0 || c.Watts >= other.Watts && c.Shape == other.Shape && c.Level <= other.Level
+}
+
+// holding returns the plan's curve under which the equipment may still deliver.
+func (d *Device) holding() plan.Curve {
+	if !d.responding || d.response.version == 0 {
+		return plan.Curve{}
+	}
+	return d.response.curve
+}
+
+// compose opens a new request in place of any other.
+func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
+	x := &d.exchange
+	offer := d.Offer(now)
+	if x.open && d.overstated(now) {
+		// The offer is falling faster than replies come. Unless it is stated low,
+		// every request will be given up for the next.
+		offer = offer.Percent(modest)
+	}
+	if x.open && now.Sub(x.opened) >= d.requestLife() {
+		x.accepted = false // a forged number may have shut it out
+	}
+	x.sequence++
+	*q = checkin.Request{
+		Number:     d.number(),
+		AckOnly:    x.confirm && !news && d.leased(now),
+		Frozen:     d.activated,
+		Unanswered: d.activated && !d.activation.answered,
+		Offer:      offer,
+		Version:    d.plan.Version,
+		Curve:      d.held(now),
+		Left:       max(d.expires.Sub(now), 0),
+		Holding:    d.holding(),
+		Reports:    fit(d.disk.sendable()),
+	}
+	if !x.accepted {
+		q.Nonce = d.nonce
+	}
+	if d.meter.live(now) && !d.shaken && !q.AckOnly {
+		d.vouchForCalm(q)
+	}
+	x.carried = 0
+	if n := len(q.Reports); n > 0 {
+		x.carried = q.Reports[n-1].Number
+	}
+	x.open, x.opened = true, now
+	x.committed, x.offer, x.holding = q.Answered(), q.Offer, q.Holding
+	x.confirm, x.pressing = false, false
+}
+
+// vouchForCalm says how long the grid has been calm, and as of when. The cluster
+// allows for a sensor at SamplePeriod, so a slower one dates its word back (promise 5).
+func (d *Device) vouchForCalm(q *checkin.Request) {
+	delay := d.meter.extraDelay()
+	seen := d.meter.lastReading().Add(-delay)
+	if delay > 0 && seen < max(d.taken, d.calmSince) {
+		return
+	}
+	q.Calm = min(seen.Sub(d.calmSince), plan.QuietAfter)
+	q.HeldFor = seen.Sub(d.taken)
+}
+
+// fit returns as many of the oldest reports as are sure to fit one request.
+func fit(reports []checkin.Report) []checkin.Report {
+	// The most bytes that each can take once encoded.
+	const request, report, breakpoint = 62, 84, 8
+	room := checkin.MaxBody - request
+	for i := range reports {
+		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
+			return reports[:i]
+		}
+	}
+	return reports
+}
+
+// Receive takes a reply that came from the given door. It reports whether that
+// answered the open request; any other reply changes nothing.
+func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
+	x := &d.exchange
+	if !x.open || a.Number != d.number() {
+		return false
+	}
+	x.open, d.due = false, now
+	d.retry.roundTrip = now.Sub(x.opened)
+	d.answered(now, door, a.Resend)
+	if a.Restart != 0 {
+		d.restartNumbers(now, a.Restart)
+		return true
+	}
+	x.accepted, x.restarted = true, false
+	d.skipReportsTo(a.LastReport)
+
+	saved := d.disk.forget(min(a.Saved, x.carried))
+	dated := d.learnTime(now, a)
+	refused := a.Plan.Version != 0 && !d.take(now, a)
+	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
+		x.rearming = false
+	}
+
+	// Going straight back is safe only after progress, or two sides that
+	// disagree would talk as fast as the network allows.
+	unsaved := len(d.disk.Reports) > 0
+	next := min(a.Next, d.longestNap(now))
+	overQuota := x.carried != 0 && a.Saved == 0
+	x.pressing = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
+	switch {
+	case x.pressing:
+		x.next = now
+	case (x.rearming || unsaved) && !overQuota, refused, a.Next == 0:
+		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
+	case d.leased(now):
+		x.next = now.Add(min(next, max(d.expires.Sub(now)/2, minResend)))
+	default:
+		x.next = now.Add(next)
+	}
+	return true
+}
+
+// take makes a grant the device's plan, unless it is old (promise 3), would
+// end or change a response, or lies outside the envelope.
+func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
+	x, grant := &d.exchange, a.Plan
+	if grant.Version <= d.plan.Version || d.activated && !d.takesInEvent(now, grant.Curve) {
+		return false
+	}
+	if !d.allows(now, grant) {
+		return false
+	}
+	d.plan = grant
+	d.taken = now
+	d.expires = x.opened.Add(grant.Lease - plan.Drift(grant.Lease))
+	d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain
+	d.disk.changes++
+
+	x.confirm = a.Confirm
+	if x.rearming && x.fresh == 0 {
+		x.fresh, x.confirm = grant.Version, true
+	}
+	return true
+}
+
+// takesInEvent reports whether a curve may be taken during an activation. Once the
+// device has answered, only that of its response may: no watts if that has stopped
+// or is the fallback's. Before, any may, unless it would only cancel the fallback.
+func (d *Device) takesInEvent(now unit.Instant, c plan.Curve) bool {
+	if d.activation.answered {
+		return c == d.holding()
+	}
+	return c.Watts > 0 || d.leased(now) || d.config.Fallback.Watts == 0
+}

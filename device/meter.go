@@ -1,0 +1,94 @@
+package device
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const (
+	// SamplePeriod is the longest that a shell should leave between readings.
+	SamplePeriod = 50 * time.Millisecond
+
+	// filterDelay is how long the median takes to follow a change.
+	filterDelay = 2 * SamplePeriod
+
+	// StaleAfter is how long a device goes without a reading before it
+	// withdraws its offer: it could no longer promise to act within a second.
+	StaleAfter = time.Second
+)
+
+// A meter is the median of the last five readings, so that two wild ones in a
+// row trip nothing.
+type meter struct {
+	recent    [4]unit.Millihertz
+	frequency unit.Millihertz
+	// sawCalm says that the readings have run unbroken since a time of calm.
+	sawCalm   bool
+	gapMillis uint16       // between the last two readings, if they were under StaleAfter apart
+	staleAt   unit.Instant // never, once the readings have stopped
+	// doubted is when frequency was last not known to be above plan.Release.
+	doubted unit.Instant
+}
+
+func newMeter(now unit.Instant) meter {
+	const f = plan.Nominal
+	return meter{recent: [4]unit.Millihertz{f, f, f, f}, frequency: f, staleAt: never, doubted: now}
+}
+
+func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
+	a, b, c, d := m.recent[0], m.recent[1], m.recent[2], m.recent[3]
+	m.recent = [4]unit.Millihertz{b, c, d, reading}
+	// These are the middle two of the four older readings, in either order.
+	p, q := max(min(a, b), min(c, d)), min(max(a, b), max(c, d))
+	m.frequency = max(min(p, q), min(max(p, q), reading))
+
+	m.gapMillis = 0
+	if m.live(now) {
+		m.gapMillis = uint16(now.Sub(m.lastReading()).Milliseconds())
+	}
+	switch {
+	case !m.live(now):
+		m.doubted = now
+		m.sawCalm = false
+	case m.frequency <= plan.Release:
+		m.doubted = now
+	case now.Sub(m.doubted) >= plan.ReleaseDwell:
+		m.sawCalm = true
+	}
+	m.staleAt = now.Add(StaleAfter)
+}
+
+// extraDelay is how much longer the median takes to follow a change than at SamplePeriod.
+func (m *meter) extraDelay() time.Duration {
+	return max(2*time.Duration(m.gapMillis)*time.Millisecond-filterDelay, 0)
+}
+
+func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleAt != never }
+
+// expire notes that the readings have stopped, if they have.
+func (m *meter) expire(now unit.Instant) {
+	if now >= m.staleAt {
+		m.doubted, m.staleAt = m.staleAt.Add(-StaleAfter), never
+	}
+}
+
+// highFor returns how long frequency has been seen above plan.Release.
+func (m *meter) highFor(now unit.Instant) time.Duration {
+	if !m.live(now) {
+		return 0
+	}
+	return m.lastReading().Sub(m.doubted)
+}
+
+// lastReading returns when a live meter was last read.
+func (m *meter) lastReading() unit.Instant { return m.staleAt.Add(-StaleAfter) }
+
+// blindAt returns when a meter that has stopped is given up on.
+func (m *meter) blindAt() unit.Instant {
+	if m.staleAt != never {
+		return never
+	}
+	return m.doubted.Add(plan.BlindTimeout)
+}

@@ -1,0 +1,239 @@
+package device
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A witness watches a device from outside, while the grid, the owner, the disk
+// and a cluster that keeps no promises of its own all do as they please.
+type witness struct {
+	*rig
+	t *rapid.T
+
+	firstSent map[checkin.Number]unit.Instant
+	newest    checkin.Number
+	named     plan.Version
+	reported  map[checkin.ReportNumber]checkin.Report
+	granted   plan.Version
+
+	boot boot
+}
+
+// boot is what the witness has seen since the device last lost power.
+type boot struct {
+	held        plan.Plan
+	expires     unit.Instant
+	activated   bool
+	answered    bool
+	following   plan.Curve
+	mustEnd     unit.Instant
+	delivering  unit.Watts
+	awaitsFresh bool
+}
+
+func TestPromisesHoldWhateverHappens(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := &witness{
+			rig: newRig(rapid.Uint64().Draw(t, "seed")), t: t,
+			firstSent: map[checkin.Number]unit.Instant{}, reported: map[checkin.ReportNumber]checkin.Report{},
+		}
+		w.sent, w.served = w.checkSend, w.checkResponse
+		w.rig.boot()
+		for range 60 {
+			rapid.SampledFrom([]func(){w.read, w.read, w.read, w.reply, w.reply, w.reply, w.owner, w.mishap}).Draw(t, "step")()
+		}
+		w.mustRecover()
+	})
+}
+
+func oneOf[T any](w *witness, name string, choices ...T) T {
+	return rapid.SampledFrom(choices).Draw(w.t, name)
+}
+
+func (w *witness) read() {
+	f := oneOf[unit.Millihertz](w, "frequency", 50_000, 50_000, 49_820, 49_790, 49_650, 49_400, 0)
+	d := oneOf(w, "time", 50*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond, 12*time.Second)
+	w.run(d, f)
+	if f != 0 && f < plan.Trigger && d > 200*time.Millisecond && !w.Activated() {
+		w.t.Fatalf("not activated after %v at %v", d, f)
+	}
+}
+
+func (w *witness) owner() {
+	w.natural.Least = oneOf[unit.Watts](w, "least", -3000, -3000, -1000, OffLimits)
+	w.natural.Lasting = oneOf[unit.Watts](w, "lasting", -3000, -1200, OffLimits)
+	w.observe()
+}
+
+func (w *witness) mishap() {
+	if w.diskDead = oneOf(w, "disk dead", false, false, true); oneOf(w, "reboot", false, true) {
+		w.boot = boot{}
+		w.rig.boot()
+	}
+	w.serve()
+}
+
+func (w *witness) reply() {
+	w.granted++
+	a := checkin.Reply{
+		Number: w.newest - oneOf[checkin.Number](w, "age", 0, 0, 0, 1),
+		Plan: plan.Plan{
+			Version: w.granted - min(w.granted, oneOf[plan.Version](w, "behind", 0, 0, 0, 3)),
+			Curve:   oneOf(w, "curve", w.request.Curve, plan.Curve{}, plan.Curve{Watts: 2000}, plan.Curve{Watts: 900, Level: 12}, plan.Curve{Watts: 1500, Shape: plan.Line}),
+			Lease:   oneOf(w, "lease", 5*time.Second, 2*time.Minute),
+			Sustain: oneOf(w, "sustain", 10*time.Second, time.Hour),
+		},
+		Confirm: oneOf(w, "confirm", false, true),
+		Time:    epoch.Add(time.Duration(w.now)),
+		Next:    oneOf(w, "next", time.Second, 20*time.Second),
+	}
+	if oneOf(w, "saves", true, false) {
+		a.Saved = w.lastReport()
+	}
+	w.receive(&a)
+}
+
+func (w *witness) lastReport() (n checkin.ReportNumber) {
+	for _, r := range w.request.Reports {
+		n = r.Number
+	}
+	return n
+}
+
+func (w *witness) receive(a *checkin.Reply) {
+	before, _ := w.Plan()
+	w.Receive(w.now, 0, a)
+	if p, _ := w.Plan(); p != before {
+		switch b := &w.boot; {
+		case p != a.Plan || a.Number != w.newest || p.Version <= before.Version:
+			w.t.Fatalf("went from %+v to %+v on %+v (promise 3)", before, p, a)
+		case b.answered && p.Curve != b.following && (p.Curve.Watts > 0 || b.delivering > 0 && b.following != w.config.Fallback):
+			w.t.Fatalf("took %v in place of %v, with which it has answered", p.Curve, b.following)
+		default:
+			b.held, b.expires, b.awaitsFresh = p, w.firstSent[a.Number].Add(p.Lease), false
+		}
+	}
+	w.serve()
+}
+
+func (w *witness) checkSend(send Send, door int) {
+	q, disk, b := &w.request, w.stored(), &w.boot
+	switch {
+	case door < 0 || door >= w.config.Doors:
+		w.t.Fatalf("sent to door %d", door)
+	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > plan.RequestLife:
+		w.t.Fatalf("resent a request of %v", w.firstSent[q.Number])
+	case send == SendAgain:
+		return
+	case q.Number <= w.newest || q.Version < w.named:
+		w.t.Fatalf("sent %+v after number %x and version %d", q, w.newest, w.named)
+	case uint32(q.Number>>32) != disk.Boot || q.Version != disk.Version || w.lastReport() > disk.Filed:
+		w.t.Fatalf("sent %+v with only %+v on disk", q, disk)
+	case q.Left > 0 && (q.Curve != b.held.Curve || w.now.Add(q.Left) > b.expires):
+		w.t.Fatalf("claimed %+v, but holds %+v until %v (promise 2)", q, b.held, b.expires)
+	case q.AckOnly && b.awaitsFresh:
+		w.t.Fatalf("asked for no grant, though it has no fresh plan")
+	case q.Holding != b.following && b.delivering > 0 && b.following != w.config.Fallback:
+		w.t.Fatalf("said that it holds %v while following %v (promise 5)", q.Holding, b.following)
+	}
+	w.newest, w.named, w.firstSent[q.Number] = q.Number, q.Version, w.now
+	for _, r := range q.Reports {
+		if earlier, ok := w.reported[r.Number]; ok && !reflect.DeepEqual(earlier, r) {
+			w.t.Fatalf("sent %+v and %+v under one number (promise 4)", earlier, r)
+		}
+		w.reported[r.Number] = r
+	}
+}
+
+func (w *witness) checkResponse() {
+	b := &w.boot
+	if b.activated && !w.Activated() {
+		b.answered, b.awaitsFresh, b.mustEnd = false, true, min(b.mustEnd, w.now.Add(plan.RestoreWindow))
+	}
+	b.activated = w.Activated()
+	if version, curve, ok := w.Response(); ok && b.activated && !b.answered && !w.response.released {
+		valid := w.now < b.expires
+		surely := w.now < b.expires.Add(-100*time.Millisecond)
+		if version == 0 && (surely || curve != w.config.Fallback) || version != 0 && (!valid || curve != b.held.Curve) {
+			w.t.Fatalf("began on v%d, %v, at %v, holding %+v until %v (promise 1)", version, curve, w.now, b.held, b.expires)
+		}
+		p, _ := w.Plan()
+		if version == 0 {
+			p.Sustain = max(p.Sustain, w.Device.config.Sustain) // the credential's
+		}
+		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain)
+	}
+	switch setpoint := w.Setpoint(); {
+	case setpoint > b.following.Watts, setpoint > b.delivering && !b.activated:
+		w.t.Fatalf("delivers %d W after %d W, following %v (promise 5)", setpoint, b.delivering, b.following)
+	case setpoint > 0 && (w.Baseline()-setpoint < w.natural.Least || w.now > b.mustEnd):
+		w.t.Fatalf("delivers %d W at %v, with limits %+v and an end at %v (promise 7)", setpoint, w.now, w.natural, b.mustEnd)
+	case w.Due() <= w.now:
+		w.t.Fatalf("is due again at once, which would spin its shell")
+	default:
+		b.delivering = setpoint
+	}
+}
+
+// mustRecover gives the device a calm grid, a sound disk and an honest cluster.
+func (w *witness) mustRecover() {
+	w.diskDead = false
+	w.serve()
+	for range time.Minute / (200 * time.Millisecond) {
+		w.run(200*time.Millisecond, plan.Nominal)
+		a := checkin.Reply{Number: w.newest, Recorded: w.request.Version, Saved: w.lastReport(), Time: epoch, Next: 20 * time.Second}
+		if w.granted++; !w.request.AckOnly {
+			a.Plan = plan.Plan{Version: w.granted, Lease: 2 * time.Minute, Sustain: time.Hour}
+		}
+		w.receive(&a)
+	}
+	filed := w.stored().Filed
+	if unsaved, _ := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(w.reported) != int(filed) || w.now >= w.boot.expires {
+		w.t.Fatalf("a minute later: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(w.reported), filed)
+	}
+}
+
+func TestMeterIsTheMedianOfFive(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		readings := rapid.SliceOfN(rapid.Int32Range(49_995, 50_005), 5, 20).Draw(t, "readings")
+		m := newMeter(0)
+		for _, f := range readings {
+			m.add(0, unit.Millihertz(f))
+		}
+		if want := slices.Sorted(slices.Values(readings[len(readings)-5:]))[2]; int32(m.frequency) != want {
+			t.Fatalf("got %d, want %d", m.frequency, want)
+		}
+	})
+}
+
+func TestOutlineStaysCloseToEveryPoint(t *testing.T) {
+	const tolerance = 30
+	rapid.Check(t, func(t *rapid.T) {
+		var o outline
+		var all []checkin.Breakpoint
+		var p checkin.Breakpoint
+		for _, change := range rapid.SliceOfN(rapid.IntRange(-60, 60), 2, checkin.MaxBreakpoints).Draw(t, "changes") {
+			p = checkin.Breakpoint{After: p.After + SamplePeriod, Watts: p.Watts + unit.Watts(change)}
+			all = append(all, p)
+			o.add(p, tolerance)
+		}
+		for _, p := range all[1:] {
+			i := slices.IndexFunc(o.points, func(q checkin.Breakpoint) bool { return q.After >= p.After })
+			a, b := o.points[i-1], o.points[i]
+			drawn := float64(a.Watts) + float64(b.Watts-a.Watts)*float64(p.After-a.After)/float64(b.After-a.After)
+			if math.Abs(drawn-float64(p.Watts)) > tolerance+1e-6 {
+				t.Fatalf("%v is drawn at %.1f W by %v", p, drawn, o.points)
+			}
+		}
+	})
+}

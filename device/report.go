@@ -1,0 +1,134 @@
+package device
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A report's power may be off by 1% of each reading, or by a reading's rounding.
+// Homes err alike, so their errors add up in the series that the fleet is scored on (promise 10).
+const (
+	outlineTolerance    = 0.01
+	minOutlineTolerance = 0.5 // watts
+)
+
+// An activation gathers what its report will say.
+type activation struct {
+	crossed  unit.Instant
+	version  plan.Version
+	curve    plan.Curve
+	baseline unit.Watts
+
+	depth               unit.Millihertz // of the lowest reading, below plan.Trigger
+	lateStart, earlyEnd bool
+
+	answered bool         // its response has started
+	owedFrom unit.Instant // when frequency crossed the curve's own threshold
+	toFull   time.Duration
+
+	energy float64 // joules
+	power  outline
+}
+
+func (a *activation) use(version plan.Version, curve plan.Curve) { a.version, a.curve = version, curve }
+
+// age stops short of the most that a report can say, in case a meter sticks low.
+func (a *activation) age(now unit.Instant) time.Duration {
+	return min(now.Sub(a.crossed), 30*24*time.Hour)
+}
+
+// measure records what the equipment delivers while asked for setpoint.
+func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
+	if a.answered && a.toFull == 0 && delivered > 0 && setpoint > 0 && delivered >= setpoint.Percent(90) {
+		a.toFull = now.Sub(a.owedFrom)
+	}
+	if delivered > 0 || len(a.power.points) > 0 {
+		a.turn(now, delivered)
+	}
+}
+
+// turn records a point from which delivery may change. For the energy each
+// reading holds until the next, so that a rise and a fall are counted equally late.
+func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
+	p := checkin.Breakpoint{After: a.age(now), Watts: delivered}
+	if n := len(a.power.points); n > 0 {
+		last := a.power.points[n-1]
+		a.energy += float64(last.Watts) * (p.After - last.After).Seconds()
+	}
+	a.power.add(p, max(outlineTolerance*float64(delivered), minOutlineTolerance))
+}
+
+func (a *activation) report(now unit.Instant) checkin.Report {
+	return checkin.Report{
+		Version:   a.version,
+		Curve:     a.curve,
+		Baseline:  a.baseline,
+		Depth:     a.depth,
+		LateStart: a.lateStart,
+		EarlyEnd:  a.earlyEnd,
+		ToFull:    a.toFull,
+		Duration:  a.age(now),
+		Energy:    unit.Joules(math.Round(a.energy)),
+		Power:     a.power.points,
+	}
+}
+
+// An outline keeps only the corners of a stream of points, in constant space.
+// The last point slides forward for as long as one straight line from the
+// corner before it passes close to every point that it has stood on.
+type outline struct {
+	points []checkin.Breakpoint
+	// Such a line's slope, in watts a nanosecond, lies between these.
+	shallowest, steepest float64
+}
+
+func (o *outline) add(p checkin.Breakpoint, tolerance float64) {
+	n := len(o.points)
+	if n == 0 {
+		o.points = append(make([]checkin.Breakpoint, 0, 4), p)
+		return
+	}
+	if p == o.points[n-1] {
+		return
+	}
+	if n > 1 && o.reaches(o.points[n-2], p) {
+		o.points[n-1] = p
+	} else {
+		if n == checkin.MaxBreakpoints {
+			o.dropLeastCorner()
+		}
+		o.points = append(o.points, p)
+		o.shallowest, o.steepest = math.Inf(-1), math.Inf(1)
+	}
+	corner := o.points[len(o.points)-2]
+	o.shallowest = max(o.shallowest, slope(corner, p, -tolerance))
+	o.steepest = min(o.steepest, slope(corner, p, tolerance))
+}
+
+func (o *outline) reaches(corner, p checkin.Breakpoint) bool {
+	s := slope(corner, p, 0)
+	return o.shallowest <= s && s <= o.steepest
+}
+
+func slope(from, to checkin.Breakpoint, extra float64) float64 {
+	return (float64(to.Watts-from.Watts) + extra) / float64(max(to.After-from.After, 1))
+}
+
+// dropLeastCorner removes the corner that accounts for the least energy. The
+// first three stay, because operators score the start of a response.
+func (o *outline) dropLeastCorner() {
+	at, least := 0, math.Inf(1)
+	for i := 3; i < len(o.points)-1; i++ {
+		a, b, c := o.points[i-1], o.points[i], o.points[i+1]
+		area := math.Abs(float64(b.After-a.After)*float64(c.Watts-a.Watts) - float64(c.After-a.After)*float64(b.Watts-a.Watts))
+		if area < least {
+			at, least = i, area
+		}
+	}
+	o.points = slices.Delete(o.points, at, at+1)
+}

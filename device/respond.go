@@ -1,0 +1,220 @@
+package device
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// settleTime is how long equipment may take to resume once handed back. Its
+// draw is no baseline until then.
+const settleTime = 5 * time.Second
+
+// Sample takes a reading of frequency and returns the setpoint. This is the
+// fast path: nothing in this file waits for the network or the disk.
+func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
+	if d.meter.staleAt == never {
+		d.due = now // it can see again, which changes its offer
+	}
+	d.meter.add(now, reading)
+	if d.shaken || d.meter.frequency < plan.Near || !d.meter.sawCalm {
+		d.calmSince = d.meter.doubted
+		d.shaken = d.meter.highFor(now) < plan.ReleasedAfter
+	}
+	if d.meter.frequency < plan.Trigger || d.activated || d.responding {
+		d.act(now)
+	}
+	return d.setpoint
+}
+
+// Observe takes the state of the equipment. Call it every second or so, and
+// as soon as the draw has followed a new setpoint: reports are made from it.
+func (d *Device) Observe(now unit.Instant, e Equipment) {
+	// A report that the cluster could not decode would block all later ones.
+	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
+	delivered := d.delivered(now)
+	if d.disturbed(now) && e.Draw != d.equipment.Draw {
+		d.resumption.drawChanged(now, d.baseline-e.Draw)
+	}
+	lastResponseOver := d.resumption.done && !d.activation.answered
+	if d.activated && delivered > 0 && (e.Idle || lastResponseOver) {
+		d.activation.turn(now, delivered) // delivery ends in a step, and not in a ramp
+	}
+	d.equipment = e
+	d.resumption.read = now
+	if !d.responding && e.Draw > d.baseline {
+		d.settled = now // it has resumed, and more
+	}
+	if !d.disturbed(now) {
+		d.baseline = e.Draw
+	}
+	if d.activated {
+		d.activation.measure(now, d.delivered(now), d.setpoint)
+	}
+	d.act(now)
+	d.due = now
+}
+
+// act moves the device on to what the present moment asks of it.
+func (d *Device) act(now unit.Instant) {
+	d.awaitBattery(now)
+	switch {
+	case !d.activated && d.meter.frequency < plan.Trigger:
+		d.activate(now)
+	case d.activated && d.meter.highFor(now) >= plan.ReleaseDwell:
+		d.release(now)
+	case d.activated && now >= d.meter.blindAt():
+		d.activation.earlyEnd = true
+		d.release(now)
+		d.meter = newMeter(now)
+	}
+	if d.activated {
+		d.activation.depth = max(d.activation.depth, plan.Trigger-max(d.meter.frequency, 0))
+	}
+	if d.activated && d.resumption.readSince() {
+		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
+	}
+	if d.activated && !d.activation.answered {
+		d.start(now)
+	}
+	if d.responding {
+		d.follow(now)
+	}
+}
+
+// terms returns the plan if its lease is valid now, or else the fallback (promise 1).
+func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
+	if d.leased(now) {
+		return d.plan.Version, d.plan.Curve
+	}
+	return 0, d.config.Fallback
+}
+
+// activate opens an activation.
+func (d *Device) activate(now unit.Instant) {
+	d.activated, d.due = true, now
+	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
+	d.activation.use(d.terms(now))
+	d.activation.baseline = d.baseline
+	d.activation.measure(now, d.delivered(now), 0)
+}
+
+// start begins the activation's one response, once frequency reaches the
+// device's own threshold. From here on the lease no longer matters.
+func (d *Device) start(now unit.Instant) {
+	version, curve := d.terms(now)
+	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() {
+		return
+	}
+	d.responding, d.due = true, now
+	d.response = response{
+		version:  version,
+		curve:    curve,
+		ends:     now.Add(d.sustain(version)),
+		followed: d.meter.frequency,
+	}
+	d.activation.use(version, curve)
+	d.activation.baseline = d.baseline
+	d.activation.answered, d.activation.owedFrom = true, now.Add(-filterDelay)
+}
+
+// sustain returns how long a response under a version may run. No plan cuts the
+// fallback shorter than the credential has it (promise 9).
+func (d *Device) sustain(version plan.Version) time.Duration {
+	if version != 0 {
+		return d.plan.Sustain
+	}
+	return max(d.plan.Sustain, min(d.config.Sustain, d.config.Envelope.Hold))
+}
+
+// follow delivers what the response owes, as far as the owner's limits allow (promise 7).
+func (d *Device) follow(now unit.Instant) {
+	allowed := max(d.baseline-d.equipment.Least, 0)
+	switch {
+	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
+		d.handBack(now)
+	case d.response.released && d.response.version != 0 && short(d.Offer(now), d.response.curve.Watts):
+		// It cannot be armed at this share again, and while it holds on nobody
+		// else can be given the share either.
+		d.handBack(now)
+	case d.response.released:
+		d.set(now, min(d.setpoint, allowed))
+	default:
+		d.set(now, min(d.response.owed(now, d.meter.frequency), allowed))
+	}
+}
+
+// release ends the activation and files its report. Load that is still off
+// comes back after the device's own delay, so that the fleet's return is a ramp.
+func (d *Device) release(now unit.Instant) {
+	d.activation.measure(now, d.delivered(now), d.setpoint)
+	d.file(now)
+	d.exchange.release(now)
+	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
+	d.retry.unanswered = 0
+	d.activated, d.due = false, now
+
+	if r := &d.response; d.responding && !r.released {
+		r.released = true
+		r.ends = min(r.ends, now.Add(d.config.ID.RestoreDelay()))
+		if d.setpoint == 0 {
+			d.handBack(now)
+		}
+	}
+}
+
+func (d *Device) handBack(now unit.Instant) {
+	d.set(now, 0)
+	d.responding, d.due = false, now
+}
+
+func (d *Device) set(now unit.Instant, w unit.Watts) {
+	if w == d.setpoint {
+		return
+	}
+	delivered := d.delivered(now)
+	if d.activated {
+		d.activation.turn(now, delivered)
+	}
+	d.resumption.command(now, w, !d.disturbed(now) || d.resumption.done)
+	d.setpoint, d.due = w, now
+	d.settled = now.Add(settleTime)
+	if d.activated && d.delivered(now) != delivered {
+		d.activation.turn(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed
+	}
+}
+
+// disturbed reports whether the equipment's draw is the device's doing.
+func (d *Device) disturbed(now unit.Instant) bool { return d.setpoint > 0 || now < d.settled }
+
+func (d *Device) delivered(now unit.Instant) unit.Watts {
+	if !d.disturbed(now) || d.resumption.done || d.equipment.Idle {
+		return 0
+	}
+	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
+}
+
+// Offer is what the device could deliver and hold. One that cannot see the
+// frequency, or has used up its response to this dip, could deliver nothing.
+//
+// A running response has spent some of what the offer once counted on. It goes on
+// offering its share until the equipment is running out.
+func (d *Device) Offer(now unit.Instant) unit.Watts {
+	if d.committed() && !d.responding || !d.meter.live(now) {
+		return 0
+	}
+	e := &d.equipment
+	offer := d.baseline - max(e.Least, e.Lasting)
+	if d.committed() && !e.RunningOut && !e.Idle {
+		offer = max(offer, min(d.baseline-e.Least, d.response.curve.Watts))
+	}
+	return min(max(offer, 0), d.config.Rating)
+}
+
+// committed reports whether an activation is running, and has had its one response.
+func (d *Device) committed() bool { return d.activated && d.activation.answered }
+
+// short reports whether an offer falls short of a share by more than a power meter's noise.
+func short(offer, share unit.Watts) bool { return offer < share.Percent(98) }

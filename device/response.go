@@ -1,0 +1,75 @@
+package device
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// How a response tracks a recovering frequency. See journal/droop.md.
+const (
+	// deadband is how far frequency must move before a battery follows it.
+	deadband unit.Millihertz = 8
+
+	// A load on the staircase comes back once frequency has stayed hysteresis
+	// above its step for a dwell. Each time that it has to be shed again the
+	// dwell grows, so a frequency that hovers at the step makes no chatter.
+	hysteresis  unit.Millihertz = 7
+	firstDwell                  = 300 * time.Millisecond
+	dwellGrowth                 = 12
+	// Once it has been shed maxSheds times, it stays off until the release.
+	maxSheds = 3
+)
+
+// A response follows one curve, which no later plan can change.
+type response struct {
+	version plan.Version // zero for the fallback
+	curve   plan.Curve
+	// ends is when the equipment is handed back: after the sustain time or,
+	// once released, at the moment drawn for its restoring.
+	ends     unit.Instant
+	released bool
+
+	followed unit.Millihertz // where on the line a battery stands
+	sheds    int
+	dwell    time.Duration
+	shedTo   unit.Instant // a load on the staircase stays off until then
+}
+
+// owed returns the power to deliver at frequency f.
+func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
+	switch {
+	case r.curve.Shape == plan.Line:
+		return r.onLine(f)
+	case r.curve.Level > 0:
+		return r.onStair(now, f)
+	default:
+		return r.curve.Watts // the static product holds until the release
+	}
+}
+
+func (r *response) onLine(f unit.Millihertz) unit.Watts {
+	if max(f-r.followed, r.followed-f) >= deadband || f <= plan.Full {
+		r.followed = f
+	}
+	return r.curve.At(r.followed)
+}
+
+func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
+	step := r.curve.Threshold()
+	switch shed := now < r.shedTo; {
+	case r.sheds == maxSheds:
+		return r.curve.Watts
+	case shed && f <= step+hysteresis:
+		r.shedTo = now.Add(r.dwell)
+	case f <= step:
+		r.sheds++
+		r.dwell = max(firstDwell, r.dwell*dwellGrowth)
+		r.shedTo = now.Add(r.dwell)
+	}
+	if now < r.shedTo {
+		return r.curve.Watts
+	}
+	return 0
+}

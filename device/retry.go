@@ -1,0 +1,144 @@
+package device
+
+import (
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// When a device sends, and to which door. All of the policy is on this page.
+const (
+	// warmUp to twice that passes between a boot and the first request, so that
+	// the request can carry an offer.
+	warmUp = 300 * time.Millisecond
+
+	// firstResend is the wait for a reply until the cluster has named another,
+	// which is held between minResend and maxBackoff.
+	firstResend = time.Second
+	minResend   = 100 * time.Millisecond
+
+	// maxBackoff leaves time for two tries in the 15 s after a long cut.
+	maxBackoff = 7 * time.Second
+	// A wait grows to mostSlowing times the first, or to outageInterval if that is
+	// longer. That is how soon a cluster hears from every device after an outage.
+	mostSlowing    = 4
+	outageInterval = 1600 * time.Millisecond
+
+	// newsGap is the least time between a request and the next that only
+	// brings a changed offer which still covers the share.
+	newsGap = 5 * time.Second
+	// modest is the percentage of its offer that a device states to make a request last.
+	modest = 80
+
+	// One in askEvery asks for the doors, so that in time added nodes get their
+	// part of the packets and drained ones lose theirs.
+	askEvery = 16
+)
+
+type retry struct {
+	home       int          // the door that last answered
+	since      unit.Instant // when it became that
+	leaving    bool         // the last send went elsewhere, because the device had overstayed
+	unanswered int          // sends since its last answer, whichever request they were of
+	detour     int          // where among the other doors the resends begin
+	first      time.Duration
+	roundTrip  time.Duration // from the first sending of the last request that was answered
+}
+
+// answered notes a reply from a door, and the wait for a reply that it names.
+func (d *Device) answered(now unit.Instant, door int, resend time.Duration) {
+	r := &d.retry
+	door %= d.config.Doors
+	othersSilent := r.unanswered > d.config.Doors
+	if door != r.home || othersSilent {
+		r.home, r.since = door, now
+	}
+	r.unanswered = 0
+	if resend > 0 {
+		r.first = min(max(resend, minResend), maxBackoff)
+	}
+}
+
+// overstayed reports whether the device has heard only one door for too long.
+// That door could be a thief's, and only another can say so. Moving on also
+// refills a door that was down. A plain renewal moves first, since a miss costs
+// it nothing; any other request moves only if a door never leaves the device in peace.
+func (d *Device) overstayed(now unit.Instant, routine bool) bool {
+	stay := now.Sub(d.retry.since)
+	if routine {
+		return stay >= d.config.Envelope.Silence
+	}
+	return stay >= 2*d.config.Envelope.Silence
+}
+
+// longestNap bounds the time until the next request. A device that has tried
+// to leave its door, and failed, soon tries again.
+func (d *Device) longestNap(now unit.Instant) time.Duration {
+	if d.overstayed(now, true) {
+		return d.config.Envelope.Silence / 2
+	}
+	return d.config.Envelope.Silence
+}
+
+// route returns the door for one send, and how long to wait for its reply.
+func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Duration) {
+	r, doors := &d.retry, d.config.Doors
+	try := r.unanswered
+	r.unanswered++
+	if try == 0 {
+		r.leaving = d.overstayed(now, routine)
+		r.detour = d.intn(max(doors-1, 1))
+		switch {
+		case r.leaving:
+			return (r.home + 1 + r.detour) % doors, max(r.first, firstResend)
+		case routine: // nothing hangs on a renewal, and in calm a door takes its time
+			return r.home, max(r.first, firstResend)
+		default:
+			return r.home, r.first
+		}
+	}
+	if r.leaving {
+		// Trying every other door first would cost a short lease its cover when
+		// several are dead. The next request tries one again.
+		r.leaving = false
+		r.unanswered = 1
+		return r.home, max(r.first, firstResend)
+	}
+
+	// Every other door gets its turn before the home door has another. The detour
+	// shares a dead door's devices evenly among the rest. But in a storm the home door
+	// is more likely slow than dead, and a copy costs least there: it gets two extra turns.
+	turn := try
+	switch {
+	case !d.exchange.rearming:
+	case try == 2 || try == 4:
+		turn = 0
+	default:
+		turn -= min(try/2, 2)
+	}
+	door = r.home
+	turn %= doors
+	if turn > 0 {
+		door = (r.home + 1 + (r.detour+turn)%(doors-1)) % doors
+	}
+	// Each wait is a third longer. Losses come in bursts of seconds, and a device
+	// that has backed off is slow to see the end of one.
+	limit := r.first
+	for range min(try, 10) {
+		limit += limit / 3
+	}
+	limit = min(limit, maxBackoff, max(mostSlowing*r.first, outageInterval), max(d.plan.Lease/8, r.first))
+	return door, limit*3/4 + d.upTo(limit/4)
+}
+
+// requestLife is how long one request is resent. A lease counts from the first
+// send, so an older request would earn a plan that is mostly spent. A tiny lease
+// must not make the device give up every request before a reply can come, and
+// neither must a slow line: that gets twice its last round trip, up to half the lease.
+func (d *Device) requestLife() time.Duration {
+	lease := max(d.plan.Lease, contract.MinLease)
+	life := min(max(lease/4, 2*d.retry.roundTrip), lease/2)
+	return min(life, plan.RequestLife)
+}

@@ -1,0 +1,118 @@
+package device
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// State is what a device keeps across a loss of power. A lease is not part of it.
+type State struct {
+	Boot    uint32
+	Version plan.Version  // the newest taken, so that none is taken twice (promise 3)
+	Sustain time.Duration // of that plan; it may lengthen the fallback
+
+	Filed   checkin.ReportNumber // the number of the newest report
+	Dropped uint64               // reports lost to a full backlog
+	Reports []checkin.Report     // not yet saved, oldest first
+
+	// Passed is a time that had surely passed when the state was written. After
+	// a reboot it is all that the device knows of the time.
+	Passed checkin.Moment
+}
+
+// A Mark names one state of a device, for [Device.Synced].
+type Mark uint64
+
+// disk is the state, and how far the shell has got with writing it.
+type disk struct {
+	State
+	changes, handed, synced Mark
+	// skipTo is the last report that the cluster has said it holds from earlier boots.
+	skipTo checkin.ReportNumber
+	// receipts are the last reports said to be saved.
+	receipts []checkin.Report
+
+	waiting     []waitingReport
+	lastCrossed unit.Instant // of the newest report of this boot, or never
+	lastEra     checkin.Era  // of its date
+}
+
+// Unsynced returns the state if it has changed since the last call. Encode it
+// before calling the device again. The device sends nothing new until it is
+// told that the write is done, so with a dead disk it goes on responding, falls
+// silent, and ends on its fallback. The shell retries a write that fails.
+func (d *Device) Unsynced() (*State, Mark, bool) {
+	if d.disk.handed == d.disk.changes {
+		return nil, 0, false
+	}
+	d.disk.handed = d.disk.changes
+	return &d.disk.State, d.disk.handed, true
+}
+
+// Synced says that the state which came with mark is on disk.
+func (d *Device) Synced(now unit.Instant, mark Mark) {
+	d.disk.synced = max(d.disk.synced, mark)
+	d.due = now
+}
+
+// file closes the activation into a report.
+func (d *Device) file(now unit.Instant) {
+	k := &d.disk
+	k.makeRoom()
+	k.Filed++
+	k.Reports = append(k.Reports, d.dated(now, k.Filed))
+	d.noteFiled(now, k.Filed)
+	k.changes++
+}
+
+// forget drops the reports up to saved, and reports whether there were any.
+func (k *disk) forget(saved checkin.ReportNumber) bool {
+	n := 0
+	for sendable := k.sendable(); n < len(sendable) && sendable[n].Number <= saved; {
+		n++
+	}
+	if n > 0 {
+		k.keepReceipts(k.Reports[:n])
+		k.Reports = slices.Delete(k.Reports, 0, n)
+		k.changes++
+	}
+	return n > 0
+}
+
+const stateFormat = 1
+
+// Append appends the encoded state to b. A checksum is the shell's business.
+func (s *State) Append(b []byte) []byte {
+	b = wire.Uint(append(b, stateFormat), s.Boot)
+	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)
+	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
+	b = s.Passed.Append(b)
+	b = wire.Uint(b, len(s.Reports))
+	for i := range s.Reports {
+		b = s.Reports[i].Append(b)
+	}
+	return b
+}
+
+// Decode replaces s with the state that Append wrote.
+func (s *State) Decode(b []byte) error {
+	r := wire.NewReader(b)
+	if r.Uint() != stateFormat {
+		r.Fail()
+	}
+	*s = State{Boot: uint32(r.UpTo(math.MaxUint32)), Version: plan.Version(r.Uint()), Sustain: r.Millis()}
+	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
+	s.Passed = checkin.ReadMoment(&r)
+	for range r.UpTo(MaxBacklog) {
+		var report checkin.Report
+		report.Read(&r)
+		s.Reports = append(s.Reports, report)
+	}
+	return r.End()
+}

@@ -1,0 +1,33 @@
+// Package driver holds what the drivers of real equipment have in common. Each
+// driver is a package below it, and knows nothing of plans or of the cluster.
+package driver
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// A State is what equipment says about itself. Nothing in it is assumed from
+// the commands that were sent.
+type State struct {
+	// Draw is the power taken from the grid; negative is export.
+	Draw unit.Watts
+	// Held says that a remote command, ours or another's, is in force.
+	Held bool
+	// RevertIn is how long until the equipment drops that command by itself.
+	// It is zero if there is no such timer.
+	RevertIn time.Duration
+
+	// Stored and Capacity are a battery's.
+	Stored, Capacity unit.Joules
+	// Celsius is a water tank's temperature, or nil if it has no thermometer.
+	Celsius *float64
+	// Charged is what a car has taken since it was plugged in, as far as is known.
+	Charged unit.Joules
+	// Idle says that a load is known to want no power, as when the car has left.
+	Idle bool
+}
+
+// WattHour is the unit in which equipment counts energy.
+const WattHour unit.Joules = 3600

@@ -1,0 +1,89 @@
+package emulator
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// HeaterWatts is what the relay's heater draws.
+const HeaterWatts unit.Watts = 3000
+
+// A Relay is a Shelly with a heater behind it. We know of no packaged emulator of one.
+type Relay struct {
+	*Load
+	URL string
+
+	mu        sync.Mutex
+	on        bool
+	timer     *time.Timer
+	timed     time.Duration
+	atPowerOn string
+}
+
+// NewRelay starts a relay that is on, with water at 60 °C.
+func NewRelay(t testing.TB) *Relay {
+	r := &Relay{Load: newLoad(t), atPowerOn: "on"}
+	server := httptest.NewServer(http.HandlerFunc(r.serve))
+	t.Cleanup(server.Close)
+	r.URL = server.URL
+	r.Press(true)
+	return r
+}
+
+// Press is the owner's hand on the switch.
+func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
+
+// SetInitialState sets what the relay says that it does when power returns.
+func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
+
+func (r *Relay) change(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *Relay) turn(on bool, toggleAfter time.Duration) {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	if r.on, r.timed = on, toggleAfter; toggleAfter > 0 {
+		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
+	}
+	if on {
+		r.set(HeaterWatts)
+	} else {
+		r.set(0)
+	}
+}
+
+func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
+	result := map[string]any{}
+	r.change(func() {
+		switch request.URL.Path {
+		case "/rpc/Switch.GetConfig":
+			result["initial_state"] = r.atPowerOn
+		case "/rpc/Temperature.GetStatus":
+			result["tC"] = 60
+		case "/rpc/Switch.GetStatus":
+			result["output"], result["apower"] = r.on, r.Draw()
+			if r.timed > 0 {
+				result["timer_duration"] = r.timed.Seconds()
+			}
+		case "/rpc/Switch.Set":
+			result["was_on"] = r.on
+			after, _ := time.ParseDuration(request.FormValue("toggle_after") + "s")
+			r.turn(request.FormValue("on") == "true", after)
+		}
+	})
+	if len(result) == 0 {
+		http.NotFound(w, request)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(result)
+}

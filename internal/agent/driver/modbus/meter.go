@@ -1,0 +1,79 @@
+package modbus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
+)
+
+// MeterConfig says where a meter keeps the frequency.
+type MeterConfig struct {
+	Address `yaml:",inline"`
+	// Register counts from 0, and Table is input or holding.
+	Register uint16 `yaml:"register"`
+	Table    string `yaml:"table"`
+	// Format is float32, uint32 or uint16. The high word comes first.
+	Format string `yaml:"format"`
+	// Scale turns the value into hertz; 1 if left out.
+	Scale float64 `yaml:"scale"`
+}
+
+type format struct {
+	registers uint16
+	value     func([]uint16) float64
+}
+
+var formats = map[string]format{
+	"uint16":  {1, func(r []uint16) float64 { return float64(r[0]) }},
+	"uint32":  {2, func(r []uint16) float64 { return float64(Uint32(r)) }},
+	"float32": {2, func(r []uint16) float64 { return float64(math.Float32frombits(Uint32(r))) }},
+}
+
+// Uint32 joins two registers, the high word first.
+func Uint32(r []uint16) uint32 { return uint32(r[0])<<16 | uint32(r[1]) }
+
+// A Meter polls one register for the frequency.
+type Meter struct {
+	link     *Link
+	pace     driver.Pace
+	table    Table
+	register uint16
+	format   format
+	scale    float64
+}
+
+// NewMeter checks c, but does not connect.
+func NewMeter(c MeterConfig) (*Meter, error) {
+	table, ok := map[string]Table{"input": Input, "holding": Holding}[c.Table]
+	if !ok {
+		return nil, fmt.Errorf("table %q: use input or holding", c.Table)
+	}
+	format, ok := formats[c.Format]
+	if !ok {
+		return nil, fmt.Errorf("format %q: use float32, uint32 or uint16", c.Format)
+	}
+	link, err := NewLink(c.Address)
+	if err != nil {
+		return nil, err
+	}
+	return &Meter{link: link, table: table, register: c.Register, format: format, scale: cmp.Or(c.Scale, 1)}, nil
+}
+
+// Frequency waits for the next poll and returns its reading.
+func (m *Meter) Frequency(ctx context.Context) (unit.Millihertz, error) {
+	if err := m.pace.Wait(ctx); err != nil {
+		return 0, err
+	}
+	registers, err := m.link.Read(m.table, m.register, m.format.registers)
+	if err != nil {
+		return 0, err
+	}
+	return driver.Frequency(m.format.value(registers) * m.scale)
+}
+
+// Close hangs up.
+func (m *Meter) Close() error { return m.link.Close() }

@@ -1,0 +1,108 @@
+package ocpp
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
+)
+
+// The measurands that the driver needs.
+const (
+	measurePower  = "Power.Active.Import"
+	measureEnergy = "Energy.Active.Import.Register"
+)
+
+// heartbeatSeconds is how often the charger asks for the time, on which the revert timer runs.
+const heartbeatSeconds = 60
+
+var errUnknownAction = errors.New("unknown action")
+
+type object = map[string]any
+
+// A sample is one MeterValues message, boiled down.
+type sample struct {
+	at          time.Time
+	transaction int
+	power       *unit.Watts
+	energy      *unit.Joules
+}
+
+// answer plays the central system: the least that lets the owner charge as before.
+func (c *Charger) answer(action string, payload []byte) (any, error) {
+	accepted := object{"status": "Accepted"}
+	switch action {
+	case "BootNotification":
+		return object{"status": "Accepted", "currentTime": stamp(time.Now()), "interval": heartbeatSeconds}, nil
+	case "Heartbeat":
+		return object{"currentTime": stamp(time.Now())}, nil
+	case "Authorize", "StopTransaction":
+		return object{"idTagInfo": accepted}, nil
+	case "StartTransaction":
+		// The time makes an id that no earlier run of the agent has used.
+		return object{"idTagInfo": accepted, "transactionId": time.Now().Unix() % math.MaxInt32}, nil
+	case "StatusNotification", "DiagnosticsStatusNotification", "FirmwareStatusNotification":
+		return object{}, nil
+	case "DataTransfer":
+		return object{"status": "UnknownVendorId"}, nil
+	case "MeterValues":
+		s, err := parseSample(payload, c.config.Connector)
+		if err == nil && s.power != nil {
+			offer(c.samples, s)
+		}
+		return object{}, err
+	}
+	return nil, errUnknownAction
+}
+
+type sampledValue struct{ Value, Measurand, Phase, Unit string }
+
+func parseSample(payload []byte, connector int) (sample, error) {
+	var m struct {
+		ConnectorID, TransactionID int
+		MeterValue                 []struct {
+			Timestamp    time.Time
+			SampledValue []sampledValue
+		}
+	}
+	if err := json.Unmarshal(payload, &m); err != nil || m.ConnectorID != connector || len(m.MeterValue) == 0 {
+		return sample{}, err
+	}
+	newest := m.MeterValue[len(m.MeterValue)-1]
+	s := sample{at: newest.Timestamp, transaction: m.TransactionID}
+	if w, ok := total(newest.SampledValue, measurePower); ok && w <= float64(unit.Megawatt) {
+		s.power = new(unit.Watts(math.Round(w)))
+	}
+	if wh, ok := total(newest.SampledValue, measureEnergy); ok && wh < 1e12 {
+		s.energy = new(unit.Joules(wh) * driver.WattHour)
+	}
+	return s, nil
+}
+
+// total returns a measurand in W or Wh: the whole if it is given, or else the sum of its phases.
+func total(values []sampledValue, measurand string) (sum float64, found bool) {
+	for _, v := range values {
+		if v.Measurand == "" {
+			v.Measurand = measureEnergy
+		}
+		x, err := strconv.ParseFloat(v.Value, 64)
+		if v.Measurand != measurand || err != nil || math.IsNaN(x) {
+			continue
+		}
+		if x = max(x, 0); strings.HasPrefix(v.Unit, "k") {
+			x *= 1000
+		}
+		if v.Phase == "" {
+			return x, true
+		}
+		sum, found = sum+x, true
+	}
+	return sum, found
+}
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -1,0 +1,247 @@
+// Package ocpp pauses a car charger over OCPP 1.6J. The charger dials in, so
+// the driver is its central system, and lets every session start.
+package ocpp
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"prearm/internal/agent/driver"
+	"prearm/protocol/unit"
+)
+
+const (
+	subprotocol = "ocpp1.6"
+	profileID   = 4980
+
+	// A profile's timer runs on the charger's wall clock, so one that is further
+	// out than mostSkew is refused. A profile starts backdated by more than
+	// that, so that a slow clock cannot delay the response.
+	mostSkew = 3 * time.Second
+	backdate = time.Minute
+)
+
+// Config says which charger may dial in, and where.
+type Config struct {
+	// Listen is where the charger is told to connect: ws://this-box:port/Identity.
+	Listen   string `yaml:"listen"`
+	Identity string `yaml:"identity"`
+	// Password is the charger's AuthorizationKey, and Address the one IP address
+	// that it may dial from. At least one is needed: whoever dials in evicts the charger.
+	Password string `yaml:"password"`
+	Address  string `yaml:"address"`
+	// Connector is 1 if left out.
+	Connector int `yaml:"connector"`
+}
+
+// A Charger is for one goroutine at a time.
+type Charger struct {
+	config  Config
+	allowed netip.Addr // any, if not valid
+	addr    net.Addr
+	server  http.Server
+	current atomic.Pointer[session]
+	samples chan sample // the newest only
+
+	transaction int
+	// namesTransactions says that the charger has named one, so that a sample without means no car.
+	namesTransactions bool
+	firstEnergy       *unit.Joules // the meter when we first saw this transaction
+	heldUntil         time.Time    // the end of the last profile that the charger accepted
+}
+
+// Listen starts to wait for the charger.
+func Listen(c Config) (*Charger, error) {
+	if c.Listen == "" || c.Identity == "" {
+		return nil, errors.New("give listen, such as :8887, and the charger's identity")
+	}
+	if c.Password == "" && c.Address == "" {
+		return nil, errors.New("give the charger's password, or the address that it dials from: otherwise anyone in the home could take its place")
+	}
+	allowed, err := netip.ParseAddr(c.Address)
+	if c.Address != "" && err != nil {
+		return nil, fmt.Errorf("address %q: give the charger's IP address, such as 192.168.1.30", c.Address)
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
+	}
+	c.Connector = max(c.Connector, 1)
+	charger := &Charger{config: c, allowed: allowed.Unmap(), addr: listener.Addr(), samples: make(chan sample, 1)}
+	charger.server = http.Server{Handler: http.HandlerFunc(charger.accept), ReadTimeout: 10 * time.Second}
+	go charger.server.Serve(listener) //nolint:errcheck // it returns only on Close
+	return charger, nil
+}
+
+// Addr returns where the charger is awaited.
+func (c *Charger) Addr() net.Addr { return c.addr }
+
+// isCharger reports whether a request has all that the configuration asks of the charger.
+func (c *Charger) isCharger(r *http.Request) bool {
+	_, password, _ := r.BasicAuth()
+	if c.config.Password != "" && subtle.ConstantTimeCompare([]byte(password), []byte(c.config.Password)) != 1 {
+		return false
+	}
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	if c.allowed.IsValid() && (err != nil || from.Addr().Unmap() != c.allowed) {
+		return false
+	}
+	return path.Base(r.URL.Path) == c.config.Identity
+}
+
+// mayBeWebPage reports whether a request could come from a browser, which always
+// sends its page's origin. Some chargers send this listener's own IP address as
+// theirs, and no page has that origin. A name proves nothing: a page's owner can point it here.
+func mayBeWebPage(r *http.Request) bool {
+	if len(r.Header.Values("Origin")) == 0 {
+		return false
+	}
+	origin, err := url.Parse(r.Header.Get("Origin"))
+	return err != nil || origin.Host != r.Host || net.ParseIP(origin.Hostname()) == nil
+}
+
+func (c *Charger) accept(w http.ResponseWriter, r *http.Request) {
+	if mayBeWebPage(r) {
+		http.Error(w, "this port is for a charger, and not for web pages", http.StatusForbidden)
+		return
+	}
+	if !c.isCharger(r) {
+		http.Error(w, "unknown charger, wrong address or wrong password", http.StatusUnauthorized)
+		return
+	}
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{subprotocol}})
+	if err != nil {
+		return
+	}
+	if socket.Subprotocol() != subprotocol {
+		_ = socket.Close(websocket.StatusProtocolError, "only "+subprotocol+" is spoken here")
+		return
+	}
+	s := newSession(socket)
+	if old := c.current.Swap(s); old != nil {
+		_ = old.socket.CloseNow()
+	}
+	_ = s.serve(c.answer) // The charger dials again, and Read says that it is away.
+	c.current.CompareAndSwap(s, nil)
+	_ = socket.CloseNow()
+}
+
+func (c *Charger) session() (*session, error) {
+	if s := c.current.Load(); s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("the charger has not dialled in: point it at ws://%v/%s", c.addr, c.config.Identity)
+}
+
+// Read asks the charger for a fresh sample of its meter.
+func (c *Charger) Read(ctx context.Context) (driver.State, error) {
+	m, err := c.sample(ctx)
+	if err != nil {
+		return driver.State{}, err
+	}
+	if skew := time.Since(m.at).Abs(); skew > mostSkew {
+		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
+	}
+	if m.transaction != c.transaction || c.firstEnergy == nil {
+		c.transaction, c.firstEnergy = m.transaction, m.energy
+	}
+	c.namesTransactions = c.namesTransactions || m.transaction != 0
+	left := max(time.Until(c.heldUntil), 0)
+	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left, Idle: c.namesTransactions && m.transaction == 0}
+	if m.energy != nil {
+		s.Charged = max(*m.energy-*c.firstEnergy, 0)
+	}
+	return s, nil
+}
+
+func (c *Charger) sample(ctx context.Context) (sample, error) {
+	s, err := c.session()
+	if err != nil {
+		return sample{}, err
+	}
+	if !s.configured {
+		// A refusal is no matter if the charger sends these anyway.
+		if _, err := s.call(ctx, "ChangeConfiguration", object{"key": "MeterValuesSampledData", "value": measurePower + "," + measureEnergy}); err != nil {
+			return sample{}, err
+		}
+		s.configured = true
+	}
+	select {
+	case <-c.samples: // taken before we asked
+	default:
+	}
+	if err := s.demand(ctx, "TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": c.config.Connector}); err != nil {
+		return sample{}, err
+	}
+	select {
+	case m := <-c.samples:
+		return m, nil
+	case <-ctx.Done():
+		return sample{}, fmt.Errorf("the charger sent no %s when asked: %w", measurePower, ctx.Err())
+	}
+}
+
+// Hold limits the running session to 0 A until revert has passed. The profile
+// is the transaction's own, so it cannot displace an installer's limit or
+// outlive the session.
+func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
+	s, err := c.session()
+	if err != nil {
+		return err
+	}
+	end := time.Now().Add(revert).Round(time.Second)
+	profile := object{
+		"chargingProfileId":      profileID,
+		"stackLevel":             0,
+		"chargingProfilePurpose": "TxProfile",
+		"chargingProfileKind":    "Absolute",
+		"validTo":                stamp(end),
+		"chargingSchedule": object{
+			"startSchedule":          stamp(end.Add(-revert - backdate)),
+			"duration":               int((revert + backdate).Seconds()),
+			"chargingRateUnit":       "A",
+			"chargingSchedulePeriod": []object{{"startPeriod": 0, "limit": 0}},
+		},
+	}
+	if c.transaction != 0 {
+		profile["transactionId"] = c.transaction
+	}
+	if err := s.demand(ctx, "SetChargingProfile", object{"connectorId": c.config.Connector, "csChargingProfiles": profile}); err != nil {
+		return err
+	}
+	c.heldUntil = end
+	return nil
+}
+
+// Release clears our profile. One that has already run out is "Unknown", which will do.
+func (c *Charger) Release(ctx context.Context) error {
+	s, err := c.session()
+	if err != nil {
+		return err
+	}
+	if _, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID}); err != nil {
+		return err
+	}
+	c.heldUntil = time.Time{}
+	return nil
+}
+
+// Close stops listening and hangs up.
+func (c *Charger) Close() error {
+	err := c.server.Close()
+	if s := c.current.Swap(nil); s != nil {
+		_ = s.socket.CloseNow()
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package shelly
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/agent/driver/emulator"
+)
+
+func start(t *testing.T) (*Relay, *emulator.Relay) {
+	peer := emulator.NewRelay(t)
+	relay, err := New(Config{URL: peer.URL, Thermometer: new(100)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return relay, peer
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAHoldEndsByReleaseOrByItself(t *testing.T) {
+	relay, peer := start(t)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	s, err := relay.Read(t.Context())
+	if err != nil || s.Draw != 0 || !s.Held || s.RevertIn != time.Minute || *s.Celsius != 60 {
+		t.Errorf("while held: %+v, %v", s, err)
+	}
+	must(t, relay.Release(t.Context()))
+	if s, _ := relay.Read(t.Context()); s.Draw != emulator.HeaterWatts || s.Held {
+		t.Errorf("once released: %+v", s)
+	}
+	must(t, relay.Hold(t.Context(), 0, 100*time.Millisecond))
+	peer.Await(emulator.HeaterWatts, emulator.HeaterWatts, 5*time.Second)
+}
+
+func TestAHeaterThatTheOwnerTurnedOffStaysOff(t *testing.T) {
+	for name, steps := range map[string]func(*Relay, *emulator.Relay){
+		"before the hold": func(relay *Relay, peer *emulator.Relay) {
+			peer.Press(false)
+			must(t, relay.Hold(t.Context(), 0, time.Minute))
+		},
+		"during the hold": func(relay *Relay, peer *emulator.Relay) {
+			must(t, relay.Hold(t.Context(), 0, time.Minute))
+			peer.Press(false)
+		},
+	} {
+		relay, peer := start(t)
+		steps(relay, peer)
+		if s, err := relay.Read(t.Context()); err != nil || s.RevertIn != 0 {
+			t.Errorf("%s: a timer would turn it on: %+v, %v", name, s, err)
+		}
+		if must(t, relay.Release(t.Context())); peer.Draw() != 0 {
+			t.Errorf("%s: the release turned it on", name)
+		}
+	}
+}
+
+func TestARelayThatAPowerCutWouldLeaveOffIsRefused(t *testing.T) {
+	relay, peer := start(t)
+	peer.SetInitialState("restore_last")
+	if _, err := relay.Read(t.Context()); err == nil || !strings.Contains(err.Error(), "initial_state") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestThePasswordAnswersADigestChallenge(t *testing.T) {
+	hash := func(parts ...string) string {
+		return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(parts, ":"))))
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		given := map[string]string{}
+		for _, m := range regexp.MustCompile(`(\w+)="?([^",]*)`).FindAllStringSubmatch(r.Header.Get("Authorization"), -1) {
+			given[m[1]] = m[2]
+		}
+		if given["response"] != hash(hash("admin", "relay", "secret"), "60dc59c6", given["nc"], given["cnonce"], "auth", hash("GET", r.RequestURI)) {
+			w.Header().Set("WWW-Authenticate", `Digest qop="auth", realm="relay", nonce="60dc59c6", algorithm=SHA-256`)
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		fmt.Fprint(w, `{"was_on": true}`)
+	}))
+	defer server.Close()
+	for password, refused := range map[string]bool{"secret": false, "guess": true} {
+		relay, _ := New(Config{URL: server.URL, Password: password})
+		if err := relay.Hold(t.Context(), 0, time.Second); (err != nil) != refused {
+			t.Errorf("with %q: %v", password, err)
+		}
+	}
+}
+
+type canned string
+
+func (c canned) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(c)))}, nil
+}
+
+func FuzzAnswers(f *testing.F) {
+	f.Add(`{"initial_state":"on","output":false,"apower":12.5,"timer_duration":1e300,"tC":null}`)
+	f.Fuzz(func(t *testing.T, answer string) {
+		relay := &Relay{Config: Config{URL: "http://relay", Thermometer: new(100)}, client: http.Client{Transport: canned(answer)}}
+		if s, err := relay.Read(t.Context()); err == nil && (s.RevertIn < 0 || max(s.Draw, -s.Draw) > 1e6) {
+			t.Errorf("believed %+v", s)
+		}
+	})
+}

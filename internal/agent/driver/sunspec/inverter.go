@@ -1,0 +1,124 @@
+// Package sunspec drives a battery inverter through the SunSpec 700 series of
+// Modbus models, and reads the frequency from it.
+package sunspec
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/modbus"
+	"prearm/protocol/unit"
+)
+
+// An Inverter may be one goroutine's sensor and another's equipment at once.
+// They share a connection, since many inverters accept only one.
+type Inverter struct {
+	link  registers
+	pace  driver.Pace
+	known atomic.Pointer[layout]
+}
+
+// New checks the address, but does not connect.
+func New(a modbus.Address) (*Inverter, error) {
+	link, err := modbus.NewLink(a)
+	if err != nil {
+		return nil, err
+	}
+	return &Inverter{link: link}, nil
+}
+
+// Frequency waits for the next poll and returns its reading.
+func (v *Inverter) Frequency(ctx context.Context) (f unit.Millihertz, err error) {
+	if err := v.pace.Wait(ctx); err != nil {
+		return 0, err
+	}
+	err = v.with(func(l *layout) error {
+		r, err := v.link.Read(modbus.Holding, l.ac+acHz, 2)
+		if err == nil {
+			f, err = driver.Frequency(float64(modbus.Uint32(r)) * l.hertz)
+		}
+		return err
+	})
+	return f, err
+}
+
+// Read returns the inverter's power, its charge and the state of its setpoint.
+func (v *Inverter) Read(context.Context) (s driver.State, err error) {
+	err = v.with(func(l *layout) error {
+		power, err := v.link.Read(modbus.Holding, l.ac+acW, 1)
+		if err != nil {
+			return err
+		}
+		store, err := v.link.Read(modbus.Holding, l.storage+storeWHRtg, storeWHAvail-storeWHRtg+1)
+		if err != nil {
+			return err
+		}
+		control, err := v.link.Read(modbus.Holding, l.control+ctlWSetEna, ctlWSetRvrtRem+2-ctlWSetEna)
+		if err != nil {
+			return err
+		}
+		remaining := modbus.Uint32(control[ctlWSetRvrtRem-ctlWSetEna:])
+		if power[0] == noInt16 || store[0] == noUint16 || store[1] == noUint16 {
+			return errors.New("the inverter does not implement W, WHRtg or WHAvail, so no offer can be worked out")
+		}
+		s = driver.State{
+			Draw:     -unit.Watts(math.Round(float64(int16(power[0])) * l.watts)),
+			Held:     control[0] == enabled,
+			Capacity: unit.Joules(float64(store[0])*l.storeWH) * driver.WattHour,
+			Stored:   unit.Joules(float64(store[1])*l.storeWH) * driver.WattHour,
+		}
+		if s.Held && remaining != noUint32 && control[ctlWSetEnaRvrt-ctlWSetEna] == disabled {
+			s.RevertIn = time.Duration(remaining) * time.Second
+		}
+		return nil
+	})
+	return s, err
+}
+
+// Hold makes the inverter draw the given power, until revert has passed.
+func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration) error {
+	return v.with(func(l *layout) error {
+		// The timer goes first: were we to die between the two writes, no
+		// setpoint would be left without one. Zero seconds would mean for ever.
+		seconds := uint32(max(1, math.Ceil(revert.Seconds())))
+		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
+			return err
+		}
+		set := int32(math.Round(float64(-draw) / l.setpoint))
+		block := [...]uint16{
+			0:                        enabled,
+			ctlWSetMod - ctlWSetEna:  modeWatts,
+			ctlWSet - ctlWSetEna:     uint16(set >> 16),
+			ctlWSet - ctlWSetEna + 1: uint16(set),
+		}
+		return v.link.Write(l.control+ctlWSetEna, block[:]...)
+	})
+}
+
+// Release hands the inverter back to its own controller.
+func (v *Inverter) Release(context.Context) error {
+	return v.with(func(l *layout) error { return v.link.Write(l.control+ctlWSetEna, disabled) })
+}
+
+// Close hangs up.
+func (v *Inverter) Close() error { return v.link.Close() }
+
+// with forgets the layout after any error: an inverter that went away may come
+// back with new firmware, and a setpoint must not land in another register.
+func (v *Inverter) with(use func(*layout) error) (err error) {
+	l := v.known.Load()
+	if l == nil {
+		if l, err = discover(v.link); err != nil {
+			return err
+		}
+		v.known.Store(l)
+	}
+	if err = use(l); err != nil {
+		v.known.Store(nil)
+	}
+	return err
+}

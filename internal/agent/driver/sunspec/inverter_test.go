@@ -1,0 +1,126 @@
+package sunspec
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/internal/agent/driver"
+	"prearm/internal/agent/driver/emulator"
+	"prearm/internal/agent/driver/modbus"
+)
+
+func TestAgainstPymodbus(t *testing.T) {
+	peer, url := emulator.Inverter(t)
+	inverter, err := New(modbus.Address{URL: url})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inverter.Close()
+	ctx := t.Context()
+	read := func() driver.State {
+		t.Helper()
+		s, err := inverter.Read(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+
+	peer.Set("hz", 49.7)
+	peer.Set("own_export", -1200)
+	peer.Await(1200, 1200, 5*time.Second)
+	if f, err := inverter.Frequency(ctx); err != nil || f < 49_698 || f > 49_702 {
+		t.Errorf("frequency %v, %v", f, err)
+	}
+	if got, want := read(), (driver.State{Draw: 1200, Stored: 10_800 * driver.WattHour, Capacity: 13_500 * driver.WattHour}); got != want {
+		t.Errorf("while charging: %+v, want %+v", got, want)
+	}
+
+	if err := inverter.Hold(ctx, -3000, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	peer.Await(-3000, -3000, 5*time.Second)
+	if s := read(); s.Draw != -3000 || !s.Held || s.RevertIn < 50*time.Second || s.RevertIn > time.Minute {
+		t.Errorf("while held: %+v", s)
+	}
+	if err := inverter.Release(ctx); err != nil {
+		t.Fatal(err)
+	}
+	peer.Await(1200, 1200, 5*time.Second)
+
+	// Left alone, it lets go.
+	if err := inverter.Hold(ctx, -2000, time.Second); err != nil {
+		t.Fatal(err)
+	}
+	peer.Await(-2000, -2000, 5*time.Second)
+	peer.Await(1200, 1200, 5*time.Second)
+	if read().Held {
+		t.Error("still held after its timer")
+	}
+}
+
+// A bank is registers from 40000 on, of which the rest read as zero.
+type bank struct {
+	registers []uint16
+	written   []uint16 // addresses
+	broken    bool
+}
+
+func (b *bank) Close() error { return nil }
+
+func (b *bank) Read(_ modbus.Table, address, count uint16) ([]uint16, error) {
+	r := make([]uint16, count)
+	if at := int(address) - 40000; at >= 0 && at < len(b.registers) {
+		copy(r, b.registers[at:])
+	}
+	return r, nil
+}
+
+func (b *bank) Write(address uint16, _ ...uint16) error {
+	if b.written = append(b.written, address); b.broken {
+		return errors.New("timed out")
+	}
+	return nil
+}
+
+func models(idsAndLengths ...uint16) []uint16 {
+	r := []uint16{0x5375, 0x6e53}
+	for i := 0; i < len(idsAndLengths); i += 2 {
+		r = append(append(r, idsAndLengths[i:i+2]...), make([]uint16, idsAndLengths[i+1])...)
+	}
+	return append(r, endOfModels, 0)
+}
+
+func TestNoSetpointIsWrittenUnlessItsTimerWas(t *testing.T) {
+	b := &bank{registers: models(704, 65, 701, 153, 713, 7), broken: true}
+	err := (&Inverter{link: b}).Hold(t.Context(), -1000, time.Second)
+	if err == nil || len(b.written) != 1 || b.written[0] != 40002+ctlWSetEnaRvrt {
+		t.Errorf("wrote at %v, with error %v", b.written, err)
+	}
+}
+
+func TestAnOlderInverterIsRefusedByName(t *testing.T) {
+	_, err := (&Inverter{link: &bank{registers: models(1, 66, 103, 50, 124, 24)}}).Read(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "lacks SunSpec model 701") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzRegisters(f *testing.F) {
+	seed, _ := binary.Append(nil, binary.BigEndian, models(701, 153, 704, 65, 713, 7))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		b := &bank{registers: make([]uint16, len(raw)/2)}
+		_, _ = binary.Decode(raw, binary.BigEndian, b.registers)
+		inverter := &Inverter{link: b}
+		if f, err := inverter.Frequency(t.Context()); err == nil && (f < 45_000 || f > 55_000) {
+			t.Errorf("believed %v", f)
+		}
+		if s, err := inverter.Read(t.Context()); err == nil && (s.Stored < 0 || s.Capacity < 0 || s.RevertIn < 0) {
+			t.Errorf("believed %+v", s)
+		}
+	})
+}

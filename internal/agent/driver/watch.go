@@ -1,0 +1,40 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
+)
+
+const (
+	// stuckAfter is far longer than a live grid stays within one step of a
+	// sensor fine enough for the product.
+	stuckAfter = 5 * time.Minute
+	// retryAfter spares a sensor that is failing.
+	retryAfter = 100 * time.Millisecond
+)
+
+// Watch passes on each of a sensor's readings or errors until ctx ends. A
+// sensor that answers, but always with the same value, counts as failing.
+func Watch(ctx context.Context, read func(context.Context) (unit.Millihertz, error), each func(unit.Millihertz, error)) {
+	var last unit.Millihertz
+	var since time.Time
+	for {
+		f, err := read(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+		case f != last:
+			last, since = f, time.Now()
+		case time.Since(since) > stuckAfter:
+			err = fmt.Errorf("the sensor has said %v for over %v: it is stuck", f, stuckAfter)
+		}
+		if each(f, err); err != nil {
+			clock.Sleep(ctx, retryAfter)
+		}
+	}
+}

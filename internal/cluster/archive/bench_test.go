@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api/topology"
+)
+
+// BenchmarkAYear stores 300 events of 240,000 reports, 3.6 GB in all, and then
+// reopens the archive and reads one event. Run it with -benchtime 1x.
+func BenchmarkAYear(b *testing.B) {
+	const events, shards, blocks, size = 300, 12, 20, 50_000
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for b.Loop() {
+		dir := b.TempDir()
+		a, _ := open(b, vfs.Default, dir)
+		var slowest time.Duration
+		for event := range uint64(events) {
+			for i := range uint64(shards * blocks) {
+				began := time.Now()
+				check(b, a.Shelf(topology.GroupID(i%shards)).Put(1+event*blocks+i/shards, data, []int64{int64(event) * 1000}))
+				slowest = max(slowest, time.Since(began))
+			}
+			check(b, a.Shelf(0).Sync((event+1)*blocks))
+			if event == 9 {
+				b.ReportMetric(proc("status", "VmHWM")/1000, "MB-peak-at-10")
+			}
+		}
+		b.ReportMetric(proc("io", "wchar")/(events*shards*blocks*size), "writes/byte")
+		b.ReportMetric(proc("status", "VmHWM")/1000, "MB-peak-at-300")
+		b.ReportMetric(slowest.Seconds()*1000, "ms-slowest-put")
+		check(b, a.Close())
+
+		began := time.Now()
+		a, _ = open(b, vfs.Default, dir)
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms-open")
+		began, read := time.Now(), 0
+		for id := range topology.GroupID(shards) {
+			check(b, a.Shelf(id).Scan(150_000, 150_001, math.MaxUint64, func(_ uint64, block []byte) error {
+				read += len(block)
+				return nil
+			}))
+		}
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms-scan")
+		if read != shards*blocks*size {
+			b.Fatalf("one event came to %d bytes", read)
+		}
+	}
+}
+
+// proc reads one of the process's counters: zero, where there is no /proc.
+func proc(file, counter string) (n float64) {
+	text, _ := os.ReadFile("/proc/self/" + file)
+	if m := regexp.MustCompile(counter + `:\s*(\d+)`).FindSubmatch(text); m != nil {
+		n, _ = strconv.ParseFloat(string(m[1]), 64)
+	}
+	return n
+}

@@ -1,0 +1,184 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"prearm/internal/cluster/archive"
+	"prearm/protocol/wire"
+)
+
+// A group's backup is a series of frames, each a length, a body and a checksum.
+// The first holds the group, a position and the snapshot there. The rest are
+// pieces of history, and the one that reaches that position is the last.
+const (
+	methodBackupState   = "backup.state"
+	methodBackupHistory = "backup.history"
+
+	maxFrame = 1 << 30
+)
+
+// Backup writes all that a group had committed when it was called. It works
+// from any node, and carries on if the leader changes.
+func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
+	head, err := h.AskLeader(ctx, id, methodBackupState, nil)
+	if err != nil {
+		return err
+	}
+	_, at, _, err := decodeHead(head)
+	if err != nil {
+		return err
+	}
+	if err := writeFrame(w, head); err != nil {
+		return err
+	}
+	for after := uint64(0); after < at.index; {
+		frame, err := h.AskLeader(ctx, id, methodBackupHistory, wire.Uint(wire.Uint(nil, after), at.index))
+		if err != nil {
+			return err
+		}
+		p, err := decodeNextPiece(frame, after)
+		if err != nil {
+			return err
+		}
+		if err := writeFrame(w, frame); err != nil {
+			return err
+		}
+		after = p.through
+	}
+	return nil
+}
+
+func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte, error) {
+	g := h.Group(id)
+	if g == nil || !g.enter() {
+		return nil, ErrNotLeader
+	}
+	defer g.work.Done()
+	if _, err := g.Propose(nil).Wait(); err != nil {
+		return nil, err
+	}
+	if err := g.raft.Load().Snapshot().Error(); err != nil {
+		return nil, ErrNotLeader // it raced with another snapshot, or is stopping
+	}
+	at, state, err := g.store.loadSnapshot()
+	return encodeHead(id, at, state), err
+}
+
+func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	after, through := r.Uint(), r.Uint()
+	if err := r.End(); err != nil {
+		return nil, err
+	}
+	g := h.Group(id)
+	if g == nil {
+		return nil, ErrNotLeader
+	}
+	if held, err := g.historyHeld(); err != nil || held < through {
+		return nil, ErrNotLeader // a deposed one
+	}
+	p, err := g.readHistory(after, through)
+	return p.append(nil), err
+}
+
+// Restore seeds an empty seat from a group's backup, and reads no further than
+// its end. If amend is not nil it may change the snapshot, and must do so alike
+// for all five seats. The seat stays empty unless the whole backup is sound.
+func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, amend func(snapshot []byte) ([]byte, error)) error {
+	return s.fill(id, shelf, func(st *store) error {
+		head, err := readFrame(backup)
+		if err != nil {
+			return err
+		}
+		group, at, state, err := decodeHead(head)
+		if err != nil {
+			return err
+		}
+		if group != id {
+			return fmt.Errorf("the backup is of %v, not of %v", group, id)
+		}
+		if amend != nil {
+			if state, err = amend(state); err != nil {
+				return err
+			}
+		}
+		if err := st.restoreHistory(backup, at.index); err != nil {
+			return err
+		}
+		return st.saveSnapshot(at, state)
+	})
+}
+
+func (s *store) restoreHistory(backup io.Reader, through uint64) error {
+	if s.shelf != nil {
+		if err := s.shelf.Cut(0); err != nil { // what a failed attempt left
+			return err
+		}
+	}
+	for after := uint64(0); after < through; {
+		frame, err := readFrame(backup)
+		if err != nil {
+			return err
+		}
+		p, err := decodeNextPiece(frame, after)
+		switch {
+		case err == nil && s.shelf != nil:
+			err = s.shelve(p)
+		case err == nil && len(p.blocks) > 0:
+			err = errors.New("the backup holds history for a group that keeps none")
+		}
+		if err != nil {
+			return err
+		}
+		after = p.through
+	}
+	return nil
+}
+
+func encodeHead(id GroupID, at position, state []byte) []byte {
+	return wire.Bytes(at.append(wire.Uint(nil, id)), state)
+}
+
+func decodeHead(frame []byte) (id GroupID, at position, state []byte, err error) {
+	r := wire.NewReader(frame)
+	id, at, state = readGroup(&r), readPosition(&r), r.Bytes()
+	return id, at, state, r.End()
+}
+
+func decodeNextPiece(frame []byte, after uint64) (piece, error) {
+	r := wire.NewReader(frame)
+	p := readPiece(&r)
+	if r.End() != nil || p.after != after || p.through <= after {
+		return p, fmt.Errorf("the backup has a gap in its history after entry %d", after)
+	}
+	return p, nil
+}
+
+func writeFrame(w io.Writer, body []byte) error {
+	frame := binary.BigEndian.AppendUint32(make([]byte, 0, len(body)+8), uint32(len(body)))
+	_, err := w.Write(withChecksum(append(frame, body...)))
+	return err
+}
+
+func readFrame(r io.Reader) ([]byte, error) {
+	var frame bytes.Buffer // grows with what arrives, whatever the length claims
+	_, err := io.CopyN(&frame, r, 4)
+	if err == nil {
+		_, err = io.CopyN(&frame, r, int64(min(binary.BigEndian.Uint32(frame.Bytes()), maxFrame))+4)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, errors.New("the backup is cut short; use another copy")
+	} else if err != nil {
+		return nil, err
+	}
+	b, err := verify(frame.Bytes())
+	if err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %w; use another copy", err)
+	}
+	return b[4:], nil
+}

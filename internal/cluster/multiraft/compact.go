@@ -1,0 +1,65 @@
+package multiraft
+
+import (
+	"sync/atomic"
+
+	"prearm/internal/sys/clock"
+)
+
+// replayRatio is how many times a snapshot's size a restart may have to apply. A
+// higher one would write less, and start more slowly: journal/calm.md.
+const replayRatio = 6
+
+// growth is how much log a restart would have to replay.
+type growth struct {
+	bytes, entries atomic.Uint64
+	work, snapshot atomic.Uint64 // the entries' Applied.Work, and the size of the snapshot before them
+	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
+	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
+
+	seen uint64 // bytes, when compact last looked
+}
+
+func (g *growth) add(size int) {
+	g.bytes.Add(uint64(size))
+	g.recent.Add(uint64(size))
+	g.entries.Add(1)
+}
+
+func (g *growth) reset(snapshot []byte) {
+	g.snapshot.Store(uint64(len(snapshot)))
+	g.work.Store(0)
+	g.bytes.Store(0)
+	g.entries.Store(0)
+	g.overdue.Store(false)
+}
+
+// due reports whether to take a snapshot now. In a storm it would only add to
+// the wait, so it is put off until the log is four times the limit. Cutting the
+// log holds up a seat for two syncs, so each has a limit of its own.
+func (g *growth) due(l limits, seat int) bool {
+	bytes := g.bytes.Load()
+	storm := bytes > g.seen+l.logBytes/64
+	g.seen = bytes
+	full := max(
+		float64(bytes)/float64(l.logBytes),
+		float64(g.entries.Load())/float64(l.logEntries),
+		float64(g.work.Load())/float64(max(l.logBytes, replayRatio*g.snapshot.Load())),
+	)
+	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
+}
+
+// compact takes the node's snapshots, one at a time.
+func (h *Host) compact() {
+	for clock.Sleep(h.ctx, 5*beat) {
+		taken := false
+		for _, g := range h.open() {
+			if g.growth.due(h.limits, g.seat) && !taken && g.halted.Load() == nil && g.enter() {
+				// A failure of the disk has stopped the node. Any other can wait.
+				_ = g.raft.Load().Snapshot().Error()
+				taken = true
+				g.work.Done()
+			}
+		}
+	}
+}

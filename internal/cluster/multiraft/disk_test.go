@@ -1,0 +1,312 @@
+package multiraft
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/hashicorp/raft"
+
+	"prearm/api/topology"
+)
+
+// onSync has a node's disk run f at each sync of a file with part in its path.
+func (c *cluster) onSync(id NodeID, part string, f func() error) {
+	c.node(id).fault.Store(new(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, part) && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return f()
+		}
+		return nil
+	}))
+}
+
+func (c *cluster) stops(id NodeID, within time.Duration, words ...string) {
+	c.t.Helper()
+	select {
+	case err := <-c.node(id).fatal:
+		says(c.t, err, words...)
+	case <-time.After(within):
+		c.t.Fatalf("node %d did not stop:%s", id, c)
+	}
+}
+
+func says(t *testing.T, err error, words ...string) {
+	t.Helper()
+	for _, w := range words {
+		if err == nil || !strings.Contains(err.Error(), w) {
+			t.Errorf("%q is missing from: %v", w, err)
+		}
+	}
+}
+
+// corrupt flips a bit in the given text, in the first of a seat's files to hold it.
+func (c *cluster) corrupt(id NodeID, suffix, text string) {
+	c.t.Helper()
+	f := Storage{c.disks[id], "raft"}.folder(group)
+	names, err := f.fs.List(f.dir)
+	c.must(err)
+	for _, name := range names {
+		file, err := f.fs.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified)
+		c.must(err)
+		defer file.Close()
+		b, err := io.ReadAll(file)
+		c.must(err)
+		if at := bytes.Index(b, []byte(text)); at >= 0 && strings.HasSuffix(name, suffix) {
+			_, err := file.WriteAt([]byte{b[at] ^ 1}, int64(at))
+			c.must(errors.Join(err, file.Sync()))
+			return
+		}
+	}
+	c.t.Fatalf("no file holds %q", text)
+}
+
+func TestAFullDiskStopsTheNode(t *testing.T) {
+	for _, file := range []string{".wal", snapshotFile, votesFile} {
+		t.Run(file, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				leader, f := c.settle()
+				c.onSync(leader, file, func() error { return syscall.ENOSPC })
+				c.mustSave(f[0], 60)
+				c.net.split(leader) // so that it must learn of a new term
+				c.mustSave(f[0], 1)
+				c.net.heal()
+				c.stops(leader, 5*time.Second, "raft/group-1", "no space left", "make room")
+				c.kill(leader)
+				c.recover()
+			})
+		})
+	}
+}
+
+func TestNothingIsSavedOnTwoDisks(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		for _, id := range f[:3] {
+			c.onSync(id, ".wal", func() error { return syscall.EIO })
+		}
+		if c.save(leader, 10*time.Second) {
+			t.Error("a report was saved while three disks failed")
+		}
+		for _, id := range f[:3] {
+			c.stops(id, time.Second, "writing the log")
+		}
+	})
+}
+
+func TestAStalledLeaderStepsAsideAndThenStops(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		release := make(chan struct{})
+		defer close(release)
+		c.onSync(leader, ".wal", func() error { <-release; return nil })
+		if !c.save(f[0], beat) {
+			t.Errorf("a commit waited for it:%s", c)
+		}
+		// The library alone would let it lead for as long as heartbeats flow.
+		c.await("another to lead", (slowAfter+4)*beat, func() bool { return among(c.status(f[0]).Leader, f...) })
+		c.stops(leader, stuckAfter*beat, "has not answered")
+	})
+}
+
+func TestACorruptEntryFoundAtStartIsAnOldDisk(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.mustSave(1, 9)
+		c.settle()
+		c.kill(everyone...)
+		c.corrupt(1, ".wal", "report 4")
+		c.corrupt(2, ".wal", "report 9")
+		c.recover()
+	})
+}
+
+func TestALostLogIsAnOldDisk(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.mustSave(1, 9)
+		c.kill(everyone...)
+		f := Storage{c.disks[2], "raft"}.folder(group)
+		names, _ := f.fs.List(f.dir)
+		c.must(f.fs.Remove(f.path(slices.Min(names)))) // the only segment
+		c.recover()
+	})
+}
+
+func TestACorruptEntryIsNeverSent(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.mustSave(1, 9)
+		c.kill(everyone...) // which empties the caches
+		c.recover()
+		leader, f := c.settle()
+		c.corrupt(leader, ".wal", "report 4")
+		c.wipe(f[0])
+		c.start(f[0])
+		c.stops(leader, 5*time.Second, "reading entry", "empty data folder")
+		c.kill(leader)
+		c.recover()
+	})
+}
+
+func TestADamagedFolderIsRefusedWithTheRemedy(t *testing.T) {
+	damage := map[string]func(*cluster){
+		snapshotFile: func(c *cluster) { c.corrupt(1, snapshotFile, "") },
+		votesFile:    func(c *cluster) { c.corrupt(1, votesFile, "") },
+		segmentsFile: func(c *cluster) { c.corrupt(1, segmentsFile, "") },
+		"history":    func(c *cluster) { c.must(c.disks[1].RemoveAll("history")) },
+	}
+	for name, strike := range damage {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				c.mustSave(1, 60)
+				c.kill(1)
+				strike(c)
+				says(t, c.launch(1, func() topology.Topology { return *c.layout.Load() }), name, "empty data folder")
+				c.wipe(1)
+				c.recover()
+			})
+		})
+	}
+}
+
+// The power fails before each write in turn, while segments fill and are cut.
+func TestTheLogSurvivesAPowerCutAtEveryWrite(t *testing.T) {
+	entry := func(index uint64) *raft.Log {
+		return &raft.Log{Index: index, Term: 1, Data: fmt.Appendf(nil, "%300d", index)}
+	}
+	for stopAt := int64(1); ; stopAt++ {
+		disk := vfs.NewCrashableMem()
+		var writes atomic.Int64
+		var acked, owed atomic.Uint64
+		var left atomic.Pointer[vfs.MemFS]
+		fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == stopAt {
+				owed.Store(acked.Load())
+				left.Store(disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		}))
+		s := mustOpen(t, fs)
+		for index := uint64(1); index <= 12; index++ {
+			check(t, s.log.StoreLog(entry(index)))
+			acked.Store(index)
+			if index == 7 {
+				check(t, s.saveSnapshot(position{1, 5}, []byte("state")))
+				check(t, s.log.DeleteRange(1, 4))
+			}
+		}
+		check(t, s.close())
+		if left.Load() == nil {
+			return
+		}
+
+		s = mustOpen(t, left.Load())
+		last := s.last().index
+		if last < owed.Load() || s.lost > 0 {
+			t.Fatalf("after write %d the log ends at %d, but %d was synced", stopAt, last, owed.Load())
+		}
+		check(t, s.log.StoreLog(entry(last+1)))
+		check(t, s.close())
+		next := s.snapshot.index + 1
+		check(t, Storage{left.Load(), "raft"}.Entries(group, func(index uint64, data []byte) error {
+			if index != next || !bytes.Equal(data, entry(index).Data) {
+				t.Errorf("after write %d, entry %d is wrong", stopAt, next)
+			}
+			next++
+			return nil
+		}))
+		if next != last+2 {
+			t.Fatalf("after write %d the log ends at %d, not %d", stopAt, next-1, last+1)
+		}
+	}
+}
+
+func mustOpen(t *testing.T, fs vfs.FS) *store {
+	t.Helper()
+	s, err := openStore(Storage{fs, "raft"}.folder(group), nil, unguarded{}, tiny)
+	check(t, err)
+	return s
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A snapshot syncs the history, its file and its folder. A disk that answers
+// each of them within the limit for one write has not stopped answering.
+func TestASlowSnapshotStopsNoNode(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		const delay = (stuckAfter - 10) * beat
+		var slowSyncs atomic.Int32
+		c.onSync(f[0], "", func() error {
+			if bytes.Contains(debug.Stack(), []byte("durable.Replace")) && slowSyncs.Add(1) <= 2 {
+				time.Sleep(delay)
+			}
+			return nil
+		})
+		c.mustSave(leader, 60)
+		select {
+		case err := <-c.node(f[0]).fatal:
+			t.Fatal(err)
+		case <-time.After(3 * delay):
+		}
+		if slowSyncs.Load() < 2 {
+			t.Error("no snapshot was saved")
+		}
+	})
+}
+
+// A write that waits for a new segment waits for four syncs: two of the list of
+// segments, the folder's, and its own.
+func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
+	smallSegments := roomy
+	smallSegments.segment = tiny.segment
+	inCluster(t, smallSegments, func(c *cluster) {
+		leader, f := c.settle()
+		const delay = (stuckAfter - 10) * beat
+		// raft-wal changes segments under a mutex, which would stop virtual time.
+		// So those syncs take their time in the write that would wait for them.
+		var owed, slowSyncs atomic.Int64
+		c.onSync(f[0], "", func() error {
+			switch stack := debug.Stack(); {
+			case bytes.Contains(stack, []byte("runRotate")):
+				owed.Add(1)
+			case bytes.Contains(stack, []byte("StoreLogs")) && owed.Load() > 0 && slowSyncs.Load() == 0:
+				slowSyncs.Store(owed.Load() + 1)
+				time.Sleep(time.Duration(slowSyncs.Load()) * delay)
+			}
+			return nil
+		})
+		c.mustSave(leader, 200)
+		select {
+		case err := <-c.node(f[0]).fatal:
+			t.Fatal(err)
+		case <-time.After(5 * delay):
+		}
+		if got := slowSyncs.Load(); got != 4 {
+			t.Errorf("the write waited for %d syncs, want 4", got)
+		}
+	})
+}
+
+func TestASnapshotThatNeverEndsStopsTheNode(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		release := make(chan struct{})
+		defer close(release)
+		c.onSync(f[0], snapshotFile, func() error { <-release; return nil })
+		c.mustSave(leader, 60)
+		c.stops(f[0], time.Minute+5*time.Second, "saving a snapshot", "has not answered")
+	})
+}

@@ -1,0 +1,285 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"prearm/internal/cluster/archive"
+)
+
+const poison = "poison"
+
+// A symptom is what a bug does on meeting the poison.
+type symptom func(c *cluster)
+
+func panics(*cluster)  { panic("index out of range") }
+func hangs(c *cluster) { <-c.net.ctx.Done() }
+
+// plant gives the nodes a bug, and cures the others.
+func (c *cluster) plant(s symptom, ids ...NodeID) {
+	c.bug.Store(new(func(id NodeID, entry []byte) []byte {
+		if string(entry) == poison && among(id, ids...) {
+			s(c)
+		}
+		return entry
+	}))
+}
+
+// poison sends the poison through a node once, and returns its leader's answer.
+func (c *cluster) poison(leader NodeID) error {
+	_, err := c.node(leader).Group(group).Propose([]byte(poison)).Wait()
+	return err
+}
+
+// awaitHalt returns the entry at which all the nodes have halted.
+func (c *cluster) awaitHalt(ids ...NodeID) Halt {
+	c.t.Helper()
+	c.await("the seats to halt", 20*time.Second, func() bool {
+		return !slices.ContainsFunc(ids, func(id NodeID) bool { return c.status(id).Phase != Halted })
+	})
+	return *c.status(ids[0]).Halt
+}
+
+// skip asks every running node, until one that leads has answered.
+func (c *cluster) skip(index uint64) (err error) {
+	c.t.Helper()
+	c.await("a leader to answer", 20*time.Second, func() bool {
+		return slices.ContainsFunc(everyone, func(id NodeID) bool {
+			if c.node(id) == nil {
+				return false
+			}
+			err = c.node(id).Skip(group, index)
+			return !errors.Is(err, ErrNotLeader)
+		})
+	})
+	return err
+}
+
+func (c *cluster) refusesToSkip(index uint64, why string) {
+	c.t.Helper()
+	err := c.skip(index)
+	if _, refused := errors.AsType[Refusal](err); !refused || !strings.Contains(err.Error(), why) {
+		c.t.Fatalf("skipping entry %d gave %v, not a refusal that says %q:%s", index, err, why, c)
+	}
+}
+
+// poisoned returns the nodes whose history holds the poison.
+func (c *cluster) poisoned() (ids []NodeID) {
+	for _, id := range everyone {
+		c.must(c.node(id).archive.Shelf(group).Blocks(0, math.MaxUint64, func(b archive.Block) error {
+			if string(b.Data) == poison {
+				ids = append(ids, id)
+			}
+			return nil
+		}))
+	}
+	return slices.Compact(ids)
+}
+
+// The harness fails a test if any node stops, or if two machines differ at any entry.
+func TestAnEntryThatNobodyCanApplyIsSkippedByAll(t *testing.T) {
+	for name, symptom := range map[string]symptom{"panic": panics, "not finished": hangs} {
+		for size, limits := range map[string]limits{"replaying": roomy, "with snapshots": tiny} {
+			t.Run(name+"/"+size, func(t *testing.T) {
+				inCluster(t, limits, func(c *cluster) {
+					c.plant(symptom, everyone...)
+					c.mustSave(1, 30)
+					leader, followers := c.settle()
+					away, running := followers[0], except(followers[0])
+					c.kill(away)
+					stop := c.load(4)
+					if err := c.poison(leader); !errors.Is(err, ErrNotLeader) {
+						t.Fatalf("the poison's proposer was told %v", err)
+					}
+					halt := c.awaitHalt(running...)
+					if !strings.Contains(halt.Cause, name) {
+						t.Errorf("the cause is %q", halt.Cause)
+					}
+					time.Sleep(time.Minute) // far longer than a disk may stall
+
+					// Neither a restart nor a change of leader loses the proof.
+					c.kill(leader)
+					c.start(leader, away)
+					c.awaitHalt(everyone...)
+					c.kill(away)
+
+					c.refusesToSkip(halt.Index-1, "is halted at entry")
+					c.must(c.skip(halt.Index))
+					c.mustSave(leader, 3)
+					stop()
+					c.recover()
+					c.kill(everyone...)
+					c.recover()
+					if ids := c.poisoned(); len(ids) > 0 {
+						t.Errorf("nodes %v hold the poison", ids)
+					}
+				})
+			})
+		}
+	}
+}
+
+// It is away while the entry is skipped, and comes back able to apply it.
+func TestAMendedNodeSkipsWhatTheOthersDid(t *testing.T) {
+	for name, backlog := range map[string]int{"warned by the same append": 0, "warned too late": 100} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, roomy, func(c *cluster) {
+				leader, followers := c.settle()
+				mended, others := followers[0], except(followers[0])
+				c.kill(mended)
+				c.plant(hangs, others...)
+				g := c.node(leader).Group(group)
+				g.Propose([]byte(poison))
+				for range backlog {
+					g.Propose([]byte("queued behind it"))
+				}
+				c.must(c.skip(c.awaitHalt(others...).Index))
+				c.mustSave(leader, 3)
+				c.recover()
+				if ids := c.poisoned(); len(ids) > 0 {
+					t.Errorf("nodes %v hold the poison", ids)
+				}
+			})
+		})
+	}
+}
+
+func TestAConfirmedEntryIsNeverSkipped(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, followers := c.settle()
+		c.plant(panics, followers...)
+		c.must(c.poison(leader))
+		halt := c.awaitHalt(followers...)
+		c.refusesToSkip(halt.Index, "nothing to skip")
+
+		// The only node that could apply it comes back with the bug too.
+		c.kill(leader)
+		c.plant(panics, everyone...)
+		c.start(leader)
+		c.awaitHalt(everyone...)
+		c.refusesToSkip(halt.Index, "may have applied entry")
+
+		c.kill(everyone...)
+		c.plant(panics)
+		c.recover()
+		if ids := c.poisoned(); len(ids) != len(everyone) {
+			t.Errorf("only nodes %v hold the entry", ids)
+		}
+	})
+}
+
+func TestALeaderThatAloneCannotApplyAnEntryIsReplaced(t *testing.T) {
+	for name, symptom := range map[string]symptom{"panic": panics, "hang": hangs} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				leader, followers := c.settle()
+				c.plant(symptom, leader)
+				_ = c.poison(leader)
+				if !c.save(leader, time.Second) {
+					t.Fatalf("nobody took over:%s", c)
+				}
+				// The halted seat still makes up a majority.
+				c.kill(followers[:2]...)
+				c.mustSave(leader, 30)
+				c.kill(leader)
+				c.plant(symptom)
+				c.recover()
+			})
+		})
+	}
+}
+
+func TestASlowEntryCostsOnlyTime(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, _ := c.settle()
+		c.plant(func(*cluster) { time.Sleep(2 * stuckAfter * beat) }, everyone...)
+		defer c.load(4)()
+		_ = c.poison(leader)
+		c.awaitHalt(everyone...)
+		time.Sleep(2 * stuckAfter * beat)
+		c.mustSave(leader, 3)
+		for _, id := range everyone {
+			c.await("every seat to go on", time.Second, func() bool { return c.status(id).CaughtUp })
+		}
+		if ids := c.poisoned(); len(ids) != len(everyone) {
+			t.Errorf("only nodes %v hold the slow entry", ids)
+		}
+	})
+}
+
+func TestAMachineCannotForgeARecord(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, _ := c.settle()
+		if _, err := c.node(leader).Group(group).Propose(record{skip, 2}.encode()).Wait(); !errors.Is(err, errReserved) {
+			t.Errorf("it was told %v", err)
+		}
+	})
+}
+
+// The bug comes and goes on any nodes, as versions do, and the operator skips whenever a leader allows it.
+func TestNoSkipLosesAConfirmedEntryUnderRandomFaults(t *testing.T) {
+	var skips atomic.Int64
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range long(10, 600) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				inCluster(t, tiny, func(c *cluster) {
+					c.misled.Store(true) // a node may apply what the others go on to skip
+					c.settle()
+					stop := c.load(3)
+					dice := rand.New(rand.NewPCG(uint64(seed), 0))
+					for range 40 {
+						c.meddle(dice, &skips)
+						time.Sleep(time.Duration(dice.IntN(1500)) * time.Millisecond)
+					}
+					stop()
+					c.plant(panics)
+					c.kill(everyone...)
+					c.start(everyone...)
+					c.awaitAgreement()
+					c.recover()
+				})
+			})
+		}
+	})
+	if skips.Load() == 0 {
+		t.Error("nothing was ever skipped")
+	}
+}
+
+// meddle takes one random step.
+func (c *cluster) meddle(dice *rand.Rand, skips *atomic.Int64) {
+	id := everyone[dice.IntN(len(everyone))]
+	symptom := []symptom{panics, hangs, func(*cluster) { time.Sleep(3 * time.Second) }}[dice.IntN(3)]
+	switch dice.IntN(10) {
+	case 0:
+		c.plant(symptom, everyone...)
+	case 1:
+		c.plant(symptom, slices.DeleteFunc(slices.Clone(everyone), func(NodeID) bool { return dice.IntN(3) == 0 })...)
+	case 2:
+		c.kill(id)
+	case 3, 4:
+		c.start(everyone...)
+	case 5:
+		c.saveEntry(id, poison, time.Second)
+	case 6: // the poison is confirmed, and then every node goes back to a version with the bug
+		c.plant(symptom)
+		c.saveEntry(id, poison, time.Second)
+		c.kill(everyone...)
+		c.plant(symptom, everyone...)
+		c.start(everyone...)
+	default:
+		for _, id := range everyone {
+			if halt := c.status(id).Halt; halt != nil && c.node(id).Skip(group, halt.Index) == nil {
+				skips.Add(1)
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package multiraft
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"prearm/internal/cluster/archive"
+)
+
+func TestAWipedNodeGetsAllTheHistory(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.mustSave(1, 200)
+		leader, f := c.settle()
+		c.wipe(f[0])
+		var pieces, total atomic.Int64
+		c.net.hold(func(m message) bool {
+			if m.method != methodHistory || m.reply {
+				return false
+			}
+			if total.Add(1); len(m.body) > 2*tiny.piece {
+				t.Errorf("a piece of history has %d bytes", len(m.body))
+			}
+			return pieces.Add(1) > 20
+		})
+		c.start(f[0])
+		c.mustSave(leader, 100)
+		if s := c.status(f[0]); s.CaughtUp || s.Snapshot > 0 {
+			t.Fatalf("it took a snapshot with only a part of the history:%s", c)
+		}
+		c.kill(f[0])
+		c.net.heal()
+		c.start(f[0])
+		if held, _ := c.node(f[0]).archive.Shelf(group).Synced(); held == 0 {
+			t.Error("a power cut undid the part that it had")
+		}
+		c.recover()
+	})
+}
+
+// A deposed leader's log runs on beyond the snapshot that overrules it.
+func TestALongOverruledLogIsMended(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		deposed, f := c.settle()
+		c.net.split(deposed)
+		for range 300 {
+			c.node(deposed).Group(group).Propose([]byte("never saved"))
+		}
+		c.mustSave(f[0], 60)
+		time.Sleep(3 * time.Second)
+		// The next leader starts from the end of its own log, not from the fork.
+		second := c.status(f[0]).Leader
+		c.kill(deposed, second)
+		c.mustSave(except(deposed, second)[0], 1)
+		c.recover()
+		c.recover() // by an append, where a newer snapshot might have done it once
+		c.kill(everyone...)
+		c.recover()
+	})
+}
+
+func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		deposed, f := c.settle()
+		g := c.node(deposed).Group(group)
+		agreed := g.store.last()
+		c.net.split(deposed)
+		g.Propose([]byte("never saved"))
+		c.mustSave(f[0], 3)
+		leader := c.node(c.status(f[0]).Leader).Group(group)
+		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.index, PrevLogTerm: agreed.term, LeaderCommitIndex: leader.Status().Applied}
+		body := appendEntries(envelope{group, leader.seat, g.seat}.append(nil), req)
+		_, err := c.node(deposed).port.handlers[methodAppend](c.t.Context(), leader.host.self, body)
+		c.must(err)
+		c.recover()
+	})
+}
+
+func (c *cluster) restore(id NodeID, backup io.Reader) error {
+	a, err := archive.Open(c.disks[id], "history", func(error) {})
+	c.must(err)
+	defer a.Close()
+	return Storage{c.disks[id], "raft"}.Restore(group, a.Shelf(group), backup, nil)
+}
+
+func TestABackupRestoresAllThatWasSaved(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.start(6)
+		c.mustSave(1, 100)
+		leader, _ := c.settle()
+		var backup bytes.Buffer
+		time.AfterFunc(5*time.Millisecond, func() { c.net.split(leader) })
+		c.must(c.node(6).Backup(c.t.Context(), group, &backup))
+		c.wipe(everyone...)
+
+		flipped := bytes.Clone(backup.Bytes())
+		flipped[len(flipped)/2] ^= 1
+		for _, bad := range [][]byte{flipped, backup.Bytes()[:backup.Len()-1], nil} {
+			if err := c.restore(1, bytes.NewReader(bad)); err == nil || !strings.Contains(err.Error(), "another copy") {
+				t.Errorf("restoring a bad backup gave %v", err)
+			}
+		}
+		for _, id := range everyone {
+			r := bytes.NewReader(append(bytes.Clone(backup.Bytes()), "next"...))
+			if c.must(c.restore(id, r)); r.Len() != len("next") {
+				t.Errorf("%d bytes were left for the next group", r.Len())
+			}
+			c.disks[id] = c.image(id) // the power fails at once
+		}
+		if err := c.restore(1, &backup); err == nil {
+			t.Error("restored over a seat that was not empty")
+		}
+		c.recover()
+	})
+}
+
+func TestADroppedSeatStartsAfresh(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.mustSave(1, 60)
+		p := c.node(3)
+		c.must(p.Drop(group))
+		c.must(p.Drop(group))
+		c.must(p.archive.Shelf(group).Cut(0))
+		g, err := c.open(p)
+		if c.must(err); g.Status().Last != 0 {
+			t.Errorf("it kept its log:%s", c)
+		}
+		c.recover()
+	})
+}

@@ -1,0 +1,246 @@
+package multiraft
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/raft"
+	wal "github.com/hashicorp/raft-wal"
+
+	"prearm/protocol/wire"
+)
+
+// A position is a place in a group's log. Of two logs, the one that ends at
+// the greater position is the more up to date.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
+}
+
+func later(p, q position) position {
+	if p.before(q) {
+		return q
+	}
+	return p
+}
+
+// A logStore is raft-wal with a checksum on each entry and the newest in memory.
+type logStore struct {
+	wal     *wal.WAL
+	guard   guard
+	writing chan struct{} // held for a write: snapshots cut the log while it grows
+	tail    tail
+	page    int
+
+	// segmentSyncs counts the syncs that changes of segments have begun, and
+	// syncsAtLastWrite is that count as the last write began.
+	segmentSyncs     atomic.Uint64
+	syncsAtLastWrite uint64
+
+	mu          sync.Mutex
+	first       uint64     // zero if the log is empty
+	end         position   // likewise
+	recent      []raft.Log // ends at end
+	recentBytes int
+}
+
+func (l *logStore) FirstIndex() (uint64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.first, nil
+}
+
+func (l *logStore) last() position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end
+}
+
+func (l *logStore) has(index uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return index != 0 && l.first <= index && index <= l.end.index
+}
+
+func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
+	if l.recall(index, entry) {
+		return nil
+	}
+	if !l.has(index) {
+		return raft.ErrLogNotFound
+	}
+	if l.read(index, entry) == nil {
+		return nil
+	}
+	// It may have been cut meanwhile. Look again, with no write under way.
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+	if !l.has(index) {
+		return raft.ErrLogNotFound
+	}
+	if err := l.read(index, entry); err != nil {
+		// The library would panic on an error. The seat is silenced instead, so
+		// this blank is never sent or applied.
+		l.guard.fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
+		*entry = raft.Log{Index: index, Type: raft.LogNoop}
+	}
+	return nil
+}
+
+func (l *logStore) recall(index uint64, entry *raft.Log) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index > l.end.index || l.end.index-index >= uint64(len(l.recent)) {
+		return false
+	}
+	*entry = l.recent[len(l.recent)-1-int(l.end.index-index)]
+	return true
+}
+
+// read takes an entry from disk. raft-wal checks only its last batch, and only
+// at start, and its decoder can panic on damaged bytes.
+func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = errCorrupt
+		}
+	}()
+	if err := l.wal.GetLog(index, entry); err != nil {
+		return err
+	}
+	if entry.Index != index || !bytes.HasPrefix(entry.Extensions, entrySum(entry)) {
+		return errCorrupt
+	}
+	entry.Extensions = nil
+	return nil
+}
+
+func entrySum(e *raft.Log) []byte {
+	head := append(wire.Fixed(wire.Fixed(nil, e.Index), e.Term), byte(e.Type))
+	return binary.BigEndian.AppendUint32(nil, checksum(head, e.Data))
+}
+
+func (l *logStore) StoreLogs(entries []*raft.Log) error {
+	summed := make([]*raft.Log, len(entries))
+	for i, e := range entries {
+		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entrySum(e)}
+	}
+	return l.write("writing the log", func() error {
+		l.tail.pad(summed, l.page)
+		if err := l.wal.StoreLogs(summed); err != nil {
+			return err
+		}
+		l.remember(entries)
+		return nil
+	})
+}
+
+func (l *logStore) remember(entries []*raft.Log) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		l.first, l.end = cmp.Or(l.first, e.Index), position{e.Term, e.Index}
+		l.recent = append(l.recent, raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data})
+		l.recentBytes += len(e.Data) + entryOverhead
+	}
+	for l.recentBytes > maxCached && len(l.recent) > len(entries) {
+		l.recentBytes -= len(l.recent[0].Data) + entryOverhead
+		l.recent[0], l.recent = raft.Log{}, l.recent[1:]
+	}
+}
+
+// DeleteRange cuts entries from the start or the end of the log.
+func (l *logStore) DeleteRange(from, to uint64) error {
+	return l.write("cutting the log", func() error {
+		if err := l.wal.DeleteRange(from, to); err != nil {
+			return err
+		}
+		return l.measure()
+	})
+}
+
+// measure finds the log's ends on disk.
+func (l *logStore) measure() error {
+	var end raft.Log
+	first, last, err := l.span()
+	if err == nil && last > 0 {
+		err = l.read(last, &end)
+	}
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.first, l.end = first, position{end.Term, end.Index}
+	l.recent, l.recentBytes = nil, 0
+	return nil
+}
+
+// span returns zeros if the log is empty.
+func (l *logStore) span() (first, last uint64, err error) {
+	first, errFirst := l.wal.FirstIndex()
+	last, errLast := l.wal.LastIndex()
+	if first == 0 || last < first {
+		first, last = 0, 0
+	}
+	return first, last, errors.Join(errFirst, errLast)
+}
+
+func (l *logStore) write(what string, f func() error) error {
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
+	// raft-wal changes segments in the background, and this write may have to wait for it.
+	before := l.syncsAtLastWrite
+	l.syncsAtLastWrite = l.segmentSyncs.Load()
+	syncs := func() uint64 { return 1 + l.segmentSyncs.Load() - before }
+	return l.guard.urgent(what, syncs, f)
+}
+
+// holds reports whether the log has the very entry at p.
+func (l *logStore) holds(p position) bool {
+	var entry raft.Log
+	return l.GetLog(p.index, &entry) == nil && entry.Term == p.term
+}
+
+// salvage drops the entries that cannot be trusted, at start, and returns how
+// many came after the snapshot. Without them the disk is merely old.
+func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
+	first, last, err := l.span()
+	if err != nil || last == 0 {
+		return 0, err
+	}
+	// Entries before the snapshot's own are only for followers. Checking them
+	// would slow every start, so they go.
+	if first < snapshot.index {
+		if err := l.wal.DeleteRange(first, snapshot.index-1); err != nil {
+			return 0, err
+		}
+		first = snapshot.index
+	}
+	sound := first
+	for first <= snapshot.index+1 && sound <= last && l.follows(sound, snapshot) {
+		sound++
+	}
+	if sound <= last {
+		lost = last + 1 - max(sound, snapshot.index+1)
+		if err := l.wal.DeleteRange(sound, last); err != nil {
+			return 0, err
+		}
+	}
+	return lost, l.measure()
+}
+
+// follows reports whether an entry is intact, and not of a log that the snapshot overruled.
+func (l *logStore) follows(index uint64, snapshot position) bool {
+	var entry raft.Log
+	if l.read(index, &entry) != nil {
+		return false
+	}
+	return entry.Term == snapshot.term || entry.Term > snapshot.term && index > snapshot.index
+}

@@ -1,0 +1,19 @@
+package multiraft
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/hashicorp/raft"
+)
+
+// BenchmarkApplyInTime is what it costs, for each entry, to be able to abandon the machine.
+func BenchmarkApplyInTime(b *testing.B) {
+	host := &Host{Config: Config{Intercept: func(_ GroupID, entry []byte) []byte { return entry }}}
+	g := &Group{host: host, log: slog.New(slog.DiscardHandler), machine: shelver{}}
+	g.floors.Store(new(floors))
+	entry := &raft.Log{Index: 2, Term: 1, Data: []byte("entry")}
+	for b.Loop() {
+		g.applyInTime(entry)
+	}
+}

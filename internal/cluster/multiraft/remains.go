@@ -1,0 +1,135 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/hashicorp/raft"
+
+	"prearm/internal/cluster/archive"
+)
+
+// Remains are what the disk of a stopped node holds of one group. They are for
+// starting a new cluster when too few disks are left to go on with the old.
+type Remains struct {
+	id    GroupID
+	shelf *archive.Shelf
+	// The shelf holds the history up to the snapshot, and the entries follow it.
+	snapshotAt, end position
+	snapshot        []byte
+	entries         []*raft.Log
+
+	// Set by Replay.
+	state  []byte
+	blocks []archive.Block
+}
+
+// Remains reads a group's snapshot and log. It returns nil if there is neither.
+func (s Storage) Remains(id GroupID, shelf *archive.Shelf) (*Remains, error) {
+	f := s.folder(id)
+	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	st, err := openStore(f, shelf, unguarded{}, limitsFor(defaultSnapshotEvery))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.dir, err)
+	}
+	r := &Remains{id: id, shelf: shelf, end: st.last()}
+	r.snapshotAt, r.snapshot, err = st.readSnapshot()
+	for index := r.snapshotAt.index + 1; err == nil && st.log.has(index); index++ {
+		entry := new(raft.Log)
+		err = st.log.read(index, entry)
+		r.entries = append(r.entries, entry)
+	}
+	if err := errors.Join(err, st.close()); err != nil || r.end.index == 0 {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Newer reports whether r is further on than other, which may be nil. If so, by
+// Raft's rule for elections, it holds every committed entry that other does.
+func (r *Remains) Newer(other *Remains) bool { return other == nil || other.end.before(r.end) }
+
+// DropFrom forgets the entries from an index on.
+func (r *Remains) DropFrom(index uint64) error {
+	if index <= max(r.snapshotAt.index, 1) || index > r.end.index {
+		return fmt.Errorf("only entries %d to %d can be dropped, not %d", max(r.snapshotAt.index, 1)+1, r.end.index, index)
+	}
+	r.entries = r.entries[:index-r.snapshotAt.index-1]
+	r.end = r.snapshotAt
+	if n := len(r.entries); n > 0 {
+		r.end = position{r.entries[n-1].Term, r.entries[n-1].Index}
+	}
+	return nil
+}
+
+// Replay brings a new machine to the end of the log, and returns its snapshot.
+// Nobody is left to say how much of the log was committed, so all of it is kept.
+func (r *Remains) Replay(m Machine) ([]byte, error) {
+	if r.snapshotAt.index > 0 {
+		if err := m.Restore(r.snapshot); err != nil {
+			return nil, err
+		}
+	}
+	var skipped []span
+	for _, entry := range r.entries {
+		if found, _ := recordIn(entry); found.kind == skip {
+			skipped = append(skipped, span{found.number, entry.Index})
+		}
+	}
+	for _, entry := range r.entries {
+		if err := r.replayEntry(m, entry, skipped); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+	}
+	r.state = m.Snapshot()
+	return r.state, nil
+}
+
+func (r *Remains) replayEntry(m Machine, entry *raft.Log, skipped []span) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	found, err := recordIn(entry)
+	if found.kind == opening && found.number != 0 {
+		m.NoteLoss(found.number)
+	}
+	if !isMachineEntry(entry) || slices.ContainsFunc(skipped, func(s span) bool { return s.covers(entry.Index) }) {
+		return err
+	}
+	applied, err := m.Apply(entry.Index, entry.Term, entry.Data)
+	if len(applied.Block) > 0 {
+		r.blocks = append(r.blocks, archive.Block{Index: entry.Index, Minutes: applied.Minutes, Data: applied.Block})
+	}
+	if applied.Publish != nil {
+		applied.Publish()
+	}
+	return err
+}
+
+// Backup writes what Replay found, as [Storage.Restore] reads it.
+func (r *Remains) Backup(w io.Writer) error {
+	if err := writeFrame(w, encodeHead(r.id, r.end, r.state)); err != nil {
+		return err
+	}
+	for after := uint64(0); after < r.snapshotAt.index; {
+		p, err := readHistory(r.shelf, after, r.snapshotAt.index, limitsFor(defaultSnapshotEvery).piece)
+		if err != nil {
+			return err
+		}
+		if err := writeFrame(w, p.append(nil)); err != nil {
+			return err
+		}
+		after = p.through
+	}
+	if r.end == r.snapshotAt {
+		return nil
+	}
+	return writeFrame(w, piece{after: r.snapshotAt.index, through: r.end.index, blocks: r.blocks}.append(nil))
+}

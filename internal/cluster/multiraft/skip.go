@@ -1,0 +1,136 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hashicorp/raft"
+)
+
+// A skip is the way out for a group whose seats cannot apply an entry. It is a
+// record in the group's own log, so it needs no other group, and every seat
+// meets it, however late. It leaves out the entry and those queued behind it,
+// none of which was confirmed: their proposers were told to try again.
+
+// A span is the part of a log between two indexes.
+type span struct{ from, to uint64 }
+
+func (s span) covers(index uint64) bool { return s.from <= index && index < s.to }
+
+// Skip has a halted group leave out the entry at an index, if this node holds its
+// leader. Any error but [ErrNotLeader] is a [Refusal], which says why it must not.
+func (h *Host) Skip(id GroupID, index uint64) error {
+	g := h.Group(id)
+	if g == nil || !g.enter() {
+		return ErrNotLeader
+	}
+	defer g.work.Done()
+	err := g.proposeSkip(index)
+	if err != nil && !errors.Is(err, ErrNotLeader) {
+		return Refusal(err.Error())
+	}
+	return err
+}
+
+func (g *Group) proposeSkip(index uint64) error {
+	r, halt := g.reign.Load(), g.halted.Load()
+	switch {
+	case g.isSkipped(index):
+		return nil
+	case r == nil:
+		return ErrNotLeader
+	case halt == nil && r.isReady() && !r.resigned():
+		return fmt.Errorf("%v has a leader that applies its entries, so there is nothing to skip", g.id)
+	case halt == nil || !r.replaceable.Load():
+		return ErrNotLeader // it is about to halt, or to be replaced
+	case halt.Index != index:
+		return fmt.Errorf("%v is halted at entry %d, not %d: see prearm status", g.id, halt.Index, index)
+	}
+	if err := g.checkUnconfirmed(index); err != nil {
+		return err
+	}
+	_, err := g.proposeRecord(r, record{skip, index}).Wait()
+	return err
+}
+
+// checkUnconfirmed looks for proof that no entry from an index on was confirmed.
+// A leader answers only once it has applied an entry that it proposed for that
+// answer, so the proof is a resignation from each term that has such an entry.
+func (g *Group) checkUnconfirmed(from uint64) error {
+	var served, resigned []uint64 // terms
+	for index, last := from, g.store.last().index; index <= last; index++ {
+		var entry raft.Log
+		if g.store.log.GetLog(index, &entry) != nil {
+			return ErrNotLeader // only another leader cuts this part of the log
+		}
+		if entry.Type == raft.LogCommand && !isRecord(entry.Data) {
+			served = slices.Compact(append(served, entry.Term))
+		}
+		if r, _ := recordIn(&entry); r.kind == resignation && r.number <= from {
+			resigned = append(resigned, entry.Term)
+		}
+	}
+	for _, term := range served {
+		if !slices.Contains(resigned, term) {
+			return fmt.Errorf("the leader of term %d may have applied entry %d of %v and confirmed it, so it cannot be skipped: "+
+				"install a version that can apply it, or see --drop-from in prearm recover", term, from, g.id)
+		}
+	}
+	return nil
+}
+
+// carryOutSkip builds the machine again without the skipped entries, since the
+// one that failed may have changed it in part. The caller holds g.applying.
+func (g *Group) carryOutSkip(skipped span) {
+	g.mu.Lock()
+	g.skipped = append(g.skipped, skipped)
+	g.mu.Unlock()
+	g.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
+	if g.store.snapshotted().index >= skipped.from {
+		g.stepAside(skipped.from) // it applied what the others could not, and has no way back
+		return
+	}
+	at, snapshot, err := g.rewind(skipped.from)
+	if err != nil || g.replaceMachine(at, snapshot) != nil {
+		return // the disk has failed, and the seat is silent
+	}
+	g.replay(at.index + 1)
+	g.growth.overdue.Store(true) // so that a restart does not meet the entry again
+}
+
+// rewind removes the history of the entries from an index on, if this seat did
+// apply any, and returns its snapshot.
+func (g *Group) rewind(from uint64) (at position, snapshot []byte, err error) {
+	held, err := g.store.shelved()
+	if err != nil {
+		return at, nil, err
+	}
+	err = g.patient("going back to the snapshot", func() (err error) {
+		// History that is synced further than that came from a leader that had skipped them.
+		if g.store.shelf != nil && held < from {
+			err = g.store.shelf.Cut(from - 1)
+		}
+		if err == nil {
+			at, snapshot, err = g.store.readSnapshot()
+		}
+		return err
+	})
+	return at, snapshot, err
+}
+
+func (g *Group) isSkipped(index uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.skipped, func(s span) bool { return s.covers(index) })
+}
+
+// watchForSkips spares a seat that is catching up from trying an entry that is
+// about to be skipped, which might leave a goroutine spinning for good.
+func (g *Group) watchForSkips(entries []*raft.Log) {
+	for _, entry := range slices.Backward(entries) {
+		if r, _ := recordIn(entry); r.kind == skip {
+			g.skipAhead.Store(r.number)
+		}
+	}
+}

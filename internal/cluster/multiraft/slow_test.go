@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// slowDown makes each sync of the nodes' logs and votes take its time, until they restart.
+func (c *cluster) slowDown(sync time.Duration, ids ...NodeID) {
+	for _, id := range ids {
+		if p := c.node(id); p != nil {
+			p.fault.Store(new(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && (strings.HasSuffix(op.Path, ".wal") || strings.HasSuffix(op.Path, votesFile)) {
+					time.Sleep(sync)
+				}
+				return nil
+			}))
+		}
+	}
+}
+
+func TestSlowDisksCostTimeInProportion(t *testing.T) {
+	for _, sync := range []time.Duration{50 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			inCluster(t, roomy, func(c *cluster) {
+				leader, others := c.settle()
+				term := c.status(leader).Term
+				c.slowDown(sync, everyone...)
+				for range 10 {
+					if !c.save(others[0], sync+beat/10) {
+						t.Fatalf("a commit was late:%s", c)
+					}
+				}
+				if c.status(leader).Term != term {
+					t.Errorf("there was an election, with no better disk to be had:%s", c)
+				}
+				c.kill(leader)
+				began := time.Now()
+				c.save(others[0], time.Minute)
+				judge(t, []time.Duration{time.Since(began)}, 8*sync+2*beat)
+			})
+		})
+	}
+}
+
+func TestTwoSlowDisksCostNothing(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader, f[0])
+		for range 100 {
+			if !c.save(f[1], beat/10) {
+				t.Fatalf("a commit waited for a slow disk:%s", c)
+			}
+			time.Sleep(beat / 2)
+		}
+		c.recover()
+	})
+}
+
+// Three seats that cut their logs together would hold up a commit.
+func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
+	var got []uint64
+	for seat := range everyone {
+		var g growth
+		for !g.due(limitsFor(64), seat) {
+			g.add(1)
+		}
+		got = append(got, g.entries.Load())
+	}
+	if want := []uint64{64, 72, 80, 88, 96}; !slices.Equal(got, want) {
+		t.Errorf("the seats' snapshots are due after %v entries, want %v", got, want)
+	}
+}
+
+// Entries that are small on disk may still be long to replay.
+func TestASnapshotIsDueOnceReplayingWouldCostSixOfThem(t *testing.T) {
+	var g growth
+	l := limitsFor(defaultSnapshotEvery)
+	g.reset(make([]byte, 4<<20))
+	for !g.due(l, 0) {
+		g.add(1)
+		g.work.Add(1 << 20)
+	}
+	if got := g.entries.Load(); got != 24 {
+		t.Errorf("a snapshot of 4 MB is due after %d MB of work", got)
+	}
+}
+
+func TestALeadersUnsyncedCopyIsNotCounted(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader)
+		c.net.split(f[0], f[1])
+		if c.save(f[2], time.Second-beat) {
+			t.Error("a report was saved on two disks")
+		}
+		c.mustSave(leader, 1)
+		c.recover()
+	})
+}
+
+// The leader's log is then shorter than the ones that it wrote.
+func TestALeaderMayLoseWhatItHadNotSynced(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, leader)
+		c.net.split(f[0])
+		c.mustSave(leader, 30)
+		c.kill(everyone...)
+		c.wipe(f[1], f[2])
+		c.recover()
+	})
+}
+
+// With no leader nothing is written, so word of the stall is the newest there is.
+func TestAStallThatIsOverDelaysNoElection(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.net.split(f[0])
+		g := c.node(f[0]).Group(group)
+		g.stand(0) // it has the highest term, and will have the worst log
+		c.slowDown(10*time.Second, except(f[0])...)
+		c.save(f[1], time.Minute)
+		c.slowDown(0, everyone...)
+		time.Sleep(2 * beat)
+		c.kill(leader)
+		c.net.hold(func(m message) bool { return m.method == methodVote && m.from == f[0] || m.from == leader })
+		if !c.save(f[1], time.Second) {
+			t.Errorf("the election waited:%s", c)
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"prearm/protocol/checkin"
+)
+
+// maxBarred bounds the charter. Barring is for the few devices that have met a bug.
+const maxBarred = 1000
+
+// A Bar keeps a device's check-ins out of its shard's log, or with Lift, lets them in again.
+// It is in the charter because it is needed just when that shard is halted.
+type Bar struct {
+	Device checkin.DeviceID
+	Lift   bool
+}
+
+func (s *State) bar(b Bar) (string, *Refusal) {
+	barred := slices.Clone(s.Charter.Barred)
+	i, found := slices.BinarySearch(barred, b.Device)
+	_, placed := s.Charter.Topology.RegionOf(b.Device.Shard())
+	var action string
+	switch {
+	case !placed:
+		return "", refuse(Unknown, "no device has the id %v: take it from prearm status", b.Device)
+	case found != b.Lift:
+		return "", nil
+	case b.Lift:
+		barred = slices.Delete(barred, i, i+1)
+		action = fmt.Sprintf("lifted the bar on device %v", b.Device)
+	case len(barred) >= maxBarred:
+		return "", refuse(Conflict, "%d devices are barred already: revoke some, and lift their bars", len(barred))
+	default:
+		barred = slices.Insert(barred, i, b.Device)
+		action = fmt.Sprintf("barred device %v", b.Device)
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Barred = barred
+	return action, nil
+}

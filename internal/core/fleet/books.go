@@ -1,0 +1,144 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"prearm/internal/core/settlement"
+	"prearm/protocol/unit"
+)
+
+// Books are what the fleet is paid by.
+type Books struct {
+	Meter      settlement.Meter
+	Statements map[settlement.EventID][]settlement.Revision
+	// OldTraces are those that revisions were made from, and that have since been replaced.
+	OldTraces map[settlement.EventID][]settlement.Trace
+	// Exclusions are those that each event's next revision must have.
+	Exclusions map[settlement.EventID]settlement.Exclusions
+	Exports    []Export // in order of time
+	Names      Names
+	// NamesInDoubt says that a device may be enrolled whose name is not among them.
+	NamesInDoubt bool `json:",omitempty"`
+	Sales        Sales
+	HalfHours    []HalfHour // in order of time
+}
+
+// A HalfHour is what was surely armed in one settlement period. Both figures
+// are lower bounds, so of two accounts of it the higher stands.
+type HalfHour struct {
+	From         unit.UTC
+	Mean, Lowest unit.Watts
+}
+
+// event returns an event, or the reason that there is none.
+func (b *Books) event(id settlement.EventID) (*settlement.Event, *Refusal) {
+	if e := b.Meter.Event(id); e != nil {
+		return e, nil
+	}
+	if id != 0 && id <= b.Meter.LastID {
+		return nil, refuse(Unknown, "event %d was withdrawn, as part of another or of a wrong recording: see prearm events", id)
+	}
+	return nil, refuse(Unknown, "there is no event %d: see prearm events, or import the meter's trace", id)
+}
+
+// maxRevisions bounds what tokens can add to one event. The authority can always make one more, to close it.
+const maxRevisions = 100
+
+func (b *Books) revise(r settlement.Revision, byToken bool) (string, *Refusal) {
+	event, refusal := b.event(r.Event.ID)
+	if refusal != nil {
+		return "", refusal
+	}
+	if refusal := b.refuseExpired(event); refusal != nil {
+		return "", refusal
+	}
+	if event.Closed {
+		return "", refuse(Conflict, "the statement of event %d is closed: later reports are listed as strays", event.ID)
+	}
+	if !slices.Equal(r.Excluded, b.Exclusions[event.ID]) {
+		return "", refuse(Conflict, "a device was left out of event %d, or put back, while it was being settled: settle again", event.ID)
+	}
+	revisions := b.Statements[event.ID]
+	if len(revisions) > 0 {
+		// Two nodes may settle at once, and the slower must not undo the faster.
+		if last := &revisions[len(revisions)-1]; r.Same(last) && !last.Closed || last.Covers(&r) && last.Made > r.Made && slices.Equal(r.Excluded, last.Excluded) {
+			return "", nil
+		} else if !r.Covers(last) {
+			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
+		}
+	}
+	if byToken && len(revisions) >= maxRevisions {
+		return "", refuse(Forbidden, "event %d already has %d revisions: close it, or settle it with --authority", event.ID, len(revisions))
+	}
+	if refusal := b.refuseHeavy(event.ID); byToken && refusal != nil {
+		return "", refusal
+	}
+	if b.Statements == nil {
+		b.Statements = make(map[settlement.EventID][]settlement.Revision)
+	}
+	r.Number = len(revisions) + 1
+	r.Closed = false
+	b.Statements[event.ID] = append(revisions, r)
+	return fmt.Sprintf("made revision %d of the statement of event %d", r.Number, event.ID), nil
+}
+
+func (b *Books) close(c Close) (string, *Refusal) {
+	event, refusal := b.event(c.Event)
+	if refusal != nil {
+		return "", refusal
+	}
+	revisions := b.Statements[c.Event]
+	if len(revisions) == 0 || c.Revision != len(revisions) {
+		return "", refuse(Conflict, "the statement of event %d has %d revisions, and only the latest can be closed: settle it, and check the result", c.Event, len(revisions))
+	}
+	switch last := revisions[len(revisions)-1]; {
+	case event.Closed:
+		return "", nil
+	case last.Closed:
+		return "", refuse(Conflict, "the statement of event %d was reopened after revision %d: settle again", c.Event, last.Number)
+	case !event.Over:
+		return "", refuse(Conflict, "the trace does not yet show the end of event %d: post the rest, and settle again", c.Event)
+	case !slices.Equal(last.Excluded, b.Exclusions[c.Event]):
+		return "", refuse(Conflict, "a device has been left out, or put back, since revision %d: settle again", last.Number)
+	case len(last.Lacking) > 0:
+		return "", refuse(Conflict, "revision %d lacks shards %v: settle again when they can be heard", last.Number, last.Lacking)
+	case last.Event != *event || last.Trace != b.Meter.Trace.Around(event.Shown()).Sum():
+		return "", refuse(Conflict, "the trace round event %d has changed since revision %d: settle again", c.Event, last.Number)
+	case !last.Sale.SameTerms(b.Sales.history().at(event.Crossing)):
+		return "", refuse(Conflict, "a clock was put right after revision %d, and event %d was under another contract: settle again", last.Number, c.Event)
+	}
+	event.Closed = true
+	revisions[len(revisions)-1].Closed = true
+	return fmt.Sprintf("closed the statement of event %d at revision %d", c.Event, c.Revision), nil
+}
+
+// reopen lets a statement have new revisions. The one that was closed stays as it is.
+func (b *Books) reopen(id settlement.EventID) (string, *Refusal) {
+	event, refusal := b.event(id)
+	if refusal != nil || !event.Closed {
+		return "", refusal
+	}
+	if refusal := b.refuseExpired(event); refusal != nil {
+		return "", refusal
+	}
+	b.keepTrace(*event) // the meter's posts can change it again
+	event.Closed = false
+	return fmt.Sprintf("reopened the statement of event %d", id), nil
+}
+
+func (b *Books) account(halfHours []HalfHour) {
+	for _, h := range halfHours {
+		i, found := b.findHalfHour(h.From)
+		if !found {
+			b.HalfHours = slices.Insert(b.HalfHours, i, h)
+		}
+		kept := &b.HalfHours[i]
+		kept.Mean, kept.Lowest = max(kept.Mean, h.Mean), max(kept.Lowest, h.Lowest)
+	}
+}
+
+func (b *Books) findHalfHour(from unit.UTC) (int, bool) {
+	return slices.BinarySearchFunc(b.HalfHours, from, func(h HalfHour, t unit.UTC) int { return cmp.Compare(h.From, t) })
+}

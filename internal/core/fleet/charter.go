@@ -1,0 +1,103 @@
+// Package fleet is the replicated state machine of the fleet group: the charter
+// that every node works from, and the books. Commands go in; it has no clock,
+// socket or disk.
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A Charter is all that a node needs in order to work. Each keeps the newest
+// that it has seen, so none of it needs a quorum. It is never changed in place.
+type Charter struct {
+	Name string
+	// Epoch rises with each restore or accepted loss, and Version with every change.
+	Epoch, Version uint64
+	// Losses numbers each group's newest accepted loss for which an epoch has begun.
+	Losses map[topology.GroupID]uint64 `json:",omitempty"`
+
+	Topology  topology.Topology
+	Schedule  contract.Schedule
+	Rollout   Rollout
+	Retention Retention `json:",omitzero"`
+	// Barred are the devices whose check-ins are kept from their shards, in order.
+	Barred []checkin.DeviceID `json:",omitempty"`
+	Tokens []Token
+	Keys   Keys
+	// Envelope goes into every credential, so it is fixed when the cluster is founded.
+	Envelope plan.Envelope
+}
+
+// FirstToken is the name of the token that a cluster is founded with.
+const FirstToken = "admin"
+
+// Found returns a new cluster's charter, in which secret may administer.
+func Found(name string, t topology.Topology, c contract.Contract, secret string, now unit.UTC) (*Charter, error) {
+	charter := &Charter{
+		Name: name, Epoch: 1, Version: 1, Topology: t,
+		Schedule: contract.Schedule{Standing: c},
+		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares, CoverLimit: c.Covers},
+		Envelope: contract.WidestEnvelope(c.Lease),
+		Tokens:   []Token{NewToken(FirstToken, Administer, secret, now)},
+	}
+	if err := charter.Schedule.Check(charter.Regions()); err != nil {
+		return nil, err
+	}
+	return charter, nil
+}
+
+// Newer reports whether c replaces old, which may be nil.
+func (c *Charter) Newer(old *Charter) bool {
+	return old == nil || cmp.Or(cmp.Compare(c.Epoch, old.Epoch), cmp.Compare(c.Version, old.Version)) > 0
+}
+
+// Restored returns the charter of a cluster that is restored from a backup of c.
+func (c *Charter) Restored(t topology.Topology) *Charter {
+	next := c.next()
+	next.Epoch++
+	next.Rollout.Revision++
+	next.Topology = t
+	return next
+}
+
+func (c *Charter) next() *Charter {
+	next := *c
+	next.Version++
+	return &next
+}
+
+// Regions returns the regions' names.
+func (c *Charter) Regions() []string {
+	names := make([]string, len(c.Topology.Regions))
+	for i, region := range c.Topology.Regions {
+		names[i] = region.Name
+	}
+	return names
+}
+
+// Orders returns what is asked of a shard: an equal part of its region's share.
+func (c *Charter) Orders(id shard.ID) shard.Orders {
+	region, ok := c.Topology.RegionOf(id)
+	if !ok {
+		return shard.Orders{}
+	}
+	shards := len(region.Shards)
+	whole := c.Rollout.Ordered.Shares[region.Name]
+	share := whole / unit.Watts(shards)
+	if unit.Watts(slices.Index(region.Shards, id)) < whole%unit.Watts(shards) {
+		share++
+	}
+	return shard.Orders{
+		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
+		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
+		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
+	}
+}

@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/settlement"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A Command is one entry of the fleet group's log, in JSON. It does one of the
+// things below, or with none, only proves that its proposer leads.
+type Command struct {
+	// ID is random. A command that is delivered twice has its effect once.
+	ID     uint64   `json:",omitempty"`
+	Time   unit.UTC `json:",omitempty"`
+	Clocks Clocks   `json:",omitzero"`
+	Actor  string   `json:",omitempty"`
+	// Bearer is the hash of the token that asked for the command, which then
+	// names the actor. It is nil in the leader's own commands, and the authority's.
+	Bearer []byte `json:",omitempty"`
+	// Secret is that token's, on its way to the leader. It never enters the log.
+	Secret string `json:"-"`
+
+	// Found starts the charter, or replaces one of an earlier epoch.
+	Found   *Charter           `json:",omitempty"`
+	Loss    *Loss              `json:",omitempty"`
+	Reshape *Reshape           `json:",omitempty"`
+	Amend   *contract.Schedule `json:",omitempty"`
+	// IfVersion, unless zero, is the version of the charter that Amend was worked out from.
+	IfVersion uint64   `json:",omitempty"`
+	Advance   *Advance `json:",omitempty"`
+	// Grant adds a token, and Withdraw ends the one with the given name.
+	Grant    *Token `json:",omitempty"`
+	Withdraw string `json:",omitempty"`
+	// ResetTokens ends every token, and leaves only this one.
+	ResetTokens *Token  `json:",omitempty"`
+	Rekey       *Rekey  `json:",omitempty"`
+	Rotate      *Rotate `json:",omitempty"`
+	// Publish replaces the directory with a newer one that the authority has signed.
+	Publish []byte `json:",omitempty"`
+
+	Measure settlement.Trace `json:",omitempty"`
+	// MustAgree refuses a Measure that contradicts the trace.
+	MustAgree bool                 `json:",omitempty"`
+	Replace   *Replace             `json:",omitempty"`
+	Revise    *settlement.Revision `json:",omitempty"`
+	Exclude   *Exclude             `json:",omitempty"`
+	Close     *Close               `json:",omitempty"`
+	Reopen    settlement.EventID   `json:",omitempty"`
+	Account   []HalfHour           `json:",omitempty"`
+	// Retain sets the retention period, and Expire puts it into effect.
+	Retain *time.Duration `json:",omitempty"`
+	Expire *Expire        `json:",omitempty"`
+	Bar    *Bar           `json:",omitempty"`
+
+	// Claim gives devices' names to regions. If it is refused, so is the Note.
+	Claim Names `json:",omitempty"`
+	// Reclaim gives regions the names that their shards hold, and Reclaimed says
+	// that this has been done for every shard in the given epoch.
+	Reclaim   Names  `json:",omitempty"`
+	Reclaimed uint64 `json:",omitempty"`
+	// Note tells the audit log of a change that is made elsewhere.
+	Note string `json:",omitempty"`
+}
+
+// Needs returns the least role that may give the command. Whatever is not listed
+// here needs the authority, so a new kind of command is closed to tokens until it is.
+func (c *Command) Needs() Role {
+	allowed := Command{ID: c.ID, Time: c.Time, Clocks: c.Clocks, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}
+	if reflect.DeepEqual(*c, allowed) {
+		return Meter
+	}
+	allowed.MustAgree = c.MustAgree
+	allowed.Amend = c.Amend
+	allowed.IfVersion = c.IfVersion
+	allowed.Claim = c.Claim
+	allowed.Revise = c.Revise
+	allowed.Exclude = c.Exclude
+	allowed.Close = c.Close
+	allowed.Note = c.Note
+	if reflect.DeepEqual(*c, allowed) {
+		return Operate
+	}
+	allowed.Grant = c.Grant
+	allowed.Withdraw = c.Withdraw
+	allowed.Rekey = c.Rekey
+	if reflect.DeepEqual(*c, allowed) {
+		return Administer
+	}
+	return Authority
+}
+
+// Reshape replaces the topology, if it is still the one that the change was
+// worked out from.
+type Reshape struct {
+	From, To topology.Topology
+	Why      string // for the audit log
+}
+
+// Advance brings the rollout up to the command's time.
+type Advance struct {
+	// Shrunk, unless zero, is a revision to which every shard has shrunk.
+	Shrunk uint64
+}
+
+// Close makes a statement's latest revision final.
+type Close struct {
+	Event    settlement.EventID
+	Revision int
+}
+
+// A Ground is the kind of reason for a Refusal.
+type Ground uint8
+
+// The grounds for refusing a command.
+const (
+	Invalid         Ground = iota // it could never be done
+	Unknown                       // it names something that does not exist
+	Conflict                      // it cannot be done as things stand
+	Unauthenticated               // its token is unknown, revoked or expired
+	Forbidden                     // its token has too weak a role
+	TooLarge                      // it would be too much work for one entry
+)
+
+// A Refusal says why a command changed nothing, and what to do instead.
+type Refusal struct {
+	Ground Ground
+	Reason string
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func refuse(ground Ground, format string, args ...any) *Refusal {
+	return &Refusal{ground, fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,395 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"prearm/api/topology"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const zero unit.UTC = 1_800_000_000_000
+
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+// A group is a State, fed as its log would feed it.
+type group struct {
+	State
+	t   failer
+	now unit.UTC
+}
+
+func sold(product contract.Product, north, coast unit.Watts) contract.Contract {
+	return contract.Contract{Terms: contract.NewTerms(product, 2*time.Minute, 15*time.Minute), Shares: map[string]unit.Watts{"north": north, "coast": coast}}
+}
+
+// founded returns a group whose north has shards 1 and 2, and whose coast has shard 3.
+func founded(t failer) *group {
+	var sites []topology.Site
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+	}
+	layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 60_001}, {Name: "coast", Devices: 10}})
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	charter, err := Found("test", layout, sold(contract.Static, 1001, 100), "secret", zero)
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	g := &group{t: t, now: zero}
+	g.must(Command{Found: charter})
+	return g
+}
+
+func (g *group) entry(c Command) []byte {
+	c.Time = g.now
+	entry, err := json.Marshal(c)
+	if err != nil {
+		g.t.Fatalf("%v", err)
+	}
+	return entry
+}
+
+func (g *group) must(c Command) {
+	g.t.Helper()
+	if refusal := g.Apply(g.entry(c)); refusal != nil {
+		g.t.Fatalf("refused: %v", refusal)
+	}
+}
+
+func (g *group) refuses(c Command, reason string) {
+	g.t.Helper()
+	g.must(Command{})
+	before := g.Snapshot()
+	if refusal := g.Apply(g.entry(c)); refusal == nil || !strings.Contains(refusal.Reason, reason) {
+		g.t.Fatalf("got %v, want a refusal with %q", refusal, reason)
+	}
+	if !bytes.Equal(before, g.Snapshot()) {
+		g.t.Fatalf("a refused command changed the state")
+	}
+}
+
+func TestARegionsShardsAddUpToItsShare(t *testing.T) {
+	c := founded(t).Charter
+	if a, b := c.Orders(1), c.Orders(2); a.Share != 501 || b.Share != 500 || a.Devices != 30_001 || c.Orders(4) != (shard.Orders{}) {
+		t.Errorf("orders are %+v and %+v", a, b)
+	}
+}
+
+func owes(product contract.Product, share unit.Watts, f unit.Millihertz) unit.Watts {
+	if product == contract.Droop {
+		return plan.Curve{Watts: share, Shape: plan.Line}.At(f)
+	}
+	return share
+}
+
+// Shards here hear of orders late, grow at once, and shrink at their leisure.
+func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
+	levels := []unit.Millihertz{plan.Trigger - 1, 49_650, plan.Full}
+	rapid.Check(t, func(t *rapid.T) {
+		g := founded(t)
+		whole := g.Charter.Rollout.Due // the last to have been ordered in full
+		var told [3]shard.Orders
+		var inForce [3][3]unit.Watts // by shard and level
+		shrunk := func(i int) bool {
+			return told[i] == g.Charter.Orders(shard.ID(i+1)) && !slices.ContainsFunc([]int{0, 1, 2}, func(l int) bool {
+				return inForce[i][l] > owes(told[i].Terms.Product, told[i].Share, levels[l])
+			})
+		}
+		move := func(i int, to func(now, ordered unit.Watts) unit.Watts) {
+			for l, f := range levels {
+				inForce[i][l] = to(inForce[i][l], owes(told[i].Terms.Product, told[i].Share, f))
+			}
+		}
+		anyShard, anyShare := rapid.IntRange(0, 2), rapid.SampledFrom([]unit.Watts{0, 100, 600, 1200})
+		t.Repeat(map[string]func(*rapid.T){
+			"amend": func(t *rapid.T) {
+				product := rapid.SampledFrom([]contract.Product{contract.Static, contract.Droop}).Draw(t, "product")
+				g.must(Command{Amend: &contract.Schedule{Standing: sold(product, anyShare.Draw(t, "north"), anyShare.Draw(t, "coast"))}})
+			},
+			"hear and grow": func(t *rapid.T) {
+				i := anyShard.Draw(t, "shard")
+				if orders := g.Charter.Orders(shard.ID(i + 1)); orders.Supersedes(told[i]) {
+					told[i] = orders
+				}
+				move(i, func(now, ordered unit.Watts) unit.Watts { return max(now, ordered) })
+			},
+			"all hear and shrink": func(*rapid.T) {
+				for i := range told {
+					told[i] = g.Charter.Orders(shard.ID(i + 1))
+					move(i, func(now, ordered unit.Watts) unit.Watts { return min(now, ordered) })
+				}
+			},
+			"advance": func(t *rapid.T) {
+				revision := g.Charter.Rollout.Revision
+				if !shrunk(0) || !shrunk(1) || !shrunk(2) {
+					revision-- // an old word, delivered late
+				}
+				if g.must(Command{Advance: &Advance{Shrunk: revision}}); !g.Charter.Rollout.Shrinking {
+					whole = g.Charter.Rollout.Due
+				}
+			},
+			"": func(t *rapid.T) {
+				limit := g.Charter.Rollout.Limit
+				for l, f := range levels {
+					north, coast := inForce[0][l]+inForce[1][l], inForce[2][l]
+					if north > limit["north"] || coast > limit["coast"] || north+coast > owes(whole.Product, whole.Total(), f) {
+						t.Fatalf("at %v, %d W and %d W are in force under %+v", f, north, coast, whole)
+					}
+				}
+			},
+		})
+	})
+}
+
+func TestABlockComesAndGoes(t *testing.T) {
+	g := founded(t)
+	block := contract.Block{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 600, "coast": 300}}
+	g.must(Command{Amend: &contract.Schedule{Standing: g.Charter.Rollout.Due, Blocks: []contract.Block{block}}})
+
+	var story []string
+	for _, g.now = range []unit.UTC{block.From - 1, block.From, block.From + 1, block.To, block.To + 1} {
+		g.must(Command{Advance: &Advance{Shrunk: g.Charter.Rollout.Revision}})
+		story = append(story, fmt.Sprint(g.Charter.Rollout.Ordered.Shares["north"], "+", g.Charter.Rollout.Ordered.Shares["coast"]))
+	}
+	if got, want := strings.Join(story, " "), "1001+100 600+100 600+300 600+100 1001+100"; got != want {
+		t.Errorf("ordered %s, want %s", got, want)
+	}
+	periods := g.Periods(settlement.Span{From: block.From - 1, To: block.To})
+	if len(periods) != 4 || periods[0].Share != 1101 || periods[1].Share != 900 || periods[3].Share != 1101 {
+		t.Errorf("periods = %+v", periods)
+	}
+}
+
+func TestACommandDeliveredTwiceActsOnce(t *testing.T) {
+	g := founded(t)
+	first := Command{ID: 1, Amend: &contract.Schedule{Standing: sold(contract.Static, 700, 100)}}
+	grant := Command{ID: 2, Grant: new(NewToken("ops", Operate, "other", zero))}
+	for _, c := range []Command{first, grant, grant, {ID: 3, Withdraw: "ops"}, {ID: 4, Amend: &contract.Schedule{Standing: sold(contract.Static, 800, 100)}}} {
+		g.must(c)
+	}
+	if err := g.Restore(g.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	g.must(first)
+	g.must(grant)
+	if len(g.Charter.Tokens) != 1 || g.Charter.Rollout.Due.Total() != 900 || g.LastAudit.Number != 5 {
+		t.Errorf("late copies took effect: %+v", g.LastAudit)
+	}
+}
+
+func TestRefusalsChangeNothing(t *testing.T) {
+	g := founded(t)
+	drained := g.Charter.Topology
+	drained.Nodes = drained.Nodes[1:]
+	g.refuses(Command{Withdraw: FirstToken}, "last token that may administer")
+	g.refuses(Command{Withdraw: "nobody"}, "no token named")
+	g.refuses(Command{Grant: &Token{Name: FirstToken}}, "already a token")
+	g.refuses(Command{Rotate: &Rotate{Revision: 2}}, "changed meanwhile")
+	g.refuses(Command{Reshape: &Reshape{From: drained}}, "changed meanwhile")
+	g.refuses(Command{Amend: &contract.Schedule{}}, "lease")
+	g.refuses(Command{Close: &Close{Event: 1, Revision: 1}}, "no event 1")
+}
+
+func TestOnlyALaterEpochRefounds(t *testing.T) {
+	g := founded(t)
+	original := g.Charter
+	g.must(Command{Rekey: &Rekey{}})
+	if g.must(Command{Found: original}); !g.Charter.Keys.Wanted || original.Keys.Wanted {
+		t.Fatal("the founding charter came back, or was changed in place")
+	}
+	restored := original.Restored(original.Topology)
+	if !restored.Newer(g.Charter) || g.Charter.Newer(restored) {
+		t.Error("a restored charter must beat any of the epoch before")
+	}
+	if g.must(Command{Found: restored}); g.Charter.Epoch != 2 {
+		t.Errorf("epoch = %d, want 2", g.Charter.Epoch)
+	}
+}
+
+// noisyDip is a 20 Hz trace with a minute of calm on either side.
+func noisyDip(start unit.UTC, length time.Duration) (trace settlement.Trace) {
+	noise := rand.New(rand.NewPCG(uint64(start), 0))
+	for t := -time.Minute; t < length+time.Minute; t += settlement.Tick {
+		hz := 50 - 0.4*max(math.Sin(math.Pi*float64(min(max(t, 0), length))/float64(length)), 0)
+		trace = append(trace, settlement.Sample{At: start.Add(t), Frequency: unit.FromHz(hz + noise.NormFloat64()*0.002)})
+	}
+	return trace
+}
+
+// cut returns a revision in which shard i+1 has saved the given number of
+// reports, or cannot be heard if that is negative.
+func (g *group) cut(event settlement.EventID, reports ...int) *settlement.Revision {
+	g.now++
+	c, _ := g.Case(event)
+	r := &settlement.Revision{Made: g.now, Event: c.Event, Trace: c.Trace.Sum(), Sale: c.Sale}
+	for i, n := range reports {
+		if n < 0 {
+			r.Lacking = append(r.Lacking, shard.ID(i+1))
+			continue
+		}
+		r.Cuts = append(r.Cuts, settlement.Cut{Shard: shard.ID(i + 1), Through: uint64(g.now - zero), Totals: settlement.Totals{Activations: n, Energy: unit.Joules(n) * 48_611}})
+	}
+	return r
+}
+
+func TestTheLifeOfAStatement(t *testing.T) {
+	g := founded(t)
+	trace := noisyDip(zero, time.Minute)
+	revisions := func(want int) {
+		t.Helper()
+		if got := len(g.Statements[1]); got != want {
+			t.Fatalf("%d revisions, want %d", got, want)
+		}
+	}
+	g.must(Command{Measure: trace[:1800]})
+	g.must(Command{Revise: g.cut(1, 5, -1, 2)})
+	g.refuses(Command{Close: &Close{1, 1}}, "does not yet show the end")
+	g.must(Command{Measure: trace[1800:]})
+	g.refuses(Command{Close: &Close{1, 1}}, "lacks shards [2]")
+
+	slow := g.cut(1, 5, 3, 2)
+	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
+	g.must(Command{Revise: slow})
+	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
+	revisions(2)
+	g.refuses(Command{Revise: g.cut(1, -1, 9, 9)}, "when every shard can be heard")
+
+	g.must(Command{Measure: settlement.Trace{{At: zero + 30_001, Frequency: 49_000}}})
+	g.refuses(Command{Close: &Close{1, 2}}, "has changed since revision 2")
+	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
+	g.refuses(Command{Close: &Close{1, 2}}, "only the latest")
+	g.must(Command{Close: &Close{1, 3}})
+	g.must(Command{Close: &Close{1, 3}})
+	g.refuses(Command{Revise: g.cut(1, 6, 4, 2)}, "is closed")
+	revisions(3)
+}
+
+func TestAnAccountNeverLowersAHalfHour(t *testing.T) {
+	g := founded(t)
+	later := zero.Add(time.Hour)
+	g.must(Command{Account: []HalfHour{{later, 9, 0}, {zero, 7, 5}}})
+	g.must(Command{Account: []HalfHour{{zero, 3, 6}}})
+	want := []Period{{HalfHour{zero, 7, 6}, 1101}, {HalfHour{From: zero.Add(shard.Period)}, 1101}, {HalfHour{later, 9, 0}, 1101}}
+	if got := g.Periods(settlement.Span{From: zero, To: later}); !slices.Equal(got, want) {
+		t.Errorf("periods = %v, want %v", got, want)
+	}
+}
+
+func TestYearsOfBooksStaySmall(t *testing.T) {
+	const eventsAYear, bytesAYear = 300, 2 << 20
+	events := 30
+	if os.Getenv("PREARM_LONG") != "" {
+		events = 10 * eventsAYear
+	}
+	g := founded(t)
+	for event := settlement.EventID(1); int(event) <= events; event++ {
+		var periods []HalfHour
+		for range 365 * 48 / eventsAYear {
+			g.now = g.now.Add(shard.Period)
+			periods = append(periods, HalfHour{shard.PeriodOf(g.now), 180e6 + rand.N[unit.Watts](3e6), 178e6 + rand.N[unit.Watts](3e6)})
+		}
+		g.must(Command{Account: periods})
+		g.must(Command{Measure: noisyDip(g.now, 4*time.Minute)})
+		for late := range 3 {
+			g.must(Command{Revise: g.cut(event, slices.Repeat([]int{20_000 + int(event) + late}, 11)...)})
+		}
+		g.must(Command{Close: &Close{event, 3}})
+	}
+	began := time.Now()
+	snapshot := g.Snapshot()
+	t.Logf("%d events: a snapshot of %d kB in %v, with %d samples", events, len(snapshot)/1000, time.Since(began), len(g.Meter.Trace))
+	if perYear := len(snapshot) * eventsAYear / events; perYear > bytesAYear {
+		t.Errorf("the snapshot grows by %d bytes a year, want at most %d", perYear, bytesAYear)
+	}
+	var restored State
+	if err := restored.Restore(snapshot); err != nil || !bytes.Equal(restored.Snapshot(), snapshot) {
+		t.Errorf("the snapshot did not survive a restore: %v", err)
+	}
+}
+
+// No entry may crash a replica, for it would crash them all, at every start.
+func FuzzApply(f *testing.F) {
+	g := founded(f)
+	g.must(Command{Measure: settlement.Trace{{At: zero, Frequency: 50_000}, {At: zero + 2000, Frequency: 49_600}, {At: zero + 20_000, Frequency: 50_000}}})
+	g.must(Command{Revise: g.cut(1, 1, 1, 1)})
+	for _, c := range []Command{
+		{Found: g.Charter.Restored(g.Charter.Topology)},
+		{Amend: &contract.Schedule{Standing: sold(contract.Droop, 1, 2), Blocks: []contract.Block{{From: zero, To: 2 * zero}}}},
+		{Measure: settlement.Trace{{At: zero + 1000, Frequency: 49_000}}},
+		{Revise: g.cut(1, 2, -1, 1)},
+		{Close: &Close{1, 1}},
+		{Account: []HalfHour{{zero, 1, 1}}},
+	} {
+		f.Add(g.entry(c), g.entry(Command{Close: &Close{1, 1}}))
+	}
+	start := g.Snapshot()
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var s, restored State
+		if err := s.Restore(start); err != nil {
+			t.Fatal(err)
+		}
+		_ = s.Apply(first)
+		if err := restored.Restore(s.Snapshot()); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = s.Apply(second), restored.Apply(second)
+		if !bytes.Equal(s.Snapshot(), restored.Snapshot()) {
+			t.Fatal("a replica that was restored from a snapshot has diverged")
+		}
+	})
+}
+
+// Each revision repeats its exclusions, so 5,100 requests of a token used to add 110 MB to every snapshot.
+func TestTokensCannotSwellTheBooks(t *testing.T) {
+	const events = 60
+	g := founded(t)
+	g.post(dipping(time.Minute, 8*time.Second).record(0, events*time.Minute, time.Second))
+	var most settlement.Exclusions
+	for id := range checkin.DeviceID(maxExclusions) {
+		most = append(most, settlement.Exclusion{Device: id, Reason: "x"})
+	}
+	g.Exclusions = map[settlement.EventID]settlement.Exclusions{}
+	stored := 0
+	for id := settlement.EventID(1); id < events; id++ {
+		g.Exclusions[id] = most
+		for n := range maxRevisions {
+			r := g.cut(id, n)
+			r.Excluded = most
+			if _, refusal := g.revise(*r, true); refusal != nil {
+				break
+			}
+			stored += len(most)
+		}
+	}
+	if first := len(g.Statements[1]) * len(most); first > 100_000 || stored > 1_000_000 {
+		t.Errorf("revisions hold %d exclusions, %d of them in one event", stored, first)
+	}
+
+	exclude := Command{Exclude: &Exclude{Event: events, Device: 1, Reason: "x"}, Bearer: HashSecret("secret")}
+	g.refuses(exclude, "--authority")
+	exclude.Bearer = nil
+	g.must(exclude)
+	r := g.cut(events, 1)
+	r.Excluded = g.Exclusions[events]
+	g.must(Command{Revise: r})
+}

@@ -1,0 +1,91 @@
+package fleet
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+
+	"prearm/protocol/contract"
+)
+
+func (s *State) found(c *Charter) string {
+	first := s.Charter == nil
+	if !first && c.Epoch <= s.Charter.Epoch {
+		return ""
+	}
+	s.adopt(c)
+	s.NamesInDoubt = !first
+	if first {
+		return fmt.Sprintf("founded cluster %q", c.Name)
+	}
+	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)
+}
+
+// adopt takes a charter from outside the log, which may be newer than the books.
+func (s *State) adopt(c *Charter) {
+	s.Charter = c
+	s.sell(c.Rollout)
+	if since := s.exportedBefore(); c.Retention.Before > since {
+		s.Exports = append(s.Exports, Export{Since: since, Before: c.Retention.Before, SHA256: c.Retention.SHA256})
+	}
+}
+
+func (s *State) reshape(r *Reshape) (string, *Refusal) {
+	if !reflect.DeepEqual(s.Charter.Topology, r.From) {
+		return "", refuse(Conflict, "the cluster's nodes or seats changed meanwhile: try again")
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Topology = r.To
+	return r.Why, nil
+}
+
+func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refusal) {
+	if version != 0 && version != s.Charter.Version {
+		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
+	}
+	if err := schedule.Check(s.Charter.Regions()); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
+	if err := schedule.Standing.CheckEnvelope(s.Charter.Envelope); err != nil {
+		return "", refuse(Invalid, "%v", err)
+	}
+	action := "set the contract to " + describeSchedule(schedule)
+	for _, block := range s.Charter.Schedule.Blocks {
+		if _, kept := schedule.Booked(block.From); !kept && block.To > s.Time {
+			action += fmt.Sprintf("; and cancelled the block from %v to %v", block.From, block.To)
+		}
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Schedule = schedule
+	s.advance(0)
+	return action, nil
+}
+
+// describeSchedule gives all of it, so that the audit log is enough to set it again.
+func describeSchedule(s contract.Schedule) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s, with check-ins every %v, a fallback of %d%% and %d blocks", describe(s.Standing), s.Standing.CheckIn, s.Standing.Fallback, len(s.Blocks))
+	for _, b := range s.Blocks {
+		fmt.Fprintf(&text, "; from %v to %v, %v, watts %v", b.From, b.To, b.Product, b.Shares)
+	}
+	return text.String()
+}
+
+func (s *State) advance(shrunk uint64) string {
+	switch rollout := s.Charter.Rollout; {
+	case s.Charter.Overdue(s.Time):
+		s.Charter = s.Charter.next()
+		s.Charter.Rollout = rollout.begin(s.Charter.Schedule.At(s.Time), s.Time)
+		s.sell(s.Charter.Rollout)
+		return "began a scheduled change to " + describe(s.Charter.Rollout.Due)
+	case rollout.Shrinking && shrunk == rollout.Revision:
+		s.Charter = s.Charter.next()
+		s.Charter.Rollout = rollout.finish()
+		return "ordered " + describe(rollout.Due) + " in full"
+	}
+	return ""
+}
+
+func describe(c contract.Contract) string {
+	return fmt.Sprintf("%g MW %v (lease %v, sustain %v, watts %v, covers %v)", c.Total().MW(), c.Product, c.Lease, c.Sustain, c.Shares, c.Covers)
+}

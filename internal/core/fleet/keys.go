@@ -1,0 +1,151 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/unit"
+)
+
+const (
+	// RotationInterval is how long one secret is the newest.
+	RotationInterval = 24 * time.Hour
+	// RetirementDelay is how long older secrets stay good after that. Homes renew
+	// their keys in a minute or so; the rest is for those that are cut off, so that
+	// they need no handshake when they come back with reports.
+	RetirementDelay = 12 * time.Hour
+	// leastRotationInterval keeps a clock that jumps about from rotating faster than homes renew.
+	leastRotationInterval = 10 * time.Minute
+	// lostSecretTimeout is how long a leader asks its peers for the newest secret
+	// before it makes another.
+	lostSecretTimeout = 2 * time.Second
+	// maxSecrets bounds the secrets that are good at once. The oldest makes way.
+	maxSecrets = 4
+)
+
+// Keys is the public side of what protects the devices' traffic. The secrets
+// themselves pass from node to node, and are in no log, snapshot or backup.
+type Keys struct {
+	// Authority signs the Directory, of which homes believe nothing else.
+	Authority checkin.PublicKey
+	Directory []byte
+
+	// Secrets are those that are good now, oldest first. Nodes destroy any other.
+	Secrets []SecretName
+	// Epoch is that of the last secret made.
+	Epoch checkin.Epoch
+	// Wanted says that the leader is to make a new secret.
+	Wanted bool
+	// Revision rises with every change to these.
+	Revision uint64
+}
+
+// A SecretName lets a node check a secret that a peer gives it.
+type SecretName struct {
+	Epoch       checkin.Epoch
+	Fingerprint []byte
+	Made        unit.UTC
+}
+
+// Rekey asks for a new secret.
+type Rekey struct {
+	// Discard destroys the old ones at once, so that every home must make a
+	// handshake before its next check-in. It is for when one has been stolen.
+	Discard bool
+}
+
+// Rotate is the leader's step, which is taken only if the keys are still at the
+// Revision that it was worked out from. With a Fingerprint it names a new
+// secret, and without one it retires all but the newest.
+type Rotate struct {
+	Revision    uint64
+	Fingerprint []byte
+}
+
+// RotationDue reports whether the leader is to make a secret. It has known of
+// the newest for the given time, on its monotonic clock, and may not hold it.
+// A wrong calendar can only bring a rotation forward, which does no harm.
+func (k *Keys) RotationDue(now unit.UTC, known time.Duration, held bool) bool {
+	if k.Wanted || len(k.Secrets) == 0 {
+		return true
+	}
+	if !held {
+		return known >= lostSecretTimeout
+	}
+	age := now.Sub(k.Secrets[len(k.Secrets)-1].Made).Abs()
+	return max(age, known) >= RotationInterval && known >= leastRotationInterval
+}
+
+// RetirementDue reports whether the older secrets are to be destroyed. Doing that
+// early would send homes into a handshake, so the calendar has no say in it.
+func (k *Keys) RetirementDue(known time.Duration) bool {
+	return len(k.Secrets) > 1 && known >= RetirementDelay
+}
+
+// OpenDirectory returns the directory, which was checked before it was taken.
+func (k *Keys) OpenDirectory() (*directory.Directory, error) {
+	return directory.Open(k.Authority, k.Directory)
+}
+
+// changeKeys returns the keys of the next charter, for the caller to edit.
+func (s *State) changeKeys() *Keys {
+	s.Charter = s.Charter.next()
+	s.Charter.Keys.Revision++
+	return &s.Charter.Keys
+}
+
+func (s *State) rekey(r Rekey) string {
+	keys := s.changeKeys()
+	keys.Wanted = true
+	if r.Discard {
+		keys.Secrets = nil
+		return "destroyed the secrets behind every device's traffic key"
+	}
+	return "asked for a new secret behind the devices' traffic keys"
+}
+
+func (s *State) rotate(r Rotate) (string, *Refusal) {
+	if r.Revision != s.Charter.Keys.Revision {
+		return "", refuse(Conflict, "the keys changed meanwhile")
+	}
+	keys := s.changeKeys()
+	if r.Fingerprint == nil {
+		keys.Secrets = keys.Secrets[max(len(keys.Secrets)-1, 0):]
+		return fmt.Sprintf("destroyed the secrets from before epoch %d", keys.Epoch), nil
+	}
+	keys.Epoch++
+	keys.Wanted = false
+	keys.Secrets = append(slices.Clip(keys.Secrets), SecretName{Epoch: keys.Epoch, Fingerprint: r.Fingerprint, Made: s.Time})
+	keys.Secrets = keys.Secrets[max(len(keys.Secrets)-maxSecrets, 0):]
+	if r.Revision == 0 {
+		return "", nil // it is part of the founding
+	}
+	return fmt.Sprintf("made the secret of epoch %d", keys.Epoch), nil
+}
+
+// publish takes a newer directory. It also asks for a new secret, which brings
+// every home to a handshake, and so to the directory.
+func (s *State) publish(signed []byte) (string, *Refusal) {
+	next, err := directory.Open(s.Charter.Keys.Authority, signed)
+	if err != nil {
+		return "", refuse(Invalid, "%v: sign it with this cluster's authority.json", err)
+	}
+	if slices.Equal(signed, s.Charter.Keys.Directory) {
+		return "", nil
+	}
+	if held, err := s.Charter.Keys.OpenDirectory(); err == nil && next.Serial <= held.Serial {
+		return "", refuse(Conflict, "directory %d is no newer than the cluster's %d: sign another", next.Serial, held.Serial)
+	}
+	keys := s.changeKeys()
+	keys.Directory = signed
+	keys.Wanted = true
+	doors := make([]string, len(next.Nodes))
+	for i, n := range next.Nodes {
+		doors[i] = fmt.Sprintf("node %d at %s", n.ID, n.UDP)
+	}
+	return fmt.Sprintf("published directory %d: %s", next.Serial, strings.Join(doors, ", ")), nil
+}

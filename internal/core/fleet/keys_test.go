@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/directory"
+)
+
+func TestWhenSecretsRotateAndRetire(t *testing.T) {
+	const day = 24 * time.Hour
+	keys := Keys{Secrets: []SecretName{{Epoch: 1}, {Epoch: 2, Made: zero}}}
+	for name, c := range map[string]struct {
+		calendar, known time.Duration
+		lost            bool
+		rotate, retire  bool
+	}{
+		"just made":                      {calendar: time.Hour, known: time.Hour},
+		"half a day old":                 {calendar: day / 2, known: day / 2, retire: true},
+		"a day old, across restarts":     {calendar: day, known: time.Hour, rotate: true},
+		"a day old, by a stopped clock":  {known: day, rotate: true, retire: true},
+		"clocks a year ahead, at once":   {calendar: 365 * day, known: time.Minute},
+		"clocks a year ahead, for long":  {calendar: 365 * day, known: time.Hour, rotate: true},
+		"clocks a year behind, for long": {calendar: -365 * day, known: time.Hour, rotate: true},
+		"on its way from a peer":         {known: time.Second, lost: true},
+		"lost with its maker":            {known: 3 * time.Second, lost: true, rotate: true},
+	} {
+		rotate, retire := keys.RotationDue(zero.Add(c.calendar), c.known, !c.lost), keys.RetirementDue(c.known)
+		if rotate != c.rotate || retire != c.retire {
+			t.Errorf("%s: rotate is %v, and retire %v", name, rotate, retire)
+		}
+	}
+}
+
+func TestASecretMadeBeforeADiscardIsRefused(t *testing.T) {
+	g := founded(t)
+	for range maxSecrets + 1 {
+		g.must(Command{Rotate: &Rotate{Revision: g.Charter.Keys.Revision, Fingerprint: []byte{1}}})
+	}
+	if secrets := g.Charter.Keys.Secrets; len(secrets) != maxSecrets || secrets[0].Epoch != 2 {
+		t.Errorf("the secrets are %v", secrets)
+	}
+	early := &Rotate{Revision: g.Charter.Keys.Revision, Fingerprint: []byte{1}}
+	g.must(Command{Rekey: &Rekey{Discard: true}})
+	g.refuses(Command{Rotate: early}, "changed meanwhile")
+	if keys := g.Charter.Keys; len(keys.Secrets) != 0 || !keys.Wanted {
+		t.Errorf("the keys are %+v", keys)
+	}
+}
+
+func TestADirectoryNeverGoesBack(t *testing.T) {
+	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	g.Charter.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	publish := func(serial uint64) Command {
+		return Command{Publish: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}
+	}
+	g.must(publish(2))
+	g.must(publish(2))
+	g.refuses(publish(1), "no newer")
+}
+
+func TestAContractOutsideTheEnvelopeIsRefused(t *testing.T) {
+	g := founded(t)
+	g.Charter.Envelope.Lease = 5 * time.Minute
+	long := g.Charter.Schedule.Standing
+	long.Lease = 6 * time.Minute
+	g.refuses(Command{Amend: &contract.Schedule{Standing: long}}, "outside their envelope")
+}

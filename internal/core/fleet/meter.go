@@ -1,0 +1,132 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"prearm/internal/core/settlement"
+)
+
+// Bounds on the meter's part of the books, and so on the work of any one entry
+// and of a snapshot. A sound meter adds about 300 events and 440,000 samples a year.
+const (
+	// MaxSamples is the most that one command may carry.
+	MaxSamples = 100_000
+
+	maxEvents      = 50_000
+	maxKeptSamples = 10_000_000
+	// maxReviewed bounds the kept samples that one post may come near, to about 0.1 s of work.
+	maxReviewed = 1_000_000
+)
+
+// Replace puts a true recording in the place of a wrong one.
+type Replace struct {
+	// Span is what to forget. It holds every sample, and may hold none.
+	Span    settlement.Span
+	Samples settlement.Trace
+	Reason  string
+	// Reopen allows the span to come near events whose statements are closed.
+	Reopen bool
+}
+
+// measure is audited only when it adds an event: a live meter posts all day.
+func (b *Books) measure(samples settlement.Trace, mustAgree bool) (string, *Refusal) {
+	if refusal := b.roomFor(samples, 1); refusal != nil {
+		return "", refusal
+	}
+	if len(samples) > 1 && b.Meter.Work(samples) > maxReviewed {
+		return "", refuse(TooLarge, "these samples come near over %d that are kept: send each half by itself", maxReviewed)
+	}
+	if mustAgree {
+		if s, found := b.Meter.Contradiction(samples); found {
+			return "", refuse(Conflict, "%.3f Hz at %v contradicts the trace that is already there: if that is wrong, use prearm meter import --replace", s.Frequency.Hz(), s.At)
+		}
+	}
+	before := b.Meter.LastID
+	b.Meter.Add(samples)
+	if b.Meter.LastID == before {
+		return "", nil
+	}
+	return "posted the trace that shows " + eventRange(before+1, b.Meter.LastID), nil
+}
+
+// roomFor refuses samples once the books hold the given multiple of their bounds.
+func (b *Books) roomFor(samples settlement.Trace, multiple int) *Refusal {
+	events, kept := len(b.Meter.Events), len(b.Meter.Trace)
+	switch {
+	case len(samples) > MaxSamples:
+		return refuse(Invalid, "%d samples: send at most %d at a time", len(samples), MaxSamples)
+	case len(samples) > 0 && (events >= multiple*maxEvents || kept >= multiple*maxKeptSamples):
+		return refuse(Conflict, "the books are full, with %d events and %d samples, so the meter is probably faulty: mend it, and see prearm meter erase", events, kept)
+	}
+	return nil
+}
+
+func eventRange(first, last settlement.EventID) string {
+	if first == last {
+		return fmt.Sprintf("event %d", first)
+	}
+	return fmt.Sprintf("events %d to %d", first, last)
+}
+
+func (b *Books) replace(r *Replace) (string, *Refusal) {
+	if refusal := b.checkReplace(r); refusal != nil {
+		return "", refusal
+	}
+	near, lastID, events := b.Meter.Near(r.Span), b.Meter.LastID, len(b.Meter.Events)
+	var reopened []settlement.EventID
+	for i := range near {
+		b.keepTrace(near[i])
+		if near[i].Closed {
+			near[i].Closed = false
+			reopened = append(reopened, near[i].ID)
+		}
+	}
+	b.Meter.Replace(r.Span, r.Samples)
+
+	found := int(b.Meter.LastID - lastID)
+	action := fmt.Sprintf("replaced the meter's trace from %v to %v with %d samples (%s), which withdrew %d events",
+		r.Span.From, r.Span.To, len(r.Samples), r.Reason, events+found-len(b.Meter.Events))
+	if found > 0 {
+		action += " and showed " + eventRange(lastID+1, b.Meter.LastID)
+	}
+	if len(reopened) > 0 {
+		action += fmt.Sprintf("; it reopened %d statements, from event %d on", len(reopened), reopened[0])
+	}
+	return action, nil
+}
+
+func (b *Books) checkReplace(r *Replace) *Refusal {
+	n := len(r.Samples)
+	if r.Span.From <= 0 || r.Span.From > r.Span.To || r.Span.To > settlement.LastTime || n > 0 && (r.Samples[0].At < r.Span.From || r.Samples[n-1].At > r.Span.To) {
+		return refuse(Invalid, "from %v to %v: give a period that holds every sample", r.Span.From, r.Span.To)
+	}
+	near := b.Meter.Near(r.Span)
+	for i := range near {
+		if refusal := b.refuseExpired(&near[i]); refusal != nil && near[i].Closed {
+			return refusal
+		}
+	}
+	if i := slices.IndexFunc(near, func(e settlement.Event) bool { return e.Closed }); i >= 0 && !r.Reopen {
+		return refuse(Conflict, "the statement of event %d is closed: leave out the trace within 35 s of it, or ask to reopen it", near[i].ID)
+	}
+	return b.roomFor(r.Samples, 2) // books that a faulty meter has filled must still be mended
+}
+
+// keepTrace saves the trace that an event's revisions were made from, before it
+// can change, so that their series stay the same bytes.
+func (b *Books) keepTrace(e settlement.Event) {
+	if len(b.Statements[e.ID]) == 0 {
+		return
+	}
+	trace := b.Meter.Trace.Around(e.Shown())
+	sum := trace.Sum()
+	used := slices.ContainsFunc(b.Statements[e.ID], func(r settlement.Revision) bool { return r.Trace == sum })
+	kept := slices.ContainsFunc(b.OldTraces[e.ID], func(old settlement.Trace) bool { return old.Sum() == sum })
+	if !kept && (used || len(b.OldTraces[e.ID]) == 0) {
+		if b.OldTraces == nil {
+			b.OldTraces = make(map[settlement.EventID][]settlement.Trace)
+		}
+		b.OldTraces[e.ID] = append(b.OldTraces[e.ID], slices.Clone(trace))
+	}
+}

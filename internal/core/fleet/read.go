@@ -1,0 +1,99 @@
+package fleet
+
+import (
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// A Case is what the books hold on one event. Like all that is read from the
+// books, it points into them.
+type Case struct {
+	Event     settlement.Event
+	Revisions []settlement.Revision
+	Trace     settlement.Trace
+	Sale      settlement.Sale // at the crossing
+	OldTraces []settlement.Trace
+	// Exclusions are those that the next revision must have.
+	Exclusions settlement.Exclusions
+	// Withdrawn says that the trace no longer shows the event. Its revisions remain.
+	Withdrawn bool
+}
+
+// TraceOf returns the trace that a revision was made from, or the nearest that is kept.
+func (c *Case) TraceOf(r *settlement.Revision) settlement.Trace {
+	for _, old := range c.OldTraces {
+		if old.Sum() == r.Trace {
+			return old
+		}
+	}
+	if c.Withdrawn && len(c.OldTraces) > 0 {
+		return c.OldTraces[len(c.OldTraces)-1]
+	}
+	return c.Trace
+}
+
+// Case returns all that the books hold on an event.
+func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
+	c := Case{Revisions: b.Statements[id], OldTraces: b.OldTraces[id], Exclusions: b.Exclusions[id]}
+	switch e, refusal := b.event(id); {
+	case refusal == nil:
+		c.Event = *e
+	case len(c.Revisions) == 0:
+		return Case{}, refusal
+	default:
+		c.Event = c.Revisions[len(c.Revisions)-1].Event
+		c.Withdrawn = true
+	}
+	c.Trace = b.Meter.Trace.Around(c.Event.Shown())
+	c.Sale = b.Sales.history().at(c.Event.Crossing)
+	return c, nil
+}
+
+// Latest returns the newest events, or with a limit of zero all of them, in
+// order of time. Each has its last revision's figures, and nothing that grows with the event.
+func (b *Books) Latest(limit int) []Case {
+	events := b.Meter.Events
+	if limit > 0 {
+		events = events[max(len(events)-limit, 0):]
+	}
+	cases := make([]Case, len(events))
+	for i, e := range events {
+		cases[i] = Case{Event: e}
+		if revisions := b.Statements[e.ID]; len(revisions) > 0 {
+			last := revisions[len(revisions)-1]
+			last.Around = settlement.Surroundings{}
+			last.Excluded = nil
+			cases[i].Revisions = []settlement.Revision{last}
+		}
+	}
+	return cases
+}
+
+// Surroundings returns the events among which the reports of a span are placed.
+func (b *Books) Surroundings(s settlement.Span) settlement.Surroundings {
+	return b.Meter.Surroundings(s)
+}
+
+// Frequency returns the meter's recent samples after t.
+func (b *Books) Frequency(t unit.UTC) settlement.Trace { return b.Meter.Latest(t) }
+
+// A Period is a half hour, beside the contract at its start.
+type Period struct {
+	HalfHour
+	Share unit.Watts
+}
+
+// Periods returns every half hour that meets a span, accounted for or not.
+func (b *Books) Periods(span settlement.Span) []Period {
+	var periods []Period
+	sales := b.Sales.history()
+	for from := shard.PeriodOf(span.From); from <= span.To; from = from.Add(shard.Period) {
+		period := Period{HalfHour{From: from}, sales.at(from).Share}
+		if i, found := b.findHalfHour(from); found {
+			period.HalfHour = b.HalfHours[i]
+		}
+		periods = append(periods, period)
+	}
+	return periods
+}

@@ -1,0 +1,172 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+const (
+	// MinRetention is only a guard against a slip of the unit: whatever the period,
+	// nothing goes until its statement is closed and it has been exported.
+	MinRetention = time.Minute
+	// eventsPerExport bounds one export, to about 600 MB for 240,000 devices.
+	eventsPerExport = 16
+)
+
+// Retention says which saved reports the nodes may delete. The zero value keeps them all.
+type Retention struct {
+	// Period is how long the operator wants them kept. It deletes nothing by itself.
+	Period time.Duration `json:",omitempty"`
+	// Before is the time up to which they have been exported, and Shards what that lets go.
+	Before unit.UTC                  `json:",omitempty"`
+	Shards map[shard.ID]shard.Expiry `json:",omitempty"`
+	// SHA256 is that of the last export.
+	SHA256 string `json:",omitempty"`
+}
+
+// Expired reports whether some of an event's reports may have been deleted.
+func (r Retention) Expired(e settlement.Event) bool { return e.Reports().From < r.Before }
+
+// An Export is a file that an operator was shown to hold. It has all that
+// expired between two times, and the closed statements that rest on it.
+type Export struct {
+	Since, Before unit.UTC
+	SHA256        string
+}
+
+// Expire lets the nodes delete what an export holds.
+type Expire struct {
+	Export
+	Shards map[shard.ID]shard.Expiry
+	// Revisions counts the closed revisions in it.
+	Revisions int
+}
+
+// Expiring is as much of a period as one export can hold.
+type Expiring struct {
+	Since, Before unit.UTC
+	// Open, unless zero, is the event that ended it early because its statement is not closed.
+	Open settlement.EventID
+	// Full says that it ended early because it has as many events as fit.
+	Full bool
+	// Cases have only their revisions that were closed, and that it makes expire.
+	Cases []Case
+	// Needed is the first minute of each shard that a later closed revision was made from.
+	Needed map[shard.ID]int64
+}
+
+// Revisions counts the revisions of its cases.
+func (x Expiring) Revisions() (n int) {
+	for _, c := range x.Cases {
+		n += len(c.Revisions)
+	}
+	return n
+}
+
+// Expiring returns what the next export would hold, if it went as far as it can towards a time.
+func (b *Books) Expiring(before unit.UTC) Expiring {
+	since, events := b.exportedBefore(), b.Meter.Events
+	events = events[sort.Search(len(events), func(i int) bool { return events[i].Reports().From >= since }):]
+	x := Expiring{Since: since, Before: max(before, since)}
+	for i, e := range events {
+		if e.Reports().From >= x.Before {
+			break
+		}
+		if !e.Closed {
+			x.Open = e.ID
+		}
+		x.Full = e.Closed && i == eventsPerExport
+		if x.Open != 0 || x.Full {
+			x.Before = e.Reports().From
+			break
+		}
+	}
+	stays := func(r settlement.Revision) bool {
+		from := r.Event.Reports().From
+		return !r.Closed || from < since || from >= x.Before
+	}
+	for _, id := range slices.Sorted(maps.Keys(b.Statements)) {
+		if slices.ContainsFunc(b.Statements[id], func(r settlement.Revision) bool { return !stays(r) }) {
+			c, _ := b.Case(id) // it has revisions
+			c.Revisions = slices.DeleteFunc(slices.Clone(c.Revisions), stays)
+			x.Cases = append(x.Cases, c)
+		}
+	}
+	x.Needed = b.neededFrom(x.Before)
+	return x
+}
+
+// neededFrom returns the first minute of each shard that was read for the closed
+// revisions from a time on. The clocks may have been in more doubt then than now.
+func (b *Books) neededFrom(from unit.UTC) map[shard.ID]int64 {
+	needed := make(map[shard.ID]int64)
+	for _, revisions := range b.Statements {
+		for _, r := range revisions {
+			if !r.Closed || r.Event.Reports().From < from {
+				continue
+			}
+			for _, cut := range r.Cuts {
+				if first, ok := needed[cut.Shard]; !ok || cut.FirstMinute < first {
+					needed[cut.Shard] = cut.FirstMinute
+				}
+			}
+		}
+	}
+	return needed
+}
+
+func (b *Books) exportedBefore() unit.UTC {
+	if len(b.Exports) == 0 {
+		return 0
+	}
+	return b.Exports[len(b.Exports)-1].Before
+}
+
+// refuseExpired keeps an event whose reports may be gone as it was exported.
+func (b *Books) refuseExpired(e *settlement.Event) *Refusal {
+	if before := b.exportedBefore(); e.Reports().From < before {
+		return refuse(Conflict, "the reports from before %v have been exported and deleted, so event %d can no longer change: see prearm retention show", before, e.ID)
+	}
+	return nil
+}
+
+func (s *State) retain(period time.Duration) (string, *Refusal) {
+	if period != 0 && period < MinRetention {
+		return "", refuse(Invalid, "a retention period of %v: give at least %v, or zero to keep everything", period, MinRetention)
+	}
+	s.Charter = s.Charter.next()
+	s.Charter.Retention.Period = period
+	if period == 0 {
+		return "ended the retention period, so that nothing more is deleted", nil
+	}
+	return fmt.Sprintf("set a retention period of %v", period), nil
+}
+
+func (s *State) expire(x *Expire) (string, *Refusal) {
+	old := s.Charter.Retention
+	if slices.Contains(s.Exports, x.Export) {
+		return "", nil
+	}
+	switch due := s.Expiring(x.Before); {
+	case old.Period == 0 || x.Before > s.Time.Add(-old.Period):
+		return "", refuse(Conflict, "reports from before %v are not past a retention period: see prearm retention show", x.Before)
+	case x.Since != old.Before || x.Before <= x.Since || due.Before != x.Before || due.Revisions() != x.Revisions:
+		return "", refuse(Conflict, "the books have changed since the export was made: export again")
+	}
+	for _, id := range s.Charter.Topology.Shards() {
+		if expiry, ok := x.Shards[id]; !ok || expiry.Through < old.Shards[id].Through {
+			return "", refuse(Invalid, "the export lacks part of shard %d: export again", id)
+		}
+	}
+	s.Exports = append(s.Exports, x.Export)
+	s.Charter = s.Charter.next()
+	s.Charter.Retention = Retention{Period: old.Period, Before: x.Before, Shards: x.Shards, SHA256: x.SHA256}
+	return fmt.Sprintf("showed an export with SHA-256 %s, and had the reports from before %v deleted", x.SHA256, x.Before), nil
+}

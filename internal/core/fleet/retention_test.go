@@ -1,0 +1,90 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+)
+
+// expiry is the command that would follow an export of all that is due.
+func (g *group) expiry() Command {
+	due := g.Expiring(g.now.Add(-g.Charter.Retention.Period))
+	cut := shard.Expiry{Through: uint64(g.now)}
+	return Command{Expire: &Expire{
+		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions(),
+		Shards: map[shard.ID]shard.Expiry{1: cut, 2: cut, 3: cut},
+	}}
+}
+
+func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
+	const events = eventsPerExport + 4
+	g := founded(t)
+	g.post(dipping(time.Hour, 8*time.Second).record(0, events*time.Hour, time.Second))
+	g.now = zero.Add(2 * day)
+	settle := func(id settlement.EventID, revision int) {
+		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
+		g.must(Command{Close: &Close{id, revision}})
+	}
+	for id := settlement.EventID(1); id < events; id++ {
+		settle(id, 1)
+	}
+	g.refuses(g.expiry(), "not past a retention period")
+	g.refuses(Command{Retain: new(time.Second)}, "at least")
+	g.must(Command{Retain: new(day)})
+
+	stale := g.expiry()
+	g.must(Command{Reopen: 3})
+	g.refuses(stale, "export again")
+	settle(3, 2)
+	g.refuses(stale, "export again") // it lacks the second closed revision
+
+	first := g.expiry()
+	if first.Expire.Revisions != eventsPerExport+1 || !g.Expiring(g.now).Full {
+		t.Fatalf("the first export has %d revisions", first.Expire.Revisions)
+	}
+	g.must(first)
+	g.must(first)
+	g.must(g.expiry())
+	if due := g.Expiring(g.now); due.Open != events || due.Before != due.Since || len(g.Exports) != 2 {
+		t.Errorf("after the exports %v, what is due is %+v", g.Exports, due)
+	}
+	g.refuses(Command{Reopen: 3}, "can no longer change")
+	g.refuses(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: g.now}, Reopen: true}}, "can no longer change")
+	settle(events, 1)
+}
+
+// A backup copies the books first and the charter last. After an accepted loss
+// too, the charter can be newer than the books.
+func TestAnExportThatOnlyTheCharterKnowsOfStillHolds(t *testing.T) {
+	for name, adopt := range map[string]func(*Charter) Command{
+		"a restore": func(c *Charter) Command { return Command{Found: c.Restored(c.Topology)} },
+		"a loss":    func(c *Charter) Command { return Command{Loss: &Loss{Number: 1, Charter: c}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := founded(t)
+			g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
+			g.must(Command{Revise: g.cut(1, 1, 1, 1)})
+			g.must(Command{Close: &Close{1, 1}})
+			g.must(Command{Retain: new(day)})
+			books := g.Snapshot()
+			g.now = zero.Add(2 * day)
+			export := g.expiry()
+			export.Expire.SHA256 = "first"
+			g.must(export)
+
+			charter := g.Charter
+			if err := g.Restore(books); err != nil {
+				t.Fatal(err)
+			}
+			g.must(adopt(charter))
+			g.refuses(Command{Reopen: 1}, "can no longer change")
+			g.now = zero.Add(3 * day)
+			g.must(g.expiry())
+			if len(g.Exports) != 2 || g.Exports[0] != export.Expire.Export {
+				t.Errorf("the exports are %+v", g.Exports)
+			}
+		})
+	}
+}

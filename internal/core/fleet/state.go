@@ -1,0 +1,162 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"prearm/protocol/unit"
+)
+
+// remembered is how many commands' outcomes are kept, to answer a repeat.
+const remembered = 2048
+
+// State is the fleet group's state. The zero State has no charter yet.
+type State struct {
+	Charter *Charter
+	Books
+	// Time is what the last command carried. It goes back if a wrong clock is put right.
+	Time     unit.UTC
+	Outcomes []Outcome
+	// LastAudit is the end of the audit log.
+	LastAudit AuditEntry
+	// Loss is the number of the group's newest accepted loss of entries, or zero.
+	Loss uint64 `json:",omitempty"`
+}
+
+// An Outcome is what came of a command.
+type Outcome struct {
+	ID      uint64
+	Refusal *Refusal `json:",omitempty"`
+}
+
+// Apply carries out one entry of the log, unless it refuses to.
+func (s *State) Apply(entry []byte) *Refusal {
+	var c Command
+	decoder := json.NewDecoder(bytes.NewReader(entry))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&c); err != nil {
+		return refuse(Invalid, "this node cannot read the command (%v): finish upgrading every node first", err)
+	}
+	if i := slices.IndexFunc(s.Outcomes, func(o Outcome) bool { return o.ID == c.ID }); i >= 0 {
+		return s.Outcomes[i].Refusal
+	}
+	s.Time = cmp.Or(c.Time, s.Time)
+	if c.Clocks.Process != 0 {
+		s.Sales.note(c.Time, c.Clocks)
+	}
+	action, refusal := s.doIfAuthorized(&c)
+	if action != "" {
+		s.LastAudit = s.LastAudit.Next(s.Time, c.Actor, action)
+	}
+	// The rest, such as a live meter's samples, are harmless to repeat.
+	if c.ID != 0 && (action != "" || refusal != nil) {
+		s.Outcomes = append(s.Outcomes, Outcome{c.ID, refusal})
+		s.Outcomes = s.Outcomes[max(len(s.Outcomes)-remembered, 0):]
+	}
+	return refusal
+}
+
+// doIfAuthorized checks a command's token at its place in the log. The node that
+// was asked may have been cut off, or the request held open, while it was revoked.
+func (s *State) doIfAuthorized(c *Command) (string, *Refusal) {
+	if c.Bearer != nil {
+		token, refusal := cmp.Or(s.Charter, new(Charter)).Authorize(c.Bearer, c.Needs(), c.Time)
+		if refusal != nil {
+			return "", refusal
+		}
+		c.Actor = token.Name
+	}
+	return s.do(c)
+}
+
+// do returns what to tell the audit log, if anything.
+func (s *State) do(c *Command) (string, *Refusal) {
+	switch {
+	case c.Found != nil:
+		return s.found(c.Found), nil
+	case s.Charter == nil:
+		return "", refuse(Conflict, "the cluster is still being founded: try again")
+	case c.Loss != nil:
+		return s.answerLoss(c.Loss), nil
+	case s.UnansweredLoss() != 0:
+		return "", refuse(Conflict, "the cluster is beginning a new epoch: try again")
+	case c.Reshape != nil:
+		return s.reshape(c.Reshape)
+	case c.Amend != nil:
+		return s.amend(*c.Amend, c.IfVersion)
+	case c.Advance != nil:
+		return s.advance(c.Advance.Shrunk), nil
+	case c.Grant != nil:
+		return s.grant(*c.Grant)
+	case c.Withdraw != "":
+		return s.withdraw(c.Withdraw)
+	case c.ResetTokens != nil:
+		return s.resetTokens(*c.ResetTokens), nil
+	case c.Rekey != nil:
+		return s.rekey(*c.Rekey), nil
+	case c.Rotate != nil:
+		return s.rotate(*c.Rotate)
+	case c.Publish != nil:
+		return s.publish(c.Publish)
+	case c.Measure != nil:
+		return s.measure(c.Measure, c.MustAgree)
+	case c.Replace != nil:
+		return s.replace(c.Replace)
+	case c.Revise != nil:
+		return s.revise(*c.Revise, c.Bearer != nil)
+	case c.Exclude != nil:
+		return s.exclude(c.Exclude, c.Bearer != nil)
+	case c.Close != nil:
+		return s.close(*c.Close)
+	case c.Reopen != 0:
+		return s.reopen(c.Reopen)
+	case c.Retain != nil:
+		return s.retain(*c.Retain)
+	case c.Expire != nil:
+		return s.expire(c.Expire)
+	case c.Bar != nil:
+		return s.bar(*c.Bar)
+	case c.Account != nil:
+		s.account(c.Account)
+	case c.Reclaim != nil:
+		s.addNames(c.Reclaim)
+	case c.Reclaimed == s.Charter.Epoch:
+		s.NamesInDoubt = false
+	case c.Claim != nil:
+		if refusal := s.claim(c.Claim); refusal != nil {
+			return "", refusal
+		}
+	}
+	return c.Note, nil
+}
+
+// Snapshot returns the whole state, as compressed JSON.
+func (s *State) Snapshot() []byte {
+	var b bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&b, gzip.BestSpeed) // the level is valid
+	if err := json.NewEncoder(zip).Encode(s); err != nil {
+		panic(err) // all of the state came from JSON
+	}
+	_ = zip.Close() // a bytes.Buffer takes everything
+	return b.Bytes()
+}
+
+// Restore replaces the state with a snapshot. One of no bytes is the zero State.
+func (s *State) Restore(snapshot []byte) error {
+	var restored State
+	if len(snapshot) > 0 {
+		zip, err := gzip.NewReader(bytes.NewReader(snapshot))
+		if err == nil {
+			err = json.NewDecoder(zip).Decode(&restored)
+		}
+		if err != nil {
+			return fmt.Errorf("reading the fleet group's snapshot: %w", err)
+		}
+	}
+	*s = restored
+	return nil
+}

@@ -1,0 +1,39 @@
+package fleet
+
+import "prearm/internal/core/settlement"
+
+// Statements are kept for good, in every snapshot, so what tokens may add to them
+// is bounded. Weight counts items, such as cuts and exclusions, of at most 250 bytes.
+const (
+	revisionWeight = 10
+	// maxEventWeight bounds the answer to a question about one event, to about 12 MB.
+	maxEventWeight = 50_000
+	// maxBooksWeight is 19 years of 2.4 million devices, with three revisions of each event.
+	maxBooksWeight = 1_000_000
+)
+
+func weightOf(revisions []settlement.Revision) (weight int) {
+	for i := range revisions {
+		r := &revisions[i]
+		weight += revisionWeight + len(r.Cuts) + len(r.Excluded) + len(r.Around.Dips) + len(r.Around.Holes)
+	}
+	return weight
+}
+
+// refuseHeavy stops a token from adding to a statement that is too large, or to books that are.
+func (b *Books) refuseHeavy(id settlement.EventID) *Refusal {
+	if weightOf(b.Statements[id]) > maxEventWeight {
+		return refuse(Forbidden, "the revisions of event %d are as large as tokens may make them: close it, or go on with --authority", id)
+	}
+	weight := 0
+	for _, revisions := range b.Statements {
+		weight += weightOf(revisions)
+	}
+	for _, exclusions := range b.Exclusions {
+		weight += len(exclusions)
+	}
+	if weight > maxBooksWeight {
+		return refuse(Forbidden, "the statements are as large as tokens may make them: see prearm audit for who did that, and go on with --authority")
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// An Account is what the ledger knows of one device's plans. Two are enough: a
+// device takes only the reply to its newest request, so each request settles
+// the fate of the grant before it.
+type Account struct {
+	Switched bool
+	// restoreMillis is how long after a release the device restores its load.
+	restoreMillis uint16
+	Fallback      unit.Watts
+
+	Offer unit.Watts
+	// Held is the plan that the device last acknowledged, and Sent the newest
+	// that it may have taken. They are equal when no grant is outstanding.
+	Held, Sent Grant
+	// Holding is a response still running, which may be under an older plan.
+	Holding plan.Curve
+	Frozen  bool
+	// Refuted says that it goes on claiming to respond, though the grid has been
+	// quiet since it began. Its offer counts for nothing, and its plan is not renewed.
+	Refuted bool
+	// Recalled says that the device has been asked to come back soon.
+	Recalled bool
+	state    state
+
+	// sureUntil, on the fast hand, is the earliest that Held or Sent could
+	// expire. It is zero once the account has left the floor.
+	sureUntil unit.Instant
+	// expires, on the slow hand, is the latest that either could.
+	expires unit.Instant
+	// respondingSince, on the slow hand, is when it first claimed to respond; or zero.
+	respondingSince unit.Instant
+}
+
+// A Grant is a plan, and when it was first sent.
+type Grant struct {
+	plan.Plan
+	at unit.Instant // on the fast hand; zero if this ledger did not send it
+	// ends, on the slow hand, is the latest that its lease could.
+	ends unit.Instant
+}
+
+type state uint8
+
+const (
+	absent state = iota // counts for nothing
+	leased              // may hold a valid plan
+	silent              // its lease is over, but a response may have outlived it
+)
+
+// Sure reports whether the device surely holds a valid plan.
+func (a *Account) Sure() bool { return a.sureUntil != 0 }
+
+// HeldSince returns when, on the fast hand, the plan that the device last
+// acknowledged was first sent; or zero if that is not known.
+func (a *Account) HeldSince() unit.Instant { return a.Held.at }
+
+// SentAt is HeldSince for the newest plan that the device may have taken.
+func (a *Account) SentAt() unit.Instant { return a.Sent.at }
+
+// Floor returns what the device surely owes and can deliver.
+func (a *Account) Floor() plan.Curve {
+	if !a.Sure() {
+		return plan.Curve{}
+	}
+	c := least(a.Held.Curve, a.Sent.Curve)
+	return c.WithWatts(min(c.Watts, a.Offer))
+}
+
+// Ceiling returns the most that the device might respond with.
+func (a *Account) Ceiling() plan.Curve {
+	if a.state == absent {
+		return plan.Curve{}
+	}
+	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
+}
+
+// grant notes a plan about to be sent.
+func (a *Account) grant(p plan.Plan, now *Clock) {
+	// The lease began with the request, and the device takes its own clock's drift off it.
+	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(p.Lease)}
+	a.expires = max(a.expires, a.Sent.ends)
+	// Its lease starts with the request, and so after the held plan was sent.
+	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
+}
+
+// shortest and longestOf bound the true length of what a device's clock calls
+// d. Its own margin comes off a lease too, so drift counts twice.
+func shortest(d time.Duration) time.Duration  { return d - 2*plan.Drift(d) }
+func longestOf(d time.Duration) time.Duration { return d + 2*plan.Drift(d) }

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+// A request is believed only as far as the ledger could have granted what it
+// claims (promise 8). It can keep a curve that is counted, or give it up. It cannot
+// add one, change one's form, or keep one beyond its lease. The exception is a
+// ledger that is learning after a restore, and raises no share meanwhile.
+
+// hear takes in a request, which was made no later than now. It reports whether
+// the request claimed a plan that was never granted.
+func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
+	holding := l.believedHolding(a, q.Holding)
+	if a.state == absent && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
+		// Its sensor stuck while it was silent, and its room has gone to another.
+		// The response is counted again, so that nothing more is raised, but is not renewed.
+		holding = q.Holding
+		a.Refuted = true
+	}
+	replanned := false
+	switch q.Version {
+	case a.Held.Version:
+	case a.Sent.Version:
+		replanned = !a.Frozen
+		a.Held = a.Sent
+		a.sureUntil = 0
+	default:
+		a.Held = Grant{Plan: plan.Plan{Version: q.Version}}
+		neverGranted = q.Left > 0
+	}
+	neverGranted = neverGranted || q.Left > 0 && a.Held.Curve.Watts > 0 && q.Curve != a.Held.Curve
+
+	switch {
+	case q.Left > 0 && l.counts(a, &a.Held, q.Curve):
+	case q.Left > 0 && l.Learning():
+		a.Held = Grant{Plan: plan.Plan{Version: q.Version, Curve: q.Curve}, ends: l.unknownUntil}
+		neverGranted = false
+	default:
+		a.Held = Grant{Plan: a.Held.Plan}
+		a.Held.Curve = plan.Curve{}
+	}
+	if a.Held.at == 0 {
+		a.sureUntil = 0
+	} else {
+		// The request was made after the plan was sent, and that is all we know
+		// of when: it may have been any time on its way (promise 2).
+		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.Left, a.Held.Lease))))
+	}
+	a.Sent = a.Held
+	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen
+	if q.Answered() {
+		a.Offer = min(a.Offer, holding.Watts) // it can take on no more until the release
+	}
+	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestOf(q.Left)), a.Held.ends))
+	a.state = leased
+	l.judgeResponse(a, replanned)
+	return neverGranted
+}
+
+// counts reports whether the ceiling still counts a grant, and with the given
+// curve. A late request may name a plan whose room has since gone to another.
+func (l *Ledger) counts(a *Account, g *Grant, c plan.Curve) bool {
+	return a.state != absent && c == g.Curve && g.ends != 0 && !l.Over(g.ends)
+}
+
+// believedHolding returns what to count for a response that is said to be running.
+// Any curve but one of the account's two plans can only be that of its last request.
+func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
+	switch {
+	case claimed.Watts == 0, l.Learning(), l.counts(a, &a.Held, claimed), l.counts(a, &a.Sent, claimed):
+		return claimed
+	case a.state == absent:
+		return plan.Curve{}
+	default:
+		return a.Holding
+	}
+}
+
+// judgeResponse sets a device's word that it is responding against the fleet's
+// word that the grid is quiet. A device that is refuted has a stuck sensor, or lies.
+//
+// The claim is forgotten only once the device has taken a plan that the planner
+// chose. Otherwise it could fall silent on the matter for one request, and then
+// have its frozen plan renewed again.
+func (l *Ledger) judgeResponse(a *Account, replanned bool) {
+	switch {
+	case !a.Frozen && a.Holding.Watts == 0:
+		a.Refuted = false
+		if replanned {
+			a.respondingSince = 0
+		}
+	case a.respondingSince == 0, a.respondingSince < l.quietSince:
+		a.respondingSince = l.Now.Slow
+	case a.respondingSince <= l.quiet:
+		a.Refuted = true
+	}
+	if !a.Refuted {
+		return
+	}
+	a.Offer = 0
+	if a.Holding.Watts > 0 {
+		// It may truly be delivering, so word of calm must not take it out of the ceiling.
+		a.expires = max(a.expires, l.Now.Slow.Add(l.terms.lease))
+	}
+}
+
+// Flatten counts a refuted device's response at the deepest level only, once its
+// plans have ended. It then takes no more room than its own watts. Under droop a
+// step at level 1 takes thirty times that, and one at level 0 takes it all.
+func (l *Ledger) Flatten(i int) {
+	a := &l.accounts[i]
+	if !a.Refuted || a.Held.Curve.Watts > 0 || a.Sent.Curve.Watts > 0 {
+		return
+	}
+	l.add(a, -1)
+	a.Holding = plan.Curve{Level: plan.Deepest}.WithWatts(a.Holding.Watts)
+	l.add(a, +1)
+}

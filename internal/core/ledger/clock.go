@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A Reading is what one node's monotonic clock showed.
+type Reading struct {
+	Clock uint64 // new whenever the machine reboots
+	At    unit.Instant
+}
+
+// A Stamp dates a log entry.
+type Stamp struct {
+	// Term changes whenever another leader may have stamped in between.
+	Term uint64
+	// Leader is the leader's own clock.
+	Leader Reading
+	// Heard are readings that had reached the leader by then. Should one of
+	// those nodes lead next, even after a restart, its reading bounds how long the gap can be.
+	Heard []Reading
+}
+
+// maxWitnesses bounds the clocks whose last reading is remembered.
+const maxWitnesses = 16
+
+// A Clock is the ledger's time, which must outlive any one leader's. Nobody
+// knows just how long a failover took, so there are two hands. Between any two
+// entries Fast moves at least as far as true time, and Slow at most as far.
+// The floor expires by Fast and the ceiling by Slow: a failover never
+// lengthens a lease in the one or shortens it in the other.
+type Clock struct {
+	Fast, Slow unit.Instant
+
+	term      uint64
+	last      unit.Instant // the leader's reading at the previous entry
+	witnesses []Reading    // least recently heard first
+}
+
+// advance moves to the stamp. Where nothing bounds the gap, Fast leaps by unknown.
+func (c *Clock) advance(s Stamp, unknown time.Duration) {
+	if s.Term == c.term {
+		d := max(0, s.Leader.At.Sub(c.last))
+		c.Fast = c.Fast.Add(d + plan.Drift(d))
+		c.Slow = c.Slow.Add(max(0, d-plan.Drift(d)))
+	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.witnesses[i].At {
+		// A clock that has gone back is of a machine restored from an image of its memory.
+		d := s.Leader.At.Sub(c.witnesses[i].At)
+		c.Fast = c.Fast.Add(min(d+plan.Drift(d), unknown))
+	} else {
+		c.Fast = c.Fast.Add(unknown)
+	}
+	c.term, c.last = s.Term, s.Leader.At
+	for _, r := range s.Heard {
+		c.witness(r)
+	}
+	c.witness(s.Leader)
+}
+
+func (c *Clock) witness(r Reading) {
+	if i := c.find(r.Clock); i >= 0 {
+		r.At = max(r.At, c.witnesses[i].At)
+		c.witnesses = slices.Delete(c.witnesses, i, i+1)
+	} else if len(c.witnesses) == maxWitnesses {
+		c.witnesses = slices.Delete(c.witnesses, 0, 1)
+	}
+	c.witnesses = append(c.witnesses, r)
+}
+
+func (c *Clock) find(clock uint64) int {
+	return slices.IndexFunc(c.witnesses, func(r Reading) bool { return r.Clock == clock })
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// Append appends the whole ledger to b. The totals are left out: Read adds
+// them up afresh.
+func (l *Ledger) Append(b []byte) []byte {
+	for _, t := range l.instants() {
+		b = wire.Int(b, *t)
+	}
+	for _, t := range []times{l.terms, l.longest} {
+		b = wire.Int(wire.Int(b, t.lease), t.sustain)
+	}
+	b = wire.Int(b, l.restored)
+	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.witnesses)
+	b = wire.Uint(b, len(l.accounts))
+	for i := range l.accounts {
+		b = l.accounts[i].append(b)
+	}
+	return b
+}
+
+// Read replaces l with what Append wrote.
+func (l *Ledger) Read(r *wire.Reader) {
+	*l = Ledger{}
+	for _, t := range l.instants() {
+		*t = unit.Instant(r.Int())
+	}
+	for _, t := range []*times{&l.terms, &l.longest} {
+		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int())}
+	}
+	l.restored = time.Duration(r.Int())
+	l.Now.term, l.Now.witnesses = r.Uint(), readReadings(r)
+	l.accounts = make([]Account, r.Count())
+	for i := range l.accounts {
+		l.accounts[i].read(r)
+		l.add(&l.accounts[i], +1)
+	}
+}
+
+// Len returns the number of accounts.
+func (l *Ledger) Len() int { return len(l.accounts) }
+
+func (l *Ledger) instants() []*unit.Instant {
+	return []*unit.Instant{
+		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
+		&l.dueFast, &l.dueSlow,
+	}
+}
+
+func (a *Account) append(b []byte) []byte {
+	b = wire.Flags(b, a.Switched, a.Frozen, a.Refuted, a.Recalled)
+	b = wire.Uint(b, a.restoreMillis)
+	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
+	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
+	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
+}
+
+func (a *Account) read(r *wire.Reader) {
+	r.Flags(&a.Switched, &a.Frozen, &a.Refuted, &a.Recalled)
+	a.restoreMillis = uint16(r.UpTo(math.MaxUint16))
+	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
+	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
+	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())
+	a.respondingSince = unit.Instant(r.Int())
+}
+
+func (g *Grant) append(b []byte) []byte {
+	return wire.Int(wire.Int(checkin.AppendPlan(b, g.Plan), g.at), g.ends)
+}
+
+func readGrant(r *wire.Reader) Grant {
+	return Grant{Plan: checkin.ReadPlan(r), at: unit.Instant(r.Int()), ends: unit.Instant(r.Int())}
+}
+
+// Append appends the stamp to b.
+func (s Stamp) Append(b []byte) []byte {
+	return appendReadings(s.Leader.append(wire.Uint(b, s.Term)), s.Heard)
+}
+
+// ReadStamp reads what Stamp.Append wrote.
+func ReadStamp(r *wire.Reader) Stamp {
+	return Stamp{Term: r.Uint(), Leader: readReading(r), Heard: readReadings(r)}
+}
+
+func (g Reading) append(b []byte) []byte { return wire.Int(wire.Fixed(b, g.Clock), g.At) }
+
+func readReading(r *wire.Reader) Reading {
+	return Reading{Clock: r.Fixed(), At: unit.Instant(r.Int())}
+}
+
+func appendReadings(b []byte, readings []Reading) []byte {
+	return wire.List(b, readings, func(b []byte, g Reading) []byte { return g.append(b) })
+}
+
+func readReadings(r *wire.Reader) []Reading { return wire.ReadList(r, readReading) }

@@ -1,0 +1,225 @@
+// Package ledger bounds what a shard's devices are armed with, however their
+// plan versions overlap: a floor that is surely there (promise 2), and a
+// ceiling that cannot be passed (promise 5).
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// sweepEvery is the least time between two passes over the accounts. A lease
+// leaves the floor up to that much early, and the ceiling that much late.
+const sweepEvery = 250 * time.Millisecond
+
+const never = unit.Instant(math.MaxInt64)
+
+// A Ledger is the accounts of one shard's devices. The zero value is empty.
+type Ledger struct {
+	Totals
+	Now Clock
+
+	accounts []Account
+	// terms are the present ones. longest also cover earlier terms, until outlived:
+	// the moment on the slow hand by which every response under those has ended.
+	terms, longest times
+	outlived       unit.Instant
+	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
+	unknownUntil unit.Instant
+	// quiet is a moment, on the slow hand, when no response was running.
+	// From quietSince until then there was no dip.
+	quiet, quietSince unit.Instant
+	// By released, on the slow hand, every activation had ended. The loads whose
+	// restore delay is at most restored were back on when that was heard.
+	released unit.Instant
+	restored time.Duration
+	// calmSince is when the calm that ran until released began.
+	calmSince unit.Instant
+	// Nothing expires before these, so in calm there is seldom a sweep.
+	dueFast, dueSlow unit.Instant
+}
+
+// times are how long a plan lasts, and a response under it.
+type times struct {
+	lease, sustain time.Duration
+}
+
+// Open adds an account, and returns its position.
+func (l *Ledger) Open(switched bool, fallback unit.Watts, restoreDelay time.Duration) int {
+	l.accounts = append(l.accounts, Account{Switched: switched, Fallback: fallback, restoreMillis: uint16(restoreDelay.Milliseconds())})
+	l.add(&l.accounts[len(l.accounts)-1], +1)
+	return len(l.accounts) - 1
+}
+
+// Account returns the account at a position, for reading only.
+func (l *Ledger) Account(i int) *Account { return &l.accounts[i] }
+
+// SureFor returns how much longer the account surely holds a valid plan.
+func (l *Ledger) SureFor(a *Account) time.Duration { return max(0, a.sureUntil.Sub(l.Now.Fast)) }
+
+// Allow must be called before any plan is granted under new terms.
+func (l *Ledger) Allow(t contract.Terms) {
+	next := times{lease: t.Lease, sustain: t.Sustain}
+	if next == l.terms {
+		return
+	}
+	l.outlived = max(l.outlived, l.Now.Slow.Add(longestOf(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
+	l.terms = next
+	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain)}
+}
+
+// Advance moves time on to a log entry's stamp, and expires what is due.
+func (l *Ledger) Advance(s Stamp) {
+	l.Now.advance(s, l.longest.lease+time.Second)
+	if l.Learning() && l.Over(l.unknownUntil) {
+		l.unknownUntil = 0
+	}
+	if l.Now.Slow >= l.outlived {
+		l.longest = l.terms
+	}
+	if l.Now.Fast >= l.dueFast || l.Now.Slow >= l.dueSlow {
+		l.Sweep()
+	}
+}
+
+// Over reports whether every response has ended that could have started by the
+// given moment on the slow hand. No plan's sustain time is a whole
+// plan.RestoreWindow longer than the contract's.
+func (l *Ledger) Over(t unit.Instant) bool {
+	return t <= l.quiet || l.outlasted(t)
+}
+
+func (l *Ledger) outlasted(t unit.Instant) bool {
+	return l.Now.Slow >= t.Add(longestOf(l.longest.sustain+plan.RestoreWindow))
+}
+
+// A Decider chooses a device's next plan, or none. It sees the device's account
+// as the request left it, and the totals of all the other accounts. It may
+// raise a share only as far as [Totals.Room] says.
+type Decider func(a *Account, others *Totals) (p plan.Plan, recall bool)
+
+// CheckIn takes in a device's request and, unless decide is nil, its next plan.
+// It reports whether the request claimed a plan that was never granted.
+func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGranted bool) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	neverGranted = l.hear(a, q)
+	if decide != nil {
+		var p plan.Plan
+		if p, a.Recalled = decide(a, &l.Totals); p.Version != 0 {
+			a.grant(p, &l.Now)
+		}
+	}
+	l.expire(a, l.Now.Fast)
+	l.add(a, +1)
+	return neverGranted
+}
+
+// Room returns the largest share of the given form that a may be granted, if
+// these totals, which leave a out, are to stay under the product's curve of the
+// given size. What a already counts for is always allowed.
+func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
+	counted := a.Ceiling()
+	widened := most(counted, form.WithWatts(1))
+	room := t.Ceiling.room(widened, product, size)
+	switch {
+	case widened == counted:
+		return max(room, counted.Watts)
+	case room < counted.Watts:
+		return 0
+	default:
+		return room
+	}
+}
+
+// Close takes a revoked device out of the floor. It stays in the ceiling until
+// its lease is over, since it has not been told.
+func (l *Ledger) Close(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	a.sureUntil, a.Offer, a.Fallback = 0, 0, 0
+	l.add(a, +1)
+}
+
+// WriteOff takes a closed account out of the ceiling too, on the authority's word
+// that no equipment of this fleet holds its plan.
+func (l *Ledger) WriteOff(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	*a = Account{Switched: a.Switched, restoreMillis: a.restoreMillis}
+	l.add(a, +1)
+}
+
+// Withdraw takes a device's offer, and so its share, out of the floor.
+func (l *Ledger) Withdraw(i int) {
+	a := &l.accounts[i]
+	l.add(a, -1)
+	a.Offer = 0
+	l.add(a, +1)
+}
+
+// Forget is for a ledger restored from a backup, which cannot know what was
+// granted since. It empties the floor, and learns until every such plan has
+// expired. Those had the backup's terms or later ones, so it takes the longest
+// lease of those; a longer one from before the backup is in the accounts.
+func (l *Ledger) Forget(lease time.Duration) {
+	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
+	l.Sweep()
+	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestOf(lease)))
+}
+
+// Learning reports whether devices may hold plans that the ledger never saw.
+func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
+
+// Sweep expires what is due now, without waiting for the next regular pass.
+func (l *Ledger) Sweep() {
+	horizon := l.Now.Fast.Add(sweepEvery)
+	l.dueFast, l.dueSlow = never, never
+	for i := range l.accounts {
+		a := &l.accounts[i]
+		if l.due(a, horizon) {
+			l.add(a, -1)
+			l.expire(a, horizon)
+			l.add(a, +1)
+		} else {
+			l.schedule(a)
+		}
+	}
+}
+
+func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
+	if a.Sure() && a.sureUntil <= horizon {
+		return true
+	}
+	return a.state == leased && a.expires < l.Now.Slow || a.state == silent && l.ended(a)
+}
+
+func (l *Ledger) expire(a *Account, horizon unit.Instant) {
+	if a.sureUntil <= horizon {
+		a.sureUntil = 0
+	}
+	if a.state == leased && a.expires < l.Now.Slow {
+		a.state = silent
+		if a.stillResponding() {
+			a.keepResponseOnly()
+		}
+	}
+	if a.state == silent && l.ended(a) {
+		l.retire(a)
+	}
+	l.schedule(a)
+}
+
+func (l *Ledger) schedule(a *Account) {
+	if a.Sure() {
+		l.dueFast = min(l.dueFast, a.sureUntil)
+	}
+	if a.state != absent {
+		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepEvery)))
+	}
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import "prearm/protocol/unit"
+
+// Totals are sums over accounts, kept up to date so that no decision needs to
+// look at more than one device.
+type Totals struct {
+	// Floor is what is surely armed. It is the capacity that we report.
+	Floor Sum
+	// Ceiling is what might respond. It limits what may be granted.
+	Ceiling Sum
+	// Planned is the newest plans sent, as far as devices can deliver them.
+	Planned Sum
+
+	PlannedSwitched unit.Watts
+	Offered         unit.Watts
+	OfferedSwitched unit.Watts
+	// Fillable is Offered, less the spare power of the devices that are overdue.
+	Fillable unit.Watts
+	// Recalled is the spare power of the devices that were asked back soon.
+	Recalled unit.Watts
+	// Exposed is the fallbacks of the devices that may be without a plan.
+	Exposed unit.Watts
+	// Fading is their part of the ceiling, which will be free once their leases end.
+	Fading unit.Watts
+	// Stranded is what the running responses of present devices add to their plans. No cut frees it.
+	Stranded unit.Watts
+
+	Sure, Armed, Pending, Frozen, Holding int
+	// Present devices may hold a valid plan.
+	Present int
+}
+
+// add counts an account in, or with a sign of -1 out again.
+func (t *Totals) add(a *Account, sign unit.Watts) {
+	count := func(n *int, is bool) {
+		if is {
+			*n += int(sign)
+		}
+	}
+	floor := a.Floor()
+	t.Floor.add(floor, sign)
+	ceiling := a.Ceiling()
+	t.Ceiling.add(ceiling, sign)
+	count(&t.Sure, a.Sure())
+	count(&t.Armed, floor.Watts > 0)
+	if !a.Sure() {
+		t.Exposed += sign * a.Fallback
+		t.Fading += sign * ceiling.Watts
+	}
+	if a.state != leased {
+		return
+	}
+	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
+	count(&t.Frozen, a.Frozen && !a.Refuted)
+	count(&t.Holding, a.Holding.Watts > 0 && !a.Refuted)
+	count(&t.Present, true)
+	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
+	t.Planned.add(planned, sign)
+	t.Stranded += sign * max(0, a.Holding.Watts-planned.Watts)
+	t.Offered += sign * a.Offer
+	if a.Sure() {
+		t.Fillable += sign * a.Offer
+	} else {
+		t.Fillable += sign * planned.Watts
+	}
+	if a.Switched {
+		t.PlannedSwitched += sign * planned.Watts
+		t.OfferedSwitched += sign * a.Offer
+	}
+	if a.Recalled {
+		t.Recalled += sign * (a.Offer - planned.Watts)
+	}
+}

@@ -1,0 +1,217 @@
+// Package planner decides one device's share at a time, from a ledger's running
+// totals. There is no fleet-wide solve to wait for. journal/planner.md has the
+// rules that lost.
+package planner
+
+import (
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Percentages of the budget. Between high and the contract's ceiling there is
+// room to refill a gap while the plans that left it are still in force.
+const (
+	low  = 101 // under this, whoever checks in fills the gap
+	Aim  = 102
+	high = 103 // over this, nothing is raised by choice
+	// liftedPermille takes the place of low and Aim in a budget that is Lifted. The rest of
+	// the ceiling is left for silent homes whose sensors have stuck, which no ledger can see.
+	liftedPermille = 1045
+)
+
+const (
+	// deadband, a percentage of a device's offer, is the least change worth an exchange.
+	deadband = 15
+	// leastOffer is the least worth a share, unless there is a gap. A battery that
+	// is running out would otherwise be replanned all the way down to a watt.
+	leastOffer unit.Watts = 200
+	// rota is the time in which every switched load has had its turn.
+	rota = 10 * time.Minute
+)
+
+// A Budget is what a shard is to arm.
+type Budget struct {
+	Product contract.Product
+	Target  unit.Watts
+	// Limit sizes the ceiling. It is over Target while a loan is on its way
+	// back, and zero while no share may be raised at all.
+	Limit unit.Watts
+	// Lending says that the shard cannot fill its target, and would lend the rest.
+	Lending bool
+	// Lifted asks for plans nearly up to the ceiling, because much of the fleet's
+	// ceiling is held by plans that a new dip could not count on.
+	Lifted bool
+	// Unseen is what lifting must leave free under the ceiling.
+	Unseen unit.Watts
+	// Lent says that others are using part of the shard's share. They may fill their ceilings,
+	// so no raise at all may go into Unseen.
+	Lent bool
+	// Stranded is room that responses hold in a ceiling that must shrink. The plans make way for it.
+	Stranded unit.Watts
+}
+
+// mark returns one of the three percentages above, in watts.
+func (b Budget) mark(percent int) unit.Watts {
+	usual := b.Target.Percent(percent)
+	if b.Stranded > 0 {
+		left := b.Limit.Percent(contract.CeilingPercent) - b.Stranded
+		if percent != high {
+			left -= b.Target.Percent(high - Aim)
+		}
+		return max(0, min(usual, left))
+	}
+	if !b.Lifted {
+		return usual
+	}
+	lifted := b.Target.Percent(contract.CeilingPercent) - b.Unseen
+	if percent != high {
+		lifted = min(lifted, b.Target*liftedPermille/1000)
+	}
+	return max(usual, lifted)
+}
+
+// repaying reports whether a loan is on its way back.
+func (b Budget) repaying() bool { return b.Limit > b.Target }
+
+// Decide returns a device's next curve, and whether it should come back soon
+// because its spare power is wanted. Others are the totals without it, and lot
+// is a random number that stays with the device.
+func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
+	d := decision{a: a, others: others, Budget: b, lot: lot, now: now}
+	d.keep = a.Held.Curve.WithWatts(min(a.Held.Curve.Watts, a.Offer))
+	c = d.fit(d.spare(d.want()))
+	// Twice the gap is asked back, and no more, or a recall would be a storm.
+	gap := b.Target - others.Planned.Total - c.Watts
+	return c, c.Watts < a.Offer && others.Recalled < 2*gap && b.Limit > 0
+}
+
+type decision struct {
+	Budget
+	a      *ledger.Account
+	others *ledger.Totals
+	lot    uint32
+	now    unit.UTC
+	keep   plan.Curve // what the device holds, cut to what it now offers
+}
+
+// want returns the share that the device would get if the ledger let it.
+func (d *decision) want() unit.Watts {
+	keep, offer := d.keep.Watts, d.a.Offer
+	planned := d.others.Planned.Total + keep
+	switch {
+	case planned < d.mark(low) && d.a.Switched:
+		return offer
+	case planned < d.mark(low):
+		return min(offer, d.mark(Aim)-d.others.Planned.Total)
+	}
+	fair := d.fair()
+	switch {
+	case d.a.Holding.Watts > 0: // its share stays in the ceiling, so a cut would free nothing
+		return keep
+	case offer < leastOffer:
+		return 0
+	case d.overfull() && (d.a.Switched || d.others.Holding > 0 || d.repaying()):
+		// After an event, or for a lender that waits, the first to come must make all the room.
+		return 0
+	case d.a.Frozen: // in mid-event a share is raised only to fill a gap
+		return keep
+	case planned > d.mark(high):
+		return min(keep, fair)
+	case max(fair-keep, keep-fair) > offer.Percent(deadband):
+		return fair
+	default:
+		return keep
+	}
+}
+
+// fair returns the device's even part of the duty: the same fraction of its
+// offer for every battery, and that fraction of the time for a switched load.
+func (d *decision) fair() unit.Watts {
+	aim, offer := d.mark(Aim), d.a.Offer
+	if !d.a.Switched {
+		batteries := d.others.Offered - d.others.OfferedSwitched + offer
+		return min(offer, offer*max(0, aim-d.others.PlannedSwitched)/max(1, batteries))
+	}
+	period := rota.Milliseconds()
+	turn := (int64(d.lot) + int64(d.now)) % period
+	if turn*int64(d.others.Offered+offer) < period*int64(aim) {
+		return offer
+	}
+	return 0
+}
+
+// overfull reports whether the budget has shrunk from under the plans.
+func (d *decision) overfull() bool {
+	return d.others.Planned.Total+d.keep.Watts > d.Target.Percent(contract.CeilingPercent)
+}
+
+// spare limits a cut to what the floor can do without.
+func (d *decision) spare(want unit.Watts) unit.Watts {
+	needed := min(d.keep.Watts, d.mark(low)-d.others.Floor.Total)
+	switch {
+	case want >= needed:
+		return want
+	case !d.a.Switched:
+		return needed
+	case d.overfull():
+		return want
+	default:
+		return d.keep.Watts
+	}
+}
+
+// fit gives the share the product's form, and limits it to the room under the
+// ceiling (promise 5). Where that fails the device keeps what it has.
+func (d *decision) fit(want unit.Watts) plan.Curve {
+	if want == 0 {
+		return plan.Curve{}
+	}
+	form := plan.Curve{}
+	switch {
+	case d.Product == contract.Static:
+	case !d.a.Switched:
+		form.Shape = plan.Line
+	case d.keep.Level > 0 && want > d.keep.Watts && d.keep.Level < d.shallowest(want):
+		// Or a load could take a shallow step with one watt, and then grow on it.
+		return d.keep
+	case d.keep.Level > 0:
+		form.Level = d.flatten(want)
+	default:
+		return d.stair(want)
+	}
+	switch room := d.room(form); {
+	case room >= want:
+		return form.WithWatts(want)
+	case room >= d.keep.Watts && !d.a.Switched:
+		return form.WithWatts(room)
+	case !Suits(d.keep, d.a.Switched, d.Product):
+		return plan.Curve{}
+	default:
+		return d.keep.WithWatts(min(want, d.keep.Watts))
+	}
+}
+
+// Suits reports whether a curve may be kept under a product. Under droop any
+// form but the planner's own would bend the line, and take far more room than its watts.
+func Suits(c plan.Curve, switched bool, product contract.Product) bool {
+	switch {
+	case c.Watts == 0 || product == contract.Static:
+		return true
+	case switched:
+		return c.Level > 0
+	default:
+		return c.Shape == plan.Line
+	}
+}
+
+func (d *decision) room(form plan.Curve) unit.Watts {
+	ceiling := d.Limit.Percent(contract.CeilingPercent)
+	if d.Lent {
+		ceiling = max(0, ceiling-d.Unseen)
+	}
+	return d.others.Room(d.a, form, d.Product, ceiling)
+}

@@ -1,0 +1,185 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const (
+	// How far a sound device's view of a dip can lie from the reference meter's.
+	levelMargin unit.Millihertz = 25
+	depthMargin unit.Millihertz = 40 // and a quarter of the depth, for a sharp nadir
+	timeMargin                  = 400 * time.Millisecond
+
+	// maxDips is how many dips of one event are told apart.
+	maxDips = 16
+	// Surroundings hold this many events each side of those asked for, and maxEvents in all.
+	neighbourEvents = 64
+	maxEvents       = 2048
+
+	endOfTime unit.UTC = 1 << 47
+)
+
+// A Dip is one activation that an event would give a device with a sound sensor.
+// An event has several if frequency recovered for long enough to release devices.
+type Dip struct {
+	Event EventID
+	// Stay is the whole event's.
+	Stay Span
+	// Begins holds the activation's crossing, and Ends its release.
+	Begins, Ends Span
+	// MinDepth and MaxDepth bound its lowest reading, as a fall below plan.Trigger.
+	MinDepth, MaxDepth unit.Millihertz
+	// Replaced says that the operator has put a recording in place of what the meter posted.
+	Replaced bool `json:",omitempty"`
+}
+
+// Surroundings are the events among which reports are placed.
+type Surroundings struct {
+	Dips []Dip `json:",omitempty"` // in order of time
+	// Horizon holds the times at which no event has been left out.
+	Horizon Span
+	// Holes are where the meter was silent, from its first sample on.
+	Holes []Span `json:",omitempty"`
+}
+
+// Surroundings returns the events that meet a span, and their neighbours.
+func (m *Meter) Surroundings(s Span) Surroundings {
+	events := m.Events
+	first, end := bounds(events, s, Event.stay)
+	first = max(first-neighbourEvents, 0)
+	end = min(end+neighbourEvents, first+maxEvents, len(events))
+
+	around := Surroundings{Horizon: Span{0, endOfTime}}
+	for i, known := range m.Known {
+		hole := Span{known.To, endOfTime}
+		if i+1 < len(m.Known) {
+			hole.To = m.Known[i+1].From - 1
+		}
+		around.Holes = append(around.Holes, hole)
+	}
+	if first > 0 {
+		around.Horizon.From = events[first-1].End
+	}
+	if end < len(events) {
+		around.Horizon.To = events[end].Start
+	}
+	for _, e := range events[first:end] {
+		for _, dip := range dipsOf(e, m.Trace.Around(e.Shown())) {
+			dip.Replaced = anyMeets(m.Replaced, e.stay())
+			around.Dips = append(around.Dips, dip)
+		}
+	}
+	return around
+}
+
+// meeting returns the dips of the events that meet a span.
+func (s Surroundings) meeting(span Span) []Dip {
+	from, to := bounds(s.Dips, span, func(d Dip) Span { return d.Stay })
+	return s.Dips[from:to]
+}
+
+// Within returns all that placing needs if it looks no further than reach.
+func (s Surroundings) Within(reach Span) Surroundings {
+	return Surroundings{Dips: slices.Clone(s.meeting(reach)), Horizon: s.Horizon, Holes: slices.Clone(spansMeeting(s.Holes, reach))}
+}
+
+// dipsOf finds an event's dips in the trace round it.
+func dipsOf(e Event, trace Trace) []Dip {
+	depth := plan.Trigger - e.Nadir
+	anything := Dip{
+		Event: e.ID, Stay: e.stay(), Begins: e.stay(), Ends: Span{e.Start, endOfTime},
+		MaxDepth: depth + depth/4 + depthMargin,
+	}
+	if !e.Over {
+		anything.MaxDepth = plan.Trigger
+	}
+	trace = trace.tamed()
+	if e.Over && trace.during(e.stay()).restsAt(e.Nadir) {
+		anything.MaxDepth = depth + depthMargin
+	}
+	mayCross := trace.below(plan.Trigger + levelMargin)
+	mustCross := trace.below(plan.Trigger - levelMargin)
+	mustHold := union(trace.below(plan.Release-levelMargin), plan.ReleaseDwell-timeMargin)
+	mayHold := union(trace.below(plan.Release+levelMargin), plan.ReleaseDwell+timeMargin)
+	mustHold = slices.DeleteFunc(mustHold, func(s Span) bool { return !s.meets(e.stay()) })
+	if len(mustHold) == 0 || len(mustHold) > maxDips {
+		return []Dip{anything}
+	}
+
+	var dips []Dip
+	for _, held := range mustHold {
+		dip := anything
+		crossings := spansMeeting(mayCross, held)
+		if len(crossings) == 0 {
+			continue
+		}
+		dip.Begins = Span{crossings[0].From, crossings[len(crossings)-1].To}
+		if sure := spansMeeting(mustCross, held); len(sure) > 0 {
+			dip.Begins.To = sure[0].From
+		}
+		dip.Begins = dip.Begins.widened(timeMargin)
+		dip.Ends.From = held.To.Add(plan.ReleaseDwell - timeMargin)
+		if longest := spansMeeting(mayHold, held); len(longest) == 1 && longest[0].To < trace.span().To {
+			dip.Ends.To = longest[0].To.Add(plan.ReleaseDwell + timeMargin)
+		}
+		own := plan.Trigger - trace.lowest(held)
+		dip.MinDepth = own - own/4 - depthMargin
+		dips = append(dips, dip)
+	}
+	if len(dips) == 0 {
+		return []Dip{anything}
+	}
+	return dips
+}
+
+// below returns the stretches in which frequency is at or below a level.
+func (tr Trace) below(level unit.Millihertz) (spans []Span) {
+	for i, s := range tr {
+		if s.Frequency > level {
+			continue
+		}
+		if i == 0 || tr[i-1].Frequency > level {
+			spans = append(spans, Span{From: tr.passing(i, level)})
+		}
+		spans[len(spans)-1].To = s.At
+		if i+1 < len(tr) && tr[i+1].Frequency > level {
+			spans[len(spans)-1].To = tr.passing(i+1, level)
+		}
+	}
+	return spans
+}
+
+// restsAt reports whether three samples in a row lie at a nadir. It is then not
+// so sharp that a device could have read much lower between two of them.
+func (tr Trace) restsAt(nadir unit.Millihertz) bool {
+	const flatness unit.Millihertz = 10
+	inARow := 0
+	for _, s := range tr {
+		inARow++
+		if s.Frequency > nadir+flatness {
+			inARow = 0
+		}
+		if inARow == 3 {
+			return true
+		}
+	}
+	return false
+}
+
+func (tr Trace) lowest(s Span) unit.Millihertz {
+	lowest := plan.Trigger
+	for _, sample := range tr[tr.search(s.From):tr.search(s.To+1)] {
+		lowest = min(lowest, sample.Frequency)
+	}
+	return lowest
+}
+
+// spansMeeting returns the spans of a union that meet s.
+func spansMeeting(spans []Span, s Span) []Span {
+	from, to := bounds(spans, s, func(s Span) Span { return s })
+	return spans[from:to]
+}

@@ -1,0 +1,73 @@
+package settlement
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// mergeGap is the least time between two stays that are not one.
+const mergeGap = 5 * time.Second
+
+// An EventID numbers events, from 1, in the order that they became known.
+type EventID uint64
+
+// An Event is a stay below plan.Release that touches plan.Trigger. Wild samples
+// play no part in it.
+type Event struct {
+	ID                   EventID
+	Start, Crossing, End unit.UTC
+	Nadir                unit.Millihertz
+	// Over says that the trace runs on for long enough to rule out a merge.
+	Over bool
+	// Closed says that the statement is final, and nothing here changes again.
+	Closed bool
+}
+
+func (e Event) stay() Span { return Span{e.Start, e.End} }
+
+// Reports returns the times for which to ask a shard for the event's reports.
+func (e Event) Reports() Span { return ReportsFor(e.stay()) }
+
+// Shown returns the time that the event's series covers.
+func (e Event) Shown() Span { return e.stay().widened(mergeGap) }
+
+// stays finds the stays below plan.Release in a trace without holes. Those
+// that never touch plan.Trigger have no Crossing.
+func stays(run Trace) []Event {
+	run = run.tamed()
+	var found []Event
+	for i, s := range run {
+		if s.Frequency >= plan.Release {
+			continue
+		}
+		if i == 0 || run[i-1].Frequency >= plan.Release {
+			start := run.passing(i, plan.Release)
+			if len(found) == 0 || start.Sub(found[len(found)-1].End) >= mergeGap {
+				found = append(found, Event{Start: start, Nadir: s.Frequency})
+			}
+		}
+		stay := &found[len(found)-1]
+		stay.Nadir, stay.End = min(stay.Nadir, s.Frequency), s.At
+		if stay.Crossing == 0 && s.Frequency <= plan.Trigger {
+			stay.Crossing = run.passing(i, plan.Trigger)
+		}
+		if i+1 < len(run) && run[i+1].Frequency >= plan.Release {
+			stay.End = run.passing(i+1, plan.Release)
+		}
+	}
+	for i := range found {
+		found[i].Over = run[len(run)-1].At.Sub(found[i].End) >= mergeGap
+	}
+	return found
+}
+
+// passing returns when the line that ends at sample i passes a level.
+func (tr Trace) passing(i int, level unit.Millihertz) unit.UTC {
+	if i == 0 {
+		return tr[0].At
+	}
+	a, b := tr[i-1], tr[i]
+	return a.At + (b.At-a.At)*unit.UTC(level-a.Frequency)/unit.UTC(b.Frequency-a.Frequency)
+}

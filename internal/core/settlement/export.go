@@ -1,0 +1,169 @@
+package settlement
+
+import (
+	"encoding/csv"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+
+	"prearm/protocol/unit"
+)
+
+// A Row is a record as it is exported. What a missing device did not report is
+// left empty, and never written as zero.
+type Row struct {
+	Event    int64  `parquet:"event"`
+	Revision int64  `parquet:"revision"`
+	Device   string `parquet:"device"`
+	Name     string `parquet:"name"`
+	Region   string `parquet:"region,dict"`
+	Kind     string `parquet:"kind,dict"`
+	Status   string `parquet:"status,dict"`
+	// Reports lists the numbers of the activations that are folded in.
+	Activations int64  `parquet:"activations"`
+	Reports     string `parquet:"reports,dict"`
+
+	// These are the main activation's.
+	Version  *int64 `parquet:"plan_version"`
+	Share    *int64 `parquet:"share_w"`
+	Baseline *int64 `parquet:"baseline_w"`
+	Crossing int64  `parquet:"crossing,optional,timestamp(millisecond)"`
+	ToFull   *int64 `parquet:"to_full_ms"`
+
+	// These cover every activation.
+	Duration       *int64 `parquet:"duration_ms"`
+	Peak           *int64 `parquet:"peak_w"`
+	Energy         *int64 `parquet:"energy_j"`
+	FallbackEnergy *int64 `parquet:"fallback_energy_j"`
+
+	// Excluded is why the operator has left the device out.
+	Excluded string `parquet:"excluded_because,dict"`
+}
+
+// Rows lays out one region's records, for the given revision.
+func Rows(revision *Revision, region string, records []Record) []Row {
+	rows := make([]Row, len(records))
+	for i, r := range records {
+		rows[i] = Row{
+			Event: int64(revision.Event.ID), Revision: int64(revision.Number),
+			Device: r.ID.String(), Name: r.Name, Region: region, Kind: r.Kind.String(),
+			Status: r.Status().String(), Activations: int64(len(r.Reports)), Excluded: r.Excluded,
+		}
+		if len(r.Reports) > 0 {
+			rows[i].fill(r)
+		}
+	}
+	return rows
+}
+
+func (row *Row) fill(r Record) {
+	main := r.Main()
+	row.Version, row.Share, row.Baseline = new(int64(main.Version)), new(int64(main.Curve.Watts)), new(int64(main.Baseline))
+	row.Crossing, row.ToFull = int64(main.Crossing), new(main.ToFull.Milliseconds())
+
+	var duration, peak, energy, fallbackEnergy int64
+	numbers := make([]string, len(r.Reports))
+	for i, report := range r.Reports {
+		numbers[i] = strconv.FormatUint(uint64(report.Number), 10)
+		duration += report.Duration.Milliseconds()
+		energy += int64(report.Energy)
+		if report.OnFallback() {
+			fallbackEnergy += int64(report.Energy)
+		}
+		for _, point := range report.Power {
+			peak = max(peak, int64(point.Watts))
+		}
+	}
+	row.Reports = strings.Join(numbers, " ")
+	row.Duration, row.Peak, row.Energy, row.FallbackEnergy = &duration, &peak, &energy, &fallbackEnergy
+}
+
+// A Table is a statement's file, written a shard at a time.
+type Table interface {
+	Write([]Row) error
+	// Close ends the file. It does not close what the file is written to.
+	Close() error
+}
+
+type csvTable struct{ out *csv.Writer }
+
+// NewCSV returns a table that writes CSV, with a header.
+func NewCSV(w io.Writer) Table {
+	t := csvTable{csv.NewWriter(w)}
+	var header []string
+	for _, field := range parquet.SchemaOf(Row{}).Fields() {
+		header = append(header, field.Name())
+	}
+	_ = t.out.Write(header) // buffered: a failure shows in Close
+	return t
+}
+
+func (t csvTable) Write(rows []Row) error {
+	var fields []string
+	for i := range rows {
+		r := &rows[i]
+		crossing := ""
+		if r.Crossing != 0 {
+			crossing = unit.UTC(r.Crossing).String()
+		}
+		fields = append(fields[:0],
+			decimal(&r.Event), decimal(&r.Revision), r.Device, r.Name, r.Region, r.Kind, r.Status, decimal(&r.Activations), r.Reports,
+			decimal(r.Version), decimal(r.Share), decimal(r.Baseline), crossing, decimal(r.ToFull),
+			decimal(r.Duration), decimal(r.Peak), decimal(r.Energy), decimal(r.FallbackEnergy), r.Excluded)
+		if err := t.out.Write(fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t csvTable) Close() error {
+	t.out.Flush()
+	return t.out.Error()
+}
+
+func decimal(n *int64) string {
+	if n == nil {
+		return ""
+	}
+	return strconv.FormatInt(*n, 10)
+}
+
+type parquetTable struct{ out *parquet.GenericWriter[Row] }
+
+// NewParquet returns a table that writes Parquet, with a row group for each Write.
+func NewParquet(w io.Writer) Table {
+	// The library would name its own version, which differs between nodes during an upgrade.
+	return parquetTable{parquet.NewGenericWriter[Row](w, parquet.Compression(&parquet.Snappy), parquet.CreatedBy("prearm", "1", "1"))}
+}
+
+func (t parquetTable) Write(rows []Row) error {
+	if _, err := t.out.Write(rows); err != nil {
+		return err
+	}
+	return t.out.Flush()
+}
+
+func (t parquetTable) Close() error { return t.out.Close() }
+
+// WriteCSV writes the chart in the columns of Great Britain's operator, for
+// whom export is positive and the response is p_mw less baseline_mw.
+func (c *Chart) WriteCSV(w io.Writer) error {
+	out := csv.NewWriter(w)
+	_ = out.Write([]string{"t", "f_hz", "baseline_mw", "p_mw", "availability"}) // a failure shows in Error
+	available := "0"
+	if c.Sale.Share > 0 {
+		available = "1"
+	}
+	mw := func(w unit.Watts) string { return strconv.FormatFloat(w.MW(), 'f', 6, 64) }
+	for i, response := range c.Response {
+		hz := strconv.FormatFloat(c.Frequency[i].Hz(), 'f', 3, 64)
+		if err := out.Write([]string{c.Time(i).String(), hz, mw(-c.Baseline), mw(response - c.Baseline), available}); err != nil {
+			return err
+		}
+	}
+	out.Flush()
+	return out.Error()
+}

@@ -1,0 +1,329 @@
+package settlement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// What a Meter keeps. All else is calm, and is forgotten.
+const (
+	// Recent is how much of the newest trace is kept, for live display.
+	Recent = 10 * time.Minute
+	// margin is kept round each event, and beside each hole in case an event
+	// turns up in it. It is also as far as a sample can affect a stay.
+	margin = MaxGap + 2*mergeGap
+	// maxKnown bounds the holes whose margins are kept; the oldest go first.
+	maxKnown = 256
+	// maxReplaced bounds the replaced stretches that are guarded; the oldest go first.
+	maxReplaced = 4096
+
+	// One sample is kept per grain, and any that moves an event's bounds.
+	grain = 200 * time.Millisecond
+	// A long stay's tail is kept more coarsely.
+	coarseAfter = 30 * time.Minute
+	coarseGrain = 10 * time.Second
+
+	// maxDisagreement is more than two sound meters differ by, even in a fall.
+	maxDisagreement unit.Millihertz = 100
+
+	// Only a broken meter stays low for a day, or for so many kept samples. The
+	// stay is ended there with a hole, which bounds the work of reviewing it.
+	longestStay    = 24 * time.Hour
+	maxStaySamples = 200_000
+)
+
+// A Meter is what is known of the reference meter's trace. Samples may come in
+// any order, and more than once. Taking them in reviews only the stays that they
+// come near, however much else is stored.
+type Meter struct {
+	Trace Trace
+	// Known lists the stretches that have been posted, kept or not.
+	Known []Span
+	// Replaced lists the stretches that only another replacement can change.
+	Replaced []Span
+	Events   []Event // in order of time
+	// NearMisses are the stays that have not touched plan.Trigger, but that a
+	// sample still to come could make into events.
+	NearMisses []Event
+	LastID     EventID
+}
+
+// Add takes in samples, and brings the events up to date. Where there already
+// is a sample, or the trace has been replaced, the new sample is ignored.
+func (m *Meter) Add(samples Trace) {
+	samples = slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool {
+		return anyHolds(m.Replaced, s.At) || m.frozen(s.At)
+	})
+	if len(samples) > 0 {
+		m.review(m.know(samples.spans()), samples)
+	}
+}
+
+// Replace forgets the trace in a span, and takes in samples that lie within it.
+// An event that they do not show is withdrawn, and one that they do keeps its
+// id. The caller must first reopen the events that are [Meter.Near] the span.
+func (m *Meter) Replace(s Span, samples Trace) {
+	from, to := m.Trace.within(s)
+	m.Trace = slices.Delete(m.Trace, from, to)
+	m.Known = without(m.Known, s)
+	posted := samples.spans()
+	m.Replaced = union(append(without(m.Replaced, s), posted...), MaxGap)
+	m.Replaced = m.Replaced[max(len(m.Replaced)-maxReplaced, 0):]
+	m.review(append(m.know(posted), s), samples)
+}
+
+// Work returns how many kept samples Add would review, and changes nothing.
+func (m *Meter) Work(samples Trace) (reviewed int) {
+	trial := *m
+	trial.Known = slices.Clone(m.Known)
+	for _, s := range m.wholeStays(trial.know(samples.spans())) {
+		reviewed += len(m.Trace.during(withContext(s)))
+	}
+	return reviewed
+}
+
+// Contradiction returns the first sample that is over maxDisagreement from what
+// is known of its time. Mixing two such recordings would make dozens of false events.
+func (m *Meter) Contradiction(samples Trace) (Sample, bool) {
+	for _, s := range samples.tamed() {
+		// What is known and was not kept was above plan.Trigger.
+		least, most := plan.Trigger, s.Frequency
+		if around := m.Trace.Around(s.span()); len(around) > 0 {
+			first, last := around[0].Frequency, around[len(around)-1].Frequency
+			least, most = min(first, last), max(first, last)
+		}
+		if anyHolds(m.Known, s.At) && (s.Frequency < least-maxDisagreement || s.Frequency > most+maxDisagreement) {
+			return s, true
+		}
+	}
+	return Sample{}, false
+}
+
+// Near returns the events whose bounds or series depend on the trace in a span.
+func (m *Meter) Near(s Span) []Event { return meeting(m.Events, s.widened(mergeGap+MaxGap)) }
+
+// Event returns the event with the given id, or nil.
+func (m *Meter) Event(id EventID) *Event {
+	if i := slices.IndexFunc(m.Events, func(e Event) bool { return e.ID == id }); i >= 0 {
+		return &m.Events[i]
+	}
+	return nil
+}
+
+// Latest returns the recent samples that are later than t.
+func (m *Meter) Latest(t unit.UTC) Trace {
+	if len(m.Trace) == 0 {
+		return nil
+	}
+	return m.Trace[m.Trace.search(max(t+1, m.Trace.span().To.Add(-Recent))):]
+}
+
+// frozen reports whether a closed statement rests on the trace at t.
+func (m *Meter) frozen(t unit.UTC) bool {
+	return slices.ContainsFunc(m.Near(Span{t, t}), func(e Event) bool {
+		return e.Closed && (e.Shown().Holds(t) || m.Trace.Around(e.Shown()).span().Holds(t))
+	})
+}
+
+// know notes that some stretches have been posted. It returns those, and the
+// ones that are no longer worth keeping as a result.
+func (m *Meter) know(posted []Span) (touched []Span) {
+	touched = slices.Clone(posted)
+	wasRecent := m.recent()
+	m.Known = union(append(m.Known, posted...), MaxGap)
+	if from := m.recent().From; from > wasRecent.From {
+		touched = append(touched, Span{wasRecent.From, min(from, wasRecent.To)})
+	}
+	forgotten := max(len(m.Known)-maxKnown, 0)
+	for _, s := range m.Known[:forgotten] {
+		touched = append(touched, Span{s.From, s.From}, Span{s.To, s.To})
+	}
+	m.Known = slices.Delete(m.Known, 0, forgotten)
+	return touched
+}
+
+func (m *Meter) recent() Span {
+	if len(m.Known) == 0 {
+		return Span{}
+	}
+	newest := m.Known[len(m.Known)-1].To
+	return Span{newest.Add(-Recent), newest}
+}
+
+// open returns the times next to which samples may still come.
+func (m *Meter) open() []Span {
+	open := []Span{m.recent()}
+	for _, known := range m.Known {
+		open = append(open, Span{known.From, known.From.Add(margin)}, Span{known.To.Add(-margin), known.To})
+	}
+	return union(open, 0)
+}
+
+// review works out afresh the stays near the touched spans, and what to keep there.
+func (m *Meter) review(touched []Span, samples Trace) {
+	spans, open := m.wholeStays(touched), m.open()
+	traces := make([]Trace, len(spans))
+	var found []Event
+	for i, s := range spans {
+		context := withContext(s)
+		traces[i] = m.Trace.during(context).merged(samples.during(context)).withLongStaysEnded()
+		for _, run := range traces[i].runs() {
+			found = append(found, meeting(stays(run), s)...)
+		}
+	}
+
+	var events, nearMisses []Event
+	for _, stay := range found {
+		switch {
+		case stay.Crossing != 0:
+			events = append(events, stay)
+		case anyMeets(open, stay.stay()):
+			nearMisses = append(nearMisses, stay)
+		}
+	}
+	m.replaceEvents(spans, events)
+	m.NearMisses = splice(m.NearMisses, spans, nearMisses, Event.stay)
+
+	var kept Trace
+	for i, s := range spans {
+		for _, run := range traces[i].runs() {
+			kept = m.appendThinned(kept, run, s.widened(margin), open)
+		}
+		spans[i] = withContext(s)
+	}
+	m.Trace = splice(m.Trace, spans, kept, Sample.span)
+}
+
+// withContext returns the trace that is read to review a span: a margin that
+// may be thinned, and another in which its samples have their neighbours.
+func withContext(s Span) Span { return s.widened(2 * margin) }
+
+// wholeStays widens the touched spans to take in every stay that they can
+// affect. It joins those whose contexts would overlap.
+func (m *Meter) wholeStays(touched []Span) []Span {
+	spans := make([]Span, len(touched))
+	for i, s := range touched {
+		s = s.widened(margin)
+		spans[i] = s
+		for _, near := range [][]Event{meeting(m.Events, s), meeting(m.NearMisses, s)} {
+			if len(near) > 0 {
+				spans[i].From = min(spans[i].From, near[0].Start)
+				spans[i].To = max(spans[i].To, near[len(near)-1].End)
+			}
+		}
+	}
+	return union(spans, 4*margin)
+}
+
+// replaceEvents puts found in place of the open events that meet the spans. An
+// event keeps its id as it grows, and of two that turn out to be one, the lower
+// id lives on.
+func (m *Meter) replaceEvents(spans []Span, found []Event) {
+	var events []Event
+	taken := make(map[EventID]bool)
+	for _, e := range found {
+		old := meeting(m.Events, e.stay())
+		if slices.ContainsFunc(old, func(o Event) bool { return o.Closed }) {
+			continue
+		}
+		for _, o := range old {
+			if !taken[o.ID] && (e.ID == 0 || o.ID < e.ID) {
+				e.ID = o.ID
+			}
+		}
+		if e.ID == 0 {
+			m.LastID++
+			e.ID = m.LastID
+		}
+		taken[e.ID] = true
+		events = append(events, e)
+	}
+	for _, s := range spans {
+		for _, o := range meeting(m.Events, s) {
+			if o.Closed && !taken[o.ID] {
+				taken[o.ID] = true
+				events = append(events, o)
+			}
+		}
+	}
+	slices.SortFunc(events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	m.Events = splice(m.Events, spans, events, Event.stay)
+}
+
+// appendThinned appends those of a run's samples that are worth keeping, and
+// all that lie outside the given span.
+func (m *Meter) appendThinned(kept, run Trace, s Span, open []Span) Trace {
+	near := run.span().widened(margin)
+	stays := slices.Concat(meeting(m.Events, near), meeting(m.NearMisses, near))
+	slices.SortFunc(stays, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
+	recent := m.recent()
+	for i, sample := range run {
+		for len(stays) > 1 && stays[1].Start.Sub(sample.At) <= sample.At.Sub(stays[0].End) {
+			stays = stays[1:] // the next one is nearer
+		}
+		wanted, nadir, step := anyHolds(open, sample.At), false, grain
+		if len(stays) > 0 {
+			stay := &stays[0]
+			wanted = wanted || stay.stay().widened(margin).Holds(sample.At)
+			if stay.stay().Holds(sample.At) {
+				nadir = sample.Frequency == stay.Nadir && (i == 0 || run[i-1].Frequency > sample.Frequency)
+				if sample.At.Sub(stay.Start) > coarseAfter && !recent.Holds(sample.At) {
+					step = coarseGrain
+				}
+			}
+		}
+		if !s.Holds(sample.At) || wanted && (nadir || run.telling(i, step)) || m.frozen(sample.At) {
+			kept = append(kept, sample)
+		}
+	}
+	return kept
+}
+
+// withLongStaysEnded drops samples to leave a hole wherever a stay has gone on
+// for longestStay or maxStaySamples. What follows the hole is a new stay.
+func (tr Trace) withLongStaysEnded() Trace {
+	if len(tr) == 0 || len(tr) <= maxStaySamples && tr.span().length() <= longestStay {
+		return tr
+	}
+	var holes []Span
+	for _, run := range tr.runs() {
+		for _, stay := range stays(run) {
+			for rest := stay.stay(); rest.From <= rest.To; {
+				allowed := run.during(Span{rest.From, min(rest.To, rest.From.Add(longestStay))})
+				if len(allowed) == 0 || len(allowed) <= maxStaySamples && rest.length() <= longestStay {
+					break
+				}
+				last := allowed[min(len(allowed), maxStaySamples)-1].At
+				holes = append(holes, Span{last + 1, last.Add(MaxGap)})
+				rest.From = last.Add(MaxGap) + 1
+			}
+		}
+	}
+	holes = union(holes, 0)
+	return slices.DeleteFunc(tr, func(s Sample) bool { return anyHolds(holes, s.At) })
+}
+
+// telling reports whether sample i says something that its neighbours do not.
+func (tr Trace) telling(i int, grain time.Duration) bool {
+	if i == 0 || i == len(tr)-1 || tr.leap(i) != 0 || tr.leap(i+1) != 0 {
+		return true
+	}
+	before, s, after := tr[i-1], tr[i], tr[i+1]
+	ms := unit.UTC(grain.Milliseconds())
+	return before.At/ms != s.At/ms || after.At-s.At > 2*ms || before.band() != s.band() || s.band() != after.band()
+}
+
+// band counts the levels that a sample has passed.
+func (s Sample) band() int {
+	switch {
+	case s.Frequency <= plan.Trigger:
+		return 2
+	case s.Frequency < plan.Release:
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,298 @@
+package settlement
+
+import (
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	"pgregory.net/rapid"
+
+	"prearm/protocol/unit"
+)
+
+const zero unit.UTC = 1_800_000_000_000
+
+func at(seconds float64) unit.UTC { return zero + unit.UTC(seconds*1000+0.5) }
+
+// corners makes a trace from seconds and hertz in turn.
+func corners(values ...float64) (tr Trace) {
+	for pair := range slices.Chunk(values, 2) {
+		tr = append(tr, Sample{at(pair[0]), unit.FromHz(pair[1])})
+	}
+	return tr
+}
+
+func (tr Trace) sampled(step time.Duration) (dense Trace) {
+	for t := tr[0].At; t <= tr[len(tr)-1].At; t = t.Add(step) {
+		dense = append(dense, Sample{t, tr.At(t)})
+	}
+	return dense
+}
+
+func (tr Trace) later(d time.Duration) Trace {
+	tr = slices.Clone(tr)
+	for i := range tr {
+		tr[i].At = tr[i].At.Add(d)
+	}
+	return tr
+}
+
+func metered(traces ...Trace) *Meter {
+	var m Meter
+	for _, tr := range traces {
+		m.Add(tr)
+	}
+	return &m
+}
+
+var (
+	dip         = corners(0, 50, 20, 50, 22, 49.6, 28, 49.6, 30, 50, 40, 50)
+	onlyItsStay = cmpopts.IgnoreFields(Event{}, "ID")
+)
+
+func TestWhatMakesAnEvent(t *testing.T) {
+	event := func(start, crossing, end, nadir float64, over bool) Event {
+		return Event{Start: at(start), Crossing: at(crossing), End: at(end), Nadir: unit.FromHz(nadir), Over: over}
+	}
+	for name, c := range map[string]struct {
+		trace Trace
+		want  []Event
+	}{
+		"a dip":                  {dip, []Event{event(20.75, 21, 29.25, 49.6, true)}},
+		"a near miss":            {corners(0, 50, 10, 49.801, 20, 50, 30, 50), nil},
+		"a touch":                {corners(0, 50, 4, 49.8, 8, 50, 20, 50), []Event{event(3, 4, 5, 49.8, true)}},
+		"one that has not ended": {corners(0, 50, 2, 49.6, 9, 49.7), []Event{event(0.75, 1, 9, 49.6, false)}},
+		"one that may yet merge": {corners(0, 50, 4, 49.8, 8, 50, 9.9, 50), []Event{event(3, 4, 5, 49.8, false)}},
+		"stays 4.9 s apart": {
+			corners(0, 50, 4, 49.8, 5, 49.85, 7, 49.9, 9.9, 49.85, 11, 49.84, 12, 49.85, 20, 50),
+			[]Event{event(3, 4, 12, 49.8, true)},
+		},
+		"stays 5 s apart": {
+			corners(0, 50, 4, 49.8, 5, 49.85, 7, 49.9, 10, 49.85, 11, 49.8, 12, 49.85, 20, 50),
+			[]Event{event(3, 4, 5, 49.8, true), event(10, 11, 12, 49.8, true)},
+		},
+		"a hole is not bridged": {corners(0, 49.7, 31, 50), []Event{event(0, 0, 0, 49.7, false)}},
+	} {
+		if diff := cmp.Diff(c.want, metered(c.trace).Events, onlyItsStay); diff != "" {
+			t.Errorf("%s: (-want +got)\n%s", name, diff)
+		}
+	}
+}
+
+// spiked returns the trace with n samples, from the given second on, at another frequency.
+func (tr Trace) spiked(second float64, n int, hz float64) Trace {
+	tr = slices.Clone(tr)
+	for i := range n {
+		tr[tr.search(at(second))+i].Frequency = unit.FromHz(hz)
+	}
+	return tr
+}
+
+func TestAWildSampleIsNoEvent(t *testing.T) {
+	calm, low := corners(0, 50, 40, 50), corners(0, 50, 5, 49.83, 30, 49.83, 32, 50, 40, 50)
+	for name, c := range map[string]struct {
+		grid       Trace
+		step       time.Duration
+		second, hz float64
+		samples    int
+		real       bool
+	}{
+		"one sample":           {calm, Tick, 10, 49, 1, false},
+		"two samples":          {calm, Tick, 10, 49, 2, false},
+		"one sample at 10 Hz":  {calm, 2 * Tick, 10, 48.86, 1, false},
+		"the first sample":     {calm, Tick, 0, 49, 1, false},
+		"in a near miss":       {low, Tick, 10, 49, 1, false},
+		"just before an event": {dip, Tick, 18, 49, 1, false},
+		"in an event":          {dip, Tick, 25, 48, 1, false},
+		"three trip devices":   {calm, Tick, 10.05, 49, 3, true},
+		"so do two at 10 Hz":   {calm, 2 * Tick, 10, 49, 2, true},
+		"and one at 1 Hz":      {calm, time.Second, 10, 48.5, 1, true},
+		"and one at 15 s":      {calm, 15 * time.Second, 15, 49.7, 1, true},
+		"a graze":              {corners(0, 49.81, 40, 49.81), Tick, 10, 49.8, 1, true},
+	} {
+		clean := c.grid.sampled(c.step)
+		trace := clean.spiked(c.second, c.samples, c.hz)
+		for _, size := range []int{1, 2, 7, len(trace)} {
+			pieces := slices.Collect(slices.Chunk(trace, size))
+			if c.second == 0 && size == 1 {
+				continue // a sample with no neighbour has to be believed
+			}
+			m, want := metered(slices.Concat(pieces, pieces)...), metered(clean)
+			if c.real {
+				if len(m.Events) != 1 || m.Events[0].Nadir != unit.FromHz(c.hz) {
+					t.Errorf("%s, %d at a time: events = %+v, want one", name, size, m.Events)
+				}
+			} else if diff := cmp.Diff(want.Events, m.Events); diff != "" || m.LastID != want.LastID {
+				t.Errorf("%s, %d at a time: %d ids were used (-clean +wild)\n%s", name, size, m.LastID, diff)
+			}
+		}
+	}
+}
+
+// wander draws an hour or so of a grid that keeps coming near the levels.
+func wander(t *rapid.T) Trace {
+	levels := rapid.SampledFrom([]float64{50, 50, 50, 49.95, 49.86, 49.85, 49.84, 49.81, 49.8, 49.6})
+	var values []float64
+	for now := 0.0; len(values) < 160; now += rapid.SampledFrom([]float64{1, 2, 4, 7, 20, 90, 300}).Draw(t, "seconds") {
+		values = append(values, now, levels.Draw(t, "hz"))
+	}
+	return corners(values...).sampled(rapid.SampledFrom([]time.Duration{100 * time.Millisecond, time.Second}).Draw(t, "step"))
+}
+
+func TestTheOrderOfImportsDoesNotMatter(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		trace := wander(t)
+		for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(trace)-1), 0, 20).Draw(t, "wild") {
+			trace[i].Frequency = 49_000
+		}
+		want := slices.DeleteFunc(stays(trace), func(e Event) bool { return e.Crossing == 0 })
+
+		// A piece that is shorter than MaxGap is bridged until it comes.
+		perMinute := int(time.Minute / trace[1].At.Sub(trace[0].At))
+		pieces := slices.Collect(slices.Chunk(trace, perMinute*rapid.IntRange(1, 15).Draw(t, "minutes")))
+		pieces = append(pieces, rapid.SliceOfN(rapid.SampledFrom(pieces), 0, 5).Draw(t, "again")...)
+		m := metered(rapid.Permutation(pieces).Draw(t, "order")...)
+
+		if diff := cmp.Diff(want, m.Events, onlyItsStay, cmpopts.EquateEmpty()); diff != "" {
+			t.Fatalf("(-whole +in pieces)\n%s", diff)
+		}
+		for i, e := range m.Events {
+			if i > 0 && m.Events[i-1].End >= e.Start {
+				t.Fatalf("event %d overlaps the one before", i)
+			}
+			if kept := m.Trace.Around(e.Shown()); len(kept.runs()) != 1 || kept[0].At > max(e.Shown().From, trace[0].At) {
+				t.Fatalf("the trace round event %d was not kept", i)
+			}
+		}
+	})
+}
+
+func TestAnEventKeepsItsIdAsTheTraceComesIn(t *testing.T) {
+	var m Meter
+	for second := range slices.Chunk(dip.sampled(Tick), 20) {
+		if m.Add(second); len(m.Events) > 1 || m.LastID > 1 {
+			t.Fatalf("at %v there are events %v", second[0].At, m.Events)
+		}
+	}
+	if diff := cmp.Diff(metered(dip.sampled(Tick)).Events, m.Events); diff != "" {
+		t.Errorf("(-imported +live)\n%s", diff)
+	}
+}
+
+func TestTwoHalvesOfAnEventBecomeOne(t *testing.T) {
+	long := corners(0, 50, 10, 49.6, 190, 49.6, 200, 50, 240, 50).sampled(time.Second)
+	m := metered(long[150:], long[:50])
+	if len(m.Events) != 2 {
+		t.Fatalf("with a hole there are %d events, want 2", len(m.Events))
+	}
+	if m.Add(long); len(m.Events) != 1 || m.Events[0].ID != 1 || m.Event(2) != nil {
+		t.Errorf("events = %v, want only the first", m.Events)
+	}
+}
+
+func TestAClosedEventNeverChanges(t *testing.T) {
+	m := metered(dip)
+	m.Events[0].Closed = true
+	closed, sum := m.Events[0], m.Trace.Around(m.Events[0].Shown()).Sum()
+
+	m.Add(corners(25, 49, 33, 49.5))
+	m.Add(corners(41, 50, 42, 49.7, 43, 50, 60, 50))
+	m.Add(corners(60, 50, 3000, 50).sampled(time.Second))
+
+	if m.Events[0] != closed || m.Trace.Around(closed.Shown()).Sum() != sum {
+		t.Errorf("the closed event became %v, with the trace %v", m.Events[0], m.Trace.Around(closed.Shown()))
+	}
+	if len(m.Events) != 2 || m.Events[1].Start <= closed.End {
+		t.Errorf("events = %v, want a second after the first", m.Events)
+	}
+}
+
+func TestCalmAndHolesAreForgotten(t *testing.T) {
+	var m Meter
+	hour := corners(0, 50, 1000, 50, 1010, 49.82, 1020, 50, 3599, 50).sampled(time.Second)
+	for i := range 100 {
+		m.Add(hour.later(time.Duration(i) * time.Hour))
+	}
+	if most := int((Recent + 2*margin) / time.Second); len(m.Trace) > most {
+		t.Errorf("100 calm hours left %d samples, want at most %d", len(m.Trace), most)
+	}
+	for i := range 4 * maxKnown {
+		m.Add(hour[:10].later(time.Duration(101+i) * time.Hour))
+	}
+	if len(m.Trace) > 10*maxKnown {
+		t.Errorf("a meter that keeps dropping out left %d samples", len(m.Trace))
+	}
+}
+
+func TestAStuckMeterGrowsSlowly(t *testing.T) {
+	var m Meter
+	hour := corners(0, 49.7, 3599.95, 49.7).sampled(Tick)
+	for i := range 10 {
+		m.Add(hour.later(time.Duration(i) * time.Hour))
+	}
+	if len(m.Events) != 1 || len(m.Trace) > 20_000 {
+		t.Errorf("ten hours left %d events and %d samples", len(m.Events), len(m.Trace))
+	}
+}
+
+func TestMeasuredTraces(t *testing.T) {
+	dir := os.Getenv("PREARM_DATA")
+	if dir == "" {
+		t.Skip("set PREARM_DATA to a folder with the measured traces")
+	}
+	for name, want := range map[string]struct {
+		crossing float64
+		nadir    unit.Millihertz
+		over     bool
+	}{
+		"gb-2019-08-09.csv":          {155, 48_787, true},
+		"gb-2019-03-04-ordinary.csv": {319, 49_787, true}, // two dips in one stay
+		"nordic-2026-06-01.csv":      {8.6, 49_648, false},
+		"iberia-2025-04-28.csv":      {918.2, 47_476, false},
+	} {
+		file, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		rows, _ := csv.NewReader(file).ReadAll()
+		file.Close()
+		var values []float64
+		for _, row := range rows[1:] {
+			seconds, _ := strconv.ParseFloat(row[0], 64)
+			if hz, _ := strconv.ParseFloat(row[1], 64); hz > 0 { // one recording has gaps
+				values = append(values, seconds, hz)
+			}
+		}
+		events := metered(corners(values...)).Events
+		if len(events) != 1 || events[0].Crossing.Sub(at(want.crossing)).Abs() > time.Second || events[0].Nadir != want.nadir || events[0].Over != want.over {
+			t.Errorf("%s: events = %+v, want one like %+v", name, events, want)
+		}
+	}
+}
+
+func FuzzTrace(f *testing.F) {
+	text, _ := dip.MarshalText()
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var trace, again Trace
+		if trace.UnmarshalText(text) != nil {
+			return
+		}
+		text, _ = trace.MarshalText()
+		if err := again.UnmarshalText(text); err != nil || !slices.Equal(trace, again) {
+			t.Fatalf("%v came back as %v, %v", trace, again, err)
+		}
+		m := metered(trace[len(trace)/2:], trace)
+		for _, e := range m.Events {
+			if len(m.Trace.Around(e.Shown())) == 0 {
+				t.Fatalf("event %+v has no trace", e)
+			}
+		}
+	})
+}

@@ -1,0 +1,210 @@
+package settlement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A square is a dip with steep sides.
+type square struct{ at, seconds, hz float64 }
+
+func surroundingsOf(squares ...square) Surroundings {
+	points := []float64{0, 50}
+	for _, s := range squares {
+		for points[len(points)-2] < s.at-20 {
+			points = append(points, points[len(points)-2]+15, 50)
+		}
+		points = append(points, s.at-0.05, 50, s.at+0.05, s.hz)
+		for t := s.at + 15; t < s.at+s.seconds-1; t += 15 {
+			points = append(points, t, s.hz)
+		}
+		points = append(points, s.at+s.seconds-0.05, s.hz, s.at+s.seconds+0.05, 50)
+	}
+	for points[len(points)-2] < 2000 { // beyond every report's bounds, so that none can lie in a hole
+		points = append(points, points[len(points)-2]+15, 50)
+	}
+	return metered(corners(points...).sampled(Tick)).Surroundings(Span{0, endOfTime})
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s*1000) * time.Millisecond }
+
+// seen is what a device reports of a square, but for when it was.
+func (s square) seen() checkin.Report {
+	return checkin.Report{Duration: seconds(s.seconds) + plan.ReleaseDwell, Depth: plan.Trigger - unit.FromHz(s.hz)}
+}
+
+func (s square) between(from, to float64) checkin.Report {
+	r := s.seen()
+	r.Dating = checkin.Dating{NotBefore: checkin.Moment{Time: at(from)}, NotAfter: checkin.Moment{Time: at(to)}}
+	return r
+}
+
+func (s square) dated(date, doubt float64) checkin.Report {
+	r := s.seen()
+	r.Crossing, r.Dating.Doubt = at(date), seconds(doubt)
+	return r
+}
+
+func changed(r checkin.Report, change func(*checkin.Report)) checkin.Report {
+	change(&r)
+	return r
+}
+
+func place(around Surroundings, reports ...checkin.Report) []Placement {
+	var filed []*shard.Filed
+	for i, r := range reports {
+		r.Number = checkin.ReportNumber(i + 1)
+		filed = append(filed, &shard.Filed{Report: r})
+	}
+	return NewPlacer(around, new(shard.Extract)).Place(filed)
+}
+
+func TestPlacing(t *testing.T) {
+	twin, long, deep := square{100, 4, 49.6}, square{200, 20, 49.6}, square{300, 4, 49.3}
+	around := surroundingsOf(twin, square{130, 4, 49.6}, square{170, 4, 49.6}, long, deep)
+	const none, several = 0, -1
+	after := func(gap float64) func(*checkin.Report) {
+		return func(r *checkin.Report) { r.Dating.Gap = seconds(gap) }
+	}
+	for name, c := range map[string]struct {
+		reports []checkin.Report
+		want    []int
+	}{
+		"a good date":                      {[]checkin.Report{twin.dated(130, 0.1)}, []int{2}},
+		"a good date, and a faulty sensor": {[]checkin.Report{deep.dated(131, 0.1)}, []int{2}},
+		"a false trip near an event":       {[]checkin.Report{square{0, 0.3, 49.79}.dated(127, 0.1)}, []int{none}},
+		"a meter that is 5 s out":          {[]checkin.Report{twin.dated(125, 0.1)}, []int{2}},
+		"the times before and after":       {[]checkin.Report{twin.between(110, 150)}, []int{2}},
+		"nothing between them":             {[]checkin.Report{twin.between(140, 160)}, []int{none}},
+		"its length":                       {[]checkin.Report{long.between(1, 400)}, []int{4}},
+		"its depth":                        {[]checkin.Report{deep.between(1, 400)}, []int{5}},
+		"a month's drift":                  {[]checkin.Report{long.dated(330, 1300)}, []int{4}},
+		"twins":                            {[]checkin.Report{twin.between(90, 150)}, []int{several}},
+		"twins, in order":                  {[]checkin.Report{twin.between(90, 150), twin.between(90, 150)}, []int{1, 2}},
+		"two of triplets":                  {[]checkin.Report{twin.between(1, 400), twin.between(1, 400)}, []int{several, several}},
+		"two of triplets, and their gap":   {[]checkin.Report{twin.between(1, 400), changed(twin.between(1, 400), after(40))}, []int{2, 3}},
+		"a twin, and the gap to another":   {[]checkin.Report{twin.between(1, 400), changed(deep.between(1, 400), after(170))}, []int{2, 5}},
+		"a gap that their shapes contradict": {
+			[]checkin.Report{deep.between(1, 400), changed(deep.between(1, 400), after(100))}, []int{none, none},
+		},
+		"neither of those two tells on a third": {
+			[]checkin.Report{twin.between(1, 400), changed(deep.between(1, 400), after(130)), changed(deep.between(1, 400), after(100))},
+			[]int{several, none, none},
+		},
+		"the time after a false trip, and the gap to it": {
+			[]checkin.Report{twin.between(90, 150), changed(square{0, 0.3, 49.79}.between(120, 150), after(45))}, []int{1, none},
+		},
+		"a date outweighs a shape": {
+			[]checkin.Report{twin.dated(130, 0.1), changed(deep.between(1, 400), after(40))}, []int{2, none},
+		},
+		"power lost in mid-dip": {
+			[]checkin.Report{changed(long.between(1, 400), func(r *checkin.Report) { r.Duration, r.EarlyEnd = 17*time.Second, true })}, []int{4},
+		},
+		"a sensor lost in mid-dip, which goes on for ten seconds": {
+			[]checkin.Report{changed(long.between(150, 250), func(r *checkin.Report) { r.Duration, r.EarlyEnd = 9*time.Second, true })}, []int{several},
+		},
+		"power lost at that length": {
+			[]checkin.Report{changed(long.between(150, 250), func(r *checkin.Report) { r.Duration, r.EarlyEnd, r.PowerLost = 9*time.Second, true, true })}, []int{4},
+		},
+		"too deep for a flat dip": {
+			[]checkin.Report{changed(twin.between(110, 150), func(r *checkin.Report) { r.Depth += 80 })}, []int{none},
+		},
+		"a boot in mid-dip": {
+			[]checkin.Report{changed(long.between(205, 215), func(r *checkin.Report) { r.Duration, r.LateStart = 11*time.Second, true })}, []int{4},
+		},
+	} {
+		var got []int
+		for _, p := range place(around, c.reports...) {
+			if p.Ambiguous() {
+				got = append(got, several)
+			} else {
+				got = append(got, int(p.Event))
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: placed in %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAReportIsNotPlacedIfItMayLieBeyondTheHorizon(t *testing.T) {
+	only := square{100, 4, 49.6}
+	around := surroundingsOf(only)
+	around.Horizon.To = at(300)
+	if p := place(around, only.between(1, 400))[0]; !p.Ambiguous() {
+		t.Errorf("it was placed in event %d", p.Event)
+	}
+}
+
+// Dips are drawn from so few shapes that most have a twin. Whatever a device
+// saw of them and knew of the time, a report's true event is never ruled out.
+func TestNoReportIsPlacedInAnotherEvent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func(name string, from ...float64) float64 { return rapid.SampledFrom(from).Draw(t, name) }
+		var squares []square
+		for now := 30.0; len(squares) < 8; {
+			s := square{now, draw("length", 2, 4, 20), draw("hz", 49.75, 49.6)}
+			squares = append(squares, s)
+			now += s.seconds + draw("calm", 6, 10, 30)
+		}
+		around := surroundingsOf(squares...)
+
+		var reports []checkin.Report
+		var events []EventID
+		var lastCrossing float64
+		for i, s := range squares {
+			if rapid.Bool().Draw(t, "off") {
+				continue
+			}
+			late, early := draw("late", 0, 0, s.seconds/3), draw("early", 0, 0, 1+s.seconds/3)
+			crossing := s.at + late
+			r := s.between(crossing-draw("before", 0, 29), crossing+draw("after", 0, 40, 400))
+			if doubt := draw("doubt", 0, 0.1, 8, 25); doubt > 0 {
+				r = s.dated(crossing+doubt*draw("error", -1, 0, 1), doubt)
+			}
+			r.Duration -= seconds(late + early)
+			r.LateStart, r.EarlyEnd = late > 0, early > 0
+			if len(reports) > 0 && rapid.Bool().Draw(t, "same boot") {
+				r.Dating.Gap = seconds(crossing - lastCrossing)
+			}
+			reports, events = append(reports, r), append(events, EventID(i+1))
+			lastCrossing = crossing
+		}
+		for i, p := range place(around, reports...) {
+			if !slices.ContainsFunc(p.options, func(o option) bool { return o.event == events[i] }) {
+				t.Fatalf("report %d is of event %d, but its options are %v", i+1, events[i], p.options)
+			}
+		}
+	})
+}
+
+// The device may have answered a second dip while the meter was silent.
+func TestAReportIsNotPlacedIfItMayLieInAHole(t *testing.T) {
+	only := square{100, 4, 49.6}
+	recorded := corners(0, 50, 99.95, 50, 100.05, 49.6, 103.95, 49.6, 104.05, 50, 150, 50).sampled(Tick)
+	meter := metered(slices.Concat(recorded, corners(300, 50, 400, 50).sampled(Tick)))
+	around := meter.Surroundings(Span{0, endOfTime})
+	for _, c := range []struct {
+		report checkin.Report
+		placed bool
+	}{
+		{only.between(1, 140), true}, {only.between(1, 390), false}, {only.dated(200, 120), false},
+	} {
+		placer := NewPlacer(around, new(shard.Extract))
+		p := placer.Place([]*shard.Filed{{Report: c.report}})[0]
+		if (p.Event == 1) != c.placed || !c.placed && !placer.mayBeIn(&p, meter.Events[0]) {
+			t.Errorf("%+v has the options %+v", c.report.Dating, p.options)
+		}
+		if again := place(around.Within(placer.Reach), c.report)[0]; again.Event != p.Event {
+			t.Errorf("%+v is in event %d, and by what a revision keeps in %d", c.report.Dating, p.Event, again.Event)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A Sale is the contract as a whole, from one moment on.
+type Sale struct {
+	From    unit.UTC
+	Product contract.Product
+	Share   unit.Watts
+}
+
+// SameTerms reports whether two sales ask for the same, whenever they were made.
+func (s Sale) SameTerms(other Sale) bool { return s.Product == other.Product && s.Share == other.Share }
+
+// A Revision is one version of an event's statement. It holds no records: it
+// is a cut through the shards' logs, from which any node derives the same ones.
+type Revision struct {
+	Number int // from 1; zero for a draft
+	Made   unit.UTC
+	// Closed says that it was made final. It stays so if the event is reopened.
+	Closed bool
+	// Event, Trace and Sale are what it was made from, besides the reports.
+	Event Event
+	Trace uint32 // a Trace.Sum
+	Sale  Sale
+	// Around holds the events among which its reports were placed.
+	Around Surroundings
+	// Longest, times a device's rating, is the most energy that its record can have.
+	Longest  time.Duration
+	Excluded Exclusions
+
+	Cuts    []Cut      // in order of shard
+	Lacking []shard.ID // could not be heard
+
+	Score, Lenient Score
+	Peak           unit.Watts
+}
+
+// A Cut is a place in one shard's log, and the totals up to there.
+type Cut struct {
+	Shard   shard.ID
+	Through uint64
+	Totals  Totals
+	// FirstMinute is the earliest of the shard's index that was read. Retention keeps it for a closed revision.
+	FirstMinute int64 `json:",omitempty"`
+}
+
+// Cut returns the revision's cut of a shard, if it has one.
+func (r *Revision) Cut(id shard.ID) (Cut, bool) {
+	if i := slices.IndexFunc(r.Cuts, func(c Cut) bool { return c.Shard == id }); i >= 0 {
+		return r.Cuts[i], true
+	}
+	return Cut{}, false
+}
+
+// Same reports whether two revisions say the same. Logs grow with every
+// check-in, so it is the figures that tell, and not the places.
+func (r *Revision) Same(other *Revision) bool {
+	return r.Event == other.Event && r.Trace == other.Trace && r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
+		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
+		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
+}
+
+// Covers reports whether r cuts every shard of an earlier revision, and none sooner.
+func (r *Revision) Covers(earlier *Revision) bool {
+	return !slices.ContainsFunc(earlier.Cuts, func(old Cut) bool {
+		cut, ok := r.Cut(old.Shard)
+		return !ok || cut.Through < old.Through
+	})
+}

@@ -1,0 +1,114 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// The Dynamic Containment method of 2021, in ticks and parts of the contract.
+const (
+	leastLag = int(200 * time.Millisecond / Tick)
+	mostLag  = int(550 * time.Millisecond / Tick)
+	// forgiven is how long an error must last to count.
+	forgiven = int(200 * time.Millisecond / Tick)
+
+	slowRampPercent = 10 // a tick: twice the contract a second
+	fastRampPercent = 20
+
+	fullPayError, noPayError = 0.03, 0.07
+)
+
+// A Score is the worst error in an event, as a part of the contract.
+type Score float64
+
+// K returns the pay factor.
+func (s Score) K() float64 {
+	return min(max((noPayError-float64(s))/(noPayError-fullPayError), 0), 1)
+}
+
+// A Chart is an event at each Tick: what the contract asked, and what the fleet did.
+type Chart struct {
+	From      unit.UTC
+	Frequency []unit.Millihertz
+	// Owed is the contract's curve at that frequency. Response should lie
+	// between Lower and Upper, which allow for lag and ramping.
+	Owed, Lower, Upper, Response []unit.Watts
+	Baseline                     unit.Watts
+	Sale                         Sale
+}
+
+// Chart sets a series against the contract.
+func (s *Series) Chart(trace Trace, sale Sale) *Chart {
+	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale}
+	c.Owed = owed(c.Frequency, sale)
+	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
+	return c
+}
+
+// band returns the bounds on a response that lags by least ticks or more, and
+// moves at most fastPercent of the contract in each.
+func (c *Chart) band(least, fastPercent int) (lowers, uppers []unit.Watts) {
+	slow, fast := c.Sale.Share.Percent(slowRampPercent), c.Sale.Share.Percent(fastPercent)
+	var lower, upper unit.Watts
+	for i := range c.Owed {
+		lagged := c.Owed[max(i-mostLag, 0) : max(i-least, 0)+1]
+		lower = min(max(slices.Min(lagged), lower-fast), lower+slow)
+		upper = min(max(slices.Max(lagged), upper-slow), upper+fast)
+		lowers, uppers = append(lowers, lower), append(uppers, upper)
+	}
+	return lowers, uppers
+}
+
+// owed applies the product's curve. The static product is held until release.
+func owed(frequency []unit.Millihertz, sale Sale) []unit.Watts {
+	curve := plan.Curve{Watts: sale.Share}
+	if sale.Product == contract.Droop {
+		curve.Shape = plan.Line
+	}
+	owed := make([]unit.Watts, len(frequency))
+	var calm time.Duration
+	for i, f := range frequency {
+		owed[i] = curve.At(f)
+		if calm += Tick; f <= plan.Release {
+			calm = 0
+		}
+		if curve.Shape == plan.Step && i > 0 && calm < plan.ReleaseDwell {
+			owed[i] = max(owed[i], owed[i-1])
+		}
+	}
+	return owed
+}
+
+// Time returns when tick i is.
+func (c *Chart) Time(i int) unit.UTC { return c.From + unit.UTC(i)*tickMillis }
+
+// Score judges the response while the event lasted. The staggered return of
+// load after it is a term of this contract, and no error.
+func (c *Chart) Score(e Event) Score { return c.score(e, c.Lower, c.Upper) }
+
+// LenientScore is Score with no penalty for being early, which the 2021 method has.
+func (c *Chart) LenientScore(e Event) Score {
+	lower, upper := c.band(0, 100)
+	return c.score(e, lower, upper)
+}
+
+func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
+	var outside []unit.Watts
+	for i, response := range c.Response {
+		if e.stay().Holds(c.Time(i)) {
+			outside = append(outside, max(lower[i]-response, response-upper[i], 0))
+		}
+	}
+	var worst unit.Watts
+	for i := forgiven; i <= len(outside); i++ {
+		worst = max(worst, slices.Min(outside[i-forgiven:i]))
+	}
+	if c.Sale.Share == 0 {
+		return 0
+	}
+	return Score(float64(worst) / float64(c.Sale.Share))
+}

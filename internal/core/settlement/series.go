@@ -1,0 +1,111 @@
+package settlement
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+const (
+	// Tick is the step of a series: 20 Hz.
+	Tick = 50 * time.Millisecond
+	// longestSeries bounds a series' memory, whatever the meter says.
+	longestSeries = 6 * time.Hour
+
+	tickMillis = unit.UTC(Tick / time.Millisecond)
+	microwatts = 1_000_000
+)
+
+// A Series sums the fleet's reported power at each Tick of an event.
+//
+// A straight line costs the same to add whatever its length, because only its
+// ends are noted. Sums are integers, so the order of adding does not matter.
+type Series struct {
+	From unit.UTC
+	// Baseline is what the reporting devices drew before they responded.
+	Baseline unit.Watts
+
+	jumps, bends []int64 // changes, at each tick, of the value and of its slope
+}
+
+// NewSeries returns an event's series, with nothing in it yet.
+func NewSeries(e Event) *Series {
+	shown := e.Shown()
+	from := shown.From - shown.From%tickMillis
+	ticks := min(shown.To.Sub(from), longestSeries)/Tick + 1
+	return &Series{From: from, jumps: make([]int64, ticks), bends: make([]int64, ticks)}
+}
+
+// Time returns when tick i is.
+func (s *Series) Time(i int) unit.UTC { return s.From + unit.UTC(i)*tickMillis }
+
+// Add adds the power of some records. Each tick takes only one of a device's
+// reports, so that however they are dated, it adds no more than its rating.
+func (s *Series) Add(records []Record) {
+	for _, r := range records {
+		from := s.From
+		for i, report := range r.Reports {
+			if i == 0 {
+				s.Baseline += min(max(report.Baseline, -r.Rating), r.Rating)
+			}
+			// A report may tell of load that is still off after its activation.
+			// From the next crossing on, that load is the next report's.
+			limit := s.Time(len(s.jumps))
+			if i+1 < len(r.Reports) {
+				limit = max(from, r.Reports[i+1].Crossing)
+			}
+			s.addReport(report, from, limit)
+			from = limit
+		}
+	}
+}
+
+func (s *Series) addReport(r *checkin.Report, from, limit unit.UTC) {
+	for i, point := range r.Power {
+		next := checkin.Breakpoint{After: r.Duration, Watts: point.Watts}
+		if i+1 < len(r.Power) {
+			next = r.Power[i+1]
+		}
+		t0, t1 := r.Crossing.Add(point.After), r.Crossing.Add(next.After)
+		first, end := s.tickFrom(max(t0, from)), s.tickFrom(min(t1, limit))
+		if first >= end {
+			continue
+		}
+		perMilli := int64(next.Watts-point.Watts) * microwatts / int64(t1-t0)
+		value := int64(point.Watts)*microwatts + perMilli*int64(s.Time(first)-t0)
+		slope := perMilli * int64(tickMillis)
+		s.jumps[first] += value
+		s.bends[first] += slope
+		if end < len(s.jumps) {
+			s.jumps[end] -= value + slope*int64(end-first)
+			s.bends[end] -= slope
+		}
+	}
+}
+
+// tickFrom returns the first tick at or after t.
+func (s *Series) tickFrom(t unit.UTC) int {
+	return int(min(max(t-s.From+tickMillis-1, 0)/tickMillis, unit.UTC(len(s.jumps))))
+}
+
+// Response returns the delivery against the baseline, at each tick.
+func (s *Series) Response() []unit.Watts {
+	response := make([]unit.Watts, len(s.jumps))
+	var value, slope int64
+	for i := range response {
+		value += slope + s.jumps[i]
+		slope += s.bends[i]
+		response[i] = unit.Watts(value / microwatts)
+	}
+	return response
+}
+
+// Frequency returns the trace's value at each tick.
+func (s *Series) Frequency(trace Trace) []unit.Millihertz {
+	frequency := make([]unit.Millihertz, len(s.jumps))
+	for i := range frequency {
+		frequency[i] = trace.At(s.Time(i))
+	}
+	return frequency
+}

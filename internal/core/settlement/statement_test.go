@@ -1,0 +1,269 @@
+package settlement
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/parquet-go/parquet-go"
+	"pgregory.net/rapid"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// theDip crosses at 21 s, and is over at 29.25 s.
+var theDip = metered(dip).Events[0]
+
+var aroundTheDip = metered(dip).Surroundings(theDip.Shown())
+
+func fold(x shard.Extract) []Record {
+	records, _ := Fold(theDip, aroundTheDip, x)
+	return records
+}
+
+// step reports a response that rises in 100 ms, after the given delay.
+func step(number checkin.ReportNumber, version plan.Version, watts unit.Watts, crossing float64, delay time.Duration) checkin.Report {
+	r := checkin.Report{Number: number, Version: version, Curve: plan.Curve{Watts: watts}, Baseline: 700, Crossing: at(crossing), Duration: 9 * time.Second}
+	if watts > 0 {
+		r.ToFull, r.Energy = delay+100*time.Millisecond, unit.Joules(watts)*8
+		r.Power = []checkin.Breakpoint{{After: delay}, {After: r.ToFull, Watts: watts}}
+	}
+	return r
+}
+
+type extract struct{ shard.Extract }
+
+func (x *extract) device(name string, reports ...checkin.Report) *shard.Member {
+	id := 1<<48 | checkin.DeviceID(len(x.Members)+1)
+	x.Members = append(x.Members, shard.Member{Applicant: shard.Applicant{ID: id, Name: name, Rating: unit.Megawatt}, Enrolled: at(0)})
+	for _, r := range reports {
+		x.Reports = append(x.Reports, shard.Filed{Device: id, Report: r})
+	}
+	return &x.Members[len(x.Members)-1]
+}
+
+func street() shard.Extract {
+	const prompt = 200 * time.Millisecond
+	undated := step(1, 7, 3000, 21, prompt)
+	undated.Crossing = 0
+	undated.Dating = checkin.Dating{NotBefore: checkin.Moment{Time: at(100)}, NotAfter: checkin.Moment{Time: at(200)}}
+
+	var x extract
+	x.device("armed", step(4, 7, 3000, 21, prompt))
+	x.device("spare", step(1, 7, 0, 21, prompt))
+	x.device("cut-off", step(1, 0, 80, 21, prompt))
+	x.device("silent")
+	x.device("twice", step(3, 9, 2000, 28, prompt), step(2, 0, 80, 21, prompt), step(3, 9, 2000, 28, prompt))
+	x.device("early-clock", step(1, 7, 3000, 12, prompt))
+	x.device("other-dip", step(1, 7, 3000, 45, prompt))
+	x.device("undated", undated)
+	x.device("enrolled-later").Enrolled = at(30)
+	x.device("revoked-before").Revoked = at(20)
+	x.device("revoked-after").Revoked = at(500)
+	return x.Extract
+}
+
+const streetCSV = `event,revision,device,name,region,kind,status,activations,reports,plan_version,share_w,baseline_w,crossing,to_full_ms,duration_ms,peak_w,energy_j,fallback_energy_j,excluded_because
+1,2,0001000000000001,armed,north,battery,delivered,1,4,7,3000,700,2027-01-15T08:00:21.000Z,300,9000,3000,24000,0,
+1,2,0001000000000002,spare,north,battery,no_share,1,1,7,0,700,2027-01-15T08:00:21.000Z,0,9000,0,0,0,
+1,2,0001000000000003,cut-off,north,battery,fallback,1,1,0,80,700,2027-01-15T08:00:21.000Z,300,9000,80,640,640,
+1,2,0001000000000004,silent,north,battery,missing,0,,,,,,,,,,,
+1,2,0001000000000005,twice,north,battery,delivered,2,2 3,9,2000,700,2027-01-15T08:00:28.000Z,300,18000,2000,16640,640,
+1,2,0001000000000006,early-clock,north,battery,delivered,1,1,7,3000,700,2027-01-15T08:00:21.125Z,300,9000,3000,24000,0,
+1,2,0001000000000007,other-dip,north,battery,unplaced,0,,,,,,,,,,,
+1,2,0001000000000008,undated,north,battery,missing,0,,,,,,,,,,,
+1,2,000100000000000b,revoked-after,north,battery,missing,0,,,,,,,,,,,
+`
+
+func export(t testing.TB, newTable func(io.Writer) Table, rows []Row) []byte {
+	var b bytes.Buffer
+	table := newTable(&b)
+	for _, err := range []error{table.Write(rows[:3]), table.Write(nil), table.Write(rows[3:]), table.Close()} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return b.Bytes()
+}
+
+func TestEveryEnrolledDeviceHasOneRecord(t *testing.T) {
+	records := fold(street())
+	rows := Rows(&Revision{Number: 2, Event: theDip}, "north", records)
+	if diff := cmp.Diff(streetCSV, string(export(t, NewCSV, rows))); diff != "" {
+		t.Errorf("(-want +got)\n%s", diff)
+	}
+	want := Totals{Devices: [Excluded + 1]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
+	if got := Total(records); got != want {
+		t.Errorf("totals = %+v, want %+v", got, want)
+	}
+}
+
+func TestParquetHoldsTheSameRecordsWithMissingAsNull(t *testing.T) {
+	rows := Rows(&Revision{Number: 2, Event: theDip}, "north", fold(street()))
+	file := export(t, NewParquet, rows)
+	read, err := parquet.Read[Row](bytes.NewReader(file), int64(len(file)))
+	if diff := cmp.Diff(rows, read); err != nil || diff != "" {
+		t.Errorf("%v (-written +read)\n%s", err, diff)
+	}
+	if !bytes.Equal(file, export(t, NewParquet, rows)) {
+		t.Error("the same records gave different bytes")
+	}
+}
+
+// powerAt is the obvious way to read a report.
+func powerAt(r *checkin.Report, t unit.UTC) float64 {
+	since := t.Sub(r.Crossing)
+	points := append(slices.Clone(r.Power), checkin.Breakpoint{After: r.Duration, Watts: r.Power[len(r.Power)-1].Watts})
+	for i := 1; i < len(points); i++ {
+		if a, b := points[i-1], points[i]; a.After <= since && since < b.After {
+			return float64(a.Watts) + float64(b.Watts-a.Watts)*float64(since-a.After)/float64(b.After-a.After)
+		}
+	}
+	return 0
+}
+
+func TestTheSeriesIsTheSumOfTheReports(t *testing.T) {
+	millis := func(t *rapid.T, most int) time.Duration {
+		return time.Duration(rapid.IntRange(0, most).Draw(t, "ms")) * time.Millisecond
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		var x extract
+		for range rapid.IntRange(1, 10).Draw(t, "devices") {
+			r := checkin.Report{Crossing: at(11).Add(millis(t, 28_000)), Duration: millis(t, 30_000)}
+			for after := millis(t, 500); len(r.Power) < 6; after += millis(t, 4000) {
+				r.Power = append(r.Power, checkin.Breakpoint{After: after, Watts: unit.Watts(rapid.IntRange(-5000, 1e6).Draw(t, "watts"))})
+			}
+			x.device("", r)
+		}
+		series := NewSeries(theDip)
+		for i := range x.Reports {
+			series.Add([]Record{{Member: &x.Members[i], Reports: []*checkin.Report{&x.Reports[i].Report}}})
+		}
+		for i, got := range series.Response() {
+			var want float64
+			for j := range x.Reports {
+				want += powerAt(&x.Reports[j].Report, series.Time(i))
+			}
+			if math.Abs(float64(got)-want) > 1.5 {
+				t.Fatalf("at tick %d the series has %d W, want %.1f", i, got, want)
+			}
+		}
+	})
+}
+
+func chartOf(product contract.Product, report checkin.Report) *Chart {
+	var x extract
+	x.device("", report)
+	series := NewSeries(theDip)
+	series.Add(fold(x.Extract))
+	return series.Chart(dip, Sale{Product: product, Share: unit.Megawatt})
+}
+
+func TestScore(t *testing.T) {
+	// ramp rises at three times the contract a second, inside the band.
+	ramp := func(watts unit.Watts) checkin.Report {
+		r := step(1, 1, watts, 21, 350*time.Millisecond)
+		r.Power[1].After = 700 * time.Millisecond
+		return r
+	}
+	line := step(1, 1, unit.Megawatt, 21, 0)
+	line.Power = []checkin.Breakpoint{
+		{After: 400 * time.Millisecond},
+		{After: 1400 * time.Millisecond, Watts: 666_667},
+		{After: 7400 * time.Millisecond, Watts: 666_667},
+		{After: 8400 * time.Millisecond},
+	}
+	for name, c := range map[string]struct {
+		product  contract.Product
+		report   checkin.Report
+		error, k float64
+	}{
+		"on time":              {contract.Static, ramp(unit.Megawatt), 0, 1},
+		"2% over":              {contract.Static, ramp(1020 * unit.Kilowatt), 0.02, 1},
+		"5% short":             {contract.Static, ramp(950 * unit.Kilowatt), 0.05, 0.5},
+		"all at 0.9 s":         {contract.Static, step(1, 1, unit.Megawatt, 21, 850*time.Millisecond), 0.3, 0},
+		"nothing":              {contract.Static, step(1, 1, 0, 21, 0), 1, 0},
+		"the line, 0.4 s late": {contract.Droop, line, 0, 1},
+	} {
+		if got := chartOf(c.product, c.report).Score(theDip); math.Abs(float64(got)-c.error) > 0.002 || math.Abs(got.K()-c.k) > 0.01 {
+			t.Errorf("%s: error %.3f and K %.2f, want %.3f and %.2f", name, got, got.K(), c.error, c.k)
+		}
+	}
+}
+
+func TestOnlyTheStrictScorePenalisesBeingEarly(t *testing.T) {
+	early := chartOf(contract.Static, step(1, 1, unit.Megawatt, 21, 0))
+	late := chartOf(contract.Static, step(1, 1, unit.Megawatt, 21, 850*time.Millisecond))
+	if early.Score(theDip).K() != 0 || early.LenientScore(theDip) != 0 || late.LenientScore(theDip) != late.Score(theDip) {
+		t.Errorf("early scores %v and %v, and late %v and %v", early.Score(theDip), early.LenientScore(theDip), late.Score(theDip), late.LenientScore(theDip))
+	}
+}
+
+func TestTheSeriesInTheOperatorsColumns(t *testing.T) {
+	var b strings.Builder
+	if err := chartOf(contract.Static, step(1, 1, 3000, 21, 0)).WriteCSV(&b); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{
+		"t,f_hz,baseline_mw,p_mw,availability\n2027-01-15T08:00:15.750Z,50.000,-0.000700,-0.000700,1\n2027-01-15T08:00:15.800Z,",
+		"\n2027-01-15T08:00:21.050Z,49.790,-0.000700,0.000800,1\n",
+		"\n2027-01-15T08:00:25.000Z,49.600,-0.000700,0.002300,1\n",
+	} {
+		if !strings.Contains(b.String(), want) {
+			t.Errorf("the file lacks %q", want)
+		}
+	}
+}
+
+func BenchmarkShard(b *testing.B) {
+	var x extract
+	for i := range topology.ShardSize {
+		x.device(fmt.Sprint("home-", i), step(1, plan.Version(i), unit.Watts(i%5000), 21+float64(i%100)/1000, 200*time.Millisecond))
+	}
+	for name, newTable := range map[string]func(io.Writer) Table{"csv": NewCSV, "parquet": NewParquet} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				file := export(b, newTable, Rows(&Revision{Event: theDip}, "north", fold(x.Extract)))
+				b.ReportMetric(float64(len(file))/topology.ShardSize, "bytes/record")
+			}
+		})
+	}
+}
+
+// Whatever one device reports, the statement is made, and no other record changes.
+func FuzzReport(f *testing.F) {
+	honest := step(1, 7, 3000, 21, 0)
+	f.Add(honest.Append(nil), int16(0))
+	f.Fuzz(func(t *testing.T, data []byte, late int16) {
+		var report checkin.Report
+		r := wire.NewReader(data)
+		if report.Read(&r); r.Failed() {
+			return
+		}
+		report.Crossing = theDip.Crossing + unit.UTC(late)
+		x := extract{street()}
+		x.device("liar", report)
+		records := fold(x.Extract)
+		rows := Rows(&Revision{Number: 2, Event: theDip}, "north", records)
+		if text := string(export(t, NewCSV, rows)); !strings.HasPrefix(text, streetCSV) || strings.Count(text[len(streetCSV):], "\n") != 1 {
+			t.Error(text)
+		}
+		series := NewSeries(theDip)
+		series.Add(records)
+		if score := series.Chart(metered(dip).Trace, Sale{Share: 5000}).Score(theDip); !(score.K() >= 0 && score.K() <= 1) {
+			t.Errorf("the pay factor is %v", score.K())
+		}
+	})
+}

@@ -1,0 +1,26 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"prearm/internal/core/ledger"
+	"prearm/protocol/checkin"
+)
+
+func TestAPanicNamesTheDeviceThatWasBeingServed(t *testing.T) {
+	s, id := New(1), Place("home", []ID{1})
+	entry := Entry{Stamp: ledger.Stamp{Term: 1}, Time: 1, Enroll: []Applicant{{ID: id, Name: "home", Rating: 1000}}}
+	s.Apply(1, 1, &entry, false)
+	s.roster.members = nil // as a bug might leave it
+	request := checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}}
+	entry.Enroll = nil
+	entry.CheckIns = Batch{}.Append(id, request.Append(nil))
+	defer func() {
+		if cause := fmt.Sprint(recover()); !strings.HasSuffix(cause, "while serving device "+id.String()) {
+			t.Errorf("the panic is %q", cause)
+		}
+	}()
+	s.Apply(2, 1, &entry, false)
+}

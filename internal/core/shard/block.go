@@ -1,0 +1,183 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+const (
+	// MaxDoubt is the most doubt that a report's date can have and not be vague.
+	MaxDoubt = 10 * time.Second
+	// maxCarry is how far a device can carry a time before its doubt is MaxDoubt.
+	maxCarry = 6 * time.Hour
+
+	// VagueMinutes is added to the minute in which a vague report was saved, to
+	// index it. Such a report may be of any event before then.
+	VagueMinutes = 1 << 40
+)
+
+// Vague reports whether a report's date is too poor to look it up by.
+func Vague(r *checkin.Report) bool { return r.Crossing == 0 || r.Dating.Doubt > MaxDoubt }
+
+// A Block is the reports that one log entry saved. They are archived together,
+// which makes a storm a few hundred writes instead of one for each device.
+type Block struct {
+	Data []byte
+	// Minutes are those in which the reports' crossings lie, as they were told,
+	// and for vague reports, the minute of saving plus VagueMinutes.
+	Minutes []int64
+}
+
+// Minute returns the number of the minute that t lies in.
+func Minute(t unit.UTC) int64 { return int64(t) / 60_000 }
+
+func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, now unit.UTC) {
+	b.Data = append(wire.Fixed(b.Data, id), encoded...)
+	minute := Minute(r.Crossing)
+	if Vague(r) {
+		minute = VagueMinutes + Minute(now)
+	}
+	if i, found := slices.BinarySearch(b.Minutes, minute); !found {
+		b.Minutes = slices.Insert(b.Minutes, i, minute)
+	}
+}
+
+// bound gives a report with no date the bounds that its device could not: it
+// came after the enrolment, and before now.
+func (s *Shard) bound(r *checkin.Report, position int) {
+	if r.Crossing != 0 {
+		return
+	}
+	if m := &s.roster.members[position]; r.Dating.NotBefore.Time == 0 {
+		r.Dating.NotBefore = checkin.Moment{Era: s.timeline.EraOf(m.Index), Time: m.Enrolled}
+	}
+	if r.Dating.NotAfter.Time == 0 {
+		r.Dating.NotAfter = checkin.Moment{Era: s.timeline.Era(), Time: s.timeline.Now}
+	}
+}
+
+// ReadBlock calls visit for each report in a block's data. The report is
+// reused from one call to the next.
+func ReadBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report)) error {
+	var report checkin.Report
+	r := wire.NewReader(data)
+	for r.More() {
+		id := checkin.DeviceID(r.Fixed())
+		if report.Read(&r); !r.Failed() {
+			visit(id, &report)
+		}
+	}
+	return r.End()
+}
+
+// An ExtractWriter encodes an Extract as its blocks are read.
+type ExtractWriter struct {
+	query       Query
+	timeline    timeline.Timeline
+	corrections timeline.Corrections
+	data        []byte
+	page        Page
+}
+
+// BeginExtract returns all of the answer to q but its reports, which are in the
+// archive. The query's Through must be set.
+func (s *Shard) BeginExtract(q Query) Extract {
+	return Extract{Through: q.Through, Timeline: s.timeline.AsOf(q.Through), Members: s.members(q)}
+}
+
+// NewExtractWriter starts the answer to q, from what [Shard.BeginExtract] returned.
+func NewExtractWriter(q Query, x Extract) *ExtractWriter {
+	w := &ExtractWriter{query: q, timeline: x.Timeline, corrections: x.Timeline.Corrections()}
+	for i := range x.Members {
+		x.Members[i].correct(&w.timeline, w.corrections.Of, x.Through)
+	}
+	w.data = wire.List(w.timeline.Append(wire.Uint(nil, x.Through)), x.Members, appendMember)
+	return w
+}
+
+// Minutes returns the ranges of the index, both ends included, under which lie
+// the blocks to be added.
+func (w *ExtractWriter) Minutes() [][2]int64 {
+	vague := [2]int64{VagueMinutes + firstVagueMinute(&w.timeline, w.query), math.MaxInt64}
+	return append(datedMinutes(&w.timeline, w.query), vague)
+}
+
+func datedMinutes(t *timeline.Timeline, q Query) (ranges [][2]int64) {
+	add := func(from, to unit.UTC) { ranges = append(ranges, [2]int64{Minute(from), Minute(to)}) }
+	t.Told(q.From, q.To, maxCarry, add)
+	t.ToldBeside(q.From, q.To, maxCarry, add)
+	return ranges
+}
+
+// firstVagueMinute returns a minute before any in which a report that q asks for was saved.
+func firstVagueMinute(t *timeline.Timeline, q Query) int64 {
+	least := t.LeastSince(q.From)
+	t.ToldBeside(q.From, distantFuture, 0, func(from, _ unit.UTC) { least = min(least, from) })
+	return Minute(least)
+}
+
+// FirstMinute returns the earliest minute, dated or vague, that was read to answer q.
+func (x *Extract) FirstMinute(q Query) int64 {
+	first := firstVagueMinute(&x.Timeline, q)
+	for _, r := range datedMinutes(&x.Timeline, q) {
+		first = min(first, r[0])
+	}
+	return first
+}
+
+// Add adds those of a block's reports that the query asks for, or returns [ErrPageFull].
+func (w *ExtractWriter) Add(index uint64, block []byte) error {
+	if err := w.page.Add(index, block); err != nil {
+		return err
+	}
+	return ReadBlock(block, func(id checkin.DeviceID, r *checkin.Report) {
+		if w.wants(id, r) {
+			w.data = r.Append(wire.Fixed(wire.Uint(w.data, index), id))
+		}
+	})
+}
+
+func (w *ExtractWriter) wants(id checkin.DeviceID, r *checkin.Report) bool {
+	q := &w.query
+	if q.Device != 0 && q.Device != id {
+		return false
+	}
+	correction := w.corrections.Of(r.Dating.Era)
+	return Vague(r) || correction.MayLie(r.Crossing, q.From, q.To) || correction.MayLieBeside(r.Crossing, q.From, q.To)
+}
+
+// Bytes returns the encoded extract.
+func (w *ExtractWriter) Bytes() []byte { return wire.Uint(wire.Uint(w.data, 0), w.page.More) }
+
+// DecodeExtract reads what an ExtractWriter wrote.
+func DecodeExtract(data []byte) (Extract, error) {
+	r := wire.NewReader(data)
+	x := Extract{Through: r.Uint()}
+	x.Timeline.Read(&r)
+	x.Members = wire.ReadList(&r, readMember)
+	x.Reports = make([]Filed, 0, len(x.Members))
+	for index := r.Uint(); index != 0 && !r.Failed(); index = r.Uint() {
+		f := Filed{Index: index, Device: checkin.DeviceID(r.Fixed())}
+		f.Report.Read(&r)
+		x.Reports = append(x.Reports, f)
+	}
+	x.More = r.Uint()
+	return x, r.End()
+}
+
+// correct leaves out a revocation that came after a log entry, and makes the
+// member's times true. Where that is in doubt, it errs towards a longer membership.
+func (m *Member) correct(t *timeline.Timeline, of func(checkin.Era) timeline.Correction, through uint64) {
+	m.Enrolled = of(t.EraOf(m.Index)).Earliest(m.Enrolled)
+	if m.Revoked == 0 || m.RevokedIndex > through {
+		m.Revoked, m.RevokedIndex = 0, 0
+		return
+	}
+	m.Revoked = of(t.EraOf(m.RevokedIndex)).Latest(m.Revoked)
+}

@@ -1,0 +1,359 @@
+package shard
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/planner"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// recallAfter is when a device whose spare power is wanted comes back.
+const recallAfter = time.Second
+
+// lull is the longest mean time between check-ins that a shard aims for.
+const lull = 50 * time.Millisecond
+
+// fetchAhead is how many devices' state is brought into the cache at once.
+const fetchAhead = 32
+
+// A contact is what it takes to admit a device's next request, and to give its
+// last one the same answer again.
+type contact struct {
+	id     checkin.DeviceID // as in the roster, which is not in the cache
+	number checkin.Number
+	// version is the highest that it has been sent or has named, as far as countLimit allows.
+	version   plan.Version
+	heard     unit.UTC
+	next      time.Duration
+	rating    unit.Watts    // zero once revoked
+	nonce     checkin.Nonce // of the boot that number belongs to, if it has said
+	confirm   bool
+	suspended bool
+
+	voter      voter
+	filing     filing
+	breaches   Breaches
+	breachedAt time.Duration // the shard's age at the last
+}
+
+// An arrival is one request of a batch.
+type arrival struct {
+	id       checkin.DeviceID
+	body     []byte
+	position int // in the roster, if enrolled
+	enrolled bool
+	// saved is the last of its reports that is stored, once it has been served.
+	saved checkin.ReportNumber
+}
+
+// checkIns serves an entry's whole requests, and then those that were abridged.
+func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outcome) {
+	if answer {
+		out.Answers = make(Answers, 0, out.Work*3/2)
+	}
+	budget, saved := s.budget(), Block{Data: s.filed[:0]}
+	var serving checkin.DeviceID
+	defer namePanic(&serving)
+	serve := func(arrivals []arrival) {
+		for i := range arrivals {
+			serving = arrivals[i].id
+			verdict := s.checkIn(&arrivals[i], budget, &saved)
+			if answer {
+				reply := s.reply(&arrivals[i], verdict)
+				out.Answers = out.Answers.Append(verdict, &reply)
+			}
+		}
+	}
+	var room [fetchAhead]arrival
+	for r := wire.NewReader(whole); r.More(); {
+		serve(s.fetch(&r, room[:0]))
+	}
+	for arrivals := range slices.Chunk(abridged, fetchAhead) {
+		for i := range arrivals {
+			s.touch(arrivals[i].position)
+		}
+		serve(arrivals)
+	}
+	s.countVotes()
+	s.filed = saved.Data
+	if len(saved.Data) > 0 {
+		out.Saved = Block{Data: bytes.Clone(saved.Data), Minutes: saved.Minutes}
+	}
+}
+
+// fetch reads the next few requests, and touches what serving them will need.
+// A device's state is never in the cache when it checks in; this way the waits
+// for memory overlap.
+func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
+	for r.More() && len(arrivals) < cap(arrivals) {
+		id, body := readCheckIn(r)
+		arrivals = append(arrivals, arrival{id: id, body: body})
+	}
+	for i := range arrivals {
+		s.fetched += s.roster.positions.touch(arrivals[i].id)
+	}
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.position, a.enrolled = s.roster.positions.find(a.id)
+	}
+	for i := range arrivals {
+		if a := &arrivals[i]; a.enrolled {
+			s.touch(a.position)
+		}
+	}
+	return arrivals
+}
+
+// touch brings a device's state into the cache.
+func (s *Shard) touch(position int) {
+	c, account := &s.contacts[position], s.ledger.Account(position)
+	// These lie at most a cache line apart, from the start of each to its end.
+	s.fetched += uint64(c.id) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
+	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.SentAt()) + uint64(s.ledger.SureFor(account))
+}
+
+// checkIn serves one request.
+func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
+	i := from.position
+	if !from.enrolled || s.contacts[i].rating == 0 {
+		return Stranger
+	}
+	c, q := &s.contacts[i], &s.request
+	switch {
+	case q.Decode(from.body) != nil:
+		return Malformed
+	case !s.admits(i, q):
+		return Stale
+	}
+	// Even a repeated number has its reports filed: another may have used it first.
+	from.saved = s.fileReports(from, q.Reports, saved)
+	if q.Number == c.number && c.heard != 0 {
+		return Repeated
+	}
+	if q.Number.Boot() != c.number.Boot() || c.heard == 0 {
+		c.nonce = q.Nonce
+	}
+	c.number, c.heard = q.Number, s.timeline.Now
+	if uint64(q.Version) <= s.countLimit() {
+		c.version = max(c.version, q.Version)
+	} else if a := s.ledger.Account(i); q.Version != a.Held.Version && q.Version != a.Sent.Version {
+		s.noteBreach(i, OverCount) // but only once, for it may have been a stolen node's doing
+	}
+	s.serve(from, b)
+	return Accepted
+}
+
+// serve puts a new request in the ledger, and decides what it is granted.
+func (s *Shard) serve(from *arrival, b planner.Budget) {
+	i, q := from.position, &s.request
+	c, a := &s.contacts[i], s.ledger.Account(i)
+	if clampRequest(q, c.rating) {
+		s.noteBreach(i, OverRating)
+	}
+	if c.suspended {
+		q.Offer = 0
+	}
+	// A stolen node may have taken the device's version beyond countLimit, where
+	// c.version does not follow. Its grants must still rise if one goes unacknowledged.
+	latest := q.Version
+	if q.Version == a.Held.Version {
+		latest = max(latest, min(a.Sent.Version, checkin.MaxVersion-1))
+	}
+	// After a release, a reboot, a lapse or a recall it may have come with a crowd.
+	crowded := len(q.Reports) > 0 || q.Left == 0 || a.Recalled
+	draw := newDraw(from.id, c.number)
+	var decide ledger.Decider
+	if !q.AckOnly {
+		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
+			p, recall := s.grant(from.id, c, a, others, b, latest)
+			if crowded {
+				p.Lease -= draw.leaseCut(s.orders.Terms.CheckIn)
+			}
+			return p, recall
+		}
+	}
+	if s.ledger.CheckIn(i, q, decide) {
+		s.noteBreach(i, NeverGranted)
+	}
+	if !q.AckOnly {
+		s.appoint(from.id, c, a, draw, crowded)
+	}
+	if a.Refuted {
+		s.noteBreach(i, FalseResponse)
+		if s.wantsRoom() {
+			s.ledger.Flatten(i)
+		}
+	}
+	if !c.suspended && !q.AckOnly {
+		s.vote(&c.voter, q, a)
+	}
+}
+
+// wantsRoom reports whether a change of contract or a loan may be waiting for the ceiling to shrink.
+func (s *Shard) wantsRoom() bool { return !s.shrunk() || s.loans.shortSince != 0 }
+
+// firstCountLimit is the countLimit of a new shard.
+const firstCountLimit = 1 << 24
+
+// countLimit is the highest boot count that a shard accepts, and the highest
+// version that it counts on from. It rises by one each second, which no honest
+// device keeps up with. So whatever was forged, there is soon a higher number
+// for the true device to go on with.
+func (s *Shard) countLimit() uint64 {
+	return firstCountLimit + uint64(time.Duration(s.ledger.Now.Slow)/time.Second)
+}
+
+// admits reports whether a request's number is the device's newest, or newer.
+func (s *Shard) admits(position int, q *checkin.Request) bool {
+	c := &s.contacts[position]
+	switch boot := q.Number.Boot(); {
+	case uint64(boot) > s.countLimit():
+		s.noteBreach(position, OverCount)
+		return false
+	case c.heard != 0 && boot == c.number.Boot() && q.Nonce != 0 && q.Nonce != c.nonce:
+		return false // another boot had this count before the disk was put back
+	case c.heard != 0 && q.Number == c.number:
+		return q.Version == s.ledger.Account(position).Held.Version // or else it is no copy
+	default:
+		return q.Number >= c.number
+	}
+}
+
+// clampRequest limits what a device says to what its equipment could do, and
+// reports whether it offered more.
+func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
+	if q.Left == 0 || q.Version == 0 {
+		q.Curve, q.Left = plan.Curve{}, 0
+	}
+	clamped = q.Offer > rating
+	q.Offer = min(q.Offer, rating)
+	q.Curve.Watts = min(q.Curve.Watts, rating)
+	q.Holding.Watts = min(q.Holding.Watts, rating)
+	return clamped
+}
+
+// renewable reports whether a device that has answered this activation may be
+// granted the curve of its response. Once that has stopped it is a plan of no
+// watts, which frees its room for another home.
+func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
+	switch {
+	case a.Holding != s.request.Holding:
+		return false
+	case a.Holding.Watts == 0:
+		return true
+	case a.Refuted || c.suspended:
+		return false
+	case a.HeldSince() != 0 && a.Holding == a.Held.Curve:
+		return true
+	default: // a response that was only learnt after a restore may be a lie
+		return planner.Suits(a.Holding, a.Switched, s.orders.Terms.Product)
+	}
+}
+
+func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget, latest plan.Version) (plan.Plan, bool) {
+	if s.request.Version == checkin.MaxVersion {
+		return plan.Plan{}, false // it could not acknowledge another
+	}
+	curve, recall := a.Holding, false
+	if !s.request.Answered() {
+		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
+	} else if !s.renewable(c, a) {
+		return plan.Plan{}, false // it would take no other curve
+	}
+	if s.request.Frozen && !s.request.Answered() && s.request.Left == 0 && curve.Watts == 0 && a.Fallback > 0 {
+		return plan.Plan{}, recall // in mid-event its fallback is worth more than no share
+	}
+	c.version++ // promise 3
+	// A device whose own version is beyond countLimit is still granted the next.
+	version := max(c.version, latest+1)
+	// Each device holds on a little longer than the contract asks, so that if a
+	// dip outlasts them all, load comes back in a ramp, as after a release.
+	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall
+}
+
+// A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.
+type draw struct {
+	interval, phase uint16
+}
+
+func newDraw(id checkin.DeviceID, number checkin.Number) draw {
+	bits := rand.NewPCG(uint64(id), uint64(number)).Uint64()
+	return draw{interval: uint16(bits), phase: uint16(bits >> 16)}
+}
+
+func between(least, most time.Duration, fraction uint16) time.Duration {
+	return (least + (most-least)*time.Duration(fraction)>>16).Truncate(time.Millisecond)
+}
+
+// usual returns the time from one check-in to the next in calm.
+func (d draw) usual(period time.Duration) time.Duration {
+	return between(period*3/4, period*5/4, d.interval)
+}
+
+// inCrowd puts a device that came with a crowd partway through a usual interval, and
+// returns the rest of it, after a pause for the crowd to clear. That leaves no echo, and
+// no long lull in which a gap could not be filled.
+func (d draw) inCrowd(period time.Duration) time.Duration {
+	return (period/10 + d.usual(period) - d.leaseCut(period)).Truncate(time.Millisecond)
+}
+
+// leaseCut puts its lease as far on. Were the region cut off next, all of its leases
+// would otherwise end in one second, too fast for others to take over.
+func (d draw) leaseCut(period time.Duration) time.Duration {
+	return between(0, d.usual(period), d.phase)
+}
+
+// appoint decides when the device is to be heard from again.
+func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
+	period, reported := s.orders.Terms.CheckIn, len(s.request.Reports) > 0
+	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
+
+	if a.Offer > a.Sent.Curve.Watts {
+		// A gap waits for the next device with power to spare, and a small shard has few.
+		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
+		if s.loans.scarce {
+			period = min(period, max(2*recallAfter, s.orders.Terms.CheckIn/3))
+		}
+	}
+	switch {
+	case a.Recalled:
+		soon := min(recallAfter, period*3/4)
+		c.next = between(soon, soon*5/4, d.interval)
+	case crowded || !a.Sure():
+		c.next = d.inCrowd(period)
+	default:
+		c.next = d.usual(period)
+	}
+	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
+		// It has just been released, and its lender may want its share as soon as its load is back on.
+		c.next = min(c.next, max(id.RestoreDelay(), recallAfter))
+	}
+}
+
+// reply answers the request that has just been served.
+func (s *Shard) reply(to *arrival, v Verdict) checkin.Reply {
+	i := to.position
+	switch v {
+	case Accepted, Repeated:
+	case Stale:
+		return checkin.Reply{Number: s.contacts[i].number}
+	default:
+		return checkin.Reply{}
+	}
+	c, a := &s.contacts[i], s.ledger.Account(i)
+	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: to.saved, Time: s.timeline.Now, Era: s.timeline.Era(), Next: c.next}
+	if s.request.Nonce != 0 {
+		reply.LastReport = c.filing.count
+	}
+	if a.Sent.Version != a.Held.Version {
+		reply.Plan, reply.Confirm = a.Sent.Plan, c.confirm
+	}
+	return reply
+}

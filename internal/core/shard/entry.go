@@ -1,0 +1,221 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// format opens every entry and snapshot, so that a later one can be told apart.
+const format = 1
+
+// Beat is how often a calm shard commits. Everyone who asks something of it
+// waits for the same moments of cluster time, so that one entry serves them all.
+const Beat = 200 * time.Millisecond
+
+// SlowBeat takes its place while nothing at all is happening. Each entry costs
+// every replica a page of disk, however little it holds: journal/calm.md.
+const SlowBeat = 2 * Beat
+
+// HandOverBeat takes its place while budget is moving between shards. The wait
+// for a beat comes four times into the lag of a hand-over.
+const HandOverBeat = Beat / 2
+
+// UntilBeat returns the time from now to the next beat.
+func UntilBeat(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
+
+// An Entry is one record of a shard's log: all that its leader knew and was
+// asked at one moment. Every part but the stamp may be empty.
+type Entry struct {
+	Stamp ledger.Stamp
+	Time  unit.UTC
+	// Meter is the reference meter's time at that moment, or zero if it is silent.
+	Meter unit.UTC
+	// Calm is the word of the fleet's devices, with its age as of the stamp.
+	Calm ledger.Calm
+
+	Orders     Orders
+	Neighbours []Neighbour
+
+	Enroll []Applicant
+	Revoke checkin.DeviceID
+	// Disown says that the revoked device was never the fleet's, so its share is free at once.
+	Disown     bool
+	Suspension Suspension
+	CheckIns   Batch
+	// Abridged are more check-ins, which only the state before this entry can read: see [Shard.Abridge].
+	Abridged []byte
+}
+
+// Append appends the encoded entry to b.
+func (e *Entry) Append(b []byte) []byte {
+	b = wire.Uint(e.Stamp.Append(append(b, format)), e.Time)
+	b = wire.Uint(b, e.Meter)
+	b = wire.Millis(wire.Millis(b, e.Calm.Age+time.Millisecond-1), e.Calm.For) // an age is rounded up
+	b = appendOrders(b, e.Orders)
+	b = wire.List(b, e.Neighbours, appendNeighbour)
+	b = wire.List(b, e.Enroll, appendApplicant)
+	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
+	b = wire.Flags(wire.Uint(b, e.Revoke), e.Disown)
+	return wire.Bytes(wire.Bytes(b, e.CheckIns), e.Abridged)
+}
+
+// DecodeEntry reads what Entry.Append wrote. The check-ins point into b.
+func DecodeEntry(b []byte) (e Entry, err error) {
+	r := wire.NewReader(b)
+	if r.Uint() != format {
+		r.Fail()
+	}
+	e.Stamp, e.Time = ledger.ReadStamp(&r), unit.UTC(r.Uint())
+	e.Meter = unit.UTC(r.Uint())
+	e.Calm = ledger.Calm{Age: r.Millis(), For: r.Millis()}
+	e.Orders = readOrders(&r)
+	e.Neighbours = wire.ReadList(&r, readNeighbour)
+	e.Enroll = wire.ReadList(&r, readApplicant)
+	e.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
+	e.Revoke = checkin.DeviceID(r.Uint())
+	r.Flags(&e.Disown)
+	e.CheckIns = r.Bytes()
+	e.Abridged = r.Bytes()
+	return e, r.End()
+}
+
+// A Batch is requests that a door has opened. Batches may be joined end to end.
+type Batch []byte
+
+// Append adds a request's body.
+func (b Batch) Append(id checkin.DeviceID, body []byte) Batch {
+	return wire.Bytes(wire.Fixed(b, id), body)
+}
+
+func readCheckIn(r *wire.Reader) (checkin.DeviceID, []byte) {
+	return checkin.DeviceID(r.Fixed()), r.Bytes()
+}
+
+// Bodies yields each request's device and body.
+func (b Batch) Bodies(yield func(checkin.DeviceID, []byte) bool) {
+	for r := wire.NewReader(b); r.More(); {
+		if id, body := readCheckIn(&r); r.Failed() || !yield(id, body) {
+			return
+		}
+	}
+}
+
+// Count returns the number of requests, or an error if b is not a batch.
+func (b Batch) Count() (n int, err error) {
+	r := wire.NewReader(b)
+	for ; r.More(); n++ {
+		readCheckIn(&r)
+	}
+	return n, r.End()
+}
+
+// A Verdict is what became of one request.
+type Verdict uint8
+
+// The verdicts. Only the first two earn the device a plan, or word that a report is saved.
+const (
+	Accepted  Verdict = iota
+	Repeated          // the device's newest request, seen before
+	Stale             // its number has been used, or is too high; the reply holds only the newest accepted
+	Stranger          // not enrolled, or revoked
+	Malformed         // never from an honest door
+)
+
+// Answers hold a verdict and a reply for each request of a Batch, in order.
+type Answers []byte
+
+// Next splits off the first answer. The reply is a checkin.Reply's body.
+func (a Answers) Next() (v Verdict, reply []byte, rest Answers) {
+	if len(a) < 2 || len(a) < 2+int(a[1]) {
+		return Malformed, nil, nil
+	}
+	end := 2 + int(a[1])
+	return Verdict(a[0]), a[2:end], a[end:]
+}
+
+// Cut splits off the first n answers.
+func (a Answers) Cut(n int) (first, rest Answers) {
+	rest = a
+	for range n {
+		_, _, rest = rest.Next()
+	}
+	return a[:len(a)-len(rest)], rest
+}
+
+// Append adds an answer. A reply is well under 256 bytes.
+func (a Answers) Append(v Verdict, reply *checkin.Reply) Answers {
+	start := len(a) + 2
+	a = reply.Append(append(a, byte(v), 0))
+	a[start-1] = byte(len(a) - start)
+	return a
+}
+
+func appendOrders(b []byte, o Orders) []byte {
+	if b = wire.Uint(b, o.Revision); o.Revision == 0 {
+		return b
+	}
+	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
+	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold)
+	t := o.Terms
+	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
+	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
+}
+
+func readOrders(r *wire.Reader) (o Orders) {
+	if o.Revision = r.Uint(); o.Revision == 0 {
+		return o
+	}
+	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
+	o.Cover = int(r.UpTo(contract.MaxCover))
+	o.Loss = r.Uint()
+	r.Flags(&o.Hold)
+	t := &o.Terms
+	t.Product, t.Fallback = contract.Product(r.UpTo(uint64(contract.Droop))), int(r.UpTo(100))
+	t.Lease, t.CheckIn, t.Sustain = r.Millis(), r.Millis(), r.Millis()
+	return o
+}
+
+func appendApplicant(b []byte, a Applicant) []byte {
+	b = wire.Uint(wire.Uint(wire.Bytes(wire.Fixed(b, a.ID), a.Name), a.Kind), a.Rating)
+	return append(b, a.PublicKey[:]...)
+}
+
+func readApplicant(r *wire.Reader) Applicant {
+	a := Applicant{
+		ID: checkin.DeviceID(r.Fixed()), Name: string(r.Bytes()),
+		Kind: checkin.Kind(r.UpTo(math.MaxUint8)), Rating: unit.Watts(r.Uint()),
+	}
+	copy(a.PublicKey[:], r.Take(len(a.PublicKey)))
+	return a
+}
+
+func appendNeighbour(b []byte, n Neighbour) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, n.Shard), n.Epoch), n.Appetite)
+	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending, n.Silent)
+	return wire.List(b, n.Loans, appendLoan)
+}
+
+func readNeighbour(r *wire.Reader) Neighbour {
+	n := Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Share: unit.Watts(r.Uint()), Fading: unit.Watts(r.Uint())}
+	r.Flags(&n.Lending, &n.Silent)
+	n.Loans = wire.ReadList(r, readLoan)
+	return n
+}
+
+func appendLoan(b []byte, l Loan) []byte {
+	b = wire.Uint(wire.Uint(b, l.Lender), l.Borrower)
+	return wire.Uint(wire.Uint(wire.Uint(b, l.Lent), l.Recalled), l.Returned)
+}
+
+func readLoan(r *wire.Reader) Loan {
+	return Loan{
+		Lender: ID(r.Uint()), Borrower: ID(r.Uint()),
+		Lent: unit.Watts(r.Uint()), Recalled: unit.Watts(r.Uint()), Returned: unit.Watts(r.Uint()),
+	}
+}

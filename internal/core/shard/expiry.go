@@ -1,0 +1,27 @@
+package shard
+
+import "prearm/protocol/unit"
+
+const distantFuture = 1 << 47
+
+// An Expiry says which of a shard's blocks may be deleted: those up to a log
+// entry whose minutes all lie in its ranges. The zero Expiry has none.
+type Expiry struct {
+	Through uint64
+	// Dated and Vague are the first minutes of each part of the index that are kept.
+	Dated, Vague int64
+}
+
+// Minutes returns the ranges of the index that have expired, both ends included.
+func (e Expiry) Minutes() [][2]int64 {
+	return [][2]int64{{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}}
+}
+
+// Expiry returns the one that keeps every report that could be placed in an event
+// from the given time on, whatever the clocks did.
+func (s *Shard) Expiry(before unit.UTC, through uint64) Expiry {
+	t := s.timeline.AsOf(through)
+	e := Expiry{Through: through, Dated: Minute(before), Vague: VagueMinutes + Minute(t.LeastSince(before))}
+	t.Told(before, distantFuture, maxCarry, func(from, _ unit.UTC) { e.Dated = min(e.Dated, Minute(from)) })
+	return e
+}

@@ -1,0 +1,179 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// reserve is the percentage of the whole contract that a dip would get now.
+func (w *world) reserve() float64 {
+	var deliverable, sold float64
+	for _, r := range w.regions {
+		deliverable += w.deliverable(r) * float64(r.orders.Share)
+		sold += float64(r.orders.Share)
+	}
+	return deliverable / sold
+}
+
+func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
+	for cover, allowed := range map[int]float64{100: 100, 25: 100, 10: 88} {
+		w := newWorld(t, 4, static, 800, 2000, 1200)
+		for _, r := range w.regions {
+			r.orders.Cover = cover
+			r.orders.Revision++
+		}
+		w.delay, w.loss = 200*time.Millisecond, 0.01
+		w.run(30 * time.Second)
+		north, least := w.regions[0], 200.0
+		watch := func() { least = min(least, w.reserve()) }
+		north.cut = true
+		w.run(static.CheckIn, watch)
+		if !north.Summary().Silent || w.regions[1].Summary().Silent {
+			t.Error("a check-in period into the cut, the north alone is not silent")
+		}
+		w.run(static.Lease, watch)
+		if borrowed, share := w.regions[1].Summary().Borrowed, w.regions[1].orders.Share; borrowed > share.Percent(cover) {
+			t.Errorf("with a cover of %d%%, %d W are borrowed on a share of %d W", cover, borrowed, share)
+		}
+		north.cut = false
+		w.run(30*time.Second, watch)
+		if least < 0.97*allowed || north.floor() < 97 {
+			t.Errorf("with a cover of %d%% the reserve fell to %.1f%%, and the north is back at %.1f%%", cover, least, north.floor())
+		}
+	}
+}
+
+func TestACrowdsLeasesEndEvenly(t *testing.T) {
+	w := newWorld(t, 1, static, 2000)
+	w.run(3 * time.Second)
+	ending := map[time.Duration]int{}
+	for _, h := range w.regions[0].homes {
+		ending[h.expires/time.Second]++
+		if shortest := static.Lease - static.CheckIn*5/4; h.plan.Lease < shortest || h.plan.Lease > static.Lease {
+			t.Fatalf("%s has a lease of %v", h.Name, h.plan.Lease)
+		}
+	}
+	for second, n := range ending {
+		if n > 2000/8 {
+			t.Errorf("%d of 2,000 leases end in second %d", n, second)
+		}
+	}
+}
+
+func TestSilentHomesLeaveTheCeilingAsTheirLoadsComeBack(t *testing.T) {
+	w := armed(t, 5, static, 1000)
+	r := w.regions[0]
+	r.cut, w.quiet = true, false
+	w.run(static.Lease + 10*time.Second)
+	for calm := time.Duration(0); calm <= plan.QuietAfter; calm += time.Second {
+		w.now += time.Second
+		w.commit(r, shard.Entry{Calm: ledger.Calm{Age: time.Second, For: calm}})
+		w.now += 300 * time.Millisecond
+		w.commit(r, shard.Entry{})
+		for _, h := range r.homes {
+			d, _ := r.Device(h.ID)
+			mayBeOff := calm < max(plan.ReleasedAfter, 3*time.Second+h.ID.RestoreDelay())
+			if mayBeOff && d.Ceiling < h.plan.Curve.Watts || !mayBeOff && d.Ceiling > 0 {
+				t.Fatalf("after %v of calm, a home that restores in %v is counted for %d W of %d", calm, h.ID.RestoreDelay(), d.Ceiling, h.plan.Curve.Watts)
+			}
+		}
+	}
+}
+
+// A fifth of the homes lie, and save their votes for the same beat. A dip begins as the silent homes' leases end.
+func TestLiarsCannotCarryOnePoll(t *testing.T) {
+	w := armed(t, 1, static, 2000)
+	r := w.regions[0]
+	var liars []*liar
+	for position := range 400 {
+		liars = append(liars, w.liar(position))
+	}
+	silent := r.homes[1000:1200]
+	for _, h := range silent {
+		h.dark = true
+	}
+	burst := func(q func(*liar) checkin.Request) {
+		for _, l := range liars {
+			l.ask(q(l))
+		}
+	}
+	renewal := func(l *liar) checkin.Request { return claiming(l.held, 0) }
+	w.run(static.Lease-15*time.Second, w.every(20*time.Second, func() { burst(renewal) }))
+	w.quiet = false
+	responding := slices.DeleteFunc(slices.Clone(silent), func(h *home) bool { return h.expires <= w.now })
+	w.run(3 * time.Second)
+	for range 3 {
+		burst(func(l *liar) checkin.Request {
+			q := renewal(l)
+			q.Calm, q.HeldFor = plan.QuietAfter, checkin.MaxHeldFor
+			return q
+		})
+		w.run(11 * time.Second)
+	}
+	for _, h := range responding {
+		if d, _ := r.Device(h.ID); d.Ceiling < h.plan.Curve.Watts {
+			t.Fatalf("%s responds with %d W, and is counted for %d W", h.Name, h.plan.Curve.Watts, d.Ceiling)
+		}
+	}
+}
+
+func TestInMidEventOnlyARunningResponseIsFrozen(t *testing.T) {
+	w := newWorld(t, 1, static, 4)
+	w.quiet = false
+	r, share := w.regions[0], unit.Watts(3000)
+	first, second := w.liar(2), w.liar(3) // two heaters, of which the share needs one
+	first.ask(checkin.Request{Offer: share})
+	second.ask(checkin.Request{Offer: share})
+	inEvent := func(l *liar, offer, holding unit.Watts, unanswered bool) unit.Watts {
+		q := claiming(l.held, offer)
+		q.Frozen, q.Unanswered, q.Holding = true, unanswered, plan.Curve{Watts: holding}
+		l.ask(q)
+		if ceiling := r.Summary().Ceiling[0]; ceiling > r.orders.Share.Percent(contract.CeilingPercent) {
+			t.Fatalf("the ceiling is %d W", ceiling)
+		}
+		return l.held.Curve.Watts
+	}
+	if inEvent(first, 0, share, false) != share || inEvent(second, share, 0, true) != 0 {
+		t.Error("a response that is running out was not renewed as it is, or was replaced with no room")
+	}
+	if inEvent(first, 0, 0, false) != 0 || inEvent(first, share, 0, false) != 0 {
+		t.Error("a response that has stopped kept its share, or got another")
+	}
+	if inEvent(second, share, 0, true) != share {
+		t.Error("a home with power to spare did not take its place")
+	}
+}
+
+func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
+	for name, c := range map[string]struct{ calm, unheard time.Duration }{
+		"heard in a long calm":       {calm: time.Minute},
+		"heard before any was quiet": {},
+		"heard only afterwards":      {unheard: 2 * static.Lease},
+	} {
+		w := newWorld(t, 1, static, 400)
+		l := w.liar(0)
+		l.ask(checkin.Request{Offer: l.Rating})
+		w.run(20*time.Second+c.calm, w.every(10*time.Second, func() { l.ask(claiming(l.held, l.Rating)) }))
+		w.run(c.unheard)
+		q := claiming(l.held, l.Rating)
+		q.Frozen, q.Holding = true, q.Curve
+		l.ask(q)
+		ceiling := func() unit.Watts {
+			d, _ := w.regions[0].Device(l.ID)
+			return d.Ceiling
+		}
+		w.run(static.Sustain)
+		if q.Holding.Watts == 0 || ceiling() != q.Holding.Watts {
+			t.Errorf("%s: it still delivers %d W, and is counted for %d W", name, q.Holding.Watts, ceiling())
+		}
+		w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
+	}
+}

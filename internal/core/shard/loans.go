@@ -1,0 +1,327 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+const (
+	// lendAfter is how long a gap must last before it is lent out.
+	lendAfter = 3 * time.Second
+	// lendStep, a percentage of the share, is the least worth lending or recalling.
+	lendStep = 2
+	// fadingPercent of a share, overdue at once, is a hand-over rather than churn.
+	fadingPercent = 2
+	// transitPercent of the contract may be on its way back to lenders at once. Until a
+	// lender has filled it, nobody holds that part of the reserve.
+	transitPercent = 3
+	// leastTransit lets the largest home through, however small the contract.
+	leastTransit = 12 * unit.Kilowatt
+)
+
+// A Neighbour is another shard's committed word. It may be any age: loans need
+// no timer that spans two shards.
+type Neighbour struct {
+	Shard    ID
+	Epoch    uint64
+	Appetite unit.Watts
+	// Share, Fading and Silent are as in its summary. Lending says that it has budget on loan.
+	Share, Fading   unit.Watts
+	Lending, Silent bool
+	Loans           []Loan // those with the shard that is being told
+}
+
+// NewsFor returns the part of a summary that concerns another shard.
+func (m *Summary) NewsFor(id ID) Neighbour {
+	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite, Share: m.Orders.Share, Fading: m.Fading, Lending: m.Lent > 0, Silent: m.Silent}
+	for _, l := range m.Loans {
+		if l.Lender == id || l.Borrower == id {
+			n.Loans = append(n.Loans, l)
+		}
+	}
+	return n
+}
+
+// loans are one shard's copies of its accounts. A lender learns late of a
+// return, and a borrower late of a loan, so each errs on the side of less.
+type loans struct {
+	self     ID
+	accounts []Loan
+	// shortSince is when, on the slow hand, the present gap opened; zero if none.
+	shortSince unit.Instant
+	// fleetFading says that fadingPercent of the whole contract is overdue.
+	fleetFading bool
+	// scarce says that covering it would take most of the shard's spare power.
+	scarce bool
+	// recalling says that the shard could fill budget that is still on loan.
+	recalling bool
+}
+
+type balance struct {
+	outstanding unit.Watts
+	standing    unit.Watts // the part that has not been recalled
+}
+
+func (l Loan) standing() unit.Watts { return l.Lent - max(l.Recalled, l.Returned) }
+
+func (ls *loans) lent() balance     { return ls.sum(true) }
+func (ls *loans) borrowed() balance { return ls.sum(false) }
+
+func (ls *loans) sum(asLender bool) (b balance) {
+	for _, l := range ls.accounts {
+		if (l.Lender == ls.self) == asLender {
+			b.outstanding += l.Outstanding()
+			b.standing += l.standing()
+		}
+	}
+	return b
+}
+
+func (ls *loans) account(lender, borrower ID) *Loan {
+	i := slices.IndexFunc(ls.accounts, func(l Loan) bool { return l.Lender == lender && l.Borrower == borrower })
+	if i < 0 {
+		i, ls.accounts = len(ls.accounts), append(ls.accounts, Loan{Lender: lender, Borrower: borrower})
+	}
+	return &ls.accounts[i]
+}
+
+// trade takes in the neighbours' word, and moves budget to where it can be filled.
+func (s *Shard) trade(neighbours []Neighbour) {
+	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.orders.Epoch })
+	usable := s.loans.borrowed().outstanding
+	for _, n := range neighbours {
+		for _, theirs := range n.Loans {
+			ours := s.loans.account(theirs.Lender, theirs.Borrower)
+			if theirs.Lender == s.id {
+				ours.Returned = max(ours.Returned, theirs.Returned)
+			} else {
+				ours.Lent, ours.Recalled = max(ours.Lent, theirs.Lent), max(ours.Recalled, theirs.Recalled)
+			}
+		}
+	}
+	fleet := s.survey(neighbours)
+	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
+	s.loans.scarce = s.loans.fleetFading && s.scarce(fleet)
+	s.giveBack(usable)
+	s.recallFillable(neighbours, fleet)
+	s.lendUnfillable(neighbours)
+}
+
+// A survey sums this shard and its neighbours.
+type survey struct {
+	shares, fading unit.Watts
+	silentShares   unit.Watts
+	lendersShares  unit.Watts // counting this shard as a lender
+}
+
+func (s *Shard) survey(neighbours []Neighbour) survey {
+	sum := survey{shares: s.orders.Share, fading: s.ledger.Fading, lendersShares: s.orders.Share}
+	for _, n := range neighbours {
+		sum.shares += n.Share
+		sum.fading += n.Fading
+		if n.Silent {
+			sum.silentShares += n.Share
+		}
+		if n.Lending {
+			sum.lendersShares += n.Share
+		}
+	}
+	return sum
+}
+
+// scarce reports whether the shard's part of what is being handed over is over two thirds of
+// its spare power. Devices that come at their usual pace would then take it up too slowly.
+func (s *Shard) scarce(fleet survey) bool {
+	share := s.orders.Share
+	moving := max(fleet.fading, fleet.silentShares)
+	part := portion(moving, share, max(share, fleet.shares-moving))
+	return 3*min(part, share.Percent(s.orders.Cover)) > 2*(s.ledger.Fillable-share)
+}
+
+// fading reports whether so many leases are about to end that the shard is handing over.
+func (s *Shard) fading() bool { return s.ledger.Fading > s.orders.Share.Percent(fadingPercent) }
+
+// giveBack returns what is not wanted, as far as the ceiling has shrunk. No plan
+// rests on more than was usable before this entry.
+func (s *Shard) giveBack(usable unit.Watts) {
+	keep := max(s.borrowing(), min(usable, s.needs()-s.ownBudget()))
+	excess := s.loans.borrowed().outstanding - keep
+	for _, recalledOnly := range []bool{true, false} {
+		for i := range s.loans.accounts {
+			l := &s.loans.accounts[i]
+			if l.Borrower != s.id {
+				continue
+			}
+			back := min(excess, l.Outstanding())
+			if recalledOnly {
+				back = min(back, l.Recalled-l.Returned)
+			}
+			l.Returned += max(0, back)
+			excess -= max(0, back)
+		}
+	}
+}
+
+// gap is the part of its share that the shard's devices cannot fill. The offers of a
+// silent shard's devices count for nothing, since no plan would reach them.
+func (s *Shard) gap() unit.Watts {
+	if s.silent() {
+		return s.orders.Share
+	}
+	return max(0, s.orders.Share-s.ledger.Fillable)
+}
+
+// step is the least worth lending or recalling.
+func (s *Shard) step() unit.Watts {
+	if gap := s.gap(); gap == 0 || gap == s.orders.Share {
+		return 0
+	}
+	return s.orders.Share.Percent(lendStep)
+}
+
+// lendUnfillable lends the gap, watt by watt as the ceiling frees it.
+func (s *Shard) lendUnfillable(neighbours []Neighbour) {
+	gap, now := s.gap(), s.ledger.Now.Slow
+	if gap <= s.step() {
+		s.loans.shortSince = 0
+		return
+	}
+	if s.loans.shortSince == 0 {
+		s.loans.shortSince = now
+	}
+	unlent := gap - s.loans.lent().standing
+	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendAfter && s.mayLend() {
+		// Only what no device here can be using may go (promise 5).
+		free := s.ownBudget() - s.needs() - s.unseen()
+		s.lend(min(unlent, free), neighbours)
+	}
+}
+
+// unseen is what a shard that has silent homes neither lends, nor lifts its plans into, nor refills while it lends.
+// The sensor of one may have stuck before its lease ended, and nobody would know.
+func (s *Shard) unseen() unit.Watts {
+	if s.silent() || s.ledger.Present < s.enrolled() {
+		return s.roster.largest
+	}
+	return 0
+}
+
+// mayLend rules out the gap that only seems so while the first devices arrive.
+func (s *Shard) mayLend() bool {
+	firstLeaseEnds := s.roster.openedAt.Add(s.orders.Terms.Lease - s.orders.Terms.CheckIn*5/4 - lendAfter)
+	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
+}
+
+// lend shares out an amount in proportion to the neighbours' appetites.
+func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
+	var total unit.Watts
+	for _, n := range neighbours {
+		total += s.appetiteOf(n)
+	}
+	if amount <= 0 || total == 0 {
+		return
+	}
+	for _, n := range neighbours {
+		if watts := portion(min(amount, total), s.appetiteOf(n), total); watts > 0 {
+			s.loans.account(s.id, n.Shard).Lent += watts
+		}
+	}
+}
+
+// appetiteOf returns a neighbour's appetite, less what it has yet to hear that we lent it.
+func (s *Shard) appetiteOf(n Neighbour) unit.Watts {
+	lent := func(accounts []Loan) unit.Watts {
+		for _, l := range accounts {
+			if l.Lender == s.id && l.Borrower == n.Shard {
+				return l.Lent
+			}
+		}
+		return 0
+	}
+	return max(0, n.Appetite-max(0, lent(s.loans.accounts)-lent(n.Loans)))
+}
+
+// portion returns amount × part ÷ whole, rounded down, where part is at most whole.
+func portion(amount, part, whole unit.Watts) unit.Watts {
+	hi, lo := bits.Mul64(uint64(amount), uint64(part))
+	quotient, _ := bits.Div64(hi, lo, uint64(max(whole, 1)))
+	return unit.Watts(quotient)
+}
+
+// recallFillable asks back what the shard's devices could fill, but only as fast
+// as they do fill it. Each borrower has its own part of what may be in transit, so
+// one that is slow holds up no other.
+func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
+	lent := s.loans.lent()
+	wanted := lent.standing - s.gap()
+	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.standing > s.orders.Share.Percent(lendStep)
+	if wanted <= s.step() && lent.standing <= s.orders.Share {
+		return
+	}
+	transit := max(leastTransit, portion(fleet.shares.Percent(transitPercent), s.orders.Share, fleet.lendersShares))
+	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
+
+	weight := func(l *Loan) unit.Watts {
+		if l.Lender != s.id || l.standing() == 0 {
+			return 0
+		}
+		if i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower }); i >= 0 {
+			return max(1, neighbours[i].Share)
+		}
+		return 1
+	}
+	var weights unit.Watts
+	for i := range s.loans.accounts {
+		weights += weight(&s.loans.accounts[i])
+	}
+	// What is over a share that has shrunk must come back at once: the contract waits for it.
+	overdrawn := max(0, lent.standing-s.orders.Share)
+	for i := range s.loans.accounts {
+		l := &s.loans.accounts[i]
+		if weight(l) == 0 {
+			continue
+		}
+		awaited := l.Outstanding() - l.standing()
+		allowed := portion(max(0, transit), weight(l), weights) - awaited
+		back := min(wanted, l.standing(), max(allowed, overdrawn))
+		l.Recalled = max(l.Recalled, l.Returned) + back
+		wanted -= back
+		overdrawn = max(0, overdrawn-back)
+	}
+}
+
+// ownBudget is the share, less what others may be using of it.
+func (s *Shard) ownBudget() unit.Watts { return max(0, s.orders.Share-s.loans.lent().outstanding) }
+
+// coverable is the most that the shard may take on for others, and its devices could fill.
+func (s *Shard) coverable() unit.Watts {
+	if s.silent() {
+		return 0
+	}
+	return max(0, min(s.orders.Share.Percent(s.orders.Cover), s.ledger.Fillable-s.orders.Share))
+}
+
+// borrowing is how much of others' budget the shard means to fill.
+func (s *Shard) borrowing() unit.Watts { return min(s.loans.borrowed().standing, s.coverable()) }
+
+func (s *Shard) appetite() unit.Watts {
+	if s.learning() || s.loans.lent().outstanding > 0 {
+		return 0
+	}
+	return max(0, s.coverable()-s.loans.borrowed().outstanding)
+}
+
+// needs is the least budget under whose ceiling the plans fit.
+func (s *Shard) needs() unit.Watts {
+	return (s.ledger.Ceiling.Needs(s.orders.Terms.Product)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
+}
+
+func (s *Shard) shrunk() bool {
+	share, borrowed := s.orders.Share, s.loans.borrowed().outstanding
+	return !s.forgetful() && s.loans.lent().outstanding <= share &&
+		borrowed <= share.Percent(s.orders.Cover) && s.needs() <= s.ownBudget()+borrowed
+}

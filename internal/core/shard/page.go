@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"errors"
+
+	"prearm/protocol/checkin"
+)
+
+const (
+	// pageBytes is how much of the archive one call reads. A shard's storm is about 3 MB.
+	pageBytes = 8 << 20
+
+	// A device's allowance is counted in points of power, with reportWeight more for
+	// each report. It fits a backlog of 1,024 reports, and takes 256 KiB of memory.
+	allowance    = 16_384
+	reportWeight = 8
+)
+
+// ErrPageFull ends the reading of a page.
+var ErrPageFull = errors.New("the page is full")
+
+// A Page counts the blocks that one call has read.
+type Page struct {
+	// More is zero until a block is turned away. The next page starts after it.
+	More  uint64
+	bytes int
+}
+
+// Add counts a block, or returns ErrPageFull.
+func (p *Page) Add(index uint64, block []byte) error {
+	if p.bytes >= pageBytes {
+		p.More = index - 1
+		return ErrPageFull
+	}
+	p.bytes += len(block)
+	return nil
+}
+
+// An Allowance bounds the memory that one device's reports can take in a reader
+// (promise 8). It holds how much each device has used.
+type Allowance map[checkin.DeviceID]int
+
+// Take returns the reports that still fit, and lets go of the others.
+func (a Allowance) Take(reports []Filed) []Filed {
+	kept := reports[:0]
+	for _, f := range reports {
+		a[f.Device] += reportWeight + len(f.Report.Power)
+		if a[f.Device] <= allowance {
+			kept = append(kept, f)
+		}
+	}
+	clear(reports[len(kept):])
+	return kept
+}

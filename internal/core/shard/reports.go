@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// What one device may store (promise 8). A report beyond either bound is not yet
+// saved: the device keeps it, and there is room for it once time has passed.
+const (
+	// QuotaBurst is the bytes that a device may store at once. It is more than
+	// the fullest backlog that a device can bring back from years off line.
+	QuotaBurst = 128 << 10
+	// QuotaPerDay is how many bytes of that come back in a day. A year's 300
+	// events, in the greatest detail, need 500.
+	QuotaPerDay = 8 << 10
+	// reportOverhead is charged beside a report's own bytes, for the archive's index.
+	reportOverhead = 32
+	// byteInterval is the time in which a device earns one byte.
+	byteInterval = 24 * time.Hour / QuotaPerDay
+
+	// activeTimeSlack is how far a device's activations, added together, may
+	// outlast the time since it was enrolled.
+	activeTimeSlack = time.Minute
+)
+
+// maxRuns is how many runs of saved reports a shard remembers for one device. A
+// report from before those is stored again, and readers skip the copy by its ID.
+const maxRuns = 8
+
+// A run is reports with consecutive numbers from one boot, all of them saved.
+type run struct {
+	nonce       checkin.Nonce
+	first, last checkin.ReportNumber
+}
+
+func (r run) holds(id checkin.ReportID) bool {
+	return r.nonce == id.Nonce && r.first <= id.Number && id.Number <= r.last
+}
+
+func (r run) isFollowedBy(id checkin.ReportID) bool {
+	return r.last != 0 && r.nonce == id.Nonce && id.Number == r.last+1
+}
+
+// A filing is what a shard knows of the reports that it has saved for one device.
+type filing struct {
+	// newest is the latest run, and earlier are those before it, oldest first.
+	newest  run
+	earlier []run
+	// count is the highest number saved, but rises by at most one with each
+	// report, so that a forged number does not carry it away.
+	count checkin.ReportNumber
+	// quotaFull is when the device has its whole burst again. It is on the
+	// ledger's slow hand, which no wrong clock can hurry.
+	quotaFull unit.Instant
+	// activeUntil is the shard's age at the device's enrolment, plus the length
+	// of every activation saved since.
+	activeUntil time.Duration
+}
+
+// holds reports whether a report is known to be saved.
+func (f *filing) holds(id checkin.ReportID) bool {
+	switch {
+	case f.newest.holds(id):
+		return true
+	case f.newest.isFollowedBy(id): // as nearly every report of a storm is
+		return false
+	default:
+		return slices.ContainsFunc(f.earlier, func(r run) bool { return r.holds(id) })
+	}
+}
+
+// add notes that a report has been saved.
+func (f *filing) add(id checkin.ReportID) {
+	if id.Number > f.count {
+		f.count++
+	}
+	if f.newest.isFollowedBy(id) {
+		f.newest.last++
+		return
+	}
+	if len(f.earlier) >= maxRuns-1 {
+		f.earlier = slices.Delete(f.earlier, 0, 1)
+	}
+	if f.newest.last != 0 {
+		f.earlier = append(f.earlier, f.newest)
+	}
+	f.newest = run{nonce: id.Nonce, first: id.Number, last: id.Number}
+}
+
+// fileReports stores those of a request's reports that are new, in order, until
+// one is beyond the device's bounds. It returns the number of the last that is
+// now stored, which is all that the reply may call saved (promise 4).
+func (s *Shard) fileReports(from *arrival, reports []checkin.Report, into *Block) (saved checkin.ReportNumber) {
+	for i := range reports {
+		report := &reports[i]
+		if !s.contacts[from.position].filing.holds(report.ID()) && !s.fileReport(from, report, into) {
+			break
+		}
+		saved = report.Number
+	}
+	return saved
+}
+
+// fileReport stores one report, and reports whether there was room for it.
+func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) bool {
+	c := &s.contacts[from.position]
+	f := &c.filing
+	if clampReport(report, c.rating) {
+		s.noteBreach(from.position, OverRating)
+	}
+	activeUntil := f.activeUntil + report.Duration - 2*plan.Drift(report.Duration)
+	if activeUntil > s.age+activeTimeSlack {
+		s.noteBreach(from.position, OverTime)
+		return false
+	}
+	s.bound(report, from.position)
+	s.encoded = report.Append(s.encoded[:0])
+	now := s.ledger.Now.Slow
+	quotaFull := max(f.quotaFull, now).Add(time.Duration(len(s.encoded)+reportOverhead) * byteInterval)
+	if quotaFull.Sub(now) > QuotaBurst*byteInterval {
+		s.noteBreach(from.position, OverQuota)
+		return false
+	}
+
+	f.activeUntil, f.quotaFull = activeUntil, quotaFull
+	f.add(report.ID())
+	into.add(from.id, report, s.encoded, s.timeline.Now)
+	s.reports++
+	return true
+}
+
+// clampReport limits a report to what equipment of the given rating could have
+// done in the report's duration, and reports whether it claimed more.
+func clampReport(r *checkin.Report, rating unit.Watts) (clamped bool) {
+	// The duration was rounded down to the millisecond, and the energy to the nearest joule.
+	most := unit.Joules(int64(rating)*(r.Duration.Milliseconds()+1)/1000 + 1)
+	clamped = r.Energy > most || r.Energy < -most || r.Curve.Watts > rating
+	r.Energy = min(max(r.Energy, -most), most)
+	r.Curve.Watts = min(r.Curve.Watts, rating)
+
+	for i := range r.Power {
+		point := &r.Power[i]
+		if point.After > r.Duration+plan.RestoreWindow {
+			r.Power = r.Power[:i]
+			return true
+		}
+		clamped = clamped || point.Watts > rating || point.Watts < -rating
+		point.Watts = min(max(point.Watts, -rating), rating)
+	}
+	return clamped
+}

@@ -1,0 +1,272 @@
+package shard_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+)
+
+func droop() contract.Terms {
+	terms := static
+	terms.Product = contract.Droop
+	return terms
+}
+
+// armed returns a world with a home network and drifting offers, once it is steady.
+func armed(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *world {
+	w := newWorld(t, seed, terms, sizes...)
+	w.delay, w.loss, w.drift = 500*time.Millisecond, 0.01, 0.0002
+	w.run(30 * time.Second)
+	return w
+}
+
+func TestTheReserveHoldsThroughDrift(t *testing.T) {
+	for _, terms := range []contract.Terms{static, droop()} {
+		t.Run(terms.Product.String(), func(t *testing.T) {
+			t.Parallel()
+			w := armed(t, 1, terms, 2000)
+			r, least := w.regions[0], 200.0
+			w.run(10*time.Minute, func() { least = min(least, w.deliverable(r), r.floor()) })
+			if least < 97 {
+				t.Errorf("the reserve fell to %.1f%%", least)
+			}
+			var duty []float64
+			for _, h := range r.homes {
+				if h.offered > 0 && !h.Kind.Switched() {
+					duty = append(duty, h.armed/h.offered)
+				}
+			}
+			slices.Sort(duty)
+			if low, high := duty[len(duty)/10], duty[len(duty)*9/10]; low < 0.25 || high > 0.65 {
+				t.Errorf("batteries' duty runs from %.2f to %.2f", low, high)
+			}
+			t.Logf("least %.1f%%, duty %.2f to %.2f", least, duty[len(duty)/10], duty[len(duty)*9/10])
+		})
+	}
+}
+
+func TestSwitchedLoadsFollowTheDroopLine(t *testing.T) {
+	w := armed(t, 2, droop(), 4000)
+	r := w.regions[0]
+	w.run(time.Minute)
+	line := plan.Curve{Watts: w.inForce(r, plan.Full), Shape: plan.Line}
+	for f := plan.Trigger; f >= plan.Full; f-- {
+		if off := float64(w.inForce(r, f)-line.At(f)) / float64(line.Watts); off > 0.01 || off < -0.035 {
+			t.Fatalf("at %v the region is %.1f%% off the line", f, 100*off)
+		}
+	}
+}
+
+func TestATinyRegionRefillsUnderDroop(t *testing.T) {
+	var short, all int
+	for seed := range uint64(20) {
+		w := armed(t, seed, droop(), 40)
+		r := w.regions[0]
+		w.run(5*time.Minute, func() {
+			if r.Summary().Offered < r.orders.Share.Percent(110) {
+				return
+			}
+			if all++; w.deliverable(r) < 97 {
+				short++
+			}
+		})
+	}
+	if part := 100 * float64(short) / float64(all); part > 3 {
+		t.Errorf("with power to spare, it was under 97%% for %.1f%% of the time", part)
+	}
+}
+
+func TestAFewWattsAreAskedForOnlyInAGap(t *testing.T) {
+	w := armed(t, 1, static, 1000)
+	r := w.regions[0]
+	w.drift = 0
+	battery := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return !h.Kind.Switched() && h.plan.Curve.Watts > 0 })]
+	battery.offer = 3
+	if w.run(time.Minute); battery.plan.Curve.Watts != 0 {
+		t.Errorf("a battery that has run down holds %v", battery.plan.Curve)
+	}
+	for _, h := range r.homes {
+		h.offer = 3
+	}
+	w.until("arming every watt", time.Minute, func() bool { return r.Summary().Floor[plan.Deepest] == 3000 })
+}
+
+// The world's audit is the assertion here: floor ≤ in force ≤ ceiling ≤ 105%.
+func TestTheBoundsHoldWhateverHappens(t *testing.T) {
+	seeds := uint64(24)
+	if os.Getenv("PREARM_LONG") != "" {
+		seeds = 1000
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			terms := contract.Terms{Product: contract.Product(seed % 2), Lease: 12 * time.Second, CheckIn: 2 * time.Second, Sustain: time.Minute, Fallback: 10}
+			w := newWorld(t, seed, terms, 150, 60, 20)
+			w.drift, w.duplicate, w.reboot = 0.003, 0.2, 0.0005*float64(seed%3)
+			for range 40 {
+				r := w.regions[w.dice.IntN(3)]
+				w.delay, w.loss, w.quiet = w.upTo(w.upTo(15*time.Second)), w.dice.Float64()*0.3, w.dice.IntN(4) > 0
+				switch w.dice.IntN(5) {
+				case 0, 1:
+					w.failover(r, w.upTo(w.upTo(20*time.Second)), w.dice.IntN(3) == 0)
+				case 2:
+					r.cut = !r.cut
+				case 3:
+					r.orders.Revision++
+					r.orders.Terms.Lease = 8*time.Second + w.upTo(20*time.Second).Truncate(time.Second)
+				case 4:
+					restored, err := shard.Restore(r.Snapshot())
+					if err != nil || !bytes.Equal(restored.Snapshot(), r.Snapshot()) || fmt.Sprint(restored.Summary()) != fmt.Sprint(r.Summary()) {
+						t.Fatalf("a snapshot does not give the same shard: %v", err)
+					}
+					r.Shard = restored
+				}
+				w.run(w.upTo(20 * time.Second).Truncate(tick))
+			}
+			w.delay, w.loss, w.drift, w.reboot, w.quiet = 0, 0, 0, 0, true
+			for _, r := range w.regions {
+				r.cut = false
+			}
+			w.until("recovery", time.Minute, func() bool { return w.regions[0].floor() >= 97 })
+		})
+	}
+}
+
+func TestAFailoverKeepsTheFloorIfTheSuccessorWasHeard(t *testing.T) {
+	w := armed(t, 3, static, 1000)
+	r := w.regions[0]
+	w.failover(r, 500*time.Millisecond, false)
+	if w.run(600 * time.Millisecond); r.floor() < 99 {
+		t.Errorf("a successor with a bound reports %.1f%%", r.floor())
+	}
+	w.failover(r, 500*time.Millisecond, true)
+	if w.run(600 * time.Millisecond); r.floor() > 1 {
+		t.Errorf("a successor with no bound reports %.1f%%", r.floor())
+	}
+	w.until("counting the devices again", 30*time.Second, func() bool { return r.floor() >= 97 })
+}
+
+func TestOthersCoverARegionThatIsCutOff(t *testing.T) {
+	w := armed(t, 4, static, 1200, 1800, 1000)
+	north, south := w.regions[0], w.regions[1]
+	w.run(100 * time.Second)
+	north.cut = true
+	w.until("the floor emptying", static.Lease, func() bool { return north.floor() == 0 })
+	cover := w.until("cover", 2*time.Minute, func() bool { return south.floor() >= 124 })
+	w.run(time.Minute)
+	if s := north.Summary(); s.Lent > north.orders.Share || !s.Silent {
+		t.Errorf("north has lent %d W, and is silent: %v", s.Lent, s.Silent)
+	}
+
+	north.cut = false
+	back := w.until("the share coming back", time.Minute, func() bool { return north.floor() >= 100 && north.Summary().Lent == 0 })
+	t.Logf("covered %v after the floor emptied, and handed back %v after healing", cover, back)
+}
+
+func TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch(t *testing.T) {
+	for _, product := range []contract.Product{contract.Static, contract.Droop} {
+		w := armed(t, 4, static, 1000)
+		r := w.regions[0]
+		// No droop line covers static plans, so until they are replaced any budget seems needed.
+		w.reorder(r, func(o *shard.Orders) { o.Terms.Product = product })
+		most := r.orders.Share.Percent(contract.DefaultCover)
+		w.commit(r, shard.Entry{Neighbours: []shard.Neighbour{
+			{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: r.id, Lent: most}}},
+			{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: r.id, Lent: most}}},
+		}})
+		if got := r.Summary().Borrowed; got != most {
+			t.Errorf("going to %v, it keeps %d W, want %d W", product, got, most)
+		}
+	}
+}
+
+func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
+	terms := static
+	terms.Sustain = 3 * time.Minute
+	w := armed(t, 5, terms, 300, 600)
+	north := w.regions[0]
+	north.cut, w.quiet = true, false
+	w.run(terms.Lease + terms.Sustain)
+	if s := north.Summary(); s.Ceiling[plan.Deepest] < north.orders.Share || s.Ceiling[plan.Deepest] > (north.orders.Share-s.Lent).Percent(contract.CeilingPercent) {
+		t.Errorf("with a response perhaps running, the ceiling is %d W and %d W are lent", s.Ceiling[plan.Deepest], s.Lent)
+	}
+	w.until("the ceiling emptying", time.Minute, func() bool { return north.Summary().Ceiling[plan.Deepest] == 0 })
+}
+
+func TestSustainTimesEndInARamp(t *testing.T) {
+	const parts = 9
+	var ending [parts]int
+	for _, h := range armed(t, 9, static, 1800).regions[0].homes {
+		longer := h.plan.Sustain - static.Sustain
+		if longer < 0 || longer >= plan.RestoreWindow {
+			t.Fatalf("%s may respond for %v", h.Name, h.plan.Sustain)
+		}
+		ending[longer*parts/plan.RestoreWindow]++
+	}
+	if slices.Max(ending[:]) > 250 {
+		t.Errorf("in each 5 s, so many responses end: %v", ending)
+	}
+}
+
+func TestHomesThatLosePowerAreReplacedWithinALease(t *testing.T) {
+	w := armed(t, 8, static, 2000)
+	r := w.regions[0]
+	for _, h := range r.homes[:500] {
+		h.void, h.dark = true, true
+	}
+	w.run(static.Lease)
+	if got := w.deliverable(r); got < 97 {
+		t.Errorf("a lease after a quarter of the homes went dark, %.1f%% can be delivered", got)
+	}
+}
+
+func TestOrdersChange(t *testing.T) {
+	for name, change := range map[string]func(*shard.Orders){
+		"shrink by a tenth": func(o *shard.Orders) { o.Share = o.Share.Percent(90) },
+		"shrink by half":    func(o *shard.Orders) { o.Share /= 2 },
+		"grow":              func(o *shard.Orders) { o.Share = o.Share.Percent(150) },
+		"other product":     func(o *shard.Orders) { o.Terms.Product = 1 - o.Terms.Product },
+	} {
+		for _, terms := range []contract.Terms{static, droop()} {
+			t.Run(fmt.Sprint(terms.Product, "/", name), func(t *testing.T) {
+				t.Parallel()
+				w := armed(t, 6, terms, 1500)
+				r := w.regions[0]
+				w.reorder(r, change)
+				took := w.until("settling", 50*time.Second, func() bool {
+					return !r.shrinking && r.floor() >= 100 && w.deliverable(r) <= 105
+				})
+				w.run(30 * time.Second)
+				if shallow := w.inForce(r, plan.Trigger-1); r.orders.Terms.Product == contract.Static && shallow < r.orders.Share.Percent(97) {
+					t.Errorf("only %d W respond at the threshold", shallow)
+				}
+				t.Logf("took %v", took)
+			})
+		}
+	}
+}
+
+func TestARestoredShardRelearnsItsPlans(t *testing.T) {
+	w := armed(t, 7, static, 1000)
+	r := w.regions[0]
+	backup := r.Snapshot()
+	w.run(5 * time.Minute)
+
+	var err error
+	if r.Shard, err = shard.Restore(backup); err != nil {
+		t.Fatal(err)
+	}
+	r.orders.Epoch++
+	w.failover(r, 0, true)
+	if w.run(40 * time.Second); r.floor() < 90 {
+		t.Errorf("renewing what devices hold keeps only %.1f%%", r.floor())
+	}
+	w.until("learning", 3*time.Minute, func() bool { return !r.Summary().Learning && r.floor() >= 100 })
+}

@@ -1,0 +1,210 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"prearm/api/topology"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// MaxMembers bounds a shard that has grown far past what it was planned for.
+const MaxMembers = 10 * topology.ShardSize
+
+// Why a request about a device is turned down. Asking again will not help.
+var (
+	ErrNotEnrolled = errors.New("no such device is enrolled")
+	ErrRefused     = errors.New("enrolment refused")
+)
+
+type roster struct {
+	members   []Member
+	positions positions
+	revoked   int
+	fallbacks unit.Watts
+	// pool is the fallback allowance that switched loads have not yet used.
+	pool    unit.Watts
+	largest unit.Watts // the highest rating
+	// openedAt is when, on the slow hand, the first device was enrolled.
+	openedAt unit.Instant
+}
+
+// enroll admits all of the applicants or none. One that is already a member on
+// the same terms stays as it is, so that an enrolment can be repeated.
+func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
+	if err := s.Vet(applicants); err != nil {
+		return nil, err
+	}
+	r := &s.roster
+	if len(r.members) == 0 {
+		r.openedAt = s.ledger.Now.Slow
+	}
+	members := make([]Member, len(applicants))
+	for n, a := range applicants {
+		i, known := r.positions.find(a.ID)
+		if !known {
+			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
+			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts, a.ID.RestoreDelay())
+			r.add(m)
+			s.contacts = append(s.contacts, contact{id: a.ID, rating: a.Rating, filing: filing{activeUntil: s.age}})
+		}
+		members[n] = r.members[i]
+	}
+	return members, nil
+}
+
+// enrolled returns how many members are not revoked.
+func (s *Shard) enrolled() int { return len(s.roster.members) - s.roster.revoked }
+
+func (r *roster) add(m Member) {
+	r.positions.add(m.ID, len(r.members))
+	r.members = append(r.members, m)
+	r.largest = max(r.largest, m.Rating)
+	if m.Revoked == 0 {
+		r.fallbacks += m.Fallback.Watts
+	} else {
+		r.revoked++
+	}
+}
+
+// Vet returns the [ErrRefused] that enrolling the applicants would meet, if any.
+func (s *Shard) Vet(applicants []Applicant) error {
+	if err := s.vet(applicants); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return nil
+}
+
+// Newcomers returns how many of the applicants are not yet members.
+func (s *Shard) Newcomers(applicants []Applicant) (n int) {
+	for _, a := range applicants {
+		if _, known := s.roster.positions.find(a.ID); !known {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Shard) vet(applicants []Applicant) error {
+	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
+	for _, a := range applicants {
+		old, known := fresh[a.ID]
+		if i, ok := s.roster.positions.find(a.ID); ok {
+			if s.roster.members[i].Revoked != 0 {
+				return fmt.Errorf("%q was revoked; enrol it under a new name, with a new key", a.Name)
+			}
+			old, known = s.roster.members[i].Applicant, true
+		}
+		switch {
+		case a.ID.Shard() != s.id:
+			return fmt.Errorf("%q belongs to shard %d, not %d", a.Name, a.ID.Shard(), s.id)
+		case a.Rating <= 0 || a.Rating > checkin.MaxWatts:
+			return fmt.Errorf("%q is rated %d W; give a rating from 1 to %d W", a.Name, a.Rating, checkin.MaxWatts)
+		case !known:
+			fresh[a.ID] = a
+		case old.Name != a.Name:
+			return fmt.Errorf("%q would get the same id as %q; choose another name", a.Name, old.Name)
+		case old.PublicKey != a.PublicKey:
+			return fmt.Errorf("%q is already enrolled with another key; revoke it, and enrol the new key under a new name", a.Name)
+		case old != a:
+			return fmt.Errorf("%q is already a %v of %d W; revoke it, and enrol the new equipment under a new name", a.Name, old.Kind, old.Rating)
+		}
+	}
+	if len(s.roster.members)+len(fresh) > MaxMembers {
+		return fmt.Errorf("shard %d is full at %d devices", s.id, MaxMembers)
+	}
+	return nil
+}
+
+// fallback gives each device an equal allowance. A switched load cannot shed
+// so little, so they pool theirs, and one in many gets a step on the line.
+func (s *Shard) fallback(a Applicant) plan.Curve {
+	r := &s.roster
+	total := s.orders.Share.Percent(s.orders.Terms.Fallback)
+	allowance := total / unit.Watts(max(1, s.orders.Devices))
+	if !a.Kind.Switched() {
+		return plan.Curve{Shape: plan.Line}.WithWatts(min(allowance, a.Rating, total-r.fallbacks))
+	}
+	if r.pool += allowance; a.Rating > min(r.pool, total-r.fallbacks) {
+		return plan.Curve{}
+	}
+	r.pool -= a.Rating
+	return plan.Curve{Watts: a.Rating, Level: 1 + plan.Level(uint64(a.ID)%uint64(plan.Deepest))}
+}
+
+func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
+	i, ok := s.roster.positions.find(id)
+	if !ok {
+		return ErrNotEnrolled
+	}
+	if m := &s.roster.members[i]; m.Revoked == 0 {
+		m.Revoked, m.RevokedIndex = s.timeline.Now, s.index
+		s.contacts[i].rating = 0
+		s.roster.revoked++
+		s.roster.fallbacks -= m.Fallback.Watts
+		s.ledger.Close(i)
+		s.setSuspended(i, false)
+		s.acquit()
+	}
+	if disown {
+		s.ledger.WriteOff(i)
+	}
+	return nil
+}
+
+// Device returns what is known of one member.
+func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
+	i, ok := s.roster.positions.find(id)
+	if !ok {
+		return Device{}, ErrNotEnrolled
+	}
+	return s.device(i), nil
+}
+
+// PublicKey returns the key that a device was enrolled with, or zero if it is
+// unknown or revoked.
+func (s *Shard) PublicKey(id checkin.DeviceID) checkin.PublicKey {
+	i, ok := s.roster.positions.find(id)
+	if !ok || s.roster.members[i].Revoked != 0 {
+		return checkin.PublicKey{}
+	}
+	return s.roster.members[i].PublicKey
+}
+
+// Devices returns up to limit members, in order of enrolment, from a position.
+func (s *Shard) Devices(from uint64, limit int) (devices []Device) {
+	for i := from; i < uint64(len(s.roster.members)) && len(devices) < limit; i++ {
+		devices = append(devices, s.device(int(i)))
+	}
+	return devices
+}
+
+func (s *Shard) device(i int) Device {
+	c, a := &s.contacts[i], s.ledger.Account(i)
+	member := s.roster.members[i]
+	member.correct(&s.timeline, s.timeline.Correction, s.index)
+	return Device{
+		Member: member, Heard: c.heard, Offer: a.Offer,
+		Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
+		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
+		Breaches: c.breaches, Suspended: c.suspended,
+	}
+}
+
+// members returns copies of the members that a query asks for. Its Through must be set.
+func (s *Shard) members(q Query) (members []Member) {
+	all := s.roster.members
+	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
+	switch i, ok := s.roster.positions.find(q.Device); {
+	case q.NoMembers:
+	case q.Device == 0:
+		members = slices.Clone(all)
+	case ok && i < len(all):
+		members = []Member{all[i]}
+	}
+	return members
+}

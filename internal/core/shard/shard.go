@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/planner"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+)
+
+// ErrDeposed is the outcome of an entry that was stamped in one term and
+// reached the log in another. Its stamp may be older than the entries before
+// it, so it changes nothing. Nor does one that was abridged against another state.
+var ErrDeposed = errors.New("the shard's leader changed")
+
+// A Shard is the state that every replica arrives at from the same log.
+type Shard struct {
+	id       ID
+	index    uint64 // of the last entry applied
+	timeline timeline.Timeline
+	// age is at least the true time since the shard's first entry. It bounds a device's active time.
+	age    time.Duration
+	orders Orders
+
+	roster       roster
+	contacts     []contact // by position in the roster, as are the ledger's accounts
+	ledger       ledger.Ledger
+	loans        loans
+	reports      uint64
+	availability availability
+	// suspects are the positions of the contacts that have breaches, in the order of their first.
+	suspects  []int
+	suspended int // how many contacts are
+	calm      calm
+	// loss is the number of the newest accepted loss of entries, or zero.
+	loss uint64
+
+	// Scratch.
+	request  checkin.Request
+	encoded  []byte
+	filed    []byte // a block's data, while it grows
+	expanded []byte // the bodies of arrivals
+	arrivals []arrival
+	columns  []int64
+	fetched  uint64
+}
+
+// New returns a shard to which nothing has been applied.
+func New(id ID) *Shard {
+	return &Shard{id: id, loans: loans{self: id}}
+}
+
+// An Outcome is what an entry leaves to be done. Nothing in it may reach a
+// device unless the entry is committed.
+type Outcome struct {
+	Answers Answers
+	// Enrolled are the entry's applicants as members. Err says why there are
+	// none, or why a device could not be revoked or suspended.
+	Enrolled []Member
+	Err      error
+	// Saved are the reports that the entry saved, to be archived.
+	Saved Block
+	// Work is the size of its check-ins in bytes, with none abridged.
+	Work int
+}
+
+// Apply applies the entry that the log holds at the given index and term.
+// Answers are made only if asked for: followers have nobody to give them to.
+func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
+	abridged, expanded := s.expand(e.Abridged)
+	if e.Stamp.Term != term || !expanded {
+		return Outcome{Err: ErrDeposed}
+	}
+	s.index = index
+	gap := s.advance(e)
+	s.noteCalm(e.Calm)
+	s.obey(e.Orders)
+	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
+	if len(e.Neighbours) > 0 && !s.learning() {
+		s.trade(e.Neighbours)
+	}
+	switch {
+	case len(e.Enroll) > 0:
+		out.Enrolled, out.Err = s.enroll(e.Enroll)
+	case e.Revoke != 0:
+		out.Err = s.revoke(e.Revoke, e.Disown)
+	case e.Suspension.Action != 0:
+		out.Err = s.applySuspension(e.Suspension)
+	}
+	out.Work = len(e.CheckIns) + len(s.expanded)
+	s.checkIns(e.CheckIns, abridged, answer, &out)
+	return out
+}
+
+// maxAgeStep bounds what one entry adds to a shard's age, whatever the wall clocks did.
+const maxAgeStep = 30 * 24 * time.Hour
+
+// advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast
+// hand misses the time for which the whole cluster was down, and only cluster
+// time knows that. A wrong clock can thus make the shard too old, but never too young.
+func (s *Shard) advance(e *Entry) timeline.Gap {
+	before, lastEntry, age := s.ledger.Now, s.timeline.Now, s.age
+	s.ledger.Advance(e.Stamp)
+	step := s.ledger.Now.Fast.Sub(before.Fast)
+	gap := s.timeline.Advance(timeline.Reading{
+		Index: s.index, Time: e.Time, Meter: e.Meter,
+		Least: s.ledger.Now.Slow.Sub(before.Slow), Most: step,
+	})
+	if lastEntry != 0 {
+		step = max(step, min(s.timeline.Now, lastEntry.Add(maxAgeStep)).Sub(lastEntry))
+	}
+	s.age += step
+	if s.age/acquitInterval != age/acquitInterval {
+		s.acquit()
+	}
+	return gap
+}
+
+// Orders returns the orders that the shard keeps to.
+func (s *Shard) Orders() Orders { return s.orders }
+
+// Supersedes reports whether o is newer than old.
+func (o Orders) Supersedes(old Orders) bool {
+	return o.Revision != 0 && cmp.Or(cmp.Compare(o.Epoch, old.Epoch), cmp.Compare(o.Revision, old.Revision)) > 0
+}
+
+func (s *Shard) obey(o Orders) {
+	if !o.Supersedes(s.orders) {
+		return
+	}
+	s.ledger.Allow(o.Terms)
+	if o.Epoch != s.orders.Epoch && (s.orders.Revision != 0 || s.loss != 0) {
+		s.forget(max(s.orders.Terms.Lease, o.Terms.Lease))
+	}
+	s.orders = o
+}
+
+// learning reports whether devices, here or in another shard, may hold plans that
+// no ledger has seen.
+func (s *Shard) learning() bool { return s.forgetful() || s.orders.Hold }
+
+// forgetful reports whether this shard's own devices may.
+func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch() }
+
+func (s *Shard) budget() planner.Budget {
+	own := s.ownBudget()
+	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
+	b.Lending = s.loans.shortSince != 0
+	// A lender or a new contract that waits for the ceiling to shrink comes first.
+	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
+	b.Unseen = s.unseen()
+	b.Lent = own < s.orders.Share
+	if s.learning() {
+		b.Limit = 0
+	} else if s.needs() > b.Limit && s.fewHolding() {
+		b.Stranded = s.ledger.Stranded
+	}
+	return b
+}
+
+// fewHolding reports whether at most a twentieth of the devices are believed to have their
+// load off. More than that is an event, whose responses end by themselves and are waited for.
+func (s *Shard) fewHolding() bool {
+	return s.ledger.Holding <= max(minQuorum, s.ledger.Present/20)
+}
+
+// restoring reports whether a twentieth of the devices are released, but still have
+// their load off. They would add nothing to a new dip, and rested homes would.
+func (s *Shard) restoring() bool {
+	l := &s.ledger
+	return l.Holding-l.Frozen > max(minQuorum, l.Present/20)
+}
+
+// Summary returns the shard's totals.
+func (s *Shard) Summary() Summary {
+	l := &s.ledger
+	return Summary{
+		Shard: s.id, Index: s.index, Time: s.timeline.Now, Orders: s.orders,
+		Shrunk: s.shrunk(), Learning: s.learning(), Loss: s.loss,
+		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
+		Planned: l.Planned.Total, Offered: l.Offered,
+		Fallbacks: s.roster.fallbacks, Exposed: l.Exposed,
+		Lent: s.loans.lent().outstanding, Borrowed: s.loans.borrowed().outstanding,
+		Loans: slices.Clone(s.loans.accounts), Appetite: s.appetite(),
+		Enrolled: s.enrolled(),
+		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
+		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
+		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
+		Fading: l.Fading, HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
+		Reports: s.reports, Standing: s.availability.Standing,
+	}
+}

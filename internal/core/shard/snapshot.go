@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// Snapshot returns the shard's whole state. Saved reports are not part of it:
+// they are in the archive, and would otherwise be rewritten every time.
+func (s *Shard) Snapshot() []byte {
+	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
+	b = wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.reports)
+	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
+	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
+	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetFading, s.loans.scarce, s.loans.recalling)
+	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
+	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
+	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
+	b = wire.List(b, s.suspects, wire.Uint)
+	return s.ledger.Append(b)
+}
+
+// Restore returns the shard that a snapshot was taken of.
+func Restore(snapshot []byte) (*Shard, error) {
+	r := wire.NewReader(snapshot)
+	if r.Uint() != format {
+		r.Fail()
+	}
+	s := New(ID(r.Uint()))
+	s.index, s.reports = r.Uint(), r.Uint()
+	s.timeline.Read(&r)
+	s.roster.openedAt = unit.Instant(r.Int())
+	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
+	s.calm.read(&r)
+	s.loss = r.Uint()
+	r.Flags(&s.loans.fleetFading, &s.loans.scarce, &s.loans.recalling)
+	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
+	s.availability.read(&r)
+	for n := r.Count(); n > 0 && !r.Failed(); n-- {
+		s.roster.add(readMember(&r))
+	}
+	s.age = time.Duration(r.Uint())
+	s.contacts = wire.ReadList(&r, readContact)
+	for position := range s.contacts {
+		if s.contacts[position].suspended {
+			s.suspended++
+		}
+	}
+	s.suspects = wire.ReadList(&r, func(r *wire.Reader) int { return readPosition(r, len(s.contacts)) })
+	s.ledger.Read(&r)
+	if n := len(s.roster.members); len(s.contacts) != n || s.ledger.Len() != n {
+		r.Fail()
+	}
+	if err := r.End(); err != nil {
+		return nil, fmt.Errorf("shard snapshot: %w", err)
+	}
+	for position := range s.contacts {
+		s.contacts[position].id = s.roster.members[position].ID
+	}
+	return s, nil
+}
+
+func appendMember(b []byte, m Member) []byte {
+	b = checkin.AppendCurve(appendApplicant(b, m.Applicant), m.Fallback)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked), m.Index), m.RevokedIndex)
+}
+
+func readMember(r *wire.Reader) Member {
+	return Member{
+		Applicant: readApplicant(r), Fallback: checkin.ReadCurve(r),
+		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(), RevokedIndex: r.Uint(),
+	}
+}
+
+func appendContact(b []byte, c contact) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
+	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
+	b = wire.Flags(b, c.confirm, c.suspended)
+	b = wire.Int(wire.Int(b, c.voter.objected), c.voter.vouched)
+	f := c.filing
+	b = wire.List(b, f.earlier, appendRun)
+	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
+	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
+}
+
+func readContact(r *wire.Reader) contact {
+	c := contact{
+		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), heard: unit.UTC(r.Uint()),
+		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
+	}
+	r.Flags(&c.confirm, &c.suspended)
+	c.voter = voter{objected: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
+	c.filing = filing{
+		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
+		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()),
+	}
+	c.breaches = Breaches(r.UpTo(math.MaxUint8))
+	c.breachedAt = time.Duration(r.Int())
+	return c
+}
+
+func appendRun(b []byte, saved run) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, saved.nonce), saved.first), saved.last)
+}
+
+func readRun(r *wire.Reader) run {
+	return run{
+		nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
+		first: checkin.ReportNumber(r.Uint()), last: checkin.ReportNumber(r.Uint()),
+	}
+}
+
+// readPosition reads a position in a roster of the given size.
+func readPosition(r *wire.Reader, members int) int {
+	position := r.Uint()
+	if position >= uint64(members) {
+		r.Fail()
+	}
+	return int(position)
+}

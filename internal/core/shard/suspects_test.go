@@ -1,0 +1,98 @@
+package shard_test
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+func TestADeviceThatBreaksABoundIsNamedForAWhile(t *testing.T) {
+	for want, lie := range map[shard.Breaches]func(*liar, *checkin.Request){
+		shard.NeverGranted:  func(_ *liar, q *checkin.Request) { q.Version += 7 },
+		shard.FalseResponse: func(_ *liar, q *checkin.Request) { q.Frozen = true },
+		shard.OverRating:    func(_ *liar, q *checkin.Request) { q.Offer++ },
+		shard.OverTime:      func(_ *liar, q *checkin.Request) { q.Reports = []checkin.Report{{Number: 1, Duration: time.Hour}} },
+		shard.OverCount:     func(l *liar, _ *checkin.Request) { l.boot = math.MaxUint32 },
+		shard.OverQuota: func(l *liar, q *checkin.Request) {
+			for n := range checkin.ReportNumber(6) {
+				q.Reports = append(q.Reports, checkin.Report{Nonce: checkin.Nonce(l.sequence), Number: n + 1, Power: make([]checkin.Breakpoint, 64)})
+			}
+		},
+	} {
+		t.Run(want.Names()[0], func(t *testing.T) {
+			w, l := armedLiar(t, static, 0)
+			r := w.regions[0]
+			w.run(time.Minute, func() {
+				q := claiming(l.held, l.Rating)
+				lie(l, &q)
+				l.ask(q)
+			})
+			if s := r.Summary(); s.Suspects != 1 || s.NamedSuspects[0] != (shard.Suspect{ID: l.ID, Name: l.Name, Breaches: want}) {
+				t.Errorf("%d suspects: %+v", s.Suspects, s.NamedSuspects)
+			}
+			w.now += shard.SuspectTimeout + time.Minute
+			w.commit(r, shard.Entry{})
+			if s := r.Summary(); s.Suspects != 0 {
+				t.Errorf("an hour later: %+v", s.NamedSuspects)
+			}
+		})
+	}
+}
+
+func TestAVersionThatAThiefRaisedIsHeldAgainstItsHomeOnlyOnce(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	l.held.Version += plan.UsualJump
+	for passed := time.Duration(0); passed < shard.SuspectTimeout+2*time.Minute; passed += time.Minute {
+		l.ask(claiming(l.held, l.Rating))
+		w.now += time.Minute
+	}
+	if d, _ := w.regions[0].Device(l.ID); d.Breaches != 0 || d.Held.Version < plan.UsualJump {
+		t.Errorf("an hour later it holds version %d, and is suspected of %v", d.Held.Version, d.Breaches.Names())
+	}
+}
+
+func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
+	for _, resume := range []shard.SuspensionAction{shard.Resume, shard.ResumeAll} {
+		w := newWorld(t, 1, static, 10)
+		r, l := w.regions[0], w.liar(0)
+		order := func(action shard.SuspensionAction, id checkin.DeviceID) error {
+			return w.commit(r, shard.Entry{Suspension: shard.Suspension{Action: action, Device: id}}).Err
+		}
+		l.ask(checkin.Request{Offer: checkin.MaxWatts})
+		l.ask(claiming(l.held, l.Rating))
+		if err := errors.Join(order(shard.Suspend, l.ID), order(shard.Suspend, l.ID)); err != nil {
+			t.Fatal(err)
+		}
+		if s := r.Summary(); s.Floor[plan.Deepest] != 0 || s.Ceiling[0] != l.Rating || s.Suspended != 1 || s.Suspects != 0 {
+			t.Errorf("once it is suspended: %+v", s)
+		}
+
+		q := claiming(l.held, l.Rating)
+		q.Frozen, q.Holding, q.Reports = true, q.Curve, []checkin.Report{{Number: 1}}
+		if reply, _ := l.ask(q); reply.Plan.Version != 0 || reply.Saved != 1 {
+			t.Errorf("frozen, and with a report, it got %+v", reply)
+		}
+		if reply, _ := l.ask(claiming(l.held, l.Rating)); reply.Plan.Version == 0 || reply.Plan.Curve.Watts != 0 {
+			t.Errorf("it got %+v, want a plan with no share", reply)
+		}
+
+		restored, err := shard.Restore(r.Snapshot())
+		if err != nil || restored.Summary().Suspended != 1 || len(restored.Suspects(5)) != 1 {
+			t.Fatalf("a snapshot loses the suspension: %v", err)
+		}
+		if err := order(resume, l.ID); err != nil {
+			t.Fatal(err)
+		}
+		if reply, _ := l.ask(claiming(l.held, l.Rating)); reply.Plan.Curve.Watts == 0 || r.Summary().Suspended != 0 {
+			t.Errorf("once it is back it got %+v", reply)
+		}
+		if err := order(shard.Suspend, 1); !errors.Is(err, shard.ErrNotEnrolled) {
+			t.Errorf("suspending a stranger: %v", err)
+		}
+	}
+}

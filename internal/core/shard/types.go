@@ -1,0 +1,187 @@
+// Package shard is the replicated state machine of one slice of a region: its
+// roster, its ledger and its loans. Log entries go in and replies come out; it
+// has no clock, socket or disk.
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// ID names a shard.
+type ID = checkin.ShardID
+
+// Place returns the id of the device with the given name, in a region that
+// has the given shards.
+func Place(name string, shards []ID) checkin.DeviceID {
+	sum := sha256.Sum256([]byte(name))
+	home := shards[binary.BigEndian.Uint64(sum[8:])%uint64(len(shards))]
+	return checkin.DeviceID(home)<<48 | checkin.DeviceID(binary.BigEndian.Uint64(sum[:])>>16)
+}
+
+// Orders are what the fleet group asks of a shard. The shard keeps to the last
+// ones it committed, so it works on while the fleet group is away.
+type Orders struct {
+	// Revision rises, from 1, with every change; older orders are ignored.
+	Revision uint64
+	// Epoch rises after a restore or an accepted loss. The shard then forgets
+	// its loans, and raises no share until it has relearned its plans.
+	Epoch uint64
+	// Hold says that some shard has yet to do so, and that none may raise a share.
+	Hold bool
+	// Loss is the number of the shard's newest loss for which an epoch has begun.
+	Loss  uint64
+	Terms contract.Terms
+	// Share is the shard's standing part of its region's share.
+	Share unit.Watts
+	// Cover is the percentage of that which it may take on for others.
+	Cover int
+	// Devices is how many the shard expects; it sizes each one's fallback.
+	Devices int
+}
+
+// An Applicant is a device to be enrolled.
+type Applicant struct {
+	ID     checkin.DeviceID // from Place
+	Name   string
+	Kind   checkin.Kind
+	Rating unit.Watts
+	// PublicKey is what the device's traffic keys are sealed to.
+	PublicKey checkin.PublicKey
+}
+
+// A Member is an enrolled device.
+type Member struct {
+	Applicant
+	Fallback plan.Curve
+	Enrolled unit.UTC
+	Revoked  unit.UTC // zero unless it has been
+	// Index is the log entry that enrolled it, and RevokedIndex the one that revoked it.
+	Index, RevokedIndex uint64
+}
+
+// A Device is what a shard knows of one member now.
+type Device struct {
+	Member
+	Heard unit.UTC // zero if it has never checked in
+	Offer unit.Watts
+	// Held is the plan that it last acknowledged, and Sent the last one granted.
+	Held, Sent plan.Plan
+	// Left is how much longer Held is surely valid.
+	Left           time.Duration
+	Floor, Ceiling unit.Watts
+	Responding     bool
+	Saved          checkin.ReportNumber
+	// Breaches are the bounds that it has lately broken.
+	Breaches  Breaches
+	Suspended bool
+}
+
+// A Profile is power at each level of frequency.
+type Profile = [plan.Deepest + 1]unit.Watts
+
+// A Summary is a shard's totals as of one committed entry.
+type Summary struct {
+	Shard  ID
+	Index  uint64
+	Time   unit.UTC
+	Orders Orders
+	// Shrunk says that the ceiling and the loans fit within Orders, so that
+	// whatever they took from this shard may be given to another.
+	Shrunk bool
+	// Learning says that the shard raises no share, after a restore or an accepted loss.
+	Learning bool
+	// Loss is the number of the shard's newest accepted loss of entries, or zero.
+	Loss uint64
+
+	// Floor is what is surely armed, and Ceiling what might respond. The last
+	// level of Floor is the capacity that is reported.
+	Floor, Ceiling Profile
+	// Planned sums the newest plans sent, and Offered what devices can deliver.
+	Planned, Offered unit.Watts
+	// Fallbacks sums every member's fallback; Exposed, those without a sure plan.
+	Fallbacks, Exposed unit.Watts
+
+	// Lent and Borrowed are the loans outstanding, and Loans their accounts.
+	Lent, Borrowed unit.Watts
+	Loans          []Loan
+	// Appetite is how much more the shard could cover for others.
+	Appetite unit.Watts
+	// Fading is the part of the ceiling whose devices are overdue.
+	Fading unit.Watts
+	// HandingOver says that budget is leaving the shard or coming back, so news of it must travel fast.
+	HandingOver bool
+
+	Enrolled int // and not revoked
+	// Leased devices surely hold a valid plan; the rest may be on their fallback.
+	Leased     int
+	Armed      int // leased, with a share
+	Pending    int // sent new terms that they have not yet acknowledged
+	Responding int // last said that an activation is running
+	Reports    uint64
+	// Suspects have lately broken a bound. NamedSuspects are the first few of them.
+	Suspects      int
+	NamedSuspects []Suspect
+	Suspended     int
+
+	// Calm is the word of the shard's own devices, of which Present may hold a valid plan.
+	Calm    ledger.Calm
+	Present int
+	// Silent says that hardly any of them has been heard for most of a check-in period.
+	Silent bool
+
+	Standing Standing
+}
+
+// A Loan is the running account of budget between two shards. Its totals only
+// rise, so a message that is lost, late or repeated does no harm.
+type Loan struct {
+	Lender, Borrower ID
+	// Lent and Recalled are the lender's to raise; Returned is the borrower's.
+	Lent, Recalled, Returned unit.Watts
+}
+
+// Outstanding returns what the borrower may still be using.
+func (l Loan) Outstanding() unit.Watts { return l.Lent - l.Returned }
+
+// A Filed report is one that has been saved.
+type Filed struct {
+	Index  uint64 // of the log entry that saved it
+	Device checkin.DeviceID
+	Report checkin.Report
+}
+
+// A Query asks for a shard's saved reports.
+type Query struct {
+	// From and To are true times. The extract has each report whose crossing can
+	// lie between them, whatever the clocks did, and each vague one saved since.
+	From, To unit.UTC
+	// Through, unless zero, leaves out whatever a later log entry added.
+	Through uint64
+	// After leaves out the reports up to this log entry, which earlier pages had.
+	After uint64
+	// Device, unless zero, leaves out every other device.
+	Device checkin.DeviceID
+	// NoMembers leaves out the roster.
+	NoMembers bool
+}
+
+// An Extract answers a Query. The same Through gives the same extract on every
+// replica.
+type Extract struct {
+	Through uint64
+	// Timeline corrects the reports' times. The members' are corrected already.
+	Timeline timeline.Timeline
+	Members  []Member // in order of enrolment
+	Reports  []Filed  // in order of saving
+	// More, unless zero, says that this is one page, and is the After of the next.
+	More uint64
+}

@@ -1,0 +1,190 @@
+// Package timeline is a group's record of what its time has done, from which a
+// time that it told can be corrected afterwards (promise 10).
+//
+// Cluster time follows wall clocks, which can be wrong. The timeline cuts it
+// into eras, within which it kept pace with the leaders' monotonic clocks and so
+// had one error throughout. Two things reveal that error: the measured step
+// from one era to the next, and the time that the reference meter showed.
+package timeline
+
+import (
+	"encoding/base64"
+	"slices"
+	"sort"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+const (
+	// Unknown, as Reading.Most, says that nothing bounds the time since the entry before.
+	Unknown = 100 * 365 * 24 * time.Hour
+
+	// maxFailover is the longest change of leader across which a step can be measured.
+	maxFailover = 3 * time.Second
+	// meterWait is how long a live meter may take to be heard after an outage.
+	meterWait = 15 * time.Second
+	// maxEras bounds a timeline: four steps or outages a day for ten years.
+	maxEras = 1 << 14
+	// maxSightings bounds the wrong times of the meter that one era keeps.
+	maxSightings = 8
+)
+
+// A Timeline is a shard's eras. It only grows at its end, and every part says
+// which log entry added it, so any replica can tell what was known at any entry.
+type Timeline struct {
+	// Now is the time of the latest entry. Within an era it never goes back.
+	Now unit.UTC
+
+	forgotten checkin.Era // how many eras have made way for newer ones
+	eras      []era
+}
+
+type era struct {
+	index uint64 // of its first entry
+	start unit.UTC
+	// previousEnd is the last time of the era before.
+	previousEnd unit.UTC
+	// step is how far time leapt from the era before, if that was measured.
+	step     time.Duration
+	measured bool
+	// sightings are the distinct differences from the meter's time.
+	sightings []sighting
+}
+
+type sighting struct {
+	index uint64
+	skew  time.Duration // how far the meter was ahead; zero if it agreed
+}
+
+// A Reading is what one log entry says of time.
+type Reading struct {
+	Index uint64
+	Time  unit.UTC
+	// Meter is the reference meter's time at that moment, or zero if it is silent.
+	Meter unit.UTC
+	// Least and Most bound the true time since the entry before.
+	Least, Most time.Duration
+}
+
+// A Gap is the true time between two entries.
+type Gap struct {
+	Length time.Duration
+	// Measured says that Length is known from monotonic clocks, and is no guess.
+	Measured bool
+}
+
+// Advance takes in the next entry, and returns the gap since the one before.
+func (t *Timeline) Advance(r Reading) Gap {
+	told := r.Time.Sub(t.Now)
+	gap := Gap{Length: r.Most.Truncate(time.Millisecond), Measured: len(t.eras) > 0 && r.Most-r.Least <= maxFailover}
+	if gap.Measured && r.Least-unit.StepTolerance <= told && told <= r.Most+unit.StepTolerance {
+		gap.Length = max(told, 0)
+		t.Now = max(t.Now, r.Time)
+	} else {
+		t.begin(era{index: r.Index, start: r.Time, previousEnd: t.Now, step: told - gap.Length, measured: gap.Measured})
+	}
+	if !gap.Measured {
+		gap.Length = min(max(told, 0), gap.Length)
+	}
+	if r.Meter != 0 {
+		t.eras[len(t.eras)-1].sight(r.Index, r.Meter.Sub(r.Time))
+	}
+	return gap
+}
+
+func (t *Timeline) begin(e era) {
+	if len(t.eras) == maxEras {
+		t.eras = t.eras[1:]
+		t.forgotten++
+	}
+	t.eras = append(t.eras, e)
+	t.Now = e.start
+}
+
+func (e *era) sight(index uint64, skew time.Duration) {
+	if agree(skew, 0) {
+		skew = 0
+	}
+	seen := slices.ContainsFunc(e.sightings, func(s sighting) bool { return s.skew == skew || skew != 0 && agree(s.skew, skew) })
+	if !seen && (skew == 0 || len(e.sightings) < maxSightings) {
+		e.sightings = append(e.sightings, sighting{index, skew})
+	}
+}
+
+func agree(a, b time.Duration) bool { return (a - b).Abs() <= unit.MeterTolerance }
+
+func (e *era) confirmed() bool {
+	return slices.ContainsFunc(e.sightings, func(s sighting) bool { return s.skew == 0 })
+}
+
+// Era returns the number of the present era, from 1.
+func (t *Timeline) Era() checkin.Era { return t.forgotten + checkin.Era(len(t.eras)) }
+
+// EraOf returns the era of a log entry.
+func (t *Timeline) EraOf(index uint64) checkin.Era {
+	return t.forgotten + checkin.Era(t.begunBy(index))
+}
+
+func (t *Timeline) begunBy(index uint64) int {
+	return sort.Search(len(t.eras), func(i int) bool { return t.eras[i].index > index })
+}
+
+// InDoubt reports whether the meter has never confirmed this era's time, and
+// has either shown another or has yet to have its say.
+func (t *Timeline) InDoubt() bool {
+	if len(t.eras) == 0 {
+		return false
+	}
+	e := &t.eras[len(t.eras)-1]
+	return !e.confirmed() && (len(e.sightings) > 0 || t.Now.Sub(e.start) < meterWait)
+}
+
+// AsOf returns a copy of the eras as they stood after a log entry. Its Now is zero.
+func (t *Timeline) AsOf(index uint64) Timeline {
+	eras := slices.Clone(t.eras[:t.begunBy(index)])
+	if n := len(eras); n > 0 {
+		eras[n-1].sightings = slices.DeleteFunc(slices.Clone(eras[n-1].sightings), func(s sighting) bool { return s.index > index })
+	}
+	return Timeline{forgotten: t.forgotten, eras: eras}
+}
+
+// Append appends the encoded timeline to b.
+func (t *Timeline) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(b, t.Now), t.forgotten)
+	return wire.List(b, t.eras, func(b []byte, e era) []byte {
+		b = wire.Uint(wire.Uint(wire.Uint(b, e.index), e.start), e.previousEnd)
+		b = wire.Flags(wire.Int(b, e.step), e.measured)
+		return wire.List(b, e.sightings, func(b []byte, s sighting) []byte { return wire.Int(wire.Uint(b, s.index), s.skew) })
+	})
+}
+
+// Read replaces t with what Append wrote.
+func (t *Timeline) Read(r *wire.Reader) {
+	t.Now = unit.UTC(r.Uint())
+	t.forgotten = checkin.Era(r.Uint())
+	t.eras = wire.ReadList(r, func(r *wire.Reader) era {
+		e := era{index: r.Uint(), start: unit.UTC(r.Uint()), previousEnd: unit.UTC(r.Uint()), step: time.Duration(r.Int())}
+		r.Flags(&e.measured)
+		e.sightings = wire.ReadList(r, func(r *wire.Reader) sighting { return sighting{r.Uint(), time.Duration(r.Int())} })
+		return e
+	})
+}
+
+// MarshalText writes the timeline compactly, for a state that is kept as JSON.
+func (t *Timeline) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, t.Append(nil)), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (t *Timeline) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(b)
+	t.Read(&r)
+	return r.End()
+}

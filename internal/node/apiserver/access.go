@@ -1,0 +1,114 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/fleetserver"
+	"prearm/protocol/unit"
+)
+
+// NewSecret returns a secret for a token. The prefix lets scanners find one that has leaked.
+func NewSecret() string { return "prearm_" + rand.Text() }
+
+func (s *Server) accessRoutes() {
+	serve(s, route{pattern: "GET /v1/whoami", id: "get-whoami", summary: "See the caller's own token"},
+		func(ctx context.Context, _ *struct{}) (*body[api.Token], error) {
+			return reply(tokenOf(caller(ctx).Token), nil)
+		})
+	serve(s, route{role: fleet.Administer, pattern: "GET /v1/tokens", id: "list-tokens", summary: "List the tokens"},
+		func(context.Context, *struct{}) (*body[[]api.Token], error) {
+			return reply(each(s.cfg.Charter().Tokens, tokenOf), nil)
+		})
+	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
+	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/token-resets", id: "reset-tokens", summary: "End every token, and make one that may administer"}, s.resetTokens)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/audit", id: "list-changes", summary: "Read up to 1,000 entries of the audit log, oldest first"}, s.audit)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/openapi.json", id: "get-openapi", summary: "Get this description"},
+		func(context.Context, *struct{}) (*body[json.RawMessage], error) {
+			return reply[json.RawMessage](s.OpenAPI())
+		})
+}
+
+func tokenOf(t fleet.Token) api.Token {
+	return api.Token{Name: t.Name, Role: t.Role.String(), Created: timeOf(t.Created), Expires: timeOf(t.Expires)}
+}
+
+func (s *Server) createToken(ctx context.Context, in *body[api.TokenRequest]) (*body[api.Token], error) {
+	name := in.Body.Name
+	if err := fleet.CheckTokenName(name); err != nil {
+		return nil, invalid("%v", err)
+	}
+	role, err := fleet.ParseRole(in.Body.Role)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	life := cmp.Or(in.Body.Life, api.InSeconds(fleet.TokenLife))
+	if life < api.InSeconds(time.Minute) || life > api.InSeconds(fleet.MaxTokenLife) {
+		return nil, invalid("a token cannot last %g s: give it from a minute to %d days", life, fleet.MaxTokenLife/day)
+	}
+	token, shown := s.newToken(name, role, life.Duration())
+	return reply(shown, s.do(ctx, fleet.Command{Grant: &token}))
+}
+
+func (s *Server) resetTokens(ctx context.Context, _ *struct{}) (*body[api.Token], error) {
+	token, shown := s.newToken(fleet.FirstToken, fleet.Administer, fleet.TokenLife)
+	return reply(shown, s.do(ctx, fleet.Command{ResetTokens: &token}))
+}
+
+// newToken returns a token as the charter keeps it, and as its maker is shown it.
+func (s *Server) newToken(name string, role fleet.Role, life time.Duration) (kept fleet.Token, shown api.Token) {
+	secret := NewSecret()
+	kept = fleet.NewToken(name, role, secret, s.now())
+	kept.Expires = kept.Created.Add(life)
+	shown = tokenOf(kept)
+	shown.Secret = secret
+	return kept, shown
+}
+
+// tokenWarnings tells of the tokens that will soon expire, and of those that have.
+func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w warnings) {
+	const remedy = "If it is still needed, give its user a new one from prearm token create. Then revoke it."
+	for _, t := range tokens {
+		switch {
+		case now >= t.Expires:
+			w.add("token_expired", api.Notice, "", remedy, "Token %s expired at %v.", t.Name, t.Expires)
+		case t.EndsSoon(now):
+			w.add("token_expiring", api.Notice, "", remedy, "Token %s expires at %v.", t.Name, t.Expires)
+		}
+	}
+	return w
+}
+
+func (m sheet) access(s *Server) {
+	m.counter("api_unauthorized_total", "Requests refused for a missing, unknown, expired or weak token.", s.unauthorized.Load())
+	now := s.now()
+	for _, t := range s.cfg.Charter().Tokens {
+		m.flag("token_ends_soon", "Whether a token is near its expiry, or past it.", t.EndsSoon(now), "token", t.Name, "role", t.Role.String())
+	}
+}
+
+type tokenPath struct {
+	Name string `path:"name"`
+}
+
+func (s *Server) revokeToken(ctx context.Context, in *tokenPath) (*struct{}, error) {
+	return nil, s.do(ctx, fleet.Command{Withdraw: in.Name})
+}
+
+type auditQuery struct {
+	After  uint64 `query:"after" doc:"Leave out the changes up to this number."`
+	Newest uint64 `query:"newest" doc:"Leave out all but this many of the latest."`
+}
+
+func (s *Server) audit(ctx context.Context, in *auditQuery) (*body[[]api.AuditEntry], error) {
+	entries, err := s.cfg.Fleet.Audit(ctx, fleetserver.AuditQuery{After: in.After, Newest: in.Newest})
+	return reply(each(entries, func(e fleet.AuditEntry) api.AuditEntry {
+		return api.AuditEntry{Number: e.Number, Time: e.Time.Time(), Actor: e.Actor, Action: e.Action, Hash: e.Hash}
+	}), err)
+}

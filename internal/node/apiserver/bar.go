@@ -1,0 +1,28 @@
+package apiserver
+
+import (
+	"context"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+)
+
+// barRoutes ask nothing of the device's shard, which may be halted.
+func (s *Server) barRoutes() {
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/devices/{id}/bar", id: "bar-device", summary: "Keep a device's check-ins from its shard, which they halt"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return nil, s.do(ctx, fleet.Command{Bar: &fleet.Bar{Device: in.id()}})
+		})
+	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/devices/{id}/bar", id: "unbar-device", summary: "Let a barred device check in again"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return nil, s.do(ctx, fleet.Command{Bar: &fleet.Bar{Device: in.id(), Lift: true}})
+		})
+}
+
+func barWarnings(c *fleet.Charter) (w warnings) {
+	if len(c.Barred) > 0 {
+		w.add("barred_devices", api.Notice, "", "Once the bug is mended, run prearm device unbar for each.",
+			"Barred devices get no plan and save no report: %v.", c.Barred)
+	}
+	return w
+}

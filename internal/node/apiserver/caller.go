@@ -1,0 +1,87 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
+)
+
+// authorityActor is the audit log's name for the holder of the authority.
+const authorityActor = fleet.AuthorityActor
+
+// leaderPollInterval is how often a call that waits for an election looks for its winner.
+const leaderPollInterval = 50 * time.Millisecond
+
+// A principal is who made a request. The holder of the authority has no secret.
+type principal struct {
+	fleet.Token
+	secret string
+	// time is what the caller's own clock showed, or zero if it did not say.
+	time unit.UTC
+}
+
+type callerKey struct{}
+
+// caller returns who made the request.
+func caller(ctx context.Context) principal { return ctx.Value(callerKey{}).(principal) }
+
+// authorize looks only at this node's charter, so that it needs no quorum. A
+// caller who has both a token and the authority is known by the token, where that is enough.
+func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.StatusError) {
+	secret, hasToken := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	isAuthority := mesh.HoldsAuthority(r.TLS)
+	if !hasToken && !isAuthority {
+		return principal{}, huma.Error401Unauthorized("no token: send one as Authorization: Bearer TOKEN")
+	}
+	charter := s.cfg.Charter()
+	if charter == nil {
+		return principal{}, huma.Error503ServiceUnavailable("this node's disk is empty, and it has yet to hear from the others: ask another")
+	}
+	token, refusal := charter.Authorize(fleet.HashSecret(secret), need, s.now())
+	switch {
+	case refusal == nil:
+		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
+	case isAuthority:
+		return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}, nil
+	}
+	return principal{}, problem(refusal)
+}
+
+// do has a command committed in the caller's name.
+func (s *Server) do(ctx context.Context, c fleet.Command) error {
+	who := caller(ctx)
+	if err := s.allowances.spend(ctx, who.Role, &c); err != nil {
+		return err
+	}
+	c.Secret = who.secret
+	return s.cfg.Fleet.Do(ctx, who.Name, c)
+}
+
+// redirectToLeader sends the holder of the authority to the fleet group's leader,
+// unless that is this node. The leader takes no other node's word that a caller
+// holds the authority, or one stolen node could do all that the authority can.
+func (s *Server) redirectToLeader(ctx context.Context, w http.ResponseWriter, r *http.Request) (redirected bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patientHearing)
+	defer cancel()
+	for s.cfg.Fleet.Leader() == topology.Nobody {
+		if !clock.Sleep(ctx, leaderPollInterval) {
+			return false, errors.New("the fleet group has no leader")
+		}
+	}
+	leader, known := s.cfg.Charter().Topology.Node(s.cfg.Fleet.Leader())
+	if !known || leader.ID == s.cfg.Self {
+		return false, nil
+	}
+	http.Redirect(w, r, "https://"+leader.API+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+	return true, nil
+}

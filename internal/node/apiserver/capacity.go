@@ -1,0 +1,244 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// hearing is how long a reading of capacity waits for a shard that has no leader or no majority.
+const hearing = shard.SlowBeat + 400*time.Millisecond
+
+func (s *Server) capacityRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/capacity", id: "get-capacity", summary: "Read the reserve now"},
+		func(ctx context.Context, _ *struct{}) (*body[api.Capacity], error) {
+			return reply(s.capacity(ctx), nil)
+		})
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/capacity/stream", id: "watch-capacity", summary: "Get a Capacity every second, as server-sent events",
+		timeout: -1, gate: s.streams, media: "text/event-stream",
+	}, func(context.Context, *struct{}) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: s.stream}, nil
+	})
+}
+
+// A reading is a shard's summary. Unless it was heard, the summary is old or empty.
+type reading struct {
+	shard.Summary
+	region       string
+	heard, known bool
+}
+
+// read asks every shard at once, and returns their readings in order.
+func (s *Server) read(ctx context.Context, t topology.Topology, patience time.Duration) []reading {
+	ids := t.Shards()
+	readings := make([]reading, len(ids))
+	var asking sync.WaitGroup
+	for i, id := range ids {
+		asking.Go(func() {
+			region, _ := t.RegionOf(id)
+			summary, err := s.cfg.Shards.Summary(ctx, id, patience)
+			r := reading{Summary: summary, region: region.Name, heard: err == nil, known: true}
+			if !r.heard {
+				r.Summary, r.known = s.cfg.Shards.LastKnown(id)
+			}
+			r.Shard = id
+			readings[i] = r
+		})
+	}
+	asking.Wait()
+	return readings
+}
+
+// capacity reports no floor but those that it reads itself (promise 2).
+func (s *Server) capacity(ctx context.Context) api.Capacity {
+	began := s.now()
+	readings := s.read(ctx, s.cfg.Charter().Topology, hearing)
+	c := assess(s.cfg.Charter(), readings, began)
+	c.Node = int(s.cfg.Self)
+	return c
+}
+
+// tick returns this second's capacity, which all streams and scrapes share.
+func (s *Server) tick(ctx context.Context) (api.Capacity, error) {
+	return s.ticks.get(ctx, time.Now().Unix(), time.Second, func(ctx context.Context) (api.Capacity, error) {
+		return s.capacity(ctx), nil
+	})
+}
+
+func (s *Server) stream(h huma.Context) {
+	r, w := humago.Unwrap(h)
+	w.Header().Set("Content-Type", "text/event-stream")
+	control := http.NewResponseController(w)
+	for {
+		if _, refusal := s.authorize(r, fleet.Read); refusal != nil {
+			return
+		}
+		c, err := s.tick(h.Context())
+		if err != nil {
+			return
+		}
+		text, _ := json.Marshal(c)                                 // it holds nothing that JSON cannot
+		_ = control.SetWriteDeadline(time.Now().Add(usualTimeout)) // where there are deadlines
+		if _, err := fmt.Fprintf(w, "data: %s\n\n", text); err != nil || control.Flush() != nil {
+			return
+		}
+		if !clock.Sleep(h.Context(), time.Until(time.Now().Truncate(time.Second).Add(time.Second))) {
+			return
+		}
+	}
+}
+
+func assess(charter *fleet.Charter, readings []reading, now unit.UTC) api.Capacity {
+	rollout := charter.Rollout
+	c := api.Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(charter, readings)}
+	c.Fleet = reserve(charter, readings, now, func(string) bool { return true }, c.Loans)
+	for _, name := range charter.Regions() {
+		region := api.Region{Name: name, Reserve: reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)}
+		// A new epoch forgets the loans, while plans that rest on them are still in force (promise 5).
+		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
+			region.Borrowed = max(region.Borrowed, rollout.BorrowLimit(name))
+		}
+		c.Regions = append(c.Regions, region)
+	}
+	if rollout.Shrinking {
+		c.Change = &api.Change{Since: rollout.Since.Time(), Waiting: []shard.ID{}}
+	}
+	for i := range readings {
+		r := &readings[i]
+		var own api.Reserve
+		addReading(&own, r, now)
+		c.Shards = append(c.Shards, api.ShardReading{
+			ID: r.Shard, Region: r.region, Heard: r.heard, Learning: r.Learning, Ordered: charter.Orders(r.Shard).Share,
+			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
+		})
+		if c.Change != nil && (!r.heard || !charter.Shrunk(&r.Summary)) {
+			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
+		}
+	}
+	c.Warnings = reserveWarnings(&c, readings, rollout.Ordered.Lease)
+	return c
+}
+
+// reserve sums the regions that are in.
+func reserve(charter *fleet.Charter, readings []reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
+	sum := api.Reserve{ArmedCurve: make([]unit.Watts, plan.Deepest+1), CeilingCurve: make([]unit.Watts, plan.Deepest+1)}
+	for _, name := range charter.Regions() {
+		if rollout := &charter.Rollout; in(name) {
+			sum.Share += rollout.Due.Shares[name]
+			sum.Ordered += rollout.Ordered.Shares[name]
+			sum.ShareLimit += rollout.Limit[name]
+			sum.BorrowLimit += rollout.BorrowLimit(name)
+		}
+	}
+	for i := range readings {
+		if in(readings[i].region) {
+			addReading(&sum, &readings[i], now)
+		}
+	}
+	for _, loan := range loans {
+		if in(loan.Lender) {
+			sum.Lent += loan.Watts
+		}
+		if in(loan.Borrower) {
+			sum.Borrowed += loan.Watts
+		}
+	}
+	sum.Shortfall = max(sum.Share-sum.Armed, 0)
+	return sum
+}
+
+func addReading(sum *api.Reserve, r *reading, now unit.UTC) {
+	if !r.heard {
+		sum.Unknown++
+		if r.known {
+			old := cmp.Or(sum.LastKnown, &api.LastKnown{})
+			old.Age = max(old.Age, api.InSeconds(now.Sub(r.Time)))
+			old.Armed += r.Floor[plan.Deepest]
+			old.Ceiling += r.Ceiling[plan.Deepest]
+			addHeadcount(&old.Devices, &r.Summary)
+			sum.LastKnown = old
+		}
+		return
+	}
+	sum.Armed += r.Floor[plan.Deepest]
+	sum.Ceiling += r.Ceiling[plan.Deepest]
+	for level := range sum.ArmedCurve {
+		sum.ArmedCurve[level] += r.Floor[level]
+		sum.CeilingCurve[level] += r.Ceiling[level]
+	}
+	sum.Planned += r.Planned
+	sum.Offered += r.Offered
+	sum.Fallbacks += r.Fallbacks
+	sum.Exposed += r.Exposed
+	sum.Reports += r.Reports
+	if r.Silent {
+		sum.Silent++
+	}
+	addHeadcount(&sum.Devices, &r.Summary)
+}
+
+func addHeadcount(h *api.Headcount, s *shard.Summary) {
+	h.Enrolled += s.Enrolled
+	h.Leased += s.Leased
+	h.Armed += s.Armed
+	h.Fallback += max(s.Enrolled-s.Leased, 0)
+	h.Pending += s.Pending
+	h.Responding += s.Responding
+	h.Suspect += s.Suspects
+	h.Suspended += s.Suspended
+}
+
+// loans lists the loans between regions. A loan raises a ceiling, so it is
+// published at the most that either side, heard or not, is known to think it.
+// But lenders may offer more than a region may take, and it never uses the
+// excess, so their word counts only up to its limit.
+func loans(charter *fleet.Charter, readings []reading) []api.Loan {
+	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
+	publish := func(loan shard.Loan, watts unit.Watts) {
+		lender, _ := charter.Topology.RegionOf(loan.Lender)
+		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
+		if watts > 0 && lender.Name != borrower.Name {
+			regions[api.Loan{Lender: lender.Name, Borrower: borrower.Name}] += watts
+			borrowed[borrower.Name] += watts
+		}
+	}
+	taken := make(map[[2]shard.ID]unit.Watts)
+	var offered []shard.Loan
+	for i := range readings {
+		for _, loan := range readings[i].Loans {
+			if loan.Borrower == readings[i].Shard {
+				taken[[2]shard.ID{loan.Lender, loan.Borrower}] = loan.Outstanding()
+				publish(loan, loan.Outstanding())
+			} else {
+				offered = append(offered, loan)
+			}
+		}
+	}
+	for _, loan := range offered {
+		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
+		room := charter.Rollout.BorrowLimit(borrower.Name) - borrowed[borrower.Name]
+		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
+	}
+	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b api.Loan) int {
+		return cmp.Or(cmp.Compare(a.Lender, b.Lender), cmp.Compare(a.Borrower, b.Borrower))
+	})
+	return each(sorted, func(l api.Loan) api.Loan { return api.Loan{Lender: l.Lender, Borrower: l.Borrower, Watts: regions[l]} })
+}

@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"slices"
+	"testing"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
+	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}},
+	}}}
+	charter.Rollout.Limit = map[string]unit.Watts{"north": 1000}
+	readings := []reading{
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{plan.Deepest: 500}, Loans: []shard.Loan{
+			{Lender: 3, Borrower: 1, Lent: 70}, {Lender: 2, Borrower: 1, Lent: 9},
+		}}},
+		{region: "north", known: true, Summary: shard.Summary{Shard: 2, Floor: shard.Profile{plan.Deepest: 400}, Loans: []shard.Loan{
+			{Lender: 3, Borrower: 2, Lent: 30},
+		}}},
+		{region: "coast", heard: true, known: true, Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{
+			{Lender: 3, Borrower: 1, Lent: 100, Returned: 20}, {Lender: 3, Borrower: 2, Lent: 30, Returned: 30},
+		}}},
+	}
+	c := assess(charter, readings, 1)
+	north, coast := c.Regions[0], c.Regions[1]
+	if !slices.Equal(c.Loans, []api.Loan{{Lender: "coast", Borrower: "north", Watts: 110}}) || north.Borrowed != 110 || north.Lent != 0 || coast.Lent != 110 {
+		t.Errorf("loans = %v; north is %+v", c.Loans, north)
+	}
+	if north.Armed != 500 || north.Unknown != 1 || north.LastKnown.Armed != 400 || coast.LastKnown != nil {
+		t.Errorf("north is %+v", north)
+	}
+}
+
+func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
+	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
+		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}}, {Name: "east", Shards: []shard.ID{4}},
+	}}}
+	charter.Rollout.Limit = map[string]unit.Watts{"coast": 400}
+	for name, c := range map[string]struct {
+		coast []shard.Loan
+		want  []api.Loan
+	}{
+		"it has heard of none": {nil, []api.Loan{{Lender: "north", Borrower: "coast", Watts: 100}}},
+		"it has taken the last first": {
+			[]shard.Loan{{Lender: 4, Borrower: 3, Lent: 70}},
+			[]api.Loan{{Lender: "east", Borrower: "coast", Watts: 70}, {Lender: "north", Borrower: "coast", Watts: 30}},
+		},
+		"it has returned the excess": {
+			[]shard.Loan{{Lender: 1, Borrower: 3, Lent: 60, Returned: 60}, {Lender: 2, Borrower: 3, Lent: 60, Returned: 30}, {Lender: 4, Borrower: 3, Lent: 70}},
+			[]api.Loan{{Lender: "east", Borrower: "coast", Watts: 70}, {Lender: "north", Borrower: "coast", Watts: 30}},
+		},
+		"what it says that it holds is never hidden": {
+			[]shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}, {Lender: 2, Borrower: 3, Lent: 60}},
+			[]api.Loan{{Lender: "north", Borrower: "coast", Watts: 120}},
+		},
+	} {
+		got := assess(charter, []reading{
+			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}}}},
+			{Summary: shard.Summary{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: 3, Lent: 60}}}},
+			{Summary: shard.Summary{Shard: 3, Loans: c.coast}},
+			{Summary: shard.Summary{Shard: 4, Loans: []shard.Loan{{Lender: 4, Borrower: 3, Lent: 70}}}},
+		}, 1).Loans
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: loans = %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package apiserver
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/cluster/mesh"
+	"prearm/protocol/unit"
+)
+
+func clockOf(c mesh.Clocks) api.Clock {
+	clock := api.Clock{Stepped: api.InSeconds(c.Stepped.Round(time.Millisecond))}
+	if c.Meter != 0 && c.Cluster != 0 {
+		clock.MeterAhead = new(api.InSeconds(c.Meter.Sub(c.Cluster)))
+	}
+	return clock
+}
+
+// wallAhead returns how far a node's wall clock is ahead of cluster time.
+func wallAhead(c mesh.Clocks) api.Seconds {
+	if c.Cluster == 0 {
+		return 0
+	}
+	return api.InSeconds(c.Wall.Sub(c.Cluster))
+}
+
+func (w *warnings) clocks(c *api.Cluster) {
+	var wrong []string
+	var worst time.Duration
+	for _, n := range c.Nodes {
+		if ahead := n.ClockAhead.Duration(); ahead.Abs() > unit.StepTolerance {
+			wrong = append(wrong, n.Name)
+			worst = max(worst, ahead.Abs())
+		}
+	}
+	if len(wrong) > 0 {
+		w.add("clock_wrong", api.Degraded, "", "Check NTP on those machines. Cluster time does not follow them unless the meter does, or an hour passes without it.",
+			"The clocks of %s are up to %v from cluster time.", strings.Join(wrong, ", "), worst.Round(time.Second))
+	}
+	if stepped := c.Clock.Stepped.Duration(); stepped != 0 {
+		w.add("time_stepped", api.Degraded, "", "Check NTP on every node. If the new time is right, this ends when the meter posts, or in an hour.",
+			"Cluster time has leapt by %v, and no meter confirms it.", stepped.Round(time.Second))
+	}
+	if ahead := c.Clock.MeterAhead; ahead != nil && ahead.Duration().Abs() > unit.MeterTolerance {
+		w.add("meter_clock_differs", api.Degraded, "", "Find which is wrong, and set it. If it was the meter, replace its recording with prearm meter import --replace.",
+			"The reference meter's clock is %v ahead of cluster time.", ahead.Duration().Round(time.Second))
+	}
+}
+
+func (m sheet) clock(c api.Clock) {
+	m.gauge("time_stepped_seconds", "How far cluster time has leapt in the last hour, unless the meter has confirmed it since.", float64(c.Stepped))
+	if c.MeterAhead != nil {
+		m.gauge("meter_clock_offset_seconds", "How far the live reference meter's clock is ahead of cluster time.", float64(*c.MeterAhead))
+	}
+}
+
+// latestNow is the later of cluster time and this node's clock. Nothing is
+// refused for lying in the future unless both say so.
+func (s *Server) latestNow() unit.UTC { return max(s.now(), s.cfg.Clocks().Wall) }
+
+// earliestNow is the earliest time that any clock shows, the caller's among them.
+// Nothing is dropped or deleted for being old unless every one of them says so.
+func (s *Server) earliestNow(ctx context.Context) unit.UTC {
+	clocks, now := s.cfg.Clocks(), s.now()
+	earliest := min(now, now.Add(-clocks.Stepped))
+	for _, other := range []unit.UTC{clocks.Meter, caller(ctx).time} {
+		// The meter's time lags by a post, and a Date header is in whole seconds.
+		if other > 0 && other < now.Add(-unit.MeterTolerance) {
+			earliest = min(earliest, other)
+		}
+	}
+	return earliest
+}
+
+// dateOf returns the time in a request's Date header, or zero.
+func dateOf(r *http.Request) unit.UTC {
+	date, err := http.ParseTime(r.Header.Get("Date"))
+	if err != nil {
+		return 0
+	}
+	return unit.FromTime(date)
+}

@@ -1,0 +1,118 @@
+package apiserver_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// restartWithClocksMoved leaves no node that could know of the step.
+func (w *world) restartWithClocksMoved(by time.Duration) {
+	w.stop(1, 2, 3, 4, 5)
+	time.Sleep(10 * time.Second)
+	w.clock.Jump(by)
+	for id := topology.NodeID(1); id <= 5; id++ {
+		w.start(id)
+	}
+	w.awaitHealth()
+}
+
+func TestAClockThatIsAheadDropsNoBlock(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		bare := must(w.Contract(w.ctx)).Contract
+		book := func(from time.Time, length time.Duration) []api.Block {
+			c := bare
+			c.Blocks = []api.Block{{From: from, To: from.Add(length), Shares: map[string]unit.Watts{"coast": 15_000}}}
+			return must(w.SetContract(w.ctx, c)).Contract.Blocks
+		}
+		book(time.Now(), lease)
+		book(time.Now().Add(day), time.Hour)
+
+		time.Sleep(lease)
+		w.restartWithClocksMoved(30 * day)
+		if blocks := book(time.Now().Add(2*day), time.Hour); len(blocks) != 2 || blocks[0].From.Before(time.Now()) {
+			w.Errorf("the blocks are %+v, want the two that are still to come", blocks)
+		}
+	})
+}
+
+func TestAClockThatIsAheadDeletesNoReportEarly(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.settledDip(homes, 1)
+		must(w.CloseStatement(w.ctx, 1, 1))
+		must(w.authority.SetRetention(w.ctx, 10*day))
+
+		w.restartWithClocksMoved(30 * day)
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		early := receipt.Plan
+		early.Since, early.Before = early.Before, time.Now().Add(20*day).Truncate(time.Second)
+		_, err := w.authority.ConfirmExport(w.ctx, api.ExportReceipt{Plan: early, SHA256: receipt.SHA256[1:] + "0"})
+		w.refused(err, 409, "not past the retention period")
+
+		w.restartWithClocksMoved(-30 * day)
+		if _, err := w.file(1, client.RecordsCSV); err != nil {
+			w.Errorf("a statement that is a minute old: %v", err)
+		}
+		w.dip()
+		if _, err := w.Settle(w.ctx, 2); err != nil {
+			w.Errorf("the next event: %v", err)
+		}
+	})
+}
+
+// In UTC these lie in the years 10000 and -1, which JSON cannot write.
+func TestNoTimeSpoilsLaterAnswers(t *testing.T) {
+	const last, first = "9999-12-31T23:59:59-23:00", "0000-01-01T00:00:00+23:00"
+	inWorld(t, 5, func(w *world) {
+		for _, period := range [][2]string{{"2999-01-01T00:00:00Z", last}, {first, "2998-01-01T00:00:00Z"}} {
+			body := fmt.Sprintf(`{"product":"static","lease_s":30,"sustain_s":60,"shares_w":{"north":10000,"coast":10000},
+				"blocks":[{"from":%q,"to":%q,"shares_w":{"coast":8000}}]}`, period[0], period[1])
+			if resp, text := w.request(http.MethodPut, "/v1/contract", w.profile.Token, []byte(body)); resp.StatusCode != http.StatusUnprocessableEntity {
+				w.Errorf("a block from %s to %s: %s: %s", period[0], period[1], resp.Status, text)
+			}
+			if _, err := w.Contract(w.ctx); err != nil {
+				w.Fatalf("the contract can no longer be read: %v", err)
+			}
+		}
+		if resp, text := w.request(http.MethodGet, "/v1/availability?to="+last, w.profile.Token, nil); resp.StatusCode != http.StatusUnprocessableEntity {
+			w.Errorf("availability: %s: %s", resp.Status, text)
+		}
+	})
+}
+
+// The meter is not live here, so nothing shows the nodes that their clocks are wrong.
+func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Minute, 30 * day, -5 * time.Second, -day} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes := w.armedFleet()
+				w.restartWithClocksMoved(wrong)
+				crossing := time.Now().Add(2 * time.Second)
+				time.Sleep(14 * time.Second)
+				for i, h := range homes[1:] {
+					report, era := h.report(1, crossing.Add(wrong)), w.exchange(h, checkin.Request{}).Era
+					report.Dating.Era = era
+					if i%2 == 0 {
+						report.Dating = checkin.Dating{NotBefore: checkin.Moment{Era: era, Time: report.Crossing.Add(-time.Second)}}
+						report.Crossing = 0
+					}
+					w.checkIn(h, report)
+				}
+				w.restartWithClocksMoved(-wrong)
+				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+				if s := must(w.Settle(w.ctx, 1)); s.Missing != 1 {
+					w.Errorf("one home did not report, and the totals are %+v", s.Totals)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+)
+
+const majority = topology.Voters/2 + 1
+
+func (s *Server) clusterRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
+		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) { return reply(s.cluster(ctx), nil) })
+
+	// Load balancers and init systems hold no token, and these tell them next to nothing.
+	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if !s.ready(r.Context()) {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+}
+
+// ready reports whether every seat of this node has a leader and has caught up,
+// which is when a rolling upgrade may go on to the next node.
+func (s *Server) ready(ctx context.Context) bool {
+	charter := s.cfg.Charter()
+	if charter == nil || s.cfg.Clocks().Cluster == 0 {
+		return false
+	}
+	for _, g := range s.cluster(ctx).Groups {
+		if slices.ContainsFunc(g.Seats, func(seat api.Seat) bool { return seat.Node == int(s.cfg.Self) && !seat.CaughtUp() }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) cluster(ctx context.Context) api.Cluster {
+	ctx, cancel := context.WithTimeout(ctx, hearing)
+	defer cancel()
+	statuses := s.cfg.Survey(ctx)
+	charter := s.cfg.Charter()
+	c := api.Cluster{
+		Name: charter.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
+		Epoch: charter.Epoch, KeyEpoch: charter.Keys.Epoch, CanLose: topology.Voters - majority,
+	}
+	for _, n := range charter.Topology.Members() {
+		status, reachable := statuses[n.ID]
+		c.Nodes = append(c.Nodes, api.Node{
+			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door, Zone: n.Zone,
+			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, ClockAhead: wallAhead(status.Clocks),
+		})
+	}
+	for id := range charter.Topology.Groups {
+		g := describeGroup(charter.Topology, topology.GroupID(id), statuses)
+		c.Groups = append(c.Groups, g)
+		c.CanLose = min(c.CanLose, g.CaughtUp()-majority)
+	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].RestartWaitsFor = restartWaitsFor(&c, n.ID)
+	}
+	c.Zones = describeZones(&c, charter.Topology.Zones())
+	c.Warnings = clusterWarnings(&c)
+	c.Warnings = append(c.Warnings, directoryWarnings(charter)...)
+	c.Warnings = append(c.Warnings, barWarnings(charter)...)
+	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)
+	return c
+}
+
+func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topology.NodeID]NodeStatus) api.Group {
+	region, _ := t.RegionOf(shard.ID(id))
+	g := api.Group{ID: int(id), Region: region.Name}
+	var term uint64
+	for _, holder := range t.Seats(id) {
+		seat := api.Seat{Node: int(holder), State: api.SeatUnknown}
+		held := statuses[holder].Seats
+		if i := slices.IndexFunc(held, func(s multiraft.Status) bool { return s.Group == id }); i >= 0 {
+			status := held[i]
+			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting
+			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
+			slices.Sort(seat.WaitingFor)
+			describeState(&seat, status)
+			// A deposed leader may not know it yet.
+			if status.Phase == multiraft.Leader && status.Term >= term {
+				g.Leader, term = new(int(holder)), status.Term
+			}
+		}
+		g.Seats = append(g.Seats, seat)
+	}
+	return g
+}
+
+func seatState(s multiraft.Status) string {
+	switch {
+	case s.Phase == multiraft.Stopped:
+		return api.SeatUnknown
+	case s.Phase == multiraft.Halted:
+		return api.SeatHalted
+	case s.Phase == multiraft.Census:
+		return api.SeatInCensus
+	case s.Phase == multiraft.Leader:
+		return api.SeatLeading
+	case s.CaughtUp:
+		return api.SeatFollowing
+	}
+	return api.SeatCatchingUp
+}

@@ -1,0 +1,158 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// patientHearing lets a shard get through an election.
+const patientHearing = 3 * time.Second
+
+func (s *Server) contractRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
+		func(context.Context, *struct{}) (*body[api.ContractStatus], error) {
+			return reply(s.contractStatus(), nil)
+		})
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/contract/blocks/{from}", id: "cancel-block", summary: "Cancel a booked block"}, s.cancelBlock)
+}
+
+func (s *Server) contractStatus() api.ContractStatus {
+	charter := s.cfg.Charter()
+	status := api.ContractStatus{
+		Contract: contractOf(charter.Schedule.Standing), Ordered: contractOf(charter.Rollout.Ordered),
+		Revision: charter.Rollout.Revision, Changing: charter.Rollout.Shrinking,
+	}
+	status.Contract.Blocks = each(charter.Schedule.Blocks, func(b contract.Block) api.Block {
+		return api.Block{From: b.From.Time(), To: b.To.Time(), Product: &b.Product, Shares: b.Shares}
+	})
+	return status
+}
+
+func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
+	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+		given := scheduleOf(in.Body, old)
+		if err := given.Check(s.cfg.Charter().Regions()); err != nil {
+			return given, invalid("%v", err)
+		}
+		old.Standing = given.Standing
+		schedule, err := old.Book(given.Blocks)
+		if err != nil {
+			return schedule, huma.Error409Conflict(err.Error())
+		}
+		return schedule, nil
+	})
+}
+
+type blockPath struct {
+	From time.Time `path:"from" doc:"When the block starts."`
+}
+
+func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.ContractStatus], error) {
+	from := unit.FromTime(in.From)
+	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+		if _, ok := old.Booked(from); !ok {
+			return old, huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))
+		}
+		return old.Without(func(b contract.Block) bool { return b.From == from }), nil
+	})
+}
+
+// amend commits an edit of the schedule. If the charter has changed meanwhile it
+// edits the new one, so that two operators cannot undo each other's blocks.
+func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
+	for {
+		charter, now := s.cfg.Charter(), s.earliestNow(ctx)
+		ended := func(b contract.Block) bool { return b.To <= now }
+		schedule, err := edit(charter.Schedule.Without(ended))
+		if err != nil {
+			return nil, err
+		}
+		schedule = schedule.Without(ended)
+		if err := schedule.Check(charter.Regions()); err != nil {
+			return nil, invalid("with the blocks that are booked, %v", err)
+		}
+		if err := s.checkFallbacks(ctx, charter, schedule); err != nil {
+			return nil, err
+		}
+		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: charter.Version})
+		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+			return reply(s.contractStatus(), err)
+		}
+	}
+}
+
+// checkFallbacks makes do with old summaries, since a contract must be able to
+// shrink while a shard is away, and a shard that is away enrols nobody.
+func (s *Server) checkFallbacks(ctx context.Context, charter *fleet.Charter, schedule contract.Schedule) error {
+	readings := s.read(ctx, charter.Topology, patientHearing)
+	for _, region := range charter.Topology.Regions {
+		var fallbacks unit.Watts
+		toCome := region.Devices
+		for _, r := range readings {
+			if r.region != region.Name {
+				continue
+			}
+			if !r.known {
+				return fmt.Errorf("this node has never heard shard %d, and so cannot check its fallbacks", r.Shard)
+			}
+			fallbacks, toCome = fallbacks+r.Fallbacks, toCome-r.Enrolled
+		}
+		if err := schedule.CheckFallbacks(region.Name, fallbacks, float64(max(toCome, 0))/float64(region.Devices)); err != nil {
+			return invalid("%v", err)
+		}
+	}
+	return nil
+}
+
+func contractOf(c contract.Contract) api.Contract {
+	covers := make(map[string]int, len(c.Shares))
+	for region := range c.Shares {
+		covers[region] = c.Cover(region)
+	}
+	return api.Contract{
+		Product: c.Product, Lease: api.InSeconds(c.Lease), CheckIn: api.InSeconds(c.CheckIn), Sustain: api.InSeconds(c.Sustain),
+		Fallback: &c.Fallback, Shares: c.Shares, Covers: covers,
+	}
+}
+
+// scheduleOf takes what the contract leaves out from the old schedule. A check-in
+// period that was the usual one for the old lease follows the new lease.
+func scheduleOf(c api.Contract, old contract.Schedule) contract.Schedule {
+	was := old.Standing.Terms
+	terms := contract.NewTerms(c.Product, c.Lease.Duration(), c.Sustain.Duration())
+	terms.Fallback = was.Fallback
+	if was.CheckIn != contract.NewTerms(was.Product, was.Lease, was.Sustain).CheckIn {
+		terms.CheckIn = was.CheckIn
+	}
+	if c.CheckIn != 0 {
+		terms.CheckIn = c.CheckIn.Duration()
+	}
+	if c.Fallback != nil {
+		terms.Fallback = *c.Fallback
+	}
+	blocks := each(c.Blocks, func(b api.Block) contract.Block {
+		block := contract.Block{From: unit.FromTime(b.From), To: unit.FromTime(b.To), Product: c.Product, Shares: b.Shares}
+		if booked, ok := old.Booked(block.From); ok {
+			block.Product = booked.Product
+		}
+		if b.Product != nil {
+			block.Product = *b.Product
+		}
+		return block
+	})
+	covers := make(map[string]int)
+	maps.Copy(covers, old.Standing.Covers)
+	maps.Copy(covers, c.Covers)
+	return contract.Schedule{Standing: contract.Contract{Terms: terms, Shares: c.Shares, Covers: covers}, Blocks: blocks}
+}

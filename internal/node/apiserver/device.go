@@ -1,0 +1,204 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+const enrolmentTimeout = 30 * time.Second
+
+func (s *Server) deviceRoutes() {
+	serve(s, route{
+		role: fleet.Operate, pattern: "POST /v1/devices", id: "enroll-devices", summary: "Enrol devices, or fetch their credentials again",
+		timeout: enrolmentTimeout, gate: s.enrolments,
+	}, s.enroll)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices", id: "list-devices", summary: "List devices, or find one by name"}, s.listDevices)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/devices/{id}", id: "get-device", summary: "See a device's plan and lease"},
+		func(ctx context.Context, in *DevicePath) (*body[api.Device], error) {
+			return reply(s.device(ctx, in.id()))
+		})
+	serve(s, route{role: fleet.Authority, pattern: "DELETE /v1/devices/{id}", id: "revoke-device", summary: "Shut a device out for good"}, s.revokeDevice)
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/devices/{id}/activations", id: "list-activations", summary: "List a device's saved reports",
+		timeout: longTimeout, gate: s.lookups,
+	}, s.activations)
+}
+
+// DevicePath names a device in a route.
+type DevicePath struct {
+	ID string `path:"id" pattern:"^[0-9a-fA-F]{16}$"`
+}
+
+func (p DevicePath) id() (id checkin.DeviceID) {
+	_ = id.UnmarshalText([]byte(p.ID)) // the pattern has been checked
+	return id
+}
+
+func (s *Server) device(ctx context.Context, id checkin.DeviceID) (api.Device, error) {
+	region, ok := s.cfg.Charter().Topology.RegionOf(id.Shard())
+	if !ok {
+		return api.Device{}, shard.ErrNotEnrolled
+	}
+	d, err := s.cfg.Shards.Device(ctx, id)
+	return deviceOf(d, region.Name), err
+}
+
+func deviceOf(d shard.Device, region string) api.Device {
+	return api.Device{
+		ID: d.ID, Applicant: api.Applicant{Name: d.Name, Region: region, Kind: d.Kind, Rating: d.Rating, PublicKey: d.PublicKey},
+		State: stateOf(&d), Fallback: api.CurveOf(d.Fallback),
+		Enrolled: timeOf(d.Enrolled), Revoked: timeOf(d.Revoked), Heard: timeOf(d.Heard),
+		Offer: d.Offer, Held: planOf(d.Held), Sent: planOf(d.Sent), LeaseLeft: api.InSeconds(d.Left.Truncate(time.Millisecond)),
+		Armed: d.Floor, Ceiling: d.Ceiling, Saved: d.Saved, Breaches: d.Breaches.Names(),
+	}
+}
+
+const stateSuspended = "suspended"
+
+func stateOf(d *shard.Device) string {
+	switch {
+	case d.Revoked != 0:
+		return "revoked"
+	case d.Suspended:
+		return stateSuspended
+	case d.Heard == 0:
+		return "new"
+	case d.Left <= 0:
+		return "fallback"
+	case d.Responding:
+		return "responding"
+	case d.Held.Curve.Watts > 0:
+		return "armed"
+	}
+	return "standby"
+}
+
+func planOf(p plan.Plan) *api.Plan {
+	if p.Version == 0 {
+		return nil
+	}
+	return &api.Plan{Version: p.Version, Curve: api.CurveOf(p.Curve), Lease: api.InSeconds(p.Lease), Sustain: api.InSeconds(p.Sustain)}
+}
+
+type deviceQuery struct {
+	Region string `query:"region"`
+	Name   string `query:"name" doc:"The whole name."`
+	After  string `query:"after" doc:"The last page's next."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+}
+
+const cursorFormat = "%d-%d" // a shard, and a position in its roster
+
+func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.DevicePage], error) {
+	charter := s.cfg.Charter()
+	regions := charter.Topology.Regions
+	if in.Region != "" {
+		region, ok := charter.Topology.Region(in.Region)
+		if !ok {
+			return nil, invalid("unknown region %q: use one of %v", in.Region, charter.Regions())
+		}
+		regions = []topology.Region{region}
+	}
+	if in.Name != "" {
+		return reply(s.findDevice(ctx, in.Name, regions))
+	}
+	var first shard.ID
+	var position uint64
+	if _, err := fmt.Sscanf(in.After, cursorFormat, &first, &position); err != nil && in.After != "" {
+		return nil, invalid("after %q: pass the last page's next", in.After)
+	}
+	page := api.DevicePage{Devices: []api.Device{}}
+	for _, region := range regions {
+		for _, id := range region.Shards {
+			if id < first {
+				continue
+			} else if id > first {
+				position = 0
+			}
+			devices, err := s.cfg.Shards.Members(ctx, id, position, in.Limit-len(page.Devices))
+			if err != nil {
+				return nil, err
+			}
+			page.Devices = append(page.Devices, each(devices, func(d shard.Device) api.Device { return deviceOf(d, region.Name) })...)
+			if len(page.Devices) == in.Limit {
+				page.Next = fmt.Sprintf(cursorFormat, id, position+uint64(len(devices)))
+				return reply(page, nil)
+			}
+		}
+	}
+	return reply(page, nil)
+}
+
+// findDevice needs no index: in each region, a name gives the id.
+func (s *Server) findDevice(ctx context.Context, name string, regions []topology.Region) (api.DevicePage, error) {
+	page := api.DevicePage{Devices: []api.Device{}}
+	for _, region := range regions {
+		d, err := s.device(ctx, shard.Place(name, region.Shards))
+		if err != nil && !errors.Is(err, shard.ErrNotEnrolled) {
+			return page, err
+		}
+		if err == nil && d.Name == name {
+			page.Devices = append(page.Devices, d)
+		}
+	}
+	return page, nil
+}
+
+type revocation struct {
+	DevicePath
+	Disown bool `query:"disown" doc:"It was never this fleet's, so give its share to others without waiting for its lease."`
+}
+
+func (s *Server) revokeDevice(ctx context.Context, in *revocation) (*struct{}, error) {
+	d, err := s.device(ctx, in.id())
+	if err == nil && in.Disown {
+		if err := s.do(ctx, fleet.Command{Note: fmt.Sprintf("revoked and disowned device %q (%v)", d.Name, d.ID)}); err != nil {
+			return nil, err
+		}
+		return nil, s.cfg.Shards.Disown(ctx, in.id())
+	}
+	if err != nil || !d.Revoked.IsZero() {
+		return nil, err
+	}
+	if err := s.do(ctx, fleet.Command{Note: fmt.Sprintf("revoked device %q (%v)", d.Name, d.ID)}); err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Shards.Revoke(ctx, in.id())
+}
+
+type activationsQuery struct {
+	DevicePath
+	Period
+}
+
+func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[]api.Activation], error) {
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	span, err := in.span(s.now(), 30*day)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.device(brief, in.id()); err != nil {
+		return nil, err
+	}
+	events, err := s.eventsAround(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	x, err := s.extract(ctx, in.id().Shard(), activationsIn(span, in.id()))
+	if err != nil {
+		return nil, err
+	}
+	activations := []api.Activation{}
+	events.eachActivation(&x, span, func(a api.Activation) { activations = append(activations, a) })
+	return reply(activations, nil)
+}

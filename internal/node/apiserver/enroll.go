@@ -1,0 +1,160 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+)
+
+func details(faults []api.Fault) []error {
+	return each(faults, func(f api.Fault) error { return &huma.ErrorDetail{Location: f.Location, Message: f.Message} })
+}
+
+// An intake is the applicants of one shard, and their places in the request.
+type intake struct {
+	applicants []shard.Applicant
+	rows       []int
+}
+
+type enrolmentRequest struct {
+	DryRun bool `query:"dry_run" doc:"Refuse what would be refused, and enrol nothing."`
+	Body   api.Applications
+}
+
+// An admitted device is what only its shard can say of an applicant.
+type admitted struct {
+	ID       checkin.DeviceID
+	Fallback api.Curve
+}
+
+func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.Enrolment], error) {
+	members, err := enrolmentErrand.send(ctx, s, in)
+	if err != nil {
+		return nil, err
+	}
+	charter := s.cfg.Charter()
+	listed, err := charter.Keys.OpenDirectory()
+	if err != nil {
+		return nil, err
+	}
+	credentials := make([]api.Credential, min(len(members), len(in.Body.Devices)))
+	for i := range credentials {
+		credentials[i] = credential(charter, listed, in.Body.Devices[i], members[i])
+	}
+	return reply(api.Enrolment{Devices: credentials}, nil)
+}
+
+// admit checks, audits and enrols the applicants. It runs on the fleet group's leader.
+func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, error) {
+	applicants, charter := in.Body.Devices, s.cfg.Charter()
+	if len(applicants) == 0 || len(applicants) > api.MaxEnrolment {
+		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), api.MaxEnrolment)
+	}
+	if faults := api.CheckApplicants(applicants, charter.Regions()); len(faults) > 0 {
+		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
+	}
+	intakes := sortIntoShards(applicants, charter.Topology)
+	var newcomers atomic.Int64
+	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
+		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
+		if err != nil || n == 0 {
+			return own.explain(err)
+		}
+		newcomers.Add(int64(n))
+		return s.checkRosterRoom(ctx, id, n)
+	}); err != nil {
+		return nil, err
+	}
+	if in.DryRun {
+		return nil, s.vetNames(ctx, applicants)
+	}
+	if err := s.claimNames(ctx, applicants, enrolmentNote(applicants, int(newcomers.Load()))); err != nil {
+		return nil, err
+	}
+	result := make([]admitted, len(applicants))
+	return result, inParallel(intakes, func(id shard.ID, own *intake) error {
+		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
+		for i, m := range members {
+			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
+		}
+		return own.explain(err)
+	})
+}
+
+// enrolmentNote returns the audit log's words for an enrolment that may repeat an earlier one.
+func enrolmentNote(applicants []api.Applicant, newcomers int) string {
+	names := fmt.Sprintf("from %q to %q", applicants[0].Name, applicants[len(applicants)-1].Name)
+	switch repeated := len(applicants) - newcomers; {
+	case repeated == 0:
+		return fmt.Sprintf("enrolled %d devices, %s", newcomers, names)
+	case newcomers == 0:
+		return fmt.Sprintf("fetched again the credentials of %d devices, %s", repeated, names)
+	default:
+		return fmt.Sprintf("enrolled %d devices and fetched again the credentials of %d, %s", newcomers, repeated, names)
+	}
+}
+
+func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.ID]*intake {
+	intakes := make(map[shard.ID]*intake)
+	for row, a := range applicants {
+		region, _ := t.Region(a.Region)
+		id := shard.Place(a.Name, region.Shards)
+		own := intakes[id.Shard()]
+		if own == nil {
+			own = &intake{}
+			intakes[id.Shard()] = own
+		}
+		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey})
+		own.rows = append(own.rows, row)
+	}
+	return intakes
+}
+
+func inParallel(intakes map[shard.ID]*intake, do func(shard.ID, *intake) error) error {
+	var group errgroup.Group
+	for id, own := range intakes {
+		group.Go(func() error { return do(id, own) })
+	}
+	return group.Wait()
+}
+
+// explain turns a shard's refusal, which starts with a name, into a fault of that row.
+func (own *intake) explain(err error) error {
+	if !errors.Is(err, shard.ErrRefused) {
+		return err
+	}
+	_, reason, _ := strings.Cut(err.Error(), shard.ErrRefused.Error()+": ")
+	i := slices.IndexFunc(own.applicants, func(a shard.Applicant) bool { return strings.HasPrefix(reason, strconv.Quote(a.Name)) })
+	if i < 0 {
+		return huma.Error409Conflict(err.Error())
+	}
+	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]api.Fault{api.DeviceFault(own.rows[i], reason)})...)
+}
+
+func credential(charter *fleet.Charter, listed *directory.Directory, a api.Applicant, m admitted) api.Credential {
+	terms := charter.Rollout.Ordered.Terms
+	c := api.Credential{
+		ID: m.ID, Applicant: a, Authority: charter.Keys.Authority, Serial: listed.Serial,
+		Fallback: m.Fallback, Envelope: api.EnvelopeOf(charter.Envelope, m.Fallback.Plan()),
+		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain),
+	}
+	for _, n := range listed.Choose(charter.Topology.Doors(m.ID), m.ID) {
+		c.Doors = append(c.Doors, n.UDP)
+		c.HTTPS = append(c.HTTPS, n.HTTPS)
+	}
+	return c
+}

@@ -1,0 +1,122 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/internal/core/fleet"
+)
+
+// An errand is a change to the roster. Shards take one only from the fleet
+// group's leader, which checks the caller's token, applies the limits and writes
+// the audit log itself. So a stolen node can do no more than a token that it has.
+type errand[In, Out any] struct {
+	name string
+	run  func(*Server, context.Context, In) (Out, error)
+}
+
+var (
+	enrolmentErrand  = newErrand("enrol", (*Server).admit)
+	suspensionErrand = newErrand("suspend", (*Server).orderSuspension)
+)
+
+func newErrand[In, Out any](name string, run func(*Server, context.Context, In) (Out, error)) errand[In, Out] {
+	return errand[In, Out]{name: name, run: run}
+}
+
+// A relayed errand carries the secret of the token that asked for it.
+type relayed struct {
+	Errand string
+	Secret string
+	Input  json.RawMessage
+}
+
+type errandResult[Out any] struct {
+	Output  Out
+	Problem *huma.ErrorModel `json:",omitempty"`
+}
+
+// send has the leader run the errand. The holder of the authority has been redirected there already.
+func (e errand[In, Out]) send(ctx context.Context, s *Server, in In) (Out, error) {
+	who := caller(ctx)
+	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
+		return e.run(s, ctx, in)
+	}
+	var result errandResult[Out]
+	input, err := json.Marshal(in)
+	if err != nil {
+		return result.Output, err
+	}
+	request, err := json.Marshal(relayed{Errand: e.name, Secret: who.secret, Input: input})
+	if err != nil {
+		return result.Output, err
+	}
+	answer, err := s.cfg.Relay(ctx, request)
+	if err != nil {
+		return result.Output, fmt.Errorf("the fleet group did not answer: %w", err)
+	}
+	if err := json.Unmarshal(answer, &result); err != nil || result.Problem == nil {
+		return result.Output, err
+	}
+	return result.Output, result.Problem
+}
+
+// ServeRelayed runs an errand that another node has relayed. It trusts nothing in it but the token.
+func (s *Server) ServeRelayed(ctx context.Context, request []byte) ([]byte, error) {
+	var r relayed
+	if len(request) > 2*maxBody || json.Unmarshal(request, &r) != nil {
+		return nil, errors.New("the errand is too long, or malformed")
+	}
+	ctx, cancel := context.WithTimeout(ctx, enrolmentTimeout)
+	defer cancel()
+	switch r.Errand {
+	case enrolmentErrand.name:
+		if err := s.enrolments.enter(ctx); err != nil {
+			return nil, err
+		}
+		defer s.enrolments.leave()
+		return enrolmentErrand.serve(ctx, s, r)
+	case suspensionErrand.name:
+		return suspensionErrand.serve(ctx, s, r)
+	default:
+		return nil, fmt.Errorf("there is no errand %q", r.Errand)
+	}
+}
+
+func (e errand[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byte, error) {
+	var in In
+	if err := json.Unmarshal(r.Input, &in); err != nil {
+		return nil, err
+	}
+	var result errandResult[Out]
+	ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
+	if err == nil {
+		result.Output, err = e.run(s, ctx, in)
+	}
+	if err != nil {
+		status := problem(err)
+		model, ok := errors.AsType[*huma.ErrorModel](status)
+		if !ok {
+			return nil, status
+		}
+		result = errandResult[Out]{Problem: model}
+	}
+	return json.Marshal(result)
+}
+
+// asBearer returns a context whose caller is the token with the given secret.
+func (s *Server) asBearer(ctx context.Context, secret string, need fleet.Role) (context.Context, error) {
+	charter := s.cfg.Charter()
+	if charter == nil {
+		return ctx, errors.New("the fleet group's leader has no charter yet")
+	}
+	token, refusal := charter.Authorize(fleet.HashSecret(secret), need, s.now())
+	if refusal != nil {
+		return ctx, refusal
+	}
+	return context.WithValue(ctx, callerKey{}, principal{Token: token, secret: secret}), nil
+}

@@ -1,0 +1,160 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/protocol/unit"
+)
+
+const (
+	day = 24 * time.Hour
+	// longestPeriod bounds the work of one request.
+	longestPeriod = 366 * day
+)
+
+func (s *Server) eventRoutes() {
+	serve(s, route{role: fleet.Meter, pattern: "POST /v1/meter", id: "post-meter", summary: "Add to the reference meter's trace, in any order"}, s.postMeter)
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/meter", id: "replace-meter", summary: "Replace a period of the trace, and withdraw its false events"}, s.replaceMeter)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/frequency", id: "get-frequency", summary: "Get the last ten minutes of the trace"}, s.frequency)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/events", id: "list-events", summary: "List events, oldest first"}, s.events)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/events/{event}", id: "get-event", summary: "See an event"},
+		func(ctx context.Context, in *EventPath) (*body[api.Event], error) {
+			c, err := s.caseOf(ctx, in.Event)
+			return reply(s.eventOf(c), err)
+		})
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/strays", id: "list-strays", summary: "List saved activations that are in no statement",
+		timeout: longTimeout, gate: s.exports,
+	}, s.strays)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/availability", id: "list-half-hours", summary: "List what was armed in each half hour"}, s.availability)
+}
+
+type meterRequest struct {
+	MustAgree bool `query:"must_agree" doc:"Refuse samples that contradict the trace, as an import should and a live meter should not. It needs the role operate."`
+	Body      api.Trace
+}
+
+func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*struct{}, error) {
+	if len(in.Body.Samples) == 0 {
+		return nil, invalid("0 samples: send 1 to %d at a time", api.MaxSamples)
+	}
+	s.cfg.HearMeter(in.Body.Samples[len(in.Body.Samples)-1].Time) // even if it is refused as in the future
+	trace, err := s.traceOf(in.Body.Samples)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.do(ctx, fleet.Command{Measure: trace, MustAgree: in.MustAgree})
+}
+
+func (s *Server) replaceMeter(ctx context.Context, in *body[api.Recording]) (*struct{}, error) {
+	trace, err := s.traceOf(in.Body.Samples)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReason(in.Body.Reason); err != nil {
+		return nil, err
+	}
+	from, to := in.Body.Period()
+	if from.IsZero() || to.IsZero() {
+		return nil, invalid("there are no samples: give from and to")
+	}
+	span := settlement.Span{From: unit.FromTime(from), To: unit.FromTime(to)}
+	return nil, s.do(ctx, fleet.Command{Replace: &fleet.Replace{Span: span, Samples: trace, Reason: in.Body.Reason, Reopen: in.Body.Reopen}})
+}
+
+func (s *Server) traceOf(samples []api.Sample) (settlement.Trace, error) {
+	if len(samples) > api.MaxSamples {
+		return nil, invalid("%d samples: send 1 to %d at a time", len(samples), api.MaxSamples)
+	}
+	if i, err := api.CheckSamples(samples, s.latestNow().Time()); err != nil {
+		return nil, invalid("sample %d: %v", i+1, err)
+	}
+	return each(samples, func(s api.Sample) settlement.Sample {
+		return settlement.Sample{At: unit.FromTime(s.Time), Frequency: unit.FromHz(s.Hz)}
+	}), nil
+}
+
+type frequencyQuery struct {
+	After time.Time `query:"after" doc:"Leave out the samples up to this time."`
+}
+
+func (s *Server) frequency(ctx context.Context, in *frequencyQuery) (*body[api.Trace], error) {
+	trace, err := s.cfg.Fleet.Frequency(ctx, unit.FromTime(in.After))
+	return reply(api.Trace{Samples: each(trace, func(s settlement.Sample) api.Sample { return api.Sample{Time: s.At.Time(), Hz: s.Frequency.Hz()} })}, err)
+}
+
+type eventsQuery struct {
+	Limit int `query:"limit" default:"100" minimum:"0" doc:"How many of the newest; 0 for all."`
+}
+
+func (s *Server) events(ctx context.Context, in *eventsQuery) (*body[[]api.Event], error) {
+	cases, err := s.cfg.Fleet.Events(ctx, in.Limit)
+	return reply(each(cases, s.eventOf), err)
+}
+
+// EventPath names an event in a route.
+type EventPath struct {
+	Event settlement.EventID `path:"event"`
+}
+
+func (s *Server) caseOf(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	return s.cfg.Fleet.Case(ctx, id)
+}
+
+func (s *Server) eventOf(c fleet.Case) api.Event {
+	e := c.Event
+	event := api.Event{ID: uint64(e.ID), Start: e.Start.Time(), Crossing: e.Crossing.Time(), End: e.End.Time(), Nadir: e.Nadir.Hz()}
+	if n := len(c.Revisions); n > 0 {
+		event.Statement = new(s.statementOf(&c, c.Revisions[n-1]))
+	}
+	switch {
+	case c.Withdrawn:
+		event.State = "withdrawn"
+	case e.Closed:
+		event.State = "closed"
+	case !e.Over:
+		event.State = "running"
+	case event.Statement != nil:
+		event.State = "provisional"
+	default:
+		event.State = "unsettled"
+	}
+	return event
+}
+
+// A Period bounds a query in time.
+type Period struct {
+	From time.Time `query:"from" doc:"Unless given, a day before to; for one device, 30 days."`
+	To   time.Time `query:"to" doc:"Now, unless given."`
+}
+
+func (p Period) span(now unit.UTC, usual time.Duration) (settlement.Span, error) {
+	span := settlement.Span{From: unit.FromTime(p.From), To: unit.FromTime(p.To)}
+	if p.To.IsZero() {
+		span.To = now
+	}
+	if p.From.IsZero() {
+		span.From = span.To.Add(-usual)
+	}
+	if span.From <= 0 || span.From > span.To || span.To > unit.LastUTC || span.From.Add(longestPeriod) < span.To {
+		return span, invalid("from %v to %v: ask for a period of at most a year, with from before to", span.From, span.To)
+	}
+	return span, nil
+}
+
+func (s *Server) availability(ctx context.Context, in *Period) (*body[[]api.HalfHour], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	periods, err := s.cfg.Fleet.Periods(ctx, span)
+	return reply(each(periods, func(p fleet.Period) api.HalfHour {
+		return api.HalfHour{From: p.From.Time(), Share: p.Share, Mean: p.Mean, Lowest: p.Lowest}
+	}), err)
+}

@@ -1,0 +1,62 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// A floodedShard holds blocks that each have a thousand of one liar's reports,
+// and then one of an honest home's.
+type floodedShard struct {
+	Shards
+	blocks  uint64
+	largest int // of its answers, in bytes
+}
+
+const (
+	floodTime    unit.UTC         = 1_800_000_000_000
+	floodingHome checkin.DeviceID = 1 << 40
+)
+
+func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (shard.Extract, error) {
+	report := checkin.Report{Number: 1, Crossing: floodTime, Duration: time.Minute}
+	for i := range checkin.MaxBreakpoints {
+		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * time.Second / 2, Watts: unit.Watts(i % 2 * 5000)})
+	}
+	var flood []byte
+	for range 1000 {
+		flood = report.Append(wire.Fixed(flood, floodingHome))
+	}
+	w := shard.NewExtractWriter(q, shard.Extract{Through: f.blocks})
+	for index := q.After + 1; index <= f.blocks; index++ {
+		if err := w.Add(index, report.Append(wire.Fixed(flood, index))); errors.Is(err, shard.ErrPageFull) {
+			break
+		}
+	}
+	f.largest = max(f.largest, len(w.Bytes()))
+	return shard.DecodeExtract(w.Bytes())
+}
+
+func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
+	flooded := &floodedShard{blocks: 100}
+	s := &Server{cfg: Config{Shards: flooded, Charter: func() *fleet.Charter { return &fleet.Charter{} }}}
+	x, err := s.extract(t.Context(), 1, shard.Query{From: floodTime, To: floodTime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reports := map[checkin.DeviceID]int{}
+	for _, f := range x.Reports {
+		reports[f.Device]++
+	}
+	if flooded.largest > 9<<20 || len(reports) != 101 || len(x.Reports)-reports[floodingHome] != 100 || reports[floodingHome] > 256 {
+		t.Errorf("answers of up to %d bytes gave %d reports of %d devices, %d of them the liar's", flooded.largest, len(x.Reports), len(reports), reports[floodingHome])
+	}
+}

@@ -1,0 +1,83 @@
+package apiserver_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/unit"
+)
+
+func TestSettingAContractKeepsWhatItDoesNotMention(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		bare := must(w.Contract(w.ctx)).Contract
+		bare.CheckIn, bare.Fallback = 0, nil
+		block := func(hour int, region string) api.Contract {
+			c, from := bare, time.Now().Truncate(time.Hour).Add(time.Duration(hour)*time.Hour)
+			c.Blocks = []api.Block{{From: from, To: from.Add(time.Hour), Shares: map[string]unit.Watts{region: 15_000}}}
+			return c
+		}
+		special := bare
+		special.CheckIn, special.Fallback = 2, new(7)
+		must(w.SetContract(w.ctx, special))
+
+		// Five operators each book a block at once, through different nodes.
+		var operators sync.WaitGroup
+		for i := range 5 {
+			operators.Go(func() { must(w.At(i).SetContract(w.ctx, block(5-i, "coast"))) })
+		}
+		operators.Wait()
+		must(w.SetContract(w.ctx, block(1, "north")))
+		c := must(w.SetContract(w.ctx, bare)).Contract
+		if c.CheckIn != 2 || *c.Fallback != 7 || len(c.Blocks) != 5 || len(c.Blocks[0].Shares) != 2 {
+			w.Fatalf("the contract is %+v", c)
+		}
+
+		moved := block(1, "coast")
+		moved.Blocks[0].From = moved.Blocks[0].From.Add(time.Minute)
+		_, err := w.SetContract(w.ctx, moved)
+		w.refused(err, 409, "prearm contract cancel")
+		must(w.CancelBlock(w.ctx, c.Blocks[0].From))
+		if c = must(w.SetContract(w.ctx, moved)).Contract; len(c.Blocks) != 5 || !c.Blocks[0].From.Equal(moved.Blocks[0].From) {
+			w.Errorf("after moving a block the contract is %+v", c)
+		}
+	})
+}
+
+func TestANameIsEnrolledInOneRegion(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		for round := range 10 {
+			name := fmt.Sprint("home-", round)
+			var requests sync.WaitGroup
+			var errs [2]error
+			var lists [2][]api.Applicant
+			for i, region := range []string{"north", "coast"} {
+				lists[i] = applicants(region, 1)
+				lists[i][0].Name = name
+				requests.Go(func() { _, errs[i] = w.At((round+i)%5).Enroll(w.ctx, lists[i], nil) })
+			}
+			requests.Wait()
+			if found := must(w.Devices(w.ctx, client.DeviceFilter{Name: name})).Devices; len(found) != 1 {
+				w.Fatalf("%d devices are named %s, after %v", len(found), name, errs)
+			}
+			loser := 0
+			if errs[0] == nil {
+				loser = 1
+			}
+			w.refused(errs[loser], 409, "is already a name in")
+			w.refused(w.Vet(w.ctx, lists[loser], nil), 409, "is already a name in")
+			must(w.Enroll(w.ctx, lists[1-loser], nil))
+		}
+	})
+}
+
+func TestAMisspeltParameterIsRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		err := w.Call(w.ctx, http.MethodPost, "/v1/devices?dry-run=true", api.Applications{Devices: applicants("coast", 1)}, nil)
+		w.refused(err, 422, "dry-run")
+	})
+}

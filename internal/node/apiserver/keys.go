@@ -1,0 +1,74 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/clock"
+)
+
+// rotationPollInterval is how often a call that waits for a new secret looks for it.
+const rotationPollInterval = 10 * time.Millisecond
+
+func (s *Server) keyRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/keys", id: "get-keys", summary: "See the signed directory, and the epochs of the secrets"},
+		func(context.Context, *struct{}) (*body[api.Keys], error) { return reply(s.keys()) })
+	serve(s, route{role: fleet.Administer, pattern: "POST /v1/keys/rotations", id: "rotate-keys", summary: "Make a new secret behind the devices' traffic keys"},
+		s.rotateKeys)
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/keys/directory", id: "publish-directory", summary: "Give homes a newer signed directory"},
+		func(ctx context.Context, in *body[api.Publication]) (*struct{}, error) {
+			if len(in.Body.Directory) == 0 {
+				return nil, invalid("the directory is empty: prearm cluster add signs one")
+			}
+			return nil, s.do(ctx, fleet.Command{Publish: in.Body.Directory})
+		})
+}
+
+func (s *Server) keys() (api.Keys, error) {
+	keys := s.cfg.Charter().Keys
+	listed, err := keys.OpenDirectory()
+	if err != nil {
+		return api.Keys{}, err
+	}
+	return api.Keys{
+		Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Nodes: listed.Nodes,
+		Secrets: each(keys.Secrets, func(name fleet.SecretName) api.Secret { return api.Secret{Epoch: name.Epoch, Made: timeOf(name.Made)} }),
+	}, nil
+}
+
+// rotateKeys returns once the fleet group's leader has made the secret.
+func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[api.Keys], error) {
+	if err := s.do(ctx, fleet.Command{Rekey: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
+		return nil, err
+	}
+	for s.cfg.Charter().Keys.Wanted {
+		if !clock.Sleep(ctx, rotationPollInterval) {
+			return nil, errors.New("the new secret has been asked for, but not yet made: see prearm keys show")
+		}
+	}
+	return reply(s.keys())
+}
+
+// directoryWarnings notices a change of nodes that was cut short before the authority signed for it.
+func directoryWarnings(c *fleet.Charter) []api.Warning {
+	var w warnings
+	listed, err := c.Keys.OpenDirectory()
+	if err != nil {
+		return nil
+	}
+	for _, n := range c.Topology.Nodes {
+		switch removed, signed := n.State == topology.Removed, listed.Node(uint16(n.ID)) != nil; {
+		case removed && signed:
+			w.add("directory_stale", api.Degraded, "", "Repeat prearm cluster remove, or prearm cluster add for its successor.",
+				"Homes still believe node %d (%s), which has been removed.", n.ID, n.Name)
+		case !removed && !signed:
+			w.add("directory_stale", api.Degraded, "", "Repeat prearm cluster add, with the same name and addresses.",
+				"The authority has not signed for node %s, so it serves no home.", n.Name)
+		}
+	}
+	return w
+}

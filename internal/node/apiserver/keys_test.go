@@ -1,0 +1,107 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/node"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+)
+
+func TestNoTokenCanSpeakForAnEnrolledDevice(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		victim, thiefKey := w.homes("north", 1)[0], handshaketest.DeviceKey("thief")
+		again := must(w.Enroll(w.ctx, []api.Applicant{victim.Applicant}, nil))[0]
+		thief := handshake.NewClient(again.Handshake(thiefKey), handshake.Kept{})
+		_, replied := handshaketest.CheckIn(thief, checkin.Request{Number: 1 << 50}, func(message []byte) []byte {
+			_, body := w.request(http.MethodPost, "/c", "", message)
+			return body
+		})
+		if replied {
+			w.Error("a credential was enough to speak for its device")
+		}
+		swapped := victim.Applicant
+		swapped.PublicKey = thiefKey.Public()
+		if _, err := w.Enroll(w.ctx, []api.Applicant{swapped}, nil); err == nil || !strings.Contains(err.Error(), "another key") {
+			w.Errorf("enrolling its name under another key: %v", err)
+		}
+		w.checkIn(victim)
+	})
+}
+
+func TestNoNodeTakesAForgedDirectory(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		before := must(w.Keys(w.ctx))
+		forged := directory.Directory{Serial: before.Serial + 1, Nodes: before.Nodes[:1]}.Sign(handshake.SigningKey{1}.Private())
+		if err := w.authority.Publish(w.ctx, forged.Signed); err == nil || !strings.Contains(err.Error(), "signature") {
+			w.Errorf("a forged directory: %v", err)
+		}
+		if after := must(w.Keys(w.ctx)); after.Serial != before.Serial {
+			w.Errorf("the directory is now %+v", after)
+		}
+	})
+}
+
+func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		signed := must(directory.Open(w.profile.Anchor.Authority, must(w.Keys(w.ctx)).Directory))
+		site := topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}
+		must(w.authority.AddNode(w.ctx, api.Newcomer{Site: site, Cluster: w.nodes[1].Cluster()}))
+		for _, c := range must(w.Enroll(w.ctx, applicants("north", 20), nil)) {
+			w.ok(w.profile.Anchor.Check(c.Applicant, &c, signed))
+		}
+		if warnings := must(w.Cluster(w.ctx)).Warnings; !slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "directory_stale" }) {
+			w.Errorf("the warnings are %+v", warnings)
+		}
+	})
+}
+
+func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		stolen := must(w.Cluster(w.ctx)).Nodes[5] // it has no seat in the fleet group
+		newcomer := api.Newcomer{Site: topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}, Replaces: stolen.Name}
+		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
+		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
+			w.Errorf("without saying that it is stolen: %v", err)
+		}
+		newcomer.Stolen = true
+		must(authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder))
+		keys := must(w.Keys(w.ctx))
+		listed := must(directory.Open(keys.Authority, keys.Directory))
+		if listed.At(stolen.Door) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial || len(keys.Secrets) != 1 || keys.Secrets[0].Epoch == 1 {
+			w.Errorf("the directory is %+v, and the secrets %v", listed.Nodes, keys.Secrets)
+		}
+	})
+}
+
+func TestACredentialThatANodeHasTamperedWithIsRefused(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		signed := must(directory.Open(w.profile.Anchor.Authority, must(w.Keys(w.ctx)).Directory))
+		for name, tamper := range map[string]func(*api.Credential){
+			"authority": func(c *api.Credential) { c.Authority[0]++ },
+			"serial":    func(c *api.Credential) { c.Serial++ },
+			"silence":   func(c *api.Credential) { c.Envelope.Silence++ },
+			"rating":    func(c *api.Credential) { c.Rating++ },
+			"fallback":  func(c *api.Credential) { c.Envelope.Fallback = c.Rating + 1 },
+			"a door":    func(c *api.Credential) { c.Doors[0] = "thief:1" },
+			"one door":  func(c *api.Credential) { c.Doors = c.Doors[:1] },
+		} {
+			c := must(w.Enroll(w.ctx, applicants("north", 1), nil))[0]
+			tamper(&c)
+			if w.profile.Anchor.Check(applicants("north", 1)[0], &c, signed) == nil {
+				w.Errorf("a change of %s passed", name)
+			}
+		}
+		w.profile.Anchor.Envelope.Lease++ // which the client shares
+		if _, err := w.Enroll(w.ctx, applicants("north", 1), nil); err == nil || !strings.Contains(err.Error(), "another envelope") {
+			w.Errorf("enrolling: %v", err)
+		}
+	})
+}

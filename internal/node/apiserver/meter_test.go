@@ -1,0 +1,77 @@
+package apiserver_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+)
+
+// recording is a sample a second from the given time.
+func recording(from time.Time, hz ...float64) (samples []api.Sample) {
+	for second, f := range hz {
+		samples = append(samples, api.Sample{Time: from.Add(time.Duration(second) * time.Second), Hz: f})
+	}
+	return samples
+}
+
+func (w *world) exportAll(c *client.Client, revision int) string {
+	w.Helper()
+	return w.export(c, revision, client.RecordsCSV) + w.export(c, revision, client.RecordsParquet) + w.export(c, revision, client.SeriesCSV)
+}
+
+func TestAReplacedRecordingMakesNewRevisionsAndKeepsClosedOnes(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		must(w.Settle(w.ctx, 1))
+		must(w.CloseStatement(w.ctx, 1, 1))
+		closed := w.exportAll(w.Client, 1)
+
+		deeper := api.Recording{Reason: "it read high", Samples: recording(crossing.Add(-time.Second), 50, 49.7, 49.5, 49.5, 49.5, 49.7, 50, 50, 50, 50, 50, 50, 50)}
+		_, err := w.authority.ReplaceMeter(w.ctx, deeper)
+		w.refused(err, 409, "event 1 is closed")
+		deeper.Reopen = true
+		events := must(w.authority.ReplaceMeter(w.ctx, deeper)).Events
+		if len(events) != 1 || events[0].Nadir != 49.5 || events[0].Statement.Revision != 2 || events[0].Statement.Closed || events[0].Statement.Missing != 0 {
+			w.Errorf("after a deeper recording the events are %+v", events)
+		}
+
+		erased := must(w.authority.ReplaceMeter(w.ctx, api.Recording{Reason: "it never happened", From: crossing.Add(-time.Minute), To: time.Now()}))
+		var event api.Event
+		w.ok(w.Call(w.ctx, http.MethodGet, "/v1/events/1", nil, &event))
+		if len(erased.Withdrawn) != 1 || len(must(w.Events(w.ctx))) != 0 || event.State != "withdrawn" {
+			w.Errorf("erasing gave %+v, and the event is %+v", erased, event)
+		}
+		_, err = w.Settle(w.ctx, 1)
+		w.refused(err, 409, "was withdrawn")
+
+		if w.exportAll(w.At(3), 1) != closed || !must(w.Statements(w.ctx, 1))[0].Closed {
+			w.Error("the closed revision changed")
+		}
+		audit := must(w.Audit(w.ctx, 0))
+		if last := audit[len(audit)-1].Action; !strings.Contains(last, "(it never happened), which withdrew 1 events") {
+			w.Errorf("the audit log ends with %q", last)
+		}
+	})
+}
+
+func TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		crossing := w.settledDip(w.armedFleet(), 1)
+		must(w.CloseStatement(w.ctx, 1, 1))
+		closed := w.exportAll(w.Client, 1)
+
+		w.ok(w.authority.ReopenStatement(w.ctx, 1))
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(1500*time.Millisecond), 49.55, 49.55)))
+		if w.exportAll(w.At(3), 1) != closed {
+			w.Error("the closed revision changed")
+		}
+	})
+}

@@ -1,0 +1,155 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/gateway"
+)
+
+func (s *Server) metricsRoutes() {
+	s.registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	handler := promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{})
+	serve(s, route{role: fleet.Read, pattern: "GET /metrics", id: "get-metrics", summary: "Get metrics for Prometheus", media: "text/plain"},
+		func(context.Context, *struct{}) (*huma.StreamResponse, error) {
+			return &huma.StreamResponse{Body: func(h huma.Context) {
+				r, w := humago.Unwrap(h)
+				handler.ServeHTTP(w, r)
+			}}, nil
+		})
+}
+
+// A collector reads the reserve and the cluster at each scrape. It describes
+// nothing beforehand, which Prometheus's library calls unchecked.
+type collector struct{ *Server }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	m := sheet(out)
+	m.traffic(c.Server)
+	m.access(c.Server)
+	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.Charter().Barred)))
+	m.cluster(c.cluster(ctx))
+	if capacity, err := c.tick(ctx); err == nil {
+		m.capacity(capacity)
+	}
+	now := c.now()
+	if trace, err := c.cfg.Fleet.Frequency(ctx, 0); err == nil && len(trace) > 0 {
+		last := trace[len(trace)-1]
+		m.gauge("frequency_hertz", "The reference meter's latest reading.", last.Frequency.Hz())
+		m.gauge("meter_age_seconds", "How old that reading is.", now.Sub(last.At).Seconds())
+	}
+}
+
+// A sheet takes metrics. Labels come as a name and a value in turn.
+type sheet chan<- prometheus.Metric
+
+func (m sheet) put(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	constant := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		constant[labels[i]] = labels[i+1]
+	}
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("prearm_"+name, help, nil, constant), kind, value)
+}
+
+func (m sheet) gauge(name, help string, value float64, labels ...string) {
+	m.put(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (m sheet) counter(name, help string, value uint64, labels ...string) {
+	m.put(prometheus.CounterValue, name, help, float64(value), labels)
+}
+
+func (m sheet) flag(name, help string, set bool, labels ...string) {
+	var value float64
+	if set {
+		value = 1
+	}
+	m.gauge(name, help, value, labels...)
+}
+
+func (m sheet) traffic(s *Server) {
+	for outcome, n := range s.cfg.Door() {
+		m.counter("door_packets_total", "Packets from devices, by what became of them.", n, "outcome", gateway.Outcome(outcome).String())
+	}
+	stats := s.cfg.Shards.Stats()
+	m.counter("shard_entries_total", "Log entries committed by the shards that this node led.", stats.Entries)
+	m.counter("shard_checkins_total", "Check-ins in those entries.", stats.CheckIns)
+	const full = "Calls that found a queue full."
+	m.counter("queue_refusals_total", full, stats.TurnedAway, "queue", "shards")
+	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {
+		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
+	}
+}
+
+func (m sheet) cluster(c api.Cluster) {
+	m.gauge("cluster_spare_nodes", "How many more nodes may fail with every group still working.", float64(c.CanLose))
+	m.clock(c.Clock)
+	m.gauge("key_epoch", "The epoch of the newest secret behind the devices' traffic keys.", float64(c.KeyEpoch))
+	for _, n := range c.Nodes {
+		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
+		if n.ID == c.Node {
+			m.gauge("build_info", "This node's version.", 1, "version", n.Version)
+			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
+		}
+	}
+	zones := c.Zones
+	if len(zones) == 0 {
+		zones = []api.Zone{{}} // a series that is absent cannot be told from one that is misspelt
+	}
+	for _, z := range zones {
+		m.gauge("zone_loss_stops_groups", "Working groups that would stop if the zone were lost now.", float64(len(z.Groups)), "zone", z.Name)
+	}
+	for _, g := range c.Groups {
+		group := topology.GroupID(g.ID).String()
+		m.flag("group_has_leader", "Whether this node can reach a leader of the group.", g.Leader != nil, "group", group)
+		m.gauge("group_caught_up_seats", "Seats of the group, of five, that have caught up.", float64(g.CaughtUp()), "group", group)
+		for _, seat := range g.Seats {
+			if seat.Node == c.Node {
+				m.flag("seat_leading", "Whether this node leads the group.", seat.State == api.SeatLeading, "group", group)
+				m.flag("seat_caught_up", "Whether this node's seat has caught up.", seat.CaughtUp(), "group", group)
+				m.gauge("seat_applied_index", "The last log entry that this node's seat applied.", float64(seat.Applied), "group", group)
+				m.seatState(seat, group)
+			}
+		}
+	}
+}
+
+func (m sheet) capacity(c api.Capacity) {
+	m.flag("contract_changing", "Whether a change of contract is waiting for shards to shrink.", c.Change != nil)
+	for _, r := range c.Regions {
+		gauge := func(name, help string, value float64) { m.gauge("region_"+name, help, value, "region", r.Name) }
+		gauge("share_watts", "What the contract asks of the region.", float64(r.Share))
+		gauge("share_limit_watts", "The share that bounds its plans in force; the old one during a change.", float64(r.ShareLimit))
+		gauge("floor_watts", "What is surely armed. A shard that was not heard adds nothing.", float64(r.Armed))
+		gauge("lent_watts", "Budget that other regions cover.", float64(r.Lent))
+		gauge("borrowed_watts", "Budget covered for other regions.", float64(r.Borrowed))
+		gauge("unheard_shards", "Shards that did not answer.", float64(r.Unknown))
+		if r.Unknown > 0 {
+			continue // a gap in the graph is truer than a part taken for the whole
+		}
+		gauge("silent_shards", "Shards that have stopped hearing their devices.", float64(r.Silent))
+		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))
+		gauge("offered_watts", "What its devices say they could deliver.", float64(r.Offered))
+		gauge("enrolled_devices", "Devices enrolled and not revoked.", float64(r.Devices.Enrolled))
+		gauge("leased_devices", "Devices that surely hold a valid plan.", float64(r.Devices.Leased))
+		gauge("armed_devices", "Leased devices with a share.", float64(r.Devices.Armed))
+		gauge("pending_devices", "Devices that have yet to acknowledge new terms.", float64(r.Devices.Pending))
+		gauge("responding_devices", "Devices that last said an activation is running.", float64(r.Devices.Responding))
+		gauge("suspect_devices", "Devices that have broken a bound in the last hour, and are not suspended.", float64(r.Devices.Suspect))
+		gauge("suspended_devices", "Devices that an operator has suspended.", float64(r.Devices.Suspended))
+		m.counter("region_reports_total", "Activation reports saved.", r.Reports, "region", r.Name)
+	}
+}

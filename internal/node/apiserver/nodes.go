@@ -1,0 +1,186 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/unit"
+)
+
+// Keeping is what the upkeep of a cluster needs of the node that is asked.
+type Keeping interface {
+	// Cluster returns the id that the nodes' certificates carry.
+	Cluster() string
+	// Decide tells this node's seats. The note enters the audit log once there is a quorum.
+	Decide(d multiraft.Decision, note fleet.Command)
+	// Backup returns the digest of what it wrote.
+	// Skip has a halted group leave out an entry, and then keeps the note as Decide does.
+	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
+	Backup(ctx context.Context, w io.Writer) (digest string, err error)
+}
+
+type nodePath struct {
+	Name string `path:"name"`
+}
+
+const zipMedia = "application/zip"
+
+func (s *Server) nodeRoutes() {
+	byAuthority := func(pattern, id, summary string) route {
+		return route{role: fleet.Authority, pattern: pattern, id: id, summary: summary}
+	}
+	serve(s, byAuthority("POST /v1/nodes", "add-node", "Add a node, or replace a dead one"), s.addNode)
+	serve(s, byAuthority("POST /v1/nodes/{name}/drain", "drain-node", "Begin to move a node's seats to the others"), s.drainNode)
+	serve(s, byAuthority("DELETE /v1/nodes/{name}", "remove-node", "Shut out a node that has been drained"), s.removeNode)
+	decide := byAuthority("POST /v1/decisions", "decide", "Tell this node's waiting seats to go on; needs no quorum")
+	decide.anyNode = true
+	serve(s, decide, s.decide)
+	s.skipRoute()
+	serve(s, route{
+		role: fleet.Administer, pattern: "GET /v1/backup", id: "get-backup", summary: "Download a backup",
+		timeout: -1, gate: s.exports, media: zipMedia, audited: true,
+	}, s.backup)
+}
+
+func conflict(format string, args ...any) error {
+	return huma.Error409Conflict(fmt.Sprintf(format, args...))
+}
+
+// reshape commits a change, and works it out again if seats moved meanwhile.
+func (s *Server) reshape(ctx context.Context, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
+	for {
+		from := s.cfg.Charter().Topology
+		to, err := change(from)
+		if err != nil {
+			return from, conflict("%v", err)
+		}
+		err = s.do(ctx, fleet.Command{Reshape: &fleet.Reshape{From: from, To: to, Why: why}})
+		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
+			return to, err
+		}
+	}
+}
+
+// refuseRunning catches the operator who is wrong about a node being dead.
+func (s *Server) refuseRunning(ctx context.Context, remedy string, names ...string) error {
+	for _, n := range s.cluster(ctx).Nodes {
+		if n.Reachable && slices.Contains(names, n.Name) {
+			return conflict("node %q is running: %s", n.Name, remedy)
+		}
+	}
+	return nil
+}
+
+func (s *Server) addNode(ctx context.Context, in *body[api.Newcomer]) (*body[api.Admission], error) {
+	n, t := in.Body, s.cfg.Charter().Topology
+	if id := s.cfg.Keeping.Cluster(); n.Cluster != id {
+		return nil, conflict("the authority is of cluster %s, and this is %s: use the authority.json from this cluster's init or latest restore", n.Cluster, id)
+	}
+	mustBeStopped := []string{n.Name, n.Replaces}
+	if n.Stolen {
+		mustBeStopped = nil
+	}
+	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead or stolen one is replaced", mustBeStopped...); err != nil {
+		return nil, err
+	}
+	if dead, err := t.Named(n.Replaces); err == nil {
+		n.Mesh, n.Door, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Door, dead.Door), cmp.Or(n.API, dead.API)
+		n.Zone = cmp.Or(n.Zone, dead.Zone)
+	}
+	// An operator whose first try lost its answer, or the identity, may ask again.
+	if added, err := t.Named(n.Name); err == nil && added.Site == n.Site && n.Replaces == "" {
+		return reply(api.Admission{Node: added.ID, Topology: t}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
+	}
+	var err error
+	if n.Replaces == "" {
+		t, err = s.reshape(ctx, fmt.Sprintf("added node %q", n.Name),
+			func(t topology.Topology) (topology.Topology, error) { return t.Add(n.Site) })
+	} else {
+		t, err = s.reshape(ctx, fmt.Sprintf("replaced node %q with %q", n.Replaces, n.Name),
+			func(t topology.Topology) (topology.Topology, error) { return t.Replace(n.Replaces, n.Site) })
+	}
+	return reply(api.Admission{Node: topology.NodeID(len(t.Nodes)), Topology: t}, err)
+}
+
+func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error) {
+	_, err := s.reshape(ctx, fmt.Sprintf("began to drain node %q", in.Name),
+		func(t topology.Topology) (topology.Topology, error) { return t.Drain(in.Name) })
+	return nil, err
+}
+
+func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error) {
+	// A node that is asked to remove itself may stop before it answers, and the next is asked.
+	t := s.cfg.Charter().Topology
+	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
+		return nil, nil
+	}
+	_, err := s.reshape(ctx, fmt.Sprintf("removed node %q", in.Name),
+		func(t topology.Topology) (topology.Topology, error) { return t.Remove(in.Name) })
+	return nil, err
+}
+
+func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.Told], error) {
+	t, d := s.cfg.Charter().Topology, multiraft.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
+	for _, name := range in.Body.Stopped {
+		n, err := t.Named(name)
+		if err != nil {
+			return nil, invalid("%v", err)
+		}
+		d.Stopped = append(d.Stopped, n.ID)
+	}
+	if d.Time <= 0 {
+		return nil, invalid("a decision needs a time: give the one from /v1/cluster")
+	}
+	if len(d.Stopped) == 0 && !d.AcceptLoss {
+		return nil, invalid("that decides nothing: name the nodes that are stopped, or accept the loss")
+	}
+	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
+		return nil, err
+	}
+	s.cfg.Keeping.Decide(d, fleet.Command{
+		ID: uint64(d.Time), Actor: caller(ctx).Name,
+		Note: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
+	})
+	self, _ := t.Node(s.cfg.Self)
+	return reply(api.Told{Nodes: []string{self.Name}}, nil)
+}
+
+func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if !r.heard {
+			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
+		}
+	}
+	note := func(action string) error {
+		ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+		defer cancel()
+		return s.do(ctx, fleet.Command{Note: action})
+	}
+	if err := note("began a backup"); err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(h huma.Context) {
+		_, w := humago.Unwrap(h)
+		w.Header().Set("Content-Type", zipMedia)
+		digest, err := s.cfg.Keeping.Backup(ctx, &downloader{w: w})
+		if err == nil {
+			err = note(api.BackupFinished(digest))
+		}
+		if err != nil {
+			s.cfg.Log.Warn("a backup broke off", "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}}, nil
+}

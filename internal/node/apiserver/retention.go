@@ -1,0 +1,214 @@
+package apiserver
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/shardserver"
+	"prearm/protocol/unit"
+)
+
+func (s *Server) retentionRoutes() {
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/retention", id: "get-retention", summary: "See the retention period, and the exports"},
+		func(ctx context.Context, _ *struct{}) (*body[api.Retention], error) { return reply(s.retention(ctx)) })
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/retention", id: "set-retention", summary: "Set the retention period"}, s.setRetention)
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/retention/next", id: "plan-export", summary: "Plan the export of what is past the period"}, s.nextExport)
+	serve(s, route{
+		role: fleet.Authority, pattern: "POST /v1/retention/file", id: "download-export", summary: "Download a planned export",
+		media: zipMedia, timeout: longTimeout, gate: s.exports,
+	}, s.downloadExport)
+	serve(s, route{
+		role: fleet.Authority, pattern: "POST /v1/retention/receipts", id: "confirm-export", summary: "Show an export's checksum, and have what it holds deleted",
+		timeout: longTimeout, gate: s.exports,
+	}, s.confirmExport)
+}
+
+func (s *Server) retention(ctx context.Context) (api.Retention, error) {
+	exports, err := s.cfg.Fleet.Exports(ctx)
+	return api.Retention{
+		RetentionPeriod: api.RetentionPeriod{Period: api.InSeconds(s.cfg.Charter().Retention.Period)},
+		Exports: each(exports, func(x fleet.Export) api.Export {
+			return api.Export{Since: timeOf(x.Since), Before: x.Before.Time(), SHA256: x.SHA256}
+		}),
+	}, err
+}
+
+func (s *Server) setRetention(ctx context.Context, in *body[api.RetentionPeriod]) (*body[api.Retention], error) {
+	if err := s.do(ctx, fleet.Command{Retain: new(in.Body.Period.Duration())}); err != nil {
+		return nil, err
+	}
+	return reply(s.retention(ctx))
+}
+
+func (s *Server) nextExport(ctx context.Context, _ *struct{}) (*body[api.NextExport], error) {
+	charter := s.cfg.Charter()
+	if charter.Retention.Period == 0 {
+		return nil, huma.Error409Conflict("there is no retention period, so everything is kept: set one with prearm retention set")
+	}
+	due, err := s.cfg.Fleet.Expiring(ctx, s.earliestNow(ctx).Add(-charter.Retention.Period))
+	if err != nil {
+		return nil, err
+	}
+	next := api.NextExport{More: due.Full, Open: uint64(due.Open)}
+	if due.Before <= due.Since {
+		return reply(next, nil)
+	}
+	next.Plan = &api.ExportPlan{Since: timeOf(due.Since), Before: due.Before.Time()}
+	for _, r := range s.read(ctx, charter.Topology, patientHearing) {
+		if !r.heard {
+			return nil, fmt.Errorf("shard %d cannot be heard, and an export needs every shard", r.Shard)
+		}
+		next.Plan.Shards = append(next.Plan.Shards, api.ShardCut{Shard: r.Shard, Through: r.Index})
+	}
+	return reply(next, nil)
+}
+
+// An exporter writes one export. The same plan gives the same bytes on any node.
+type exporter struct {
+	*Server
+	plan    api.ExportPlan
+	due     fleet.Expiring
+	expired fleet.Retention
+	// expiries is filled in as the shards are read.
+	expiries map[shard.ID]shard.Expiry
+}
+
+func (s *Server) newExporter(ctx context.Context, plan api.ExportPlan) (*exporter, error) {
+	charter, before := s.cfg.Charter(), unit.FromTime(plan.Before)
+	if !slices.Equal(each(plan.Shards, func(c api.ShardCut) shard.ID { return c.Shard }), charter.Topology.Shards()) {
+		return nil, invalid("the plan must name every shard, in order: take it from GET /v1/retention/next")
+	}
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	due, err := s.cfg.Fleet.Expiring(brief, before)
+	if err != nil {
+		return nil, err
+	}
+	if due.Before != before || due.Since != charter.Retention.Before || !plan.Since.Equal(timeOf(due.Since)) {
+		return nil, huma.Error409Conflict("the books have changed since the export was planned: plan it again")
+	}
+	return &exporter{s, plan, due, charter.Retention, map[shard.ID]shard.Expiry{}}, nil
+}
+
+func (s *Server) downloadExport(ctx context.Context, in *body[api.ExportPlan]) (*huma.StreamResponse, error) {
+	x, err := s.newExporter(ctx, in.Body)
+	if err != nil {
+		return nil, err
+	}
+	return s.sendFile("export.zip", zipMedia, nil, func(w io.Writer) error { return x.write(ctx, w) }), nil
+}
+
+// confirmExport makes the export again, and deletes nothing unless the caller's is the same.
+func (s *Server) confirmExport(ctx context.Context, in *body[api.ExportReceipt]) (*body[api.Retention], error) {
+	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	done, err := s.retention(brief)
+	if err != nil || slices.ContainsFunc(done.Exports, func(x api.Export) bool { return x.SHA256 == in.Body.SHA256 }) {
+		return reply(done, err)
+	}
+	before, now := unit.FromTime(in.Body.Plan.Before), s.earliestNow(ctx)
+	if before > now.Add(-s.cfg.Charter().Retention.Period) {
+		return nil, conflict("reports from before %v are not past the retention period, as one clock says that it is %v: check the clocks, and export again", before, now)
+	}
+	x, err := s.newExporter(ctx, in.Body.Plan)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.New()
+	if err := x.write(ctx, hash); err != nil {
+		return nil, err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != in.Body.SHA256 {
+		return nil, huma.Error409Conflict("that is not the export's checksum, so nothing is deleted: export again, and check where the file is kept")
+	}
+	brief, cancel = context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	export := fleet.Export{Since: x.due.Since, Before: x.due.Before, SHA256: in.Body.SHA256}
+	if err := s.do(brief, fleet.Command{Expire: &fleet.Expire{Export: export, Shards: x.expiries, Revisions: x.due.Revisions()}}); err != nil {
+		return nil, err
+	}
+	return reply(s.retention(brief))
+}
+
+// An exportFile is one file in an export.
+type exportFile struct {
+	name  string
+	write func(io.Writer) error
+}
+
+func (x *exporter) write(ctx context.Context, w io.Writer) error {
+	files := []exportFile{{"plan.json", func(w io.Writer) error { return json.NewEncoder(w).Encode(x.plan) }}}
+	for i := range x.due.Cases {
+		c := &x.due.Cases[i]
+		for j := range c.Revisions {
+			files = append(files, x.statementFiles(ctx, c, &c.Revisions[j])...)
+		}
+	}
+	for _, cut := range x.plan.Shards {
+		files = append(files, exportFile{fmt.Sprintf("shard-%d-reports.csv", cut.Shard), func(w io.Writer) error { return x.writeReports(ctx, cut, w) }})
+	}
+	archive := zip.NewWriter(w)
+	for _, file := range files {
+		// Stored and not compressed, since a compressor's bytes may change from one build to the next.
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: file.name, Method: zip.Store, Modified: x.due.Before.Time()})
+		if err != nil {
+			return err
+		}
+		if err := file.write(entry); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+func (x *exporter) statementFiles(ctx context.Context, c *fleet.Case, r *settlement.Revision) []exportFile {
+	return []exportFile{
+		{fileName(r, "records.csv"), func(w io.Writer) error { return x.writeRecords(ctx, r, settlement.NewCSV(w)) }},
+		{fileName(r, "records.parquet"), func(w io.Writer) error { return x.writeRecords(ctx, r, settlement.NewParquet(w)) }},
+		{fileName(r, "series.csv"), func(w io.Writer) error {
+			chart, err := x.replayChart(ctx, r, c.TraceOf(r))
+			if err != nil {
+				return err
+			}
+			return chart.WriteCSV(w)
+		}},
+	}
+}
+
+func (x *exporter) writeReports(ctx context.Context, cut api.ShardCut, w io.Writer) error {
+	table := settlement.NewReportsCSV(w)
+	q := shardserver.ExpiringQuery{Before: x.due.Before, Through: cut.Through, Expired: x.expired.Shards[cut.Shard]}
+	if first, ok := x.due.Needed[cut.Shard]; ok {
+		q.Needed = &first
+	}
+	for {
+		brief, cancel := x.giveWay(ctx)
+		page, err := x.cfg.Shards.Expiring(brief, cut.Shard, q)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("reading the reports of shard %d: %w", cut.Shard, err)
+		}
+		for _, block := range page.Blocks {
+			if err := table.Write(block.Index, block.Data); err != nil {
+				return err
+			}
+		}
+		if page.More == 0 {
+			x.expiries[cut.Shard] = page.Expiry
+			return table.Close()
+		}
+		q.After = page.More
+	}
+}

@@ -1,0 +1,222 @@
+package apiserver_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/node"
+	"prearm/protocol/checkin"
+)
+
+// settledDip lets an event pass, in which all but the first home report.
+func (w *world) settledDip(homes []*home, event uint64) time.Time {
+	crossing := w.dip()
+	for _, h := range homes[1:] {
+		w.checkIn(h, h.report(checkin.ReportNumber(event), crossing))
+	}
+	must(w.Settle(w.ctx, event))
+	return crossing
+}
+
+func (w *world) file(event uint64, file client.File) (string, error) {
+	var b strings.Builder
+	err := w.Export(w.ctx, event, 1, file, &b)
+	return b.String(), err
+}
+
+// exportNext downloads the next export, and returns it with its receipt.
+func (w *world) exportNext() (fs.FS, api.ExportReceipt) {
+	plan := *must(w.NextExport(w.ctx)).Plan
+	var b bytes.Buffer
+	w.ok(w.authority.DownloadExport(w.ctx, plan, &b))
+	receipt := api.ExportReceipt{Plan: plan, SHA256: fmt.Sprintf("%x", sha256.Sum256(b.Bytes()))}
+	return must(zip.NewReader(bytes.NewReader(b.Bytes()), int64(b.Len()))), receipt
+}
+
+func exportedReports(export fs.FS) (n int) {
+	for _, name := range must(fs.Glob(export, "shard-*")) {
+		n += bytes.Count(must(fs.ReadFile(export, name)), []byte("\n")) - 1
+	}
+	return n
+}
+
+// storedBlocks counts the shards' blocks on a stopped node's disk.
+func (w *world) storedBlocks(id topology.NodeID) (n int) {
+	a := must(archive.Open(w.disk, node.DataPath(folder, fmt.Sprint("n", id))+"/archive", func(error) {}))
+	defer a.Close()
+	for group := range topology.GroupID(3) {
+		w.ok(a.Shelf(group+1).Blocks(0, math.MaxUint64, func(archive.Block) error {
+			n++
+			return nil
+		}))
+	}
+	return n
+}
+
+func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		first := w.settledDip(homes, 1)
+		time.Sleep(3 * time.Minute)
+		w.settledDip(homes, 2)
+		must(w.CloseStatement(w.ctx, 2, 1))
+		files := []client.File{client.RecordsCSV, client.RecordsParquet, client.SeriesCSV}
+		var old, recent []string
+		for _, file := range files {
+			old = append(old, must(w.file(1, file)))
+			recent = append(recent, must(w.file(2, file)))
+		}
+
+		_, err := w.NextExport(w.ctx)
+		w.refused(err, 409, "everything is kept")
+		_, err = w.SetRetention(w.ctx, time.Minute)
+		w.refused(err, 403, "no token may do this")
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		if next := must(w.NextExport(w.ctx)); next.Open != 1 || !next.Plan.Before.Before(first) {
+			w.Fatalf("while event 1 is open, the next export is %+v", next)
+		}
+		must(w.CloseStatement(w.ctx, 1, 1))
+
+		w.stop(5)
+		export, receipt := w.exportNext()
+		for i, file := range files {
+			if got := must(fs.ReadFile(export, "event-1-revision-1-"+string(file))); string(got) != old[i] {
+				w.Errorf("the export has other bytes for %s", file)
+			}
+		}
+		if n := exportedReports(export); n != len(homes)-1 {
+			w.Errorf("the export has %d reports", n)
+		}
+		_, err = w.authority.ConfirmExport(w.ctx, api.ExportReceipt{Plan: receipt.Plan, SHA256: strings.Repeat("0", 64)})
+		w.refused(err, 409, "nothing is deleted")
+		must(w.file(1, client.RecordsCSV))
+
+		// A report that comes after the export was made is not in it, and must stay.
+		w.checkIn(homes[0], homes[0].report(1, first))
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		if again := must(w.authority.ConfirmExport(w.ctx, receipt)); len(again.Exports) != 1 {
+			w.Errorf("after a repeat the exports are %+v", again.Exports)
+		}
+		time.Sleep(35 * time.Second)
+		w.start(5)
+		w.awaitHealth()
+		w.stop(4)
+		w.ok(w.disk.RemoveAll(node.DataPath(folder, "n4")))
+		w.start(4)
+		w.awaitHealth()
+		time.Sleep(35 * time.Second)
+
+		// Every node has event 2's blocks and the late one, and starts again without the rest.
+		w.stop(1, 2, 3, 4, 5)
+		for id := topology.NodeID(1); id <= 5; id++ {
+			if n := w.storedBlocks(id); n != len(homes) {
+				w.Errorf("node %d has %d blocks, want %d", id, n, len(homes))
+			}
+			w.start(id)
+		}
+		w.awaitHealth()
+		for i, file := range files {
+			if must(w.file(2, file)) != recent[i] {
+				w.Errorf("%s of the later statement has changed", file)
+			}
+			w.refused(w.Export(w.ctx, 1, 1, file, io.Discard), 410, "prearm retention show")
+		}
+		if statement := must(w.Statements(w.ctx, 1))[0]; !statement.Closed || statement.Activations != len(homes)-1 {
+			w.Errorf("the expired statement's totals are %+v", statement)
+		}
+		w.refused(w.authority.ReopenStatement(w.ctx, 1), 409, "can no longer change")
+
+		must(w.authority.SetRetention(w.ctx, 150*time.Second))
+		if export, _ = w.exportNext(); exportedReports(export) != 1 {
+			w.Errorf("the next export has %d reports, want only the late one", exportedReports(export))
+		}
+	})
+}
+
+// The dip was reported by a clock a week behind, so its statement rests on a
+// report that seems to be past the period.
+func TestAnExportKeepsWhatALaterClosedStatementRead(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.restartWithClocksMoved(-7 * day)
+		crossing := time.Now().Add(2 * time.Second)
+		time.Sleep(14 * time.Second)
+		report := homes[0].report(1, crossing.Add(-7*day))
+		report.Dating.Era = w.exchange(homes[0], checkin.Request{}).Era
+		w.checkIn(homes[0], report)
+		w.restartWithClocksMoved(7 * day)
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		if s := must(w.Settle(w.ctx, 1)); s.Unplaced != 1 {
+			w.Fatalf("the totals are %+v", s.Totals)
+		}
+		must(w.CloseStatement(w.ctx, 1, 1))
+		closed := must(w.file(1, client.RecordsCSV))
+
+		must(w.authority.SetRetention(w.ctx, 3*time.Minute))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		time.Sleep(35 * time.Second)
+		if again, err := w.file(1, client.RecordsCSV); again != closed {
+			w.Errorf("the closed statement has changed: %v", err)
+		}
+	})
+}
+
+func TestAnExportSurvivesARestartAndARestore(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		for event := range uint64(2) {
+			time.Sleep(time.Duration(event) * 3 * time.Minute)
+			w.settledDip(homes, event+1)
+			must(w.CloseStatement(w.ctx, event+1, 1))
+		}
+		later := must(w.file(2, client.RecordsCSV))
+		must(w.authority.SetRetention(w.ctx, 90*time.Second))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+
+		// Two nodes have not pruned when the backup is taken, and three have.
+		w.stop(1, 2)
+		time.Sleep(35 * time.Second)
+		w.start(1)
+		w.start(2)
+		w.awaitHealth()
+		var file bytes.Buffer
+		w.ok(w.Backup(w.ctx, &file))
+		w.stop(1, 2, 3, 4, 5)
+		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
+		backup := must(node.OpenBackup(bytes.NewReader(file.Bytes()), int64(file.Len()), authority))
+		w.ok(w.disk.RemoveAll(folder))
+		w.ok(backup.Restore(w.disk, authority, backup.Sites(), folder))
+		for id := topology.NodeID(1); id <= 5; id++ {
+			w.start(id)
+		}
+		w.web.CloseIdleConnections()
+		w.connect()
+		defer w.web.CloseIdleConnections()
+		w.awaitHealth()
+
+		w.refused(w.Export(w.ctx, 1, 1, client.RecordsCSV, io.Discard), 410, "prearm retention show")
+		if must(w.file(2, client.RecordsCSV)) != later {
+			w.Error("the later statement has changed")
+		}
+		time.Sleep(2 * time.Minute)
+		export, receipt := w.exportNext()
+		kept := must(fs.ReadFile(export, "event-2-revision-1-records.csv"))
+		if exports := must(w.authority.ConfirmExport(w.ctx, receipt)).Exports; len(exports) != 2 || string(kept) != later || exportedReports(export) != len(homes)-1 {
+			w.Errorf("the exports are %+v, and the second has %d reports", exports, exportedReports(export))
+		}
+	})
+}

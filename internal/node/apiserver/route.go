@@ -1,0 +1,181 @@
+package apiserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+const (
+	bearer = "token"
+
+	// usualTimeout outlasts an election or two.
+	usualTimeout = 10 * time.Second
+	longTimeout  = 10 * time.Minute
+	maxBody      = 16 << 20
+)
+
+// A route is one operation of the API, and who may use it.
+type route struct {
+	role fleet.Role // any role, if zero
+	// pattern is a method and a path, as in "GET /v1/events".
+	pattern, id, summary string
+
+	timeout time.Duration // usualTimeout if zero; none if negative
+	gate    *gate         // if set, entered before the body is read
+	media   string        // of an answer that is not JSON
+	// anyNode lets the holder of the authority use the route without the fleet
+	// group's leader. That is so of every GET, unless it is audited.
+	anyNode, audited bool
+}
+
+// security says in OpenAPI's terms who may use the route.
+func (r route) security() []map[string][]string {
+	switch r.role {
+	case 0:
+		return []map[string][]string{{bearer: {}}}
+	case fleet.Authority:
+		return []map[string][]string{{authorityActor: {}}}
+	default:
+		return []map[string][]string{{bearer: {r.role.String()}}}
+	}
+}
+
+// A body is an input or an output that has nothing else.
+type body[T any] struct{ Body T }
+
+func reply[T any](value T, err error) (*body[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return &body[T]{value}, nil
+}
+
+// serve adds a route. There is no other way to, so none lacks a role.
+func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, error)) {
+	method, path, _ := strings.Cut(r.pattern, " ")
+	if method == http.MethodGet && !r.audited {
+		r.anyNode = true
+	}
+	op := huma.Operation{
+		OperationID: r.id, Method: method, Path: path, Summary: r.summary,
+		Security:     r.security(),
+		MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute,
+		Middlewares: huma.Middlewares{s.guard(r)},
+	}
+	if r.media != "" {
+		op.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{r.media: {}}}}
+	}
+	huma.Register(s.api, op, func(ctx context.Context, in *I) (*O, error) {
+		out, err := handler(ctx, in)
+		if err != nil {
+			return nil, problem(err)
+		}
+		return out, nil
+	})
+}
+
+func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
+	if r.timeout == 0 {
+		r.timeout = usualTimeout
+	}
+	return func(h huma.Context, next func(huma.Context)) {
+		h.SetHeader("Cache-Control", "no-store")
+		request, w := humago.Unwrap(h)
+		who, refusal := s.authorize(request, r.role)
+		if refusal != nil {
+			s.unauthorized.Add(1)
+			if refusal.GetStatus() == http.StatusUnauthorized {
+				h.SetHeader("WWW-Authenticate", "Bearer")
+			}
+			s.refuse(h, refusal)
+			return
+		}
+		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
+		ctx := context.WithValue(h.Context(), callerKey{}, who)
+		if who.Role == fleet.Authority && !r.anyNode {
+			redirected, err := s.redirectToLeader(ctx, w, request)
+			if err != nil {
+				s.refuse(h, problem(err))
+			}
+			if redirected || err != nil {
+				return
+			}
+		}
+		if r.timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, r.timeout)
+			defer cancel()
+		}
+		if r.gate != nil {
+			if err := r.gate.enter(ctx); err != nil {
+				s.refuse(h, problem(err))
+				return
+			}
+			defer r.gate.leave()
+		}
+		next(huma.WithContext(h, ctx))
+	}
+}
+
+func (s *Server) refuse(h huma.Context, refusal huma.StatusError) {
+	_ = huma.WriteErr(s.api, h, refusal.GetStatus(), refusal.Error()) // fails only if the caller has gone
+}
+
+// problem gives an error its status. One that is not the caller's doing means
+// that some group could not be reached.
+func problem(err error) huma.StatusError {
+	if status, ok := errors.AsType[huma.StatusError](err); ok {
+		return status
+	}
+	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok {
+		return huma.NewError(map[fleet.Ground]int{
+			fleet.Invalid: http.StatusUnprocessableEntity, fleet.Unknown: http.StatusNotFound, fleet.Conflict: http.StatusConflict,
+			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden, fleet.TooLarge: http.StatusRequestEntityTooLarge,
+		}[refusal.Ground], refusal.Reason)
+	}
+	if errors.Is(err, shard.ErrNotEnrolled) {
+		return huma.Error404NotFound(err.Error() + ": check its id, or look it up by name")
+	}
+	return huma.Error503ServiceUnavailable(err.Error() + "; see prearm status, and try again")
+}
+
+func invalid(format string, args ...any) error {
+	return huma.Error422UnprocessableEntity(fmt.Sprintf(format, args...))
+}
+
+// now is the cluster's time. A node that has heard too few others to know it
+// labels its answers by its own clock.
+func (s *Server) now() unit.UTC {
+	if t := s.cfg.Clocks().Cluster; t != 0 {
+		return t
+	}
+	return unit.FromTime(time.Now())
+}
+
+// timeOf keeps "unknown" as the zero time, which JSON leaves out.
+func timeOf(t unit.UTC) time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return t.Time()
+}
+
+// each converts a list. The result is never nil, so JSON never says null.
+func each[A, B any](list []A, convert func(A) B) []B {
+	converted := make([]B, len(list))
+	for i, item := range list {
+		converted[i] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,200 @@
+// Package apiserver is the operator's HTTP API, which every node serves. The console
+// and the command line use nothing else. docs/openapi.json describes it.
+package apiserver
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/gateway"
+	"prearm/internal/node/shardserver"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/unit"
+)
+
+// Shards reaches every shard's leader. A *shardserver.Keeper does.
+type Shards interface {
+	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
+	LastKnown(id shard.ID) (shard.Summary, bool)
+	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error)
+	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)
+	Revoke(ctx context.Context, id checkin.DeviceID) error
+	Disown(ctx context.Context, id checkin.DeviceID) error
+	Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error
+	Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error)
+	Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error)
+	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
+	Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error)
+	Expiring(ctx context.Context, id shard.ID, q shardserver.ExpiringQuery) (shardserver.Expiring, error)
+	Stats() shardserver.Stats
+}
+
+// Fleet reaches the fleet group's leader. A *fleetserver.Steward does.
+type Fleet interface {
+	Do(ctx context.Context, actor string, c fleet.Command) error
+	Leader() topology.NodeID
+	Case(ctx context.Context, id settlement.EventID) (fleet.Case, error)
+	Events(ctx context.Context, limit int) ([]fleet.Case, error)
+	Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error)
+	Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error)
+	Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error)
+	Exports(ctx context.Context) ([]fleet.Export, error)
+	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)
+	Audit(ctx context.Context, q fleetserver.AuditQuery) ([]fleet.AuditEntry, error)
+	Frequency(ctx context.Context, after unit.UTC) (settlement.Trace, error)
+}
+
+// A NodeStatus is what one node says of itself.
+type NodeStatus struct {
+	Version string
+	Seats   []multiraft.Status
+	Clocks  mesh.Clocks
+}
+
+// Config is the node that a Server speaks for.
+type Config struct {
+	Self    topology.NodeID
+	Shards  Shards
+	Fleet   Fleet
+	Keeping Keeping
+
+	// Charter returns the newest that the node holds, or nil.
+	Charter func() *fleet.Charter
+	// Clocks reads the node's clocks, and HearMeter is told the time of each post's newest sample.
+	Clocks    func() mesh.Clocks
+	HearMeter func(newest time.Time)
+	// Survey asks every node, this one too, and returns the answers that have
+	// come when ctx ends.
+	Survey func(ctx context.Context) map[topology.NodeID]NodeStatus
+	// Relay passes a request to [Server.ServeRelayed] on the fleet group's leader.
+	Relay func(ctx context.Context, request []byte) ([]byte, error)
+	// Door returns the counts of this node's packets.
+	Door func() gateway.Stats
+	Log  *slog.Logger
+}
+
+// A Server serves /v1, /metrics, /healthz and /readyz. It starts no goroutine
+// that outlives a request, and leaves TLS to its caller.
+type Server struct {
+	cfg      Config
+	mux      *http.ServeMux
+	api      huma.API
+	registry *prometheus.Registry
+
+	// Heavy work is bounded, so that operators cannot slow a storm.
+	exports, lookups, enrolments, streams *gate
+
+	allowances   allowances
+	unauthorized atomic.Uint64 // requests refused for their token
+
+	ticks  memo[int64, api.Capacity]
+	charts memo[chartKey, drawn]
+}
+
+// New returns a server with all of its routes.
+func New(cfg Config) *Server {
+	s := &Server{
+		cfg: cfg, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
+		allowances: newAllowances(),
+		exports:    newGate("exports", 2, 32),
+		lookups:    newGate("lookups", 2, 64),
+		enrolments: newGate("enrolments", 8, 2048),
+		streams:    newGate("streams", 256, 0),
+	}
+	s.api = humago.New(s.mux, humaConfig())
+	s.capacityRoutes()
+	s.clusterRoutes()
+	s.nodeRoutes()
+	s.contractRoutes()
+	s.deviceRoutes()
+	s.suspensionRoutes()
+	s.barRoutes()
+	s.eventRoutes()
+	s.statementRoutes()
+	s.exclusionRoutes()
+	s.retentionRoutes()
+	s.accessRoutes()
+	s.keyRoutes()
+	s.metricsRoutes()
+	return s
+}
+
+func humaConfig() huma.Config {
+	config := huma.DefaultConfig("prearm", "1")
+	config.Info.Description = "Watch a fast frequency reserve, settle its events, and keep its cluster running."
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
+		bearer:         {Type: "http", Scheme: "bearer"},
+		authorityActor: {Type: "mutualTLS", Description: "A client certificate made from authority.json. It also opens every other route."},
+	}
+	// A misspelt dry_run must not enrol a fleet.
+	config.RejectUnknownQueryParameters = true
+	// The library's own routes would need no token, and its docs page loads from elsewhere.
+	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
+	return config
+}
+
+// schemaName keeps the topology's Node and Region apart from this package's.
+func schemaName(t reflect.Type, hint string) string {
+	name := huma.DefaultSchemaNamer(t, hint)
+	if t == reflect.TypeFor[topology.Node]() || t == reflect.TypeFor[topology.Region]() {
+		return "Topology" + name
+	}
+	if t == reflect.TypeFor[directory.Node]() {
+		return "Directory" + name
+	}
+	return name
+}
+
+// Handle serves other things, such as the console, on the same port.
+func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+// Metrics takes the node's own collectors.
+func (s *Server) Metrics() prometheus.Registerer { return s.registry }
+
+// ServeHTTP gives a stranger little time to send its body and read the answer.
+// The guard gives more to a caller who has shown a token.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	now := time.Now()
+	setDeadlines(w, r, now.Add(strangerBodyTimeout), now.Add(strangerAnswerTimeout))
+	s.mux.ServeHTTP(w, r)
+}
+
+const (
+	strangerBodyTimeout   = 10 * time.Second
+	strangerAnswerTimeout = time.Minute
+)
+
+// setDeadlines ignores errors: both HTTP/1 and HTTP/2 have deadlines.
+func setDeadlines(w http.ResponseWriter, r *http.Request, read, write time.Time) {
+	control := http.NewResponseController(w)
+	if r.ContentLength != 0 { // with no body to read, the deadline would end the request's context
+		_ = control.SetReadDeadline(read)
+	}
+	_ = control.SetWriteDeadline(write)
+}
+
+// OpenAPI returns the API's description.
+func (s *Server) OpenAPI() ([]byte, error) {
+	text, err := json.MarshalIndent(s.api.OpenAPI(), "", "  ")
+	return append(text, '\n'), err
+}

@@ -1,0 +1,263 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+func (s *Server) statementRoutes() {
+	const all, one = "/v1/events/{event}/statements", "/v1/events/{event}/statements/{revision}"
+	serve(s, route{role: fleet.Read, pattern: "GET " + all, id: "list-statements", summary: "List the revisions of an event's statement"}, s.statements)
+	serve(s, route{
+		role: fleet.Operate, pattern: "POST " + all, id: "settle-event", summary: "Make a new revision if anything has changed, and return the latest",
+		timeout: longTimeout, gate: s.exports,
+	}, s.settle)
+	serve(s, route{role: fleet.Read, pattern: "GET " + one, id: "get-statement", summary: "See a revision's totals", timeout: longTimeout}, s.statement)
+	serve(s, route{role: fleet.Operate, pattern: "POST " + one + "/close", id: "close-statement", summary: "Make the latest revision final"}, s.closeStatement)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/events/{event}/reopen", id: "reopen-statement", summary: "Let a closed statement have new revisions"},
+		func(ctx context.Context, in *EventPath) (*struct{}, error) {
+			return nil, s.do(ctx, fleet.Command{Reopen: in.Event})
+		})
+	serve(s, route{role: fleet.Read, pattern: "GET " + one + "/series", id: "get-series", summary: "Get frequency and power, to plot", timeout: longTimeout}, s.series)
+
+	file := func(name, id, summary, media string) route {
+		return route{role: fleet.Read, pattern: "GET " + one + "/" + name, id: id, summary: summary, media: media, timeout: longTimeout}
+	}
+	serve(s, file("series.csv", "export-series", "Export the fleet's power at 20 Hz", csvMedia), s.exportSeries)
+	serve(s, file("records.csv", "export-csv", "Export one record for each device", csvMedia), s.exportRecords("csv", csvMedia, settlement.NewCSV))
+	serve(s, file("records.parquet", "export-parquet", "Export one record for each device", parquetMedia), s.exportRecords("parquet", parquetMedia, settlement.NewParquet))
+}
+
+const csvMedia, parquetMedia = "text/csv", "application/vnd.apache.parquet"
+
+func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) api.Statement {
+	statement := api.Statement{
+		Event: uint64(r.Event.ID), Revision: r.Number, Made: r.Made.Time(), Lacking: append([]shard.ID{}, r.Lacking...),
+		Closed: r.Closed, Withdrawn: c.Withdrawn,
+		Product: r.Sale.Product, Share: r.Sale.Share, Peak: r.Peak,
+		Score: api.Score{Error: float64(r.Score), K: r.Score.K()}, Lenient: api.Score{Error: float64(r.Lenient), K: r.Lenient.K()},
+	}
+	var whole settlement.Totals
+	for _, region := range s.cfg.Charter().Topology.Regions {
+		var own settlement.Totals
+		for _, id := range region.Shards {
+			cut, _ := r.Cut(id)
+			own.Add(cut.Totals)
+		}
+		whole.Add(own)
+		statement.Regions = append(statement.Regions, api.RegionTotals{Name: region.Name, Totals: totalsOf(own)})
+	}
+	statement.Totals = totalsOf(whole)
+	return statement
+}
+
+func totalsOf(t settlement.Totals) api.Totals {
+	return api.Totals{
+		Records: t.Records(), Delivered: t.Devices[settlement.Delivered], NoShare: t.Devices[settlement.NoShare],
+		Fallback: t.Devices[settlement.Fallback], Missing: t.Devices[settlement.Missing], Unplaced: t.Devices[settlement.Unplaced],
+		Excluded: t.Devices[settlement.Excluded], Activations: t.Activations, Energy: t.Energy,
+	}
+}
+
+func (s *Server) statements(ctx context.Context, in *EventPath) (*body[[]api.Statement], error) {
+	c, err := s.caseOf(ctx, in.Event)
+	return reply(each(c.Revisions, func(r settlement.Revision) api.Statement { return s.statementOf(&c, r) }), err)
+}
+
+func (s *Server) settle(ctx context.Context, in *EventPath) (*body[api.Statement], error) {
+	c, err := s.caseOf(ctx, in.Event)
+	if err != nil {
+		return nil, err
+	}
+	if c.Withdrawn {
+		return nil, huma.Error409Conflict(fmt.Sprintf("event %d was withdrawn, so its revisions can only be read: see prearm events", in.Event))
+	}
+	if !c.Event.Closed {
+		if c.Event.Crossing > s.latestNow() {
+			return nil, huma.Error409Conflict("by the cluster's clock the event has not begun: wait, and check the meter's clock")
+		}
+		draft, err := s.draft(ctx, &c)
+		if err != nil {
+			return nil, err
+		}
+		brief, cancel := context.WithTimeout(ctx, usualTimeout)
+		defer cancel()
+		if err := s.do(brief, fleet.Command{Revise: &draft.revision}); err != nil {
+			return nil, err
+		}
+		if c, err = s.caseOf(ctx, in.Event); err != nil {
+			return nil, err
+		}
+	}
+	return reply(s.statementOf(&c, c.Revisions[len(c.Revisions)-1]), nil)
+}
+
+type closePath struct {
+	EventPath
+	Revision int `path:"revision" minimum:"1"`
+}
+
+func (s *Server) closeStatement(ctx context.Context, in *closePath) (*body[api.Statement], error) {
+	if err := s.do(ctx, fleet.Command{Close: &fleet.Close{Event: in.Event, Revision: in.Revision}}); err != nil {
+		return nil, err
+	}
+	return s.statement(ctx, &RevisionPath{in.EventPath, strconv.Itoa(in.Revision)})
+}
+
+// RevisionPath names a revision in a route.
+type RevisionPath struct {
+	EventPath
+	Revision string `path:"revision" pattern:"^([0-9]{1,9}|latest|draft)$" doc:"A number, latest, or draft (also 0): what settling would give now, give or take a few seconds."`
+}
+
+func (s *Server) revision(ctx context.Context, in *RevisionPath) (fleet.Case, settlement.Revision, error) {
+	c, err := s.caseOf(ctx, in.Event)
+	if err != nil {
+		return c, settlement.Revision{}, err
+	}
+	number, _ := strconv.Atoi(in.Revision) // zero for a word
+	if in.Revision == "latest" {
+		number = max(len(c.Revisions), 1)
+	}
+	switch {
+	case number == 0:
+		d, err := s.drawn(ctx, &c, settlement.Revision{})
+		return c, d.revision, err
+	case number > len(c.Revisions):
+		return c, settlement.Revision{}, huma.Error404NotFound(fmt.Sprintf("event %d has %d revisions: make one with prearm settle", in.Event, len(c.Revisions)))
+	}
+	return c, c.Revisions[number-1], nil
+}
+
+func (s *Server) statement(ctx context.Context, in *RevisionPath) (*body[api.Statement], error) {
+	c, r, err := s.revision(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return reply(s.statementOf(&c, r), nil)
+}
+
+func (s *Server) chart(ctx context.Context, in *RevisionPath) (drawn, error) {
+	c, r, err := s.revision(ctx, in)
+	if err != nil {
+		return drawn{}, err
+	}
+	return s.drawn(ctx, &c, r)
+}
+
+// plotPoints is more than a screen is wide.
+const plotPoints = 4000
+
+func (s *Server) series(ctx context.Context, in *RevisionPath) (*body[api.Series], error) {
+	d, err := s.chart(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	c := d.chart
+	stride := (len(c.Response) + plotPoints - 1) / plotPoints
+	return reply(api.Series{
+		Revision: d.revision.Number, From: c.From.Time(), Step: api.InSeconds(settlement.Tick * time.Duration(stride)),
+		Hz: each(every(stride, c.Frequency), unit.Millihertz.Hz), Response: every(stride, c.Response),
+		Owed: every(stride, c.Owed), Lower: every(stride, c.Lower), Upper: every(stride, c.Upper),
+	}, nil)
+}
+
+func every[T any](stride int, values []T) (kept []T) {
+	for chunk := range slices.Chunk(values, stride) {
+		kept = append(kept, chunk[0])
+	}
+	return kept
+}
+
+func (s *Server) exportSeries(ctx context.Context, in *RevisionPath) (*huma.StreamResponse, error) {
+	d, err := s.chart(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	return s.download(&d.revision, "series.csv", csvMedia, d.chart.WriteCSV), nil
+}
+
+func (s *Server) exportRecords(format, media string, newTable func(io.Writer) settlement.Table) func(context.Context, *RevisionPath) (*huma.StreamResponse, error) {
+	return func(ctx context.Context, in *RevisionPath) (*huma.StreamResponse, error) {
+		_, r, err := s.revision(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		return s.download(&r, "records."+format, media, func(w io.Writer) error {
+			if err := s.exports.enter(ctx); err != nil {
+				return err
+			}
+			defer s.exports.leave()
+			return s.writeRecords(ctx, &r, newTable(w))
+		}), nil
+	}
+}
+
+func (s *Server) writeRecords(ctx context.Context, r *settlement.Revision, table settlement.Table) error {
+	err := s.replay(ctx, r, func(p portion) error {
+		region, _ := s.cfg.Charter().Topology.RegionOf(p.cut.Shard)
+		return table.Write(settlement.Rows(r, region.Name, p.records))
+	})
+	if err != nil {
+		return err
+	}
+	return table.Close()
+}
+
+func fileName(r *settlement.Revision, name string) string {
+	return fmt.Sprintf("event-%d-revision-%d-%s", r.Event.ID, r.Number, name)
+}
+
+// download streams one of a revision's files.
+func (s *Server) download(r *settlement.Revision, name, media string, write func(io.Writer) error) *huma.StreamResponse {
+	return s.sendFile(fileName(r, name), media, r.Lacking, write)
+}
+
+// sendFile streams a file. A failure after the first byte breaks the connection, so
+// that part of it is never taken for the whole.
+func (s *Server) sendFile(name, media string, lacking []shard.ID, write func(io.Writer) error) *huma.StreamResponse {
+	return &huma.StreamResponse{Body: func(h huma.Context) {
+		_, w := humago.Unwrap(h)
+		w.Header().Set("Content-Type", media)
+		w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
+		for _, id := range lacking {
+			w.Header().Add("Prearm-Lacking-Shard", strconv.Itoa(int(id)))
+		}
+		out := &downloader{w: w}
+		switch err := write(out); {
+		case err == nil:
+		case !out.begun:
+			w.Header().Del("Content-Disposition")
+			s.refuse(h, problem(err))
+		default:
+			s.cfg.Log.Warn("an export broke off", "file", name, "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}}
+}
+
+// A downloader gives up on a reader that has stalled, which would hold a gate shut.
+type downloader struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (d *downloader) Write(p []byte) (int, error) {
+	d.begun = true
+	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(time.Minute)) // where there are deadlines
+	return d.w.Write(p)
+}

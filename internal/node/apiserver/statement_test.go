@@ -1,0 +1,201 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// dip lets an event of 5 s pass, posts its trace, and returns its crossing.
+func (w *world) dip() time.Time {
+	start := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(14 * time.Second)
+	var samples []api.Sample
+	for second, hz := range []float64{50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50} {
+		samples = append(samples, api.Sample{Time: start.Add(time.Duration(second) * time.Second), Hz: hz})
+	}
+	w.ok(w.PostMeter(w.ctx, samples))
+	return samples[1].Time
+}
+
+func (h *home) report(number checkin.ReportNumber, crossing time.Time) checkin.Report {
+	r := checkin.Report{Number: number, Version: h.plan.Version, Curve: h.plan.Curve, Duration: 5 * time.Second, Energy: 5 * unit.Joules(h.plan.Curve.Watts)}
+	r.Power = []checkin.Breakpoint{{After: 300 * time.Millisecond}, {After: 600 * time.Millisecond, Watts: h.plan.Curve.Watts}}
+	if !crossing.IsZero() {
+		r.Crossing = unit.FromTime(crossing)
+	}
+	return r
+}
+
+func (w *world) export(c *client.Client, revision int, file client.File) string {
+	w.Helper()
+	var b bytes.Buffer
+	w.ok(c.Export(w.ctx, 1, revision, file, &b))
+	return b.String()
+}
+
+func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		late, later, lost := homes[0], homes[1], homes[2]
+		for _, h := range homes[3:] {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		tooShort := lost.report(1, time.Time{})
+		tooShort.Duration = 2 * time.Second
+		w.checkIn(lost, tooShort, lost.report(2, crossing.Add(-time.Minute)))
+
+		var draft api.Statement
+		w.ok(w.Call(w.ctx, http.MethodGet, "/v1/events/1/statements/draft", nil, &draft))
+		if events := must(w.Events(w.ctx)); draft.Revision != 0 || draft.Missing != 2 || draft.Unplaced != 1 || events[0].State != "unsettled" {
+			w.Errorf("the draft is %+v, and the events %+v", draft, events)
+		}
+		first := must(w.Settle(w.ctx, 1))
+		if again := must(w.At(1).Settle(w.ctx, 1)); first.Records != 9 || first.Missing != 2 || first.Share != 2*share || again.Revision != 1 {
+			w.Errorf("settling gave %+v, and again %+v", first, again)
+		}
+		files := map[client.File]string{client.RecordsCSV: "", client.RecordsParquet: "", client.SeriesCSV: ""}
+		for file := range files {
+			files[file] = w.export(w.Client, 1, file)
+		}
+
+		w.checkIn(late, late.report(1, crossing))
+		w.ok(w.authority.Revoke(w.ctx, homes[4].ID))
+		w.homes("coast", 4)
+		second := must(w.Settle(w.ctx, 1))
+		if second.Revision != 2 || second.Records != 9 || second.Missing != 1 || strings.Count(w.export(w.Client, 2, client.RecordsCSV), late.ID.String()) != 1 {
+			w.Errorf("after a late report the statement is %+v", second)
+		}
+		_, err := w.CloseStatement(w.ctx, 1, 1)
+		w.refused(err, 409, "only the latest")
+		must(w.CloseStatement(w.ctx, 1, 2))
+		w.checkIn(later, later.report(1, crossing))
+		if final := must(w.Settle(w.ctx, 1)); !final.Closed || final.Revision != 2 || final.Missing != 1 {
+			w.Errorf("a closed statement became %+v", final)
+		}
+
+		var strays []string
+		for _, a := range must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations {
+			strays = append(strays, fmt.Sprint(a.Stray, " ", a.Device))
+		}
+		if slices.Sort(strays); !slices.Equal(strays, []string{"late " + later.ID.String(), "no_event " + lost.ID.String(), "no_event " + lost.ID.String()}) {
+			w.Errorf("strays = %q", strays)
+		}
+		if own := must(w.Activations(w.ctx, late.ID)); len(own) != 1 || own[0].Event != 1 || own[0].Stray != "" {
+			w.Errorf("activations = %+v", own)
+		}
+
+		// Other leaders now read other disks, and one of those was empty.
+		w.stop(1, 2, 3, 4, 5)
+		w.ok(w.disk.RemoveAll(folder + "/n2/data"))
+		for id := range topology.NodeID(5) {
+			w.start(id + 1)
+		}
+		w.awaitHealth()
+		w.stop(1, 3)
+		for file, want := range files {
+			for _, i := range []int{1, 3, 4} {
+				if got := w.export(w.At(i), 1, file); got != want {
+					w.Errorf("node %d gives other bytes for %s of revision 1:\n%s\nwant:\n%s", i+1, file, got, want)
+				}
+			}
+		}
+	})
+}
+
+func TestAStatementThatLacksAShardSaysSo(t *testing.T) {
+	inWorld(t, 9, func(w *world) {
+		w.homes("north", 6)
+		w.homes("coast", 3)
+		w.dip()
+		// These are three of shard 1's nodes, and two at most of the fleet group's.
+		down := []topology.NodeID{6, 7, 8}
+		outage := func() { w.stop(down...) }
+		recovery := func() {
+			for _, id := range down {
+				w.start(id)
+			}
+			w.awaitHealth()
+		}
+
+		outage()
+		partial := must(w.Settle(w.ctx, 1))
+		if !slices.Contains(partial.Lacking, shard.ID(1)) || partial.Records >= 9 {
+			w.Fatalf("without shard 1 the statement is %+v", partial)
+		}
+		if resp, _ := w.request(http.MethodGet, "/v1/events/1/statements/1/records.csv", w.profile.Token, nil); resp.Header.Get("Prearm-Lacking-Shard") != "1" {
+			w.Errorf("the file does not say what it lacks: %v", resp.Header)
+		}
+		_, err := w.CloseStatement(w.ctx, 1, 1)
+		w.refused(err, 409, "lacks shards [1")
+
+		recovery()
+		if whole := must(w.Settle(w.ctx, 1)); whole.Revision != 2 || whole.Records != 9 || len(whole.Lacking) != 0 {
+			w.Errorf("with it back the statement is %+v", whole)
+		}
+
+		outage()
+		_, err = w.Settle(w.ctx, 1)
+		w.refused(err, 409, "when every shard can be heard")
+		var b bytes.Buffer
+		w.refused(w.At(0).Export(w.ctx, 1, 2, client.RecordsCSV, &b), 503, "reports of shard 1")
+	})
+}
+
+func TestAnExportGivesWayToAStorm(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		w.dip()
+		must(w.Settle(w.ctx, 1))
+		for _, responding := range []bool{true, false} {
+			w.exchange(h, checkin.Request{Frozen: responding})
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			w.export(w.Client, 1, client.RecordsCSV)
+			if took := time.Since(began); responding && took < 3*time.Second || !responding && took > time.Second {
+				w.Errorf("with a device responding (%v), three shards took %v", responding, took)
+			}
+		}
+	})
+}
+
+func TestBadSamplesAreRefusedWhole(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		now := time.Now()
+		good := api.Sample{Time: now, Hz: 49.5}
+		for reason, bad := range map[string]api.Sample{
+			"no grid's frequency": {Time: now.Add(time.Second), Hz: 49_500},
+			"is not after":        {Time: now, Hz: 50},
+			"in the future":       {Time: now.Add(time.Hour), Hz: 50},
+			"too long ago":        {Hz: 50},
+		} {
+			w.refused(w.PostMeter(w.ctx, []api.Sample{good, bad}), 422, reason)
+		}
+		_, err := w.Settle(w.ctx, 1)
+		w.refused(err, 404, "there is no event 1")
+	})
+}
+
+func TestAQuietYearOfStraysTakesFewReads(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h, now := w.armedFleet()[0], time.Now()
+		w.checkIn(h, h.report(1, now.Add(-200*day)), h.report(2, now.Add(-time.Hour)))
+		began := time.Now()
+		strays := must(w.Strays(w.ctx, now.Add(-365*day), now))
+		if took := time.Since(began); strays.Total != 2 || took > time.Second {
+			w.Errorf("%d strays took %v of virtual time, in which a read takes one commit", strays.Total, took)
+		}
+	})
+}

@@ -1,0 +1,135 @@
+package apiserver
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+)
+
+type straysQuery struct {
+	Period
+	Limit int `query:"limit" default:"10000" minimum:"0" maximum:"250000"`
+}
+
+func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[api.Strays], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	events, err := s.eventsAround(ctx, span)
+	if err != nil {
+		return nil, err
+	}
+	strays := api.Strays{Activations: []api.Activation{}, Lacking: []shard.ID{}}
+	note := func(a api.Activation) {
+		if a.Stray == "" {
+			return
+		}
+		strays.Total++
+		if len(strays.Activations) < in.Limit {
+			strays.Activations = append(strays.Activations, a)
+		}
+	}
+	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+		if !r.heard || s.findStrays(ctx, r.Shard, span, events, note) != nil {
+			strays.Lacking = append(strays.Lacking, r.Shard)
+		}
+	}
+	return reply(strays, ctx.Err())
+}
+
+// findStrays reads as long a stretch at a time as fits in one page, or else a day,
+// since a year of reports would not fit in memory.
+func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, events knownEvents, visit func(api.Activation)) error {
+	stretch := span.To.Sub(span.From)
+	for from := span.From; from <= span.To; {
+		part := settlement.Span{From: from, To: min(from.Add(max(stretch, day)), span.To)}
+		read := s.extract
+		if stretch > day {
+			read = s.extractPage
+		}
+		x, err := read(ctx, id, activationsIn(part, 0))
+		if err != nil {
+			return err
+		}
+		if stretch > day && x.More != 0 {
+			stretch /= 4
+			continue
+		}
+		events.eachActivation(&x, part, visit)
+		if len(x.Reports) == 0 {
+			stretch = 2 * max(stretch, day)
+		}
+		from = part.To + 1
+	}
+	return nil
+}
+
+// knownEvents are what it takes to say which statement holds a report.
+type knownEvents struct {
+	around settlement.Surroundings
+	// closed are the final revisions.
+	closed map[settlement.EventID]*settlement.Revision
+}
+
+func (s *Server) eventsAround(ctx context.Context, span settlement.Span) (knownEvents, error) {
+	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	defer cancel()
+	events := knownEvents{closed: map[settlement.EventID]*settlement.Revision{}}
+	cases, err := s.cfg.Fleet.Events(ctx, 0)
+	if err != nil {
+		return events, err
+	}
+	for _, c := range slices.DeleteFunc(cases, func(c fleet.Case) bool { return !c.Event.Closed }) {
+		events.closed[c.Event.ID] = &c.Revisions[len(c.Revisions)-1]
+	}
+	events.around, err = s.cfg.Fleet.Surroundings(ctx, span)
+	return events, err
+}
+
+// activationsIn asks for the reports of a span: one device's, or with zero, all.
+func activationsIn(span settlement.Span, only checkin.DeviceID) shard.Query {
+	asked := settlement.ReportsFor(span)
+	return shard.Query{From: asked.From, To: asked.To, Device: only, NoMembers: true}
+}
+
+// eachActivation visits an extract's activations in a span. One with no date
+// counts as of the latest that it can have been.
+func (events knownEvents) eachActivation(x *shard.Extract, span settlement.Span, visit func(api.Activation)) {
+	placer, reports := settlement.NewPlacer(events.around, x), settlement.ByDevice(x)
+	for _, device := range slices.Sorted(maps.Keys(reports)) {
+		for _, p := range placer.Place(reports[device]) {
+			if span.Holds(p.Crossing) {
+				visit(events.activationOf(&p))
+			}
+		}
+	}
+}
+
+func (events knownEvents) activationOf(p *settlement.Placement) api.Activation {
+	r := &p.Report
+	a := api.Activation{
+		Device: p.Device, Number: r.Number, Event: uint64(p.Event), Version: r.Version, Curve: api.CurveOf(r.Curve),
+		Baseline: r.Baseline, ToFull: api.InSeconds(r.ToFull), Duration: api.InSeconds(r.Duration), Energy: r.Energy,
+	}
+	if p.Event != 0 || r.Crossing != 0 {
+		a.Crossing = p.Crossing.Time()
+	}
+	switch final := events.closed[p.Event]; {
+	case p.Ambiguous():
+		a.Stray = "several_events"
+	case p.Event == 0:
+		a.Stray = "no_event"
+	case final != nil:
+		if cut, _ := final.Cut(p.Device.Shard()); p.Index > cut.Through {
+			a.Stray = "late"
+		}
+	}
+	return a
+}

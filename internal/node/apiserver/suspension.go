@@ -1,0 +1,119 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+)
+
+// maxSuspects bounds the devices that one shard adds to the list of suspects.
+const maxSuspects = 1000
+
+func (s *Server) suspensionRoutes() {
+	serve(s, route{
+		role: fleet.Read, pattern: "GET /v1/suspects", id: "list-suspects",
+		summary: "List the devices that have lately broken a bound, or are suspended; up to 1,000 of each shard",
+	}, s.listSuspects)
+	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Suspend, Device: in.id()})
+		})
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
+		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Resume, Device: in.id()})
+		})
+	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"},
+		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.ResumeAll})
+		})
+}
+
+func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Device], error) {
+	suspects := []api.Device{}
+	for _, region := range s.cfg.Charter().Topology.Regions {
+		for _, id := range region.Shards {
+			devices, err := s.cfg.Shards.Suspects(ctx, id, maxSuspects)
+			if err != nil {
+				return nil, err
+			}
+			for _, d := range devices {
+				suspects = append(suspects, deviceOf(d, region.Name))
+			}
+		}
+	}
+	return reply(suspects, nil)
+}
+
+// orderSuspension audits and carries out an order. It runs on the fleet group's leader.
+func (s *Server) orderSuspension(ctx context.Context, order shard.Suspension) (*struct{}, error) {
+	if order.Action == shard.ResumeAll {
+		return nil, s.resumeAll(ctx)
+	}
+	return nil, s.setSuspended(ctx, order.Device, order.Action == shard.Suspend)
+}
+
+func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend bool) error {
+	d, err := s.device(ctx, id)
+	if err != nil {
+		return err
+	}
+	if !d.Revoked.IsZero() {
+		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
+	}
+	if suspend == (d.State == stateSuspended) {
+		return nil
+	}
+	verb, action := "resumed", shard.Resume
+	if suspend {
+		verb, action = "suspended", shard.Suspend
+	}
+	note := fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
+	if len(d.Breaches) > 0 {
+		note += ", after " + strings.Join(d.Breaches, ", ")
+	}
+	if err := s.do(ctx, fleet.Command{Note: note}); err != nil {
+		return err
+	}
+	return s.cfg.Shards.Suspend(ctx, d.ID.Shard(), shard.Suspension{Action: action, Device: d.ID})
+}
+
+func (s *Server) resumeAll(ctx context.Context) error {
+	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device"}); err != nil {
+		return err
+	}
+	for _, id := range s.cfg.Charter().Topology.Shards() {
+		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// suspects warns of the devices that have broken a bound, and names a few.
+func (w *warnings) suspects(fleet api.Headcount, readings []reading) {
+	const mostNamed = 5
+	var named []string
+	for i := range readings {
+		for _, suspect := range readings[i].NamedSuspects {
+			if readings[i].heard && len(named) < mostNamed {
+				named = append(named, fmt.Sprintf("%s (%s)", suspect.Name, strings.Join(suspect.Breaches.Names(), ", ")))
+			}
+		}
+	}
+	if more := fleet.Suspect - len(named); more > 0 {
+		named = append(named, fmt.Sprintf("and %d more", more))
+	}
+	if fleet.Suspect > 0 {
+		w.add("suspect_devices", api.Notice, "", "See prearm device suspects. Suspend a device until its sensor is mended, or revoke it if it is stolen.",
+			"Devices have broken a bound in the last hour, and were not believed: %s.", strings.Join(named, ", "))
+	}
+	if fleet.Suspended > 0 {
+		w.add("suspended_devices", api.Notice, "", "Bring them back with prearm device resume.",
+			"Suspended devices get no share, and there are %d.", fleet.Suspended)
+	}
+}

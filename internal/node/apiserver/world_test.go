@@ -1,0 +1,258 @@
+package apiserver_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh/meshtest"
+	"prearm/internal/node"
+	"prearm/internal/sys/udp/udptest"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A world is real nodes in virtual time. North has two shards and coast one, and
+// each region has sold 10 kW on leases of 30 s.
+type world struct {
+	*testing.T
+	*client.Client
+	ctx     context.Context
+	net     *meshtest.Network
+	disk    vfs.FS
+	profile client.Profile
+	// authority calls as the holder of the authority, with no token.
+	authority *client.Client
+	web       *http.Client
+	clock     *meshtest.Clock // every node's
+	nodes     map[topology.NodeID]*node.Node
+}
+
+const (
+	folder = "/cluster"
+	share  = 10 * unit.Kilowatt
+	lease  = 30 * time.Second
+)
+
+func inWorld(t *testing.T, nodes int, test func(w *world)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, ctx: t.Context(), net: meshtest.NewNetwork(), disk: vfs.NewMem(), nodes: map[topology.NodeID]*node.Node{}}
+		w.clock = meshtest.NewClock()
+		spec := node.Spec{
+			Regions:  []node.RegionSpec{{Name: "north", Devices: 60_000, MW: share.MW()}, {Name: "coast", Devices: 10, MW: share.MW()}},
+			Contract: node.ContractSpec{Lease: lease},
+		}
+		for i := 1; i <= nodes; i++ {
+			at := fmt.Sprintf("127.0.1.%d:", i)
+			spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Door: at + "2", API: at + "3"})
+		}
+		w.ok(node.InitOn(w.disk, spec, folder))
+		defer func() {
+			for id := range w.nodes {
+				w.stop(id)
+			}
+		}()
+		for i := 1; i <= nodes; i++ {
+			w.start(topology.NodeID(i))
+		}
+		w.connect()
+		defer w.web.CloseIdleConnections()
+		w.awaitHealth()
+		test(w)
+	})
+}
+
+func (w *world) ok(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+// must panics where ok would fail the test, as it has no test to fail.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (w *world) refused(err error, status int, reason string) {
+	w.Helper()
+	if problem, ok := errors.AsType[*api.Problem](err); !ok || problem.Status != status || !strings.Contains(problem.Error(), reason) {
+		w.Errorf("got %#v, want status %d with %q", err, status, reason)
+	}
+}
+
+func (w *world) start(id topology.NodeID) {
+	name, host := fmt.Sprint("n", id), w.net.Host(id)
+	w.nodes[id] = must(node.Start(node.Config{
+		Identity: must(node.LoadIdentity(w.disk, node.IdentityPath(folder, name))), Data: node.DataPath(folder, name),
+		Log: slog.New(slog.DiscardHandler), SnapshotEvery: 64,
+		World: node.World{
+			Clock: w.clock, FS: w.disk, Listen: host.Listen, Dial: host.Dial,
+			ListenUDP: udptest.ListenSilent, // homes here use HTTPS
+		},
+	}))
+}
+
+func (w *world) stop(ids ...topology.NodeID) {
+	for _, id := range ids {
+		w.nodes[id].Close()
+		delete(w.nodes, id)
+	}
+}
+
+func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	return w.net.Host(topology.Nobody).Dial(ctx, addr)
+}
+
+func (w *world) connect() {
+	file := must(w.disk.Open(node.ProfilePath(folder)))
+	defer file.Close()
+	w.ok(json.NewDecoder(file).Decode(&w.profile))
+	w.Client = w.with(w.profile.Token)
+	holder := must(must(node.LoadAuthority(w.disk, node.AuthorityPath(folder))).Empower(w.profile))
+	holder.Token = ""
+	w.authority = must(client.NewWithDialer(holder, w.dial))
+	w.Cleanup(w.authority.Close)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(w.profile.CA))
+	w.web = &http.Client{Transport: &http.Transport{DialContext: w.dial, TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: w.profile.ServerName}}}
+}
+
+func (w *world) with(token string) *client.Client {
+	profile := w.profile
+	profile.Token = token
+	c := must(client.NewWithDialer(profile, w.dial))
+	w.Cleanup(c.Close)
+	return c
+}
+
+func (w *world) await(what string, done func() bool) {
+	w.Helper()
+	for deadline := time.Now().Add(3 * lease); !done(); time.Sleep(250 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (w *world) awaitHealth() {
+	w.Helper()
+	w.await("every seat has caught up", func() bool {
+		cluster, err := w.Cluster(w.ctx)
+		return err == nil && cluster.CanLose == 2
+	})
+}
+
+// request goes round the client, to the first node.
+func (w *world) request(method, path, token string, body []byte) (*http.Response, []byte) {
+	req := must(http.NewRequest(method, "https://"+w.profile.Nodes[0]+path, bytes.NewReader(body)))
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp := must(w.web.Do(req))
+	defer resp.Body.Close()
+	return resp, must(io.ReadAll(resp.Body))
+}
+
+// A home is a battery that does just what the test says.
+type home struct {
+	api.Credential
+	client  *handshake.Client
+	number  checkin.Number
+	plan    plan.Plan
+	expires time.Time
+}
+
+func applicants(region string, n int) []api.Applicant {
+	list := make([]api.Applicant, n)
+	for i := range list {
+		list[i] = api.Applicant{Name: fmt.Sprintf("%s-%d", region, i), Region: region, Rating: share}
+		list[i].PublicKey = handshaketest.UnusedKey(list[i].Name)
+	}
+	return list
+}
+
+func (w *world) homes(region string, n int) (homes []*home) {
+	list := applicants(region, n)
+	for i := range list {
+		list[i].PublicKey = handshaketest.DeviceKey(list[i].Name).Public()
+	}
+	for _, c := range must(w.Enroll(w.ctx, list, nil)) {
+		client := handshake.NewClient(c.Handshake(handshaketest.DeviceKey(c.Name)), handshake.Kept{})
+		homes = append(homes, &home{Credential: c, client: client})
+	}
+	return homes
+}
+
+// checkIn fetches a plan and acknowledges it.
+func (w *world) checkIn(h *home, reports ...checkin.Report) {
+	w.Helper()
+	sent := time.Now()
+	if reply := w.exchange(h, checkin.Request{Reports: reports}); reply.Plan.Version != 0 {
+		h.plan, h.expires = reply.Plan, sent.Add(reply.Plan.Lease-time.Second)
+	}
+	w.exchange(h, checkin.Request{AckOnly: true})
+}
+
+func (w *world) exchange(h *home, q checkin.Request) checkin.Reply {
+	w.Helper()
+	h.number++
+	q.Number, q.Offer, q.Version, q.Calm = h.number, h.Rating, h.plan.Version, plan.QuietAfter
+	if left := time.Until(h.expires); left > 0 {
+		q.Curve, q.Left = h.plan.Curve, left
+	}
+	reply, ok := handshaketest.CheckIn(h.client, q, func(message []byte) []byte {
+		resp, body := w.request(http.MethodPost, "/c", "", message)
+		if resp.StatusCode != http.StatusOK {
+			w.Fatalf("%s got %s", h.Name, resp.Status)
+		}
+		return body
+	})
+	if !ok {
+		w.Fatalf("%s got no reply", h.Name)
+	}
+	return reply
+}
+
+// live has the homes check in every two seconds for a while.
+func (w *world) live(homes []*home, d time.Duration) {
+	w.Helper()
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(2 * time.Second) {
+		for _, h := range homes {
+			w.checkIn(h)
+		}
+	}
+}
+
+func codes(warnings []api.Warning) (codes []string) {
+	for _, warning := range warnings {
+		codes = append(codes, strings.TrimSuffix(warning.Code+" "+warning.Region, " "))
+	}
+	return codes
+}

@@ -1,0 +1,125 @@
+package apiserver
+
+import (
+	"slices"
+	"strings"
+
+	"prearm/api"
+	"prearm/api/topology"
+)
+
+// describeZones says what the loss of each zone would stop, going by the seats that have caught up.
+func describeZones(c *api.Cluster, names []string) []api.Zone {
+	if slices.Equal(names, []string{""}) {
+		return nil
+	}
+	var zones []api.Zone
+	for _, name := range names {
+		z := api.Zone{Name: name}
+		for _, n := range c.Nodes {
+			if n.Zone == name {
+				z.Nodes = append(z.Nodes, n.ID)
+			}
+		}
+		for _, g := range c.Groups {
+			if !stopsWithout(g, z.Nodes) {
+				continue
+			}
+			z.Groups = append(z.Groups, g.ID)
+			if g.Region != "" && !slices.Contains(z.Regions, g.Region) {
+				z.Regions = append(z.Regions, g.Region)
+			}
+		}
+		zones = append(zones, z)
+	}
+	return zones
+}
+
+// stopsWithout reports whether the group has a majority, and would have none without the nodes.
+func stopsWithout(g api.Group, nodes []int) bool {
+	left := 0
+	for _, seat := range g.Seats {
+		if seat.CaughtUp() && !slices.Contains(nodes, seat.Node) {
+			left++
+		}
+	}
+	return g.CaughtUp() >= majority && left < majority
+}
+
+// absentNodes returns the holders of the group's seats that do not answer.
+func absentNodes(g api.Group) []int {
+	var nodes []int
+	for _, seat := range g.Seats {
+		if seat.State == api.SeatUnknown && seat.Node != int(topology.Nobody) {
+			nodes = append(nodes, seat.Node)
+		}
+	}
+	return nodes
+}
+
+// restartWaitsFor returns the absent nodes that a node would wait for if it restarted now.
+//
+// A seat that starts needs either three running peers, or an answer from every
+// holder (journal/census.md). In a group that is down to three it has neither, and
+// one absent node's return does not help: that node must pass the same census.
+func restartWaitsFor(c *api.Cluster, node int) []int {
+	var awaited []int
+	for _, g := range c.Groups {
+		running := 0
+		for _, seat := range g.Seats {
+			if seat.Node != node && (seat.CaughtUp() || seat.State == api.SeatCatchingUp) {
+				running++
+			}
+		}
+		if running < majority && stopsWithout(g, []int{node}) {
+			awaited = append(awaited, absentNodes(g)...)
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
+}
+
+// nodeNames lists some of the nodes by name.
+func nodeNames(c *api.Cluster, ids []int) string {
+	var names []string
+	for _, n := range c.Nodes {
+		if slices.Contains(ids, n.ID) {
+			names = append(names, n.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (w *warnings) restarts(c *api.Cluster) {
+	var needed, awaited, absent []int
+	for _, n := range c.Nodes {
+		if len(n.RestartWaitsFor) > 0 {
+			needed = append(needed, n.ID)
+			awaited = append(awaited, n.RestartWaitsFor...)
+		}
+	}
+	for _, g := range c.Groups {
+		if g.CaughtUp() >= majority {
+			absent = append(absent, absentNodes(g)...)
+		}
+	}
+	const remedy = "Restart nothing until the absent nodes are back or replaced. If it happens, make sure that they are off, and use prearm cluster decide --stopped."
+	switch {
+	case len(needed) > 0:
+		w.add("restart_would_wait", api.Critical, "", remedy,
+			"If any of %s restarts, its groups stay stopped, even once it is back, and wait for %s.", nodeNames(c, needed), nodeNames(c, awaited))
+	case len(absent) > 0:
+		w.add("power_cut_would_wait", api.Notice, "", remedy,
+			"If two more nodes of a group restart together, as in a power cut, it stays stopped and waits for %s.", nodeNames(c, absent))
+	}
+}
+
+func (w *warnings) zones(c *api.Cluster) {
+	for _, z := range c.Zones {
+		if len(z.Groups) > 0 {
+			w.add("zone_needed", api.Notice, "",
+				"Bring back the nodes that are down, and let moving seats settle. With all up, it takes five nodes of which no more than two share a zone.",
+				"Losing zone %s would stop %s.", z.Label(), z.Stops())
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package console_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"prearm/internal/cli/clitest"
+	"prearm/internal/node/console/browser"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m) }
+
+// A shift is one browser watching one demo. Its parts follow from each other.
+type shift struct {
+	*testing.T
+	*browser.Tab
+	demo    clitest.Demo
+	devices int
+}
+
+// The pictures in the docs come from this test, with PREARM_DEVICES=240000 and
+// PREARM_SCREENSHOTS set to a folder.
+func TestAShiftInTheControlRoom(t *testing.T) {
+	t.Parallel()
+	devices, err := strconv.Atoi(cmp.Or(os.Getenv("PREARM_DEVICES"), "2000"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := shift{T: t, Tab: browser.Open(t), devices: devices}
+	s.demo = clitest.StartDemo(t, devices)
+
+	s.Visit(s.demo.URL + "/#token=" + s.demo.Token)
+	s.seeTheReserve()
+	s.tripAGenerator()
+	s.lookUpTheDevice(s.downloadTheStatement())
+	s.readTheBooks()
+	s.killANode()
+	s.loseTheQuorum()
+	s.signInAgain()
+	s.loseEveryNode()
+	s.mendEverything()
+}
+
+func (s shift) seeTheReserve() {
+	s.Await("#verdict", "^Covered$")
+	s.Await("#margin", "^Can lose 2 nodes$")
+	s.Await("#hz", `^(49\.9|50\.0)`)
+	s.want("the address", s.Eval("location.hash"), "#/")
+	s.want("regions shown", s.Eval(`document.querySelectorAll(".regions tbody tr").length`), "9")
+	s.want("the page fits the screen", s.Eval("document.documentElement.scrollHeight <= innerHeight"), "true")
+}
+
+func (s shift) tripAGenerator() {
+	s.Click("#trip")
+	s.Await("#hz.active", `^49\.[0-7]`)
+	s.Click("#running")
+	s.Await("h1", "^Event 1")
+	s.Await(".statement header", "revision 1, provisional")
+	s.Await(".response header", "from the reports in revision 1")
+	s.Await(".event header", "read once a second")
+	s.Photograph("console-event")
+}
+
+// downloadTheStatement returns the name of a device that delivered.
+func (s shift) downloadTheStatement() string {
+	s.Click("#csv")
+	rows, err := csv.NewReader(bytes.NewReader(s.Downloaded("event-1-1-records.csv"))).ReadAll()
+	if err != nil || len(rows) != 1+s.devices {
+		s.Fatalf("the statement has %d rows for %d devices: %v", len(rows), s.devices, err)
+	}
+	name := slices.Index(rows[0], "name")
+	delivered := slices.DeleteFunc(rows[1:], func(row []string) bool { return !slices.Contains(row, "delivered") })
+	shown := strings.Fields(strings.ReplaceAll(s.Await("#totals tbody tr", "^all"), ",", ""))
+	s.want("records and deliveries shown", fmt.Sprint(shown[1:3]), fmt.Sprint([]int{s.devices, len(delivered)}))
+	if len(delivered) == 0 {
+		s.Fatal("no device delivered")
+	}
+	return delivered[0][name]
+}
+
+func (s shift) lookUpTheDevice(name string) {
+	s.Click(`nav a[href="#/devices"]`)
+	s.Type("#name", name)
+	s.Click("main form button")
+	s.Await("main tbody:has(tr:only-child)", name)
+	s.Click("main tbody a")
+	s.Await("h1", name)
+	s.Await("#plans", "Held")
+	s.Await("#records", `Event 1.*plan \d+`)
+	s.Photograph("console-device")
+}
+
+func (s shift) readTheBooks() {
+	s.Click(`nav a[href="#/books"]`)
+	s.Await(".books dd", "^static$")
+	s.Photograph("console-books")
+	s.Click(`nav a[href="#/"]`)
+	s.Await(".events tbody", "provisional")
+	s.Await("#verdict", "^Covered$")
+	s.Photograph("console")
+}
+
+func (s shift) killANode() {
+	s.Click("#kill")
+	s.Await("#node-5.alarm", "down")
+	s.Await("#margin.warning", "^Can lose 1 node$")
+	s.Await("#warnings", "does not answer.\\s+Start it")
+	s.Await("#verdict", "^Covered$")
+}
+
+func (s shift) loseTheQuorum() {
+	s.Click("#kill")
+	s.Await("#margin", "^Can lose no node$")
+	s.Click("#kill")
+	s.Await("#margin.alarm", "^No quorum$")
+	s.Await("#verdict.stale", "^Not known$")
+	s.Await("#armed", `^\?`)
+	s.Await(".verdict .stale", `was armed there \d+ s ago`)
+	s.Await("#hz.stale", `^\?`)
+	s.Await("#warnings", "no leader")
+	s.want("zeros in the regions' table", s.Eval(`[...document.querySelectorAll(".regions td")].filter((td) => /^[0.%]+$/.test(td.innerText)).length`), "0")
+	s.Photograph("console-no-quorum")
+}
+
+func (s shift) signInAgain() {
+	s.Click("#leave")
+	s.Type("#token", "a guess")
+	s.Click("#login button")
+	s.Await("#refusal", "token")
+	s.Type("#token", s.demo.Token)
+	s.Click("#login button")
+	s.Await("#margin", "^No quorum$")
+	s.Await("#verdict", "^Not known$")
+}
+
+func (s shift) loseEveryNode() {
+	s.Click("#kill")
+	s.Click("#kill")
+	s.Await("#banner", `has not answered for \d+ s`)
+	s.Await(".cluster.old header", `as of \d+ s ago`)
+	s.Await(".regions.old header", `as of \d+ s ago`)
+	s.Photograph("console-lost")
+}
+
+func (s shift) mendEverything() {
+	s.Click("#mend")
+	s.Await("#margin", "^Can lose 2 nodes$")
+	s.Await("#verdict", "^Covered$")
+	s.want("marks of age", s.Eval(`document.querySelectorAll(".verdict.old, .cluster.old, #banner:not([hidden])").length`), "0")
+}
+
+func (s shift) want(what, got, want string) {
+	s.Helper()
+	if got != want {
+		s.Errorf("%s: got %s, want %s", what, got, want)
+	}
+}

@@ -1,0 +1,29 @@
+package fleetserver
+
+import (
+	"context"
+
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+)
+
+// unansweredLoss returns an accepted loss for which no epoch has begun, or nil.
+// The fleet group's own comes first.
+func (s *Steward) unansweredLoss(ctx context.Context) (loss *fleet.Loss) {
+	_ = s.read(ctx, func(state *fleet.State) { // if it fails, so would the command
+		if number := state.UnansweredLoss(); number != 0 {
+			loss = &fleet.Loss{Group: topology.Fleet, Number: number, Charter: s.cfg.Charter()}
+			return
+		}
+		if state.Charter == nil {
+			return
+		}
+		for _, id := range state.Charter.Topology.Shards() {
+			summary, _ := s.cfg.Shards.LastKnown(id)
+			if group := topology.GroupID(id); summary.Loss > state.Charter.Losses[group] {
+				loss = &fleet.Loss{Group: group, Number: summary.Loss}
+			}
+		}
+	})
+	return loss
+}

@@ -1,0 +1,74 @@
+package fleetserver
+
+import (
+	"context"
+	"encoding/json"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+)
+
+// A machine is one replica of the fleet group's state, as Raft sees it.
+type machine struct {
+	state fleet.State
+	adopt func(*fleet.Charter)
+	// committed is told of the latest commands.
+	committed func([]fleet.Outcome)
+}
+
+// NewMachine returns an empty state, for replaying the log of a stopped node.
+// Each charter that it meets is given to adopt.
+func NewMachine(adopt func(*fleet.Charter)) multiraft.Machine {
+	return &machine{adopt: adopt, committed: func([]fleet.Outcome) {}}
+}
+
+// An outcome is a command's, with the version of the charter as it stood afterwards.
+type outcome struct {
+	Refusal *fleet.Refusal `json:",omitempty"`
+	Version uint64
+}
+
+func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, err error) {
+	before := m.state.Charter
+	auditedBefore := m.state.LastAudit.Number
+	out := outcome{Refusal: m.state.Apply(entry)}
+	after := m.state.Charter
+	if after != nil {
+		out.Version = after.Version
+	}
+	if audited := m.state.LastAudit; audited.Number != auditedBefore {
+		applied.Block, err = json.Marshal(audited)
+		applied.Minutes = []int64{int64(audited.Number)}
+	}
+	applied.Result = out
+	applied.Publish = func() {
+		m.committed(m.state.Outcomes)
+		if after != before {
+			m.adopt(after)
+		}
+	}
+	return applied, err
+}
+
+func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
+
+func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
+
+func (m *machine) Restore(snapshot []byte) error {
+	err := m.state.Restore(snapshot)
+	if m.state.Charter != nil {
+		m.adopt(m.state.Charter)
+	}
+	return err
+}
+
+// read runs f on this node's copy of the state, which f must not keep. It fails
+// with [multiraft.ErrNotLeader] if the node has no seat, or the seat has halted.
+func (s *Steward) read(ctx context.Context, f func(*fleet.State)) error {
+	group := s.cfg.Host.Group(topology.Fleet)
+	if group == nil {
+		return multiraft.ErrNotLeader
+	}
+	return multiraft.Read(ctx, group, func(m *machine) { f(&m.state) })
+}

@@ -1,0 +1,57 @@
+package fleetserver
+
+import (
+	"context"
+	"time"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+)
+
+const (
+	// namesPage is how many of a shard's names one command claims.
+	namesPage     = 5000
+	rosterTimeout = 10 * time.Second
+)
+
+// namesInDoubt reports whether a shard may hold a device whose name is not claimed.
+func (s *Steward) namesInDoubt(ctx context.Context) (doubted bool) {
+	_ = s.read(ctx, func(state *fleet.State) { doubted = state.NamesInDoubt }) // if it fails, so would any command
+	return doubted
+}
+
+// reclaimNames claims the name of every enrolled device, once the books have
+// gone back to an earlier state. Enrolment waits for it.
+func (s *Steward) reclaimNames(ctx context.Context) error {
+	charter := s.committed()
+	if charter == nil || !s.namesInDoubt(ctx) {
+		return nil
+	}
+	for _, region := range charter.Topology.Regions {
+		for _, id := range region.Shards {
+			if err := s.reclaimShard(ctx, region.Name, id); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := s.propose(fleet.Command{Reclaimed: charter.Epoch})
+	return err
+}
+
+func (s *Steward) reclaimShard(ctx context.Context, region string, id shard.ID) error {
+	for after := uint64(0); ; after += namesPage {
+		brief, cancel := context.WithTimeout(ctx, rosterTimeout)
+		devices, err := s.cfg.Shards.Members(brief, id, after, namesPage)
+		cancel()
+		if err != nil || len(devices) == 0 {
+			return err
+		}
+		keys := make(fleet.NameKeys, len(devices))
+		for i := range devices {
+			keys[i] = fleet.KeyOf(devices[i].Name)
+		}
+		if _, err := s.propose(fleet.Command{Reclaim: fleet.NewNames(map[string]fleet.NameKeys{region: keys})}); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package fleetserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/protocol/unit"
+)
+
+// A question is put to the books, where the leader holds them.
+type question[Q, A any] struct {
+	method string
+	read   func(*fleet.Books, Q) (A, *fleet.Refusal)
+}
+
+type answer[A any] struct {
+	Value   A
+	Refusal *fleet.Refusal `json:",omitempty"`
+}
+
+var (
+	caseQuestion      = question[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
+	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
+	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
+	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
+	aroundQuestion    = question[settlement.Span, settlement.Surroundings]{"fleet.surroundings", sure((*fleet.Books).Surroundings)}
+	expiringQuestion  = question[unit.UTC, fleet.Expiring]{"fleet.expiring", sure((*fleet.Books).Expiring)}
+	exportsQuestion   = question[struct{}, []fleet.Export]{"fleet.exports", sure(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
+	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
+)
+
+func sure[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {
+	return func(b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q), nil }
+}
+
+func (s *Steward) handleQuestions() {
+	caseQuestion.handle(s)
+	eventsQuestion.handle(s)
+	periodsQuestion.handle(s)
+	aroundQuestion.handle(s)
+	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
+	frequencyQuestion.handle(s)
+	takenQuestion.handle(s)
+	expiringQuestion.handle(s)
+	exportsQuestion.handle(s)
+}
+
+func (q question[Q, A]) handle(s *Steward) {
+	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
+		var asked Q
+		if err := json.Unmarshal(req, &asked); err != nil {
+			return nil, err
+		}
+		if err := s.confirmLeading(); err != nil {
+			return nil, err
+		}
+		var reply []byte
+		err := multiraft.ErrNotLeader // until the cluster has been founded
+		unread := s.read(ctx, func(state *fleet.State) {
+			if state.Charter != nil {
+				value, refusal := q.read(&state.Books, asked)
+				reply, err = json.Marshal(answer[A]{value, refusal})
+			}
+		})
+		return reply, cmp.Or(unread, err)
+	})
+}
+
+// confirmLeading commits an empty entry: a deposed leader does not know that it
+// is, until it fails to.
+func (s *Steward) confirmLeading() error {
+	group := s.leading()
+	if group == nil {
+		return multiraft.ErrNotLeader
+	}
+	if _, err := group.Propose(nil).Wait(); err != nil {
+		return fmt.Errorf("%w: %w", multiraft.ErrNotLeader, err)
+	}
+	return nil
+}
+
+func (q question[Q, A]) ask(ctx context.Context, s *Steward, asked Q) (A, error) {
+	var a answer[A]
+	err := s.ask(ctx, q.method, asked, &a)
+	if a.Refusal != nil {
+		err = a.Refusal
+	}
+	return a.Value, err
+}
+
+// Case returns all that the books hold on an event.
+func (s *Steward) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
+	return caseQuestion.ask(ctx, s, id)
+}
+
+// Events is [fleet.Books.Latest].
+func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
+	return eventsQuestion.ask(ctx, s, limit)
+}
+
+// Taken is [fleet.Books.Taken].
+func (s *Steward) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
+	return takenQuestion.ask(ctx, s, claim)
+}
+
+// Surroundings returns the events among which the reports of a span are placed.
+func (s *Steward) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
+	return aroundQuestion.ask(ctx, s, span)
+}
+
+// Expiring is [fleet.Books.Expiring].
+func (s *Steward) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
+	return expiringQuestion.ask(ctx, s, before)
+}
+
+// Exports returns the exports whose reports have been deleted, oldest first.
+func (s *Steward) Exports(ctx context.Context) ([]fleet.Export, error) {
+	return exportsQuestion.ask(ctx, s, struct{}{})
+}
+
+// Periods returns the half hours that meet a span.
+func (s *Steward) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
+	return periodsQuestion.ask(ctx, s, span)
+}
+
+// Frequency returns the meter's recent samples after t. They carry their times,
+// so a node with a seat answers from its own copy, and needs no quorum.
+func (s *Steward) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
+	var samples settlement.Trace
+	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
+		return samples, nil
+	}
+	return frequencyQuestion.ask(ctx, s, t)
+}

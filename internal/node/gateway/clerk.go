@@ -1,0 +1,255 @@
+package gateway
+
+import (
+	"hash/crc32"
+	"runtime"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/core/storm"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A caller is a request that has been opened, and the way back to its device.
+type caller struct {
+	sender    seal.Sender
+	number    checkin.Number
+	digest    uint32 // of the body
+	position  int32  // among the visitors
+	size      int32  // of the sealed request
+	hasNonce  bool   // so it is told if its number cannot be used
+	askDoors  bool
+	reporting bool
+	renewing  bool // it holds a lease, and neither reports nor acknowledges
+	frozen    bool
+	iv        seal.IV
+	key       seal.Key
+
+	returnPath
+}
+
+// An arrival is a message on its way through a clerk.
+type arrival struct {
+	caller
+	sealed   []byte
+	envelope seal.Envelope
+	body     []byte
+	// outcome is pending until a step decides it.
+	outcome Outcome
+	// reply is the body to answer with, if it is Repeated or outdated.
+	reply []byte
+}
+
+// A clerk takes batches of messages to the lanes, in four steps: parse, look up, open and admit.
+type clerk struct {
+	replier
+	keys    *Keys
+	keyring *seal.Keyring // of those keys
+
+	// Scratch.
+	arrivals []arrival
+	request  checkin.Request
+	bodies   []byte
+}
+
+func (d *Door) newClerk() *clerk {
+	return &clerk{replier: replier{d: d}}
+}
+
+func (c *clerk) run() {
+	for {
+		select {
+		case next := <-c.d.inbox:
+			c.takePackets(next)
+		case <-c.d.ctx.Done():
+			return
+		}
+		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
+	}
+}
+
+// catchUp takes what waits in the inbox. A lane does so before each page of replies, so
+// that a storm queues in the lanes, where it is seen, merged and batched. A flood leaves replies a share.
+func (c *clerk) catchUp() {
+	const mostDeliveries = 8
+	for range mostDeliveries {
+		select {
+		case next := <-c.d.inbox:
+			c.takePackets(next)
+		default:
+			return
+		}
+	}
+}
+
+func (c *clerk) takePackets(d *delivery) {
+	c.arrivals = c.arrivals[:0]
+	for _, p := range d.packets {
+		exchange, sealed, err := seal.ParsePost(p.Data)
+		if err != nil {
+			c.d.counts.add(Malformed, 1)
+			continue
+		}
+		from := caller{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
+		c.arrivals = append(c.arrivals, arrival{caller: from, sealed: sealed})
+	}
+	c.take(c.arrivals, d.arrived)
+	deliveries.Put(d)
+}
+
+// take gives each arrival its outcome, and counts those that are known.
+func (c *clerk) take(arrivals []arrival, now unit.Instant) {
+	if keys := c.d.cfg.Keys(); keys != c.keys {
+		c.keys = keys
+		c.keyring = seal.NewKeyring(keys.Secrets...)
+	}
+	for i := range arrivals {
+		arrivals[i].outcome = c.parse(&arrivals[i], now)
+	}
+	c.lookUp(arrivals)
+	c.bodies = c.bodies[:0]
+	for i := range arrivals {
+		if a := &arrivals[i]; a.outcome == pending {
+			a.outcome = c.open(a)
+		}
+	}
+	c.admit(arrivals, now)
+
+	var outcomes tally
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.outcome = c.answerAtOnce(a, now)
+		outcomes[a.outcome]++
+	}
+	c.d.counts.addAll(&outcomes)
+	c.flush()
+}
+
+// parse finds out who claims to have sent a request. It passes a hello on.
+func (c *clerk) parse(a *arrival, now unit.Instant) Outcome {
+	switch {
+	case len(c.keys.Secrets) == 0:
+		return Unheard // a notice would only send the device into a handshake
+	case handshake.IsHello(a.sealed):
+		return c.d.greet(a.returnPath, a.sealed, c.keys, now)
+	}
+	envelope, err := seal.ParseRequest(a.sealed)
+	if err != nil {
+		return Malformed
+	}
+	a.envelope = envelope
+	a.sender = envelope.Sender
+	a.iv = envelope.IV
+	a.size = int32(len(a.sealed))
+	return pending
+}
+
+// lookUp finds the keys of devices that have been here lately, and drops the
+// resends that another door is to serve. Nothing is believed yet, so it changes nothing.
+func (c *clerk) lookUp(arrivals []arrival) {
+	peers, now := c.d.cfg.Peers(), c.d.cfg.Clock.Now()
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	c.d.visitors.useSecrets(c.keys.Secrets)
+	for i := range arrivals {
+		a := &arrivals[i]
+		a.position = c.d.visitors.find(a.sender.Device)
+	}
+	for i := range arrivals {
+		a := &arrivals[i]
+		switch {
+		case a.outcome != pending:
+		case c.d.defers(a, peers, now):
+			a.outcome = Deferred
+		default:
+			a.key = c.d.visitors.key(&a.caller)
+		}
+	}
+}
+
+// defers needs d.mu. A post over HTTPS is never deferred, since it says that UDP does not get through.
+func (d *Door) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
+	l := d.lanes[a.sender.Device.Shard()]
+	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
+		return false
+	}
+	return slices.ContainsFunc(peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
+}
+
+// open checks a request's seal, and reads its body.
+func (c *clerk) open(a *arrival) Outcome {
+	if a.key == (seal.Key{}) {
+		key, known := c.keyring.Key(a.sender)
+		if !known {
+			c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
+			return Expired
+		}
+		a.key = seal.Expand(key)
+	}
+	bodies, err := a.envelope.Open(c.bodies, a.key)
+	if err != nil {
+		// The device may be honest, with a key that a stolen node gave it.
+		c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
+		return Forged
+	}
+	a.body = bodies[len(c.bodies):]
+	c.bodies = bodies
+
+	q := &c.request
+	if q.Decode(a.body) != nil {
+		return Malformed
+	}
+	a.number = q.Number
+	a.digest = crc32.Checksum(a.body, castagnoli)
+	a.hasNonce = q.Nonce != 0
+	a.askDoors = q.AskDoors
+	a.frozen = q.Frozen
+	a.reporting = len(q.Reports) > 0
+	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
+	return pending
+}
+
+// admit queues the requests that the shard has to see.
+func (c *clerk) admit(arrivals []arrival, now unit.Instant) {
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	c.d.visitors.useSecrets(c.keys.Secrets)
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.outcome != pending {
+			continue
+		}
+		v := c.d.visitors.enter(&a.caller)
+		a.outcome = v.admit(&a.caller, now)
+		switch {
+		case a.outcome == Repeated:
+			a.reply = slices.Clone(v.reply.bytes())
+		case a.outcome == outdated:
+			a.reply = v.restart(&a.caller)
+		case a.outcome == underway && !c.d.lane(a.sender.Device.Shard()).add(&a.caller, a.body, now):
+			v.land(&a.caller)
+			a.outcome = Overflow
+		}
+	}
+}
+
+// answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.
+func (c *clerk) answerAtOnce(a *arrival, now unit.Instant) Outcome {
+	switch a.outcome {
+	case Repeated:
+		return c.reply(answer{to: &a.caller, body: a.reply, outcome: Repeated}, now)
+	case outdated:
+		// A replay looks just the same, so this counts against the door's limit and not the device's.
+		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), a.reply)) {
+			return Limited
+		}
+		return Repeated
+	default:
+		return a.outcome
+	}
+}

@@ -1,0 +1,205 @@
+// Package gateway takes any device's packet, opens it, and forwards it in a batch
+// to its shard. Every node is a door, so the work on packets, which is most of
+// the cost, spreads evenly however uneven the regions are, and an election is
+// hidden from the devices.
+//
+//	socket ▶ inbox ▶ clerks (open, admit) ▶ a lane per shard ▶ leader
+//	socket ◀─────────────────────────────── the lane (seal) ◀───┘
+//
+// Opening is cheap, so a storm queues in the lanes, where copies have been merged.
+// Package storm decides when they forward.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
+)
+
+const (
+	// batchSize is how many packets are read, opened or sealed at a time.
+	batchSize = 128
+	// inboxBatches bounds the inbox. It takes a whole storm: the kernel's buffer
+	// is far smaller, and a packet dropped there costs its device a resend.
+	inboxBatches = 4096
+	// maxClerks is as many as one reader keeps busy.
+	maxClerks = 8
+	// An emptied socket is left to fill for an eighth of a beat. Waking for each
+	// packet would cost more than all else that is done with it.
+	napsPerBeat = 8
+)
+
+// Shards is where a door sends what it has opened.
+type Shards interface {
+	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error)
+	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
+	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
+	Time() unit.UTC
+	// Beat returns how often they commit when there is no storm.
+	Beat() time.Duration
+}
+
+// Config is a Door's world. Its functions return what is true now.
+type Config struct {
+	// Conn is the door's to close.
+	Conn     udp.Conn
+	Keys     func() *Keys
+	Topology func() topology.Topology
+	// Peers returns the other nodes that are up, and as well connected as this one.
+	Peers  func() []topology.NodeID
+	Shards Shards
+	Clock  clock.Clock
+}
+
+// A Door serves devices over UDP and, as an http.Handler, over HTTPS.
+type Door struct {
+	cfg    Config
+	cores  int
+	counts counts
+	inbox  chan *delivery
+	// answering holds a token for each core that sends a lane's replies.
+	answering chan struct{}
+	// stormUntil is that of the lane that saw a report last.
+	stormUntil atomic.Int64
+
+	// mu is taken once for a batch of packets, which lets their waits for memory
+	// overlap. It guards the visitors and the lanes, and orders the start of a task with Close.
+	mu       sync.Mutex
+	visitors visitors
+	lanes    map[shard.ID]*lane
+
+	greetings sync.Map      // shard.ID to chan greeting
+	welcoming chan struct{} // holds a token for each core that makes welcomes, or rests from it
+	paced     chan udp.Packet
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// A delivery is the packets of one read.
+type delivery struct {
+	packets []udp.Packet
+	memory  []byte
+	arrived unit.Instant
+}
+
+var deliveries = sync.Pool{New: func() any { return new(delivery) }}
+
+// Open starts to serve.
+func Open(cfg Config) *Door {
+	cores := min(runtime.GOMAXPROCS(0), maxClerks)
+	d := &Door{
+		cfg:       cfg,
+		cores:     min(cores, runtime.NumCPU()),
+		inbox:     make(chan *delivery, inboxBatches),
+		visitors:  visitors{positions: map[checkin.DeviceID]int32{}},
+		lanes:     map[shard.ID]*lane{},
+		welcoming: make(chan struct{}, cores),
+		paced:     make(chan udp.Packet, maxPaced),
+	}
+	d.answering = make(chan struct{}, d.cores)
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.tasks.Go(d.read)
+	d.tasks.Go(d.pace)
+	d.tasks.Go(d.forgetIdleKeys)
+	for range cores {
+		d.tasks.Go(d.newClerk().run)
+	}
+	return d
+}
+
+// Close stops serving. Requests in flight go unanswered, and will be resent.
+func (d *Door) Close() {
+	d.mu.Lock()
+	d.stop()
+	d.mu.Unlock()
+	_ = d.cfg.Conn.Close() // nothing is buffered that could be lost
+	d.tasks.Wait()
+}
+
+// read does nothing but empty the socket, so that it keeps up with a burst.
+func (d *Door) read() {
+	batch := udp.NewBatch(batchSize, seal.MaxDatagram)
+	for d.ctx.Err() == nil {
+		n, err := d.cfg.Conn.Receive(batch, time.Second)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if n == 0 {
+			continue
+		}
+		now := d.cfg.Clock.Now()
+		select {
+		case d.inbox <- newDelivery(batch[:n], now):
+		default:
+			d.counts.add(Overflow, n)
+		}
+		switch {
+		case n == batchSize:
+		case d.inStorm(now):
+			time.Sleep(storm.UrgentInterval / napsPerBeat)
+		default:
+			time.Sleep(d.cfg.Shards.Beat() / napsPerBeat)
+		}
+	}
+}
+
+// InStorm reports whether a report has come lately.
+func (d *Door) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
+
+func (d *Door) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
+
+// newDelivery copies packets into little more memory than they need.
+func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
+	size := 0
+	for _, p := range batch {
+		size += len(p.Data)
+	}
+	d := deliveries.Get().(*delivery)
+	d.arrived = now
+	d.memory = slices.Grow(d.memory[:0], size)
+	d.packets = append(d.packets[:0], batch...)
+	for i, p := range batch {
+		d.memory = append(d.memory, p.Data...)
+		d.packets[i].Data = d.memory[len(d.memory)-len(p.Data):]
+	}
+	return d
+}
+
+// lane returns the lane to a shard, and needs d.mu. Only a packet under a true
+// key gets this far, so there are no more lanes than shards.
+func (d *Door) lane(id shard.ID) *lane {
+	l := d.lanes[id]
+	if l == nil {
+		l = &lane{d: d, id: id, wake: make(chan struct{}, 1), clerk: d.newClerk()}
+		d.lanes[id] = l
+		if d.ctx.Err() == nil {
+			d.tasks.Go(l.run)
+		}
+	}
+	return l
+}
+
+func (d *Door) forgetIdleKeys() {
+	for clock.Sleep(d.ctx, keyTimeout/2) {
+		idleSince := d.cfg.Clock.Now().Add(-keyTimeout)
+		d.mu.Lock()
+		d.visitors.forgetKeys(idleSince)
+		d.mu.Unlock()
+	}
+}

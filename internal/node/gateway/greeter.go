@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
+)
+
+// A welcome costs 165 µs, as much as opening and sealing 80 check-ins, and anyone
+// can ask for one. So handshakes have queues and a share of the cores of their own, and a
+// flood of them can delay only other handshakes.
+const (
+	// maxHellos bounds one shard's queue. What does not fit is sent again by its device.
+	maxHellos = 512
+	// helloTimeout is how long a hello is worth answering.
+	helloTimeout = 2 * time.Second
+	// welcomeBatch is how many are made between rests: about 5 ms of work.
+	welcomeBatch = 32
+	// A core rests this many times as long as it has worked on welcomes, which
+	// leaves check-ins half of it in calm, and seven eighths in a storm.
+	calmRest  = 1
+	stormRest = 7
+
+	// Answers that anyone can draw, such as notices, cost only a packet each. At most a
+	// batch of them goes out in each paceInterval, which is 25,600 a second.
+	paceInterval = 5 * time.Millisecond
+	maxPaced     = 4096
+)
+
+// Keys are what a door needs to open requests and to welcome devices. They are
+// replaced, never changed. A door without a secret answers nothing.
+type Keys struct {
+	Secrets   []seal.Secret // oldest first
+	Directory *directory.Directory
+	Signer    handshake.Signer
+}
+
+func (k *Keys) newest() seal.Secret { return k.Secrets[len(k.Secrets)-1] }
+
+// A greeting is a hello that waits for its welcome.
+type greeting struct {
+	handshake.Hello
+	from    returnPath
+	arrived unit.Instant
+}
+
+// greet answers a hello with a piece of the directory, or queues it for a welcome.
+func (d *Door) greet(from returnPath, message []byte, keys *Keys, now unit.Instant) Outcome {
+	hello, err := handshake.ParseHello(message)
+	if err != nil {
+		return Malformed
+	}
+	if hello.Serial < keys.Directory.Serial {
+		if !d.sendPaced(from, hello.AppendPiece(nil, keys.Directory)) {
+			return Overflow
+		}
+		return Directed
+	}
+	queue := d.hellos(hello.Device.Shard())
+	if queue == nil {
+		return Refused
+	}
+	select {
+	case queue <- greeting{Hello: hello, from: from, arrived: now}:
+		return underway
+	default:
+		return Overflow
+	}
+}
+
+// hellos returns a shard's queue, or nil if there is no such shard. Each has its
+// own, so that one without a leader holds up no other.
+func (d *Door) hellos(id shard.ID) chan greeting {
+	if queue, ok := d.greetings.Load(id); ok {
+		return queue.(chan greeting)
+	}
+	if _, exists := d.cfg.Topology().RegionOf(id); !exists {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	queue, known := d.greetings.LoadOrStore(id, make(chan greeting, maxHellos))
+	if !known && d.ctx.Err() == nil {
+		d.tasks.Go(func() { d.welcomeAll(id, queue.(chan greeting)) })
+	}
+	return queue.(chan greeting)
+}
+
+// invitesHellos reports whether a device of the shard may be asked to renew its
+// key now. It can as well be asked at its next check-in.
+func (d *Door) invitesHellos(id shard.ID, now unit.Instant) bool {
+	return !d.inStorm(now) && len(d.hellos(id)) < maxHellos/4
+}
+
+func (d *Door) welcomeAll(id shard.ID, queue chan greeting) {
+	var batch []greeting
+	for {
+		select {
+		case first := <-queue:
+			batch = append(batch[:0], first)
+		case <-d.ctx.Done():
+			return
+		}
+		for len(queue) > 0 && len(batch) < maxHellos/4 {
+			batch = append(batch, <-queue)
+		}
+		publicKeys := d.lookUp(id, batch)
+		for start := 0; start < len(publicKeys); start += welcomeBatch {
+			end := min(start+welcomeBatch, len(batch))
+			d.welcome(batch[start:end], publicKeys[start:end])
+		}
+	}
+}
+
+// lookUp returns the devices' enrolled keys or, having turned them all away, nil.
+func (d *Door) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
+	devices := make([]checkin.DeviceID, len(batch))
+	for i := range batch {
+		devices[i] = batch[i].Device
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, helloTimeout)
+	defer cancel()
+	keys, err := d.cfg.Shards.PublicKeys(ctx, id, devices)
+	if err == nil && len(keys) == len(batch) {
+		return keys
+	}
+	for i := range batch {
+		batch[i].from.turnAway()
+	}
+	d.counts.add(Unheard, len(batch))
+	return nil
+}
+
+// welcome answers a few hellos on one core, and then rests that core.
+func (d *Door) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
+	select {
+	case d.welcoming <- struct{}{}:
+		defer func() { <-d.welcoming }()
+	case <-d.ctx.Done():
+		return
+	}
+	began, keys := d.cfg.Clock.Now(), d.cfg.Keys()
+	keyring := seal.NewKeyring(keys.Secrets...)
+	var outcomes tally
+	var packets []udp.Packet
+	for i := range batch {
+		g := &batch[i]
+		message, outcome := g.answer(keys, keyring, publicKeys[i], began)
+		outcomes[outcome]++
+		if outcome == Welcomed {
+			packets = g.from.deliver(packets, message)
+		} else {
+			g.from.turnAway()
+		}
+	}
+	now := d.cfg.Clock.Now()
+	d.counts.addAll(&outcomes)
+	d.cfg.Conn.Send(packets)
+
+	rest := calmRest * now.Sub(began)
+	if d.inStorm(now) {
+		rest = stormRest * now.Sub(began)
+	}
+	runtime.Gosched()
+	clock.Sleep(d.ctx, min(rest, helloTimeout/10)) // more than that was a pause, and not work
+}
+
+func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKey, now unit.Instant) ([]byte, Outcome) {
+	switch {
+	case to == checkin.PublicKey{}:
+		return nil, Refused
+	case len(keys.Secrets) == 0, now.Sub(g.arrived) > helloTimeout:
+		return nil, Overflow
+	}
+	key := handshake.TrafficKey{Epoch: keys.newest().Epoch}
+	key.Value, _ = keyring.Key(seal.Sender{Device: g.Device, Epoch: key.Epoch})
+	message, err := g.AppendWelcome(nil, keys.Signer, to, key)
+	if err != nil {
+		return nil, Refused
+	}
+	return message, Welcomed
+}
+
+// sendPaced queues an answer that anyone can draw, and reports whether there was room.
+func (d *Door) sendPaced(to returnPath, message []byte) bool {
+	for _, p := range to.deliver(nil, message) {
+		select {
+		case d.paced <- p:
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Door) pace() {
+	var batch []udp.Packet
+	for {
+		select {
+		case first := <-d.paced:
+			batch = append(batch[:0], first)
+		case <-d.ctx.Done():
+			return
+		}
+		for len(d.paced) > 0 && len(batch) < batchSize {
+			batch = append(batch, <-d.paced)
+		}
+		d.cfg.Conn.Send(batch)
+		clock.Sleep(d.ctx, paceInterval)
+	}
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/storm"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
+)
+
+// A returnPath is the way back to whoever sent a message.
+type returnPath struct {
+	exchange seal.Exchange
+	addr     netip.AddrPort
+	// web, if set, takes the answer instead of the socket; nil if there is none.
+	web chan<- []byte
+}
+
+// deliver hands an answer to its HTTPS request, or else appends its datagram to out.
+func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
+	if to.web != nil {
+		to.web <- slices.Clone(answer)
+		return out
+	}
+	// Growing into the old capacity reuses that packet's memory.
+	out = slices.Grow(out, 1)[:len(out)+1]
+	p := &out[len(out)-1]
+	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, answer), to.addr
+	return out
+}
+
+func (to *returnPath) turnAway() {
+	if to.web != nil {
+		to.web <- nil
+	}
+}
+
+// An answer is the body of a shard's reply, and whom it is for.
+type answer struct {
+	to      *caller
+	body    []byte
+	outcome Outcome       // once it is sent
+	waited  time.Duration // at this door
+	// first is set if the shard had not seen the request before.
+	first bool
+}
+
+// A replier seals replies, and sends them in batches.
+type replier struct {
+	d *Door
+	// What the replies of this batch say; looked up for the first.
+	keys   *Keys
+	layout topology.Topology
+	node   storm.Node
+
+	body, sealed []byte
+	out          []udp.Packet
+}
+
+// reply adds the door's own word to a shard's reply, and seals it.
+func (r *replier) reply(a answer, now unit.Instant) Outcome {
+	to := a.to
+	var reply checkin.Reply
+	if reply.Decode(a.body) != nil {
+		to.turnAway()
+		return Malformed
+	}
+	if r.keys == nil {
+		r.keys = r.d.cfg.Keys()
+		r.layout = r.d.cfg.Topology()
+		r.node = storm.Node{Devices: devicesPerNode(r.layout), Cores: r.d.cores, Tunnelled: udp.Tunnelled(r.d.cfg.Conn)}
+	}
+	reply.Resend = r.node.ResendDelay(a.waited)
+	reply.Renew = r.asksToRenew(to, now)
+	if to.askDoors {
+		reply.Doors = r.layout.Doors(to.sender.Device)
+	}
+	r.body = reply.Append(r.body[:0])
+	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.body)
+	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
+		return Limited // a replay from a forged address draws no more than it carries
+	}
+	r.out = to.deliver(r.out, r.sealed)
+	return a.outcome
+}
+
+// flush ends a batch.
+func (r *replier) flush() {
+	if len(r.out) > 0 {
+		r.d.cfg.Conn.Send(r.out)
+	}
+	r.out = r.out[:0]
+	r.keys = nil
+}
+
+// asksToRenew reports whether a device is to fetch a newer key. Only a plain
+// renewal in calm is asked, which keeps handshakes out of a storm's path.
+func (r *replier) asksToRenew(to *caller, now unit.Instant) bool {
+	if !to.renewing || to.frozen || len(r.keys.Secrets) == 0 || to.sender.Epoch == r.keys.newest().Epoch {
+		return false
+	}
+	return r.d.invitesHellos(to.sender.Device.Shard(), now)
+}
+
+func devicesPerNode(t topology.Topology) int {
+	devices := 0
+	for _, region := range t.Regions {
+		devices += region.Devices
+	}
+	return devices / max(len(t.Members()), 1)
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import "sync/atomic"
+
+// An Outcome is what became of a packet. Each packet has exactly one.
+type Outcome uint8
+
+// The outcomes. The first four are answered, and the next two draw a notice.
+const (
+	Answered  Outcome = iota // by its shard
+	Repeated                 // by the door: as before, or to say that its number has been used
+	Welcomed                 // a hello, with a traffic key
+	Directed                 // a hello, with a piece of the directory
+	Expired                  // sealed in an epoch whose secret the door does not hold
+	Forged                   // not sealed with the device's key
+	Merged                   // a copy of a request in flight, or of one just answered
+	Deferred                 // a resend that is left to the door that was asked first
+	Replayed                 // older than the device's newest request
+	Limited                  // from a device that has asked too often, or a replay beyond its limits
+	Refused                  // from a stranger or a revoked device
+	Malformed                // not a check-in
+	Overflow                 // a queue was full
+	Unheard                  // its shard did not answer in time
+
+	underway // a lane or the greeter has it
+	pending  // the clerk has yet to decide
+	outdated // older than the device's newest request, but to be told so
+)
+
+func (o Outcome) String() string {
+	return [...]string{
+		"answered", "repeated", "welcomed", "directed", "expired", "forged",
+		"merged", "deferred", "replayed", "limited", "refused", "malformed", "overflow", "unheard",
+	}[o]
+}
+
+// Stats counts the packets since the door opened, by Outcome.
+type Stats [underway]uint64
+
+// Stats returns the counts so far.
+func (d *Door) Stats() (s Stats) {
+	for o := range s {
+		s[o] = d.counts[o].Load()
+	}
+	return s
+}
+
+type counts [underway]atomic.Uint64
+
+func (c *counts) add(o Outcome, n int) {
+	if o != underway && n > 0 {
+		c[o].Add(uint64(n))
+	}
+}
+
+// A tally counts one batch, to spare the shared counters.
+type tally [underway + 1]int
+
+func (c *counts) addAll(t *tally) {
+	for o, n := range t {
+		c.add(Outcome(o), n)
+	}
+}

@@ -1,0 +1,110 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
+	"prearm/internal/node/gateway"
+	"prearm/protocol/checkin"
+)
+
+func report(number checkin.Number) checkin.Request {
+	return checkin.Request{Number: number, Reports: []checkin.Report{{Number: 1}}}
+}
+
+// took sends a request just after a beat, and returns how long its reply took.
+func (p *porch) took(q checkin.Request) time.Duration {
+	time.Sleep(shard.UntilBeat(p.Time(), shard.Beat) + time.Millisecond)
+	began := time.Now()
+	p.send(sealed(home, q), there)
+	<-p.out
+	return time.Since(began)
+}
+
+func TestOnlyWhatAStormWaitsForIsHurried(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		for _, step := range []struct {
+			what    string
+			after   time.Duration
+			request checkin.Request
+			hurried bool
+		}{
+			{"an acknowledgement in calm", 0, checkin.Request{Number: 1, AckOnly: true}, false},
+			{"a report", 0, report(2), true},
+			{"an acknowledgement in the storm", 0, checkin.Request{Number: 3, AckOnly: true}, true},
+			{"a device with no lease in the storm", 0, checkin.Request{Number: 4}, true},
+			{"a renewal in the storm", 0, renewal(5), false},
+			{"an acknowledgement after the storm", storm.Span, checkin.Request{Number: 6, AckOnly: true}, false},
+		} {
+			time.Sleep(step.after)
+			want := shard.Beat - time.Millisecond
+			if step.hurried {
+				want = storm.UrgentInterval - time.Millisecond
+			}
+			if got := p.took(step.request); got != want {
+				t.Errorf("%s took %v, want %v", step.what, got, want)
+			}
+		}
+	})
+}
+
+func TestALateDoorLeavesAResendToTheDoorAskedFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		commit   time.Duration
+		first    uint16
+		attempt  int
+		deferred uint64
+	}{
+		"late":                       {time.Second, wellNode, 1, 1},
+		"not late":                   {0, wellNode, 1, 0},
+		"the first door is dead":     {time.Second, deadNode, 1, 0},
+		"this is the first door":     {time.Second, 1, 2, 0},
+		"a first attempt":            {time.Second, wellNode, 0, 0},
+		"the first door never helps": {time.Second, wellNode, 7, 0},
+	} {
+		withPorch(t, func(p *porch) {
+			p.commit.Store(int64(c.commit))
+			p.send(sealed(home, report(1)), there)
+			time.Sleep(storm.MinResendDelay)
+			r := sealedFor(c.first, home, report(2))
+			for range c.attempt {
+				r = r.again()
+			}
+			p.send(r, there)
+			time.Sleep(3 * time.Second)
+			if got := p.Stats(); got[gateway.Deferred] != c.deferred || got[gateway.Answered] != 2-c.deferred {
+				t.Errorf("%s: %d requests were deferred and %d answered", name, got[gateway.Deferred], got[gateway.Answered])
+			}
+		})
+	}
+}
+
+func TestAResendThatCrossesItsReplyIsNotAnswered(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		r := sealed(home, report(1))
+		p.send(r, there)
+		<-p.out
+		p.send(r.again(), there)
+		p.expect(r, 0)
+		time.Sleep(storm.CrossingWait)
+		p.send(r.again().again(), there)
+		p.expect(r, 1)
+	})
+}
+
+func TestALaneIsBounded(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		const devices = 3 * topology.ShardSize
+		p.commit.Store(int64(time.Minute))
+		for i := range checkin.DeviceID(devices) {
+			p.send(sealed(home^(i+1), checkin.Request{Number: 1}), there)
+		}
+		time.Sleep(time.Second)
+		if held := devices - p.Stats()[gateway.Overflow]; held < 2*topology.ShardSize || held > 2*topology.ShardSize+2*storm.MaxBatch {
+			t.Errorf("the lane holds %d requests", held)
+		}
+	})
+}

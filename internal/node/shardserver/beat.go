@@ -1,0 +1,46 @@
+package shardserver
+
+import (
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// shortCheckIn is the least check-in period, 20 s, that can bear the slow beat. The ledger
+// takes a lease to end later by the time for which its request was held. When a region is
+// cut off, the reserve is short by that time's part of a check-in period.
+const shortCheckIn = 50 * shard.SlowBeat
+
+// Beat returns how often shards now commit, unless there is a storm. Nodes may
+// differ on it for a moment, which costs only some entries.
+func (k *Keeper) Beat() time.Duration { return k.news.beat(k.cfg.Clock.Now()) }
+
+func (n *news) beat(now unit.Instant) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case now < n.handOverUntil:
+		return shard.HandOverBeat
+	case now < n.restlessUntil:
+		return shard.Beat
+	default:
+		return shard.SlowBeat
+	}
+}
+
+// restless reports whether a shard needs the whole cluster to keep the quick beat:
+// a twentieth of its devices are responding, or they check in often.
+func restless(s *shard.Summary) bool {
+	return inDip(s) || s.Orders.Terms.CheckIn < shortCheckIn
+}
+
+func inDip(s *shard.Summary) bool { return s.Responding > s.Present/20 }
+
+// InDip reports whether a twentieth of some shard's devices are responding, so that a storm may come.
+func (k *Keeper) InDip() bool {
+	now := k.cfg.Clock.Now()
+	k.news.mu.Lock()
+	defer k.news.mu.Unlock()
+	return now < k.news.dipUntil
+}

@@ -1,0 +1,326 @@
+package shardserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
+)
+
+// MaxPage bounds the devices in one call of Enroll or Members.
+const MaxPage = 10_000
+
+// slowestSummary is the longest wait for a shard that is merely slow.
+const slowestSummary = 9 * time.Second
+
+// batchTag opens a batch, whose own first byte could pass for the mark of a packed message.
+const batchTag = 0
+
+const (
+	methodCheckIn = "shard/checkin"
+	methodExtract = "shard/extract"
+)
+
+// CheckIn has a shard commit a batch, and returns its answers.
+func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
+	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(append([]byte{batchTag}, batch...)))
+	if err != nil {
+		return nil, err
+	}
+	return unpack(answers)
+}
+
+func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte, err error) {
+	if request, err = unpack(request); err != nil {
+		return nil, err
+	}
+	if len(request) == 0 || request[0] != batchTag {
+		return nil, wire.ErrMalformed
+	}
+	j := job{batch: request[1:]}
+	if j.count, err = j.batch.Count(); err != nil {
+		return nil, err
+	}
+	if barred := s.k.cfg.Barred; barred != nil {
+		j.batch = j.batch.Without(barred())
+	}
+	if err := s.do(ctx, &j); err != nil {
+		return nil, err
+	}
+	return pack(j.answers), nil
+}
+
+// Summary returns a shard's totals as of an entry stamped during the call, so
+// a leader that has been deposed cannot report a floor (promise 2). Once its
+// patience is over it waits on only while the shard has a leader and a
+// majority, whose disks may be slow.
+func (k *Keeper) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, patience) && k.cfg.Host.Quorate(topology.GroupID(id)) {
+			patience = shard.Beat
+		}
+		cancel()
+	}()
+	asked := k.cfg.Clock.Now()
+	summary, err := summaryCall.ask(ctx, k, id, struct{}{})
+	if err == nil {
+		k.news.note(summary, asked)
+	}
+	return summary, err
+}
+
+// Enroll admits all of the applicants or, with [shard.ErrRefused], none.
+// Repeating it changes nothing.
+func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+	if len(applicants) > MaxPage {
+		return nil, fmt.Errorf("%w: %d devices at once; send at most %d", shard.ErrRefused, len(applicants), MaxPage)
+	}
+	return enrollCall.ask(ctx, k, id, applicants)
+}
+
+// Vet is Enroll without the effect. It lets an enrolment that spans shards be
+// refused before any has changed. It returns how many are not yet members.
+func (k *Keeper) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
+	return vetCall.ask(ctx, k, id, applicants)
+}
+
+// Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
+func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
+	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
+	return err
+}
+
+// Disown is Revoke for a device that was never the fleet's. Its share is free at once.
+func (k *Keeper) Disown(ctx context.Context, id checkin.DeviceID) error {
+	_, err := disownCall.ask(ctx, k, id.Shard(), id)
+	return err
+}
+
+// Suspend has a shard suspend a device or bring devices back, or returns [shard.ErrNotEnrolled].
+func (k *Keeper) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
+	_, err := suspendCall.ask(ctx, k, id, order)
+	return err
+}
+
+// Suspects returns up to limit of a shard's devices that are suspects or suspended.
+func (k *Keeper) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
+	return suspectsCall.ask(ctx, k, id, min(limit, MaxPage))
+}
+
+// Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
+func (k *Keeper) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
+	return deviceCall.ask(ctx, k, id.Shard(), id)
+}
+
+// Members returns up to limit devices in order of enrolment, skipping the first after.
+func (k *Keeper) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
+	return membersCall.ask(ctx, k, id, page{After: after, Limit: min(limit, MaxPage)})
+}
+
+// Extract returns a shard's roster and a page of its saved reports. Unless the query says
+// otherwise, they include all that was saved before the call.
+func (k *Keeper) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	request, err := cbor.Marshal(q)
+	if err != nil {
+		return shard.Extract{}, err
+	}
+	reply, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExtract, request)
+	if err != nil {
+		return shard.Extract{}, err
+	}
+	return shard.DecodeExtract(reply)
+}
+
+func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+	var q shard.Query
+	if err := cbor.Unmarshal(request, &q); err != nil {
+		return nil, err
+	}
+	var barrier job
+	if err := s.do(ctx, &barrier); err != nil {
+		return nil, err
+	}
+	// A later entry may be applied already, but not yet archived.
+	if applied := barrier.result.summary.Index; q.Through == 0 || q.Through > applied {
+		q.Through = applied
+	}
+	var begun shard.Extract
+	if err := s.read(ctx, func(state *shard.Shard) { begun = state.BeginExtract(q) }); err != nil {
+		return nil, err
+	}
+	w := shard.NewExtractWriter(q, begun)
+	if err := s.shelf.ScanRanges(w.Minutes(), q.After, q.Through, w.Add); err != nil && !errors.Is(err, shard.ErrPageFull) {
+		return nil, err
+	}
+	return w.Bytes(), nil
+}
+
+type page struct {
+	After uint64
+	Limit int
+}
+
+// The calls that are seldom made, and so can afford reflection.
+var (
+	summaryCall = call[struct{}, shard.Summary]{
+		method: "shard/summary",
+		submit: func(j *job, _ struct{}) { j.patient = true },
+		answer: func(_ *shard.Shard, _ struct{}, r *result) (shard.Summary, error) { return r.summary, nil },
+	}
+	enrollCall = call[[]shard.Applicant, []shard.Member]{
+		method: "shard/enroll",
+		submit: func(j *job, applicants []shard.Applicant) { j.enroll = applicants },
+		answer: func(_ *shard.Shard, _ []shard.Applicant, r *result) ([]shard.Member, error) { return r.Enrolled, r.Err },
+	}
+	vetCall = call[[]shard.Applicant, int]{
+		method: "shard/vet",
+		answer: func(s *shard.Shard, applicants []shard.Applicant, _ *result) (int, error) {
+			return s.Newcomers(applicants), s.Vet(applicants)
+		},
+	}
+	revokeCall = call[checkin.DeviceID, struct{}]{
+		method: "shard/revoke",
+		submit: func(j *job, id checkin.DeviceID) { j.revoke = id },
+		answer: func(_ *shard.Shard, _ checkin.DeviceID, r *result) (struct{}, error) { return struct{}{}, r.Err },
+	}
+	disownCall = call[checkin.DeviceID, struct{}]{
+		method: "shard/disown",
+		submit: func(j *job, id checkin.DeviceID) {
+			j.revoke = id
+			j.disown = true
+		},
+		answer: revokeCall.answer,
+	}
+	suspendCall = call[shard.Suspension, struct{}]{
+		method: "shard/suspend",
+		submit: func(j *job, order shard.Suspension) { j.suspension = order },
+		answer: func(_ *shard.Shard, _ shard.Suspension, r *result) (struct{}, error) { return struct{}{}, r.Err },
+	}
+	suspectsCall = call[int, []shard.Device]{
+		method: "shard/suspects",
+		answer: func(s *shard.Shard, limit int, _ *result) ([]shard.Device, error) { return s.Suspects(limit), nil },
+	}
+	deviceCall = call[checkin.DeviceID, shard.Device]{
+		method: "shard/device",
+		answer: func(s *shard.Shard, id checkin.DeviceID, _ *result) (shard.Device, error) { return s.Device(id) },
+	}
+	membersCall = call[page, []shard.Device]{
+		method: "shard/members",
+		answer: func(s *shard.Shard, p page, _ *result) ([]shard.Device, error) {
+			return s.Devices(p.After, p.Limit), nil
+		},
+	}
+)
+
+// fromFleetLeader guards a call that changes the roster. The fleet group's leader
+// checks and audits every such change, so no other node has cause to ask.
+func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]byte, error)) func(context.Context, *seat, []byte) ([]byte, error) {
+	return func(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+		if leader, ok := k.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
+			return nil, errors.New("only the fleet group's leader may ask that of a shard")
+		}
+		return serve(ctx, s, request)
+	}
+}
+
+func (k *Keeper) handleCalls() {
+	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
+		methodCheckIn:       serveCheckIn,
+		methodExtract:       serveExtract,
+		methodExpiring:      serveExpiring,
+		methodPublicKeys:    servePublicKeys,
+		summaryCall.method:  summaryCall.serve,
+		enrollCall.method:   k.fromFleetLeader(enrollCall.serve),
+		vetCall.method:      vetCall.serve,
+		revokeCall.method:   k.fromFleetLeader(revokeCall.serve),
+		suspendCall.method:  k.fromFleetLeader(suspendCall.serve),
+		disownCall.method:   k.fromFleetLeader(disownCall.serve),
+		suspectsCall.method: suspectsCall.serve,
+		deviceCall.method:   deviceCall.serve,
+		membersCall.method:  membersCall.serve,
+	} {
+		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
+			s := k.seat(shard.ID(id))
+			if s == nil {
+				return nil, multiraft.ErrNotLeader
+			}
+			return serve(ctx, s, request)
+		})
+	}
+}
+
+// A call puts a question to a shard's leader, which commits an entry and then answers.
+type call[Q, A any] struct {
+	method string
+	submit func(*job, Q) // nil if any entry will do
+	answer func(*shard.Shard, Q, *result) (A, error)
+}
+
+// A response carries a refusal so that errors.Is still knows it on the other side.
+type response[A any] struct {
+	Answer      A
+	Refusal     string
+	NotEnrolled bool
+}
+
+type refusal struct {
+	text string
+	kind error
+}
+
+func (r refusal) Error() string { return r.text }
+func (r refusal) Unwrap() error { return r.kind }
+
+func (c call[Q, A]) ask(ctx context.Context, k *Keeper, id shard.ID, question Q) (A, error) {
+	var r response[A]
+	body, err := cbor.Marshal(question)
+	if err == nil {
+		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), c.method, body)
+	}
+	if err == nil {
+		err = cbor.Unmarshal(body, &r)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("shard %d: %w", id, err)
+	case r.NotEnrolled:
+		err = shard.ErrNotEnrolled
+	case r.Refusal != "":
+		err = refusal{text: r.Refusal, kind: shard.ErrRefused}
+	}
+	return r.Answer, err
+}
+
+func (c call[Q, A]) serve(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+	var question Q
+	if err := cbor.Unmarshal(request, &question); err != nil {
+		return nil, err
+	}
+	var j job
+	if c.submit != nil {
+		c.submit(&j, question)
+	}
+	if err := s.do(ctx, &j); err != nil {
+		return nil, err
+	}
+	var r response[A]
+	var refused error
+	if err := s.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) }); err != nil {
+		return nil, err
+	}
+	if refused != nil {
+		r.Refusal, r.NotEnrolled = refused.Error(), errors.Is(refused, shard.ErrNotEnrolled)
+	}
+	return cbor.Marshal(r)
+}

@@ -1,0 +1,129 @@
+// Package shardserver is the shell around the shards. On the node that leads one, it
+// gathers what is asked of the shard into stamped log entries; on any node, it
+// carries a question to that leader.
+package shardserver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+)
+
+// Config is a Keeper's world.
+type Config struct {
+	Mesh    *mesh.Mesh
+	Host    *multiraft.Host
+	Archive *archive.Archive
+	Clock   clock.Clock
+	// Topology and Orders return the newest that the node knows.
+	Topology func() topology.Topology
+	Orders   func(shard.ID) shard.Orders
+	// Expiry, unless nil, says which of a shard's blocks may be deleted.
+	Expiry func(shard.ID) shard.Expiry
+	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
+	Barred func() []checkin.DeviceID
+}
+
+// A Keeper serves one node. It is safe for concurrent use.
+type Keeper struct {
+	cfg  Config
+	news news
+
+	entries, checkIns, turnedAway atomic.Uint64
+
+	mu    sync.Mutex
+	seats map[shard.ID]*seat
+
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// Stats are counts since the node started, of its work as a leader.
+type Stats struct {
+	Entries  uint64 // committed
+	CheckIns uint64 // in those entries
+	// TurnedAway counts calls that found a shard's queue full.
+	TurnedAway uint64
+}
+
+// New returns a keeper that holds no seats yet.
+func New(cfg Config) *Keeper {
+	k := &Keeper{cfg: cfg, seats: map[shard.ID]*seat{}, news: news{heard: map[shard.ID]*bulletin{}}}
+	k.ctx, k.stop = context.WithCancel(context.Background())
+	k.handleCalls()
+	cfg.Mesh.Handle(methodNews, k.tellNews)
+	k.tasks.Go(k.gatherNews)
+	if cfg.Expiry != nil {
+		k.tasks.Go(k.prune)
+	}
+	return k
+}
+
+// Open takes up this node's seat in a shard's group.
+func (k *Keeper) Open(id shard.ID) error {
+	shelf, leads := k.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
+	newMachine := func() multiraft.Machine { return &machine{state: shard.New(id), leads: leads} }
+	group, err := k.cfg.Host.Open(topology.GroupID(id), newMachine, shelf)
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", id, err)
+	}
+	ctx, leave := context.WithCancel(k.ctx)
+	s := &seat{k: k, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.seats[id] = s
+	k.tasks.Go(s.run)
+	return nil
+}
+
+// Release gives up a seat, and leaves its files as they are.
+func (k *Keeper) Release(id shard.ID) {
+	k.mu.Lock()
+	s := k.seats[id]
+	delete(k.seats, id)
+	k.mu.Unlock()
+	if s != nil {
+		s.leave()
+		k.cfg.Host.Close(topology.GroupID(id))
+	}
+}
+
+// Close gives up every seat.
+func (k *Keeper) Close() {
+	k.stop()
+	for _, s := range k.held() {
+		k.Release(s.id)
+	}
+	k.tasks.Wait()
+}
+
+// Stats returns the counts so far.
+func (k *Keeper) Stats() Stats {
+	return Stats{Entries: k.entries.Load(), CheckIns: k.checkIns.Load(), TurnedAway: k.turnedAway.Load()}
+}
+
+func (k *Keeper) held() []*seat {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	seats := make([]*seat, 0, len(k.seats))
+	for _, s := range k.seats {
+		seats = append(seats, s)
+	}
+	return seats
+}
+
+func (k *Keeper) seat(id shard.ID) *seat {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.seats[id]
+}

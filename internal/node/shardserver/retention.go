@@ -1,0 +1,118 @@
+package shardserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
+)
+
+const (
+	methodExpiring = "shard/expiring"
+
+	// pruneInterval is how often a node deletes what has expired.
+	pruneInterval = 15 * time.Second
+)
+
+// An ExpiringQuery asks for the blocks that keeping nothing from before a time
+// would delete, beyond those that have expired already.
+type ExpiringQuery struct {
+	Before  unit.UTC
+	Through uint64
+	Expired shard.Expiry
+	// Needed, if set, is a minute that must be kept as well.
+	Needed *int64
+	// After leaves out the blocks up to this log entry, which earlier pages had.
+	After uint64
+}
+
+// Expiring is a page of the answer to an ExpiringQuery.
+type Expiring struct {
+	Expiry shard.Expiry
+	Blocks []archive.Block
+	// More, unless zero, is the After of the next page.
+	More uint64
+}
+
+// Expiring returns a page of blocks that are to be exported before they are deleted.
+func (k *Keeper) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (page Expiring, err error) {
+	body, err := cbor.Marshal(q)
+	if err == nil {
+		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExpiring, body)
+	}
+	if err == nil {
+		err = cbor.Unmarshal(body, &page)
+	}
+	return page, err
+}
+
+func serveExpiring(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+	var q ExpiringQuery
+	if err := cbor.Unmarshal(request, &q); err != nil {
+		return nil, err
+	}
+	var barrier job
+	if err := s.do(ctx, &barrier); err != nil {
+		return nil, err
+	}
+	if applied := barrier.result.summary.Index; q.Through > applied {
+		return nil, fmt.Errorf("the log ends at entry %d, not %d: plan the export again", applied, q.Through)
+	}
+	var answer Expiring
+	if err := s.read(ctx, func(state *shard.Shard) { answer.Expiry = state.Expiry(q.Before, q.Through) }); err != nil {
+		return nil, err
+	}
+	if q.Needed != nil {
+		answer.Expiry.Dated = min(answer.Expiry.Dated, *q.Needed)
+		answer.Expiry.Vague = min(answer.Expiry.Vague, shard.VagueMinutes+*q.Needed)
+	}
+	var page shard.Page
+	expiring, expired := answer.Expiry.Minutes(), q.Expired.Minutes()
+	err := s.shelf.Find(expiring, q.After, q.Through, func(b archive.Block) error {
+		if len(answer.Blocks) == MaxPage {
+			page.More = b.Index - 1
+			return shard.ErrPageFull
+		}
+		if err := page.Add(b.Index, b.Data); err != nil {
+			return err
+		}
+		// What has expired already is left out, whether or not this seat has deleted it yet.
+		if b.Within(expiring) && (b.Index > q.Expired.Through || !b.Within(expired)) {
+			answer.Blocks = append(answer.Blocks, archive.Block{Index: b.Index, Data: bytes.Clone(b.Data)})
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, shard.ErrPageFull) {
+		return nil, err
+	}
+	answer.More = page.More
+	return cbor.Marshal(answer)
+}
+
+// prune deletes expired blocks from each seat's shelf. It goes by the charter, so
+// a node that was away, or was refilled by one that had not pruned yet, catches up.
+//
+// It acts on the expiry that it saw one interval ago. By then the shard's leader
+// has it too, and leaves those blocks out of the seats' comparison.
+func (k *Keeper) prune() {
+	seen := map[shard.ID]shard.Expiry{}
+	for clock.Sleep(k.ctx, pruneInterval) {
+		for _, s := range k.held() {
+			expiry := seen[s.id]
+			seen[s.id] = k.cfg.Expiry(s.id)
+			if expiry.Through != 0 {
+				// A failure of the disk stops the node, and any other can wait for the next round.
+				_, _ = s.shelf.Prune(k.ctx, expiry.Minutes(), expiry.Through)
+			}
+		}
+	}
+}

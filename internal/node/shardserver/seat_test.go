@@ -1,0 +1,131 @@
+package shardserver
+
+import (
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh/meshtest"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
+)
+
+const theShard shard.ID = 1
+
+// A cluster is one shard on five nodes, in virtual time. Nothing takes any time but a log's sync.
+type cluster struct {
+	t    *testing.T
+	door *Keeper
+	sync atomic.Int64
+}
+
+// startCluster opens the shard, and waits for its leader.
+func startCluster(t *testing.T) *cluster {
+	c, meshes := &cluster{t: t}, meshtest.NewCluster(t, topology.Voters)
+	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
+	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
+	for _, node := range meshes.Nodes {
+		c.door = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
+	}
+	time.Sleep(10 * time.Second) // for the census and an election
+	return c
+}
+
+func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout func() topology.Topology) *Keeper {
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".wal") {
+			time.Sleep(time.Duration(c.sync.Load()))
+		}
+		return nil
+	}))
+	fatal := func(err error) { c.t.Error(err) }
+	storage := multiraft.Storage{FS: disk, Dir: "raft"}
+	c.must(storage.Seed(topology.GroupID(theShard)))
+	history, err := archive.Open(disk, "history", fatal)
+	c.must(err)
+	mesh, clock := meshes.Mesh(id), meshes.Clock(id)
+	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
+	k := New(Config{
+		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
+		Orders: func(shard.ID) shard.Orders { return shard.Orders{} },
+	})
+	c.t.Cleanup(func() {
+		k.Close()
+		host.Shutdown()
+		c.must(history.Close())
+	})
+	c.must(k.Open(theShard))
+	return k
+}
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// ask sends a batch, and returns how long its answer took.
+func (c *cluster) ask() time.Duration {
+	began := time.Now()
+	if _, err := c.door.CheckIn(c.t.Context(), theShard, nil); err != nil {
+		c.t.Error(err)
+	}
+	return time.Since(began)
+}
+
+func TestEntriesKeepTheirDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.ask()
+		for range 5 {
+			if got, want := c.ask(), storm.CommitDelay(0)+storm.GatherWait; got != want {
+				t.Errorf("entries were %v apart; want %v", got, want)
+			}
+		}
+	})
+}
+
+func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
+	for commit, wait := range map[time.Duration]time.Duration{400 * time.Millisecond: 50 * time.Millisecond, 2 * time.Second: shard.Beat} {
+		synctest.Test(t, func(t *testing.T) {
+			const turnaround = 20 * time.Millisecond
+			c := startCluster(t)
+			c.ask()
+			c.sync.Store(int64(commit))
+			var other sync.WaitGroup
+			other.Go(func() {
+				time.Sleep(commit / 2)
+				c.ask() // which is ready as soon as the first commit ends
+			})
+			c.ask()
+			time.Sleep(turnaround)
+			if got, want := c.ask(), wait-turnaround+storm.GatherWait+commit; got != want {
+				t.Errorf("with commits of %v, its next batch took %v; want %v", commit, got, want)
+			}
+			other.Wait()
+			c.sync.Store(0)
+		})
+	}
+}
+
+func TestAnEntryIsBounded(t *testing.T) {
+	const size = 128 << 10
+	s, j := seat{jobs: make(chan *job, maxJobs)}, &job{batch: make(shard.Batch, size)}
+	for range maxJobs {
+		s.jobs <- j
+	}
+	if got := size * len(s.collect([]*job{j})); got != storm.MaxEntry {
+		t.Errorf("an entry took %d bytes; want %d", got, storm.MaxEntry)
+	}
+}

@@ -1,0 +1,51 @@
+package shardserver
+
+import (
+	"cmp"
+	"slices"
+
+	"prearm/internal/core/ledger"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// calm returns the freshest word of calm that enough of the fleet stands behind.
+// Frequency is the same across the grid, so a shard that cannot hear its own
+// devices can still learn that they are not held in a response.
+//
+// A small shard may be in liars' hands. So the word must come from shards that
+// have a quarter of the devices being heard, and a tenth of all that are enrolled.
+func (n *news) calm(now unit.Instant) ledger.Calm {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	type word struct {
+		ledger.Calm
+		devices int
+	}
+	var words []word
+	var heard, enrolled int
+	for _, b := range n.heard {
+		enrolled += b.Enrolled
+		age := now.Sub(b.stamped)
+		if b.Silent || age > newsLife {
+			continue
+		}
+		heard += b.Present
+		if b.Calm.For > 0 && b.Calm.Age < plan.QuietAfter {
+			words = append(words, word{ledger.Calm{Age: b.Calm.Age + age + plan.Drift(age), For: b.Calm.For}, b.Present})
+		}
+	}
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.Age, b.Age) })
+	behind, length := 0, plan.QuietAfter
+	for _, w := range words {
+		behind += w.devices
+		length = min(length, w.For)
+		if 4*behind > heard && 10*behind >= enrolled {
+			return ledger.Calm{Age: w.Age, For: length}
+		}
+	}
+	return ledger.Calm{}
+}
+
+// Time returns cluster time, or zero if the node does not know it yet.
+func (k *Keeper) Time() unit.UTC { return k.cfg.Mesh.Time() }

@@ -1,0 +1,61 @@
+package shardserver
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/ledger"
+	"prearm/internal/core/shard"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// The rest of this package is exercised by whole clusters, in sim/virtual.
+
+func TestWhoseWordOfCalmIsTaken(t *testing.T) {
+	const start = unit.Instant(time.Hour)
+	fresh := ledger.Calm{Age: time.Second, For: plan.QuietAfter}
+	older := ledger.Calm{Age: 3 * time.Second, For: 10 * time.Second}
+	voice := func(devices int, word ledger.Calm) shard.Summary {
+		return shard.Summary{Enrolled: devices, Present: devices, Calm: word}
+	}
+	cut := func(devices int) shard.Summary {
+		return shard.Summary{Enrolled: devices, Present: devices, Silent: true}
+	}
+	for name, c := range map[string]struct {
+		shards []shard.Summary
+		after  time.Duration
+		want   ledger.Calm
+	}{
+		"a large shard":             {shards: []shard.Summary{voice(300, fresh), voice(700, ledger.Calm{})}, want: fresh},
+		"a small shard":             {shards: []shard.Summary{voice(200, fresh), voice(800, ledger.Calm{})}},
+		"two together":              {shards: []shard.Summary{voice(200, fresh), voice(800, older)}, want: older},
+		"the only one that is left": {shards: []shard.Summary{voice(200, fresh), cut(800)}, want: fresh},
+		"a handful that is left":    {shards: []shard.Summary{voice(20, fresh), cut(980)}},
+		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
+		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsLife + 1},
+	} {
+		n := news{heard: map[shard.ID]*bulletin{}}
+		for i, summary := range c.shards {
+			summary.Shard, summary.Index = shard.ID(i+1), 1
+			n.note(summary, start)
+		}
+		got := n.calm(start.Add(c.after))
+		if got.For != c.want.For || got.Age < c.want.Age || got.Age > c.want.Age+time.Millisecond {
+			t.Errorf("%s: the word is %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
+	n := news{heard: map[shard.ID]*bulletin{}}
+	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 5}, {Lender: 3, Borrower: 2, Lent: 7}}
+	n.note(shard.Summary{Shard: 2, Index: 9, Appetite: 100, Loans: loans}, 0)
+	n.note(shard.Summary{Shard: 2, Index: 8, Appetite: 900}, 0)
+	if got := n.neighbours(1, 0); len(got) != 1 || got[0].Appetite != 100 || len(got[0].Loans) != 1 {
+		t.Errorf("shard 1 is told %+v", got)
+	}
+	if got := n.neighbours(1, unit.Instant(newsLife+1)); got[0].Appetite != 0 || len(got[0].Loans) != 1 {
+		t.Errorf("after a silence it is told %+v", got)
+	}
+}

@@ -1,0 +1,186 @@
+package multihost
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"prearm/internal/sim/history"
+	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
+)
+
+const (
+	// uploadsAtOnce bounds open files. The other uploads wait their turn.
+	uploadsAtOnce = 32
+	// uploadPatience frees the turn of a sender that has stalled.
+	uploadPatience = 5 * time.Minute
+)
+
+// CollectorConfig describes a run to its collector.
+type CollectorConfig struct {
+	Scenario *scenario.Scenario
+	Hosts    int
+	Secret   string
+	// Now is the clock that dates the run.
+	Now func() history.Time
+	Dir history.Dir
+	// Quota is the most bytes that all uploads together may write.
+	Quota int64
+}
+
+// A Collector serves one run.
+type Collector struct {
+	config   CollectorConfig
+	briefing briefing
+	server   *http.Server
+	turns    chan struct{}
+	zero     atomic.Int64
+	settled  atomic.Bool
+	written  atomic.Int64
+}
+
+// Collect serves on the listener until Close.
+func Collect(listener net.Listener, config CollectorConfig) (*Collector, error) {
+	text, err := config.Scenario.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	secure, err := mutualTLS(config.Secret)
+	if err != nil {
+		return nil, err
+	}
+	c := &Collector{config: config, briefing: briefing{string(text), config.Hosts}, turns: make(chan struct{}, uploadsAtOnce)}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /briefing", func(w http.ResponseWriter, _ *http.Request) { answer(w, c.briefing) })
+	routes.HandleFunc("GET /time", func(w http.ResponseWriter, _ *http.Request) {
+		answer(w, reading{Now: config.Now(), Zero: history.Time(c.zero.Load()), Settled: c.settled.Load()})
+	})
+	routes.HandleFunc("PUT /history/{name}", c.receive)
+	c.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = c.server.Serve(tls.NewListener(listener, secure)) }() // Await says who never got through
+	return c, nil
+}
+
+// answer leaves it to the asker to notice a broken connection.
+func answer(w http.ResponseWriter, v any) { _ = json.NewEncoder(w).Encode(v) }
+
+// Close stops serving, once the uploads under way have been answered.
+func (c *Collector) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	if c.server.Shutdown(ctx) != nil {
+		c.server.Close()
+	}
+}
+
+// Begin announces time zero.
+func (c *Collector) Begin(zero history.Time) { c.zero.Store(int64(zero)) }
+
+// Settle announces that the nodes are no longer needed.
+func (c *Collector) Settle() { c.settled.Store(true) }
+
+var historyFile = regexp.MustCompile(`^(?:lane-(\d{4})-\d{3}\.bin|host-(\d{4})\.json|disk-(\d{4})\.bin)$`)
+
+// expects reports whether one of the run's hosts or nodes writes such a file.
+func (c *Collector) expects(name string) bool {
+	match := historyFile.FindStringSubmatch(name)
+	if match == nil {
+		return false
+	}
+	if host, err := strconv.Atoi(match[1] + match[2]); err == nil {
+		return host < c.config.Hosts
+	}
+	node, err := strconv.Atoi(match[3])
+	return err == nil && node < c.config.Scenario.Cluster.Nodes
+}
+
+func (c *Collector) receive(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("name")
+	if !c.expects(name) || r.ContentLength < 0 {
+		http.Error(w, fmt.Sprintf("%q is not a file of this run's history, of known length", name), http.StatusBadRequest)
+		return
+	}
+	if r.ContentLength > c.config.Quota || !c.reserve(r.ContentLength) {
+		http.Error(w, "the histories are over the observer's --quota", http.StatusRequestEntityTooLarge)
+		return
+	}
+	c.turns <- struct{}{}
+	defer func() { <-c.turns }()
+	err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadPatience))
+	if err == nil {
+		err = store(string(c.config.Dir), name, r.Body)
+	}
+	if err != nil {
+		c.written.Add(-r.ContentLength)
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	}
+}
+
+func (c *Collector) reserve(bytes int64) bool {
+	if c.written.Add(bytes) > c.config.Quota {
+		c.written.Add(-bytes)
+		return false
+	}
+	return true
+}
+
+// store gives the file its name only once it is whole.
+func store(dir, name string, content io.Reader) error {
+	file, err := os.CreateTemp(dir, ".upload-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = io.Copy(file, content)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), filepath.Join(dir, name))
+}
+
+// AwaitHosts returns once every host has sent all of its history.
+func (c *Collector) AwaitHosts(ctx context.Context) error {
+	return c.await(ctx, "host", hostFile, c.config.Hosts)
+}
+
+// AwaitDisks returns once it is known what every node's disk holds.
+func (c *Collector) AwaitDisks(ctx context.Context) error {
+	return c.await(ctx, "node", diskFile, c.config.Scenario.Cluster.Nodes)
+}
+
+// The names that package history gives.
+const (
+	laneFiles = "lane-%04d-*.bin"
+	hostFile  = "host-%04d.json"
+	diskFile  = "disk-%04d.bin"
+)
+
+func (c *Collector) await(ctx context.Context, sender, format string, count int) error {
+	for {
+		var missing []int
+		for i := range count {
+			if _, err := os.Stat(filepath.Join(string(c.config.Dir), fmt.Sprintf(format, i))); err != nil {
+				missing = append(missing, i)
+			}
+		}
+		if len(missing) == 0 {
+			return nil
+		}
+		if !clock.Sleep(ctx, 250*time.Millisecond) {
+			return fmt.Errorf("%d of %d %ss have not sent their history, among them %v: %w", len(missing), count, sender, missing[:min(10, len(missing))], context.Cause(ctx))
+		}
+	}
+}

@@ -1,0 +1,60 @@
+// Package clock is where the shells read the time. The cores never do.
+package clock
+
+import (
+	"context"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// A Clock gives a machine's two times.
+type Clock interface {
+	// Now never goes back, and keeps counting while the machine is suspended.
+	Now() unit.Instant
+	// Wall is the machine's idea of UTC, which may jump.
+	Wall() time.Time
+}
+
+// System is this machine's clock.
+type System struct{}
+
+// Wall implements Clock.
+func (System) Wall() time.Time { return time.Now() }
+
+// Runtime is the Go runtime's clock, which testing/synctest makes virtual.
+type Runtime struct{ start time.Time }
+
+// NewRuntime returns a clock that reads one second now, so that no reading is zero.
+func NewRuntime() Runtime { return Runtime{start: time.Now().Add(-time.Second)} }
+
+// Now implements Clock.
+func (r Runtime) Now() unit.Instant { return unit.Instant(time.Since(r.start)) }
+
+// Wall implements Clock.
+func (Runtime) Wall() time.Time { return time.Now() }
+
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		// In virtual time, timers that are born due crash Go's race detector.
+		return ctx.Err() == nil
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// InStep returns a ticker that ticks when c's wall clock reads a multiple of
+// period, and waits for the first such moment. A cluster's chores then fall
+// together, and one wake-up serves them all. A wrong wall clock costs only that.
+func InStep(ctx context.Context, c Clock, period time.Duration) *time.Ticker {
+	wall := c.Wall()
+	Sleep(ctx, wall.Truncate(period).Add(period).Sub(wall))
+	return time.NewTicker(period)
+}

@@ -1,0 +1,31 @@
+package clock
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"prearm/protocol/unit"
+)
+
+// Now reads CLOCK_BOOTTIME. The runtime's clock stops during suspend, which
+// would stretch a lease. This costs a system call, so read it once a batch.
+func (System) Now() unit.Instant {
+	var t unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
+		panic("clock: CLOCK_BOOTTIME: " + err.Error())
+	}
+	return unit.Instant(t.Nano())
+}
+
+// Boot names the clock that [System.Now] reads, which lasts until the machine
+// reboots. It returns nil if the kernel does not say.
+func Boot() []byte {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil
+	}
+	// A container's clock may be offset from its host's. An older kernel has no such file, and no offsets.
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	return append(id, offsets...)
+}

@@ -1,0 +1,172 @@
+// Package checkin is the only exchange between a device and the cluster, the
+// same in calm and in a storm. docs/protocol.md gives its bytes.
+package checkin
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Limits that keep a check-in inside one unfragmented datagram.
+const (
+	MaxBody        = 1100 // bytes of an encoded request or reply
+	MaxReports     = 8    // in one request
+	MaxBreakpoints = 64   // in one report
+	MaxWatts       = unit.Megawatt
+	MaxHeldFor     = time.Hour
+)
+
+// A Number orders one device's requests: its boot count over a sequence.
+type Number uint64
+
+// NewNumber returns the number of the given request of the given boot.
+func NewNumber(boot, sequence uint32) Number { return Number(boot)<<32 | Number(sequence) }
+
+// Boot returns the boot count.
+func (n Number) Boot() uint32 { return uint32(n >> 32) }
+
+// A Nonce is drawn at random at each boot. A disk that was put back from an old
+// copy repeats boot counts and report numbers, but never a nonce.
+type Nonce uint32
+
+// A Request tells the cluster a device's state. The device takes the reply to
+// its newest request and no other, which is why a ledger need remember only
+// two plans for it.
+type Request struct {
+	Number Number
+	// Nonce is the boot's, or zero. It is sent until the boot has had a reply, and
+	// after a request has gone unanswered. Only a request with a nonce is told
+	// that its number cannot be used: any other is taken for a late copy.
+	Nonce Nonce
+
+	// AckOnly asks for the held plan to be recorded, and for no grant.
+	AckOnly bool
+	// Frozen says that an activation is running. The device then takes no curve
+	// but Holding, unless it is Unanswered.
+	Frozen bool
+	// Unanswered says that the running activation has had no response yet, so the
+	// device may still take a share.
+	Unanswered bool
+	// AskDoors asks where the cluster is to be reached now.
+	AskDoors bool
+
+	// Offer is what the device could hold for the sustain time, were it to
+	// start at the end of a new lease. A switched load offers all or nothing.
+	Offer unit.Watts
+
+	// Version is the newest plan that the device has taken and synced, expired
+	// or not. Naming it is the acknowledgement.
+	Version plan.Version
+	// Curve is that plan's curve and Left the rest of its lease. Both are zero
+	// once the lease has ended or a reboot has voided it.
+	Curve plan.Curve
+	Left  time.Duration
+
+	// Holding is the plan's curve under which a response is still running or
+	// load is not yet restored. A fallback's is not stated.
+	Holding plan.Curve
+
+	// Reports are the oldest that are not yet saved, in order.
+	Reports []Report
+
+	// Calm is how long the grid has been calm, in whole seconds up to plan.QuietAfter,
+	// or zero. Calm begins with plan.ReleasedAfter above plan.Release, and ends under plan.Near.
+	Calm time.Duration
+	// HeldFor dates Calm, and is sent only with it: the time from taking the plan
+	// named by Version until the latest reading.
+	HeldFor time.Duration
+}
+
+// Answered reports whether the running activation has had its one response,
+// which may have ended since.
+func (q *Request) Answered() bool { return q.Frozen && !q.Unanswered }
+
+// A Reply answers one request. All that it says is committed.
+type Reply struct {
+	Number Number
+
+	// Plan is the grant. Its version is zero if there is none.
+	Plan plan.Plan
+	// Confirm asks the device to acknowledge the grant at once.
+	Confirm bool
+	// Recorded is the version whose acknowledgement the ledger now holds.
+	Recorded plan.Version
+	// Saved says that the request's reports up to this one are on three disks. It
+	// says nothing of any report that the request did not carry.
+	Saved ReportNumber
+	// LastReport, in answer to a nonce, is the number after which to go on counting reports.
+	LastReport ReportNumber
+	// Restart, unless zero, says that the request was not served, because its
+	// number has been used or is too high. It is the boot count to go on with.
+	Restart uint32
+
+	// Time is the cluster's time at a moment between request and reply, and Era its era.
+	Time unit.UTC
+	Era  Era
+	// Next is when to come back, if there is no news before.
+	Next time.Duration
+	// Resend is how long to wait for a reply before a request's first resend.
+	Resend time.Duration
+
+	// Renew asks the device to fetch a new traffic key. The old one stays good for hours.
+	Renew bool
+	// Doors, unless zero, replace the nodes at which the device checks in.
+	Doors Doors
+}
+
+// A ReportNumber counts one device's activations, from 1, across reboots.
+type ReportNumber uint64
+
+// A ReportID tells one device's reports apart. Copies of a report have the same.
+type ReportID struct {
+	Nonce  Nonce
+	Number ReportNumber
+}
+
+// A Report is a device's account of one activation.
+type Report struct {
+	// Nonce is that of the boot in which the activation began.
+	Nonce  Nonce
+	Number ReportNumber
+
+	// Version is the plan that was used, or zero for the fallback.
+	Version plan.Version
+	Curve   plan.Curve
+
+	// Baseline is what the equipment drew before the crossing; negative if it exported.
+	Baseline unit.Watts
+	// Crossing is when the activation began, or zero if it could not be dated.
+	Crossing unit.UTC
+	Dating   Dating
+	// Depth is how far below plan.Trigger the lowest reading was; zero if unknown.
+	Depth unit.Millihertz
+	// LateStart says that the dip may have begun before the device could see it,
+	// and EarlyEnd that the device lost its power or its sensor before the release.
+	LateStart, EarlyEnd bool
+	// PowerLost says that an early end was not for want of readings, so the dip lasted for all of Duration.
+	PowerLost bool
+	// ToFull runs from crossing the curve's own threshold until the equipment
+	// delivered what was owed. It is zero if nothing was owed, or delivered.
+	ToFull time.Duration
+	// Duration runs from the crossing to the end of the activation.
+	Duration time.Duration
+	// Energy is what was delivered, against the baseline, within Duration.
+	Energy unit.Joules
+	// Power is the delivery against the baseline, as points in order of time
+	// to be joined by straight lines. Before the first it is zero.
+	Power []Breakpoint
+}
+
+// ID returns the report's identity.
+func (r *Report) ID() ReportID { return ReportID{Nonce: r.Nonce, Number: r.Number} }
+
+// OnFallback reports whether the device acted without a valid plan.
+func (r *Report) OnFallback() bool { return r.Version == 0 }
+
+// A Breakpoint is one corner of a report's power.
+type Breakpoint struct {
+	After time.Duration // since the crossing
+	Watts unit.Watts
+}

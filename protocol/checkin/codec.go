@@ -1,0 +1,205 @@
+package checkin
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// format opens every body, so that a later one can be told apart.
+const format = 2
+
+// lineForm stands for plan.Line where a step's level would be.
+const lineForm = uint64(plan.Deepest) + 1
+
+// MaxVersion is the highest version that a request can name.
+const MaxVersion plan.Version = maxCount
+
+// Versions and times are bounded so that no arithmetic on them can overflow.
+const (
+	maxCount = 1<<53 - 1
+	maxUTC   = 1 << 43
+)
+
+// Append appends the encoded request to b.
+func (q *Request) Append(b []byte) []byte {
+	b = appendNumber(append(b, format), q.Number)
+	b = wire.Flags(b, q.AckOnly, q.Frozen, q.Unanswered, q.AskDoors)
+	b = wire.Uint(b, q.Offer)
+	b = wire.Uint(b, q.Version)
+	b = AppendCurve(b, q.Curve)
+	b = wire.Millis(b, q.Left)
+	b = AppendCurve(b, q.Holding)
+	b = wire.Uint(b, len(q.Reports))
+	for i := range q.Reports {
+		b = q.Reports[i].Append(b)
+	}
+	return q.appendOptions(b)
+}
+
+// Decode replaces q with the request in body, reusing the memory of q's reports.
+func (q *Request) Decode(body []byte) error {
+	r := wire.NewReader(body)
+	if r.Uint() != format || len(body) > MaxBody {
+		r.Fail()
+	}
+	q.Number = readNumber(&r)
+	r.Flags(&q.AckOnly, &q.Frozen, &q.Unanswered, &q.AskDoors)
+	q.Offer = unit.Watts(r.UpTo(uint64(MaxWatts)))
+	q.Version = plan.Version(r.UpTo(maxCount))
+	q.Curve = ReadCurve(&r)
+	q.Left = r.Millis()
+	q.Holding = ReadCurve(&r)
+	n := int(r.UpTo(MaxReports))
+	q.Reports = slices.Grow(q.Reports[:0], n)[:n]
+	var last ReportNumber
+	for i := range q.Reports {
+		q.Reports[i].Read(&r)
+		if q.Reports[i].Number <= last {
+			r.Fail()
+		}
+		last = q.Reports[i].Number
+	}
+	q.readOptions(&r)
+	return r.End()
+}
+
+// Append appends the encoded reply to b.
+func (a *Reply) Append(b []byte) []byte {
+	b = appendNumber(append(b, format), a.Number)
+	b = wire.Flags(b, a.Confirm)
+	b = wire.Uint(b, a.Recorded)
+	b = wire.Uint(b, a.Saved)
+	b = wire.Uint(b, a.Time)
+	b = wire.Uint(b, a.Era)
+	b = wire.Millis(b, a.Next)
+	b = wire.Millis(b, a.Resend)
+	b = AppendPlan(b, a.Plan)
+	return a.appendOptions(b)
+}
+
+// Decode replaces a with the reply in body.
+func (a *Reply) Decode(body []byte) error {
+	r := wire.NewReader(body)
+	if r.Uint() != format {
+		r.Fail()
+	}
+	*a = Reply{Number: readNumber(&r)}
+	r.Flags(&a.Confirm)
+	a.Recorded = plan.Version(r.Uint())
+	a.Saved = ReportNumber(r.Uint())
+	a.Time = unit.UTC(r.UpTo(maxUTC))
+	a.Era = Era(r.UpTo(math.MaxUint32))
+	a.Next = r.Millis()
+	a.Resend = r.Millis()
+	a.Plan = ReadPlan(&r)
+	a.readOptions(&r)
+	return r.End()
+}
+
+// Append appends the encoded report to b.
+func (p *Report) Append(b []byte) []byte {
+	b = appendNonce(b, p.Nonce)
+	b = wire.Uint(b, p.Number)
+	b = p.appendDating(b)
+	b = wire.Uint(b, p.Version)
+	b = AppendCurve(b, p.Curve)
+	b = wire.Int(b, p.Baseline)
+	b = wire.Millis(b, p.ToFull)
+	b = wire.Millis(b, p.Duration)
+	b = wire.Int(b, p.Energy)
+	b = wire.Uint(b, len(p.Power))
+	var last time.Duration
+	for _, point := range p.Power {
+		after := max(last, point.After.Truncate(time.Millisecond))
+		b = wire.Int(wire.Millis(b, after-last), point.Watts)
+		last = after
+	}
+	return b
+}
+
+// Read replaces p with the next report in r, reusing the memory of p's power.
+func (p *Report) Read(r *wire.Reader) {
+	p.Nonce = readNonce(r)
+	p.Number = ReportNumber(r.UpTo(maxCount))
+	p.readDating(r)
+	p.Version = plan.Version(r.UpTo(maxCount))
+	p.Curve = ReadCurve(r)
+	p.Baseline = unit.Watts(r.Within(int64(MaxWatts)))
+	p.ToFull = r.Millis()
+	p.Duration = r.Millis()
+	p.Energy = unit.Joules(r.Within(1 << 40))
+	n := int(r.UpTo(MaxBreakpoints))
+	p.Power = slices.Grow(p.Power[:0], n)[:n]
+	var after time.Duration
+	for i := range p.Power {
+		after += r.Millis()
+		p.Power[i] = Breakpoint{After: after, Watts: unit.Watts(r.Within(int64(MaxWatts)))}
+	}
+}
+
+// AppendPlan appends p to b. No plan takes one byte.
+func AppendPlan(b []byte, p plan.Plan) []byte {
+	if b = wire.Uint(b, p.Version); p.Version == 0 {
+		return b
+	}
+	return wire.Millis(wire.Millis(AppendCurve(b, p.Curve), p.Lease), p.Sustain)
+}
+
+// ReadPlan reads what AppendPlan wrote.
+func ReadPlan(r *wire.Reader) plan.Plan {
+	version := plan.Version(r.Uint())
+	if version == 0 {
+		return plan.Plan{}
+	}
+	return plan.Plan{Version: version, Curve: ReadCurve(r), Lease: r.Millis(), Sustain: r.Millis()}
+}
+
+// AppendCurve appends c to b. No share takes one byte.
+func AppendCurve(b []byte, c plan.Curve) []byte {
+	b = wire.Uint(b, c.Watts)
+	switch {
+	case c.Watts == 0:
+		return b
+	case c.Shape == plan.Line:
+		return wire.Uint(b, lineForm)
+	default:
+		return wire.Uint(b, c.Level)
+	}
+}
+
+// ReadCurve reads what AppendCurve wrote.
+func ReadCurve(r *wire.Reader) plan.Curve {
+	watts := unit.Watts(r.UpTo(uint64(MaxWatts)))
+	if watts == 0 {
+		return plan.Curve{}
+	}
+	form := r.UpTo(lineForm)
+	if form == lineForm {
+		return plan.Curve{Watts: watts, Shape: plan.Line}
+	}
+	return plan.Curve{Watts: watts, Level: plan.Level(form)}
+}
+
+func appendNonce(b []byte, n Nonce) []byte { return binary.BigEndian.AppendUint32(b, uint32(n)) }
+
+func readNonce(r *wire.Reader) Nonce {
+	b := r.Take(4)
+	if b == nil {
+		return 0
+	}
+	return Nonce(binary.BigEndian.Uint32(b))
+}
+
+func appendNumber(b []byte, n Number) []byte {
+	return wire.Uint(wire.Uint(b, uint32(n>>32)), uint32(n))
+}
+
+func readNumber(r *wire.Reader) Number {
+	return NewNumber(uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32)))
+}

@@ -1,0 +1,84 @@
+package checkin
+
+import (
+	"math"
+	"time"
+
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// An Era numbers a stretch over which a shard's time ran without a step. A time
+// that later proves wrong can be corrected if its era is known.
+type Era uint32
+
+// A Moment is a time as a shard told it. The zero Moment is unknown.
+type Moment struct {
+	Era  Era
+	Time unit.UTC
+}
+
+// DoubtStep is the unit in which Dating.Doubt is sent: one byte holds 1.27 s.
+const DoubtStep = 10 * time.Millisecond
+
+// MaxGap is the longest Dating.Gap that can be sent.
+const MaxGap = 49 * 24 * time.Hour
+
+// Dating is what a device knows of when an activation happened, besides its
+// best guess, Report.Crossing.
+type Dating struct {
+	// Era is that of the crossing, and Doubt the most that it can be out by.
+	// Both are zero in a report that has no crossing.
+	Era   Era
+	Doubt time.Duration
+	// NotBefore and NotAfter bound the crossing of a report that has none,
+	// because the device heard no time during that boot. Either may be unknown.
+	NotBefore, NotAfter Moment
+	// Gap is the time since the crossing of the report numbered one less, or
+	// zero. A device gives it when it knows it better than it knows the date.
+	Gap time.Duration
+}
+
+// appendDating appends the report's crossing, its dating and its shape.
+func (p *Report) appendDating(b []byte) []byte {
+	d := &p.Dating
+	b = wire.Uint(b, p.Crossing)
+	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost)
+	if p.Crossing != 0 {
+		b = wire.Uint(b, d.Era)
+		b = wire.Uint(b, (d.Doubt+DoubtStep-1)/DoubtStep)
+	} else {
+		b = d.NotAfter.Append(d.NotBefore.Append(b))
+	}
+	if d.Gap > 0 {
+		b = wire.Millis(b, max(d.Gap, time.Millisecond))
+	}
+	return wire.Uint(b, p.Depth)
+}
+
+func (p *Report) readDating(r *wire.Reader) {
+	p.Crossing = unit.UTC(r.UpTo(maxUTC))
+	var hasGap bool
+	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost)
+	d := &p.Dating
+	*d = Dating{}
+	if p.Crossing != 0 {
+		d.Era = Era(r.UpTo(math.MaxUint32))
+		d.Doubt = time.Duration(r.UpTo(math.MaxUint32)) * DoubtStep
+	} else {
+		d.NotBefore = ReadMoment(r)
+		d.NotAfter = ReadMoment(r)
+	}
+	if hasGap {
+		d.Gap = r.Millis()
+	}
+	p.Depth = unit.Millihertz(r.UpTo(math.MaxUint16))
+}
+
+// Append appends the encoded moment to b.
+func (m Moment) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, m.Era), m.Time) }
+
+// ReadMoment reads what Moment.Append wrote.
+func ReadMoment(r *wire.Reader) Moment {
+	return Moment{Era: Era(r.UpTo(math.MaxUint32)), Time: unit.UTC(r.UpTo(maxUTC))}
+}

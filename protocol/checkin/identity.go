@@ -1,0 +1,78 @@
+package checkin
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"prearm/protocol/plan"
+)
+
+// A ShardID names a slice of one region. Shards are numbered from 1.
+type ShardID uint16
+
+// A DeviceID is a device's shard in the top 16 bits, over a hash of its name.
+// So a door can route a packet without knowing who is enrolled, and enrolling
+// a name again, even after a restore, gives the same keys.
+type DeviceID uint64
+
+// Shard returns the shard that holds the device's plan.
+func (id DeviceID) Shard() ShardID { return ShardID(id >> 48) }
+
+func (id DeviceID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText writes the id in hex: JSON's numbers are too small for it.
+func (id DeviceID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *DeviceID) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 16, 64)
+	if err != nil || len(text) != 16 {
+		return fmt.Errorf("device id %q: want 16 hex digits", text)
+	}
+	*id = DeviceID(n)
+	return nil
+}
+
+// Kind is the sort of equipment that a device controls.
+type Kind uint8
+
+// The kinds of device.
+const (
+	Battery Kind = iota
+	WaterHeater
+	EVCharger
+)
+
+var kindNames = [...]string{"battery", "water_heater", "ev_charger"}
+
+// Switched reports whether the device can only shed all of its load or none.
+func (k Kind) Switched() bool { return k != Battery }
+
+func (k Kind) String() string {
+	if int(k) >= len(kindNames) {
+		return fmt.Sprintf("kind(%d)", k)
+	}
+	return kindNames[k]
+}
+
+// MarshalText writes the kind's name.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reads a kind's name.
+func (k *Kind) UnmarshalText(text []byte) error {
+	for i, name := range kindNames {
+		if name == string(text) {
+			*k = Kind(i)
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
+}
+
+// RestoreDelay returns how long after a release the device keeps its load off.
+// Ids are random, so the fleet's load comes back in a ramp. The delay is fixed
+// so that a shard knows when a home that it cannot hear is back on.
+func (id DeviceID) RestoreDelay() time.Duration {
+	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
+}

@@ -1,0 +1,147 @@
+package checkin
+
+import (
+	"math"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/wire"
+)
+
+// Options end every body, and carry what is seldom sent. Each is a tag and a
+// value with its length, in rising order of tag, and a zero tag ends the list.
+// A reader skips a tag that it does not know, so a new option needs no new format.
+type optionTag uint8
+
+const endOfOptions = 0
+
+// The options of a request.
+const (
+	optionNonce optionTag = 1
+	optionCalm  optionTag = 4
+)
+
+// HeldForUnit is the unit in which Request.HeldFor is sent.
+const HeldForUnit = 10 * time.Millisecond
+
+// The options of a reply.
+const (
+	optionRenew optionTag = 1
+	optionDoors optionTag = 2
+
+	optionRestart    optionTag = 8
+	optionLastReport optionTag = 9
+)
+
+func appendOption(b []byte, tag optionTag, value []byte) []byte {
+	return wire.Bytes(wire.Uint(b, tag), value)
+}
+
+// An optionReader takes a body's options one at a time.
+type optionReader struct {
+	body *wire.Reader
+	// tag and value are those of the option that next has moved to.
+	tag   optionTag
+	value wire.Reader
+}
+
+// next moves to the next option, and reports whether there is one. The body is
+// malformed if the last value could not be read, or the tags are out of order.
+// Bytes left unread in a value are skipped, which lets an option grow.
+func (o *optionReader) next() bool {
+	if o.value.Failed() {
+		o.body.Fail()
+	}
+	tag := optionTag(o.body.UpTo(math.MaxUint8))
+	if tag == endOfOptions {
+		return false
+	}
+	if tag <= o.tag {
+		o.body.Fail()
+		return false
+	}
+	o.tag = tag
+	o.value = wire.NewReader(o.body.Bytes())
+	return true
+}
+
+func (q *Request) appendOptions(b []byte) []byte {
+	if q.Nonce != 0 {
+		b = appendOption(b, optionNonce, appendNonce(make([]byte, 0, 4), q.Nonce))
+	}
+	if q.Calm >= time.Second {
+		value := wire.Uint(make([]byte, 0, 8), min(q.Calm, plan.QuietAfter)/time.Second)
+		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/HeldForUnit))
+	}
+	return append(b, endOfOptions)
+}
+
+func (q *Request) readOptions(r *wire.Reader) {
+	q.Nonce = 0
+	q.Calm, q.HeldFor = 0, 0
+	options := optionReader{body: r}
+	for options.next() {
+		switch options.tag {
+		case optionNonce:
+			q.Nonce = readNonce(&options.value)
+		case optionCalm:
+			q.readCalm(&options.value)
+		default: // skipped
+		}
+	}
+}
+
+func (q *Request) readCalm(r *wire.Reader) {
+	q.Calm = time.Duration(r.UpTo(uint64(plan.QuietAfter/time.Second))) * time.Second
+	if q.Calm == 0 {
+		r.Fail()
+	}
+	q.HeldFor = time.Duration(r.UpTo(uint64(MaxHeldFor/HeldForUnit))) * HeldForUnit
+}
+
+func (a *Reply) appendOptions(b []byte) []byte {
+	if a.Renew {
+		b = appendOption(b, optionRenew, nil)
+	}
+	if a.Doors != (Doors{}) {
+		b = appendOption(b, optionDoors, appendDoors(make([]byte, 0, 16), a.Doors))
+	}
+	if a.Restart != 0 {
+		b = appendOption(b, optionRestart, wire.Uint(nil, a.Restart))
+	}
+	if a.LastReport != 0 {
+		b = appendOption(b, optionLastReport, wire.Uint(nil, a.LastReport))
+	}
+	return append(b, endOfOptions)
+}
+
+func (a *Reply) readOptions(r *wire.Reader) {
+	options := optionReader{body: r}
+	for options.next() {
+		switch options.tag {
+		case optionRenew:
+			a.Renew = true
+		case optionDoors:
+			a.Doors = readDoors(&options.value)
+		case optionRestart:
+			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
+		case optionLastReport:
+			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
+		default: // skipped
+		}
+	}
+}
+
+func appendDoors(b []byte, doors Doors) []byte {
+	for _, node := range doors {
+		b = wire.Uint(b, node)
+	}
+	return b
+}
+
+func readDoors(r *wire.Reader) (doors Doors) {
+	for i := range doors {
+		doors[i] = uint16(r.UpTo(math.MaxUint16))
+	}
+	return doors
+}

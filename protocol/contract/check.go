@@ -1,0 +1,122 @@
+package contract
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// Bounds on terms that can be kept.
+const (
+	// MinLease outlasts an election and a resend, so a failover lapses no plan.
+	MinLease = 5 * time.Second
+	// MaxLease bounds how long a plan that cannot be recalled stays in force.
+	MaxLease   = time.Hour
+	MinCheckIn = 500 * time.Millisecond
+	MinSustain = time.Second
+	MaxSustain = 4 * time.Hour
+	// MaxShare is far above any reserve, and keeps sums far from overflow.
+	MaxShare = 100_000 * unit.Megawatt
+
+	// DefaultFallback leaves room for a share to be halved later.
+	DefaultFallback = 10
+	// DefaultCover is what any local network is taken to bear. MaxCover is ten times a share.
+	DefaultCover, MaxCover = 25, 1000
+)
+
+// NewTerms returns terms with the usual check-in period and fallback.
+func NewTerms(product Product, lease, sustain time.Duration) Terms {
+	checkIn := (lease / 6).Truncate(time.Millisecond)
+	return Terms{Product: product, Lease: lease, CheckIn: checkIn, Sustain: sustain, Fallback: DefaultFallback}
+}
+
+// Check says why the terms cannot be safe, if they cannot.
+func (t Terms) Check() error {
+	switch {
+	case t.Product > Droop:
+		return errors.New("unknown product: use static or droop")
+	case t.Lease < MinLease:
+		return fmt.Errorf("a lease of %v could run out during one failover: use %v or more", t.Lease, MinLease)
+	case t.Lease > MaxLease:
+		return fmt.Errorf("a lease of %v leaves plans that cannot be recalled for too long: use %v or less", t.Lease, MaxLease)
+	case t.CheckIn > t.Lease/4:
+		return fmt.Errorf("with a check-in every %v, a few lost packets would end a lease of %v: use %v or less", t.CheckIn, t.Lease, t.Lease/4)
+	case t.CheckIn < MinCheckIn:
+		return fmt.Errorf("a check-in every %v would be a storm that never ends: use %v or more", t.CheckIn, MinCheckIn)
+	case t.Sustain < MinSustain || t.Sustain > MaxSustain:
+		return fmt.Errorf("a sustain time of %v is out of range: use %v to %v", t.Sustain, MinSustain, MaxSustain)
+	case t.Fallback < 0 || t.Fallback > FallbackPercent:
+		return fmt.Errorf("fallbacks of %d%% of a share are out of range, since nothing coordinates them: use 0 to %d", t.Fallback, FallbackPercent)
+	}
+	return nil
+}
+
+// Check says what is wrong with the contract, for a fleet with the given regions.
+func (c Contract) Check(regions []string) error {
+	if err := c.Terms.Check(); err != nil {
+		return err
+	}
+	for _, region := range regions {
+		if _, ok := c.Shares[region]; !ok {
+			return fmt.Errorf("region %q has no share: give it one, even if it is 0", region)
+		}
+	}
+	for _, region := range slices.Sorted(maps.Keys(c.Covers)) {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("a cover is given for the unknown region %q: the regions are %q", region, regions)
+		}
+		if cover := c.Covers[region]; cover < 0 || cover > MaxCover {
+			return fmt.Errorf("region %q has a cover of %d%% of its share: use 0 to %d", region, cover, MaxCover)
+		}
+	}
+	return checkShares(c.Shares, regions)
+}
+
+func checkShares(shares map[string]unit.Watts, regions []string) error {
+	for _, region := range slices.Sorted(maps.Keys(shares)) {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("unknown region %q: the regions are %q", region, regions)
+		}
+		if share := shares[region]; share < 0 || share > MaxShare {
+			return fmt.Errorf("region %q has a share of %g MW: use 0 to %g", region, share.MW(), MaxShare.MW())
+		}
+	}
+	return nil
+}
+
+// Total sums the regions' shares.
+func (c Contract) Total() unit.Watts {
+	var total unit.Watts
+	for _, share := range c.Shares {
+		total += share
+	}
+	return total
+}
+
+// Equal reports whether two contracts ask for the same.
+func (c Contract) Equal(other Contract) bool {
+	for region := range c.Shares {
+		if c.Cover(region) != other.Cover(region) {
+			return false
+		}
+	}
+	return c.Terms == other.Terms && maps.Equal(c.Shares, other.Shares)
+}
+
+// Within returns next, cut down so that at no frequency does it ask any region
+// for more than c does, or let it cover more.
+func (c Contract) Within(next Contract) Contract {
+	least := Contract{Terms: next.Terms, Shares: make(map[string]unit.Watts, len(next.Shares)), Covers: map[string]int{}}
+	if c.Product == Droop {
+		least.Product = Droop
+	}
+	for region, share := range next.Shares {
+		least.Shares[region] = min(share, c.Shares[region])
+		least.Covers[region] = min(next.Cover(region), c.Cover(region))
+	}
+	return least
+}

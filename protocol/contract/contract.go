@@ -1,0 +1,81 @@
+// Package contract is what the aggregator has sold.
+package contract
+
+import (
+	"fmt"
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// A Product is the shape of the whole fleet's response.
+type Product uint8
+
+const (
+	// Static is all of the share below 49.8 Hz.
+	Static Product = iota
+	// Droop is none of it at 49.8 Hz, rising in a line to all of it at 49.5 Hz.
+	Droop
+)
+
+func (p Product) String() string {
+	if p == Droop {
+		return "droop"
+	}
+	return "static"
+}
+
+// MarshalText writes the product's name.
+func (p Product) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText reads a product's name.
+func (p *Product) UnmarshalText(text []byte) error {
+	switch string(text) {
+	case "static":
+		*p = Static
+	case "droop":
+		*p = Droop
+	default:
+		return fmt.Errorf("unknown product %q: use static or droop", text)
+	}
+	return nil
+}
+
+// Limits that hold under every contract, as percentages of a share.
+const (
+	// CeilingPercent bounds the plans in force (promise 5).
+	CeilingPercent = 105
+	// FallbackPercent bounds the sum of a region's fallbacks.
+	FallbackPercent = 20
+)
+
+// Terms are the parts of a contract that are the same in every region.
+type Terms struct {
+	Product Product
+	// Lease is how long a plan lives.
+	Lease time.Duration
+	// CheckIn is the mean time between renewals, normally a sixth of the lease.
+	CheckIn time.Duration
+	// Sustain is how long a device must be able to hold its share.
+	Sustain time.Duration
+	// Fallback is the percentage of a region's share that is handed out as
+	// fallbacks when its devices are enrolled.
+	Fallback int
+}
+
+// A Contract is terms, and each region's share.
+type Contract struct {
+	Terms
+	Shares map[string]unit.Watts
+	// Covers bound what each region may take on for others, as a percentage of its
+	// own share. Its local network sets that. Read them through [Contract.Cover].
+	Covers map[string]int `json:",omitempty"`
+}
+
+// Cover returns the percentage of its share that a region may take on for others.
+func (c Contract) Cover(region string) int {
+	if cover, ok := c.Covers[region]; ok {
+		return cover
+	}
+	return DefaultCover
+}

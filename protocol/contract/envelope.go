@@ -1,0 +1,34 @@
+package contract
+
+import (
+	"fmt"
+	"time"
+
+	"prearm/protocol/plan"
+)
+
+// WidestEnvelope returns an envelope that allows any terms, for a fleet whose
+// usual lease is given. A silence of a third of that lease is just over the
+// longest check-in period, and takes a home away from a thief within one lease.
+// It allows no fallback: each device is given its own at enrolment.
+func WidestEnvelope(lease time.Duration) plan.Envelope {
+	return plan.Envelope{
+		Trigger: plan.Trigger,
+		Lease:   MaxLease,
+		Hold:    MaxSustain + plan.RestoreWindow,
+		Silence: (lease / 3).Truncate(time.Millisecond),
+		Jump:    plan.UsualJump,
+	}
+}
+
+// CheckEnvelope says why devices with the envelope would refuse the terms, if they would.
+func (t Terms) CheckEnvelope(e plan.Envelope) error {
+	longestSustain := e.Hold - plan.RestoreWindow
+	switch {
+	case t.Lease > e.Lease:
+		return fmt.Errorf("homes would refuse a lease of %v, which is outside their envelope: use %v or less", t.Lease, e.Lease)
+	case t.Sustain > longestSustain:
+		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or less", t.Sustain, longestSustain)
+	}
+	return nil
+}

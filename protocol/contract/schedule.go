@@ -1,0 +1,83 @@
+package contract
+
+import (
+	"fmt"
+	"maps"
+
+	"prearm/protocol/unit"
+)
+
+// MaxBlocks is a week of half hours.
+const MaxBlocks = 7 * 48
+
+// A Schedule is a standing contract, and the blocks of time that differ from it.
+type Schedule struct {
+	Standing Contract
+	Blocks   []Block // in order of time
+}
+
+// A Block is a period of delivery, from From until just before To.
+type Block struct {
+	From, To unit.UTC
+	Product  Product
+	// Shares replace the standing shares of the regions that they name.
+	Shares map[string]unit.Watts
+}
+
+// At returns the contract that is due at t.
+func (s Schedule) At(t unit.UTC) Contract {
+	for _, block := range s.Blocks {
+		if block.From <= t && t < block.To {
+			due := s.Standing
+			due.Shares = maps.Clone(due.Shares)
+			due.Product = block.Product
+			maps.Copy(due.Shares, block.Shares)
+			return due
+		}
+	}
+	return s.Standing
+}
+
+// Check says what is wrong with the schedule, for a fleet with the given regions.
+func (s Schedule) Check(regions []string) error {
+	if err := s.Standing.Check(regions); err != nil {
+		return err
+	}
+	if len(s.Blocks) > MaxBlocks {
+		return fmt.Errorf("%d blocks are too many: send at most %d, and the rest later", len(s.Blocks), MaxBlocks)
+	}
+	for i, block := range s.Blocks {
+		if block.From < 0 || block.To > unit.LastUTC {
+			return fmt.Errorf("block %d runs from %v to %v: keep it within the years 1970 to 9999", i+1, block.From, block.To)
+		}
+		// A change takes up to a lease, so a shorter block might never come into force.
+		if lease := s.Standing.Lease; block.To < block.From.Add(lease) {
+			return fmt.Errorf("block %d runs from %v to %v: make it last at least one lease, %v", i+1, block.From, block.To, lease)
+		}
+		if i > 0 && block.From < s.Blocks[i-1].To {
+			return fmt.Errorf("block %d starts before block %d ends: list blocks in order, without overlap", i+1, i)
+		}
+		if err := checkShares(block.Shares, regions); err != nil {
+			return fmt.Errorf("block %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// CheckFallbacks says whether a region's share ever gets too small for its
+// fallbacks, which are fixed at enrolment. It has handed out the given watts,
+// and the given part of its devices is still to come.
+func (s Schedule) CheckFallbacks(region string, enrolled unit.Watts, toCome float64) error {
+	least, most := s.Standing.Shares[region], s.Standing.Shares[region]
+	for _, block := range s.Blocks {
+		if share, ok := block.Shares[region]; ok {
+			least, most = min(least, share), max(most, share)
+		}
+	}
+	fallbacks := enrolled + unit.Watts(toCome*float64(most.Percent(s.Standing.Fallback)))
+	if fallbacks > least.Percent(FallbackPercent) {
+		return fmt.Errorf("region %q has fallbacks of up to %g MW, over %d%% of a share of %g MW: keep its share at %g MW or more, or revoke devices",
+			region, fallbacks.MW(), FallbackPercent, least.MW(), (fallbacks * 100 / FallbackPercent).MW())
+	}
+	return nil
+}

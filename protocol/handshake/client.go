@@ -1,0 +1,297 @@
+package handshake
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/seal"
+	"prearm/protocol/wire"
+)
+
+const (
+	// leastPiece bounds the hellos that one directory can cost.
+	leastPiece = 256
+	// searchAfter is how many sends in a row may go unanswered before a device
+	// tries the nodes that it was not asked to use: two rounds of its doors.
+	searchAfter = 2 * len(checkin.Doors{})
+)
+
+// Config is a device's own key, and what its credential says of the cluster.
+type Config struct {
+	Device    checkin.DeviceID
+	Key       DeviceKey
+	Authority checkin.PublicKey
+	// Serial is that of the oldest directory to believe.
+	Serial uint64
+	// Doors are where to start; only their addresses are used. There must be one at least.
+	Doors []*directory.Node
+	// OpenDirectory, if set, stands in for [directory.Open], so that the devices
+	// of one process can share the result.
+	OpenDirectory func(checkin.PublicKey, []byte) (*directory.Directory, error)
+}
+
+// Kept is what a device should keep on disk, so that the end of a power cut is
+// not a storm of handshakes. Nothing waits for it to be synced.
+type Kept struct {
+	Directory *directory.Directory // nil until the first is fetched
+	Key       TrafficKey           // zero until the first welcome
+}
+
+// A Client seals one device's requests and opens what comes back, making a
+// handshake whenever a door asks for one. It has no timer: a lost hello is made
+// good by the request's next resend. It is not safe for concurrent use.
+type Client struct {
+	key   seal.Key
+	iv    seal.IV
+	body  []byte // of the open request
+	plain []byte
+
+	sent       bool // iv has been used
+	waiting    bool // for the open request's reply
+	greeted    bool // a notice has drawn a hello since the last Send
+	unanswered int
+	doors      [len(checkin.Doors{})]*directory.Node
+
+	kept   Kept
+	config *Config
+	// nonce is that of every hello until the next welcome; zero if none is out.
+	nonce Nonce
+	// partial is the start of a newer directory, from the door partialFrom.
+	partial     []byte
+	partialFrom int
+}
+
+// NewClient returns a client that goes on from what was kept.
+func NewClient(config *Config, kept Kept) *Client {
+	c := &Client{config: config}
+	for i := range c.doors {
+		c.doors[i] = config.Doors[i%len(config.Doors)]
+	}
+	if kept.Directory != nil && kept.Directory.Serial >= config.Serial {
+		c.useDirectory(kept.Directory)
+	}
+	if kept.Key != (TrafficKey{}) {
+		c.useKey(kept.Key)
+	}
+	return c
+}
+
+// Kept returns what is to be kept on disk.
+func (c *Client) Kept() Kept { return c.kept }
+
+// Door returns the node behind one of the device's doors.
+func (c *Client) Door(door int) *directory.Node { return c.doors[door%len(c.doors)] }
+
+// Open makes q the open request, in place of any other.
+func (c *Client) Open(q *checkin.Request) {
+	c.body = q.Append(c.body[:0])
+	c.sent = false
+	c.waiting = true
+}
+
+// Send appends the next attempt at the open request to b or, if the device has
+// no key, a hello. Ask for the [Client.Door] afterwards: this may change it.
+func (c *Client) Send(b []byte, door int) []byte {
+	c.greeted = false
+	c.unanswered++
+	if c.unanswered > searchAfter && c.kept.Directory != nil {
+		c.search(door % len(c.doors))
+	}
+	if c.key == (seal.Key{}) {
+		return c.appendHello(b, door)
+	}
+	return c.appendAttempt(b, door)
+}
+
+// search puts the next node that is not among the doors in the place of one that is.
+func (c *Client) search(door int) {
+	nodes := c.kept.Directory.Nodes
+	for i := range nodes {
+		if n := &nodes[(c.unanswered+i)%len(nodes)]; !slices.Contains(c.doors[:], n) {
+			c.doors[door] = n
+			return
+		}
+	}
+}
+
+func (c *Client) appendAttempt(b []byte, door int) []byte {
+	if c.sent {
+		c.iv = c.iv.Next()
+	} else {
+		c.iv = seal.NewIV(c.Door(door).ID)
+	}
+	c.sent = true
+	return seal.AppendRequest(b, seal.Sender{Device: c.config.Device, Epoch: c.kept.Key.Epoch}, c.key, c.iv, c.body)
+}
+
+func (c *Client) appendHello(b []byte, door int) []byte {
+	if c.nonce == (Nonce{}) {
+		rand.Read(c.nonce[:])
+	}
+	hello := c.hello()
+	if door == c.partialFrom {
+		hello.Offset = len(c.partial)
+	}
+	return hello.Append(b)
+}
+
+func (c *Client) hello() Hello {
+	hello := Hello{Device: c.config.Device, Nonce: c.nonce}
+	if c.kept.Directory != nil {
+		hello.Serial = c.kept.Directory.Serial
+	}
+	return hello
+}
+
+// A Result is what a door's message calls for. The zero Result means that it was ignored.
+type Result struct {
+	// Replied says that it was the open request's reply, which has been decoded.
+	Replied bool
+	// Send, unless nil, is to go to the same door at once.
+	Send []byte
+	// Changed says that there is something new in [Client.Kept].
+	Changed bool
+	// Theft says that a node which the device believed has turned out to be stolen.
+	// The device must be told, and will open a new request.
+	Theft bool
+}
+
+// Receive takes any message from a door.
+func (c *Client) Receive(message []byte, door int, reply *checkin.Reply) Result {
+	if len(message) == 0 {
+		return Result{}
+	}
+	answersHello := c.nonce != (Nonce{}) && bytes.HasPrefix(message[1:], c.nonce[:])
+	switch kind := message[0]; {
+	case kind == kindNotice:
+		return c.receiveNotice(message[1:], door)
+	case kind == kindPiece && answersHello:
+		return c.receivePiece(message[1+len(c.nonce):], door)
+	case kind == kindWelcome && answersHello:
+		return c.receiveWelcome(message, door)
+	default:
+		return c.receiveReply(message, door, reply)
+	}
+}
+
+func (c *Client) receiveReply(message []byte, door int, reply *checkin.Reply) Result {
+	if c.key == (seal.Key{}) || !c.sent {
+		return Result{}
+	}
+	plain, err := seal.OpenReply(c.plain[:0], c.key, c.iv.Request(), message)
+	if err != nil || reply.Decode(plain) != nil {
+		return Result{}
+	}
+	c.plain = plain
+	first := c.waiting
+	c.waiting = false
+	c.unanswered = 0
+	switch {
+	case first && reply.Renew:
+		return Result{Replied: true, Send: c.appendHello(nil, door)}
+	case first && reply.Doors != (checkin.Doors{}) && c.kept.Directory != nil:
+		c.steer(reply.Doors)
+	}
+	return Result{Replied: true}
+}
+
+// steer takes the doors that the cluster asks for. Those that the device
+// already has keep their places, so that a door's number keeps its meaning.
+func (c *Client) steer(asked checkin.Doors) {
+	chosen := c.kept.Directory.Choose(asked, c.config.Device)
+	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.doors[:], n) })
+	for i, n := range c.doors {
+		if len(added) > 0 && !slices.Contains(chosen[:], n) {
+			c.doors[i] = added[0]
+			added = added[1:]
+		}
+	}
+}
+
+// receiveNotice keeps the key in use: the notice may be forged, or from a door that lags.
+func (c *Client) receiveNotice(request []byte, door int) Result {
+	open := c.iv.Request()
+	if c.greeted || !c.sent || !bytes.Equal(request, open[:]) {
+		return Result{}
+	}
+	c.greeted = true
+	return Result{Send: c.appendHello(nil, door)}
+}
+
+func (c *Client) receivePiece(rest []byte, door int) Result {
+	r := wire.NewReader(rest)
+	total := int(r.UpTo(directory.MaxSize))
+	offset := int(r.UpTo(directory.MaxSize))
+	piece := r.Take(r.Len())
+	follows := offset == 0 || door == c.partialFrom && offset == len(c.partial)
+	if r.Failed() || !follows || len(piece) < min(leastPiece, total-offset) {
+		return Result{}
+	}
+	if offset == 0 && door == c.partialFrom && bytes.HasPrefix(c.partial, piece) {
+		return Result{} // a copy, which must not start a second exchange
+	}
+	c.partial = append(c.partial[:offset], piece...)
+	c.partialFrom = door
+	if len(c.partial) < total {
+		return Result{Send: c.appendHello(nil, door)}
+	}
+
+	open := directory.Open
+	if c.config.OpenDirectory != nil {
+		open = c.config.OpenDirectory
+	}
+	d, err := open(c.config.Authority, c.partial)
+	c.partial = nil
+	if err != nil || d.Serial < c.config.Serial || d.Serial <= c.hello().Serial {
+		return Result{}
+	}
+	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
+	c.useDirectory(d)
+	if !theft {
+		return Result{Changed: true, Send: c.appendHello(nil, door)}
+	}
+	// The thief may know the traffic key. The device's next request says hello for another.
+	c.kept.Key = TrafficKey{}
+	c.key = seal.Key{}
+	c.waiting = false
+	return Result{Changed: true, Theft: true}
+}
+
+// useDirectory keeps the doors that are still listed, and replaces the rest.
+func (c *Client) useDirectory(d *directory.Directory) {
+	c.kept.Directory = d
+	var doors [len(c.doors)]*directory.Node
+	for i, old := range c.doors {
+		if n := d.At(old.UDP); !slices.Contains(doors[:], n) {
+			doors[i] = n
+		}
+	}
+	d.Fill(doors[:], uint64(c.config.Device))
+	c.doors = doors
+}
+
+func (c *Client) receiveWelcome(message []byte, door int) Result {
+	if c.kept.Directory == nil {
+		return Result{}
+	}
+	hello := c.hello()
+	key, ok := hello.openWelcome(message, c.kept.Directory, c.config.Key)
+	if !ok {
+		return Result{}
+	}
+	c.nonce = Nonce{}
+	result := Result{Changed: key != c.kept.Key}
+	c.useKey(key)
+	if c.waiting {
+		result.Send = c.appendAttempt(nil, door)
+	}
+	return result
+}
+
+func (c *Client) useKey(key TrafficKey) {
+	c.kept.Key = key
+	c.key = seal.Expand(key.Value)
+}

@@ -1,0 +1,90 @@
+// Package handshaketest stands in for a cluster's keys, wherever devices are to
+// meet something simpler than real nodes.
+package handshaketest
+
+import (
+	"crypto/rand"
+	"sync"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/directory"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
+)
+
+// A Cluster is an authority, nodes that all have the same key, and one secret.
+// Its methods are safe for concurrent use.
+type Cluster struct {
+	Authority handshake.SigningKey
+	Signer    handshake.Signer
+	Directory *directory.Directory
+	Secret    seal.Secret
+
+	enrolled sync.Map // checkin.DeviceID to checkin.PublicKey
+	keyrings sync.Pool
+}
+
+// New returns a cluster with a node at each address, numbered from 1.
+func New(doors ...string) *Cluster {
+	c := &Cluster{Secret: seal.Secret{Epoch: 1}}
+	var node handshake.SigningKey
+	rand.Read(c.Authority[:])
+	rand.Read(node[:])
+	rand.Read(c.Secret.Value[:])
+	nodes := make([]directory.Node, len(doors))
+	for i, door := range doors {
+		nodes[i] = directory.Node{ID: uint16(i + 1), Key: node.Public(), UDP: door, HTTPS: door}
+	}
+	c.Signer = handshake.Signer{Node: 1, Key: node.Private()}
+	c.Directory = directory.Directory{Serial: 1, Nodes: nodes}.Sign(c.Authority.Private())
+	c.keyrings.New = func() any { return seal.NewKeyring(c.Secret) }
+	return c
+}
+
+// Enroll lets a device be welcomed.
+func (c *Cluster) Enroll(id checkin.DeviceID, key checkin.PublicKey) { c.enrolled.Store(id, key) }
+
+// Key returns a device's traffic key.
+func (c *Cluster) Key(id checkin.DeviceID) handshake.TrafficKey {
+	keyring := c.keyrings.Get().(*seal.Keyring)
+	defer c.keyrings.Put(keyring)
+	value, _ := keyring.Key(seal.Sender{Device: id, Epoch: c.Secret.Epoch})
+	return handshake.TrafficKey{Epoch: c.Secret.Epoch, Value: value}
+}
+
+// Answer does to a device's message what a door does. It has serve turn the body
+// of a request into that of its reply, or nil for silence.
+func (c *Cluster) Answer(message []byte, serve func(checkin.DeviceID, []byte) []byte) ([]byte, error) {
+	if handshake.IsHello(message) {
+		return c.greet(message)
+	}
+	envelope, err := seal.ParseRequest(message)
+	if err != nil {
+		return nil, err
+	}
+	key := seal.Expand(c.Key(envelope.Sender.Device).Value)
+	body, err := envelope.Open(nil, key)
+	if err != nil {
+		return handshake.AppendNotice(nil, envelope.IV.Request()), nil
+	}
+	reply := serve(envelope.Sender.Device, body)
+	if reply == nil {
+		return nil, nil
+	}
+	return seal.AppendReply(nil, key, envelope.IV.Request(), reply), nil
+}
+
+func (c *Cluster) greet(message []byte) ([]byte, error) {
+	hello, err := handshake.ParseHello(message)
+	if err != nil {
+		return nil, err
+	}
+	if hello.Serial < c.Directory.Serial {
+		return hello.AppendPiece(nil, c.Directory), nil
+	}
+	public, ok := c.enrolled.Load(hello.Device)
+	if !ok {
+		return nil, nil
+	}
+	return hello.AppendWelcome(nil, c.Signer, public.(checkin.PublicKey), c.Key(hello.Device))
+}

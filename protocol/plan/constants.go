@@ -1,0 +1,52 @@
+package plan
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// The frequencies of the product.
+const (
+	Nominal unit.Millihertz = 50_000
+	// Release is the level above which an activation ends, after ReleaseDwell.
+	Release unit.Millihertz = 49_850
+	// Near is the level below which a device no longer vouches for calm, since
+	// another's sensor may have read Trigger.
+	Near unit.Millihertz = 49_820
+	// Trigger is the level below which an activation begins.
+	Trigger unit.Millihertz = 49_800
+	// Full is where the droop line reaches its whole share.
+	Full unit.Millihertz = 49_500
+)
+
+// The times that a device keeps to, and that the ledger's bounds rely on.
+const (
+	// ReleaseDwell is how long frequency must stay above Release.
+	ReleaseDwell = time.Second
+
+	// BlindTimeout is how long an activation outlives the last reading. A short
+	// fault should not drop a response, and a dead meter must not hold one.
+	BlindTimeout = 10 * time.Second
+
+	// RestoreWindow is the longest that load stays off after a response ends.
+	// Spread over it, 105% of the contract comes back at under 2.5% a second.
+	RestoreWindow = 45 * time.Second
+
+	// ReleasedAfter is how long a device must have read above Release before it
+	// vouches that every other has been released too. A noisy sensor is late.
+	ReleasedAfter = ReleaseDwell + 4*time.Second
+
+	// QuietAfter is how long it must have done so to vouch that all load is restored.
+	QuietAfter = ReleasedAfter + RestoreWindow
+
+	// RequestLife is the longest that a device resends one request. A lease
+	// counts from the first send, so an old request would earn a stale plan.
+	RequestLife = 10 * time.Second
+)
+
+// DriftPPM bounds how fast or slow any monotonic clock runs.
+const DriftPPM = 500
+
+// Drift returns the most that a clock can gain or lose in d, rounded up.
+func Drift(d time.Duration) time.Duration { return d/(1_000_000/DriftPPM) + 1 }

@@ -1,0 +1,42 @@
+package plan
+
+import (
+	"time"
+
+	"prearm/protocol/unit"
+)
+
+// An Envelope is what a device's credential allows a server to ask of it,
+// besides its rating. No reply changes it (promise 9).
+type Envelope struct {
+	// Trigger is the highest frequency at which a response may start.
+	Trigger unit.Millihertz
+	// Fallback is the most that the device delivers without a valid plan.
+	Fallback unit.Watts
+	// Lease and Hold bound a plan's lease and its sustain time.
+	Lease, Hold time.Duration
+	// Silence is the longest that the device may be told to stay away.
+	Silence time.Duration
+	// Jump is how far versions may rise at once. The allowance then grows by one
+	// every microsecond, so a server cannot use up a device's versions, and the
+	// next server always has some left.
+	Jump Version
+}
+
+// UsualJump is 2,700 years of renewals, so that a device with an old or blank
+// disk can catch up, and one part in two million of all versions.
+const UsualJump Version = 1 << 32
+
+// Allows reports whether a plan's terms fit the envelope and the rating.
+func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
+	if p.Curve.Watts > 0 && p.Curve.Threshold() > e.Trigger {
+		return false
+	}
+	return p.Curve.Watts <= rating && p.Lease <= e.Lease && p.Sustain <= e.Hold
+}
+
+// HighestVersion returns the highest version that a device may take, given the
+// one that it booted with and how long it has run.
+func (e *Envelope) HighestVersion(atBoot Version, uptime time.Duration) Version {
+	return atBoot + e.Jump + Version(uptime.Microseconds())
+}

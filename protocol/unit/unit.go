@@ -1,0 +1,83 @@
+// Package unit holds the quantities that the rest of prearm counts in. They
+// are integers, so that running sums never drift and every replica agrees.
+package unit
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Watts is power. A response is positive: load shed, or charge sent out.
+type Watts int64
+
+// Multiples of a watt.
+const (
+	Kilowatt Watts = 1000
+	Megawatt Watts = 1000 * Kilowatt
+)
+
+// FromMW rounds megawatts to the nearest watt.
+func FromMW(mw float64) Watts { return Watts(math.Round(mw * float64(Megawatt))) }
+
+// MW returns w in megawatts, for people to read.
+func (w Watts) MW() float64 { return float64(w) / float64(Megawatt) }
+
+// Percent returns p percent of w, rounded towards zero.
+func (w Watts) Percent(p int) Watts { return w * Watts(p) / 100 }
+
+// Joules is energy.
+type Joules int64
+
+// Millihertz is grid frequency.
+type Millihertz int32
+
+// FromHz rounds hertz to the nearest millihertz.
+func FromHz(hz float64) Millihertz { return Millihertz(math.Round(hz * 1000)) }
+
+// Hz returns f in hertz.
+func (f Millihertz) Hz() float64 { return float64(f) / 1000 }
+
+func (f Millihertz) String() string { return fmt.Sprintf("%.3f Hz", f.Hz()) }
+
+// An Instant is a reading, in nanoseconds, of one monotonic clock that counts
+// suspend. Leases are measured in it. Readings of different clocks, or of one
+// clock across a reboot, cannot be compared.
+type Instant int64
+
+// Add returns the instant d after t.
+func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
+
+// Sub returns the time from u to t.
+func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
+
+// UTC is cluster time, in milliseconds since 1970. It labels events and plays
+// no part in leases. Zero means unknown.
+type UTC int64
+
+// LastUTC ends the year 9999. RFC 3339 can write no later time.
+const LastUTC UTC = 253_402_300_799_999
+
+// FromTime truncates t to the millisecond.
+func FromTime(t time.Time) UTC { return UTC(t.UnixMilli()) }
+
+// Time returns t as the standard library's type.
+func (t UTC) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
+
+// Add returns the time d after t.
+func (t UTC) Add(d time.Duration) UTC { return t + UTC(d.Milliseconds()) }
+
+// Sub returns the time from u to t.
+func (t UTC) Sub(u UTC) time.Duration { return time.Duration(t-u) * time.Millisecond }
+
+func (t UTC) String() string { return t.Time().Format("2006-01-02T15:04:05.000Z") }
+
+// How far clocks may disagree.
+const (
+	// StepTolerance is the most that a wall clock can move against a monotonic
+	// one without having stepped.
+	StepTolerance = time.Second
+	// MeterTolerance is the most that the reference meter's time and another can differ
+	// and still agree. It covers a sample a second, and the post's trip.
+	MeterTolerance = 2 * time.Second
+)
