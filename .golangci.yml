@@ -18,10 +18,39 @@ linters:
   settings:
     depguard:
       rules:
-        shipped:
-          files: ["!**/internal/{sim,demo,cli}/**", "!**/experiments/**", "!$test"]
-          deny:
-            - {pkg: prearm/internal/sim, desc: what runs in earnest must not depend on the simulator}
+        public:
+          files: ["${base-path}/{api,device,protocol}/**", "!$test"]
+          deny: [{pkg: prearm/internal, desc: what others import must need nothing internal}]
+        core:
+          files: ["**/internal/core/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/core]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        sys:
+          files: ["**/internal/sys/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/sys]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/cluster, prearm/internal/sys]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        agent:
+          files: ["**/internal/agent/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/agent, prearm/internal/sys]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/node, prearm/internal/core, prearm/internal/cluster, prearm/internal/sys]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        sim:
+          files: ["**/internal/sim/**", "!$test"]
+          list-mode: lax
+          allow: [prearm/internal/sim, prearm/internal/node, prearm/internal/core, prearm/internal/sys]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
         checker:
           files: ["**/internal/sim/check/*.go", "!$test"]
           list-mode: strict

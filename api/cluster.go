@@ -36,7 +36,7 @@ type Node struct {
 	ID         int     `json:"id"`
 	Name       string  `json:"name"`
 	API        string  `json:"api"`
-	Door       string  `json:"door"`
+	Gateway    string  `json:"gateway"`
 	Zone       string  `json:"zone,omitempty"`
 	Reachable  bool    `json:"reachable"`
 	Draining   bool    `json:"draining,omitempty"`
@@ -111,7 +111,7 @@ type Block struct {
 type ContractStatus struct {
 	Contract Contract `json:"contract"`
 	Ordered  Contract `json:"ordered" doc:"What shards are ordered to provide now."`
-	Revision uint64   `json:"revision" doc:"Of the orders."`
+	Revision uint64   `json:"revision" doc:"Of the assignment."`
 	Changing bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
 }
 

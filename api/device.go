@@ -45,7 +45,7 @@ type Credential struct {
 	Envelope  Envelope          `json:"envelope"`
 	Lease     Seconds           `json:"lease_s"`
 	Sustain   Seconds           `json:"sustain_s"`
-	Doors     []string          `json:"doors" doc:"UDP addresses of some nodes."`
+	Gateways  []string          `json:"gateways" doc:"UDP addresses of some nodes."`
 	HTTPS     []string          `json:"https,omitempty" doc:"API addresses of the same nodes, for where UDP is blocked."`
 }
 
@@ -77,19 +77,19 @@ func (e Envelope) Plan() plan.Envelope {
 
 // Handshake returns what the device with the credential and its own key needs to get a traffic key.
 func (c *Credential) Handshake(key handshake.DeviceKey) *handshake.Config {
-	return &handshake.Config{Device: c.ID, Key: key, Authority: c.Authority, Serial: c.Serial, Doors: c.Addresses()}
+	return &handshake.Config{Device: c.ID, Key: key, Authority: c.Authority, Serial: c.Serial, Gateways: c.Addresses()}
 }
 
-// Addresses returns the doors at which the device is to start.
+// Addresses returns the gateways at which the device is to start.
 func (c *Credential) Addresses() []*directory.Node {
-	doors := make([]*directory.Node, len(c.Doors))
-	for i, udp := range c.Doors {
-		doors[i] = &directory.Node{UDP: udp}
+	gateways := make([]*directory.Node, len(c.Gateways))
+	for i, udp := range c.Gateways {
+		gateways[i] = &directory.Node{UDP: udp}
 		if len(c.HTTPS) > 0 { // behind a tunnel there may be fewer
-			doors[i].HTTPS = c.HTTPS[i%len(c.HTTPS)]
+			gateways[i].HTTPS = c.HTTPS[i%len(c.HTTPS)]
 		}
 	}
-	return doors
+	return gateways
 }
 
 // A Curve is the power owed at each frequency.

@@ -1,12 +1,13 @@
 package api
 
 import (
-	"prearm/api/topology"
 	"time"
+
+	"prearm/api/topology"
 )
 
-// A Newcomer is a node that is to join the cluster.
-type Newcomer struct {
+// A JoinRequest is a node that is to join the cluster.
+type JoinRequest struct {
 	topology.Site
 	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
 	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own, and so is the zone."`
@@ -26,8 +27,8 @@ type Decision struct {
 	Time       time.Time `json:"time" doc:"The cluster's time, which names the decision: send each node the same."`
 }
 
-// Told lists the nodes that heard a Decision.
-type Told struct {
+// DecisionResult lists the nodes that heard a Decision.
+type DecisionResult struct {
 	Nodes []string `json:"nodes"`
 }
 

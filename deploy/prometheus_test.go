@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"prearm/internal/cli/clitest"
 	"prearm/api/client"
+	"prearm/internal/cli/clitest"
 	"prearm/internal/sim/proc"
 )
 
@@ -142,7 +142,7 @@ func (p prometheus) query(expr string) ([]map[string]string, error) {
 func (p prometheus) awaitAlerts(t *testing.T, want ...string) {
 	t.Helper()
 	eventually(t, func() error {
-		found, err := p.query(`group by (alertname) (ALERTS{alertname!~"Prearm(DiskLow|DoorDropping|SeatBehind)"})`)
+		found, err := p.query(`group by (alertname) (ALERTS{alertname!~"Prearm(DiskLow|GatewayDropping|SeatBehind)"})`)
 		var firing []string
 		for _, labels := range found {
 			firing = append(firing, strings.TrimPrefix(labels["alertname"], "Prearm"))

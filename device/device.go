@@ -37,8 +37,8 @@ type Config struct {
 	// Lease and Sustain are the contract's, and serve until a plan says
 	// otherwise. Zero means two minutes and fifteen.
 	Lease, Sustain time.Duration
-	// Doors is how many addresses the shell has for the cluster; at least one.
-	Doors int
+	// Gateways is how many addresses the shell has for the cluster; at least one.
+	Gateways int
 	// Seed must be drawn afresh at each boot. It keeps devices from all resending
 	// at once, and tells this boot from one that an old disk has forgotten.
 	Seed uint64
@@ -134,7 +134,7 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
 	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))
-	d.retry = retry{home: d.intn(config.Doors), since: now, first: firstResend}
+	d.retry = retry{home: d.intn(config.Gateways), since: now, first: firstResend}
 	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))
 	return d
 }

@@ -150,19 +150,19 @@ func TestRestoringIsARamp(t *testing.T) {
 	}
 }
 
-func TestDoorsEvenOut(t *testing.T) {
+func TestGatewaysEvenOut(t *testing.T) {
 	const devices, dead = 600, 1
 	var whileDead, after [5]int
 	for seed := range uint64(devices) {
 		r := armedRig(seed, plan.Curve{})
-		door, live := -1, func(door int) bool { return door != dead }
-		r.sent = func(_ Send, to int) { door = to }
+		gateway, live := -1, func(gateway int) bool { return gateway != dead }
+		r.sent = func(_ Send, to int) { gateway = to }
 		renew := func(times int) {
 			for range times {
-				for door = -1; door < 0 || !live(door); r.serve() {
+				for gateway = -1; gateway < 0 || !live(gateway); r.serve() {
 					r.now = r.exchange.next
 				}
-				r.Receive(r.now, door, &checkin.Reply{
+				r.Receive(r.now, gateway, &checkin.Reply{
 					Number: r.request.Number, Next: 20 * time.Second,
 					Plan: plan.Plan{Version: r.plan.Version + 1, Lease: 2 * time.Minute},
 				})
@@ -170,16 +170,16 @@ func TestDoorsEvenOut(t *testing.T) {
 			}
 		}
 		renew(2)
-		whileDead[door]++
+		whileDead[gateway]++
 		live = func(int) bool { return true }
 		renew(15)
-		after[door]++
+		after[gateway]++
 	}
-	for door := range 5 {
-		if n := whileDead[door]; door != dead && (n < 110 || n > 190) {
-			t.Errorf("with door %d dead the devices are at %v, want about 150 at each of four", dead, whileDead)
+	for gateway := range 5 {
+		if n := whileDead[gateway]; gateway != dead && (n < 110 || n > 190) {
+			t.Errorf("with gateway %d dead the devices are at %v, want about 150 at each of four", dead, whileDead)
 		}
-		if n := after[door]; n < 90 || n > 150 {
+		if n := after[gateway]; n < 90 || n > 150 {
 			t.Errorf("five minutes after it returned they are at %v, want about 120 each", after)
 		}
 	}

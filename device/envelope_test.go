@@ -30,9 +30,9 @@ func confinedRig() *rig {
 }
 
 // tell answers the open request with exactly the given reply.
-func (r *rig) tell(door int, a checkin.Reply) {
+func (r *rig) tell(gateway int, a checkin.Reply) {
 	a.Number = r.request.Number
-	r.Receive(r.now, door, &a)
+	r.Receive(r.now, gateway, &a)
 	r.serve()
 }
 
@@ -101,7 +101,7 @@ func TestAThiefCannotUseUpTheVersions(t *testing.T) {
 	}
 }
 
-func TestNoDoorKeepsADeviceToItself(t *testing.T) {
+func TestNoGatewayKeepsADeviceToItself(t *testing.T) {
 	for name, reply := range map[string]func(*rig) checkin.Reply{
 		"long naps": func(r *rig) checkin.Reply {
 			return checkin.Reply{Plan: usualPlan(r.plan.Version + 1), Next: 39 * time.Second}
@@ -112,15 +112,15 @@ func TestNoDoorKeepsADeviceToItself(t *testing.T) {
 	} {
 		r := confinedRig()
 		thief := r.retry.home
-		door := thief
-		r.sent = func(_ Send, to int) { door = to }
+		gateway := thief
+		r.sent = func(_ Send, to int) { gateway = to }
 		deadline := unit.Instant(3*r.config.Envelope.Silence + time.Second)
-		for door == thief && r.now < deadline {
+		for gateway == thief && r.now < deadline {
 			r.tell(thief, reply(r))
 			r.run(SamplePeriod, plan.Nominal)
 		}
-		if door == thief {
-			t.Errorf("%s: no other door was asked in %v", name, time.Duration(deadline))
+		if gateway == thief {
+			t.Errorf("%s: no other gateway was asked in %v", name, time.Duration(deadline))
 		}
 	}
 }
@@ -142,7 +142,7 @@ func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
 	r.NoteTheft(r.now, 2)
 	r.serve()
 	if r.request.Nonce == 0 || r.retry.home != 2 {
-		t.Errorf("it went to door %d with %+v, want a request with its nonce at the door that told it", r.retry.home, r.request)
+		t.Errorf("it went to gateway %d with %+v, want a request with its nonce at the gateway that told it", r.retry.home, r.request)
 	}
 	var resent []checkin.ReportNumber
 	for range 10 {

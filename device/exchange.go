@@ -54,9 +54,9 @@ const (
 	SendAgain
 )
 
-// Tick lets time pass, and says what to send to which door. For SendNew it
+// Tick lets time pass, and says what to send to which gateway. For SendNew it
 // fills in q, which must be encoded before the device is called again.
-func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int) {
+func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway int) {
 	d.meter.expire(now)
 	d.act(now)
 
@@ -69,14 +69,14 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 		// Numbers, versions, keys and reports are all synced before they are sent.
 	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
 		d.compose(now, q, now >= news)
-		q.AskDoors = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
+		q.AskGateways = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
 		send, news = SendNew, never
 	case now >= x.next:
 		send = SendAgain
 	}
 	if send != SendNothing {
 		var wait time.Duration
-		door, wait = d.route(now, routine)
+		gateway, wait = d.route(now, routine)
 		x.next = now.Add(wait)
 	}
 
@@ -90,7 +90,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, door int
 	if d.activated {
 		d.due = min(d.due, d.meter.blindAt())
 	}
-	return send, door
+	return send, gateway
 }
 
 // newsAt returns when the cluster should hear how the device has changed
@@ -193,16 +193,16 @@ func fit(reports []checkin.Report) []checkin.Report {
 	return reports
 }
 
-// Receive takes a reply that came from the given door. It reports whether that
+// Receive takes a reply that came from the given gateway. It reports whether that
 // answered the open request; any other reply changes nothing.
-func (d *Device) Receive(now unit.Instant, door int, a *checkin.Reply) bool {
+func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	x := &d.exchange
 	if !x.open || a.Number != d.number() {
 		return false
 	}
 	x.open, d.due = false, now
 	d.retry.roundTrip = now.Sub(x.opened)
-	d.answered(now, door, a.Resend)
+	d.answered(now, gateway, a.Resend)
 	if a.Restart != 0 {
 		d.restartNumbers(now, a.Restart)
 		return true

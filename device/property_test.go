@@ -126,11 +126,11 @@ func (w *witness) receive(a *checkin.Reply) {
 	w.serve()
 }
 
-func (w *witness) checkSend(send Send, door int) {
+func (w *witness) checkSend(send Send, gateway int) {
 	q, disk, b := &w.request, w.stored(), &w.boot
 	switch {
-	case door < 0 || door >= w.config.Doors:
-		w.t.Fatalf("sent to door %d", door)
+	case gateway < 0 || gateway >= w.config.Gateways:
+		w.t.Fatalf("sent to gateway %d", gateway)
 	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > plan.RequestLife:
 		w.t.Fatalf("resent a request of %v", w.firstSent[q.Number])
 	case send == SendAgain:

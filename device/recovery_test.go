@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"prearm/protocol/checkin"
-	"prearm/protocol/contract"
 	"prearm/internal/agent/flash"
 	"prearm/internal/core/ledger"
-	"prearm/protocol/plan"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -33,8 +33,8 @@ func newServed(t *testing.T) *served {
 	h := &served{rig: newRig(1), t: t, shard: shard.New(1), id: shard.Place("home", []shard.ID{1})}
 	h.sent = func(Send, int) { h.asking = !h.offline }
 	h.commit(shard.Entry{
-		Orders: shard.Orders{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},
-		Enroll: []shard.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}},
+		Assignment: shard.Assignment{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},
+		Enroll:     []shard.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}},
 	})
 	h.bootFrom(nil)
 	return h
@@ -53,7 +53,7 @@ func (h *served) commit(e shard.Entry) shard.Outcome {
 	return h.shard.Apply(h.index, 1, &e, true)
 }
 
-// ask serves one request as a door would, and reports whether it is answered.
+// ask serves one request as a gateway would, and reports whether it is answered.
 func (h *served) ask(q checkin.Request) (reply checkin.Reply, answered bool) {
 	out := h.commit(shard.Entry{CheckIns: shard.Batch{}.Append(h.id, q.Append(nil))})
 	must(shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {

@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// When a device sends, and to which door. All of the policy is on this page.
+// When a device sends, and to which gateway. All of the policy is on this page.
 const (
 	// warmUp to twice that passes between a boot and the first request, so that
 	// the request can carry an offer.
@@ -32,28 +32,28 @@ const (
 	// modest is the percentage of its offer that a device states to make a request last.
 	modest = 80
 
-	// One in askEvery asks for the doors, so that in time added nodes get their
+	// One in askEvery asks for the gateways, so that in time added nodes get their
 	// part of the packets and drained ones lose theirs.
 	askEvery = 16
 )
 
 type retry struct {
-	home       int          // the door that last answered
+	home       int          // the gateway that last answered
 	since      unit.Instant // when it became that
 	leaving    bool         // the last send went elsewhere, because the device had overstayed
 	unanswered int          // sends since its last answer, whichever request they were of
-	detour     int          // where among the other doors the resends begin
+	detour     int          // where among the other gateways the resends begin
 	first      time.Duration
 	roundTrip  time.Duration // from the first sending of the last request that was answered
 }
 
-// answered notes a reply from a door, and the wait for a reply that it names.
-func (d *Device) answered(now unit.Instant, door int, resend time.Duration) {
+// answered notes a reply from a gateway, and the wait for a reply that it names.
+func (d *Device) answered(now unit.Instant, gateway int, resend time.Duration) {
 	r := &d.retry
-	door %= d.config.Doors
-	othersSilent := r.unanswered > d.config.Doors
-	if door != r.home || othersSilent {
-		r.home, r.since = door, now
+	gateway %= d.config.Gateways
+	othersSilent := r.unanswered > d.config.Gateways
+	if gateway != r.home || othersSilent {
+		r.home, r.since = gateway, now
 	}
 	r.unanswered = 0
 	if resend > 0 {
@@ -61,10 +61,10 @@ func (d *Device) answered(now unit.Instant, door int, resend time.Duration) {
 	}
 }
 
-// overstayed reports whether the device has heard only one door for too long.
-// That door could be a thief's, and only another can say so. Moving on also
-// refills a door that was down. A plain renewal moves first, since a miss costs
-// it nothing; any other request moves only if a door never leaves the device in peace.
+// overstayed reports whether the device has heard only one gateway for too long.
+// That gateway could be a thief's, and only another can say so. Moving on also
+// refills a gateway that was down. A plain renewal moves first, since a miss costs
+// it nothing; any other request moves only if a gateway never leaves the device in peace.
 func (d *Device) overstayed(now unit.Instant, routine bool) bool {
 	stay := now.Sub(d.retry.since)
 	if routine {
@@ -74,7 +74,7 @@ func (d *Device) overstayed(now unit.Instant, routine bool) bool {
 }
 
 // longestNap bounds the time until the next request. A device that has tried
-// to leave its door, and failed, soon tries again.
+// to leave its gateway, and failed, soon tries again.
 func (d *Device) longestNap(now unit.Instant) time.Duration {
 	if d.overstayed(now, true) {
 		return d.config.Envelope.Silence / 2
@@ -82,33 +82,33 @@ func (d *Device) longestNap(now unit.Instant) time.Duration {
 	return d.config.Envelope.Silence
 }
 
-// route returns the door for one send, and how long to wait for its reply.
-func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Duration) {
-	r, doors := &d.retry, d.config.Doors
+// route returns the gateway for one send, and how long to wait for its reply.
+func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.Duration) {
+	r, gateways := &d.retry, d.config.Gateways
 	try := r.unanswered
 	r.unanswered++
 	if try == 0 {
 		r.leaving = d.overstayed(now, routine)
-		r.detour = d.intn(max(doors-1, 1))
+		r.detour = d.intn(max(gateways-1, 1))
 		switch {
 		case r.leaving:
-			return (r.home + 1 + r.detour) % doors, max(r.first, firstResend)
-		case routine: // nothing hangs on a renewal, and in calm a door takes its time
+			return (r.home + 1 + r.detour) % gateways, max(r.first, firstResend)
+		case routine: // nothing hangs on a renewal, and in calm a gateway takes its time
 			return r.home, max(r.first, firstResend)
 		default:
 			return r.home, r.first
 		}
 	}
 	if r.leaving {
-		// Trying every other door first would cost a short lease its cover when
+		// Trying every other gateway first would cost a short lease its cover when
 		// several are dead. The next request tries one again.
 		r.leaving = false
 		r.unanswered = 1
 		return r.home, max(r.first, firstResend)
 	}
 
-	// Every other door gets its turn before the home door has another. The detour
-	// shares a dead door's devices evenly among the rest. But in a storm the home door
+	// Every other gateway gets its turn before the home gateway has another. The detour
+	// shares a dead gateway's devices evenly among the rest. But in a storm the home gateway
 	// is more likely slow than dead, and a copy costs least there: it gets two extra turns.
 	turn := try
 	switch {
@@ -118,10 +118,10 @@ func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Dura
 	default:
 		turn -= min(try/2, 2)
 	}
-	door = r.home
-	turn %= doors
+	gateway = r.home
+	turn %= gateways
 	if turn > 0 {
-		door = (r.home + 1 + (r.detour+turn)%(doors-1)) % doors
+		gateway = (r.home + 1 + (r.detour+turn)%(gateways-1)) % gateways
 	}
 	// Each wait is a third longer. Losses come in bursts of seconds, and a device
 	// that has backed off is slow to see the end of one.
@@ -130,7 +130,7 @@ func (d *Device) route(now unit.Instant, routine bool) (door int, wait time.Dura
 		limit += limit / 3
 	}
 	limit = min(limit, maxBackoff, max(mostSlowing*r.first, outageInterval), max(d.plan.Lease/8, r.first))
-	return door, limit*3/4 + d.upTo(limit/4)
+	return gateway, limit*3/4 + d.upTo(limit/4)
 }
 
 // requestLife is how long one request is resent. A lease counts from the first

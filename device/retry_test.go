@@ -10,31 +10,31 @@ import (
 )
 
 // sendsAfterARelease returns when and where a device sends, in a minute with no reply.
-func sendsAfterARelease(seed uint64) (times []time.Duration, doors []int) {
+func sendsAfterARelease(seed uint64) (times []time.Duration, gateways []int) {
 	r := newRig(seed)
 	r.boot()
 	r.run(time.Second, plan.Nominal)
 	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 300 * time.Millisecond})
 	r.run(2*time.Second, 49_700)
 	began := r.now
-	r.sent = func(_ Send, door int) {
+	r.sent = func(_ Send, gateway int) {
 		if r.Rearming() {
 			times = append(times, r.now.Sub(began))
-			doors = append(doors, door)
+			gateways = append(gateways, gateway)
 		}
 	}
 	r.run(time.Minute, plan.Nominal)
-	return times, doors
+	return times, gateways
 }
 
-func TestInAStormTheHomeDoorGetsTwoExtraTurns(t *testing.T) {
+func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	for seed := range uint64(20) {
-		_, doors := sendsAfterARelease(seed)
-		home := []int{doors[0], doors[2], doors[4], doors[7]}
-		others := []int{doors[1], doors[3], doors[5], doors[6]}
+		_, gateways := sendsAfterARelease(seed)
+		home := []int{gateways[0], gateways[2], gateways[4], gateways[7]}
+		others := []int{gateways[1], gateways[3], gateways[5], gateways[6]}
 		slices.Sort(others)
 		if slices.Max(home) != 0 || !slices.Equal(others, []int{1, 2, 3, 4}) {
-			t.Errorf("it went to the doors %v", doors[:8])
+			t.Errorf("it went to the gateways %v", gateways[:8])
 		}
 	}
 }

@@ -23,13 +23,13 @@ type rig struct {
 
 	request checkin.Request // the newest, as the cluster would decode it
 	// sent and served are told of every send, and of the end of every call.
-	sent   func(send Send, door int)
+	sent   func(send Send, gateway int)
 	served func()
 }
 
 func newRig(seed uint64) *rig {
 	return &rig{
-		config: Config{ID: checkin.DeviceID(rand.NewPCG(seed, 1).Uint64()), Rating: 3000, Fallback: plan.Curve{Watts: 300, Shape: plan.Line}, Lease: 3 * time.Minute, Doors: 5, Seed: seed},
+		config: Config{ID: checkin.DeviceID(rand.NewPCG(seed, 1).Uint64()), Rating: 3000, Fallback: plan.Curve{Watts: 300, Shape: plan.Line}, Lease: 3 * time.Minute, Gateways: 5, Seed: seed},
 		// A battery that is covering 500 W of the household's load.
 		natural: Equipment{Draw: -500, Least: -3000, Lasting: -3000},
 		sent:    func(Send, int) {},
@@ -61,14 +61,14 @@ func (r *rig) observe() {
 func (r *rig) serve() {
 	for {
 		var q checkin.Request
-		send, door := r.Tick(r.now, &q)
+		send, gateway := r.Tick(r.now, &q)
 		if send == SendNew {
 			r.request = checkin.Request{}
 			must(r.request.Decode(q.Append(nil)))
 		}
 		r.served()
 		if send != SendNothing {
-			r.sent(send, door)
+			r.sent(send, gateway)
 		}
 		if r.diskDead {
 			return

@@ -21,10 +21,10 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	k.receipts = slices.Delete(k.receipts, 0, max(len(k.receipts)-maxReceipts, 0))
 }
 
-// NoteTheft takes word, from the given door, that a node which the device
-// believed has turned out to be stolen. The device starts afresh at that door.
-func (d *Device) NoteTheft(now unit.Instant, door int) {
-	d.answered(now, door, firstResend) // the thief may have named a long wait
+// NoteTheft takes word, from the given gateway, that a node which the device
+// believed has turned out to be stolen. The device starts afresh at that gateway.
+func (d *Device) NoteTheft(now unit.Instant, gateway int) {
+	d.answered(now, gateway, firstResend) // the thief may have named a long wait
 	d.disk.refile()
 
 	x := &d.exchange

@@ -38,9 +38,9 @@ func TestTranscripts(t *testing.T) {
 
 type story struct {
 	*rig
-	out  strings.Builder
-	door int
-	was  struct {
+	out     strings.Builder
+	gateway int
+	was     struct {
 		activated, rearming bool
 		setpoint            unit.Watts
 		version             plan.Version
@@ -72,7 +72,7 @@ func (s *story) play(t *testing.T, words []string) {
 		s.diskDead = words[1] == "dead"
 		s.serve()
 	case "reply":
-		if !s.Receive(s.now, s.door, s.reply(parseArgs(words[1:]))) {
+		if !s.Receive(s.now, s.gateway, s.reply(parseArgs(words[1:]))) {
 			s.say("reply ignored")
 		}
 		s.serve()
@@ -128,10 +128,10 @@ func (s *story) describeChanges() {
 	was.version = s.plan.Version
 }
 
-func (s *story) describeSend(send Send, door int) {
-	s.door = door
+func (s *story) describeSend(send Send, gateway int) {
+	s.gateway = gateway
 	if send == SendAgain {
-		s.say("-> door %d: again", door)
+		s.say("-> gateway %d: again", gateway)
 		return
 	}
 	q := &s.request
@@ -151,7 +151,7 @@ func (s *story) describeSend(send Send, door int) {
 			text += " " + part.text
 		}
 	}
-	s.say("-> door %d: %s", door, text)
+	s.say("-> gateway %d: %s", gateway, text)
 	for _, r := range q.Reports {
 		crossing := "undated"
 		if r.Crossing != 0 {

@@ -77,7 +77,7 @@ func TestEveryRelativeLinkResolves(t *testing.T) {
 
 func TestTheArchitecturePlacesEveryPackage(t *testing.T) {
 	text := prose(t, "docs/architecture.md")
-	for _, parent := range []string{"internal", "internal/sim"} {
+	for _, parent := range []string{"api", "protocol", "internal", "internal/agent", "internal/cluster", "internal/core", "internal/node", "internal/sim", "internal/sys"} {
 		entries, err := fs.ReadDir(tree, parent)
 		if err != nil {
 			t.Fatal(err)

@@ -1,6 +1,6 @@
 # Who may do what
 
-**Today.** Whatever a token can do can be undone, and the rest needs the off-line authority. A node takes a charter only from its own
+**Today.** Whatever a token can do can be undone, and the rest needs the off-line authority. A node takes a fleet config only from its own
 seat or from three peers. The audit log is a hash chain in the fleet group's history. [The threat model](../docs/security.md) has each claim and its test.
 
 **The problem.** A review stole each secret in turn, against five real nodes. One node's identity put an administrator's token on
@@ -15,25 +15,25 @@ The old security page made three claims that were false:
 | Only a majority of the devices could lie that no dip is running. | The vote counted requests, so about 480 homes outvoted 240,000. |
 | A replay draws "one small datagram for another". | The reply was 3.4 to 4.3 times the size, and outside the rate limit. |
 
-A fourth, that changes go into the audit log, was true only of the last 50,000, and not of a charter from a peer. None had a test. Now a claim with no test fails the build.
+A fourth, that changes go into the audit log, was true only of the last 50,000, and not of a fleet config from a peer. None had a test. Now a claim with no test fails the build.
 
-## Getting a charter to a node
+## Getting a fleet config to a node
 
-1. *Only from one's own Raft seat.* Most nodes of a large cluster have none, and a new one needs the charter to learn that it has.
+1. *Only from one's own Raft seat.* Most nodes of a large cluster have none, and a new one needs the fleet config to learn that it has.
 2. *A certificate signed by three seats.* It can be relayed, but a node that was away must then follow a chain of them through every change of seats. The chain has to be kept
    for ever, and the keys of nodes long removed can still sign a fork of it.
 3. *Signed by the authority.* Seats move by themselves, and contracts change daily, so it could not stay off line.
-4. **Chosen: three peers offer the same bytes.** Every node already offered its charter to every other, so the receiver only counts. An honest node offers
+4. **Chosen: three peers offer the same bytes.** Every node already offered its fleet config to every other, so the receiver only counts. An honest node offers
    only what was committed, and any node that the authority has certified is a witness, so no history is needed.
 
 A node with an empty disk takes two: after three disks of five are lost, only two nodes can tell it anything. It costs that a node which reaches only two others
-keeps its old charter, and that a cluster with four empty disks cannot be refilled from the fifth by itself.
+keeps its old fleet config, and that a cluster with four empty disks cannot be refilled from the fifth by itself.
 
 **Our wrong guess** was that this closed the hole. Reading what else one peer is believed about, we found five more ways:
 
 | one peer could | now |
 |---|---|
-| answer a command with any charter, which the asker adopted | the answer has only a version, and the asker waits for its quorum |
+| answer a command with any fleet config, which the asker adopted | the answer has only a version, and the asker waits for its quorum |
 | send the leader any command, under any name | it must forward a token's secret, which the state machine checks |
 | stop any node, by saying that it was removed | three must say so |
 | tell waiting seats to accept a loss | decisions are not passed on; the client calls each node |

@@ -42,16 +42,16 @@ the last few devices. Every run is shown; the rate is in thousands. One of the f
 | the same with three threads, to leave the tunnel a core | 300 | 2,679 | 4,619 |
 | the inbox kept in order for 1.5 s, with various of those | 260 to 330 | 2,692 to 2,862 | 4,852, 4,617, 4,340, 4,570 |
 
-**Chosen:** the plain form. Clerks that open no longer wait for a paced socket, so the queue forms after the commit, where the door knows what
+**Chosen:** the plain form. Clerks that open no longer wait for a paced socket, so the queue forms after the commit, where the gateway knows what
 each reply is. The reply to a report names the short timer, and the next reply sets it back, so no device had to change. Slower lanes gained 0.15 s,
 but with 15 nodes the shards' own pace is already 50 ms. Holding replies to 6% while reports pour in made no difference here, and took `storm`
 from 1,098 and 1,041 ms to 1,002 and 999.
 
 **What it costs.** "Saved" is heard later: at 240,000 devices its p99 went from 850 or 870 ms to 915 to 950, though the report itself reaches the disks sooner.
-The wait there is as it was (1,031 and 993 ms before). A device at a dead door waits 3.2 s, not 2.5. With one node in five killed, which is harsher than
+The wait there is as it was (1,031 and 993 ms before). A device at a dead gateway waits 3.2 s, not 2.5. With one node in five killed, which is harsher than
 one in fifteen, p99 went from 7.1 to 7.5 s and p50 from 4.2 to 3.0.
 
-**Wrong guesses.** That a door could work out an acknowledgement's wait from its own queue: the reports that it has not yet read are
+**Wrong guesses.** That a gateway could work out an acknowledgement's wait from its own queue: the reports that it has not yet read are
 in the tunnel, where it cannot see them, and in a trial with a slowed socket most devices resent, and p99 was 7 s. And that the tunnel's one thread was the limit. The whole machine
 is 85% busy: the node has 1.4 of its four cores, and carrying its packets takes about 1.6.
 

@@ -12,7 +12,7 @@ they hold plans, versions, request numbers and keys that the backup never saw.
   names a position in each shard's log, so the fleet group is copied first and the shards reach at least that far. A loan is in
   two shards' books, so a restore forgets all loans.
 
-The contents are a zip: a member for each group, then a manifest with the charter. Zip streams, checksums each member, cannot be
+The contents are a zip: a member for each group, then a manifest with the fleet config. Zip streams, checksums each member, cannot be
 opened if cut short, and lets five nodes' folders be seeded from one member without unpacking. `prearm backup` reads the file back
 before giving it its name.
 
@@ -28,7 +28,7 @@ census that would be five old disks, the one thing that it cannot see.
 |---|---|
 | Keys | The restored cluster makes [a new secret](keys.md), and the authority signs for its nodes. The wrong file does not open the backup, and so cannot lock the fleet out. |
 | Plan versions | A grant is always above the version that the request says the device holds. |
-| Plans in force that the ledger never saw | The charter's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
+| Plans in force that the ledger never saw | The fleet config's epoch rises. A shard that sees a new epoch raises no share until the unknown plans must have ended. |
 | A node of the old cluster that comes back | The cluster id in every certificate is new, so the mesh refuses it. |
 
 **Checked** in virtual time: back up, rotate the keys, let nine seconds of plans go out, destroy all five machines, restore, and

@@ -8,7 +8,7 @@ blamed their disks, and did so again at each replay. After only 1.5 s it had alr
 A panic ended the process. Raft copies a bad entry as faithfully as a good one, so five replicas are no help.
 
 **Containing it.** Go cannot stop a goroutine, so the machine must be safe to abandon. It now touches only its own memory: it returns
-the block to archive and the charter to publish, and the seat does those under the disk's watchdog. Readers take the seat's lock, which a
+the block to archive and the fleet config to publish, and the seat does those under the disk's watchdog. Readers take the seat's lock, which a
 hung machine does not hold. Each entry is applied on a goroutine of its own, for 2.1 µs (`BenchmarkApplyInTime`). If a slow entry finishes
 after all, the seat replays what it missed and goes on, so the limit can be short.
 

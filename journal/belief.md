@@ -43,7 +43,7 @@ claims made within the present quiet spell are refuted.
 
 ## The vote
 
-Doors counted requests, so 480 homes at the rate limit outvoted 240,000. Counting each device once at a door is not enough: a door hears 2% of
+Gateways counted requests, so 480 homes at the rate limit outvoted 240,000. Counting each device once at a gateway is not enough: a gateway hears 2% of
 the fleet in one window, and liars can all come to the same one. So shards count, each device at most twice in a check-in period, and leaders take
 the word of shards that have a quarter of the devices.
 

@@ -5,9 +5,9 @@ the devices' own were 640,000 and their resends. Counters on every call between 
 
 | hop | bytes a device | messages |
 |---|---|---|
-| door to leader | 54 | 842 |
+| gateway to leader | 54 | 842 |
 | leader to four followers | 270 | 1,942 |
-| answers to doors | 36 | 845 |
+| answers to gateways | 36 | 845 |
 | in all | 361, or about 67,000 segments | 7,191 writes |
 
 ## Fewer bytes
@@ -33,7 +33,7 @@ A node from before this change cannot read a packed entry, so this upgrade [cann
 
 ## Fewer small segments
 
-Every door calls every shard once an entry, so the small messages grow with nodes times shards. We gave 15 nodes the many shards of
+Every gateway calls every shard once an entry, so the small messages grow with nodes times shards. We gave 15 nodes the many shards of
 `growth`, with a twentieth of its devices, on a loopback of MTU 1500, and read the kernel's counters for six seconds. Calm accounts for 144,000 of each.
 
 | least time between entries | TCP segments | µs a device | p99, ms |

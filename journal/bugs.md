@@ -24,7 +24,7 @@
 - **Found by** reading raft-wal, and confirmed by cutting the power before each write in turn.
 - **Cause.** raft-wal seals a full segment with its last append and lists the next one afterwards. Its recovery does not finish that step.
 - **Fix.** At start, a sealed last segment is copied into one with room.
-- **Test.** `replica.TestTheLogSurvivesAPowerCutAtEveryWrite`.
+- **Test.** `multiraft.TestTheLogSurvivesAPowerCutAtEveryWrite`.
 
 ## A healed group could wait 3.8 s for a leader
 
@@ -32,7 +32,7 @@
 - **Found by** 200 total partitions in virtual time.
 - **Cause.** Split votes, after which every candidate sat out the library's timeout of 2 to 4 s.
 - **Fix.** The best placed seat stands again after 0.3 s, doubling each time. Our first fix, which only woke a seat from a pre-vote, changed nothing.
-- **Test.** `replica.TestAGroupLongWithoutAMajoritySoonResumes`.
+- **Test.** `multiraft.TestAGroupLongWithoutAMajoritySoonResumes`.
 
 ## A report made in an outage was dated up to 5 s late
 
@@ -68,7 +68,7 @@
 
 ## The race detector crashed on a pause of zero
 
-- **Symptom.** `go test -race ./internal/sim/virtual` died of SIGSEGV inside the runtime, under `replica.sleep`.
+- **Symptom.** `go test -race ./internal/sim/virtual` died of SIGSEGV inside the runtime, under `multiraft.sleep`.
 - **Found** by `.ci/run race`, which also keeps it out.
 - **Cause.** In Go 1.26.8 a `synctest` bubble's timers share one race context, and a timer that is already due is run by whichever goroutine waits on it. A replica rests after shelving a piece of history for as long as that took, which in virtual time is always zero. Eight goroutines looping on `<-time.After(0)` in a bubble crashed in three runs of three, and on `time.After(1)` in none. The shipped binary was never affected.
 - **Fix.** `sleep` makes no timer for a pause of zero.
@@ -112,7 +112,7 @@
 - **Fix.** The mark also counts the blocks, and a start counts them again. A node that is short stops, and says to empty its folder.
 - **Kept out by** `archive.TestDamageNeverLeavesAHole`.
 
-## A door let through a burst of 17
+## A gateway let through a burst of 17
 
 - **Symptom.** The rate limit's test counted 33 or 34 refusals of 50, and was changed to accept both.
 - **Cause.** A request passed if any credit at all was left, so a millisecond's wait earned a whole one.
@@ -131,7 +131,7 @@
 - **Symptom.** Half a second after a leader was killed, `prearm backup` gave up: "shard-1 has no leader".
 - **Found by** the audit's `TestARestore`, seed 2780700, on a very busy machine.
 - **Cause.** It looked once at who leads, though the copying itself outlasts elections.
-- **Fix.** It gives each shard 3 s to answer. **Kept out by** `api.TestABackupWaitsForAnElection`.
+- **Fix.** It gives each shard 3 s to answer. **Kept out by** `apiserver.TestABackupWaitsForAnElection`.
 
 ## Simulated homes were settled for 1.8% more than they delivered
 
@@ -145,7 +145,7 @@
 
 - **Symptom.** On nodes of one core, 240,000 devices with no lease had not finished after 13 s, and of 480,000 only 3% had.
 - **Found by** `experiments/storms/overload.yaml`, with every seed.
-- **Cause and fix.** See [overload](overload.md). **Kept out by** `door.TestALateDoorLeavesAResendToTheDoorAskedFirst`, now that [copies queue nowhere](resends.md); the threads only by that scenario.
+- **Cause and fix.** See [overload](overload.md). **Kept out by** `gateway.TestALateGatewayLeavesAResendToTheGatewayAskedFirst`, now that [copies queue nowhere](resends.md); the threads only by that scenario.
 
 ## One wild sample made an event
 
@@ -161,7 +161,7 @@
 - **Cause.** The 27% was the lenders' view, who had yet to hear that the excess was returned. The 50% needs a change to droop: no line covers
   a static plan, so the borrower took any budget to be needed, even one that had only just arrived.
 - **Fix.** A borrower keeps for its ceiling no more than it already had. The API counts a lender's word only up to the limit.
-- **Kept out by** `shard.TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch` and `api.TestNoMoreIsPublishedThanARegionMayBorrow`.
+- **Kept out by** `shard.TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch` and `apiserver.TestNoMoreIsPublishedThanARegionMayBorrow`.
 
 ## All load came back at once when the sustain time ended
 
@@ -199,8 +199,8 @@
 
 - **Symptom.** On a saturated disk, trials did not recover, storms did not finish, and capacity read zero. With every sync taking half a second, most leases lapsed.
 - **Found by** the audit (seed 3672900), `amend` and `flood`, and at first put down to the machine. Then by giving the virtual cluster's syncs a duration.
-- **Cause and fix.** Timeouts that knew nothing of the disk, in doors, elections and the API: see [slow disks](slow-disks.md).
-- **Kept out by** `virtual.TestSlowDisksCostOnlyTime`, `TestSlowSchedules` and `replica.TestSlowDisksCostTimeInProportion`.
+- **Cause and fix.** Timeouts that knew nothing of the disk, in gateways, elections and the API: see [slow disks](slow-disks.md).
+- **Kept out by** `virtual.TestSlowDisksCostOnlyTime`, `TestSlowSchedules` and `multiraft.TestSlowDisksCostTimeInProportion`.
 
 ## On a poor link, the back-off left too few tries
 
@@ -224,7 +224,7 @@
 ## Two candidates cost a failover 0.3 s
 
 - **Symptom.** The next commit came 417 ms after a leader was killed, where 200 ms is allowed. No promise was broken.
-- **Found by** `replica.TestALostLeaderIsSoonReplaced`, once in ten runs of the race step; then in 11 of 50,381 kills.
+- **Found by** `multiraft.TestALostLeaderIsSoonReplaced`, once in ten runs of the race step; then in 11 of 50,381 kills.
 - **Cause.** Two seats each found themselves the best, and the better one then [sat out its back-off](failover.md).
 - **Fix.** It stands again as soon as the canvass shows that it was foiled. The test and its limit are as they were.
 - **Kept out by** `TestASplitVoteIsNotWaitedOut` and `TestAWinnerThatALateRivalDeposesStandsAgainAtOnce`.
@@ -237,14 +237,14 @@
   three drew nearly the same. One commit then took three syncs, and no reading of capacity that began in the run's last 5 s was answered before its end.
 - **Fix.** The seat's number sets its limit, as it does the size of its segments. The test, unchanged, then passed 297 times of 297. The seats' periods differ, so
   much later, or after a storm has put them all off, three may still meet, at the cost of that one slow commit.
-- **Kept out by** `replica.TestSeatsTakeTurnsAtSnapshots`.
+- **Kept out by** `multiraft.TestSeatsTakeTurnsAtSnapshots`.
 
-## One node could replace the charter
+## One node could replace the fleet config
 
-- **Symptom.** With one stolen identity, a forged charter reached every node in a second. Its token worked, was in no audit entry, and could not be revoked.
-- **Cause.** A node took any newer charter from any peer. Our tests had nodes that crash, and none that lie.
-- **Fix.** [Three peers must offer the same one.](access.md#getting-a-charter-to-a-node) Five more cases of believing one peer went with it.
-- **Kept out by** `node.TestTwoStolenNodesCannotReplaceTheCharter` and its neighbours.
+- **Symptom.** With one stolen identity, a forged fleet config reached every node in a second. Its token worked, was in no audit entry, and could not be revoked.
+- **Cause.** A node took any newer fleet config from any peer. Our tests had nodes that crash, and none that lie.
+- **Fix.** [Three peers must offer the same one.](access.md#getting-a-fleet config-to-a-node) Five more cases of believing one peer went with it.
+- **Kept out by** `node.TestTwoStolenNodesCannotReplaceTheFleetConfig` and its neighbours.
 
 ## An edited backup restored
 
@@ -258,7 +258,7 @@
 - **Symptom.** After 60,000 harmless requests the log began at entry 10,002.
 - **Cause.** It was a ring, to keep snapshots small, and no test asked who could turn it.
 - **Fix.** [It is a chain in the group's history.](access.md#the-audit-log)
-- **Kept out by** `fleet.TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot` and `api.TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages`.
+- **Kept out by** `fleet.TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot` and `apiserver.TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages`.
 
 ## Strangers could hold on
 
@@ -266,14 +266,14 @@
 - **Cause.** The charger's password was optional, and a page whose name points at the home passes for the same origin; every test set a password.
   Go reads a request's body before it sends a refusal, and only routes that wanted a body had a deadline.
 - **Fix.** The listener needs a password or an address, and refuses any origin that is a name. Every request has 10 s until it shows a token.
-- **Kept out by** `ocpp.TestNeitherAWebPageNorAnotherAddressCanTakeTheChargersPlace` and `api.TestAStrangersStalledRequestIsHungUpOn`.
+- **Kept out by** `ocpp.TestNeitherAWebPageNorAnotherAddressCanTakeTheChargersPlace` and `apiserver.TestAStrangersStalledRequestIsHungUpOn`.
 
 ## Tokens and the browsers' root were for ever
 
 - **Symptom.** A token never expired, and a browser that trusted our root would believe its holder about any site, until the year 9999.
 - **Cause.** We feared wrong clocks, and took "never" as the only safe date. Nothing tested for it, as it was meant.
 - **Fix.** [Both expire](access.md), in ways that a wrong clock cannot make last.
-- **Kept out by** `api.TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother` and `node.TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires`.
+- **Kept out by** `apiserver.TestATokenExpiresWithAWarningAndTheAuthorityMakesAnother` and `node.TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires`.
 
 ## A checkpoint lacked its last second
 
@@ -306,7 +306,7 @@
 - **Cause.** The shard kept only the highest number, and said that everything up to it was saved.
 - **Missed because** every simulated device's disk was perfect, and the one test of a new card checked only that its counts started high.
 - **Fix.** [A report has an identity, and a reply speaks only of its request's reports](old-disks.md).
-- **Kept out by** `device.TestAnOldOrBlankDiskRecoversByItself`, `TestTheTrueDeviceOutlivesAForgedRequest` and `door.TestADeviceWithAnOldDiskIsToldWhereToGoOn`.
+- **Kept out by** `device.TestAnOldOrBlankDiskRecoversByItself`, `TestTheTrueDeviceOutlivesAForgedRequest` and `gateway.TestADeviceWithAnOldDiskIsToldWhereToGoOn`.
 
 ## A device dropped its 65th unsaved report
 
@@ -346,7 +346,7 @@
 ## A few homes could vote that a dip was over
 
 - **Symptom.** Fifty homes of 1,000, saying "quiet" ten times a second, took silent homes out of the ceiling while those were responding.
-- **Cause.** Doors and shards counted requests.
+- **Cause.** Gateways and shards counted requests.
 - **Missed because** the tests gave the vote its counts ready-made, and a chatty device only repeats one request.
 - **Fix.** [Shards count devices](belief.md#the-vote).
 - **Kept out by** `shard.TestLiarsCannotVoteADipAway`.
@@ -357,12 +357,12 @@
 - **Cause.** Applying was watched as a write, and nothing stood between one group's machine and the process.
 - **Fix.** [Only that seat halts](bad-entries.md), and the entry can be skipped.
 - **Missed because** every fault came from outside the node. No test's machine was slow, or had a bug.
-- **Kept out by** `replica.TestAnEntryThatNobodyCanApplyIsSkippedByAll` and `virtual.TestAHaltedFleetGroupStopsNoShard`. The same hang and panic, put in the old test machine, stopped all five nodes.
+- **Kept out by** `multiraft.TestAnEntryThatNobodyCanApplyIsSkippedByAll` and `virtual.TestAHaltedFleetGroupStopsNoShard`. The same hang and panic, put in the old test machine, stopped all five nodes.
 
 ## An accepted loss began no new epoch
 
 - **Symptom.** After `decide --accept-loss` the fleet stayed at 114.5% of its contract, or a confirmed contract was not in force.
-- **Cause.** The group forgot loans and charters that others remembered, and its machine was not told.
+- **Cause.** The group forgot loans and fleet configs that others remembered, and its machine was not told.
 - **Fix.** [The loss reaches the machine](disasters.md) before any new entry, and the fleet begins an epoch.
 - **Missed because** the one test of it had five nodes whose two survivors held everything, so nothing was in fact lost.
 - **Kept out by** `virtual.TestAfterAShardLosesEntriesNoLoanIsSpentTwice` and `TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce`, whose schedules failed before.
@@ -386,7 +386,7 @@
 - **Symptom.** A true recording, imported over a stuck meter's, turned three dips into 120 events.
 - **Fix.** [A period can be replaced](meter.md#a-wrong-recording), and a plain import that contradicts the trace is refused.
 - **Missed because** every test posted pieces of one true trace.
-- **Kept out by** `fleet.TestAWrongRecordingCanBeReplaced` and `api.TestAReplacedRecordingMakesNewRevisionsAndKeepsClosedOnes`.
+- **Kept out by** `fleet.TestAWrongRecordingCanBeReplaced` and `apiserver.TestAReplacedRecordingMakesNewRevisionsAndKeepsClosedOnes`.
 
 ## One home set the fleet's pay
 
@@ -394,13 +394,13 @@
   And a shard's reports came in one message, so enough of them kept an event from being settled at all.
 - **Fix.** [A record is held to its rating](settlement.md#one-home), shards are read in pages, and the operator can leave a device out.
 - **Missed because** the fuzz test sent one report, and asked only that the other records stayed the same.
-- **Kept out by** `api.TestADeviceCanBeLeftOutOfAStatementAndPutBack`, which failed with those figures, and `TestAFloodedShardIsReadInPagesAndLittleOfItKept`.
+- **Kept out by** `apiserver.TestADeviceCanBeLeftOutOfAStatementAndPutBack`, which failed with those figures, and `TestAFloodedShardIsReadInPagesAndLittleOfItKept`.
 
 ## An operator's input was dropped without a word
 
 - **Symptom.** `contract set` deleted booked blocks, and reset the check-in period and the fallback. One name was enrolled in two regions. An unknown CSV column was
   ignored; so were a second YAML document and an unknown query parameter, and `?dry-run=true` enrolled for real.
-- **Fix.** The contract is edited against the charter's version, [names are claimed](settlement.md#names) in the fleet group, and the rest are errors.
+- **Fix.** The contract is edited against the fleet config's version, [names are claimed](settlement.md#names) in the fleet group, and the rest are errors.
 - **Missed because** each was meant, and the CLI's test relied on two of them. Nobody had asked what an operator would expect.
 - **Kept out by** the three tests of `api/input_test.go`, which all failed before, and `cli.TestAnOperatorsDay`.
 
@@ -445,21 +445,21 @@
 - **Symptom.** One datagram a home took the armed power to 0. After a rotation or a restore, the thief was given the new keys.
 - **Missed because** the tests asked whether replaced keys were refused, and never who got the new ones. That enrolling again returned the keys was a feature.
 - **Fix.** [Devices make their own keys, and the secret is destroyed](keys.md).
-- **Kept out by** `api.TestNoTokenCanSpeakForAnEnrolledDevice`, `door.TestADestroyedSecretShutsOutAThiefAndNotTheDevice` and `virtual.TestAStolenNodeIsShutOutWithNoHomeTouched`.
+- **Kept out by** `apiserver.TestNoTokenCanSpeakForAnEnrolledDevice`, `gateway.TestADestroyedSecretShutsOutAThiefAndNotTheDevice` and `virtual.TestAStolenNodeIsShutOutWithNoHomeTouched`.
 
 ## A token could send every home elsewhere
 
 - **Symptom.** Five nodes added and five drained, with no authority file, and homes were told only the thief's addresses.
 - **Missed because** we had reasoned that a node without an identity can do nothing. Its address alone was enough.
 - **Fix.** [Only the authority signs addresses](keys.md#the-directory).
-- **Kept out by** `api.TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes` and `handshake.TestOnlyTheAuthorityCanMoveAHome`.
+- **Kept out by** `apiserver.TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes` and `handshake.TestOnlyTheAuthorityCanMoveAHome`.
 
 ## A replay drew four times its size, without limit
 
 - **Symptom.** 4,000 copies of 69 bytes, from changing ports, drew 4,001 replies of 298.
 - **Missed because** the flood tests judged only whether homes suffered, and never counted what was sent to the attacker's address.
 - **Fix.** [Attempts are counted, and resends padded](keys.md#replays).
-- **Kept out by** `door.TestReplaysDrawNoMoreThanTheyCarry` and `TestAReplayerCannotStopAResendFromAnotherPort`.
+- **Kept out by** `gateway.TestReplaysDrawNoMoreThanTheyCarry` and `TestAReplayerCannotStopAResendFromAnotherPort`.
 
 ## The last commands on the droop line went unpaid
 
@@ -514,7 +514,7 @@
 
 ## One site held every seat of a group
 
-- **Symptom.** With 15 nodes listed site by site, the loss of a site stopped a third of the groups, and left a fifth of the devices with no door that they had been given.
+- **Symptom.** With 15 nodes listed site by site, the loss of a site stopped a third of the groups, and left a fifth of the devices with no gateway that they had been given.
 - **Cause.** Placement knew nothing of sites.
 - **Fix.** [Zones](zones.md).
 - **Missed because** no test lost more than two nodes of a large cluster and expected it to go on.
@@ -570,21 +570,21 @@
 
 - **Symptom.** All nodes restarted a month ahead. Setting the contract dropped every booked block. An export deleted a statement that was a minute old, and no event of the next 20 days could ever be settled.
 - **Fix.** Nothing goes for being old unless the cluster's clock, the live meter's and the caller's all say so.
-- **Missed because** the tests of clocks gave no orders while the time was wrong, and those of orders had a true clock.
-- **Kept out by** `api.TestAClockThatIsAheadDropsNoBlock` and `TestAClockThatIsAheadDeletesNoReportEarly`, which failed before.
+- **Missed because** the tests of clocks gave no orders while the time was wrong, and those of assignment had a true clock.
+- **Kept out by** `apiserver.TestAClockThatIsAheadDropsNoBlock` and `TestAClockThatIsAheadDeletesNoReportEarly`, which failed before.
 
 ## One block made the contract unreadable
 
 - **Symptom.** A block that ended at `9999-12-31T23:59:59-23:00` was booked. In UTC that is the year 10000, which JSON cannot write, so an answer that held the contract broke its connection.
 - **Missed because** the fuzz test's times were all in UTC.
-- **Kept out by** `api.TestNoTimeSpoilsLaterAnswers`, which failed before.
+- **Kept out by** `apiserver.TestNoTimeSpoilsLaterAnswers`, which failed before.
 
 ## A statement changed when it should not, and stayed when it should
 
 - **Symptom.** After a reopening, a post of the meter changed the closed revision's series. And once a clock had been put right, settling again kept the wrong contract and score, and that could be closed.
 - **Cause.** Only a replacement saved the old trace. Two revisions were taken to be the same if their totals were.
 - **Missed because** every test reopened by replacing, and changed a statement only by adding reports.
-- **Kept out by** `api.TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas` and `fleet.TestAStatementFollowsASaleWhoseTimeIsCorrected`, which failed before.
+- **Kept out by** `apiserver.TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas` and `fleet.TestAStatementFollowsASaleWhoseTimeIsCorrected`, which failed before.
 
 ## A silent meter hid a wrong clock, or a dip
 
@@ -592,20 +592,20 @@
   And one that fitted no event made records `unplaced` up to 30 s after it had been saved.
 - **Fix.** [Such records say unplaced](placement.md#what-it-cannot-know), within the report's bounds.
 - **Missed because** the simulated meter always confirms the first and last eras of a run, and its true recording is imported before settling.
-- **Kept out by** `api.TestAReportByAClockThatNothingConfirmsIsNeverMissing`, `settlement.TestAReportIsNotPlacedIfItMayLieInAHole` and seed 113 of `virtual.TestForgetfulSchedules`, which fail without the fixes.
+- **Kept out by** `apiserver.TestAReportByAClockThatNothingConfirmsIsNeverMissing`, `settlement.TestAReportIsNotPlacedIfItMayLieInAHole` and seed 113 of `virtual.TestForgetfulSchedules`, which fail without the fixes.
 
 ## A backup's parts are of different ages
 
-- **Symptom.** The books are copied first, then the shards, then the charter. After a restore, a name enrolled meanwhile could be enrolled again in another region. An export made meanwhile was
-  known only to the charter, so an expired statement could be reopened. An accepted loss in the fleet group does the same.
-- **Fix.** The books take the last export from such a charter. The leader claims every enrolled name again, and enrolment waits for that.
+- **Symptom.** The books are copied first, then the shards, then the fleet config. After a restore, a name enrolled meanwhile could be enrolled again in another region. An export made meanwhile was
+  known only to the fleet config, so an expired statement could be reopened. An accepted loss in the fleet group does the same.
+- **Fix.** The books take the last export from such a fleet config. The leader claims every enrolled name again, and enrolment waits for that.
 - **Missed because** nothing was enrolled or exported during a test's backup.
-- **Kept out by** `node.TestARestoreClaimsTheNameOfEveryDevice` and `fleet.TestAnExportThatOnlyTheCharterKnowsOfStillHolds`, which failed before.
+- **Kept out by** `node.TestARestoreClaimsTheNameOfEveryDevice` and `fleet.TestAnExportThatOnlyTheFleetConfigKnowsOfStillHolds`, which failed before.
 
 ## A skipped check-in came back
 
 - **Symptom.** A device sends a request until it is answered. If that met a bug, the shard would halt again just after the skip. Suspending or revoking the device needs that shard.
-- **Fix.** A panic names the device, and `prearm device bar` keeps it out by the charter. A hang names nobody.
+- **Fix.** A panic names the device, and `prearm device bar` keeps it out by the fleet config. A hang names nobody.
 - **Missed because** the planted bug struck once.
 - **Kept out by** `virtual.TestAHomeThatHaltsItsShardIsBarredAndLosesNothing` and `shard.TestAPanicNamesTheDeviceThatWasBeingServed`.
 
@@ -613,7 +613,7 @@
 
 - **Symptom.** 14 s for three shards, and in proportion for more, while it held one of a node's two places for exports.
 - **Fix.** It reads as long a stretch as fits in a page.
-- **Missed because** the tests asked for a day. **Kept out by** `api.TestAQuietYearOfStraysTakesFewReads`, which failed before.
+- **Missed because** the tests asked for a day. **Kept out by** `apiserver.TestAQuietYearOfStraysTakesFewReads`, which failed before.
 
 ## A token could swell every snapshot
 
@@ -643,7 +643,7 @@
 - **Cause.** A snapshot syncs the history, its file and its folder, and a write to the log that meets a change of segments waits for four syncs. The watchdog gave each write 20 s in all.
 - **Fix.** A write has 20 s for each sync. Nearly every write to the log has one, so a dead disk nearly always stops its node as soon as before; a leader still steps aside after 1.5 s.
 - **Missed because** a snapshot or a new segment must begin while the disk is that slow.
-- **Kept out by** `replica.TestASlowSnapshotStopsNoNode`, `TestASlowChangeOfSegmentsStopsNoNode` and the incident `stalled-disks`, which all failed before.
+- **Kept out by** `multiraft.TestASlowSnapshotStopsNoNode`, `TestASlowChangeOfSegmentsStopsNoNode` and the incident `stalled-disks`, which all failed before.
 
 ## A wrong clock refilled every liar's quota
 
@@ -684,7 +684,7 @@
 - **Cause.** The first choice was the group's number modulo five, among its holders. Seats are dealt five at a time, and the two fell in step.
 - **Fix.** Each group in turn goes to whichever of its holders has been given the fewest.
 - **Missed because** the test had five nodes, and the benchmarks five, ten and fifteen.
-- **Kept out by** `replica.TestLeadersAreSpreadOverAnyNumberOfNodes`.
+- **Kept out by** `multiraft.TestLeadersAreSpreadOverAnyNumberOfNodes`.
 ## A battery was paid for 4.5 s after its sustain time
 
 - **Symptom.** In a dip that outlasted the sustain time, five batteries of 1,600 were settled for 5% too much.
@@ -708,7 +708,7 @@
 
 - **Symptom.** With syncs of 1 s on that leader, a storm's p99 was 26 s, where killing it gave 2.3 s.
 - **Cause.** It still reached a majority, but only by counting its own disk. It judged that disk by the majority that it reached, which was just as slow.
-- **Fix.** Beats say how many nodes each one reaches. A seat with a bare and slow majority steps aside if another reaches more. Doors defer only to a peer that reaches as many as they do.
+- **Fix.** Beats say how many nodes each one reaches. A seat with a bare and slow majority steps aside if another reaches more. Gateways defer only to a peer that reaches as many as they do.
 - **Missed because** links were only ever cut round a whole node, and never together with a slow disk.
 - **Kept out by** `virtual.TestAnAilingNodeCostsLittleMoreThanADeadOne`, which failed before.
 

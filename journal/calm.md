@@ -12,21 +12,21 @@ with no goroutine waiting for it, and one log entry costs the five replicas abou
 
 | version | cores, whole cluster | disk writes, MB/s |
 |---|---|---|
-| first: Go's poller, doors forward every 100 ms, each capacity read commits at once | 1.45 | 5.4 |
+| first: Go's poller, gateways forward every 100 ms, each capacity read commits at once | 1.45 | 5.4 |
 | sockets outside the poller, read every 5 ms | 1.15 | 5.2 |
-| read every 25 ms; doors and capacity reads all wait for one 200 ms beat | 0.65 | 3.0 |
+| read every 25 ms; gateways and capacity reads all wait for one 200 ms beat | 0.65 | 3.0 |
 
 These are single runs on a shared machine, in the first ten seconds after arming, with an observer that reads the
 capacity five times a second. On another processor the last row was 0.79 to 0.92 in 36 runs.
 
-**The beat** is in cluster time, so all doors send in the same few milliseconds and a shard makes one entry for them.
-A door leaves it at the first report that it sees, or at a crowd of requests, and for the next 2 s forwards at once, unless it has [only a few renewals](storm.md#a-third-look).
+**The beat** is in cluster time, so all gateways send in the same few milliseconds and a shard makes one entry for them.
+A gateway leaves it at the first report that it sees, or at a crowd of requests, and for the next 2 s forwards at once, unless it has [only a few renewals](storm.md#a-third-look).
 
 **What it costs elsewhere.** In calm a change of offer reaches the ledger up to 225 ms late, and a capacity read takes
 up to 200 ms. The first packets of a storm wait up to 25 ms, which does not reach p99.
 
 **What we dropped.** Requests once had a *routine* flag, so that only those would wait. But acknowledgements and changed
-offers come hundreds of times a second in calm, and each would have had an entry to itself. The door can see a storm
+offers come hundreds of times a second in calm, and each would have had an entry to itself. The gateway can see a storm
 without being told.
 
 ## Waking together
@@ -54,7 +54,7 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 |---|---|
 | [Abridged entries](../internal/core/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
 | [Padding](../internal/cluster/multiraft/padding.go) | A write ends on a page, so the next does not write that page again |
-| [A slow beat](../internal/node/shardserver/beat.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
+| [A slow beat](../internal/node/shardserver/interval.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
 
 240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off; `cost.json` includes it.
@@ -83,7 +83,7 @@ These are the bytes that a process writes. The file system's journal adds its ow
 
 ## What CPU is left
 
-Of 0.57 cores in one profile, 0.24 were the door's, 0.13 applying and abridging, 0.08 the scheduler's, 0.06 TLS and 0.04 Raft's. The door's part is mostly the kernel's, for each packet.
+Of 0.57 cores in one profile, 0.24 were the gateway's, 0.13 applying and abridging, 0.08 the scheduler's, 0.06 TLS and 0.04 Raft's. The gateway's part is mostly the kernel's, for each packet.
 The rest is tried most easily with a fleet so small that only the fixed cost is left: 4,800 devices in nine shards. The counts are steady, and the cores are not.
 
 | | writes a second | switches of thread a second | cores |

@@ -95,7 +95,7 @@ acknowledges, that a census hears of entries that are not yet synced (or a saved
 | a plan's sustain time is up to 45 s longer | The checker is unchanged, and its 45 s of allowance are now used up. The ceiling allows for them, and a device works out its offer for the longer time. |
 | a reading of capacity may wait 9 s | The rule is unchanged, but a plan counts at its largest during the call, so a long call is judged more gently. The answer is dated at the call's start. A floor read without an entry is now a planted bug. |
 | the pace under a flood | Looser, as the product is: at 220,000 packets a second each core keeps 3,500 replies, where it kept 13,000. That renews 70,000 leases. The old test let the flood stop; a new one does not. |
-| the door's tests; a stalled leader | Yes. |
+| the gateway's tests; a stalled leader | Yes. |
 
 **One planted bug showed only now and then.** A floor counted from an acknowledgement's arrival was mostly hidden by newer plans that devices held and the ledger had
 not heard of. In `slow-word` a whole region's acknowledgements take a second, and nothing follows them: 216 kW too much, in ten runs of ten.

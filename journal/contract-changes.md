@@ -2,14 +2,14 @@
 
 ## The problem
 
-Each shard keeps its own ceiling under its own orders, and hears of new orders at its own time. A shard grows as fast as
+Each shard keeps its own ceiling under its own orders, and hears of new assignment at its own time. A shard grows as fast as
 its devices check in. It shrinks only when they acknowledge smaller plans, or when their leases run out, which for a region
 that is cut off is a whole lease away. Move 20 MW from the coast to the north while the coast is dark, and for two minutes
-the fleet is 20 MW over both the old contract and the new one, though no shard has broken its orders.
+the fleet is 20 MW over both the old contract and the new one, though no shard has broken its assignment.
 
 ## Options
 
-**Send the new orders at once.** We tried it by taking the first phase out. The property test
+**Send the new assignment at once.** We tried it by taking the first phase out. The property test
 (`TestNoMixOfOrdersExceedsAContractThatWasSold`) broke in its first case, and on real nodes the north armed 14.7 kW of a new 14 kW
 while the coast still held its old 10 kW, in a fleet that had sold 20.
 

@@ -37,10 +37,10 @@ One shard of 36,000 devices on [slow disks](slow-disks.md), in virtual time, wit
 | 1 s | 33, 15, 51 | 14, 14, 13 |
 | 2 s | never: 4, 2 and 5 devices | 29, 27, 29 |
 
-**Doors.** A device stays with the door that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
+**Gateways.** A device stays with the gateway that last answered, so a storm does not begin with a fifth of the fleet at a dead node.
 That alone would leave a node idle after its return. So [a device moves on](envelope.md) after a third of a lease, at a renewal, when a miss costs nothing
-(`TestDoorsEvenOut`). At first a device knew only the doors of its enrolment, so an added node took no packets and replacing all
-five would have stranded the fleet. Now one renewal in 16 asks for the doors. A revision number in every request would spread the
+(`TestGatewaysEvenOut`). At first a device knew only the gateways of its enrolment, so an added node took no packets and replacing all
+five would have stranded the fleet. Now one renewal in 16 asks for the gateways. A revision number in every request would spread the
 news sooner, but would be paid for in five logs for ever.
 
 **Reports.** The last breakpoint slides forward while one line stays within 2% of every point since the corner before. A step

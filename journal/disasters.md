@@ -6,19 +6,19 @@ identities lost, `prearm recover` makes a new cluster from the disks that are le
 ## An accepted loss
 
 **The problem.** The group went back in time and told nobody. A lender that had forgotten its loan filled its share while the borrower kept
-it: 114.5% of the contract, for good. A fleet group that had forgotten two charters numbered the next ones alike, so no node took them,
+it: 114.5% of the contract, for good. A fleet group that had forgotten two fleet configs numbered the next ones alike, so no node took them,
 and a confirmed contract was not in force.
 
 **Who knows of the loss?** The seats that were told to accept it are the empty ones. The survivors, who will lead, may never have restarted.
 
-- *Have `decide` write a new charter on each node.* A survivor out of reach at that moment would lead without it, and it is one more way for a charter to avoid the log.
+- *Have `decide` write a new fleet config on each node.* A survivor out of reach at that moment would lead without it, and it is one more way for a fleet config to avoid the log.
 - **Chosen:** a seat that needed the decision keeps the loss's number on disk, and votes only for a candidate that knows it. Every majority
   includes such a seat, and every leader's first entry gives the number to the machine. A decision that was not needed costs nothing.
 
 We meant to give the number only once, from a leader whose log had no entry of a later term. The library's own empty entry comes first, and would have passed for it.
 
 **The epoch.** The shard empties its floor and raises no share. The fleet group sees its number, or its own, and commits the next epoch, built on the newest
-charter that the leader's node holds. Every shard then forgets its loans. Unlike after a restore they do not all start together, and a borrower that is
+fleet config that the leader's node holds. Every shard then forgets its loans. Unlike after a restore they do not all start together, and a borrower that is
 cut off could hear late, so none raises a share until all have come within their own. The price is that one dead shard holds up the rest, as it does a change of contract.
 
 Rebuilding the loans from the other party's books would spare the healthy shards. But old news of the lost future can still be on its way, and the epoch already shuts that out.

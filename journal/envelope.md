@@ -1,6 +1,6 @@
 # What a server can do to a home
 
-**Today.** A device refuses any grant outside the envelope in its credential, bounds every timer that a reply sets, and lets no door keep it to itself.
+**Today.** A device refuses any grant outside the envelope in its credential, bounds every timer that a reply sets, and lets no gateway keep it to itself.
 When it learns that a node was stolen, it starts afresh, and sends its last reports again.
 
 **The problem.** One reply gave a 5 kW device a plan of 1 MW for 49 days, the highest version and keys of its own, and all of it outlasted a reboot and a new credential.
@@ -13,20 +13,20 @@ We went through each field of a reply, and asked what its worst value would leav
 | `next`, `resend` | 49 days of silence | the envelope's silence; 7 s |
 | version | the last one, so that no grant is ever newer | see below |
 | `saved` | the report is dropped | the last eight are remembered, and sent again after a theft |
-| `doors` | only the thief's | five different signed nodes |
+| `gateways` | only the thief's | five different signed nodes |
 | good answers, for ever | the home never hears the true cluster | see below |
 
 **Versions.** A device with a blank disk must jump by years of versions, so the bound on one jump is large: 2³². But a bound on each jump lets a quick thief reach 2⁵³ in two million round trips,
 which is a few hours. So the bound is on the total since the boot, and grows by one every microsecond, which always leaves the true cluster some.
 
-**Leaving a door.** One renewal in four used to go to a door drawn afresh. That leaves 7% of a thief's homes with it after two leases, and all of them if it never lets a request be a plain renewal.
-Now a device moves on once a door has had it for the envelope's silence, a third of the lease; any other request moves after twice that, which never happens in an honest storm.
-The first try at this went through all the other doors before going back. With four of a home's five doors dead, and leases of 12 s, the reported reserve fell to 28%
-(`virtual.TestTwoDeadMachinesAreReplacedInAStorm`), and the door after a dead one got 216 homes for the others' 101 to 156. Now it tries one, goes back, and tries another next time.
+**Leaving a gateway.** One renewal in four used to go to a gateway drawn afresh. That leaves 7% of a thief's homes with it after two leases, and all of them if it never lets a request be a plain renewal.
+Now a device moves on once a gateway has had it for the envelope's silence, a third of the lease; any other request moves after twice that, which never happens in an honest storm.
+The first try at this went through all the other gateways before going back. With four of a home's five gateways dead, and leases of 12 s, the reported reserve fell to 28%
+(`virtual.TestTwoDeadMachinesAreReplacedInAStorm`), and the gateway after a dead one got 216 homes for the others' 101 to 156. Now it tries one, goes back, and tries another next time.
 
 **What the drill found.** `virtual.TestAStolenNodeIsShutOutWithNoHomeTouched` failed in 10 runs of 48, each time with one home of 200 still unarmed after two leases. The thief had set its `resend` to 7 s and used up its
 request numbers, so two sends went by before it thought to send its nonce. Each value was within its bound; we had not added them up. The word of a theft now resets both, and 32 runs of 32 pass.
-The drill also fails without the move to another door, without the discarding of the secrets, and (200 records missing) without the remembered reports.
+The drill also fails without the move to another gateway, without the discarding of the secrets, and (200 records missing) without the remembered reports.
 
 **Left as it is.** The remembered reports are not on disk, where they would be written again with each renewal. A thief's plan is not dropped at the word of a theft:
 the device cannot tell it from a true one, which the cluster is counting on.

@@ -60,4 +60,4 @@ wait for everyone would have been simpler, but a starved candidate would then un
 A leader that is cut off takes up to 2 s to notice, in which it commits nothing. Leaders are not moved back when a node returns.
 On [slow disks](slow-disks.md) each of these waits grows with the time that a sync takes.
 If a survivor also has links that work one way only, the tail is long. Of 2,000 such kills with syncs of up to 120 ms, the median took 0.8 s and five took 12 to 21 s.
-Standing again at once neither causes nor cures that (four did without it). A door that cannot reach the leader has no way round, and its devices go to other doors.
+Standing again at once neither causes nor cures that (four did without it). A gateway that cannot reach the leader has no way round, and its devices go to other gateways.

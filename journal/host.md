@@ -22,7 +22,7 @@ All of these were taken on a machine that was busy with other work (a load of 24
 | a reading, with its noise and the home's physics (`BenchmarkReadings`) | 100 ns in calm and 140 ns in a dip: 0.5 to 0.7 cores for 240,000 |
 | of which the device's own code, in calm and in cache | 5 ns |
 | an exchange, before keys were kept expanded | about 13 µs, half of it in the kernel |
-| p99 wait against doors that store nothing (four runs of a benchmark that `--ideal` has since replaced) | 0.6 to 1.3 s |
+| p99 wait against gateways that store nothing (four runs of a benchmark that `--ideal` has since replaced) | 0.6 to 1.3 s |
 
 The last row is the floor under any result on the same machine. Run it beside the storm, when the machine is quiet:
 

@@ -1,13 +1,13 @@
 # Keys
 
-**Today.** A device makes its own key. Its one traffic key is derived from its id and the secret of an *epoch*, so any door opens any packet with no session.
+**Today.** A device makes its own key. Its one traffic key is derived from its id and the secret of an *epoch*, so any gateway opens any packet with no session.
 It fetches that key by a handshake with a node that the authority's directory lists. The secret changes daily, passes only from node to node, and is destroyed
 12 hours after its successor is made. [The protocol](../docs/protocol.md#the-handshake) has the bytes.
 
 **The problem.** One secret, in every `identity.json`, gave every device's keys for ever. The API gave the same keys to any `operate` token, and new keys travelled under
 the old ones. With either, one datagram a home took 103 kW of armed power to 0, and neither a rotation nor a restore shook the thief off.
 
-## How a door finds the key
+## How a gateway finds the key
 
 `experiments/keys` opens a request and seals its reply for 48,000 devices in no order, on one core. These are medians of five.
 
@@ -23,25 +23,25 @@ is from using one key both ways, which is safe because the IVs are random and th
 
 ## The handshake
 
-| | a door's µs | |
+| | a gateway's µs | |
 |---|---|---|
 | the new key under the old, as before | 1 | Whoever has an old secret follows every rotation. A thief is never shaken off. |
 | the device signs a fresh key, and the answer is sealed to that | 231 | A stolen *device* key opens no past traffic. |
 | **the answer is sealed to the enrolled key** | **164** | Anyone can ask, but only the device can read. |
 
-A signed hello would not keep strangers from spending the door's time, since checking it is most of the difference. We first meant to keep the cheap way for daily rotation
+A signed hello would not keep strangers from spending the gateway's time, since checking it is most of the difference. We first meant to keep the cheap way for daily rotation
 and the handshake for theft. One mechanism is enough: a day's handshakes cost the cluster 40 s of CPU, and the path that must work after a theft is then used every day.
 
-- **It is never in a storm's path.** A door asks for it only in its reply to a plain renewal, in calm. Old keys stay good for 12 hours, so a region that is cut off
+- **It is never in a storm's path.** A gateway asks for it only in its reply to a plain renewal, in calm. Old keys stay good for 12 hours, so a region that is cut off
   during a rotation needs none when it returns. Devices and nodes keep their keys on disk, so neither a power cut nor a restart of every node costs any.
-- **Silence does not start one,** or the end of every outage would be a storm of them. A door says so when it cannot open a request, in 12 bytes.
+- **Silence does not start one,** or the end of every outage would be a storm of them. A gateway says so when it cannot open a request, in 12 bytes.
 - **It has half of each core in calm, and an eighth in a storm,** by resting for as long as it has worked, so nobody tells it the machine's speed.
   240,000 new devices on five one-core nodes, on the home network, covered the contract within 21 s of being enrolled, and all held a plan within 41 s (one run).
   By the same figures a fleet that all returns with reports and dead keys takes 64 s; that was not measured.
 
 ## Where the secret lives
 
-The charter has only fingerprints. The fleet group's leader makes a secret and commits its fingerprint; the other nodes then ask their peers for it. Wrapping it to each node's key
+The fleet config has only fingerprints. The fleet group's leader makes a secret and commits its fingerprint; the other nodes then ask their peers for it. Wrapping it to each node's key
 in the log would be simpler, but a log is never erased, and one identity would open all of it. Syncing it to a majority before the commit would save only a rare second rotation:
 a leader that cannot find the newest secret within 2 s makes another. A restore has no secret at all, and every home makes a handshake.
 

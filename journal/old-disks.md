@@ -31,11 +31,11 @@ It keeps numbers unique for people who read them.
 ## Request numbers
 
 An old card can send the very number that the shard saw last, and would get that request's reply again: an old plan, and "saved". So a
-boot's requests carry its nonce until one is served, and a door reuses a reply only for the same bytes. That costs a storm nothing.
+boot's requests carry its nonce until one is served, and a gateway reuses a reply only for the same bytes. That costs a storm nothing.
 
 Only a request with a nonce is told that it is stale. Most stale requests are late copies, which nobody waits for, and answering them
 would add packets to a storm. A device that is shut out in mid-boot, by a thief with its keys, adds the nonce when its request times out
-after 10 s. The answer is smaller than the request, and a door that knows the newest number gives it without the shard.
+after 10 s. The answer is smaller than the request, and a gateway that knows the newest number gives it without the shard.
 
 **A limit that moves.** Any fixed limit can be reached by a forger, and leaves no number above it. A limit on each jump can be reached by
 many jumps. A limit of 2²⁴ plus the shard's running time in seconds needs no state, and there is always a free number a second later.

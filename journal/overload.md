@@ -10,10 +10,10 @@ There were two causes.
 
 1. **One thread.** On one core Go runs one thread of Go code, and a disk sync holds it until the runtime notices. With four
    threads on the same core it was 90% busy. A node now asks for four.
-2. **A queue that is too good.** A door's inbox holds half a million packets, and served them in order. Once the queue is
+2. **A queue that is too good.** A gateway's inbox holds half a million packets, and served them in order. Once the queue is
    longer than the resend timer, each device has several copies in it; once it is ten seconds long, the device has opened a
    new request and ignores the answer. A node answered 25,000 requests a second, and 3% of 480,000 devices finished.
-   A door now serves the newest first whenever its oldest is late, so a device that is answered gets its next request through too.
+   A gateway now serves the newest first whenever its oldest is late, so a device that is answered gets its next request through too.
 
 p99 in ms, with the first fix in every row. `experiments/storms/overload.yaml`, five nodes of one core, three seeds:
 
@@ -33,13 +33,13 @@ We did not take it. A cluster could name a spread as it names the resend timer, 
 
 ## After a reboot: where the work goes
 
-We had blamed copies. Counters at the doors, in one run with 480,000 devices, where 960,000 exchanges would do:
+We had blamed copies. Counters at the gateways, in one run with 480,000 devices, where 960,000 exchanges would do:
 
 | packets | thousands |
 |---|---|
 | new requests, accepted | 1,598 |
 | copies and overtaken requests, logged in vain | 531 |
-| chatty devices' copies, merged at the door | 404 |
+| chatty devices' copies, merged at the gateway | 404 |
 
 **Extra requests cost more time than copies.** A rebooted device dates its report from a reply, and passes over up to three that came more than a
 second after the request *first* left. Each costs another exchange. With that rule taken out, 1,137,000 were accepted. And replies came late
@@ -60,20 +60,20 @@ p99 in ms, 480,000 devices, on 20 cores of a shared Xeon whose speed wandered by
 | dropped after 2 s, or 1.2 s, and sleeping over 16 | 6,974, 8,230; 8,374, 7,341 | worse than sleeping alone |
 | the device takes any fix; and with sleeping | 5,730; 5,597 | a report could be dated outside its event |
 | the device asks again at once after a vague fix | 7,650 | |
-| the device times a fix from its send to the door that answered; with the last row; with sleeping | 6,011; 7,215; 5,386 | see below |
+| the device times a fix from its send to the gateway that answered; with the last row; with sleeping | 6,011; 7,215; 5,386 | see below |
 
 **Chosen:** the second row, except at a [paced](packet-rate.md) socket, where replies are meant to queue. So it does nothing for `growth` on a slow network.
 As committed, and in turn with the code before, it took 6,158 and 6,067 ms against 7,873 and 6,919. At 240,000 devices it took 2,068, 2,211 and 2,456 against 3,816, 2,225 and 2,553, which is
 within the noise; at 120,000, 874 and 948 against 974 and 926. By the medians, the rate at four times the load is now 18% under the best and was 26%: too close to call, though [a quiet machine](../docs/benchmarks.md#overload) later gave 7%. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
 
-**A wrong guess.** Dropping late packets spared nearly all of the 531,000, and no time: served last, they had been using an idle door, and the last devices now waited out their back-off.
+**A wrong guess.** Dropping late packets spared nearly all of the 531,000, and no time: served last, they had been using an idle gateway, and the last devices now waited out their back-off.
 
-**What remains.** A resend goes to another door, which cannot know that it is a copy, so it is opened and logged again. And a reply to a fresh resend still
-counts as slow. Timing it from that resend spared 200,000 to 300,000 requests, but nothing seals which door answered, so the device could no longer be sure of its doubt. That is not built.
+**What remains.** A resend goes to another gateway, which cannot know that it is a copy, so it is opened and logged again. And a reply to a fresh resend still
+counts as slow. Timing it from that resend spared 200,000 to 300,000 requests, but nothing seals which gateway answered, so the device could no longer be sure of its doubt. That is not built.
 
 ## A backlog of old reports
 
-Doors give plans no priority over old reports, so we looked for harm. The north, 30% of 60,000 devices on nodes of one core, was cut off for 16 dips and
+Gateways give plans no priority over old reports, so we looked for harm. The north, 30% of 60,000 devices on nodes of one core, was cut off for 16 dips and
 came back just before the last release, with 16 reports a device. In the control it missed only the last dip. Each pair ran side by side. p99 of that storm's wait, in ms:
 
 | | with the backlog | without |

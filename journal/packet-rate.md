@@ -36,19 +36,19 @@ Neither cure works alone. A longer timer makes each drop cost more, and pacing l
 
 **Chosen:** one figure, `prearm node --packet-rate`, which sets both. Arrivals count against it, because the tunnel is shared and a fixed
 rate of replies is too fast while requests pour in and too slow afterwards; they are charged only so far, or a flood would silence the
-door. The resend waits for 3.5 of each device's four packets at that rate. Without the flag nothing changes.
+gateway. The resend waits for 3.5 of each device's four packets at that rate. Without the flag nothing changes.
 
 **Wrong guesses.** That stopping the drops would mend `growth`: at 130,000 there were almost none, and it was worse. The slowest
-machine was still behind when its devices resent, the shards that it led answered no door within 3 s, and 276,000 requests were given up.
+machine was still behind when its devices resent, the shards that it led answered no gateway within 3 s, and 276,000 requests were given up.
 And that pacing was independent of the rule that serves the newest packet first under overload. A paced queue looked like overload, so
-the oldest requests waited until they were resent. A door now allows for the time that its own pacing takes.
+the oldest requests waited until they were resent. A gateway now allows for the time that its own pacing takes.
 
 The order of replies and the timers have [changed since](acknowledgements-first.md).
 
 ## One rate does not fit all machines
 
 At a rate that suited four machines, the fifth dropped up to 19,000 packets in a storm, and each drop cost a device a resend's wait.
-The interface's counter of drops is the only sign, so a door now reads it round every 32 packets. If it has moved, the door pauses for
+The interface's counter of drops is the only sign, so a gateway now reads it round every 32 packets. If it has moved, the gateway pauses for
 4 ms and sends all 32 again. Five nodes, one run each; `growth` is at a third of its size, which is the same load on each node.
 
 | | rate | p99, ms: without | with | most drops at a node: without | with |
@@ -59,8 +59,8 @@ The interface's counter of drops is the only sign, so a door now reads it round 
 | `storm-home-kill` | none | | 1,973 | | 2,431 |
 
 The gain is small and the runs are few, but the slowest device of `storm-home-kill` went from 6.2 to 4.4 s. We hoped that this would do away with
-the flag. It does not: `storm` still needs the longer timer. Only the tunnel that has the door's address is watched, or another's drops would stall it.
+the flag. It does not: `storm` still needs the longer timer. Only the tunnel that has the gateway's address is watched, or another's drops would stall it.
 If other traffic kept that one dropping, each core would send only about 500 replies a second. We have not seen it happen, but after 10 s of drops,
-which is longer than any of these storms, a door now sends each packet once and does not pause, until a second has passed with no drop.
+which is longer than any of these storms, a gateway now sends each packet once and does not pause, until a second has passed with no drop.
 
 **Not done.** The node does not find its rate by itself. Nor does it move leaders or devices off a slow machine.

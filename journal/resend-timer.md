@@ -2,7 +2,7 @@
 
 **Today** [other rules](resends.md) hold. This is how the first timer was chosen.
 
-**Problem.** With a node killed at the peak, a fifth of the fleet has sent its report to a dead door, and nothing tells
+**Problem.** With a node killed at the peak, a fifth of the fleet has sent its report to a dead gateway, and nothing tells
 it so. On a home network 4% of devices lose one of their four packets. Either way p99 is a resend's timer, not our
 work. The design said "about 1 s", because in the transport spike resends at 250 ms doubled the server's CPU and its p99.
 
@@ -19,7 +19,7 @@ shortened, and the kill moved to 0.15 s after the release, which is the storm's 
 | 250 ms | 671, 642, 630 | 738, 730, 729 | 1,435, 1,439, 1,432 | 43, 42, 42 |
 
 **Our guess was wrong:** we expected 250 ms to hurt the plain storm, as in the spike. It cost nothing that we could
-measure. The spike's one server held a queue of 2 s, so nearly every device resent several times; each of our doors has
+measure. The spike's one server held a queue of 2 s, so nearly every device resent several times; each of our gateways has
 a fifth of the fleet, and drains in about the time of one resend. What matters is the timer *against the queue*.
 
 **Chosen:** the cluster names the timer in every reply, from its own size: 24 µs for each device per core, between
@@ -31,10 +31,10 @@ That held only where packets are cheap. On virtual machines 300 ms was too soon,
 
 ## Also changed
 
-- **Back-off by halves, not doubles.** The slowest device of `storm-home-kill` took 4 to over 7 s: a dead door and two
+- **Back-off by halves, not doubles.** The slowest device of `storm-home-kill` took 4 to over 7 s: a dead gateway and two
   losses reach the long waits of a doubling timer.
-- **A plain renewal still waits 1 s.** In calm a door holds requests for up to 200 ms, and nothing hangs on the answer.
+- **A plain renewal still waits 1 s.** In calm a gateway holds requests for up to 200 ms, and nothing hangs on the answer.
 
 ## Not tried
 
-Sending each first request to two doors would hide a dead one entirely, for twice the packets in every storm.
+Sending each first request to two gateways would hide a dead one entirely, for twice the packets in every storm.

@@ -3,30 +3,30 @@
 **Today** nobody tells a node its speed. A resend that comes too soon is made cheap, so the timer need only be roughly right.
 The cluster's rules are [one page](../internal/core/storm/storm.go), and the device's [another](../device/retry.go).
 
-1. A request's id names the door that was asked first. A door that is over 250 ms behind **defers** resends to that door, if it is well.
-2. In a storm a device's second and fourth resends go back to its first door, which merges them.
+1. A request's id names the gateway that was asked first. A gateway that is over 250 ms behind **defers** resends to that gateway, if it is well.
+2. In a storm a device's second and fourth resends go back to its first gateway, which merges them.
 3. Replies name the first wait: from the node's devices, its cores and whether it is behind a tunnel, or half the reply's own delay if that is more.
-4. Doors forward together, every 40 ms. A lane has one batch in flight and sends its own replies, so batches grow when anything is slow.
+4. Gateways forward together, every 40 ms. A batcher has one batch in flight and sends its own replies, so batches grow when anything is slow.
 
-On one core a node, it and [the work behind the door](cost-behind-the-door.md) took a fifth off the wait and a third off the CPU. **It misses several targets**: [the figures](#the-figures).
+On one core a node, it and [the work behind the gateway](cost-behind-the-gateway.md) took a fifth off the wait and a third off the CPU. **It misses several targets**: [the figures](#the-figures).
 
-**Problem.** [The first timer](resend-timer.md) had been fitted to one network. A resend went to another door, which could not know that it was
+**Problem.** [The first timer](resend-timer.md) had been fitted to one network. A resend went to another gateway, which could not know that it was
 a copy, and committed it again. So a timer too short for the queue doubled the work, and nodes on a slow network needed `--packet-rate`. Round it had
 grown a second timer, an outbox with two classes, queues that turned into stacks, and three limits that grew with the last commit's time. All of those are gone.
 
 ## A model first
 
-`go run ./experiments/resends` has five doors, each one server: 3 µs a packet and 12 µs a request on one core. Its last column is for 24 worlds drawn
-at random: round trips, loss, bursts, dead doors, and costs over a range of 15 to 1 that the node's cores say nothing about. p99 in seconds, one seed.
+`go run ./experiments/resends` has five gateways, each one server: 3 µs a packet and 12 µs a request on one core. Its last column is for 24 worlds drawn
+at random: round trips, loss, bursts, dead gateways, and costs over a range of 15 to 1 that the node's cores say nothing about. p99 in seconds, one seed.
 
 | | home, 1 core | with a kill | field, starved | field, 4 cores | at random, over the best: median, worst |
 |---|---|---|---|---|---|
 | before, with a timer of 300 ms | 5.96 | 6.42 | 6.14 | 2.35 | 1.79, 3.95 |
 | before, told the true rate | 2.68 | 3.34 | 3.22 | 2.35 | 1.01, 1.38 |
 | **chosen** | 2.72 | 3.11 | 3.40 | 2.19 | 1.13, 1.50 |
-| but no door defers | 3.31 | 3.61 | 4.84 | 2.19 | 1.44, 2.19 |
-| but a door always defers | 2.83 | 3.26 | 4.33 | 2.39 | 1.21, 1.82 |
-| but no extra turns for the first door | 3.05 | 4.20 | 3.46 | 2.18 | 1.22, 1.51 |
+| but no gateway defers | 3.31 | 3.61 | 4.84 | 2.19 | 1.44, 2.19 |
+| but a gateway always defers | 2.83 | 3.26 | 4.33 | 2.39 | 1.21, 1.82 |
+| but no extra turns for the first gateway | 3.05 | 4.20 | 3.46 | 2.18 | 1.22, 1.51 |
 | but always 400 ms | 2.97 | 3.41 | 3.34 | 2.36 | 1.19, 1.68 |
 | but replies name no delay | 2.72 | 3.11 | 3.37 | 2.19 | 1.15, 1.50 |
 | with receipts: "I have it, wait so long" | 2.78 | 3.15 | 3.43 | 2.19 | 1.18, 1.50 |
@@ -39,24 +39,24 @@ and a dip may last two. A reply's own delay does little in the model. We kept it
 
 ## What the real thing taught us
 
-Single runs of `storm-home` with one core a node, on shared machines whose speed wandered by a third. The counts are one door's, where 96,000 answers would do.
+Single runs of `storm-home` with one core a node, on shared machines whose speed wandered by a third. The counts are one gateway's, where 96,000 answers would do.
 
-| | p99, s | what the door's counters showed |
+| | p99, s | what the gateway's counters showed |
 |---|---|---|
-| first build, 400 ms | 4.3, 4.9 | 170,000 answers. The queue formed in the inbox, where no copy is merged and no lane looks late |
-| lanes empty the inbox before each page of replies | 3.1, 4.4 | the queue moved to the lanes; 330,000 packets came in, on another machine |
+| first build, 400 ms | 4.3, 4.9 | 170,000 answers. The queue formed in the inbox, where no copy is merged and no batcher looks late |
+| batchers empty the inbox before each page of replies | 3.1, 4.4 | the queue moved to the batchers; 330,000 packets came in, on another machine |
 | there: without deferring; with 550 ms | 5.3; 3.4 | 221,000 answers; 107,000 |
 | the timer goes by the cores: 670 ms | 2.8 | about 110,000 answers. But the largest region took 2.88 s, and the smallest 2.16 |
-| lanes take turns by whole batches | 2.8 | every region within 4%. A collection of garbage cost 0.3 s, so a node now collects in the dip |
+| batchers take turns by whole batches | 2.8 | every region within 4%. A collection of garbage cost 0.3 s, so a node now collects in the dip |
 
 That last change moves work out of the five seconds in which a storm's CPU is counted. It does not spare it.
 
 **Wrong guesses.**
 
 - *That copies could be made free, and the timer fixed.* A merged copy is still 3 µs of the kernel's and ours, and a chatty home sends twenty of each.
-- *That a tunnel would need no special case.* Its queue is before the door, which sees no delay at all. `storm` on separate machines took 1.71 s with the usual timer, and
+- *That a tunnel would need no special case.* Its queue is before the gateway, which sees no delay at all. `storm` on separate machines took 1.71 s with the usual timer, and
   1.28 with one that allows for the tunnel. So `udp.HeedTunnel` stays. The old code with its flag took 1.92 on those machines.
-- *That every second send could go to the first door, always.* With two doors dead, short leases lapsed. It now has two extra turns, and only in a storm.
+- *That every second send could go to the first gateway, always.* With two gateways dead, short leases lapsed. It now has two extra turns, and only in a storm.
 - *That keeping expanded keys would halve the cost of opening.* A key that is cold in memory costs about half as much as a new one, and one pair of runs
   showed no difference. We kept them because they spare 1.3 kB of garbage a packet. They cost 768 bytes a device.
 - *That twelve cores could measure this.* With seven for 240,000 homes the simulator is the slower side. Its late copies look like lost replies.
@@ -90,7 +90,7 @@ On separate virtual machines at 790caad, one run each, with the scenario's own s
 | `storm-field-kill` | 1 | | 3.85; the target is 4 | |
 
 On twelve shared cores the uneven fleet took 4.4 and 5.0 s, and the noisy one 4.3 and 5.3, against 2.8 to 3.6. In the one uneven run that we looked into,
-the lanes were idle for the first 2.7 s, waiting for the simulator. `zone-loss`, `growth` and the older home rows on four cores were not run.
+the batchers were idle for the first 2.7 s, waiting for the simulator. `zone-loss`, `growth` and the older home rows on four cores were not run.
 
 ## After an outage
 

@@ -1,14 +1,14 @@
 # Deleting old reports
 
 **Today.** Nothing is deleted by default. With a retention period, the authority exports what is past it; the cluster makes the same file
-again, compares checksums, and only then puts an *expiry* for each shard in the charter. Every node prunes its own shelves to match.
+again, compares checksums, and only then puts an *expiry* for each shard in the fleet config. Every node prunes its own shelves to match.
 
 ## Who deletes
 
 | | |
 |---|---|
 | An entry in each shard's log | Ordered with everything else, but a seat that catches up by snapshot never applies it, and deleting is too slow to do while applying. |
-| **The charter, and a sweep every 15 s** | Chosen. A node that was away, or was refilled by one that had not pruned yet, needs no special case. |
+| **The fleet config, and a sweep every 15 s** | Chosen. A node that was away, or was refilled by one that had not pruned yet, needs no special case. |
 
 Seats then differ for a while, so the leader leaves expired entries out of [the comparison](state-hashes.md), and a node waits one sweep
 before it acts on a new expiry. A block at or below the synced mark is never written again, or a replay would bring it back and spoil the count.

@@ -10,22 +10,22 @@ check in. Each means that some group's five voters live on other nodes than befo
    brings back an old membership and asks the wrong peers, and six voters make a majority of four, so "committed" stops meaning
    "three nodes". Jepsen lost NATS data through just such changes. It would be a second recovery path, and the rarely used one.
 2. *Splitting and merging shards.* It moves load, but a device's id names its shard, and it does nothing for a dead machine.
-3. *Fixed seats.* Every group has the Raft ids 0 to 4 for ever, and the charter says which node sits in each. A node that takes
+3. *Fixed seats.* Every group has the Raft ids 0 to 4 for ever, and the fleet config says which node sits in each. A node that takes
    a seat is, to the group, that seat with its disk wiped: a case that must work anyway, and that every fault test exercises.
 
 **The catch, and our wrong first plan.** A wiped node's old self is certainly gone. A seat's old holder may not be. The first plan
-was one charter change, "seat 2 goes from O to N", with every node refusing a seat's messages from any but its holder. We
-found the hole on paper. N's census needs three peers, so a fourth, X, may still have the old charter and heed O. Then in one
+was one fleet config change, "seat 2 goes from O to N", with every node refusing a seat's messages from any but its holder. We
+found the hole on paper. N's census needs three peers, so a fourth, X, may still have the old fleet config and heed O. Then in one
 term O votes for X and N for Y; with one more vote each, both lead.
 
 So a move is two changes (`Topology.Steps`):
 
 1. **Vacate** the seat, only while the other four have caught up.
-2. **Fill** it, only when *every* other holder has said that a charter with the vacancy is synced on its disk.
+2. **Fill** it, only when *every* other holder has said that a fleet config with the vacancy is synced on its disk.
 
 After the first, O has nobody to talk to, whether it stopped, is paused, or was wrongly thought dead. Nothing is asked of O,
 so the same two steps serve for growth, draining and replacement. The fleet group's leader works them out twice a second from the
-charter and a survey of the nodes, and keeps no state, so its own death needs no handling. A step is a compare-and-swap on the
+fleet config and a survey of the nodes, and keeps no state, so its own death needs no handling. A step is a compare-and-swap on the
 topology, which counts its steps so that it never repeats.
 
 **Placement** is greedy: a seat goes from a group's most loaded holder to the least loaded outsider while they differ by two
@@ -47,4 +47,4 @@ under drawn kills, pauses and partitions broke no promise.
 - If the leaver leads, the group has an election. The library's leadership transfer has an open bug, so we do not use it.
 - A fill waits for all four other holders. If one of them is dead too, replace it as well, and both go ahead.
 - Load is counted in seats. Shards differ in size, and nothing weighs that.
-- Doors follow later than seats: a device asks for them once in 16 renewals, about five minutes.
+- Gateways follow later than seats: a device asks for them once in 16 renewals, about five minutes.

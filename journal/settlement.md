@@ -41,7 +41,7 @@ The target is under 10%. These runs show 28%, 23% and 3%, but the first dips, wh
 **The target is not shown**, and needs a quiet machine.
 
 We had guessed that bounding the number of exports would be enough. But one export is three shards' worth of work at once, on a node
-that is also a door. Devices that check in during a dip say that they are responding, which gives some seconds' warning of the storm,
+that is also a gateway. Devices that check in during a dip say that they are responding, which gives some seconds' warning of the storm,
 so while a hundredth of the fleet says so, an export reads one shard a second.
 
 ## The trace

@@ -34,9 +34,9 @@ to 0.9. On a quick disk, 48,000 devices took 695 and 745 ms before, and 585 and 
 |---|---|---|
 | any | The library has a leader sync an entry *before* sending it. A commit took two syncs, one always the leader's | The leader syncs while its followers do, and any three disks commit |
 | any | All five seats filled a segment with the same entry, and the next waited for three more syncs | Each seat's segments have a size of their own |
-| any | An entry took 512 kB at most, and a door just answered missed the next by a millisecond | After a slow commit the next entry waits an eighth as long, and takes up to 4 MB |
+| any | An entry took 512 kB at most, and a gateway just answered missed the next by a millisecond | After a slow commit the next entry waits an eighth as long, and takes up to 4 MB |
 | about 100 ms | A reading of capacity gave up after 600 ms, and reported nothing | It waits on, up to 9 s, while a leader and a majority are within reach. It still needs its committed entry |
-| about 400 ms | A door gave a batch 3 s to queue *and* commit. The shard did the work, and the answers were thrown away | A batch that has been sent is waited for |
+| about 400 ms | A gateway gave a batch 3 s to queue *and* commit. The shard did the work, and the answers were thrown away | A batch that has been sent is waited for |
 | 500 ms | A voter syncs twice, and a vote counted for only 1 s from the first asking. **No election could succeed** | Voters are asked again, which needs no sync, until a majority's votes are that fresh |
 | 500 ms | A candidate stood again after 2 s at most, as did the library, and so undid its own election | Beats carry each disk's lag, and elections allow for six writes of the third quickest |
 | 1.5 s | Every leader stepped aside, for disks as slow as its own | Only for three that are four times quicker |
@@ -59,7 +59,7 @@ entry. A leader that dies with entries unsynced comes back as a follower that la
   a 5 s outage of three nodes it is back in 6.1 s, not 16.4 (`TestCapacityIsBackAsSoonAsAMajorityIs`).
   If all five restart, or a restarted one has the best log, it takes as long as before.
 
-**Batches grow too.** A door sent a shard 4,096 requests at a time, and on slow disks each door soon holds a copy from every device. Now a batch may be that much larger for each
+**Batches grow too.** A gateway sent a shard 4,096 requests at a time, and on slow disks each gateway soon holds a copy from every device. Now a batch may be that much larger for each
 150 ms that the last call took, up to four times. Always four times was slower on quicker disks: 0.83 s at 50 ms. One shard of 36,000, a lease of 120 s, virtual time, three seeds:
 
 | a sync takes | p99 before, s | after |
@@ -71,7 +71,7 @@ entry. A leader that dies with entries unsynced comes back as a follower that la
 | 2 s | 22.7, 24.9, 22.7 | 9.4, 9.4, 9.5 |
 
 **Limits.** An election takes about seven syncs, and the shard is reported as unknown meanwhile. A device gives up a request after 10 s, and a request can take three commits, so
-the next cliff is at about 3 s a sync. One slow shard delays the whole answer about capacity. A door has one batch in flight for each shard, so a very large shard takes more commits.
+the next cliff is at about 3 s a sync. One slow shard delays the whole answer about capacity. A gateway has one batch in flight for each shard, so a very large shard takes more commits.
 With 36,000 devices in one shard, 2 s a sync and a lease of 60 s, the p99 is 20 to 22 s. No lease lapsed in three runs; before batches grew, 19 to 31 did. A few devices were never re-armed, until [a falling offer was stated low](device.md).
 To repeat these large runs, give the virtual cluster the shipped `SnapshotEvery`. Its own makes segments of 64 kB, so every entry of such a storm pays for a new one.
 Nothing here helps a starved processor.

@@ -36,9 +36,9 @@ One storm at half size (120,000 devices, nodes of 2 cores, 6 for the hosts), fro
 |---|---|---|
 | the first device's release to this one's | 64 | 117 |
 | release, sync, report sent | 80 | 171 |
-| door, commit, reply taken | 113 | 230 |
+| gateway, commit, reply taken | 113 | 230 |
 | sync, acknowledgement sent | 60 | 170 |
-| door, commit, reply taken | 171 | 254 |
+| gateway, commit, reply taken | 171 | 254 |
 
 These are queues, not delays: for half a second the hosts use 5.6 of their 6 cores and the nodes 8.5 of their 10. The two steps with a
 sync, a third of a device's own path, are the hosts' backlog. Of the nodes' CPU, 22% is the kernel's for devices' packets, 14% applying
@@ -87,7 +87,7 @@ These have that, and [answering before opening](overload.md#after-a-reboot-where
 | `kill` | 1,191, 1,133, 1,050; 1,390, 1,273, 1,172 | 1,253, 1,235, 1,253; 1,110, 1,144, 1,103 | 46, 45, 40; 61, 53, 50 | 45, 44, 45; 45, 48, 45 |
 | on a home network | 1,662, 1,747, 1,615 | 1,592, 1,813, 1,601 | 74, 77, 70 | 62, 76, 62 |
 
-The wait did not move. The CPU's gain is about 5%, and more on a home network, which is no more than this machine's noise. We kept it for a count that is steadier: doors' calls to shards
+The wait did not move. The CPU's gain is about 5%, and more on a home network, which is no more than this machine's noise. We kept it for a count that is steadier: gateways' calls to shards
 fell by about a fifth in `storm`, and by 30 to 45% on a home network. The ratio to the echo has not been measured again.
 
 **Untried.** In a profile at full size, expanding keys was 8% of the nodes' CPU, and finding a device's place in its lane 7%. We saw no small way to spare either.

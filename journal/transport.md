@@ -30,6 +30,6 @@ reply is bound to its request's IV. The same bytes go in an HTTPS POST where UDP
   every table an array. But after a restore from backup a new device could get the position, and so the keys, of one
   that the backup never saw. With a hash, enrolling a name again always gives the same id. It costs a map lookup.
 - **Keys are derived for each packet.** In the spike a cache cost 1.2 kB a device, was slower cold and no faster warm.
-- **A door believes only the shard about a device's newest number.** If any authentic packet could raise it, a thief
+- **A gateway believes only the shard about a device's newest number.** If any authentic packet could raise it, a thief
   holding keys that had been replaced could lock the true device out with one huge number.
-- **A door keeps each device's last reply** (64 bytes), so that a resend or a replay costs no log entry.
+- **A gateway keeps each device's last reply** (64 bytes), so that a resend or a replay costs no log entry.

@@ -32,7 +32,7 @@ needs a chain of moves through a third node. We left that. Each node is the firs
 In virtual time, 15 nodes listed site by site lose each zone in a storm with no promise broken and no lease lapsed. So does `zone-loss.yaml`, with 1,200 devices. In one run its three
 storms had a p99 wait of 2.3 s, 3.1 s (the zone dies) and 3.2 s (it is still dead).
 
-**Doors had the same fault.** A device's five doors were five neighbours in the list, and so often one site. They now go by turns too, and never all lie in one zone.
+**Gateways had the same fault.** A device's five gateways were five neighbours in the list, and so often one site. They now go by turns too, and never all lie in one zone.
 
 **A restart that must wait.** With a zone gone, a group may have three seats. If one restarts, only two running peers can vouch for it, so its [census](census.md) needs every disk.
 The architecture page said that it then waits for one of the two absent nodes. It waits for both, since the first to return faces the same census (`virtual.TestARestartThatWouldWaitIsForetold`).

@@ -50,15 +50,15 @@ func (a *Anchor) Check(applicant api.Applicant, c *api.Credential, listed *direc
 	case envelope != a.Envelope || c.Envelope.Fallback > c.Rating:
 		return errors.New("a credential has another envelope")
 	}
-	seen := make(map[string]bool, len(c.Doors))
-	for _, door := range c.Addresses() {
-		if n := listed.At(door.UDP); n == nil || n.HTTPS != door.HTTPS {
-			return fmt.Errorf("the authority has not signed the door %s", door.UDP)
+	seen := make(map[string]bool, len(c.Gateways))
+	for _, gateway := range c.Addresses() {
+		if n := listed.At(gateway.UDP); n == nil || n.HTTPS != gateway.HTTPS {
+			return fmt.Errorf("the authority has not signed the gateway %s", gateway.UDP)
 		}
-		seen[door.UDP] = true
+		seen[gateway.UDP] = true
 	}
-	if len(seen) < min(len(listed.Nodes), len(checkin.Doors{})) {
-		return errors.New("a credential has too few doors")
+	if len(seen) < min(len(listed.Nodes), len(checkin.Gateways{})) {
+		return errors.New("a credential has too few gateways")
 	}
 	return nil
 }

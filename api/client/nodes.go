@@ -14,7 +14,7 @@ import (
 )
 
 // AddNode adds a node, or replaces a dead one. Seats move to it once it runs.
-func (c *Client) AddNode(ctx context.Context, n api.Newcomer) (api.Admission, error) {
+func (c *Client) AddNode(ctx context.Context, n api.JoinRequest) (api.Admission, error) {
 	return fetch[api.Admission](ctx, c, request{method: http.MethodPost, path: "/v1/nodes", body: n, once: n.Replaces != ""})
 }
 
@@ -30,14 +30,14 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 
 // Decide gives the authority's word to the waiting seats of every node within
 // reach. It calls each itself, as no node takes a decision from another.
-func (c *Client) Decide(ctx context.Context, d api.Decision) (api.Told, error) {
+func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult, error) {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
-		return api.Told{}, err
+		return api.DecisionResult{}, err
 	}
 	d.Time = cluster.Time
 	failures := c.callEach(cluster, func(one *Client) error { return one.Call(ctx, http.MethodPost, "/v1/decisions", d, nil) })
-	var told api.Told
+	var told api.DecisionResult
 	for i, n := range cluster.Nodes {
 		if n.Reachable && failures[i] == nil {
 			told.Nodes = append(told.Nodes, n.Name)

@@ -26,7 +26,7 @@ const Nobody NodeID = 0
 // A GroupID names a Raft group: Fleet, or the shard with the same number.
 type GroupID uint16
 
-// Fleet is the group that keeps the charter and the books.
+// Fleet is the group that keeps the fleet config and the books.
 const Fleet GroupID = 0
 
 func (g GroupID) String() string {
@@ -57,10 +57,10 @@ const (
 
 // A Site is a node's name, its addresses, each a host and a port, and its zone.
 type Site struct {
-	Name string `json:"name"`
-	Mesh string `json:"mesh"` // TCP, for other nodes
-	Door string `json:"door"` // UDP, for devices
-	API  string `json:"api"`  // HTTPS, for operators
+	Name    string `json:"name"`
+	Mesh    string `json:"mesh"`    // TCP, for other nodes
+	Gateway string `json:"gateway"` // UDP, for devices
+	API     string `json:"api"`     // HTTPS, for operators
 	// Zone names what one fault can reach, such as a building. It may be empty.
 	Zone string `json:"zone,omitempty"`
 }
@@ -170,7 +170,7 @@ func (t Topology) checkSite(s Site) error {
 	if err := checkName("node", s.Name); err != nil {
 		return err
 	}
-	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"door", s.Door}, {"api", s.API}} {
+	for _, a := range []struct{ key, addr string }{{"mesh", s.Mesh}, {"gateway", s.Gateway}, {"api", s.API}} {
 		host, port, err := net.SplitHostPort(a.addr)
 		if err != nil || host == "" || port == "" {
 			return fmt.Errorf("node %q: %s address %q: write it as host:port", s.Name, a.key, a.addr)
@@ -189,7 +189,7 @@ func (t Topology) checkSite(s Site) error {
 		if n.Name == s.Name {
 			return fmt.Errorf("there is already a node named %q: choose another name", s.Name)
 		}
-		if n.Door == s.Door || n.Mesh == s.Mesh || n.API == s.API || n.Mesh == s.API || n.API == s.Mesh {
+		if n.Gateway == s.Gateway || n.Mesh == s.Mesh || n.API == s.API || n.Mesh == s.API || n.API == s.Mesh {
 			return fmt.Errorf("node %q has an address of node %q: give each its own", s.Name, n.Name)
 		}
 	}
@@ -209,20 +209,20 @@ func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
 }
 
-// Doors returns the active nodes at which a device is asked to check in. If there
+// Gateways returns the active nodes at which a device is asked to check in. If there
 // is more than one zone, they are not all in the same.
-func (t Topology) Doors(id checkin.DeviceID) (doors checkin.Doors) {
+func (t Topology) Gateways(id checkin.DeviceID) (gateways checkin.Gateways) {
 	active := t.activeByTurns()
-	count := min(len(active), len(doors))
+	count := min(len(active), len(gateways))
 	for i := range count {
-		doors[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
+		gateways[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
 	}
-	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(NodeID(doors[0])) })
-	spread := slices.ContainsFunc(doors[:], func(door uint16) bool { return slices.Contains(elsewhere, NodeID(door)) })
+	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(NodeID(gateways[0])) })
+	spread := slices.ContainsFunc(gateways[:], func(gateway uint16) bool { return slices.Contains(elsewhere, NodeID(gateway)) })
 	if !spread && len(elsewhere) > 0 {
-		doors[count-1] = uint16(elsewhere[uint64(id)%uint64(len(elsewhere))])
+		gateways[count-1] = uint16(elsewhere[uint64(id)%uint64(len(elsewhere))])
 	}
-	return doors
+	return gateways
 }
 
 // Named returns the member with the given name.

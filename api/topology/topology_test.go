@@ -2,18 +2,19 @@ package topology
 
 import (
 	"fmt"
-	"prearm/protocol/checkin"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"prearm/protocol/checkin"
 
 	"pgregory.net/rapid"
 )
 
 func site(n int) Site {
 	host := fmt.Sprint("node", n)
-	return Site{Name: host, Mesh: host + ":1", Door: host + ":2", API: host + ":3"}
+	return Site{Name: host, Mesh: host + ":1", Gateway: host + ":2", API: host + ":3"}
 }
 
 func sites(n int) []Site {
@@ -102,15 +103,19 @@ func TestMistakesAreNamed(t *testing.T) {
 	five, six := cluster(5, 2), cluster(6, 2)
 	twice := must(must(five.Replace("node1", site(6))).Replace("node2", site(7)))
 	for want, try := range map[string]func() (Topology, error){
-		"too few":            func() (Topology, error) { return New(sites(4), north) },
-		"no regions":         func() (Topology, error) { return New(sites(5), nil) },
-		"listed twice":       func() (Topology, error) { return New(sites(5), append(north, north...)) },
-		"cannot have 0":      func() (Topology, error) { return New(sites(5), []Region{{Name: "north"}}) },
-		"already a node":     func() (Topology, error) { return five.Add(site(1)) },
-		"an address of node": func() (Topology, error) { return five.Add(Site{Name: "x", Mesh: "node1:1", Door: "x:2", API: "x:3"}) },
-		"host:port":          func() (Topology, error) { return five.Add(Site{Name: "x", Mesh: "x", Door: "x:2", API: "x:3"}) },
-		"that others dial":   func() (Topology, error) { return five.Add(Site{Name: "x", Mesh: "x:1", Door: "0.0.0.0:2", API: "x:3"}) },
-		"letters, digits":    func() (Topology, error) { return five.Add(Site{Name: "../x", Mesh: "x:1", Door: "x:2", API: "x:3"}) },
+		"too few":        func() (Topology, error) { return New(sites(4), north) },
+		"no regions":     func() (Topology, error) { return New(sites(5), nil) },
+		"listed twice":   func() (Topology, error) { return New(sites(5), append(north, north...)) },
+		"cannot have 0":  func() (Topology, error) { return New(sites(5), []Region{{Name: "north"}}) },
+		"already a node": func() (Topology, error) { return five.Add(site(1)) },
+		"an address of node": func() (Topology, error) {
+			return five.Add(Site{Name: "x", Mesh: "node1:1", Gateway: "x:2", API: "x:3"})
+		},
+		"host:port": func() (Topology, error) { return five.Add(Site{Name: "x", Mesh: "x", Gateway: "x:2", API: "x:3"}) },
+		"that others dial": func() (Topology, error) {
+			return five.Add(Site{Name: "x", Mesh: "x:1", Gateway: "0.0.0.0:2", API: "x:3"})
+		},
+		"letters, digits":    func() (Topology, error) { return five.Add(Site{Name: "../x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}) },
 		"add a node first":   func() (Topology, error) { return five.Drain("node1") },
 		"no node named":      func() (Topology, error) { return five.Drain("node9") },
 		"drain it first":     func() (Topology, error) { return must(six.Drain("node1")).Remove("node1") },

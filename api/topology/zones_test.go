@@ -187,21 +187,21 @@ func TestASeatStaysVacantRatherThanGiveAZoneTheMajority(t *testing.T) {
 	checkPlaced(t, top)
 }
 
-func TestADevicesDoorsAreNeverAllInOneZone(t *testing.T) {
+func TestADevicesGatewaysAreNeverAllInOneZone(t *testing.T) {
 	for _, zones := range []string{"aaaaabbbbbccccc", "aaaaaaaaaaaabbcc", "aaaab"} {
 		top, firsts := zoned(zones, 1), map[uint16]bool{}
 		for id := range checkin.DeviceID(len(zones)) {
 			var seats Seats
-			for i, door := range top.Doors(id) {
-				seats[i] = NodeID(door)
+			for i, gateway := range top.Gateways(id) {
+				seats[i] = NodeID(gateway)
 			}
-			firsts[top.Doors(id)[0]] = true
+			firsts[top.Gateways(id)[0]] = true
 			if distinct := slices.Compact(slices.Sorted(slices.Values(seats[:]))); len(distinct) < Voters || mostInAZone(top, seats) == Voters {
-				t.Errorf("in %s, device %d has the doors %v", zones, id, seats)
+				t.Errorf("in %s, device %d has the gateways %v", zones, id, seats)
 			}
 		}
 		if len(firsts) != len(zones) {
-			t.Errorf("in %s, only %d nodes are some device's first door", zones, len(firsts))
+			t.Errorf("in %s, only %d nodes are some device's first gateway", zones, len(firsts))
 		}
 	}
 }

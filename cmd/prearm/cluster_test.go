@@ -14,13 +14,13 @@ import (
 	"time"
 
 	"prearm/api"
-	"prearm/internal/cli/clitest"
 	"prearm/api/client"
-	"prearm/internal/sys/clock"
+	"prearm/internal/cli/clitest"
 	"prearm/internal/node"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
 )
 
@@ -146,7 +146,7 @@ func TestTheLifeOfACluster(test *testing.T) {
 	t.Cleanup(t.ports.Close)
 	file, text := filepath.Join(t.dir, "cluster.yaml"), "contract: {lease: 12s}\nregions: [{name: north, devices: 200, mw: 0.1}]\nnodes:\n"
 	for _, name := range strings.Fields("a b c d e") {
-		text += fmt.Sprintf("- {name: %s, mesh: %q, door: %q, api: %q}\n", name, t.port(), t.port(), t.port())
+		text += fmt.Sprintf("- {name: %s, mesh: %q, gateway: %q, api: %q}\n", name, t.port(), t.port(), t.port())
 	}
 	t.must(os.WriteFile(file, []byte(text), 0o600))
 	t.expect(0, "prearm node --identity", "init %s --out %s", file, t.dir)
@@ -159,7 +159,7 @@ func TestTheLifeOfACluster(test *testing.T) {
 
 	// One node takes over from another.
 	t.expect(2, "add a node first", "cluster drain a")
-	t.expect(0, "f is node 6", "cluster add f --mesh %s --door %s --api %s --out %s", t.port(), t.port(), t.port(), t.dir)
+	t.expect(0, "f is node 6", "cluster add f --mesh %s --gateway %s --api %s --out %s", t.port(), t.port(), t.port(), t.dir)
 	t.start(t.dir, "f")
 	t.expect(2, "drain it first", "cluster remove a")
 	t.expect(0, "a holds no seats", "cluster drain a")

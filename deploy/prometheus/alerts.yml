@@ -135,17 +135,17 @@ groups:
         annotations:
           summary: The seats of {{ $labels.group }} differ, and no three agree. Its answers may be wrong.
 
-      - alert: PrearmDoorDropping
+      - alert: PrearmGatewayDropping
         expr: |
-          sum by (instance) (rate(prearm_door_packets_total{outcome=~"overflow|unheard"}[1m]))
-            / sum by (instance) (rate(prearm_door_packets_total{outcome!~"forged|malformed"}[1m])) > 0.01
+          sum by (instance) (rate(prearm_gateway_packets_total{outcome=~"overflow|unheard"}[1m]))
+            / sum by (instance) (rate(prearm_gateway_packets_total{outcome!~"forged|malformed"}[1m])) > 0.01
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} leaves {{ $value | humanizePercentage }} of check-ins unanswered."
 
       - alert: PrearmBadPackets
-        expr: sum(rate(prearm_door_packets_total{outcome=~"forged|malformed|refused"}[1m])) > 100
+        expr: sum(rate(prearm_gateway_packets_total{outcome=~"forged|malformed|refused"}[1m])) > 100
         for: 10m
         labels: { severity: warning }
         annotations:

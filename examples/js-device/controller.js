@@ -6,8 +6,8 @@ const { Reports } = require('./reports');
 const { Responder } = require('./respond');
 
 const REFUSAL_DELAY = 1000;
-const MIN_CHECK_IN_DELAY = 200; // a door answers five requests a second
-const ASK_DOORS_INTERVAL = 180_000;
+const MIN_CHECK_IN_DELAY = 200; // a gateway answers five requests a second
+const ASK_GATEWAYS_INTERVAL = 180_000;
 const CHECKPOINT_INTERVAL = 2000;
 
 class Controller {
@@ -25,7 +25,7 @@ class Controller {
   #said; // the newest request
   #open; // { madeAt, state, news } of that request, until its reply
   #checkInAt = 0;
-  #askDoorsAt = 0;
+  #askGatewaysAt = 0;
   #checkpointAt = 0;
   #rearming; // { version } of the first plan since the release, until we are re-armed
 
@@ -95,7 +95,7 @@ class Controller {
       ackOnly,
       frozen: state !== 'idle',
       unanswered: state === 'unanswered',
-      askDoors: plain && this.#now() >= this.#askDoorsAt,
+      askGateways: plain && this.#now() >= this.#askGatewaysAt,
       offer, version, curve, left, holding, reports,
       nonce: this.#sendNonce ? this.#nonce : undefined,
       calm: ackOnly ? undefined : this.#calm(),
@@ -122,7 +122,7 @@ class Controller {
     this.#disk.sync();
     this.#checkpointAt = 0;
     this.#rearming = {};
-    this.#link.doors.newRound();
+    this.#link.gateways.newRound();
     this.#ask({ news: true });
   }
 
@@ -142,7 +142,7 @@ class Controller {
       return;
     }
     this.#sendNonce = false;
-    if (request.askDoors) this.#askDoorsAt = this.#now() + ASK_DOORS_INTERVAL;
+    if (request.askGateways) this.#askGatewaysAt = this.#now() + ASK_GATEWAYS_INTERVAL;
 
     const { grant } = reply;
     const taken = grant !== undefined && this.#plans.allows(grant) && this.#suitsResponse(grant);
@@ -193,7 +193,7 @@ class Controller {
 
   #checkInDelay({ next }) { // rules 7 and 9
     const halfLease = this.#plans.valid ? this.#plans.left / 2 : Infinity;
-    return Math.max(Math.min(next, this.#link.doors.longestSilence, halfLease), MIN_CHECK_IN_DELAY);
+    return Math.max(Math.min(next, this.#link.gateways.longestSilence, halfLease), MIN_CHECK_IN_DELAY);
   }
 }
 

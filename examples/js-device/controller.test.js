@@ -17,7 +17,7 @@ class Bench {
     this.home = newHome(synced);
     this.bootTime = bootTime;
     this.link = {
-      doors: { longestSilence: 40_000, newRound() {} },
+      gateways: { longestSilence: 40_000, newRound() {} },
       tick() {},
       ask: (request) => {
         const disk = JSON.parse(this.home.disk.synced);

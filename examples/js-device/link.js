@@ -1,7 +1,7 @@
 // Gets the one open request answered: seals it, resends it, and fetches a traffic key when it needs one.
 // "Step" numbers are those of docs/protocol.md, "The handshake".
 const { randomBytes } = require('node:crypto');
-const { Doors } = require('./doors');
+const { Gateways } = require('./gateways');
 const protocol = require('./protocol');
 
 const { Kind } = protocol;
@@ -12,7 +12,7 @@ class Link {
   onReply; // (reply, request, sentAt)
   onTheft; // () must ask again
 
-  doors;
+  gateways;
   #now;
   #credential;
   #deviceKey;
@@ -23,8 +23,8 @@ class Link {
   #open; // the request that awaits a reply
   #newest; // the same, but kept after its reply
   #helloNonce = randomBytes(16);
-  #download; // { door, bytes } of a directory that is coming in pieces
-  #nextDoor; // overrides the next turn, after a theft
+  #download; // { gateway, bytes } of a directory that is coming in pieces
+  #nextGateway; // overrides the next turn, after a theft
 
   constructor({ now, credential, deviceKey, disk, transport, log }) {
     this.#now = now;
@@ -37,7 +37,7 @@ class Link {
     // A new credential always takes over.
     const text = JSON.stringify(credential);
     if (disk.state.trust?.credential !== text) disk.state.trust = { credential: text };
-    this.doors = new Doors(now, credential, this.#trust.directory);
+    this.gateways = new Gateways(now, credential, this.#trust.directory);
   }
 
   // trust is { credential, directory, key }, on disk.
@@ -57,48 +57,48 @@ class Link {
   }
 
   #takeTurn() {
-    const turn = this.doors.next(this.#open.urgency);
-    const door = this.#nextDoor ?? turn.door;
-    this.#nextDoor = undefined;
+    const turn = this.gateways.next(this.#open.urgency);
+    const gateway = this.#nextGateway ?? turn.gateway;
+    this.#nextGateway = undefined;
     this.#open.resendAt = this.#now() + turn.wait;
     this.#open.mayGreet = true;
-    if (this.#trust.key) this.#sendAttempt(door);
-    else this.#sayHello(door); // step 2
+    if (this.#trust.key) this.#sendAttempt(gateway);
+    else this.#sayHello(gateway); // step 2
   }
 
-  async #sendAttempt(door) {
+  async #sendAttempt(gateway) {
     const open = this.#open;
     const { key } = this.#trust;
     const { attempt } = open;
     if (attempt === 0) {
-      open.id = Buffer.concat([Buffer.of(door.number % 256), randomBytes(10)]);
+      open.id = Buffer.concat([Buffer.of(gateway.number % 256), randomBytes(10)]);
       open.sentAt = this.#now();
     }
     open.attempt = Math.min(attempt + 1, LAST_ATTEMPT);
     open.keys.add(key);
-    this.#post(door, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body));
+    this.#post(gateway, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body));
   }
 
-  #sayHello(door, offset = 0) {
+  #sayHello(gateway, offset = 0) {
     const serial = this.#trust.directory?.serial ?? 0;
-    this.#post(door, protocol.encodeHello(this.#credential.id, this.#helloNonce, serial, offset));
+    this.#post(gateway, protocol.encodeHello(this.#credential.id, this.#helloNonce, serial, offset));
   }
 
-  #post(door, message) {
-    if (this.doors.listed(door)) this.#transport.post(door, message, (answer) => this.#receive(door, answer));
+  #post(gateway, message) {
+    if (this.gateways.listed(gateway)) this.#transport.post(gateway, message, (answer) => this.#receive(gateway, answer));
   }
 
-  async #receive(door, answer) {
+  async #receive(gateway, answer) {
     switch (answer[0]) {
-      case Kind.REPLY: return this.#takeReply(door, answer);
-      case Kind.NOTICE: return this.#takeNotice(door, answer);
-      case Kind.PIECE: return this.#takePiece(door, answer);
-      case Kind.WELCOME: return this.#takeWelcome(door, answer);
+      case Kind.REPLY: return this.#takeReply(gateway, answer);
+      case Kind.NOTICE: return this.#takeNotice(gateway, answer);
+      case Kind.PIECE: return this.#takePiece(gateway, answer);
+      case Kind.WELCOME: return this.#takeWelcome(gateway, answer);
       default: return undefined;
     }
   }
 
-  async #takeReply(door, sealed) {
+  async #takeReply(gateway, sealed) {
     const open = this.#open;
     if (!open) return;
     // The reply to any attempt will do, and a handshake may have changed the key between two of them.
@@ -108,40 +108,40 @@ class Link {
 
     this.#open = undefined;
     if (reply.restart === undefined) {
-      this.doors.answered(door, reply.resend);
-      if (reply.doors) this.doors.useNumbers(reply.doors);
-      if (reply.renew) this.#sayHello(door); // step 4
+      this.gateways.answered(gateway, reply.resend);
+      if (reply.gateways) this.gateways.useNumbers(reply.gateways);
+      if (reply.renew) this.#sayHello(gateway); // step 4
     } else {
-      this.doors.answered(door);
+      this.gateways.answered(gateway);
     }
     this.onReply(reply, open.request, open.sentAt);
   }
 
-  #takeNotice(door, notice) { // step 3
+  #takeNotice(gateway, notice) { // step 3
     const newest = this.#newest;
     if (!newest.mayGreet || !newest.id?.equals(notice.subarray(1))) return;
     newest.mayGreet = false;
-    this.#sayHello(door);
+    this.#sayHello(gateway);
   }
 
-  async #takePiece(door, message) { // step 5
+  async #takePiece(gateway, message) { // step 5
     const piece = await orNothing(() => protocol.decodePiece(message));
     if (!piece?.nonce.equals(this.#helloNonce) || piece.bytes.length === 0) return;
-    if (piece.offset === 0) this.#download = { door, bytes: Buffer.alloc(0) };
+    if (piece.offset === 0) this.#download = { gateway, bytes: Buffer.alloc(0) };
     const download = this.#download;
-    if (download?.door.udp !== door.udp || download.bytes.length !== piece.offset) return;
+    if (download?.gateway.udp !== gateway.udp || download.bytes.length !== piece.offset) return;
 
     download.bytes = Buffer.concat([download.bytes, piece.bytes]);
     if (download.bytes.length < piece.size) {
-      this.#sayHello(door, download.bytes.length);
+      this.#sayHello(gateway, download.bytes.length);
       return;
     }
     this.#download = undefined;
     const directory = await orNothing(() => protocol.openDirectory(this.#credential.authority, download.bytes));
-    if (directory) this.#takeDirectory(door, directory);
+    if (directory) this.#takeDirectory(gateway, directory);
   }
 
-  #takeDirectory(door, directory) {
+  #takeDirectory(gateway, directory) {
     const old = this.#trust.directory;
     if (directory.serial <= (old?.serial ?? 0) || directory.serial < this.#credential.directory_serial) return;
     const stolen = old !== undefined && directory.lastTheft > old.serial;
@@ -150,19 +150,19 @@ class Link {
     this.#disk.sync();
     this.#log(`directory ${directory.serial} lists ${directory.nodes.length} nodes${stolen ? ', after a theft' : ''}`);
 
-    this.doors.useNodes(directory.nodes);
-    const sameDoor = this.doors.listed(door);
+    this.gateways.useNodes(directory.nodes);
+    const sameGateway = this.gateways.listed(gateway);
     if (stolen) {
-      this.doors.forgetResend();
-      this.doors.newRound();
-      this.#nextDoor = sameDoor;
+      this.gateways.forgetResend();
+      this.gateways.newRound();
+      this.#nextGateway = sameGateway;
       this.onTheft();
-    } else if (sameDoor) {
-      this.#sayHello(sameDoor);
+    } else if (sameGateway) {
+      this.#sayHello(sameGateway);
     }
   }
 
-  async #takeWelcome(door, welcome) { // step 6
+  async #takeWelcome(gateway, welcome) { // step 6
     const nonce = this.#helloNonce;
     const { directory } = this.#trust;
     const key = await orNothing(() => protocol.openWelcome(this.#credential.id, this.#deviceKey, directory, nonce, welcome));
@@ -171,10 +171,10 @@ class Link {
 
     this.#helloNonce = randomBytes(16); // step 1
     this.#trust.key = key;
-    const sameDoor = this.doors.listed(door);
-    if (this.#open && sameDoor) this.#sendAttempt(sameDoor);
+    const sameGateway = this.gateways.listed(gateway);
+    if (this.#open && sameGateway) this.#sendAttempt(sameGateway);
     this.#disk.sync();
-    this.#log(`traffic key of epoch ${parseInt(key.epoch, 16)}, from ${door.udp}`);
+    this.#log(`traffic key of epoch ${parseInt(key.epoch, 16)}, from ${gateway.udp}`);
   }
 }
 

@@ -1,9 +1,9 @@
-// Plays the handshake and the rules for choosing doors. The test stands in for the network and the nodes.
+// Plays the handshake and the rules for choosing gateways. The test stands in for the network and the nodes.
 const assert = require('node:assert/strict');
 const crypto = require('node:crypto');
 const { test } = require('node:test');
 const { Aes256Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } = require('@hpke/core');
-const { Doors } = require('./doors');
+const { Gateways } = require('./gateways');
 const { Link } = require('./link');
 const { Kind } = require('./protocol');
 const { ID, hex, newHome, privateKey, vector } = require('./testing');
@@ -13,7 +13,7 @@ const hpke = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSh
 const NODE_KEY = hex(vector('directory')).subarray(9, 41);
 const REQUEST = { boot: 1, sequence: 1, offer: 0, version: 0, curve: { w: 0 }, left: 0, holding: { w: 0 }, reports: [] };
 
-const nodes = (count) => Array.from({ length: count }, (_, i) => ({ number: i + 1, udp: `door-${i + 1}:5683` }));
+const nodes = (count) => Array.from({ length: count }, (_, i) => ({ number: i + 1, udp: `gateway-${i + 1}:5683` }));
 const signed = (seed, prefix, bytes) => join(bytes, crypto.sign(null, join(prefix, bytes), privateKey('ed25519', vector(seed))));
 
 function directory({ serial = 100, lastTheft = 0, count = 5, seed = 'authority_seed' } = {}) {
@@ -26,7 +26,7 @@ class Bench {
 
   constructor() {
     this.home = newHome();
-    const transport = { post: (door, message, answer) => this.sent.push({ door, message, answer }) };
+    const transport = { post: (gateway, message, answer) => this.sent.push({ gateway, message, answer }) };
     this.link = new Link({ ...this.home, deviceKey: vector('device_key'), transport });
     this.link.onTheft = () => this.link.ask(REQUEST, {});
     this.link.ask(REQUEST, {});
@@ -81,7 +81,7 @@ test('a long directory comes in pieces, and the request follows the welcome at o
   assert.equal(bench.trust.key, undefined, 'from a node that is not listed');
   await bench.welcome();
   const { id, attempt } = bench.lastAttempt;
-  assert.deepEqual([bench.last.door.number, id[0], attempt], [1, 1, 0]);
+  assert.deepEqual([bench.last.gateway.number, id[0], attempt], [1, 1, 0]);
 });
 
 test('a directory that is forged, or older than the credential, is not taken', async () => {
@@ -108,12 +108,12 @@ test('a notice draws one hello for each send, and takes away no key', async () =
   assert.deepEqual(bench.lastAttempt, { id, attempt: 1 });
 });
 
-test('after a theft the key is forgotten, and a new request starts at the same door', async () => {
+test('after a theft the key is forgotten, and a new request starts at the same gateway', async () => {
   const bench = await keyed();
   const { id } = bench.lastAttempt;
   await bench.answer(Kind.NOTICE, id);
   await bench.sendDirectory(directory({ serial: 200, lastTheft: 200 }));
-  assert.deepEqual([bench.trust.key, bench.last.door.number], [undefined, 1]);
+  assert.deepEqual([bench.trust.key, bench.last.gateway.number], [undefined, 1]);
   await bench.welcome();
   assert.notDeepEqual(bench.lastAttempt.id, id);
 });
@@ -129,21 +129,21 @@ test('a new credential takes over', async () => {
   assert.equal(keyAfterBoot({ ...home.credential, directory_serial: 101 }), undefined);
 });
 
-// atHome returns the doors of a device that was last answered by node 1, and told to resend after 300 ms.
+// atHome returns the gateways of a device that was last answered by node 1, and told to resend after 300 ms.
 function atHome() {
   const home = newHome();
-  const doors = new Doors(home.now, home.credential, { nodes: nodes(9) });
-  doors.answered(nodes(1)[0], 300);
-  doors.useNumbers([1, 2, 3, 4, 5]);
-  const turns = (count, urgency = {}) => Array.from({ length: count }, () => doors.next(urgency));
-  return { home, doors, turns };
+  const gateways = new Gateways(home.now, home.credential, { nodes: nodes(9) });
+  gateways.answered(nodes(1)[0], 300);
+  gateways.useNumbers([1, 2, 3, 4, 5]);
+  const turns = (count, urgency = {}) => Array.from({ length: count }, () => gateways.next(urgency));
+  return { home, gateways, turns };
 }
 
-const numbers = (turns) => turns.map(({ door }) => door.number);
+const numbers = (turns) => turns.map(({ gateway }) => gateway.number);
 
-test('rule 3: resends go round the five doors, then all nodes, and wait longer up to a limit', () => {
+test('rule 3: resends go round the five gateways, then all nodes, and wait longer up to a limit', () => {
   const turns = atHome().turns(19);
-  assert.deepEqual([turns[0].door.number, numbers(turns.slice(1, 5)).sort(), turns[5].door.number], [1, [2, 3, 4, 5], 1]);
+  assert.deepEqual([turns[0].gateway.number, numbers(turns.slice(1, 5)).sort(), turns[5].gateway.number], [1, [2, 3, 4, 5], 1]);
   assert.equal(new Set(numbers(turns.slice(10))).size, 9);
   turns.forEach(({ wait }, i) => {
     const limit = Math.min(300 * (4 / 3) ** i, 1600);
@@ -153,7 +153,7 @@ test('rule 3: resends go round the five doors, then all nodes, and wait longer u
   assert.equal(atHome().turns(1, { plain: true })[0].wait, 1000);
 });
 
-test('rule 9: no door keeps the device to itself', () => {
+test('rule 9: no gateway keeps the device to itself', () => {
   const startsAway = (after, plain) => {
     const { home, turns } = atHome();
     home.time = after;

@@ -25,7 +25,7 @@ function encodeRequest(request) {
   const { nonce, calm } = request;
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
-    flags(request.ackOnly, request.frozen, request.unanswered, request.askDoors),
+    flags(request.ackOnly, request.frozen, request.unanswered, request.askGateways),
     uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],
@@ -71,7 +71,7 @@ function decodeReply(body) {
 
   const options = read.options();
   if (options.has(1)) reply.renew = true;
-  if (options.has(2)) reply.doors = Array.from({ length: 5 }, () => options.get(2).uint());
+  if (options.has(2)) reply.gateways = Array.from({ length: 5 }, () => options.get(2).uint());
   if (options.has(8)) reply.restart = options.get(8).uint(MAX_COUNTER);
   if (options.has(9)) reply.lastReport = options.get(9).uint();
   read.end();

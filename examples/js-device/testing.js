@@ -29,7 +29,7 @@ function newHome(synced = '{}') {
     now: () => home.time,
     log: () => {},
     credential: {
-      id: ID, rating_w: 5000, authority: vectors.get('authority'), directory_serial: 100, doors: ['door-1:5683'],
+      id: ID, rating_w: 5000, authority: vectors.get('authority'), directory_serial: 100, gateways: ['gateway-1:5683'],
       lease_s: 120, sustain_s: 900, fallback: { w: 300, shape: 'line', level: 0 },
       envelope: { trigger_mhz: 49_799, fallback_w: 300, lease_s: 3600, hold_s: 3600, silence_s: 40, version_jump: 1000 },
     },

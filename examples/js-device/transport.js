@@ -1,4 +1,4 @@
-// Carries messages to doors and brings back their answers: docs/protocol.md, "Transport".
+// Carries messages to gateways and brings back their answers: docs/protocol.md, "Transport".
 // It never resends, and every failure is just a lost packet.
 const crypto = require('node:crypto');
 const dgram = require('node:dgram');
@@ -33,9 +33,9 @@ class Transport {
   #unanswered = 0; // datagrams since the last answer by UDP
 
   // post uses HTTPS as well for as long as UDP seems to be blocked.
-  post(door, message, onAnswer) {
-    if (this.#unanswered >= DATAGRAMS_BEFORE_HTTPS && door.https) postHTTPS(door.https, message, onAnswer);
-    this.#postUDP(door.udp, message, onAnswer);
+  post(gateway, message, onAnswer) {
+    if (this.#unanswered >= DATAGRAMS_BEFORE_HTTPS && gateway.https) postHTTPS(gateway.https, message, onAnswer);
+    this.#postUDP(gateway.udp, message, onAnswer);
   }
 
   #postUDP(address, message, onAnswer) {

@@ -1,4 +1,4 @@
-// Flood sends a running simulation's doors what an attacker could: noise, true
+// Flood sends a running simulation's gateways what an attacker could: noise, true
 // devices' packets with a byte changed, and their old requests over again. It
 // has no tap on the wire, so it seals the old requests itself.
 package main
@@ -13,14 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/protocol/checkin"
-	"prearm/internal/node"
-	"prearm/protocol/seal"
 	"prearm/internal/core/shard"
+	"prearm/internal/node"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/seal"
 )
 
 func must[T any](v T, err error) T {
@@ -36,9 +36,9 @@ func main() {
 	flag.Parse()
 	s := must(scenario.Load(run.Folder(*out).Scenario()))
 	id := must(node.LoadIdentity(vfs.Default, node.IdentityPath(*out+"/cluster", "node-0")))
-	var doors []netip.AddrPort
+	var gateways []netip.AddrPort
 	for _, n := range id.Topology.Members() {
-		doors = append(doors, netip.MustParseAddrPort(n.Door))
+		gateways = append(gateways, netip.MustParseAddrPort(n.Gateway))
 	}
 	packets := forge(s, id, must(node.ReadSecrets(vfs.Default, node.DataPath(*out+"/cluster", "node-0")))[0])
 
@@ -47,8 +47,8 @@ func main() {
 	conn, batch, sent, began := must(udp.Listen("127.0.0.1:0")), make([]udp.Packet, 128), 0, time.Now()
 	for time.Since(began) < s.Duration {
 		for i := range batch {
-			// Each packet meets every door in turn.
-			batch[i] = udp.Packet{Data: packets[sent%len(packets)], Addr: doors[(sent%len(packets)+sent/len(packets))%len(doors)]}
+			// Each packet meets every gateway in turn.
+			batch[i] = udp.Packet{Data: packets[sent%len(packets)], Addr: gateways[(sent%len(packets)+sent/len(packets))%len(gateways)]}
 			sent++
 		}
 		conn.Send(batch)

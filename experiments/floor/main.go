@@ -105,7 +105,7 @@ func cpuTime() time.Duration {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
-// serve reads before it answers, as a door does, so that no burst is dropped.
+// serve reads before it answers, as a gateway does, so that no burst is dropped.
 func serve(addr string) {
 	conn := paced(must(udp.ListenWide(addr)), 1)
 	queue := make(chan []udp.Packet, 1<<16)
@@ -137,29 +137,29 @@ func serve(addr string) {
 }
 
 func load(devices int, addrs []string, start time.Time) {
-	var doors []netip.AddrPort
+	var gateways []netip.AddrPort
 	for _, a := range addrs {
-		doors = append(doors, netip.MustParseAddrPort(a))
+		gateways = append(gateways, netip.MustParseAddrPort(a))
 	}
 	lanes := max(runtime.NumCPU(), devices/5000) // so that each socket can buffer all its replies
 	waits := make([]time.Duration, devices)
 	var running sync.WaitGroup
 	for mine := range slices.Chunk(waits, (devices+lanes-1)/lanes) {
-		running.Go(func() { storm(paced(must(udp.Listen(":0")), lanes), mine, doors, start) })
+		running.Go(func() { storm(paced(must(udp.Listen(":0")), lanes), mine, gateways, start) })
 	}
 	running.Wait()
 	slices.Sort(waits)
 	fmt.Printf("p50 %d ms, max %d ms, p99 %d ms\n", waits[devices/2].Milliseconds(), waits[devices-1].Milliseconds(), waits[devices*99/100].Milliseconds())
 }
 
-func storm(conn udp.Conn, waits []time.Duration, doors []netip.AddrPort, start time.Time) {
+func storm(conn udp.Conn, waits []time.Duration, gateways []netip.AddrPort, start time.Time) {
 	in, out := udp.NewBatch(batch, replySize), udp.NewBatch(len(waits)+2*batch, reportSize)
 	steps, queued := make([]byte, len(waits)), 0
 	send := func(device int) {
 		data := out[queued].Data[:[]int{reportSize, ackSize}[steps[device]]]
 		binary.BigEndian.PutUint32(data, uint32(device))
 		data[4] = steps[device]
-		out[queued] = udp.Packet{Data: data, Addr: doors[device%len(doors)]}
+		out[queued] = udp.Packet{Data: data, Addr: gateways[device%len(gateways)]}
 		queued++
 	}
 	release := func(device int) time.Time {

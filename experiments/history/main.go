@@ -1,4 +1,4 @@
-// History founds a scenario's cluster and gives it a past, through its doors
+// History founds a scenario's cluster and gives it a past, through its gateways
 // and its API: every device reports each of many events. Then it times a node's
 // restart and a statement's export, and leaves the folders for a storm.
 //

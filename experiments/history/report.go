@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sim/host"
+	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/seal"
-	"prearm/internal/sim/host"
-	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // report has every device report every event, as many to a request as fit.
 func report(devices []api.Credential, crossings []time.Time, secret seal.Secret) {
-	doors := must(host.Resolve(devices[0].Doors))
+	gateways := must(host.Resolve(devices[0].Gateways))
 	sockets := map[int]udp.Conn{}
 	for first := 0; first < len(crossings); first += checkin.MaxReports {
 		// The boot count is zero, so a simulated device's requests are all newer.
@@ -40,15 +40,15 @@ func report(devices []api.Credential, crossings []time.Time, secret seal.Secret)
 				sockets[i] = must(udp.Listen("127.0.0.1:0"))
 			}
 			conn := sockets[i]
-			all.Go(func() { exchange(conn, doors, some, q, secret) })
+			all.Go(func() { exchange(conn, gateways, some, q, secret) })
 		}
 		all.Wait()
-		time.Sleep(200 * time.Millisecond) // a door limits each device to five requests a second
+		time.Sleep(200 * time.Millisecond) // a gateway limits each device to five requests a second
 	}
 }
 
 // exchange returns once each of the devices has had a reply.
-func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q checkin.Request, secret seal.Secret) {
+func exchange(conn udp.Conn, gateways []netip.AddrPort, devices []api.Credential, q checkin.Request, secret seal.Secret) {
 	keyring := seal.NewKeyring(secret)
 	q.Reports = slices.Clone(q.Reports)
 	open := map[uint16]udp.Packet{}
@@ -61,7 +61,7 @@ func exchange(conn udp.Conn, doors []netip.AddrPort, devices []api.Credential, q
 		sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(0), q.Append(nil))
 		x := seal.Exchange{MessageID: uint16(i), TokenSize: 8}
 		binary.BigEndian.PutUint64(x.Token[:], uint64(q.Number))
-		open[x.MessageID] = udp.Packet{Data: seal.AppendPost(nil, x, sealed), Addr: doors[i%len(doors)]}
+		open[x.MessageID] = udp.Packet{Data: seal.AppendPost(nil, x, sealed), Addr: gateways[i%len(gateways)]}
 	}
 	in := udp.NewBatch(128, seal.MaxDatagram)
 	for len(open) > 0 {

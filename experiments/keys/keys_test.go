@@ -1,4 +1,4 @@
-// Package keys times the ways in which a door could find a device's traffic key,
+// Package keys times the ways in which a gateway could find a device's traffic key,
 // and the handshakes that could deliver it. journal/keys.md has the results.
 //
 //	go test ./experiments/keys -bench . -count 5
@@ -20,7 +20,7 @@ import (
 	"prearm/protocol/seal"
 )
 
-// devices is one door's part of the fleet, so that a cache is as cold as in a storm.
+// devices is one gateway's part of the fleet, so that a cache is as cold as in a storm.
 const devices = 48_000
 
 var (

@@ -33,9 +33,9 @@ type policy struct {
 }
 
 type packet struct {
-	device, exchange, door int
-	way                    int
-	chatter                bool
+	device, exchange, gateway int
+	way                       int
+	chatter                   bool
 }
 
 type device struct {
@@ -71,25 +71,25 @@ func (s *storm) wake(i, at int) { s.devices[i].next, s.timers[at] = at, append(s
 
 func (s *storm) send(i int) {
 	d := &s.devices[i]
-	door, wait := d.home, float64(s.resend[d.exchange])
+	gateway, wait := d.home, float64(s.resend[d.exchange])
 	if d.tries == 0 {
 		d.detour = s.random.IntN(nodes - 1)
 	} else {
-		door = (door + 1 + (d.detour+d.tries)%(nodes-1)) % nodes
+		gateway = (gateway + 1 + (d.detour+d.tries)%(nodes-1)) % nodes
 		wait = min(wait*math.Pow(1.5, float64(d.tries)), 7000) * (2 + s.random.Float64()) / 3
 	}
 	d.tries++
 	s.wake(i, s.now+int(wait))
 	for sent := 0; sent == 0 || d.chatty && sent < 20; sent++ {
 		if way := 1 + int(60*math.Exp(0.866*s.random.NormFloat64())); !s.lost() { // 120 ms median, 900 ms p99
-			s.up[s.now+way] = append(s.up[s.now+way], packet{i, d.exchange, door, way, sent > 0})
+			s.up[s.now+way] = append(s.up[s.now+way], packet{i, d.exchange, gateway, way, sent > 0})
 		}
 	}
 }
 
 func (s *storm) receive(p packet) {
 	if d := &s.devices[p.device]; d.exchange == p.exchange {
-		d.exchange, d.home, d.tries = d.exchange+1, p.door, 0
+		d.exchange, d.home, d.tries = d.exchange+1, p.gateway, 0
 		if d.exchange == ack {
 			s.wake(p.device, s.now+10)
 		} else {
@@ -146,10 +146,10 @@ func (s *storm) step() {
 		s.receive(p)
 	}
 	for _, p := range s.up[s.now] {
-		s.nodes[p.door].arrivals = append(s.nodes[p.door].arrivals, p)
+		s.nodes[p.gateway].arrivals = append(s.nodes[p.gateway].arrivals, p)
 	}
 	for _, p := range s.committed[s.now] {
-		queue := &s.nodes[p.door].replies[s.queue[p.exchange]]
+		queue := &s.nodes[p.gateway].replies[s.queue[p.exchange]]
 		*queue = append(*queue, p)
 	}
 	for i := range s.nodes {

@@ -1,4 +1,4 @@
-// Command resends models a storm at five doors, to rank the rules for resending
+// Command resends models a storm at five gateways, to rank the rules for resending
 // before any is built. Each node is one server with a queue. journal/resends.md
 // has the results.
 //
@@ -23,7 +23,7 @@ type world struct {
 	packet      float64 // to take a packet in, or send one
 	request     float64 // to commit and apply a request
 	commit      float64 // the delay of a commit
-	dead        int     // doors that die as the storm begins
+	dead        int     // gateways that die as the storm begins
 	size        float64 // the homes of a node, over 48,000
 	cores       float64 // that a node seems to have
 }
@@ -39,19 +39,19 @@ const (
 type policy struct {
 	name string
 	// timer is the wait before the first resend; zero goes by the crowd and the cores.
-	// If fitted, it is the time that a door truly needs for its reports.
+	// If fitted, it is the time that a gateway truly needs for its reports.
 	timer  float64
 	fitted bool
 	growth float64 // of each wait over the last
-	// returns is how many extra turns the first door gets.
+	// returns is how many extra turns the first gateway gets.
 	returns int
-	// leaveAfter, unless zero, is the delay beyond which a door defers to the first door, if that is up.
+	// leaveAfter, unless zero, is the delay beyond which a gateway defers to the first gateway, if that is up.
 	leaveAfter float64
 	// told says that a reply's own delay lengthens the next timer.
 	told bool
-	// turns spreads the first sends over the time that a door truly needs.
+	// turns spreads the first sends over the time that a gateway truly needs.
 	turns bool
-	// receipts says that a late door answers a copy by naming its delay.
+	// receipts says that a late gateway answers a copy by naming its delay.
 	receipts bool
 	order    order
 }
@@ -69,8 +69,8 @@ var policies = []policy{
 	{name: "before, with a timer of 300 ms", timer: 0.3, growth: 1.5},
 	{name: "before, told the true rate", fitted: true, growth: 1.5},
 	chosen,
-	but("no door defers", func(p *policy) { p.leaveAfter = 0 }),
-	but("a door always defers", func(p *policy) { p.leaveAfter = 1e-9 }),
+	but("no gateway defers", func(p *policy) { p.leaveAfter = 0 }),
+	but("a gateway always defers", func(p *policy) { p.leaveAfter = 1e-9 }),
 	but("no extra turns", func(p *policy) { p.returns = 0 }),
 	but("always 400 ms", func(p *policy) { p.timer, p.told = 0.4, false }),
 	but("replies name no delay", func(p *policy) { p.told = false }),

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	doors = 5
+	gateways = 5
 	// Each home of the model stands for this many, and costs as much as they do.
 	weight = 24
 	homes  = 240_000 / weight
 	sticky = 0.8
-	// noticeDelay is how long the others take to see that a door is dead.
+	// noticeDelay is how long the others take to see that a gateway is dead.
 	noticeDelay = 0.3
 	giveUp      = 15
 	echo        = 0.3
@@ -27,9 +27,9 @@ type home struct {
 	exchange        int // 0 the report, 1 the acknowledgement, 2 done
 	timer           float64
 	quietUntil      [2]float64 // as a receipt has asked, for each exchange
-	// What each door knows: the exchange that it has last taken on, and last answered, counted from 1.
-	taken, answered [doors]int
-	repliedAt       [doors]float64
+	// What each gateway knows: the exchange that it has last taken on, and last answered, counted from 1.
+	taken, answered [gateways]int
+	repliedAt       [gateways]float64
 }
 
 type job struct {
@@ -37,7 +37,7 @@ type job struct {
 	done          func(now float64)
 }
 
-type door struct {
+type gateway struct {
 	queues [2][]job // the first is served first
 	busy   bool
 	debt   float64 // for packets taken in, which go before the queue
@@ -46,22 +46,22 @@ type door struct {
 type storm struct {
 	world
 	policy
-	seed   uint64
-	random *rand.Rand
-	homes  []home
-	doors  [doors]door
-	agenda agenda
-	waits  []float64
-	work   float64
+	seed     uint64
+	random   *rand.Rand
+	homes    []home
+	gateways [gateways]gateway
+	agenda   agenda
+	waits    []float64
+	work     float64
 }
 
 func play(w world, p policy, seed uint64) result {
 	s := &storm{world: w, policy: p, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), homes: make([]home, homes)}
 	least := weight * homes * (4*w.packet + 2*w.request)
-	drain := least / doors
+	drain := least / gateways
 	for i := range s.homes {
 		h := &s.homes[i]
-		*h = home{slowness: s.random.NormFloat64(), phase: s.random.Float64(), first: i % doors, timer: cmp.Or(p.timer, max(0.3, w.size*48_000*(4e-6+10e-6/w.cores)))}
+		*h = home{slowness: s.random.NormFloat64(), phase: s.random.Float64(), first: i % gateways, timer: cmp.Or(p.timer, max(0.3, w.size*48_000*(4e-6+10e-6/w.cores)))}
 		start := 0.1 * s.random.Float64()
 		if p.fitted {
 			h.timer = max(0.3, drain*2/3)
@@ -94,15 +94,15 @@ func (s *storm) send(i, exchange, try int, now float64) {
 		return
 	}
 	if try == 0 {
-		h.detour = s.random.IntN(doors - 1)
+		h.detour = s.random.IntN(gateways - 1)
 	}
 	turn := try - min(try/2, s.returns)
 	if try%2 == 0 && try/2 <= s.returns {
 		turn = 0
 	}
 	to := h.first
-	if turn%doors > 0 {
-		to = (h.first + 1 + (h.detour+turn%doors)%(doors-1)) % doors
+	if turn%gateways > 0 {
+		to = (h.first + 1 + (h.detour+turn%gateways)%(gateways-1)) % gateways
 	}
 	wait := h.timer
 	if try > 0 {
@@ -119,7 +119,7 @@ func (s *storm) send(i, exchange, try int, now float64) {
 }
 
 func (s *storm) arrive(i, exchange, try, first, to int, way, now float64) {
-	h, d := &s.homes[i], &s.doors[to]
+	h, d := &s.homes[i], &s.gateways[to]
 	d.debt += weight * s.packet
 	s.work += weight * s.packet
 	delay := s.commit
@@ -181,7 +181,7 @@ func (s *storm) receive(i, exchange, from int, delay, now float64) {
 	s.send(i, 1, 0, now)
 }
 
-func (s *storm) enqueue(d *door, exchange int, j job) {
+func (s *storm) enqueue(d *gateway, exchange int, j job) {
 	s.work += weight * j.cost
 	rank := 0
 	if s.order == reportsFirst && exchange == 1 || s.order == acksFirst && exchange == 0 {
@@ -193,7 +193,7 @@ func (s *storm) enqueue(d *door, exchange int, j job) {
 	}
 }
 
-func (s *storm) serve(d *door, now float64) {
+func (s *storm) serve(d *gateway, now float64) {
 	queue := &d.queues[0]
 	if len(*queue) == 0 {
 		queue = &d.queues[1]

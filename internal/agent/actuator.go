@@ -21,8 +21,8 @@ const (
 	closePoll  = 50 * time.Millisecond
 	idlePoll   = time.Second
 
-	// patience is how long equipment may take over one request before it counts as silent.
-	patience = time.Second
+	// commandTimeout is how long equipment may take over one request before it counts as silent.
+	commandTimeout = time.Second
 )
 
 // Reasons to leave equipment alone though it answers.
@@ -95,7 +95,7 @@ func (a *actuator) follow(ctx context.Context, c command) bool {
 	if c.hold != a.sent.hold {
 		a.switched = now
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	if a.sent = c; c.hold {
 		a.failure = a.equipment.Hold(ctx, c.draw, revertAfter)
@@ -109,7 +109,7 @@ func (a *actuator) follow(ctx context.Context, c command) bool {
 }
 
 func (a *actuator) look(ctx context.Context) observation {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	state, err := a.equipment.Read(ctx)
 	if err != nil || a.failure != nil {

@@ -54,14 +54,14 @@ type world struct {
 
 // A setup is what an agent knows when it starts.
 type setup struct {
-	credential api.Credential
-	key        handshake.DeviceKey
-	kept       handshake.Kept
-	fixedDoors bool
-	limits     Limits
-	state      device.State
-	optedOut   bool
-	seed       uint64
+	credential    api.Credential
+	key           handshake.DeviceKey
+	kept          handshake.Kept
+	fixedGateways bool
+	limits        Limits
+	state         device.State
+	optedOut      bool
+	seed          uint64
 	// actuation is the probe's time from a decision to full power.
 	actuation time.Duration
 }
@@ -116,7 +116,7 @@ func newAgent(w world, s setup) *agent {
 	}
 	a.device = device.Boot(device.Config{
 		ID: s.credential.ID, Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
-		Envelope: s.credential.Envelope.Plan(), Doors: min(len(s.credential.Doors), len(checkin.Doors{})), Seed: s.seed,
+		Envelope: s.credential.Envelope.Plan(), Gateways: min(len(s.credential.Gateways), len(checkin.Gateways{})), Seed: s.seed,
 	}, s.state, w.clock.Now())
 	return a
 }
@@ -178,9 +178,9 @@ func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
 func (a *agent) step(ctx context.Context, now unit.Instant) {
 	if late := a.filterTime(now) > promised-a.actuation; late != a.sensorLate {
 		a.sensorLate = late
-		a.weigh(now)
+		a.updateEquipment(now)
 	}
-	send, door := a.device.Tick(now, &a.request)
+	send, gateway := a.device.Tick(now, &a.request)
 	var wanted command
 	if w := a.device.Setpoint(); w > 0 {
 		wanted = command{hold: true, draw: a.device.Baseline() - w}
@@ -193,7 +193,7 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 		a.courier.open(ctx, &a.request)
 	}
 	if send != device.SendNothing {
-		a.courier.send(ctx, door, send == device.SendNew && a.onlyRenews())
+		a.courier.send(ctx, gateway, send == device.SendNew && a.onlyRenews())
 	}
 	a.persist(now)
 	a.logChange(now)
@@ -227,12 +227,12 @@ func (a *agent) observe(now unit.Instant, o observation) {
 		o.Draw = a.device.Baseline()
 	}
 	a.seen = o
-	a.weigh(now)
+	a.updateEquipment(now)
 	a.repeat = true
 }
 
-// weigh tells the device what the equipment is doing, and what may be asked of it.
-func (a *agent) weigh(now unit.Instant) {
+// updateEquipment tells the device what the equipment is doing, and what may be asked of it.
+func (a *agent) updateEquipment(now unit.Instant) {
 	o := outlook{kind: a.credential.Kind, rating: a.credential.Rating, baseline: a.device.Baseline(), wall: a.clock.Wall()}
 	o.lease, o.sustain = a.device.Terms()
 	var e device.Equipment
@@ -248,10 +248,10 @@ func (a *agent) weigh(now unit.Instant) {
 
 func (a *agent) receive(now unit.Instant, d delivery) {
 	if d.theft {
-		a.device.NoteTheft(now, d.door)
+		a.device.NoteTheft(now, d.gateway)
 		return
 	}
-	if a.device.Receive(now, d.door, &d.Reply) {
+	if a.device.Receive(now, d.gateway, &d.Reply) {
 		a.courier.answered(d)
 		a.heard = a.clock.Wall()
 	}

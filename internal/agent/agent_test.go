@@ -145,7 +145,7 @@ func TestTheOfferIsWithdrawn(t *testing.T) {
 		{"by a dead sensor", func(f *facts) { f.sensorDead = true }, time.Second, "sensor: broken"},
 		{"by a sensor that slows to 3 Hz", func(f *facts) { f.poll = 333 * ms }, time.Second, "late"},
 		{"by a stuck sensor", func(f *facts) { f.sensorStuck = true }, 5*time.Minute + 2*time.Second, "stuck"},
-		{"by silent equipment", func(f *facts) { f.mute = true }, idlePoll + patience + 50*ms, "equipment: "},
+		{"by silent equipment", func(f *facts) { f.mute = true }, idlePoll + commandTimeout + 50*ms, "equipment: "},
 		{"by another controller", func(f *facts) { f.until = time.Now().Add(time.Hour) }, idlePoll + 50*ms, "something else"},
 		{"at the owner's reserve", func(f *facts) { f.stored = 2000 * driver.WattHour }, idlePoll + 50*ms, "reserve"},
 	} {

@@ -48,9 +48,9 @@ type Config struct {
 	Key string `yaml:"key"`
 	// State is a folder that the agent may write.
 	State string `yaml:"state"`
-	// FixedDoors keeps to the credential's addresses whatever the cluster says,
+	// FixedGateways keeps to the credential's addresses whatever the cluster says,
 	// for a home that reaches it through a tunnel or a relay.
-	FixedDoors bool `yaml:"fixed_doors"`
+	FixedGateways bool `yaml:"fixed_gateways"`
 
 	Hardware `yaml:",inline"`
 	Owner    Limits     `yaml:"owner"`
@@ -138,8 +138,8 @@ func (c Config) loadCredential() (api.Credential, error) {
 	switch err := json.Unmarshal(text, &credential); {
 	case err != nil:
 		return credential, fmt.Errorf("%s is not one device's credential (%w): give one line of what prearm device enroll wrote", c.Credential, err)
-	case credential.ID == 0 || credential.Rating <= 0 || len(credential.Doors) == 0:
-		return credential, fmt.Errorf("%s lacks an id, a rating or doors: use the file from prearm device enroll", c.Credential)
+	case credential.ID == 0 || credential.Rating <= 0 || len(credential.Gateways) == 0:
+		return credential, fmt.Errorf("%s lacks an id, a rating or gateways: use the file from prearm device enroll", c.Credential)
 	case credential.Authority == checkin.PublicKey{} || credential.Envelope.Silence <= 0:
 		return credential, fmt.Errorf("%s lacks an authority or an envelope: use the file from prearm device enroll", c.Credential)
 	case credential.Kind != kind:

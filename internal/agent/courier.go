@@ -33,9 +33,9 @@ type carrier func(ctx context.Context, to *directory.Node, message []byte, accep
 // A delivery is a reply that has been opened, or else word that a node was stolen.
 type delivery struct {
 	checkin.Reply
-	door  int
-	https bool
-	theft bool
+	gateway int
+	https   bool
+	theft   bool
 }
 
 // A courier sends the device's one open request. Each send has a goroutine,
@@ -61,8 +61,8 @@ type courier struct {
 func newCourier(w world, s setup, deliver func(context.Context, delivery)) *courier {
 	config := s.credential.Handshake(s.key)
 	c := &courier{world: w, deliver: deliver, unsaved: make(chan struct{}, 1), client: handshake.NewClient(config, s.kept)}
-	if s.fixedDoors {
-		c.fixed = config.Doors
+	if s.fixedGateways {
+		c.fixed = config.Gateways
 	}
 	return c
 }
@@ -78,27 +78,27 @@ func (c *courier) open(ctx context.Context, q *checkin.Request) {
 
 // send always tries UDP. The first send of a renewal, which can afford to be
 // lost, goes by UDP alone: that is how a blocked path is found to be open again.
-func (c *courier) send(ctx context.Context, door int, renewal bool) {
+func (c *courier) send(ctx context.Context, gateway int, renewal bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	message := c.client.Send(nil, door)
-	c.carry(ctx, delivery{door: door}, message)
+	message := c.client.Send(nil, gateway)
+	c.carry(ctx, delivery{gateway: gateway}, message)
 	silent := c.unanswered >= 2*httpsAfter || c.unanswered >= httpsAfter && !c.worked
 	if c.https != nil && (c.blocked && !renewal || silent) {
-		c.carry(ctx, delivery{door: door, https: true}, message)
+		c.carry(ctx, delivery{gateway: gateway, https: true}, message)
 	}
 	c.unanswered++
 }
 
 // carry sends one message, with c.mu held. A hello outlives the request: the
-// door that answered that may be the very one that the device is to leave.
+// gateway that answered that may be the very one that the device is to leave.
 func (c *courier) carry(ctx context.Context, way delivery, message []byte) {
-	by, to := c.udp, c.client.Door(way.door)
+	by, to := c.udp, c.client.Gateway(way.gateway)
 	if way.https {
 		by = c.https
 	}
 	if c.fixed != nil {
-		to = c.fixed[way.door%len(c.fixed)]
+		to = c.fixed[way.gateway%len(c.fixed)]
 	}
 	listening, stop := c.request, func() {}
 	if handshake.IsHello(message) {
@@ -110,12 +110,12 @@ func (c *courier) carry(ctx context.Context, way delivery, message []byte) {
 	})
 }
 
-// receive reports whether a door's answer meant anything.
+// receive reports whether a gateway's answer meant anything.
 func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
 	c.mu.Lock()
-	result := c.client.Receive(answer, d.door, &d.Reply)
+	result := c.client.Receive(answer, d.gateway, &d.Reply)
 	if result.Send != nil {
-		c.carry(ctx, delivery{door: d.door, https: d.https}, result.Send)
+		c.carry(ctx, delivery{gateway: d.gateway, https: d.https}, result.Send)
 	}
 	if result.Changed {
 		replace(c.unsaved, struct{}{})

@@ -182,8 +182,8 @@ func (f *field) feed(write func([]byte) (int, error)) {
 func (h *home) install(credential api.Credential) {
 	h.cut.Store(h.is(noUDP, isolated))
 	if h.is(cutOff, noUDP, isolated) {
-		for i, door := range credential.Doors {
-			credential.Doors[i] = h.router(door)
+		for i, gateway := range credential.Gateways {
+			credential.Gateways[i] = h.router(gateway)
 		}
 	}
 	if h.is(cutOff, isolated) {
@@ -197,7 +197,7 @@ func (h *home) install(credential api.Credential) {
 	}
 
 	config := fmt.Sprintf("credential: %s.json\nkey: %[1]s.key\nstate: %[1]s\npage: {listen: %q}\n", h.name(), h.page)
-	config += fmt.Sprintf("fixed_doors: %v\n", h.is(cutOff, noUDP, isolated)) // or it would learn a way round its router
+	config += fmt.Sprintf("fixed_gateways: %v\n", h.is(cutOff, noUDP, isolated)) // or it would learn a way round its router
 	switch h.kind {
 	case checkin.Battery:
 		config += fmt.Sprintf("battery: {url: %q}\nowner: {reserve_percent: 20}\n", h.inverter(h))
@@ -218,8 +218,8 @@ func (h *home) install(credential api.Credential) {
 	h.write(h.name()+".yaml", config)
 }
 
-// router forwards datagrams to a door, and their replies, unless the home is cut off.
-func (h *home) router(door string) string {
+// router forwards datagrams to a gateway, and their replies, unless the home is cut off.
+func (h *home) router(gateway string) string {
 	inside, err := net.ListenPacket("udp", "127.0.0.1:0")
 	h.must(err)
 	var forwarding sync.WaitGroup
@@ -232,7 +232,7 @@ func (h *home) router(door string) string {
 				return
 			}
 			forwarding.Go(func() {
-				outside, err := net.Dial("udp", door)
+				outside, err := net.Dial("udp", gateway)
 				if err != nil {
 					return
 				}

@@ -137,7 +137,7 @@ var (
 	ownKey   = handshaketest.DeviceKey("garage")
 	enrolled = api.Credential{
 		ID: 1<<48 | 7, Applicant: api.Applicant{Name: "garage", Kind: checkin.Battery, Rating: rating, PublicKey: ownKey.Public()},
-		Authority: cluster.Authority.Public(), Serial: 1, Doors: []string{"a", "b"},
+		Authority: cluster.Authority.Public(), Serial: 1, Gateways: []string{"a", "b"},
 		Fallback: api.Curve{Watts: fallback, Shape: "line"}, Sustain: 900,
 		Envelope: api.Envelope{Trigger: plan.Trigger, Fallback: fallback, Lease: 3600, Hold: 3600, Silence: 40, Jump: plan.UsualJump},
 	}

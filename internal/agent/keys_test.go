@@ -32,7 +32,7 @@ func TestANewCredentialTakesOver(t *testing.T) {
 		t.Errorf("it kept %+v", got)
 	}
 	moved := enrolled
-	moved.Doors = []string{"elsewhere"}
+	moved.Gateways = []string{"elsewhere"}
 	if got := dir.loadKept(moved); got != (handshake.Kept{}) {
 		t.Errorf("under a new credential it kept %+v", got)
 	}

@@ -124,7 +124,7 @@ func (p *page) choose(w http.ResponseWriter, r *http.Request, out bool) {
 func (a *agent) opt(out bool) func(unit.Instant) {
 	return func(now unit.Instant) {
 		a.optedOut = out
-		a.weigh(now)
+		a.updateEquipment(now)
 	}
 }
 

@@ -59,7 +59,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	a := newAgent(w, setup{
-		key: key, kept: dir.loadKept(credential), fixedDoors: c.FixedDoors,
+		key: key, kept: dir.loadKept(credential), fixedGateways: c.FixedGateways,
 		credential: credential, limits: c.Owner, state: state, optedOut: dir.optedOut(),
 		seed: rand.Uint64(), actuation: probed.actuation(),
 	})

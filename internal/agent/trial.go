@@ -47,7 +47,7 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 		return fmt.Errorf("the equipment draws %d W, which leaves too little to measure: probe again while it is charging or heating", state.Draw)
 	}
 	defer func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandTimeout)
 		defer cancel()
 		err = errors.Join(err, t.equipment.Release(ctx))
 	}()

@@ -94,7 +94,7 @@ func restoreCommand() *cobra.Command {
 		Long: `Make the folders of a new cluster from a backup, as init does from nothing.
 
 Stop every node of the old cluster first: two clusters would each hand out the whole
-contract. Devices need no change, so long as the doors keep their addresses.
+contract. Devices need no change, so long as the gateways keep their addresses.
 
 What happened after the backup is lost. Enrol, revoke and settle again whatever was.`,
 		Args: cobra.ExactArgs(1),
@@ -146,7 +146,7 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	if err := backup.Restore(vfs.Default, authority, spec.Nodes, f.out); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "Restored %q as it was at %s, from a backup that node %d signed.\n", backup.Charter.Name, when(backup.Begun.Time()), backup.Signer)
+	fmt.Fprintf(w, "Restored %q as it was at %s, from a backup that node %d signed.\n", backup.FleetConfig.Name, when(backup.Begun.Time()), backup.Signer)
 	fmt.Fprintln(w, "Its tokens are those of that time. If any has been revoked since, run prearm token reset.")
 	printFolders(w, f.out, spec.Nodes)
 	return nil

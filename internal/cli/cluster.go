@@ -23,7 +23,7 @@ func clusterCommand() *cobra.Command {
 
 // joining is what the commands that bring in a node have in common.
 type joining struct {
-	api.Newcomer
+	api.JoinRequest
 	cmd *cobra.Command
 	out string
 }
@@ -31,7 +31,7 @@ type joining struct {
 func newJoining(cmd *cobra.Command) *joining {
 	j, flags := &joining{cmd: cmd}, cmd.Flags()
 	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
-	flags.StringVar(&j.Door, "door", "", "the `HOST:PORT` at which devices reach it, over UDP")
+	flags.StringVar(&j.Gateway, "gateway", "", "the `HOST:PORT` at which devices reach it, over UDP")
 	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
 	flags.StringVar(&j.Zone, "zone", "", "the `NAME` of its zone, if the cluster's nodes have zones")
 	flags.BoolVar(&j.Stolen, "stolen", false, "someone else has the machine that this one replaces, or a copy of its files")
@@ -41,13 +41,13 @@ func newJoining(cmd *cobra.Command) *joining {
 
 func addCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add NAME --mesh HOST:PORT --door HOST:PORT --api HOST:PORT --out DIR",
+		Use:   "add NAME --mesh HOST:PORT --gateway HOST:PORT --api HOST:PORT --out DIR",
 		Short: "Add a node, and write its folder",
 		Long:  "Add a node, and write its folder. Once it is started, seats move to it a few at a time.",
 		Args:  cobra.ExactArgs(1),
 	}
 	j := newJoining(cmd)
-	return byAuthority(mustGive(cmd, "mesh", "door", "api"), func(s session, args []string) error {
+	return byAuthority(mustGive(cmd, "mesh", "gateway", "api"), func(s session, args []string) error {
 		j.Name = args[0]
 		return j.join(s)
 	})
@@ -82,7 +82,7 @@ func (j *joining) join(s session) error {
 	if err := node.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
-	admission, err := authority.Admit(s.ctx, s.Client, j.Newcomer, vfs.Default, j.out)
+	admission, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func removeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Shut out a drained node for good",
-		Long: `Shut out a drained node for good. It stops, and so does its door: devices that
+		Long: `Shut out a drained node for good. It stops, and so does its gateway: devices that
 were given that address go on to their other ones.`,
 		Args: cobra.ExactArgs(1),
 	}

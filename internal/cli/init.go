@@ -11,13 +11,13 @@ import (
 )
 
 const exampleCluster = `name: home
-nodes:          # five or more; mesh is for nodes, door for devices, api for operators
+nodes:          # five or more; mesh is for nodes, gateway for devices, api for operators
                 # zone is what one fault can reach: give it for all nodes, or for none
-  - {name: a, mesh: "10.0.0.1:7001", door: "10.0.0.1:5683", api: "10.0.0.1:8443", zone: east}
-  - {name: b, mesh: "10.0.0.2:7001", door: "10.0.0.2:5683", api: "10.0.0.2:8443", zone: east}
-  - {name: c, mesh: "10.0.0.3:7001", door: "10.0.0.3:5683", api: "10.0.0.3:8443", zone: west}
-  - {name: d, mesh: "10.0.0.4:7001", door: "10.0.0.4:5683", api: "10.0.0.4:8443", zone: west}
-  - {name: e, mesh: "10.0.0.5:7001", door: "10.0.0.5:5683", api: "10.0.0.5:8443", zone: hill}
+  - {name: a, mesh: "10.0.0.1:7001", gateway: "10.0.0.1:5683", api: "10.0.0.1:8443", zone: east}
+  - {name: b, mesh: "10.0.0.2:7001", gateway: "10.0.0.2:5683", api: "10.0.0.2:8443", zone: east}
+  - {name: c, mesh: "10.0.0.3:7001", gateway: "10.0.0.3:5683", api: "10.0.0.3:8443", zone: west}
+  - {name: d, mesh: "10.0.0.4:7001", gateway: "10.0.0.4:5683", api: "10.0.0.4:8443", zone: west}
+  - {name: e, mesh: "10.0.0.5:7001", gateway: "10.0.0.5:5683", api: "10.0.0.5:8443", zone: hill}
 regions:        # fixed for good; devices is how many you expect, mw the share
   - {name: north, devices: 96000, mw: 72}
   - {name: coast, devices: 4000, mw: 3, cover_percent: 100}    # it may double for others

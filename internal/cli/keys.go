@@ -23,7 +23,7 @@ func keysShowCommand() *cobra.Command {
 			return err
 		}
 		return s.show(keys, func(t table) {
-			t.row("NODE", "DOOR", "HTTPS")
+			t.row("NODE", "GATEWAY", "HTTPS")
 			for _, n := range keys.Nodes {
 				t.row(n.ID, n.UDP, n.HTTPS)
 			}

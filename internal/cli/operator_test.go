@@ -42,7 +42,7 @@ func newOperator(t *testing.T) operator {
 	}
 	spec := node.Spec{Regions: []node.RegionSpec{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}}
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: port(), Door: port(), API: port()})
+		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: port(), Gateway: port(), API: port()})
 	}
 	o.ok(node.Init(spec, "."))
 	for _, site := range spec.Nodes {
@@ -120,7 +120,7 @@ func (o operator) enrols() {
 	o.types("device enroll few.csv --out keys", exitOK, "enrolled 2 devices")
 	var credential api.Credential
 	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
-	if credential.Region != "coast" || len(credential.Doors) != 5 || len(credential.HTTPS) != 5 || credential.PublicKey == (checkin.PublicKey{}) {
+	if credential.Region != "coast" || len(credential.Gateways) != 5 || len(credential.HTTPS) != 5 || credential.PublicKey == (checkin.PublicKey{}) {
 		o.Errorf("the second credential is %+v", credential)
 	}
 
@@ -251,7 +251,7 @@ func (o operator) correctsAndExpires() {
 func (o operator) sharesAccess() {
 	secret := strings.TrimSpace(o.types("token create wall", exitOK))
 	o.types("keys rotate", exitOK, "EPOCH SECRET MADE 1 ")
-	o.types("keys show", exitOK, "NODE DOOR HTTPS 1 ")
+	o.types("keys show", exitOK, "NODE GATEWAY HTTPS 1 ")
 	o.Setenv("PREARM_TOKEN", secret)
 	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
 	o.types("token list", exitFailed, `token "wall" has the role read`)

@@ -84,7 +84,7 @@ func (f recoverFlags) run(w io.Writer, folders []string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "Recovered %q.\n", recovery.Charter.Name)
+	fmt.Fprintf(w, "Recovered %q.\n", recovery.FleetConfig.Name)
 	for id, g := range recovery.Groups {
 		verdict := "Anything saved later is lost"
 		if g.Complete() {

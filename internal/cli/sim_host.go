@@ -23,7 +23,7 @@ type simHostFlags struct {
 	scale               float64
 	profile, out, start string
 	pprof               string
-	doors               []string
+	gateways            []string
 }
 
 func simHostCommand() *cobra.Command {
@@ -43,7 +43,7 @@ fleet to be armed. The slice's history is left in OUT/history.`,
 	flags.IntVar(&f.count, "of", 1, "how many slices there are")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the scenario's devices by this")
 	flags.StringVar(&f.profile, "profile", "", "the operator's profile `FILE`")
-	flags.StringSliceVar(&f.doors, "doors", nil, "the nodes' UDP addresses (default: those that enrolment names)")
+	flags.StringSliceVar(&f.gateways, "gateways", nil, "the nodes' UDP addresses (default: those that enrolment names)")
 	flags.StringVar(&f.out, "out", "", "the `DIR` for the history and the devices' disk")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of zero in RFC 3339, or - to read it later from standard input")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles, to anyone, at `HOST:PORT`")
@@ -114,8 +114,8 @@ func (f *simHostFlags) config(path string) (c host.Config, err error) {
 		Listen:   host.Listen,
 		History:  history.Dir(filepath.Join(f.out, "history")),
 	}
-	if len(f.doors) > 0 {
-		c.Doors, err = host.Resolve(f.doors)
+	if len(f.gateways) > 0 {
+		c.Gateways, err = host.Resolve(f.gateways)
 	}
 	return c, err
 }

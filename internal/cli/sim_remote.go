@@ -37,7 +37,7 @@ func simInitCommand() *cobra.Command {
 		Use:   "init SCENARIO --machines HOSTS --out DIR",
 		Short: "Found a scenario's cluster for separate machines",
 		Long: `Do what prearm init does, with the scenario's regions and contract. Node N is
-called node-N, and listens on three ports from PORT + 3N: mesh, door and API.`,
+called node-N, and listens on three ports from PORT + 3N: mesh, gateway and API.`,
 		Example: "  prearm sim init scenarios/storm.yaml --machines a,b,c,d,e --out cluster",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -51,7 +51,7 @@ called node-N, and listens on three ports from PORT + 3N: mesh, door and API.`,
 			sites := make([]topology.Site, len(machines))
 			for n, machine := range machines {
 				addr := func(i int) string { return net.JoinHostPort(machine, strconv.Itoa(port+3*n+i)) }
-				sites[n] = topology.Site{Name: rig.NodeName(n), Mesh: addr(0), Door: addr(1), API: addr(2)}
+				sites[n] = topology.Site{Name: rig.NodeName(n), Mesh: addr(0), Gateway: addr(1), API: addr(2)}
 			}
 			return node.Init(rig.Spec(s, sites), out)
 		},

@@ -99,11 +99,11 @@ func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
 	o.types("audit copy audit.jsonl", exitOK)
 
 	o.writes("cluster.yaml", `nodes:
-  - {name: a, mesh: "a:1", door: "a:2", api: "a:3"}
-  - {name: b, mesh: "b:1", door: "b:2", api: "b:3"}
-  - {name: c, mesh: "c:1", door: "c:2", api: "c:3"}
-  - {name: d, mesh: "d:1", door: "d:2", api: "d:3"}
-  - {name: g, mesh: "g:1", door: "g:2", api: "g:3"}
+  - {name: a, mesh: "a:1", gateway: "a:2", api: "a:3"}
+  - {name: b, mesh: "b:1", gateway: "b:2", api: "b:3"}
+  - {name: c, mesh: "c:1", gateway: "c:2", api: "c:3"}
+  - {name: d, mesh: "d:1", gateway: "d:2", api: "d:3"}
+  - {name: g, mesh: "g:1", gateway: "g:2", api: "g:3"}
 `)
 	flags := " --out restored --authority " + node.AuthorityPath(".") + " --stolen-since " + theft
 	o.types("restore before.backup"+flags, exitFailed, "needs --audit")

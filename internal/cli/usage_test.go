@@ -16,7 +16,7 @@ func TestAMistakeIsAnsweredWithItsRemedy(t *testing.T) {
 		"settle 1 2":            "\"2\" is one too many\nusage: prearm settle [EVENT]",
 		"status --chek":         "unknown flag: --chek; see prearm status --help",
 		"status":                "give --profile or set PREARM_PROFILE",
-		"cluster add f --out o": `"api", "door", "mesh" not set`,
+		"cluster add f --out o": `"api", "gateway", "mesh" not set`,
 		"device enrol x.csv":    "usage: prearm device enroll DEVICES.csv --out FILE",
 		"sim host storm.yaml":   "usage: prearm sim host SCENARIO --profile FILE",
 	} {

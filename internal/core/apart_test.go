@@ -7,12 +7,12 @@ import (
 )
 
 func TestNoNodeOrAgentImportsTheSimulator(t *testing.T) {
-	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", prefix+"node", prefix+"agent", prefix+"reference").Output()
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", prefix+"internal/node/...", prefix+"internal/agent/...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
 	for name := range strings.Lines(string(out)) {
-		if strings.HasPrefix(name, prefix+"sim/") {
+		if strings.HasPrefix(name, prefix+"internal/sim/") {
 			t.Errorf("they import %s", name)
 		}
 	}

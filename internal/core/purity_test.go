@@ -13,10 +13,13 @@ import (
 	"testing"
 )
 
-const prefix = "prearm/internal/"
+const prefix = "prearm/"
 
 // cores are pure, and so is every package of ours that they import.
-var cores = []string{"device", "ledger", "planner", "shard", "settlement", "fleet", "topology", "storm"}
+var cores = []string{
+	"device", "api/topology",
+	"internal/core/fleet", "internal/core/settlement", "internal/core/shard", "internal/core/storm",
+}
 
 // harmless are the other packages that a core may import. Think before adding one.
 var harmless = strings.Fields(`bufio bytes cmp compress/gzip crypto/ed25519 crypto/sha256 crypto/subtle encoding/base64
@@ -81,7 +84,7 @@ func inspect(name string, source any) (faults, ours []string, err error) {
 func TestCoresArePure(t *testing.T) {
 	queue := slices.Clone(cores)
 	for i := 0; i < len(queue); i++ {
-		names, _ := filepath.Glob(filepath.Join("..", queue[i], "*.go"))
+		names, _ := filepath.Glob(filepath.Join("../..", queue[i], "*.go"))
 		if len(names) == 0 {
 			t.Errorf("there is no package %s", queue[i])
 		}

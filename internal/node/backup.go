@@ -27,7 +27,7 @@ const (
 
 // A Manifest describes a backup's contents.
 type Manifest struct {
-	Charter *fleet.Charter `json:"charter"`
+	FleetConfig *fleet.Config `json:"config"`
 }
 
 // Backup writes every group's state and history, encrypted and signed, and
@@ -49,7 +49,7 @@ func (n *Node) writeContents(ctx context.Context, w io.Writer) error {
 			return fmt.Errorf("backing up %v: %w", g, err)
 		}
 	}
-	if err := writeMember(out, manifestName, Manifest{Charter: n.Charter()}); err != nil {
+	if err := writeMember(out, manifestName, Manifest{FleetConfig: n.FleetConfig()}); err != nil {
 		return err
 	}
 	return out.Close()
@@ -75,16 +75,16 @@ func OpenBackup(file io.ReaderAt, size int64, authority Authority) (*Backup, err
 	if err != nil {
 		return nil, damaged(err)
 	}
-	if b.Charter == nil {
-		return nil, damaged(errors.New("it has no charter"))
+	if b.FleetConfig == nil {
+		return nil, damaged(errors.New("it has no fleet config"))
 	}
 	return b, nil
 }
 
 // Sites returns the nodes that the cluster had.
-func (b *Backup) Sites() []topology.Site { return sitesOf(b.Charter) }
+func (b *Backup) Sites() []topology.Site { return sitesOf(b.FleetConfig) }
 
-func sitesOf(c *fleet.Charter) (sites []topology.Site) {
+func sitesOf(c *fleet.Config) (sites []topology.Site) {
 	for _, n := range c.Topology.Members() {
 		sites = append(sites, n.Site)
 	}
@@ -94,13 +94,13 @@ func sitesOf(c *fleet.Charter) (sites []topology.Site) {
 // NoteTheft makes the restored cluster tell homes that a node was stolen, as
 // [Authority.Admit] does. A backup from before the theft knows nothing of it.
 func (b *Backup) NoteTheft(authority Authority) error {
-	before, err := b.Charter.Keys.OpenDirectory()
+	before, err := b.FleetConfig.Keys.OpenDirectory()
 	if err != nil {
 		return err
 	}
 	next := successor(before, before.Nodes)
 	next.LastTheft = next.Serial
-	b.Charter.Keys.Directory = authority.sign(next)
+	b.FleetConfig.Keys.Directory = authority.sign(next)
 	return nil
 }
 
@@ -110,21 +110,21 @@ func (b *Backup) NoteTheft(authority Authority) error {
 // It keeps the root of trust, so the devices need no
 // change. It has a new cluster id, so no node of the old cluster can join it.
 func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site, dir string) error {
-	return refound(disk, dir, authority, b.Charter, sites, b.seed)
+	return refound(disk, dir, authority, b.FleetConfig, sites, b.seed)
 }
 
 // refound writes the folders of a cluster that takes over from an old one, in a new epoch.
-func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Charter, sites []topology.Site, seed seeder) error {
+func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Config, sites []topology.Site, seed seeder) error {
 	t, err := topology.New(sites, old.Topology.Regions)
 	if err != nil {
 		return err
 	}
 	authority.Cluster = newClusterID()
-	token, charter := apiserver.NewSecret(), old.Restored(t)
+	token, config := apiserver.NewSecret(), old.Restored(t)
 	// The operator's own token may be newer than the backup.
-	name := fmt.Sprint("restore-", charter.Epoch)
-	charter.Tokens = append(slices.Clip(charter.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
-	return founding{disk, dir, authority, charter, token}.write(seed)
+	name := fmt.Sprint("restore-", config.Epoch)
+	config.Tokens = append(slices.Clip(config.Tokens), fleet.NewToken(name, fleet.Administer, token, unit.FromTime(time.Now())))
+	return founding{disk, dir, authority, config, token}.write(seed)
 }
 
 func (b *Backup) seed(f *folder, groups []topology.GroupID) error {

@@ -31,7 +31,7 @@ func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
 }
 
 func (a Authority) listing(n topology.Node) directory.Node {
-	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Door, HTTPS: n.API}
+	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API}
 }
 
 // successor returns the directory that follows another, not yet signed. Its
@@ -46,7 +46,7 @@ func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningK
 
 // foundKeys returns the keys that a new or restored cluster starts with. It has
 // no secret until its first leader makes one.
-func (a Authority) foundKeys(c *fleet.Charter) (fleet.Keys, error) {
+func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 	keys := fleet.Keys{Authority: a.SigningKey.Public(), Epoch: c.Keys.Epoch}
 	before := new(directory.Directory)
 	if c.Keys.Directory != nil {
@@ -77,7 +77,7 @@ func (a Authority) fetchDirectory(ctx context.Context, c *client.Client) (*direc
 //
 // The authority signs only what the operator typed, or what it has signed before:
 // a node's word for an address is not enough.
-func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Newcomer, disk vfs.FS, dir string) (api.Admission, error) {
+func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (api.Admission, error) {
 	before, err := a.fetchDirectory(ctx, c)
 	if err != nil {
 		return api.Admission{}, err
@@ -89,7 +89,7 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.New
 	}
 	added, _ := admission.Topology.Node(admission.Node)
 	if !vouchedFor(added, newcomer, before) {
-		return admission, fmt.Errorf("the cluster puts %s at %s and %s, which the authority has never signed: give its addresses", added.Name, added.Door, added.API)
+		return admission, fmt.Errorf("the cluster puts %s at %s and %s, which the authority has never signed: give its addresses", added.Name, added.Gateway, added.API)
 	}
 	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
 		n, _ := admission.Topology.Node(topology.NodeID(listed.ID))
@@ -112,10 +112,10 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.New
 	return admission, nil
 }
 
-func vouchedFor(added topology.Node, typed api.Newcomer, signed *directory.Directory) bool {
-	door := added.Door == typed.Door || signed.At(added.Door) != nil
+func vouchedFor(added topology.Node, typed api.JoinRequest, signed *directory.Directory) bool {
+	gateway := added.Gateway == typed.Gateway || signed.At(added.Gateway) != nil
 	https := added.API == typed.API || slices.ContainsFunc(signed.Nodes, func(n directory.Node) bool { return n.HTTPS == added.API })
-	return door && https
+	return gateway && https
 }
 
 // Dismiss removes a drained node, and signs a directory without it. The client

@@ -19,12 +19,12 @@ import (
 
 // What a data folder holds.
 const (
-	lockFile    = "LOCK"
-	ownerFile   = "owner.json"
-	charterFile = "charter.json"
-	secretsFile = "secrets.json"
-	raftDir     = "raft"
-	archiveDir  = "archive"
+	lockFile        = "LOCK"
+	ownerFile       = "owner.json"
+	fleetConfigFile = "fleet-config.json"
+	secretsFile     = "secrets.json"
+	raftDir         = "raft"
+	archiveDir      = "archive"
 )
 
 // An owner says whose a data folder is.

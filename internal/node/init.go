@@ -28,7 +28,7 @@ func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
 // InitOn is Init on the given file system.
 func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	token := apiserver.NewSecret()
-	charter, err := spec.charter(token, time.Now())
+	config, err := spec.config(token, time.Now())
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	if err != nil {
 		return err
 	}
-	return founding{disk, dir, authority, charter, token}.write(func(f *folder, groups []topology.GroupID) error {
+	return founding{disk, dir, authority, config, token}.write(func(f *folder, groups []topology.GroupID) error {
 		for _, g := range groups {
 			if err := f.storage().Seed(g); err != nil {
 				return err
@@ -51,7 +51,7 @@ type founding struct {
 	disk      vfs.FS
 	dir       string
 	authority Authority
-	charter   *fleet.Charter
+	config    *fleet.Config
 	token     string
 }
 
@@ -61,7 +61,7 @@ type seeder func(*folder, []topology.GroupID) error
 // write leaves either all of the folders or none.
 func (f founding) write(seed seeder) error {
 	names := []string{operatorFolder}
-	for _, n := range f.charter.Topology.Nodes {
+	for _, n := range f.config.Topology.Nodes {
 		if n.Name == operatorFolder {
 			return fmt.Errorf("a node cannot be named %q, as the operator's folder is: choose another name", n.Name)
 		}
@@ -70,16 +70,16 @@ func (f founding) write(seed seeder) error {
 	if err := CheckAbsent(f.disk, f.dir, names...); err != nil {
 		return err
 	}
-	keys, err := f.authority.foundKeys(f.charter)
+	keys, err := f.authority.foundKeys(f.config)
 	if err != nil {
 		return err
 	}
-	f.charter.Keys = keys
-	errs := make([]error, len(f.charter.Topology.Nodes))
+	f.config.Keys = keys
+	errs := make([]error, len(f.config.Topology.Nodes))
 	err = f.writeOperator()
 	if err == nil {
 		var nodes sync.WaitGroup
-		for i, n := range f.charter.Topology.Nodes {
+		for i, n := range f.config.Topology.Nodes {
 			nodes.Go(func() { errs[i] = f.writeNode(n, seed) })
 		}
 		nodes.Wait()
@@ -107,9 +107,9 @@ func CheckAbsent(disk vfs.FS, dir string, names ...string) error {
 }
 
 func (f founding) writeOperator() error {
-	profile := client.Profile{Cluster: f.charter.Name, CA: f.authority.Root.Certificate, Token: f.token}
-	profile.Anchor = &client.Anchor{Authority: f.charter.Keys.Authority, Envelope: api.EnvelopeOf(f.charter.Envelope, plan.Curve{})}
-	for _, n := range f.charter.Topology.Nodes {
+	profile := client.Profile{Cluster: f.config.Name, CA: f.authority.Root.Certificate, Token: f.token}
+	profile.Anchor = &client.Anchor{Authority: f.config.Keys.Authority, Envelope: api.EnvelopeOf(f.config.Envelope, plan.Curve{})}
+	for _, n := range f.config.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}
 	if err := durable.MakeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
@@ -129,15 +129,15 @@ func (f founding) writeOperator() error {
 }
 
 func (f founding) writeNode(n topology.Node, seed seeder) error {
-	if err := f.authority.WriteIdentity(f.disk, f.dir, f.charter.Topology, n.ID); err != nil {
+	if err := f.authority.WriteIdentity(f.disk, f.dir, f.config.Topology, n.ID); err != nil {
 		return err
 	}
 	data, err := openFolder(f.disk, DataPath(f.dir, n.Name), ownerOf(f.authority.Cluster, n))
 	if err != nil {
 		return err
 	}
-	if err = seed(data, f.charter.Topology.Held(n.ID)); err == nil {
-		err = data.saveCharter(f.charter)
+	if err = seed(data, f.config.Topology.Held(n.ID)); err == nil {
+		err = data.saveFleetConfig(f.config)
 	}
 	return errors.Join(err, data.close())
 }

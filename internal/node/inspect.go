@@ -20,15 +20,15 @@ import (
 // archive, and zero for a visit to a log.
 func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
 	f := &folder{disk: disk, dir: dir}
-	charter, err := f.loadCharter()
-	if charter == nil || err != nil {
-		return err // a node with no charter has taken no seat
+	config, err := f.loadFleetConfig()
+	if config == nil || err != nil {
+		return err // a node with no fleet config has taken no seat
 	}
 	if err := f.takeLock(); err != nil {
 		return err
 	}
 	err = f.withArchive(func(history *archive.Archive) error {
-		for _, id := range charter.Topology.Shards() {
+		for _, id := range config.Topology.Shards() {
 			if err := f.inspect(history, topology.GroupID(id), visit); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", id, dir, err)
 			}

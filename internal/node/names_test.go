@@ -14,7 +14,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
 		home := shard.Applicant{ID: shard.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
-		_, err := old[0].keeper.Enroll(b.Context(), 1, []shard.Applicant{home})
+		_, err := old[0].shardServer.Enroll(b.Context(), 1, []shard.Applicant{home})
 		b.must(err)
 		var file bytes.Buffer
 		_, err = old[0].Backup(b.Context(), &file)
@@ -28,7 +28,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
 		nodes := b.start("/third", "a b c d e f")
 		key := fleet.KeyOf("home")
-		taken, err := nodes[0].steward.Taken(b.Context(), fleet.Names{"elsewhere": {key}})
+		taken, err := nodes[0].fleetServer.Taken(b.Context(), fleet.Names{"elsewhere": {key}})
 		if err != nil || taken[key] != "north" {
 			b.Errorf("the name belongs to %q: %v", taken[key], err)
 		}

@@ -1,4 +1,4 @@
-// Package node puts one coordinator together: a door, seats in some of the Raft
+// Package node puts one coordinator together: a gateway, seats in some of the Raft
 // groups, and the API. It also makes the folders that a cluster starts from,
 // afresh or from a backup.
 package node
@@ -76,24 +76,24 @@ type Node struct {
 	self    topology.Node
 	log     *slog.Logger
 
-	folder  *folder
-	mesh    *mesh.Mesh
-	archive *archive.Archive
-	host    *multiraft.Host
-	keeper  *shardserver.Keeper
-	steward *fleetserver.Steward
-	door    *gateway.Door
+	folder      *folder
+	mesh        *mesh.Mesh
+	archive     *archive.Archive
+	host        *multiraft.Host
+	shardServer *shardserver.Server
+	fleetServer *fleetserver.Server
+	gateway     *gateway.Gateway
 
-	// charter is the newest on disk, and seated the newest whose seats are held.
-	// With an empty disk, charter has version zero and the identity's topology.
-	charter, seated  atomic.Pointer[fleet.Charter]
-	adopting         chan struct{} // a lock that may be held across a sync
-	toSeat, toSpread chan struct{}
-	toKeep           chan struct{}
-	doorKeys         atomic.Pointer[gateway.Keys]
-	toRefill         chan topology.GroupID
-	witnesses        witnesses
-	dismissals       dismissals
+	// fleetConfig is the newest on disk, and seated the newest whose seats are held.
+	// With an empty disk, fleet config has version zero and the identity's topology.
+	fleetConfig, seated atomic.Pointer[fleet.Config]
+	adopting            chan struct{} // a lock that may be held across a sync
+	toSeat, toSpread    chan struct{}
+	toKeep              chan struct{}
+	gatewayKeys         atomic.Pointer[gateway.Keys]
+	toRefill            chan topology.GroupID
+	witnesses           witnesses
+	dismissals          dismissals
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -122,7 +122,7 @@ func Start(cfg Config) (*Node, error) {
 		n.Close()
 		return nil, err
 	}
-	n.log.Info("started", "id", self.ID, "cluster", cluster, "mesh", self.Mesh, "door", self.Door, "api", self.API)
+	n.log.Info("started", "id", self.ID, "cluster", cluster, "mesh", self.Mesh, "gateway", self.Gateway, "api", self.API)
 	return n, nil
 }
 
@@ -150,12 +150,12 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	n.onClose(n.mesh.Close)
-	n.assemble(ports.door)
+	n.assemble(ports.gateway)
 	n.dialPeers()
 	n.mesh.Start()
 	n.toSeat <- struct{}{}
-	n.tasks.Go(n.followCharter)
-	n.tasks.Go(n.spreadCharter)
+	n.tasks.Go(n.followFleetConfig)
+	n.tasks.Go(n.spreadFleetConfig)
 	n.tasks.Go(n.moveSeats)
 	n.tasks.Go(secrets.run)
 	if collect := n.cfg.World.CollectGarbage; collect != nil {
@@ -167,7 +167,7 @@ func (n *Node) start() (err error) {
 
 type ports struct {
 	mesh, api net.Listener
-	door      udp.Conn
+	gateway   udp.Conn
 }
 
 func (n *Node) listen() (p ports, err error) {
@@ -185,27 +185,27 @@ func (n *Node) listen() (p ports, err error) {
 		return p, fmt.Errorf("the api address: %w", err)
 	}
 	n.onClose(func() { _ = p.api.Close() })
-	if p.door, err = n.cfg.World.ListenUDP(bound(n.self.Door)); err != nil {
-		return p, fmt.Errorf("the door address: %w", err)
+	if p.gateway, err = n.cfg.World.ListenUDP(bound(n.self.Gateway)); err != nil {
+		return p, fmt.Errorf("the gateway address: %w", err)
 	}
 	if heed := n.cfg.World.HeedTunnel; heed != nil {
-		p.door = heed(p.door, n.self.Door)
+		p.gateway = heed(p.gateway, n.self.Gateway)
 	}
-	n.onClose(func() { _ = p.door.Close() })
+	n.onClose(func() { _ = p.gateway.Close() })
 	return p, nil
 }
 
 func (n *Node) openDisk() error {
-	c, err := n.folder.loadCharter()
+	c, err := n.folder.loadFleetConfig()
 	if err != nil {
 		return explain(err)
 	}
 	if c == nil {
 		n.log.Info("the data folder is empty, and will be filled from peers")
-		c = &fleet.Charter{Topology: n.cfg.Identity.Topology}
+		c = &fleet.Config{Topology: n.cfg.Identity.Topology}
 	}
-	n.charter.Store(c)
-	n.seated.Store(new(fleet.Charter))
+	n.fleetConfig.Store(c)
+	n.seated.Store(new(fleet.Config))
 	if n.archive, err = archive.Open(n.folder.disk, n.folder.path(archiveDir), n.diskFault); err != nil {
 		return err
 	}
@@ -215,15 +215,15 @@ func (n *Node) openDisk() error {
 
 // expiry returns which of a shard's blocks may be deleted.
 func (n *Node) expiry(id shard.ID) shard.Expiry {
-	if charter := n.Charter(); charter != nil {
-		return charter.Retention.Shards[id]
+	if config := n.FleetConfig(); config != nil {
+		return config.Retention.Shards[id]
 	}
 	return shard.Expiry{}
 }
 
 func (n *Node) barred() []checkin.DeviceID {
-	if charter := n.Charter(); charter != nil {
-		return charter.Barred
+	if config := n.FleetConfig(); config != nil {
+		return config.Barred
 	}
 	return nil
 }
@@ -237,21 +237,21 @@ func (n *Node) assemble(socket udp.Conn) {
 		Pruned: func(id topology.GroupID) uint64 { return n.expiry(shard.ID(id)).Through },
 	})
 	n.onClose(n.host.Shutdown)
-	n.keeper = shardserver.New(shardserver.Config{
+	n.shardServer = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
-		Orders: func(id shard.ID) shard.Orders { return n.charter.Load().Orders(id) },
+		Assignment: func(id shard.ID) shard.Assignment { return n.fleetConfig.Load().Assignment(id) },
 	})
-	n.onClose(n.keeper.Close)
-	n.steward = fleetserver.New(fleetserver.Config{
-		Host: n.host, Shards: n.keeper, Charter: n.Charter, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
+	n.onClose(n.shardServer.Close)
+	n.fleetServer = fleetserver.New(fleetserver.Config{
+		Host: n.host, Shards: n.shardServer, FleetConfig: n.FleetConfig, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
 		Shelf: n.archive.Shelf(topology.Fleet),
 	})
-	n.onClose(n.steward.Close)
-	n.door = gateway.Open(gateway.Config{
-		Conn: socket, Keys: n.doorKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.keeper, Clock: n.cfg.World.Clock,
+	n.onClose(n.fleetServer.Close)
+	n.gateway = gateway.Open(gateway.Config{
+		Conn: socket, Keys: n.gatewayKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.shardServer, Clock: n.cfg.World.Clock,
 	})
-	n.onClose(n.door.Close)
-	n.mesh.Handle(methodCharter, n.hearCharter)
+	n.onClose(n.gateway.Close)
+	n.mesh.Handle(methodFleetConfig, n.hearFleetConfig)
 	n.mesh.Handle(methodSecrets, n.giveSecrets)
 	n.mesh.Handle(methodSurvey, n.answerSurvey)
 }

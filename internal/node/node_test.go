@@ -34,7 +34,7 @@ import (
 func spec() Spec {
 	s := Spec{Regions: []RegionSpec{{Name: "north", Devices: 10, MW: 0.01}}}
 	for _, name := range strings.Fields("a b c d e f") {
-		s.Nodes = append(s.Nodes, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+		s.Nodes = append(s.Nodes, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 	}
 	return s
 }
@@ -141,7 +141,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		_, err := b.net.Host(0).Listen("b:3")
 		b.must(err)
 		b.edit(IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
-		b.edit("/first/e/data/charter.json", `"Version": 1`, `"Version": 9`)
+		b.edit("/first/e/data/fleet-config.json", `"Version": 1`, `"Version": 9`)
 		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
 		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 999`)
 		for _, mistake := range []struct{ node, data, want string }{
@@ -193,19 +193,19 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 		}
 		nodes := b.start("/first", "a b c d e f")
 		time.Sleep(time.Minute)
-		if seats := caughtUp(nodes...); seats > 0 || nodes[0].Charter() != nil {
-			b.Errorf("%d seats are at work, under %+v", seats, nodes[0].Charter())
+		if seats := caughtUp(nodes...); seats > 0 || nodes[0].FleetConfig() != nil {
+			b.Errorf("%d seats are at work, under %+v", seats, nodes[0].FleetConfig())
 		}
 	})
 }
 
-func TestAWipedNodeGetsTheCharterWithoutAQuorum(t *testing.T) {
+func TestAWipedNodeGetsTheFleetConfigWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
 		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
 		wiped := b.start("/first", "f a b")[0]
 		wiped.Close()
-		if again := b.start("/first", "f")[0]; wiped.Charter() == nil || len(again.Charter().Tokens) != 1 {
-			b.Errorf("it has %+v", wiped.Charter())
+		if again := b.start("/first", "f")[0]; wiped.FleetConfig() == nil || len(again.FleetConfig().Tokens) != 1 {
+			b.Errorf("it has %+v", wiped.FleetConfig())
 		}
 	})
 }
@@ -242,7 +242,7 @@ func clusterFile(rest string) string {
 	var text strings.Builder
 	text.WriteString("nodes:\n")
 	for _, s := range spec().Nodes {
-		fmt.Fprintf(&text, "  - {name: %s, mesh: %q, door: %q, api: %q}\n", s.Name, s.Mesh, s.Door, s.API)
+		fmt.Fprintf(&text, "  - {name: %s, mesh: %q, gateway: %q, api: %q}\n", s.Name, s.Mesh, s.Gateway, s.API)
 	}
 	return text.String() + rest
 }
@@ -306,10 +306,10 @@ func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 			n.Close()
 		}
 		nodes := b.start("/third", "a b c d e")
-		if c := nodes[0].Charter(); caughtUp(nodes...) != 10 || c.Epoch != 2 || len(c.Topology.Nodes) != 5 {
+		if c := nodes[0].FleetConfig(); caughtUp(nodes...) != 10 || c.Epoch != 2 || len(c.Topology.Nodes) != 5 {
 			b.Errorf("%d seats are at work, under %+v", caughtUp(nodes...), c)
 		}
-		if _, heard := nodes[0].mesh.Heard(6); heard || old[5].Charter().Epoch != 1 {
+		if _, heard := nodes[0].mesh.Heard(6); heard || old[5].FleetConfig().Epoch != 1 {
 			b.Error("a node of the old cluster is in touch with the new")
 		}
 	})
@@ -346,7 +346,7 @@ func FuzzClusterFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if c, err := s.charter("token", time.Now()); err == nil && !c.Topology.AtRest() {
+		if c, err := s.config("token", time.Now()); err == nil && !c.Topology.AtRest() {
 			t.Errorf("seats would move at once in %+v", c.Topology)
 		}
 	})
@@ -360,8 +360,8 @@ func FuzzManifest(f *testing.F) {
 	}
 	authority, _ := LoadAuthority(folders, AuthorityPath("/first"))
 	signer, _ := LoadIdentity(folders, IdentityPath("/first", "a"))
-	charter, _ := spec().charter("token", time.Now())
-	seed, _ := json.Marshal(Manifest{Charter: charter})
+	config, _ := spec().config("token", time.Now())
+	seed, _ := json.Marshal(Manifest{FleetConfig: config})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		var file bytes.Buffer

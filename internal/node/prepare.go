@@ -14,7 +14,7 @@ const collectInterval = 20 * time.Second
 // prepareForStorms collects garbage during a dip. That leaves the heap room for the
 // storm, in which a collection would take about 0.3 s of a core.
 func prepareForStorms(ctx context.Context, expected func() bool, collect func()) {
-	for clock.Sleep(ctx, shard.SlowBeat) {
+	for clock.Sleep(ctx, shard.CalmCommitInterval) {
 		if expected() {
 			collect()
 			clock.Sleep(ctx, collectInterval)
@@ -22,4 +22,4 @@ func prepareForStorms(ctx context.Context, expected func() bool, collect func())
 	}
 }
 
-func (n *Node) expectsStorm() bool { return n.keeper.InDip() && !n.door.InStorm() }
+func (n *Node) expectsStorm() bool { return n.shardServer.InDip() && !n.gateway.InStorm() }

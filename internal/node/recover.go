@@ -35,8 +35,8 @@ type Disaster struct {
 
 // A Recovery is the best that the surviving disks of a cluster hold of each group.
 type Recovery struct {
-	Charter *fleet.Charter
-	Groups  []RecoveredGroup // by id
+	FleetConfig *fleet.Config
+	Groups      []RecoveredGroup // by id
 	// Sites are the nodes of the new cluster.
 	Sites []topology.Site
 }
@@ -67,9 +67,9 @@ func Recover(d Disaster, disk vfs.FS, authority Authority, dir string) (*Recover
 			return err
 		}
 		if r.Sites == nil {
-			r.Sites = sitesOf(r.Charter)
+			r.Sites = sitesOf(r.FleetConfig)
 		}
-		return refound(disk, dir, authority, r.Charter, r.Sites, r.seed)
+		return refound(disk, dir, authority, r.FleetConfig, r.Sites, r.seed)
 	})
 	return r, err
 }
@@ -107,13 +107,13 @@ func (r *Recovery) read(survivors []Survivor, authority Authority, seen map[topo
 }
 
 func (r *Recovery) readFolder(f *folder, name string, history *archive.Archive) error {
-	charter, err := f.loadCharter()
-	if charter == nil || err != nil {
-		return err // a node with no charter has taken no seat
+	config, err := f.loadFleetConfig()
+	if config == nil || err != nil {
+		return err // a node with no fleet config has taken no seat
 	}
-	r.adopt(charter)
+	r.adopt(config)
 	if r.Groups == nil {
-		r.Groups = make([]RecoveredGroup, len(charter.Topology.Groups))
+		r.Groups = make([]RecoveredGroup, len(config.Topology.Groups))
 	}
 	for i := range r.Groups {
 		id, group := topology.GroupID(i), &r.Groups[i]
@@ -132,15 +132,15 @@ func (r *Recovery) readFolder(f *folder, name string, history *archive.Archive) 
 	return nil
 }
 
-func (r *Recovery) adopt(c *fleet.Charter) {
-	if c.Newer(r.Charter) {
-		r.Charter = c
+func (r *Recovery) adopt(c *fleet.Config) {
+	if c.Newer(r.FleetConfig) {
+		r.FleetConfig = c
 	}
 }
 
-// replay applies each group's log. The fleet group's may end in a charter that no node had saved.
+// replay applies each group's log. The fleet group's may end in a fleet config that no node had saved.
 func (r *Recovery) replay(dropFrom map[string]int64) error {
-	if r.Charter == nil {
+	if r.FleetConfig == nil {
 		return errors.New("the folders are empty: restore a backup")
 	}
 	dropped := 0

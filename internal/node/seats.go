@@ -14,16 +14,16 @@ import (
 	"prearm/internal/node/fleetserver"
 )
 
-// followCharter holds the seats that the charter gives this node, and no others.
+// followFleetConfig holds the seats that the fleet config gives this node, and no others.
 // It alone opens and drops them.
-func (n *Node) followCharter() {
+func (n *Node) followFleetConfig() {
 	for {
 		var err error
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-n.toSeat:
-			err = n.takeSeats(n.charter.Load())
+			err = n.takeSeats(n.fleetConfig.Load())
 		case g := <-n.toRefill:
 			err = n.refill(g)
 		}
@@ -34,7 +34,7 @@ func (n *Node) followCharter() {
 	}
 }
 
-func (n *Node) takeSeats(c *fleet.Charter) error {
+func (n *Node) takeSeats(c *fleet.Config) error {
 	if c.Version == 0 {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (n *Node) takeSeats(c *fleet.Charter) error {
 		if err == nil && has >= 0 && had != has {
 			err = n.openSeat(g)
 		}
-		// A seat cannot be opened once a newer charter has taken it away.
+		// A seat cannot be opened once a newer fleet config has taken it away.
 		if err != nil && (has < 0 || n.topology().Seats(g).Has(n.self.ID)) {
 			return fmt.Errorf("%v: %w", g, err)
 		}
@@ -71,7 +71,7 @@ func (n *Node) requestRefill(g topology.GroupID) {
 
 // refill empties a seat that has stepped aside, and opens it again for its peers to fill.
 func (n *Node) refill(g topology.GroupID) error {
-	if seat := n.host.Group(g); seat == nil || seat.Status().Phase != multiraft.Stopped {
+	if seat := n.host.Replica(g); seat == nil || seat.Status().Phase != multiraft.Stopped {
 		return nil // it has moved meanwhile
 	}
 	if err := n.dropSeat(g); err != nil {
@@ -83,23 +83,23 @@ func (n *Node) refill(g topology.GroupID) error {
 	return nil
 }
 
-func seatsIn(c *fleet.Charter, g topology.GroupID) []topology.NodeID {
+func seatsIn(c *fleet.Config, g topology.GroupID) []topology.NodeID {
 	seats := c.Topology.Seats(g)
 	return seats[:]
 }
 
 func (n *Node) openSeat(g topology.GroupID) error {
 	if g == topology.Fleet {
-		return n.steward.Open()
+		return n.fleetServer.Open()
 	}
-	return n.keeper.Open(shard.ID(g))
+	return n.shardServer.Open(shard.ID(g))
 }
 
 func (n *Node) dropSeat(g topology.GroupID) error {
 	if g == topology.Fleet {
-		n.steward.Release()
+		n.fleetServer.Release()
 	} else {
-		n.keeper.Release(shard.ID(g))
+		n.shardServer.Release(shard.ID(g))
 	}
 	// The log goes first: history without a log is harmless, and the reverse is not.
 	if err := n.host.Drop(g); err != nil {
@@ -118,14 +118,14 @@ const (
 func (n *Node) moveSeats() {
 	ticker := time.NewTicker(moveEvery)
 	defer ticker.Stop()
-	var atRest *fleet.Charter
+	var atRest *fleet.Config
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		c := n.charter.Load()
+		c := n.fleetConfig.Load()
 		if leader, _ := n.host.Leader(topology.Fleet); leader != n.self.ID || c == atRest {
 			continue
 		}
@@ -137,7 +137,7 @@ func (n *Node) moveSeats() {
 	}
 }
 
-func (n *Node) step(c *fleet.Charter) error {
+func (n *Node) step(c *fleet.Config) error {
 	ctx, cancel := context.WithTimeout(n.ctx, moveWithin)
 	defer cancel()
 	survey := make(topology.Survey)
@@ -159,7 +159,7 @@ func (n *Node) step(c *fleet.Charter) error {
 	}
 	why := describe(c.Topology, steps)
 	n.log.Info("moving seats", "steps", why)
-	return n.steward.Do(ctx, fleetserver.Itself, fleet.Command{Reshape: &fleet.Reshape{From: c.Topology, To: next, Why: why}})
+	return n.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Reshape: &fleet.Reshape{From: c.Topology, To: next, Why: why}})
 }
 
 func describe(t topology.Topology, steps []topology.Step) string {

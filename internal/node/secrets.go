@@ -29,16 +29,16 @@ const (
 	rotationTimeout = 5 * time.Second
 )
 
-// A secretKeeper keeps this node's secrets equal to those that the charter names:
+// A secretKeeper keeps this node's secrets equal to those that the fleet config names:
 // it fetches new ones from peers, and destroys old ones. They are on its disk, so
 // that a restart of every node costs no handshakes, but in a file of their own.
 // While the node leads the fleet group, it also makes the next one.
 type secretKeeper struct {
 	*Node
 	held []seal.Secret // oldest first
-	// seen is the charter that held was last brought in line with.
-	seen *fleet.Charter
-	// newest is the last secret that the charter names, and since when this node has known that.
+	// seen is the fleet config that held was last brought in line with.
+	seen *fleet.Config
+	// newest is the last secret that the fleet config names, and since when this node has known that.
 	newest []byte
 	since  unit.Instant
 }
@@ -49,16 +49,16 @@ func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
 	return secrets, err
 }
 
-// newSecretKeeper gives the door the secrets that are on the disk.
+// newSecretKeeper gives the gateway the secrets that are on the disk.
 func (n *Node) newSecretKeeper() (*secretKeeper, error) {
-	k := &secretKeeper{Node: n, seen: new(fleet.Charter)}
-	n.doorKeys.Store(new(gateway.Keys))
+	k := &secretKeeper{Node: n, seen: new(fleet.Config)}
+	n.gatewayKeys.Store(new(gateway.Keys))
 	var err error
 	k.held, err = ReadSecrets(n.folder.disk, n.folder.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.log.Warn("the secrets will be fetched from peers", "why", err)
 	}
-	if c := n.Charter(); c != nil {
+	if c := n.FleetConfig(); c != nil {
 		return k, k.keep(c, nil)
 	}
 	return k, nil
@@ -82,7 +82,7 @@ func (k *secretKeeper) run() {
 }
 
 func (k *secretKeeper) step() error {
-	c := k.Charter()
+	c := k.FleetConfig()
 	if c == nil {
 		return nil
 	}
@@ -94,15 +94,15 @@ func (k *secretKeeper) step() error {
 			return err
 		}
 	}
-	if k.steward.Leader() != k.self.ID {
+	if k.fleetServer.Leader() != k.self.ID {
 		return nil
 	}
 	return k.lead(c)
 }
 
-// keep holds just the secrets that the charter names, out of those held and
-// offered. It syncs them before the door may use them.
-func (k *secretKeeper) keep(c *fleet.Charter, offered []seal.Secret) error {
+// keep holds just the secrets that the fleet config names, out of those held and
+// offered. It syncs them before the gateway may use them.
+func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
 	if c == k.seen && len(offered) == 0 {
 		return nil
 	}
@@ -123,7 +123,7 @@ func (k *secretKeeper) keep(c *fleet.Charter, offered []seal.Secret) error {
 		k.since = k.cfg.World.Clock.Now()
 	}
 	signer := handshake.Signer{Node: uint16(k.self.ID), Key: k.cfg.Identity.SigningKey.Private()}
-	k.doorKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer})
+	k.gatewayKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer})
 	return nil
 }
 
@@ -141,7 +141,7 @@ func named(names []fleet.SecretName, candidates []seal.Secret) []seal.Secret {
 	return secrets
 }
 
-// fetch returns what peers hold. A lying peer gains nothing, since the charter has the fingerprints.
+// fetch returns what peers hold. A lying peer gains nothing, since the fleet config has the fingerprints.
 func (k *secretKeeper) fetch() (offered []seal.Secret) {
 	for _, reply := range k.ask(k.ctx, k.reachable(), methodSecrets, nil) {
 		var secrets []seal.Secret
@@ -153,10 +153,10 @@ func (k *secretKeeper) fetch() (offered []seal.Secret) {
 }
 
 // giveSecrets answers only a node that is a member, and that the authority has
-// signed for. This node holds only secrets that its charter names, so it knows
+// signed for. This node holds only secrets that its fleet config names, so it knows
 // of every removal that came before any of them.
 func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ []byte) ([]byte, error) {
-	keys := n.doorKeys.Load()
+	keys := n.gatewayKeys.Load()
 	peer, known := n.topology().Node(from)
 	if !known || peer.State == topology.Removed || keys.Directory == nil || keys.Directory.Node(uint16(from)) == nil {
 		return nil, errors.New("secrets are only for the nodes of the directory")
@@ -166,7 +166,7 @@ func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ []byte) ([]byt
 
 // lead makes a secret or retires the old ones, if either is due. A secret that
 // is committed and then lost with this node is soon replaced by the next leader.
-func (k *secretKeeper) lead(c *fleet.Charter) error {
+func (k *secretKeeper) lead(c *fleet.Config) error {
 	known := k.cfg.World.Clock.Now().Sub(k.since)
 	holdsNewest := len(k.held) > 0 && k.held[len(k.held)-1].Epoch == c.Keys.Epoch
 	step := fleet.Rotate{Revision: c.Keys.Revision}
@@ -180,8 +180,8 @@ func (k *secretKeeper) lead(c *fleet.Charter) error {
 	}
 	ctx, cancel := context.WithTimeout(k.ctx, rotationTimeout)
 	defer cancel()
-	if err := k.steward.Do(ctx, fleetserver.Itself, fleet.Command{Rotate: &step}); err != nil {
+	if err := k.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Rotate: &step}); err != nil {
 		k.log.Debug("could not rotate the secrets, and will try again", "why", err)
 	}
-	return k.keep(k.Charter(), []seal.Secret{fresh})
+	return k.keep(k.FleetConfig(), []seal.Secret{fresh})
 }

@@ -17,14 +17,14 @@ import (
 	"prearm/protocol/seal"
 )
 
-// secrets returns those that all of the nodes hold, on disk and in their doors.
+// secrets returns those that all of the nodes hold, on disk and in their gateways.
 func (b bench) secrets(nodes ...*Node) []seal.Secret {
 	b.Helper()
-	want := nodes[0].doorKeys.Load().Secrets
+	want := nodes[0].gatewayKeys.Load().Secrets
 	for _, n := range nodes {
 		onDisk, err := ReadSecrets(b.disk, n.cfg.Data)
 		b.must(err)
-		if !slices.Equal(onDisk, want) || !slices.Equal(n.doorKeys.Load().Secrets, want) {
+		if !slices.Equal(onDisk, want) || !slices.Equal(n.gatewayKeys.Load().Secrets, want) {
 			b.Fatalf("node %s holds other secrets than node %s", n.self.Name, nodes[0].self.Name)
 		}
 	}
@@ -56,7 +56,7 @@ func (b bench) filesWith(secret seal.Secret, dir string) (paths []string) {
 
 func (b bench) command(nodes []*Node, c fleet.Command) {
 	b.Helper()
-	b.must(b.leader(nodes).steward.Do(b.Context(), "authority", c))
+	b.must(b.leader(nodes).fleetServer.Do(b.Context(), "authority", c))
 	time.Sleep(time.Second)
 }
 
@@ -96,7 +96,7 @@ func TestSecretsOutlastARestartOfAllAndTheLossOfADisk(t *testing.T) {
 func TestASecretThatNobodyHoldsIsReplaced(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
-		b.command(nodes, fleet.Command{Rotate: &fleet.Rotate{Revision: nodes[0].Charter().Keys.Revision, Fingerprint: []byte("lost")}})
+		b.command(nodes, fleet.Command{Rotate: &fleet.Rotate{Revision: nodes[0].FleetConfig().Keys.Revision, Fingerprint: []byte("lost")}})
 		time.Sleep(3 * time.Second)
 		if held := b.secrets(nodes...); len(held) != 2 || held[0].Epoch != 1 || held[1].Epoch != 3 {
 			b.Errorf("the nodes hold %d secrets, the last of epoch %d", len(held), held[len(held)-1].Epoch)
@@ -137,7 +137,7 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		}
 		authority, err := LoadAuthority(b.disk, AuthorityPath("/first"))
 		b.must(err)
-		listed, err := nodes[0].Charter().Keys.OpenDirectory()
+		listed, err := nodes[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		b.command(nodes, fleet.Command{Publish: authority.sign(successor(listed, listed.Nodes[:5]))})
 		if given() {

@@ -59,8 +59,8 @@ func (n *Node) serveAPI(listener net.Listener) error {
 
 func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
-		Self: n.self.ID, Shards: n.keeper, Fleet: n.steward, Keeping: n,
-		Charter: n.Charter, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Door: n.door.Stats, Log: n.log,
+		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
+		FleetConfig: n.FleetConfig, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, Log: n.log,
 		Relay: func(ctx context.Context, request []byte) ([]byte, error) {
 			return n.host.AskLeader(ctx, topology.Fleet, methodRelay, request)
 		},
@@ -69,7 +69,7 @@ func (n *Node) routes() http.Handler {
 		return server.ServeRelayed(ctx, request)
 	})
 	server.Metrics().MustRegister(n.metrics()...)
-	server.Handle("/c", n.door)
+	server.Handle("/c", n.gateway)
 	server.Handle("/", console.Handler())
 	return server
 }

@@ -28,7 +28,7 @@ func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, n
 			return fmt.Errorf("a skip takes three of the five seats of %v: %w", group, ctx.Err())
 		}
 	}
-	n.steward.NoteWhenLeading(note)
+	n.fleetServer.NoteWhenLeading(note)
 	return nil
 }
 

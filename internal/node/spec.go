@@ -95,7 +95,7 @@ func (c ContractSpec) terms() contract.Terms {
 	return t
 }
 
-func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
+func (s Spec) config(token string, now time.Time) (*fleet.Config, error) {
 	sold := contract.Contract{Terms: s.Contract.terms(), Shares: make(map[string]unit.Watts), Covers: make(map[string]int)}
 	var regions []topology.Region
 	for _, r := range s.Regions {
@@ -112,10 +112,10 @@ func (s Spec) charter(token string, now time.Time) (*fleet.Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	charter, err := fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
+	config, err := fleet.Found(cmp.Or(s.Name, "prearm"), t, sold, token, unit.FromTime(now))
 	if err != nil {
 		return nil, err
 	}
-	charter.Envelope, err = s.Envelope.apply(charter.Envelope, sold.Terms)
-	return charter, err
+	config.Envelope, err = s.Envelope.apply(config.Envelope, sold.Terms)
+	return config, err
 }

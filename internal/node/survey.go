@@ -23,7 +23,7 @@ const (
 // A status is what one node says of itself.
 type status struct {
 	apiserver.NodeStatus
-	// Seated is the version of the charter whose seats it holds.
+	// Seated is the version of the fleet config whose seats it holds.
 	Seated uint64
 }
 
@@ -101,6 +101,6 @@ var Version = sync.OnceValue(func() string {
 // bring back, so it waits until then.
 func (n *Node) Decide(d multiraft.Decision, note fleet.Command) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
-	n.steward.NoteWhenLeading(note)
+	n.fleetServer.NoteWhenLeading(note)
 	n.host.Decide(d)
 }

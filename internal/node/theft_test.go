@@ -54,8 +54,8 @@ func (b bench) impostor(name string) *mesh.Mesh {
 	return m
 }
 
-// forgery is the charter with the thief's token in it, newer than any will ever be.
-func forgery(c *fleet.Charter) *fleet.Charter {
+// forgery is the fleet config with the thief's token in it, newer than any will ever be.
+func forgery(c *fleet.Config) *fleet.Config {
 	forged := *c
 	forged.Epoch++
 	forged.Version = 1 << 60
@@ -69,66 +69,66 @@ func (b bench) marshal(v any) []byte {
 	return text
 }
 
-// offer sends a charter to each node, three times in case repeats were counted.
-func (b bench) offer(from *mesh.Mesh, c *fleet.Charter, nodes ...*Node) {
+// offer sends a fleet config to each node, three times in case repeats were counted.
+func (b bench) offer(from *mesh.Mesh, c *fleet.Config, nodes ...*Node) {
 	for _, n := range slices.Repeat(nodes, 3) {
-		_, err := from.Call(b.Context(), n.self.ID, methodCharter, b.marshal(c))
+		_, err := from.Call(b.Context(), n.self.ID, methodFleetConfig, b.marshal(c))
 		b.must(err)
 	}
 	time.Sleep(time.Second)
 }
 
 func (b bench) leader(nodes []*Node) *Node {
-	return nodes[slices.IndexFunc(nodes, func(n *Node) bool { return n.self.ID == n.steward.Leader() })]
+	return nodes[slices.IndexFunc(nodes, func(n *Node) bool { return n.self.ID == n.fleetServer.Leader() })]
 }
 
-func (b bench) demandCharter(want *fleet.Charter, nodes ...*Node) {
+func (b bench) demandFleetConfig(want *fleet.Config, nodes ...*Node) {
 	b.Helper()
 	for _, n := range nodes {
-		if got := n.Charter(); !bytes.Equal(b.marshal(got), b.marshal(want)) {
-			b.Errorf("node %s has the charter %+v", n.self.Name, got)
+		if got := n.FleetConfig(); !bytes.Equal(b.marshal(got), b.marshal(want)) {
+			b.Errorf("node %s has the fleet config %+v", n.self.Name, got)
 		}
 	}
 }
 
 // Node f has no seat in the fleet group.
-func TestTwoStolenNodesCannotReplaceTheCharter(t *testing.T) {
+func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e f")
 		nodes[0].Close()
 		nodes[1].Close()
 		nodes = nodes[2:]
 		time.Sleep(5 * time.Second)
-		before := nodes[0].Charter()
+		before := nodes[0].FleetConfig()
 		b.offer(b.impostor("a"), forgery(before), nodes...)
 		b.offer(b.impostor("b"), forgery(before), nodes...)
-		b.demandCharter(before, nodes...)
+		b.demandFleetConfig(before, nodes...)
 
 		leader := b.leader(nodes)
-		b.must(leader.steward.Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
+		b.must(leader.fleetServer.Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
 		time.Sleep(time.Second)
-		if b.demandCharter(leader.Charter(), nodes...); len(leader.Charter().Tokens) != 2 {
+		if b.demandFleetConfig(leader.FleetConfig(), nodes...); len(leader.FleetConfig().Tokens) != 2 {
 			b.Error("a true change no longer spreads")
 		}
 	})
 }
 
-func TestANodeWithAnEmptyDiskTakesNoCharterFromOnePeer(t *testing.T) {
+func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 	onBench(t, func(b bench) {
 		honest := b.start("/first", "b")
 		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
 		empty := b.start("/first", "f")[0]
-		b.offer(b.impostor("a"), forgery(honest[0].Charter()), empty)
-		b.demandCharter(nil, empty)
+		b.offer(b.impostor("a"), forgery(honest[0].FleetConfig()), empty)
+		b.demandFleetConfig(nil, empty)
 		b.start("/first", "c")
-		b.demandCharter(honest[0].Charter(), empty)
+		b.demandFleetConfig(honest[0].FleetConfig(), empty)
 	})
 }
 
 func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
-		thief, leader, before := b.impostor("f"), b.leader(nodes), nodes[0].Charter()
+		thief, leader, before := b.impostor("f"), b.leader(nodes), nodes[0].FleetConfig()
 		drained, err := before.Topology.Drain("a")
 		b.must(err)
 		for _, c := range []fleet.Command{
@@ -146,7 +146,7 @@ func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		b.demandCharter(before, nodes...)
+		b.demandFleetConfig(before, nodes...)
 	})
 }
 
@@ -191,7 +191,7 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 			leader := b.leader(nodes)
 			to, err := change(leader.topology())
 			b.must(err)
-			b.must(leader.steward.Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.topology(), To: to, Why: "test"}}))
+			b.must(leader.fleetServer.Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.topology(), To: to, Why: "test"}}))
 			return to
 		}
 		reshape(func(t topology.Topology) (topology.Topology, error) { return t.Drain("f") })
@@ -204,13 +204,13 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			name := "new-" + old
 			grown := reshape(func(t topology.Topology) (topology.Topology, error) {
-				return t.Replace(old, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+				return t.Replace(old, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 			})
 			b.must(b.authority("/first").WriteIdentity(b.disk, "/first", grown, topology.NodeID(len(grown.Nodes))))
 			nodes = append(nodes, b.start("/first", name)...)
 			time.Sleep(5 * time.Second)
 		}
-		b.demandCharter(b.leader(nodes).Charter(), b.start("/first", "f")...)
+		b.demandFleetConfig(b.leader(nodes).FleetConfig(), b.start("/first", "f")...)
 	})
 }
 
@@ -268,7 +268,7 @@ func TestAForgedBackupDoesNotRestore(t *testing.T) {
 
 func TestARestoreContinuesTheAuditLog(t *testing.T) {
 	takeBackup(t, func(b bench, old []*Node, file []byte) {
-		before, err := old[0].steward.Audit(b.Context(), fleetserver.AuditQuery{})
+		before, err := old[0].fleetServer.Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		for _, n := range old {
 			n.Close()
@@ -276,7 +276,7 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 		backup, err := openBytes(file, b.authority("/first"))
 		b.must(err)
 		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
-		after, err := b.start("/third", "a b c d e f")[0].steward.Audit(b.Context(), fleetserver.AuditQuery{})
+		after, err := b.start("/third", "a b c d e f")[0].fleetServer.Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		if n := len(before); n == 0 || len(after) <= n || !slices.Equal(after[:n], before) || !after[n].Follows(before[n-1]) {
 			b.Errorf("the log was %+v, and is %+v", before, after)
@@ -286,7 +286,7 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 
 func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
 	takeBackup(t, func(b bench, old []*Node, file []byte) {
-		held, err := old[0].Charter().Keys.OpenDirectory()
+		held, err := old[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		for _, n := range old {
 			n.Close()
@@ -295,7 +295,7 @@ func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
 		b.must(err)
 		b.must(backup.NoteTheft(b.authority("/first")))
 		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites()[:5], "/third"))
-		listed, err := b.start("/third", "a b c d e")[0].Charter().Keys.OpenDirectory()
+		listed, err := b.start("/third", "a b c d e")[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		if listed.LastTheft <= held.Serial || len(listed.Nodes) != 5 {
 			b.Errorf("homes hold directory %d, and are given %d nodes and a theft at %d", held.Serial, len(listed.Nodes), listed.LastTheft)

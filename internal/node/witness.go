@@ -9,29 +9,29 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// A node takes a charter from its own seat in the fleet group, or when enough
+// A node takes a fleet config from its own seat in the fleet group, or when enough
 // peers offer the very same one. An honest node offers only what was committed,
 // so one honest witness among them is enough.
 //
 // Any node that the authority has certified can be a witness. So a node that was
-// away while every seat moved needs no chain of charters to know whom to believe.
+// away while every seat moved needs no chain of fleet configs to know whom to believe.
 const (
-	// charterQuorum is a majority of a group's seats.
-	charterQuorum = topology.Voters/2 + 1
-	// emptyDiskQuorum is for a node with no charter at all: after the loss of
+	// fleetConfigQuorum is a majority of a group's seats.
+	fleetConfigQuorum = topology.Voters/2 + 1
+	// emptyDiskQuorum is for a node with no fleet config at all: after the loss of
 	// three disks of five, only two can tell the others who the cluster is.
 	emptyDiskQuorum = 2
 )
 
-// witnesses remembers the last charter that each peer offered.
+// witnesses remembers the last fleet config that each peer offered.
 type witnesses struct {
 	mu      sync.Mutex
 	offered map[mesh.NodeID][sha256.Size]byte
 }
 
 // confirm records a peer's offer, and reports whether enough peers now offer
-// the same to a node that holds the given charter.
-func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Charter) bool {
+// the same to a node that holds the given fleet config.
+func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Config) bool {
 	digest := sha256.Sum256(offer)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -48,11 +48,11 @@ func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Charter)
 	if held.Version == 0 {
 		return agreeing >= emptyDiskQuorum
 	}
-	return agreeing >= charterQuorum
+	return agreeing >= fleetConfigQuorum
 }
 
 // dismissals remembers the peers that have said that this node was removed.
-// They refuse its connections, so it cannot learn that from a charter.
+// They refuse its connections, so it cannot learn that from a fleet config.
 type dismissals struct {
 	mu sync.Mutex
 	by map[mesh.NodeID]bool
@@ -66,5 +66,5 @@ func (d *dismissals) confirm(peer mesh.NodeID) bool {
 		d.by = make(map[mesh.NodeID]bool)
 	}
 	d.by[peer] = true
-	return len(d.by) >= charterQuorum
+	return len(d.by) >= fleetConfigQuorum
 }

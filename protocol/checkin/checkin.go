@@ -49,8 +49,8 @@ type Request struct {
 	// Unanswered says that the running activation has had no response yet, so the
 	// device may still take a share.
 	Unanswered bool
-	// AskDoors asks where the cluster is to be reached now.
-	AskDoors bool
+	// AskGateways asks where the cluster is to be reached now.
+	AskGateways bool
 
 	// Offer is what the device could hold for the sustain time, were it to
 	// start at the end of a new lease. A switched load offers all or nothing.
@@ -112,8 +112,8 @@ type Reply struct {
 
 	// Renew asks the device to fetch a new traffic key. The old one stays good for hours.
 	Renew bool
-	// Doors, unless zero, replace the nodes at which the device checks in.
-	Doors Doors
+	// Gateways, unless zero, replace the nodes at which the device checks in.
+	Gateways Gateways
 }
 
 // A ReportNumber counts one device's activations, from 1, across reboots.

@@ -12,7 +12,7 @@ import (
 type ShardID uint16
 
 // A DeviceID is a device's shard in the top 16 bits, over a hash of its name.
-// So a door can route a packet without knowing who is enrolled, and enrolling
+// So a gateway can route a packet without knowing who is enrolled, and enrolling
 // a name again, even after a restore, gives the same keys.
 type DeviceID uint64
 

@@ -28,7 +28,7 @@ func ParseKey(key *[32]byte, text []byte) error {
 	return nil
 }
 
-// Doors are the numbers of the nodes at which a device is asked to check in.
+// Gateways are the numbers of the nodes at which a device is asked to check in.
 // There are as many as a group has seats, which leaves the device a live one for
 // as long as any group has a majority. The zero value says nothing.
-type Doors [5]uint16
+type Gateways [5]uint16

@@ -26,8 +26,8 @@ const HeldForUnit = 10 * time.Millisecond
 
 // The options of a reply.
 const (
-	optionRenew optionTag = 1
-	optionDoors optionTag = 2
+	optionRenew    optionTag = 1
+	optionGateways optionTag = 2
 
 	optionRestart    optionTag = 8
 	optionLastReport optionTag = 9
@@ -103,8 +103,8 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.Renew {
 		b = appendOption(b, optionRenew, nil)
 	}
-	if a.Doors != (Doors{}) {
-		b = appendOption(b, optionDoors, appendDoors(make([]byte, 0, 16), a.Doors))
+	if a.Gateways != (Gateways{}) {
+		b = appendOption(b, optionGateways, appendGateways(make([]byte, 0, 16), a.Gateways))
 	}
 	if a.Restart != 0 {
 		b = appendOption(b, optionRestart, wire.Uint(nil, a.Restart))
@@ -121,8 +121,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 		switch options.tag {
 		case optionRenew:
 			a.Renew = true
-		case optionDoors:
-			a.Doors = readDoors(&options.value)
+		case optionGateways:
+			a.Gateways = readGateways(&options.value)
 		case optionRestart:
 			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
 		case optionLastReport:
@@ -132,16 +132,16 @@ func (a *Reply) readOptions(r *wire.Reader) {
 	}
 }
 
-func appendDoors(b []byte, doors Doors) []byte {
-	for _, node := range doors {
+func appendGateways(b []byte, gateways Gateways) []byte {
+	for _, node := range gateways {
 		b = wire.Uint(b, node)
 	}
 	return b
 }
 
-func readDoors(r *wire.Reader) (doors Doors) {
-	for i := range doors {
-		doors[i] = uint16(r.UpTo(math.MaxUint16))
+func readGateways(r *wire.Reader) (gateways Gateways) {
+	for i := range gateways {
+		gateways[i] = uint16(r.UpTo(math.MaxUint16))
 	}
-	return doors
+	return gateways
 }

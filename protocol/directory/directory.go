@@ -22,7 +22,7 @@ const label = "prearm directory"
 // ErrForged is returned for a directory that the authority did not sign.
 var ErrForged = errors.New("the directory does not bear the authority's signature")
 
-// A Node is one door, and the key that speaks for it.
+// A Node is one gateway, and the key that speaks for it.
 type Node struct {
 	ID  uint16            `json:"id"`
 	Key checkin.PublicKey `json:"key"`
@@ -87,16 +87,16 @@ func (d *Directory) find(match func(Node) bool) *Node {
 	return &d.Nodes[i]
 }
 
-// Fill puts a node in each empty place of doors. It takes them in turn from a
+// Fill puts a node in each empty place of gateways. It takes them in turn from a
 // given start, and repeats one only if there are too few.
-func (d *Directory) Fill(doors []*Node, start uint64) {
+func (d *Directory) Fill(gateways []*Node, start uint64) {
 	next := int(start % uint64(len(d.Nodes)))
-	for i := range doors {
-		for tried := 0; doors[i] == nil; tried++ {
+	for i := range gateways {
+		for tried := 0; gateways[i] == nil; tried++ {
 			candidate := &d.Nodes[next%len(d.Nodes)]
 			next++
-			if tried >= len(d.Nodes) || !slices.Contains(doors, candidate) {
-				doors[i] = candidate
+			if tried >= len(d.Nodes) || !slices.Contains(gateways, candidate) {
+				gateways[i] = candidate
 			}
 		}
 	}
@@ -105,14 +105,14 @@ func (d *Directory) Fill(doors []*Node, start uint64) {
 // Choose returns the nodes that a device has been asked to use. It puts others
 // in place of any that are not listed or are named twice, so a node cannot
 // steer a home to itself alone.
-func (d *Directory) Choose(asked checkin.Doors, device checkin.DeviceID) (doors [len(checkin.Doors{})]*Node) {
+func (d *Directory) Choose(asked checkin.Gateways, device checkin.DeviceID) (gateways [len(checkin.Gateways{})]*Node) {
 	for i, id := range asked {
-		if n := d.Node(id); !slices.Contains(doors[:], n) {
-			doors[i] = n
+		if n := d.Node(id); !slices.Contains(gateways[:], n) {
+			gateways[i] = n
 		}
 	}
-	d.Fill(doors[:], uint64(device))
-	return doors
+	d.Fill(gateways[:], uint64(device))
+	return gateways
 }
 
 func appendNode(b []byte, n Node) []byte {

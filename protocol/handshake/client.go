@@ -15,8 +15,8 @@ const (
 	// leastPiece bounds the hellos that one directory can cost.
 	leastPiece = 256
 	// searchAfter is how many sends in a row may go unanswered before a device
-	// tries the nodes that it was not asked to use: two rounds of its doors.
-	searchAfter = 2 * len(checkin.Doors{})
+	// tries the nodes that it was not asked to use: two rounds of its gateways.
+	searchAfter = 2 * len(checkin.Gateways{})
 )
 
 // Config is a device's own key, and what its credential says of the cluster.
@@ -26,8 +26,8 @@ type Config struct {
 	Authority checkin.PublicKey
 	// Serial is that of the oldest directory to believe.
 	Serial uint64
-	// Doors are where to start; only their addresses are used. There must be one at least.
-	Doors []*directory.Node
+	// Gateways are where to start; only their addresses are used. There must be one at least.
+	Gateways []*directory.Node
 	// OpenDirectory, if set, stands in for [directory.Open], so that the devices
 	// of one process can share the result.
 	OpenDirectory func(checkin.PublicKey, []byte) (*directory.Directory, error)
@@ -41,7 +41,7 @@ type Kept struct {
 }
 
 // A Client seals one device's requests and opens what comes back, making a
-// handshake whenever a door asks for one. It has no timer: a lost hello is made
+// handshake whenever a gateway asks for one. It has no timer: a lost hello is made
 // good by the request's next resend. It is not safe for concurrent use.
 type Client struct {
 	key   seal.Key
@@ -53,13 +53,13 @@ type Client struct {
 	waiting    bool // for the open request's reply
 	greeted    bool // a notice has drawn a hello since the last Send
 	unanswered int
-	doors      [len(checkin.Doors{})]*directory.Node
+	gateways   [len(checkin.Gateways{})]*directory.Node
 
 	kept   Kept
 	config *Config
 	// nonce is that of every hello until the next welcome; zero if none is out.
 	nonce Nonce
-	// partial is the start of a newer directory, from the door partialFrom.
+	// partial is the start of a newer directory, from the gateway partialFrom.
 	partial     []byte
 	partialFrom int
 }
@@ -67,8 +67,8 @@ type Client struct {
 // NewClient returns a client that goes on from what was kept.
 func NewClient(config *Config, kept Kept) *Client {
 	c := &Client{config: config}
-	for i := range c.doors {
-		c.doors[i] = config.Doors[i%len(config.Doors)]
+	for i := range c.gateways {
+		c.gateways[i] = config.Gateways[i%len(config.Gateways)]
 	}
 	if kept.Directory != nil && kept.Directory.Serial >= config.Serial {
 		c.useDirectory(kept.Directory)
@@ -82,8 +82,8 @@ func NewClient(config *Config, kept Kept) *Client {
 // Kept returns what is to be kept on disk.
 func (c *Client) Kept() Kept { return c.kept }
 
-// Door returns the node behind one of the device's doors.
-func (c *Client) Door(door int) *directory.Node { return c.doors[door%len(c.doors)] }
+// Gateway returns the node behind one of the device's gateways.
+func (c *Client) Gateway(gateway int) *directory.Node { return c.gateways[gateway%len(c.gateways)] }
 
 // Open makes q the open request, in place of any other.
 func (c *Client) Open(q *checkin.Request) {
@@ -93,46 +93,46 @@ func (c *Client) Open(q *checkin.Request) {
 }
 
 // Send appends the next attempt at the open request to b or, if the device has
-// no key, a hello. Ask for the [Client.Door] afterwards: this may change it.
-func (c *Client) Send(b []byte, door int) []byte {
+// no key, a hello. Ask for the [Client.Gateway] afterwards: this may change it.
+func (c *Client) Send(b []byte, gateway int) []byte {
 	c.greeted = false
 	c.unanswered++
 	if c.unanswered > searchAfter && c.kept.Directory != nil {
-		c.search(door % len(c.doors))
+		c.search(gateway % len(c.gateways))
 	}
 	if c.key == (seal.Key{}) {
-		return c.appendHello(b, door)
+		return c.appendHello(b, gateway)
 	}
-	return c.appendAttempt(b, door)
+	return c.appendAttempt(b, gateway)
 }
 
-// search puts the next node that is not among the doors in the place of one that is.
-func (c *Client) search(door int) {
+// search puts the next node that is not among the gateways in the place of one that is.
+func (c *Client) search(gateway int) {
 	nodes := c.kept.Directory.Nodes
 	for i := range nodes {
-		if n := &nodes[(c.unanswered+i)%len(nodes)]; !slices.Contains(c.doors[:], n) {
-			c.doors[door] = n
+		if n := &nodes[(c.unanswered+i)%len(nodes)]; !slices.Contains(c.gateways[:], n) {
+			c.gateways[gateway] = n
 			return
 		}
 	}
 }
 
-func (c *Client) appendAttempt(b []byte, door int) []byte {
+func (c *Client) appendAttempt(b []byte, gateway int) []byte {
 	if c.sent {
 		c.iv = c.iv.Next()
 	} else {
-		c.iv = seal.NewIV(c.Door(door).ID)
+		c.iv = seal.NewIV(c.Gateway(gateway).ID)
 	}
 	c.sent = true
 	return seal.AppendRequest(b, seal.Sender{Device: c.config.Device, Epoch: c.kept.Key.Epoch}, c.key, c.iv, c.body)
 }
 
-func (c *Client) appendHello(b []byte, door int) []byte {
+func (c *Client) appendHello(b []byte, gateway int) []byte {
 	if c.nonce == (Nonce{}) {
 		rand.Read(c.nonce[:])
 	}
 	hello := c.hello()
-	if door == c.partialFrom {
+	if gateway == c.partialFrom {
 		hello.Offset = len(c.partial)
 	}
 	return hello.Append(b)
@@ -146,11 +146,11 @@ func (c *Client) hello() Hello {
 	return hello
 }
 
-// A Result is what a door's message calls for. The zero Result means that it was ignored.
+// A Result is what a gateway's message calls for. The zero Result means that it was ignored.
 type Result struct {
 	// Replied says that it was the open request's reply, which has been decoded.
 	Replied bool
-	// Send, unless nil, is to go to the same door at once.
+	// Send, unless nil, is to go to the same gateway at once.
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
 	Changed bool
@@ -159,25 +159,25 @@ type Result struct {
 	Theft bool
 }
 
-// Receive takes any message from a door.
-func (c *Client) Receive(message []byte, door int, reply *checkin.Reply) Result {
+// Receive takes any message from a gateway.
+func (c *Client) Receive(message []byte, gateway int, reply *checkin.Reply) Result {
 	if len(message) == 0 {
 		return Result{}
 	}
 	answersHello := c.nonce != (Nonce{}) && bytes.HasPrefix(message[1:], c.nonce[:])
 	switch kind := message[0]; {
 	case kind == kindNotice:
-		return c.receiveNotice(message[1:], door)
+		return c.receiveNotice(message[1:], gateway)
 	case kind == kindPiece && answersHello:
-		return c.receivePiece(message[1+len(c.nonce):], door)
+		return c.receivePiece(message[1+len(c.nonce):], gateway)
 	case kind == kindWelcome && answersHello:
-		return c.receiveWelcome(message, door)
+		return c.receiveWelcome(message, gateway)
 	default:
-		return c.receiveReply(message, door, reply)
+		return c.receiveReply(message, gateway, reply)
 	}
 }
 
-func (c *Client) receiveReply(message []byte, door int, reply *checkin.Reply) Result {
+func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply) Result {
 	if c.key == (seal.Key{}) || !c.sent {
 		return Result{}
 	}
@@ -191,52 +191,52 @@ func (c *Client) receiveReply(message []byte, door int, reply *checkin.Reply) Re
 	c.unanswered = 0
 	switch {
 	case first && reply.Renew:
-		return Result{Replied: true, Send: c.appendHello(nil, door)}
-	case first && reply.Doors != (checkin.Doors{}) && c.kept.Directory != nil:
-		c.steer(reply.Doors)
+		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
+	case first && reply.Gateways != (checkin.Gateways{}) && c.kept.Directory != nil:
+		c.steer(reply.Gateways)
 	}
 	return Result{Replied: true}
 }
 
-// steer takes the doors that the cluster asks for. Those that the device
-// already has keep their places, so that a door's number keeps its meaning.
-func (c *Client) steer(asked checkin.Doors) {
+// steer takes the gateways that the cluster asks for. Those that the device
+// already has keep their places, so that a gateway's number keeps its meaning.
+func (c *Client) steer(asked checkin.Gateways) {
 	chosen := c.kept.Directory.Choose(asked, c.config.Device)
-	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.doors[:], n) })
-	for i, n := range c.doors {
+	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.gateways[:], n) })
+	for i, n := range c.gateways {
 		if len(added) > 0 && !slices.Contains(chosen[:], n) {
-			c.doors[i] = added[0]
+			c.gateways[i] = added[0]
 			added = added[1:]
 		}
 	}
 }
 
-// receiveNotice keeps the key in use: the notice may be forged, or from a door that lags.
-func (c *Client) receiveNotice(request []byte, door int) Result {
+// receiveNotice keeps the key in use: the notice may be forged, or from a gateway that lags.
+func (c *Client) receiveNotice(request []byte, gateway int) Result {
 	open := c.iv.Request()
 	if c.greeted || !c.sent || !bytes.Equal(request, open[:]) {
 		return Result{}
 	}
 	c.greeted = true
-	return Result{Send: c.appendHello(nil, door)}
+	return Result{Send: c.appendHello(nil, gateway)}
 }
 
-func (c *Client) receivePiece(rest []byte, door int) Result {
+func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	r := wire.NewReader(rest)
 	total := int(r.UpTo(directory.MaxSize))
 	offset := int(r.UpTo(directory.MaxSize))
 	piece := r.Take(r.Len())
-	follows := offset == 0 || door == c.partialFrom && offset == len(c.partial)
+	follows := offset == 0 || gateway == c.partialFrom && offset == len(c.partial)
 	if r.Failed() || !follows || len(piece) < min(leastPiece, total-offset) {
 		return Result{}
 	}
-	if offset == 0 && door == c.partialFrom && bytes.HasPrefix(c.partial, piece) {
+	if offset == 0 && gateway == c.partialFrom && bytes.HasPrefix(c.partial, piece) {
 		return Result{} // a copy, which must not start a second exchange
 	}
 	c.partial = append(c.partial[:offset], piece...)
-	c.partialFrom = door
+	c.partialFrom = gateway
 	if len(c.partial) < total {
-		return Result{Send: c.appendHello(nil, door)}
+		return Result{Send: c.appendHello(nil, gateway)}
 	}
 
 	open := directory.Open
@@ -251,7 +251,7 @@ func (c *Client) receivePiece(rest []byte, door int) Result {
 	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
 	c.useDirectory(d)
 	if !theft {
-		return Result{Changed: true, Send: c.appendHello(nil, door)}
+		return Result{Changed: true, Send: c.appendHello(nil, gateway)}
 	}
 	// The thief may know the traffic key. The device's next request says hello for another.
 	c.kept.Key = TrafficKey{}
@@ -260,20 +260,20 @@ func (c *Client) receivePiece(rest []byte, door int) Result {
 	return Result{Changed: true, Theft: true}
 }
 
-// useDirectory keeps the doors that are still listed, and replaces the rest.
+// useDirectory keeps the gateways that are still listed, and replaces the rest.
 func (c *Client) useDirectory(d *directory.Directory) {
 	c.kept.Directory = d
-	var doors [len(c.doors)]*directory.Node
-	for i, old := range c.doors {
-		if n := d.At(old.UDP); !slices.Contains(doors[:], n) {
-			doors[i] = n
+	var gateways [len(c.gateways)]*directory.Node
+	for i, old := range c.gateways {
+		if n := d.At(old.UDP); !slices.Contains(gateways[:], n) {
+			gateways[i] = n
 		}
 	}
-	d.Fill(doors[:], uint64(c.config.Device))
-	c.doors = doors
+	d.Fill(gateways[:], uint64(c.config.Device))
+	c.gateways = gateways
 }
 
-func (c *Client) receiveWelcome(message []byte, door int) Result {
+func (c *Client) receiveWelcome(message []byte, gateway int) Result {
 	if c.kept.Directory == nil {
 		return Result{}
 	}
@@ -286,7 +286,7 @@ func (c *Client) receiveWelcome(message []byte, door int) Result {
 	result := Result{Changed: key != c.kept.Key}
 	c.useKey(key)
 	if c.waiting {
-		result.Send = c.appendAttempt(nil, door)
+		result.Send = c.appendAttempt(nil, gateway)
 	}
 	return result
 }

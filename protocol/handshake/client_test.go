@@ -17,11 +17,11 @@ const home checkin.DeviceID = 1<<48 | 7
 var ownKey = handshaketest.DeviceKey("home")
 
 func newCluster(nodes int) *handshaketest.Cluster {
-	var doors []string
+	var gateways []string
 	for i := range nodes {
-		doors = append(doors, fmt.Sprintf("node-%d.reserve.example:5683", i+1))
+		gateways = append(gateways, fmt.Sprintf("node-%d.reserve.example:5683", i+1))
 	}
-	c := handshaketest.New(doors...)
+	c := handshaketest.New(gateways...)
 	c.Enroll(home, ownKey.Public())
 	return c
 }
@@ -29,12 +29,12 @@ func newCluster(nodes int) *handshaketest.Cluster {
 func newClient(c *handshaketest.Cluster, kept handshake.Kept) *handshake.Client {
 	config := &handshake.Config{Device: home, Key: ownKey, Authority: c.Authority.Public(), Serial: c.Directory.Serial}
 	for _, n := range c.Directory.Nodes[:5] {
-		config.Doors = append(config.Doors, &directory.Node{UDP: n.UDP})
+		config.Gateways = append(config.Gateways, &directory.Node{UDP: n.UDP})
 	}
 	return handshake.NewClient(config, kept)
 }
 
-// asking returns a door of the cluster that gives the same reply to any request.
+// asking returns a gateway of the cluster that gives the same reply to any request.
 func asking(c *handshaketest.Cluster, reply checkin.Reply) func([]byte) []byte {
 	return func(message []byte) []byte {
 		answer, _ := c.Answer(message, func(checkin.DeviceID, []byte) []byte { return reply.Append(nil) })
@@ -56,9 +56,9 @@ func afterTheft(old *handshaketest.Cluster) *handshaketest.Cluster {
 	return c
 }
 
-func doorsOf(c *handshake.Client) (ids []uint16) {
-	for door := range 5 {
-		ids = append(ids, c.Door(door).ID)
+func gatewaysOf(c *handshake.Client) (ids []uint16) {
+	for gateway := range 5 {
+		ids = append(ids, c.Gateway(gateway).ID)
 	}
 	slices.Sort(ids)
 	return ids
@@ -66,9 +66,9 @@ func doorsOf(c *handshake.Client) (ids []uint16) {
 
 func TestALargeDirectoryComesInPieces(t *testing.T) {
 	c := newCluster(100)
-	client, door := newClient(c, handshake.Kept{}), asking(c, checkin.Reply{})
+	client, gateway := newClient(c, handshake.Kept{}), asking(c, checkin.Reply{})
 	in := getsIn(client, func(message []byte) []byte {
-		answer := door(message)
+		answer := gateway(message)
 		if handshake.IsHello(message) && len(answer) > len(message) {
 			t.Errorf("a hello of %d bytes drew %d", len(message), len(answer))
 		}
@@ -104,10 +104,10 @@ func TestAStolenNodeIsNotBelievedAgain(t *testing.T) {
 	// The thief lets the directory through, but not the welcome that follows it.
 	c := afterTheft(stolen)
 	client.Open(&checkin.Request{Number: 2})
-	door := asking(c, checkin.Reply{})
-	hello := client.Receive(door(client.Send(nil, 1)), 1, nil).Send
-	if result := client.Receive(door(hello), 1, nil); !result.Theft || !slices.Equal(doorsOf(client), []uint16{2, 3, 4, 5, 6}) {
-		t.Fatalf("got %+v, and the doors %v", result, doorsOf(client))
+	gateway := asking(c, checkin.Reply{})
+	hello := client.Receive(gateway(client.Send(nil, 1)), 1, nil).Send
+	if result := client.Receive(gateway(hello), 1, nil); !result.Theft || !slices.Equal(gatewaysOf(client), []uint16{2, 3, 4, 5, 6}) {
+		t.Fatalf("got %+v, and the gateways %v", result, gatewaysOf(client))
 	}
 	if getsIn(client, asking(stolen, checkin.Reply{})) {
 		t.Error("the stolen node was believed")
@@ -116,7 +116,7 @@ func TestAStolenNodeIsNotBelievedAgain(t *testing.T) {
 	if client.Receive(parsed.AppendPiece(nil, stolen.Directory), 0, nil); client.Kept().Directory.Serial != 2 {
 		t.Error("it went back to the old directory")
 	}
-	if !getsIn(client, door) {
+	if !getsIn(client, gateway) {
 		t.Error("the true cluster was not believed")
 	}
 }
@@ -131,18 +131,18 @@ func TestANewCredentialBelievesNoOlderDirectory(t *testing.T) {
 
 func TestAWelcomeCannotBeReplayed(t *testing.T) {
 	c := newCluster(5)
-	client, door := newClient(c, handshake.Kept{Directory: c.Directory}), asking(c, checkin.Reply{Renew: true})
+	client, gateway := newClient(c, handshake.Kept{Directory: c.Directory}), asking(c, checkin.Reply{Renew: true})
 	client.Open(&checkin.Request{})
-	welcome := door(client.Send(nil, 0))
+	welcome := gateway(client.Send(nil, 0))
 	request := client.Receive(welcome, 0, nil).Send
-	hello := client.Receive(door(request), 0, new(checkin.Reply)).Send
+	hello := client.Receive(gateway(request), 0, new(checkin.Reply)).Send
 	if result := client.Receive(welcome, 0, new(checkin.Reply)); !handshake.IsHello(hello) || result.Changed || result.Send != nil {
 		t.Errorf("got %+v", result)
 	}
 	c.Secret.Epoch++
 	copy(welcome[1:], hello[9:25]) // the new nonce
 	client.Receive(welcome, 0, nil)
-	if client.Receive(door(hello), 0, nil); client.Kept().Key.Epoch != c.Secret.Epoch {
+	if client.Receive(gateway(hello), 0, nil); client.Kept().Key.Epoch != c.Secret.Epoch {
 		t.Error("the old welcome, with the new nonce written in, took the true one's place")
 	}
 }
@@ -183,25 +183,25 @@ func TestForgedNoticesCostOneHelloForEachSend(t *testing.T) {
 func TestANodeSteersOnlyAmongTheSigned(t *testing.T) {
 	c := newCluster(10)
 	client := newClient(c, handshake.Kept{})
-	getsIn(client, asking(c, checkin.Reply{Doors: checkin.Doors{10, 9, 8, 7, 1}}))
-	if got := doorsOf(client); !slices.Equal(got, []uint16{1, 7, 8, 9, 10}) || client.Door(0).ID != 1 {
-		t.Errorf("the doors are %v, and the first is %d", got, client.Door(0).ID)
+	getsIn(client, asking(c, checkin.Reply{Gateways: checkin.Gateways{10, 9, 8, 7, 1}}))
+	if got := gatewaysOf(client); !slices.Equal(got, []uint16{1, 7, 8, 9, 10}) || client.Gateway(0).ID != 1 {
+		t.Errorf("the gateways are %v, and the first is %d", got, client.Gateway(0).ID)
 	}
-	for _, greedy := range []checkin.Doors{{3, 3, 3, 3, 3}, {3, 77, 78, 79, 80}} {
-		getsIn(client, asking(c, checkin.Reply{Doors: greedy}))
-		if got := slices.Compact(doorsOf(client)); len(got) != 5 || got[4] > 10 {
-			t.Errorf("told %v, it has the doors %v", greedy, got)
+	for _, greedy := range []checkin.Gateways{{3, 3, 3, 3, 3}, {3, 77, 78, 79, 80}} {
+		getsIn(client, asking(c, checkin.Reply{Gateways: greedy}))
+		if got := slices.Compact(gatewaysOf(client)); len(got) != 5 || got[4] > 10 {
+			t.Errorf("told %v, it has the gateways %v", greedy, got)
 		}
 	}
 }
 
-func TestADeviceWhoseDoorsAreAllGoneTriesTheOthers(t *testing.T) {
+func TestADeviceWhoseGatewaysAreAllGoneTriesTheOthers(t *testing.T) {
 	c := newCluster(15)
 	client, tried := newClient(c, handshake.Kept{Directory: c.Directory, Key: c.Key(home)}), map[uint16]bool{}
 	client.Open(&checkin.Request{})
 	for send := range 40 {
 		client.Send(nil, send%5)
-		tried[client.Door(send%5).ID] = true
+		tried[client.Gateway(send%5).ID] = true
 	}
 	if len(tried) != 15 {
 		t.Errorf("it tried only %v", tried)
@@ -228,7 +228,7 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-// BenchmarkWelcome is a door's work on one handshake.
+// BenchmarkWelcome is a gateway's work on one handshake.
 func BenchmarkWelcome(b *testing.B) {
 	c, public, hello := newCluster(5), ownKey.Public(), handshake.Hello{Device: home}
 	for b.Loop() {

@@ -1,11 +1,11 @@
-// Package handshake gets a device its traffic key, and keeps its list of doors
-// true. A [Client] is the device's end, and the rest is a door's.
+// Package handshake gets a device its traffic key, and keeps its list of gateways
+// true. A [Client] is the device's end, and the rest is a gateway's.
 //
-//	request that the door cannot open  ▶  ◀ notice
+//	request that the gateway cannot open  ▶  ◀ notice
 //	hello, with an old directory       ▶  ◀ piece of the new one
 //	hello                              ▶  ◀ welcome: the key, sealed to the device and signed by the node
 //
-// A door keeps nothing between these, and no answer is longer than what drew it.
+// A gateway keeps nothing between these, and no answer is longer than what drew it.
 // docs/protocol.md gives the bytes, and journal/keys.md the reasons.
 package handshake
 
@@ -49,7 +49,7 @@ type Hello struct {
 	Device checkin.DeviceID
 	Nonce  Nonce
 	// Serial is that of the device's directory, and Offset is how many bytes of a
-	// newer one it already has from this door.
+	// newer one it already has from this gateway.
 	Serial uint64
 	Offset int
 }

@@ -61,7 +61,7 @@ func (iv IV) Next() IV {
 }
 
 // ResendSize is the least size of a sealed request after its first attempt. A
-// door repeats no reply that is longer than the request that draws it, and no
+// gateway repeats no reply that is longer than the request that draws it, and no
 // reply is longer than this.
 const ResendSize = 160
 

@@ -1,6 +1,6 @@
 // Package seal puts a check-in on the wire: a COSE_Encrypt0 (RFC 9052) under
 // the device's traffic key, inside a CoAP POST (RFC 7252). There is no session,
-// so any door can open any packet and a lost node costs no handshakes.
+// so any gateway can open any packet and a lost node costs no handshakes.
 package seal
 
 import (

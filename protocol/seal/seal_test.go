@@ -27,7 +27,7 @@ func TestKeysAreHKDF(t *testing.T) {
 	}
 }
 
-// serve does to a packet what a door does.
+// serve does to a packet what a gateway does.
 func serve(ring *seal.Keyring, packet []byte, memory *[3][]byte) (reply []byte, err error) {
 	x, sealed, err := seal.ParsePost(packet)
 	if err != nil {
@@ -100,7 +100,7 @@ func FuzzPacket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var memory [3][]byte
 		if _, err := serve(seal.NewKeyring(secret), packet, &memory); err == nil && !bytes.Equal(memory[0], body) {
-			t.Errorf("a door believed %q", memory[0])
+			t.Errorf("a gateway believed %q", memory[0])
 		}
 		if _, reply, err := seal.ParseAck(packet); err == nil {
 			if got, err := seal.OpenReply(nil, key, iv.Request(), reply); err == nil && !bytes.Equal(got, body) {
@@ -110,8 +110,8 @@ func FuzzPacket(f *testing.F) {
 	})
 }
 
-// BenchmarkDoor is a door's work on the bytes of one exchange.
-func BenchmarkDoor(b *testing.B) {
+// BenchmarkGateway is a gateway's work on the bytes of one exchange.
+func BenchmarkGateway(b *testing.B) {
 	sealed := seal.AppendRequest(nil, sender, key, iv, body)
 	ring, packet, memory := seal.NewKeyring(secret), seal.AppendPost(nil, exchange, sealed), new([3][]byte)
 	b.ReportAllocs()

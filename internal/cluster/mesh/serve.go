@@ -55,7 +55,7 @@ func (m *Mesh) accept(listener net.Listener) {
 }
 
 // identify admits any node of this cluster that is not known to have been
-// removed. One that this node has not heard of is newer than its charter.
+// removed. One that this node has not heard of is newer than its fleet config.
 func (m *Mesh) identify(c *tls.Conn) (*visitor, error) {
 	if err := handshake(m.ctx, c); err != nil {
 		return nil, err

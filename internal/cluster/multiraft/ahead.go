@@ -100,17 +100,17 @@ func (l *eagerLog) DeleteRange(from, to uint64) error {
 	return l.logStore.DeleteRange(from, to)
 }
 
-// scribe is the library's view of the log.
-type scribe struct {
+// leaderLog is the library's view of the log.
+type leaderLog struct {
 	*eagerLog
-	g *Group
+	g *Replica
 }
 
-var _ raft.LogStore = scribe{}
+var _ raft.LogStore = leaderLog{}
 
-func (s scribe) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+func (s leaderLog) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
-func (s scribe) StoreLogs(entries []*raft.Log) error {
+func (s leaderLog) StoreLogs(entries []*raft.Log) error {
 	r, last := s.g.reign.Load(), entries[len(entries)-1].Index
 	if r == nil {
 		return s.eagerLog.StoreLogs(entries)

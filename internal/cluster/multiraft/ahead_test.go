@@ -124,8 +124,8 @@ func TestACensusHearsOfEntriesThatAreNotSyncedYet(t *testing.T) {
 		lengthy := func(m message) bool { return m.method == methodAppend && !m.reply && len(m.body) > 100 }
 		c.net.hold(func(m message) bool { return lengthy(m) && among(m.to, late, ignorant) })
 		entry := fmt.Sprintf("%100s", "the report")
-		proposal := c.node(leader).Group(group).Propose([]byte(entry))
-		time.Sleep(beat / 2)
+		proposal := c.node(leader).Replica(group).Propose([]byte(entry))
+		time.Sleep(probeInterval / 2)
 
 		c.net.hold(lengthy)
 		c.wipe(amnesiacs...)

@@ -54,7 +54,7 @@ func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
 }
 
 func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte, error) {
-	g := h.Group(id)
+	g := h.Replica(id)
 	if g == nil || !g.enter() {
 		return nil, ErrNotLeader
 	}
@@ -75,7 +75,7 @@ func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	g := h.Group(id)
+	g := h.Replica(id)
 	if g == nil {
 		return nil, ErrNotLeader
 	}

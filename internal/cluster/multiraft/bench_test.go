@@ -79,7 +79,7 @@ func (c *bench) start(i int, l net.Listener, seed bool) {
 	check(c, err)
 	h := NewHost(Config{Mesh: m, Storage: Storage{vfs.Default, dir}, Clock: clock.System{}, Fatal: fatal, Topology: func() topology.Topology { return c.layout }})
 	h.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
-		g := h.Group(id)
+		g := h.Replica(id)
 		if g == nil {
 			return nil, ErrNotLeader
 		}
@@ -221,7 +221,7 @@ func BenchmarkStormWhileRefilling(b *testing.B) {
 	c.stops[4]()
 	c.replace(4)
 	began := time.Now()
-	time.Sleep(quietStart + 3*beat)
+	time.Sleep(quietStart + 3*probeInterval)
 	c.offer(30_000, 200, time.Second)
 	c.awaitAll()
 	b.ReportMetric(time.Since(began).Seconds(), "s-to-refill")

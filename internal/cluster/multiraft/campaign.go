@@ -11,12 +11,12 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A campaign is this seat's bid to lead in one term. An old vote may be from a
+// A voteTally is this seat's bid to lead in one term. An old vote may be from a
 // seat that has since lost its disk, and taken a census which missed the later
 // voters' new term. So votes count only together, within voteLife. A slow disk
 // takes longer than that to save one, but a vote that is saved can be given
 // again at once, so each voter is asked until a majority's are fresh.
-type campaign struct {
+type voteTally struct {
 	term uint64
 	ctx  context.Context // ends when it is won, or another begins
 	end  context.CancelFunc
@@ -28,7 +28,7 @@ type campaign struct {
 }
 
 // count takes a vote that was asked for at the given time.
-func (c *campaign) count(seat int, asked, now unit.Instant) {
+func (c *voteTally) count(seat int, asked, now unit.Instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.asked[seat] = asked
@@ -44,14 +44,14 @@ func (c *campaign) count(seat int, asked, now unit.Instant) {
 	}
 }
 
-func (c *campaign) refuse(seat int) {
+func (c *voteTally) refuse(seat int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refused[seat] = true
 }
 
 // wonWith reports whether the campaign is won, and a seat voted for it.
-func (c *campaign) wonWith(seat int) bool {
+func (c *voteTally) wonWith(seat int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, voted := c.asked[seat]
@@ -59,14 +59,14 @@ func (c *campaign) wonWith(seat int) bool {
 }
 
 // campaignFor returns nil if a later one has begun.
-func (t *transport) campaignFor(term uint64) *campaign {
+func (t *transport) campaignFor(term uint64) *voteTally {
 	t.campaignMu.Lock()
 	defer t.campaignMu.Unlock()
 	if t.campaign == nil || term > t.campaign.term {
 		if t.campaign != nil {
 			t.campaign.end()
 		}
-		t.campaign = &campaign{term: term, asked: map[int]unit.Instant{}}
+		t.campaign = &voteTally{term: term, asked: map[int]unit.Instant{}}
 		t.campaign.ctx, t.campaign.end = context.WithCancel(t.ctx)
 	}
 	if term < t.campaign.term {
@@ -75,10 +75,10 @@ func (t *transport) campaignFor(term uint64) *campaign {
 	return t.campaign
 }
 
-// foiled reports whether the roll shows that a rival has spoilt this seat's
+// lostToRival reports whether the roll shows that a rival has spoilt this seat's
 // campaign for a term above the given one: by deposing it once it had won, or by
 // splitting the vote so that neither side is a majority.
-func (t *transport) foiled(r roll, above uint64) bool {
+func (t *transport) lostToRival(r roll, above uint64) bool {
 	t.campaignMu.Lock()
 	c := t.campaign
 	t.campaignMu.Unlock()
@@ -87,7 +87,7 @@ func (t *transport) foiled(r roll, above uint64) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.term < r.floors().term {
+	if c.term < r.voteBarrier().term {
 		return c.won
 	}
 	var against, others int
@@ -107,10 +107,10 @@ func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raf
 	if c == nil {
 		return errNoVote
 	}
-	q := bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, canvassed: req.LeadershipTransfer}
-	for again := true; again; again = clock.Sleep(c.ctx, beat) && t.campaigning(req.Term) {
+	q := voteRequest{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, canvassed: req.LeadershipTransfer}
+	for again := true; again; again = clock.Sleep(c.ctx, probeInterval) && t.campaigning(req.Term) {
 		asked := t.host.Clock.Now()
-		v, err := t.solicit(c.ctx, seat, q)
+		v, err := t.requestVote(c.ctx, seat, q)
 		if err != nil {
 			continue
 		}
@@ -139,15 +139,15 @@ func (t *transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *
 	if t.host.Clock.Now().Sub(unit.Instant(t.orphaned.Load())) < 2*t.electionTime() {
 		return errNoVote
 	}
-	v, err := t.solicit(t.ctx, seatOf(id), bid{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
+	v, err := t.requestVote(t.ctx, seatOf(id), voteRequest{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
 	*resp = raft.RequestPreVoteResponse{Term: v.term, Granted: v.yes}
 	return err
 }
 
-// solicit gives no error but errNoVote: the library reads an error's text, and
+// requestVote gives no error but errNoVote: the library reads an error's text, and
 // takes certain words in it for a granted pre-vote.
-func (t *transport) solicit(ctx context.Context, seat int, q bid) (verdict, error) {
-	if t.raft.Load() == nil || !t.floors.Load().allow(q) {
+func (t *transport) requestVote(ctx context.Context, seat int, q voteRequest) (verdict, error) {
+	if t.raft.Load() == nil || !t.voteBarrier.Load().allow(q) {
 		return verdict{}, errNoVote
 	}
 	q.loss = t.store.loss.Load()

@@ -18,14 +18,14 @@ import (
 // tolerated is how many of the five disks may be old, empty or unheard.
 const tolerated = 2
 
-// floors are what a census found: the highest term, and the best log.
-type floors struct {
+// voteBarrier are what a census found: the highest term, and the best log.
+type voteBarrier struct {
 	term uint64
 	last position
 }
 
 // allow applies to this seat's own bids as much as to those of others.
-func (f *floors) allow(q bid) bool {
+func (f *voteBarrier) allow(q voteRequest) bool {
 	// It may have voted in any term up to f.term, and acknowledged any entry up to f.last.
 	return q.term > f.term && !q.last.before(f.last)
 }
@@ -33,13 +33,13 @@ func (f *floors) allow(q bid) bool {
 // A roll is the answers to one round of questions, by seat, the asker's included.
 type roll struct {
 	self    int
-	answers [topology.Voters]*standing // nil where there is none
+	answers [topology.Voters]*peerStatus // nil where there is none
 }
 
-func (r roll) floors() (f floors) {
+func (r roll) voteBarrier() (f voteBarrier) {
 	for _, a := range r.answers {
 		if a != nil {
-			f = floors{max(f.term, a.term, a.last.term), later(f.last, a.last)}
+			f = voteBarrier{max(f.term, a.term, a.last.term), later(f.last, a.last)}
 		}
 	}
 	return f
@@ -90,7 +90,7 @@ func (r roll) cold(d Decision) *wait {
 	case len(silent) > 0:
 		return &wait{"no leader vouches for this disk, and a node that has not answered may hold the only copy " +
 			"of something saved; start it, or declare it stopped", slices.DeleteFunc(silent, nobody)}
-	case r.floors().last.index == 0:
+	case r.voteBarrier().last.index == 0:
 		return &wait{"every disk is empty; bring back the data folders, or restore a backup", empty}
 	case len(empty)+excused > tolerated && !d.AcceptLoss:
 		return &wait{fmt.Sprintf("%d of the five disks are empty or given up, so something saved may be lost; "+
@@ -103,13 +103,13 @@ func nobody(node NodeID) bool { return node == topology.Nobody }
 
 // vacant reports whether all who answered have fenced off the seat's last holder.
 func (r roll) vacant(seat int) bool {
-	return !slices.ContainsFunc(r.answers[:], func(a *standing) bool { return a != nil && !nobody(a.seats[seat]) })
+	return !slices.ContainsFunc(r.answers[:], func(a *peerStatus) bool { return a != nil && !nobody(a.seats[seat]) })
 }
 
-func (g *Group) quiet() bool { return g.host.Clock.Now().Sub(g.opened) < quietStart }
+func (g *Replica) quiet() bool { return g.host.Clock.Now().Sub(g.opened) < quietStart }
 
 // census returns once the seat may take part, or nil if it is closed first.
-func (g *Group) census() *floors {
+func (g *Replica) census() *voteBarrier {
 	g.setWait(&wait{reason: "it has just started, and is letting its old votes expire"})
 	for g.quiet() {
 		if !clock.Sleep(g.ctx, quietStart-g.host.Clock.Now().Sub(g.opened)) {
@@ -120,14 +120,14 @@ func (g *Group) census() *floors {
 		if f := g.count(); f != nil {
 			return f
 		}
-		if !clock.Sleep(g.ctx, beat/2) {
+		if !clock.Sleep(g.ctx, probeInterval/2) {
 			return nil
 		}
 	}
 }
 
 // count takes one round of the census, and returns nil if it settles nothing.
-func (g *Group) count() *floors {
+func (g *Replica) count() *voteBarrier {
 	decision, began := g.decision(), g.host.Clock.Now()
 	r := g.callRoll(voteLife/2, roll.warm)
 	// In a longer round, more than two disks could each be damaged in turn.
@@ -144,21 +144,21 @@ func (g *Group) count() *floors {
 		}
 	}
 	g.setWait(nil)
-	f := r.floors()
+	f := r.voteBarrier()
 	return &f
 }
 
 // callRoll asks the other seats for their standing, until all have answered or
 // failed, or the answers are enough.
-func (g *Group) callRoll(timeout time.Duration, enough func(roll) bool) roll {
+func (g *Replica) callRoll(timeout time.Duration, enough func(roll) bool) roll {
 	ctx, cancel := context.WithTimeout(g.ctx, timeout)
 	defer cancel()
-	own := g.standing()
+	own := g.peerStatus()
 	r := roll{self: g.seat}
 	r.answers[g.seat] = &own
 	type answer struct {
 		seat     int
-		standing *standing
+		standing *peerStatus
 	}
 	answers, asked := make(chan answer, topology.Voters), 0
 	for seat, node := range own.seats {
@@ -166,7 +166,7 @@ func (g *Group) callRoll(timeout time.Duration, enough func(roll) bool) roll {
 			continue
 		}
 		asked++
-		g.work.Go(func() { answers <- answer{seat, g.askStanding(ctx, seat)} })
+		g.work.Go(func() { answers <- answer{seat, g.askPeerStatus(ctx, seat)} })
 	}
 	for ; asked > 0 && !enough(r); asked-- {
 		a := <-answers
@@ -176,30 +176,30 @@ func (g *Group) callRoll(timeout time.Duration, enough func(roll) bool) roll {
 	return r
 }
 
-func (g *Group) askStanding(ctx context.Context, seat int) *standing {
-	reply, err := g.call(ctx, seat, methodStanding, func(b []byte) []byte { return b })
+func (g *Replica) askPeerStatus(ctx context.Context, seat int) *peerStatus {
+	reply, err := g.call(ctx, seat, methodPeerStatus, func(b []byte) []byte { return b })
 	if err != nil {
 		return nil
 	}
-	s, err := decodeStanding(reply)
+	s, err := decodePeerStatus(reply)
 	if err != nil {
 		return nil
 	}
 	return &s
 }
 
-func (g *Group) standing() standing {
+func (g *Replica) peerStatus() peerStatus {
 	// The reign is read on both sides of the log, so that a leader's answer
 	// is of one term.
 	reign := g.reign.Load()
-	s := standing{last: g.store.last(), term: g.store.votes.ballot().term, seats: g.seats(), loss: g.store.loss.Load()}
+	s := peerStatus{last: g.store.last(), term: g.store.votes.hardState().term, seats: g.seats(), loss: g.store.loss.Load()}
 	s.leading = reign != nil && reign == g.reign.Load() && reign.term == s.term && !g.slow()
 	s.resigned = g.replaceable()
-	s.adrift, s.veteran = g.adrift(), g.veteran()
+	s.adrift, s.veteran = g.needsLeader(), g.veteran()
 	s.fit = s.last.index > 0 && !g.slow() && g.halted.Load() == nil
 	if g.raft.Load() != nil {
 		s.admitted = true
-		s.fit = s.fit && !s.last.before(g.floors.Load().last)
+		s.fit = s.fit && !s.last.before(g.voteBarrier.Load().last)
 	}
 	return s
 }
@@ -214,7 +214,7 @@ func (h *Host) Decide(d Decision) {
 	}
 }
 
-func (g *Group) decision() Decision {
+func (g *Replica) decision() Decision {
 	if d := g.decided.Load(); d != nil {
 		return *d
 	}

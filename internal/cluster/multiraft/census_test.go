@@ -95,7 +95,7 @@ func TestAnOldDiskDoesNotServeADeposedLeader(t *testing.T) {
 			}
 			return among(m.from, deposed, loyal) != among(m.to, deposed, loyal)
 		})
-		proposal := c.node(deposed).Group(group).Propose([]byte("in the old term"))
+		proposal := c.node(deposed).Replica(group).Propose([]byte("in the old term"))
 		c.start(turncoat)
 		if _, err := proposal.Wait(); err == nil {
 			t.Error("the deposed leader committed an entry")
@@ -109,7 +109,7 @@ func TestAnOldDiskDoesNotServeADeposedLeader(t *testing.T) {
 // to save a report which the new one would erase. Two rules stop this: a vote
 // that comes soon finds the node still quiet, and a late one is not counted.
 func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
-	for name, delay := range map[string]time.Duration{"soon": voteLife / 2, "late": quietStart + 3*beat} {
+	for name, delay := range map[string]time.Duration{"soon": voteLife / 2, "late": quietStart + 3*probeInterval} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				leader, f := c.settle()
@@ -122,7 +122,7 @@ func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
 					}
 					return apart(m)
 				})
-				g := c.node(candidate).Group(group)
+				g := c.node(candidate).Replica(group)
 				_, err := g.deliver(c.t.Context(), &raft.TimeoutNowRequest{RPCHeader: header(g.seat)}, nil)
 				c.must(err)
 				time.Sleep(5 * time.Millisecond)
@@ -133,7 +133,7 @@ func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
 				time.Sleep(delay)
 
 				c.net.split(candidate, decider)
-				c.save(leader, 3*beat)
+				c.save(leader, 3*probeInterval)
 				c.kill(leader, loyal)
 				c.net.heal()
 				c.save(candidate, time.Second)
@@ -149,8 +149,8 @@ func TestNoSecondVoteInATermThatTheCensusSaw(t *testing.T) {
 		c.wipe(f[0])
 		c.start(f[0])
 		c.settle()
-		g := c.node(f[1]).Group(group)
-		q := bid{term: g.store.votes.ballot().term, last: g.store.last(), canvassed: true}
+		g := c.node(f[1]).Replica(group)
+		q := voteRequest{term: g.store.votes.hardState().term, last: g.store.last(), canvassed: true}
 		if v, err := g.ask(c.t.Context(), int(f[0]-1), methodVote, q.append); err == nil && v.yes {
 			t.Error("it voted in a term in which it had voted before")
 		}
@@ -161,11 +161,11 @@ func TestACensusThatSpansASuspendIsThrownAway(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		_, f := c.settle()
 		c.wipe(f[0])
-		c.net.hold(func(m message) bool { return m.method == methodStanding && m.reply })
+		c.net.hold(func(m message) bool { return m.method == methodPeerStatus && m.reply })
 		c.start(f[0])
-		time.Sleep(quietStart + beat)
+		time.Sleep(quietStart + probeInterval)
 		c.node(f[0]).clock.slept.Add(int64(time.Minute))
-		c.net.hold(func(m message) bool { return m.method == methodStanding && !m.reply })
+		c.net.hold(func(m message) bool { return m.method == methodPeerStatus && !m.reply })
 		time.Sleep(time.Second)
 		if c.status(f[0]).Phase != Census {
 			t.Error("it went by answers that were a minute old")
@@ -179,7 +179,7 @@ func TestTheClusterComesBackFromAPowerCut(t *testing.T) {
 		c.mustSave(1, 60)
 		c.kill(everyone...)
 		c.start(everyone...)
-		if !c.save(1, quietStart+3*beat) {
+		if !c.save(1, quietStart+3*probeInterval) {
 			t.Errorf("it was slow to come back:%s", c)
 		}
 		c.recover()
@@ -239,12 +239,12 @@ func TestAFloorThatNobodyReachesIsTakenAgain(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
 		c.net.split(leader)
-		c.node(leader).Group(group).Propose([]byte("never saved"))
-		time.Sleep(beat)
+		c.node(leader).Replica(group).Propose([]byte("never saved"))
+		time.Sleep(probeInterval)
 		c.kill(everyone...)
 		c.net.hold(func(m message) bool { return m.method == methodVote })
 		c.start(everyone...)
-		time.Sleep(quietStart + 3*beat)
+		time.Sleep(quietStart + 3*probeInterval)
 		c.wipe(leader)
 		c.kill(f[0]) // and with it the vote in flight
 		c.recover()
@@ -274,7 +274,7 @@ func TestASeatsFormerHolderIsFencedOff(t *testing.T) {
 			t.Fatalf("node 2 should lead group 1 after a cold start:%s", c)
 		}
 		c.seat(topology.Seats{1, 6, 3, 4, 5})
-		if _, err := c.node(2).Group(group).Propose([]byte("from outside")).Wait(); err == nil {
+		if _, err := c.node(2).Replica(group).Propose([]byte("from outside")).Wait(); err == nil {
 			t.Error("a node with no seat committed an entry")
 		}
 		c.recover()

@@ -165,7 +165,7 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 		},
 	}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
-		g := p.Group(id)
+		g := p.Replica(id)
 		if g == nil { // it was closed since the host looked
 			return nil, ErrNotLeader
 		}
@@ -185,7 +185,7 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 	return err
 }
 
-func (c *cluster) open(p *process) (*Group, error) {
+func (c *cluster) open(p *process) (*Replica, error) {
 	return p.Open(group, func() Machine { return &chain{cluster: c, process: p} }, p.archive.Shelf(group))
 }
 
@@ -345,8 +345,8 @@ func (c *cluster) promised() map[uint64]string {
 }
 
 func (c *cluster) status(id NodeID) Status {
-	if p := c.node(id); p != nil && p.Group(group) != nil {
-		return p.Group(group).Status()
+	if p := c.node(id); p != nil && p.Replica(group) != nil {
+		return p.Replica(group).Status()
 	}
 	return Status{}
 }

@@ -76,8 +76,8 @@ func decodeVerdict(b []byte) (verdict, error) {
 	return v, r.End()
 }
 
-// A bid asks for a vote.
-type bid struct {
+// A voteRequest asks for a vote.
+type voteRequest struct {
 	term      uint64
 	last      position
 	loss      uint64 // the newest accepted loss that the candidate knows of
@@ -85,18 +85,18 @@ type bid struct {
 	canvassed bool   // a majority has lost the leader, so none need wait for its own timer
 }
 
-func (q bid) append(b []byte) []byte {
+func (q voteRequest) append(b []byte) []byte {
 	return wire.Flags(wire.Uint(q.last.append(wire.Uint(b, q.term)), q.loss), q.trial, q.canvassed)
 }
 
-func readBid(r *wire.Reader) bid {
-	q := bid{term: r.Uint(), last: readPosition(r), loss: r.Uint()}
+func readVoteRequest(r *wire.Reader) voteRequest {
+	q := voteRequest{term: r.Uint(), last: readPosition(r), loss: r.Uint()}
 	r.Flags(&q.trial, &q.canvassed)
 	return q
 }
 
-// A standing is a seat's account of itself, for a census or before an election.
-type standing struct {
+// A peerStatus is a seat's account of itself, for a census or before an election.
+type peerStatus struct {
 	term     uint64
 	last     position
 	loss     uint64         // the newest accepted loss that it knows of
@@ -109,7 +109,7 @@ type standing struct {
 	veteran  bool // it has been at work since it started
 }
 
-func (s standing) encode() []byte {
+func (s peerStatus) encode() []byte {
 	b := wire.Uint(s.last.append(wire.Uint(nil, s.term)), s.loss)
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
@@ -117,9 +117,9 @@ func (s standing) encode() []byte {
 	return wire.Flags(b, s.admitted, s.leading, s.adrift, s.fit, s.veteran, s.resigned)
 }
 
-func decodeStanding(b []byte) (standing, error) {
+func decodePeerStatus(b []byte) (peerStatus, error) {
 	r := wire.NewReader(b)
-	s := standing{term: r.Uint(), last: readPosition(&r), loss: r.Uint()}
+	s := peerStatus{term: r.Uint(), last: readPosition(&r), loss: r.Uint()}
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}

@@ -15,16 +15,16 @@ import (
 func FuzzDecoders(f *testing.F) {
 	f.Add(appendEntries(nil, &raft.AppendEntriesRequest{Term: 3, PrevLogEntry: 7, PrevLogTerm: 2, Entries: []*raft.Log{{Term: 3, Data: []byte("x")}}}))
 	f.Add(piece{1, 9, []archive.Block{{Index: 4, Minutes: []int64{-1, 5}, Data: []byte("x")}}}.append(nil))
-	f.Add(bid{term: 3, last: position{2, 7}, trial: true}.append(nil))
-	f.Add(standing{term: 3, last: position{2, 7}, leading: true}.encode())
+	f.Add(voteRequest{term: 3, last: position{2, 7}, trial: true}.append(nil))
+	f.Add(peerStatus{term: 3, last: position{2, 7}, leading: true}.encode())
 	f.Add(verdict{3, 7, true}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		stable(t, b, whole(func(r *wire.Reader) *raft.AppendEntriesRequest { return readEntries(r, 0) }),
 			func(req *raft.AppendEntriesRequest) []byte { return appendEntries(nil, req) })
 		stable(t, b, whole(readPiece), func(p piece) []byte { return p.append(nil) })
-		stable(t, b, whole(readBid), func(q bid) []byte { return q.append(nil) })
+		stable(t, b, whole(readVoteRequest), func(q voteRequest) []byte { return q.append(nil) })
 		stable(t, b, whole(readEnvelope), func(e envelope) []byte { return e.append(nil) })
-		stable(t, b, decodeStanding, standing.encode)
+		stable(t, b, decodePeerStatus, peerStatus.encode)
 		stable(t, b, decodeVerdict, verdict.encode)
 		_, _, _, _ = decodeHead(b)
 		_, _ = readFrame(bytes.NewReader(b))

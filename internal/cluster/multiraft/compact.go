@@ -51,7 +51,7 @@ func (g *growth) due(l limits, seat int) bool {
 
 // compact takes the node's snapshots, one at a time.
 func (h *Host) compact() {
-	for clock.Sleep(h.ctx, 5*beat) {
+	for clock.Sleep(h.ctx, 5*probeInterval) {
 		taken := false
 		for _, g := range h.open() {
 			if g.growth.due(h.limits, g.seat) && !taken && g.halted.Load() == nil && g.enter() {

@@ -91,13 +91,13 @@ func (h *Host) proposeCheckpoints() {
 	}
 }
 
-func (g *Group) checkpointDue(calm time.Duration) bool {
+func (g *Replica) checkpointDue(calm time.Duration) bool {
 	c := &g.comparison
 	interval := max(g.host.limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()), commitRatio*time.Duration(c.commitTime.Load()))
 	return c.waited >= interval && calm >= calmWait || c.waited >= longestDeferral*interval
 }
 
-func (g *Group) proposeCheckpoint() {
+func (g *Replica) proposeCheckpoint() {
 	if _, leading := g.Leading(); !leading || !g.enter() {
 		return
 	}
@@ -116,7 +116,7 @@ func (g *Group) proposeCheckpoint() {
 
 // beginComparison takes the state at a checkpoint, which is the end of the span,
 // and leaves the rest to another goroutine. The caller holds g.applying.
-func (g *Group) beginComparison(history span) {
+func (g *Replica) beginComparison(history span) {
 	c := &g.comparison
 	if history.to <= c.checkpoint.Load() {
 		return // it is being replayed
@@ -138,7 +138,7 @@ func (g *Group) beginComparison(history span) {
 	}
 }
 
-func (g *Group) compare(state []byte, history span) {
+func (g *Replica) compare(state []byte, history span) {
 	sum, err := g.hash(state, history)
 	if err != nil {
 		return // the archive has failed, and is stopping the node
@@ -171,7 +171,7 @@ func (g *Group) compare(state []byte, history span) {
 	}
 }
 
-func (g *Group) hash(state []byte, history span) (uint64, error) {
+func (g *Replica) hash(state []byte, history span) (uint64, error) {
 	digest := xxhash.New()
 	_, _ = digest.Write(state) // it never fails
 	if g.store.shelf == nil {
@@ -194,7 +194,7 @@ func (c *comparison) keep(h stateHash) {
 }
 
 // countHashes returns how many seats within reach have each sum at a checkpoint.
-func (g *Group) countHashes(own stateHash) map[uint64]int {
+func (g *Replica) countHashes(own stateHash) map[uint64]int {
 	votes := map[uint64]int{own.sum: 1}
 	for _, a := range g.askHashes(own.index) {
 		if a.known {
@@ -211,7 +211,7 @@ type hashAnswer struct {
 	applied position
 }
 
-func (g *Group) askHashes(index uint64) (answers []hashAnswer) {
+func (g *Replica) askHashes(index uint64) (answers []hashAnswer) {
 	for seat, node := range g.seats() {
 		if seat == g.seat || !g.host.reaches(node) {
 			continue
@@ -227,7 +227,7 @@ func (g *Group) askHashes(index uint64) (answers []hashAnswer) {
 	return answers
 }
 
-func (g *Group) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+func (g *Replica) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
 	index, c := r.Uint(), &g.comparison
 	g.mu.Lock()
 	a := hashAnswer{applied: g.applied}
@@ -242,7 +242,7 @@ func (g *Group) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, err
 
 // stepAside halts a seat whose state is wrong, and has it refilled. Its log is
 // still good, so until then it copies entries and votes.
-func (g *Group) stepAside(index uint64) {
+func (g *Replica) stepAside(index uint64) {
 	if g.comparison.outvoted.Swap(true) {
 		return
 	}
@@ -265,7 +265,7 @@ func (g *Group) stepAside(index uint64) {
 }
 
 // isCopied waits a moment, and reports whether three other seats have applied the log up to a position.
-func (g *Group) isCopied(last position) bool {
+func (g *Replica) isCopied(last position) bool {
 	clock.Sleep(g.ctx, hashPollInterval)
 	ahead := slices.DeleteFunc(g.askHashes(0), func(a hashAnswer) bool { return a.applied.before(last) })
 	return len(ahead) > tolerated
@@ -273,7 +273,7 @@ func (g *Group) isCopied(last position) bool {
 
 // silenceIfCopied stops the seat, if three others hold every entry that it helped
 // to commit. Emptying it sooner would leave a saved report on two disks (promise 4).
-func (g *Group) silenceIfCopied() bool {
+func (g *Replica) silenceIfCopied() bool {
 	if g.hold(g.ctx, g.following) != nil { // so that it takes no more entries
 		return false
 	}

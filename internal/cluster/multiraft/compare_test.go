@@ -110,11 +110,11 @@ func TestASeatIsNotEmptiedWhileItHoldsAThirdCopy(t *testing.T) {
 		leader, followers := c.settle()
 		c.kill(followers[:2]...)
 		c.mustSave(leader, 1)
-		outvoted := c.node(followers[2]).Group(group)
+		outvoted := c.node(followers[2]).Replica(group)
 		outvoted.stepAside(1)
 		time.Sleep(time.Minute)
 		c.mustSave(leader, 1)
-		if c.node(followers[2]).Group(group) != outvoted {
+		if c.node(followers[2]).Replica(group) != outvoted {
 			t.Fatal("it was emptied while only two others held the entry")
 		}
 		c.start(everyone...)
@@ -126,7 +126,7 @@ func TestASeatIsNotEmptiedWhileItHoldsAThirdCopy(t *testing.T) {
 func TestNoStateIsHashedInAStorm(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
-		g, entry := c.node(leader).Group(group), slices.Repeat([]byte("report"), 50_000)
+		g, entry := c.node(leader).Replica(group), slices.Repeat([]byte("report"), 50_000)
 		time.Sleep(roomy.compareInterval - 5*time.Second)
 		for range 30 {
 			_, err := g.Propose(entry).Wait()

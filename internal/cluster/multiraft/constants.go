@@ -14,14 +14,14 @@ const (
 // Failure detection. Silences are counted in beats of the node's own ticker,
 // so that a node that was itself paused or starved blames nobody on waking.
 const (
-	beat       = 100 * time.Millisecond
-	lostAfter  = 5   // beats without an answer from a node
-	slowAfter  = 15  // beats in one write, after which a leader steps aside
-	slowRatio  = 4   // if that is so many times longer than three others take
-	stuckAfter = 200 // beats for each sync of a write, after which the node stops
+	probeInterval = 100 * time.Millisecond
+	lostAfter     = 5   // beats without an answer from a node
+	slowAfter     = 15  // beats in one write, after which a leader steps aside
+	slowRatio     = 4   // if that is so many times longer than three others take
+	stuckAfter    = 200 // beats for each sync of a write, after which the node stops
 
 	// patience is how long a seat waits for a better one to stand for election.
-	patience = 3 * beat
+	patience = 3 * probeInterval
 	// raftTimeout runs the library's own elections, which are only a backstop.
 	// It sends each follower a heartbeat five to ten times in this time.
 	raftTimeout = 2 * time.Second
@@ -38,7 +38,7 @@ const (
 	commitNews  = 200 * time.Millisecond
 	callTimeout = 10 * time.Second
 	// applyTimeout is how long the machine may take over one entry before its seat halts.
-	applyTimeout = slowAfter * beat
+	applyTimeout = slowAfter * probeInterval
 )
 
 // Bounds.

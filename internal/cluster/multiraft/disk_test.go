@@ -109,12 +109,12 @@ func TestAStalledLeaderStepsAsideAndThenStops(t *testing.T) {
 		release := make(chan struct{})
 		defer close(release)
 		c.onSync(leader, ".wal", func() error { <-release; return nil })
-		if !c.save(f[0], beat) {
+		if !c.save(f[0], probeInterval) {
 			t.Errorf("a commit waited for it:%s", c)
 		}
 		// The library alone would let it lead for as long as heartbeats flow.
-		c.await("another to lead", (slowAfter+4)*beat, func() bool { return among(c.status(f[0]).Leader, f...) })
-		c.stops(leader, stuckAfter*beat, "has not answered")
+		c.await("another to lead", (slowAfter+4)*probeInterval, func() bool { return among(c.status(f[0]).Leader, f...) })
+		c.stops(leader, stuckAfter*probeInterval, "has not answered")
 	})
 }
 
@@ -247,7 +247,7 @@ func check(t testing.TB, err error) {
 func TestASlowSnapshotStopsNoNode(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, f := c.settle()
-		const delay = (stuckAfter - 10) * beat
+		const delay = (stuckAfter - 10) * probeInterval
 		var slowSyncs atomic.Int32
 		c.onSync(f[0], "", func() error {
 			if bytes.Contains(debug.Stack(), []byte("durable.Replace")) && slowSyncs.Add(1) <= 2 {
@@ -274,7 +274,7 @@ func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
 	smallSegments.segment = tiny.segment
 	inCluster(t, smallSegments, func(c *cluster) {
 		leader, f := c.settle()
-		const delay = (stuckAfter - 10) * beat
+		const delay = (stuckAfter - 10) * probeInterval
 		// raft-wal changes segments under a mutex, which would stop virtual time.
 		// So those syncs take their time in the write that would wait for them.
 		var owed, slowSyncs atomic.Int64

@@ -18,27 +18,27 @@ import (
 // canvasses the others, and the best placed stands at once. The canvass does
 // the work of a pre-vote. Safety rests on none of this.
 
-// seek works for an election for as long as the seat hears no leader.
-func (g *Group) seek(out *transport) {
+// runElection works for an election for as long as the seat hears no leader.
+func (g *Replica) runElection(out *transport) {
 	began := time.Now()
 	g.orphaned.Store(int64(g.host.Clock.Now()))
 	// If it is foiled it stands again: at once while it is patient, and then ever later.
 	var next time.Time
 	var above uint64
 	retry := patience
-	for pause := beat / 10; g.adrift(); pause = min(pause*3/2, beat) {
-		if g.store.last().before(g.floors.Load().last) {
+	for pause := probeInterval / 10; g.needsLeader(); pause = min(pause*3/2, probeInterval) {
+		if g.store.last().before(g.voteBarrier.Load().last) {
 			// The log that set the floor may since have been lost, or given up.
 			if f := g.count(); f != nil {
-				g.floors.Store(&floors{g.floors.Load().term, f.last})
+				g.voteBarrier.Store(&voteBarrier{g.voteBarrier.Load().term, f.last})
 			}
 		}
-		r := g.callRoll(2*beat, func(roll) bool { return false })
+		r := g.callRoll(2*probeInterval, func(roll) bool { return false })
 		patient := time.Since(began) < patience
-		due := time.Since(next) >= g.electionTime() || patient && out.foiled(r, above)
-		if r.shouldStand(ranks(g.host.Topology(), g.id), patient) && g.adrift() && due {
-			above = r.floors().term
-			g.stand(above)
+		due := time.Since(next) >= g.electionTime() || patient && out.lostToRival(r, above)
+		if r.shouldStand(ranks(g.host.Topology(), g.id), patient) && g.needsLeader() && due {
+			above = r.voteBarrier().term
+			g.campaign(above)
 			next, retry = time.Now().Add(retry), min(2*retry, raftTimeout)
 		}
 		if !clock.Sleep(g.ctx, pause) {
@@ -47,9 +47,9 @@ func (g *Group) seek(out *transport) {
 	}
 }
 
-// stand has the library call an election now, for a term above the given one,
+// campaign has the library call an election now, for a term above the given one,
 // by messages to itself.
-func (g *Group) stand(term uint64) {
+func (g *Replica) campaign(term uint64) {
 	node, anonymous := g.raft.Load(), raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
 	if node.State() == raft.Candidate || g.replaceable() {
 		term++ // only a new term ends a campaign before its timeout, or a resigned leader's reign
@@ -64,13 +64,13 @@ func (g *Group) stand(term uint64) {
 }
 
 // veteran reports whether the seat has applied an entry made since it started.
-func (g *Group) veteran() bool {
+func (g *Replica) veteran() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.raft.Load() != nil && g.floors.Load().last.before(g.applied)
+	return g.raft.Load() != nil && g.voteBarrier.Load().last.before(g.applied)
 }
 
-func (g *Group) adrift() bool {
+func (g *Replica) needsLeader() bool {
 	_, led := g.host.Leader(g.id)
 	return !led
 }

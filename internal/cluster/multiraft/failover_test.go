@@ -41,7 +41,7 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 					took = append(took, time.Since(began))
 					stop()
 					c.kill(leader) // so that the nodes' beats fall out of step
-					time.Sleep(rand.N(beat))
+					time.Sleep(rand.N(probeInterval))
 					c.recover()
 				}
 				judge(t, took, fault.within)
@@ -59,7 +59,7 @@ func TestASplitVoteIsNotWaitedOut(t *testing.T) {
 		began := time.Now()
 		c.kill(leader)
 		c.first(f, func(s Status) bool { return s.Term > term })
-		c.node(f[1]).Group(group).stand(term)
+		c.node(f[1]).Replica(group).campaign(term)
 		c.net.hold(func(m message) bool {
 			return m.method == methodVote && among(m.from, f[0], f[2]) != among(m.to, f[0], f[2])
 		})
@@ -79,7 +79,7 @@ func TestAWinnerThatALateRivalDeposesStandsAgainAtOnce(t *testing.T) {
 		c.first(f, func(s Status) bool { return s.Phase == Leader })
 		c.net.hold(func(m message) bool { return m.method == methodAppend && m.to == f[1] })
 		time.Sleep(3 * time.Millisecond) // the rival's log falls behind, so it cannot win
-		c.node(f[1]).Group(group).stand(term + 1)
+		c.node(f[1]).Replica(group).campaign(term + 1)
 		time.Sleep(2 * time.Millisecond)
 		c.net.heal()
 		c.mustLeadAgain(f[0], term+3, began)
@@ -145,7 +145,7 @@ func TestALongAbsenceDoesNotSlowTheReturn(t *testing.T) {
 			c.mustSave(leader, 3)
 			time.Sleep(30*time.Second + rand.N(10*time.Second))
 			c.start(f[0])
-			c.await("it to catch up", quietStart+5*beat, func() bool { return c.status(f[0]).CaughtUp })
+			c.await("it to catch up", quietStart+5*probeInterval, func() bool { return c.status(f[0]).CaughtUp })
 		}
 	})
 }
@@ -181,7 +181,7 @@ func TestProposalsAreBoundedAndNeverHang(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
 		c.net.split(leader)
-		g := c.node(leader).Group(group)
+		g := c.node(leader).Replica(group)
 		var waiting []Future
 		for range maxPending {
 			waiting = append(waiting, g.Propose([]byte("x")))
@@ -220,7 +220,7 @@ func TestLeadersAreSpreadOverZones(t *testing.T) {
 		var sites []topology.Site
 		for i, zone := range zones {
 			name := fmt.Sprint("node", i)
-			sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3", Zone: string(zone)})
+			sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3", Zone: string(zone)})
 		}
 		layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 2_400_000}})
 		if err != nil {
@@ -244,7 +244,7 @@ func TestLeadersAreSpreadOverAnyNumberOfNodes(t *testing.T) {
 	for nodes := 5; nodes <= 30; nodes++ {
 		var sites []topology.Site
 		for n := range nodes {
-			sites = append(sites, topology.Site{Name: fmt.Sprint("n", n), Mesh: fmt.Sprint("h:1", n), Door: fmt.Sprint("h:2", n), API: fmt.Sprint("h:3", n)})
+			sites = append(sites, topology.Site{Name: fmt.Sprint("n", n), Mesh: fmt.Sprint("h:1", n), Gateway: fmt.Sprint("h:2", n), API: fmt.Sprint("h:3", n)})
 		}
 		layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 100_000 * nodes}})
 		if err != nil {

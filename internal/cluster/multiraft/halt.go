@@ -23,7 +23,7 @@ func (h Halt) Remedy(group GroupID) string {
 		"that can apply the entry, or leave it out with: prearm cluster skip %v %d", group, h.Index)
 }
 
-func (g *Group) halt(index uint64, cause error) *Halt {
+func (g *Replica) halt(index uint64, cause error) *Halt {
 	h := &Halt{Index: index, Cause: cause.Error()}
 	g.halted.Store(h)
 	g.log.Error("cannot apply a log entry; this seat has halted, and the node's other groups go on",
@@ -34,7 +34,7 @@ func (g *Group) halt(index uint64, cause error) *Halt {
 
 // resign ends a leader's service for the rest of its term, and says so in the
 // log. That record is the proof that a skip needs: see checkUnconfirmed.
-func (g *Group) resign(index uint64) {
+func (g *Replica) resign(index uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := g.reign.Load()
@@ -52,13 +52,13 @@ func (g *Group) resign(index uint64) {
 }
 
 // replaceable reports whether the seat leads, has resigned, and waits for a successor.
-func (g *Group) replaceable() bool {
+func (g *Replica) replaceable() bool {
 	r := g.reign.Load()
 	return r != nil && r.replaceable.Load()
 }
 
 // resumeAfter ends a halt if the entry turns out to have been merely slow.
-func (g *Group) resumeAfter(h *Halt, entry *raft.Log, done <-chan attempt) {
+func (g *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan attempt) {
 	var late attempt
 	select {
 	case late = <-done:
@@ -78,7 +78,7 @@ func (g *Group) resumeAfter(h *Halt, entry *raft.Log, done <-chan attempt) {
 }
 
 // replay applies the committed entries from an index on. The caller holds g.applying.
-func (g *Group) replay(from uint64) {
+func (g *Replica) replay(from uint64) {
 	for index := from; index <= g.delivered && g.halted.Load() == nil && g.ctx.Err() == nil; index++ {
 		entry := new(raft.Log)
 		if err := g.store.log.GetLog(index, entry); err != nil {

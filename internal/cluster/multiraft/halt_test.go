@@ -34,7 +34,7 @@ func (c *cluster) plant(s symptom, ids ...NodeID) {
 
 // poison sends the poison through a node once, and returns its leader's answer.
 func (c *cluster) poison(leader NodeID) error {
-	_, err := c.node(leader).Group(group).Propose([]byte(poison)).Wait()
+	_, err := c.node(leader).Replica(group).Propose([]byte(poison)).Wait()
 	return err
 }
 
@@ -135,7 +135,7 @@ func TestAMendedNodeSkipsWhatTheOthersDid(t *testing.T) {
 				mended, others := followers[0], except(followers[0])
 				c.kill(mended)
 				c.plant(hangs, others...)
-				g := c.node(leader).Group(group)
+				g := c.node(leader).Replica(group)
 				g.Propose([]byte(poison))
 				for range backlog {
 					g.Propose([]byte("queued behind it"))
@@ -199,11 +199,11 @@ func TestALeaderThatAloneCannotApplyAnEntryIsReplaced(t *testing.T) {
 func TestASlowEntryCostsOnlyTime(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, _ := c.settle()
-		c.plant(func(*cluster) { time.Sleep(2 * stuckAfter * beat) }, everyone...)
+		c.plant(func(*cluster) { time.Sleep(2 * stuckAfter * probeInterval) }, everyone...)
 		defer c.load(4)()
 		_ = c.poison(leader)
 		c.awaitHalt(everyone...)
-		time.Sleep(2 * stuckAfter * beat)
+		time.Sleep(2 * stuckAfter * probeInterval)
 		c.mustSave(leader, 3)
 		for _, id := range everyone {
 			c.await("every seat to go on", time.Second, func() bool { return c.status(id).CaughtUp })
@@ -217,7 +217,7 @@ func TestASlowEntryCostsOnlyTime(t *testing.T) {
 func TestAMachineCannotForgeARecord(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
-		if _, err := c.node(leader).Group(group).Propose(record{skip, 2}.encode()).Wait(); !errors.Is(err, errReserved) {
+		if _, err := c.node(leader).Replica(group).Propose(record{skip, 2}.encode()).Wait(); !errors.Is(err, errReserved) {
 			t.Errorf("it was told %v", err)
 		}
 	})

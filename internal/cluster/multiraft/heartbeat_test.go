@@ -47,6 +47,6 @@ func TestSkippedHeartbeatsKeepNoLeaderInOffice(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
 		c.net.split(leader)
-		c.await("it to resign", freshFor+raftTimeout+beat, func() bool { return c.status(leader).Phase != Leader })
+		c.await("it to resign", freshFor+raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
 	})
 }

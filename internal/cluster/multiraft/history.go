@@ -18,7 +18,7 @@ import (
 var errPieceFull = errors.New("the piece is full")
 
 // readHistory returns a piece of bounded size that starts after the given index.
-func (g *Group) readHistory(after, through uint64) (piece, error) {
+func (g *Replica) readHistory(after, through uint64) (piece, error) {
 	return readHistory(g.store.shelf, after, through, g.host.limits.piece)
 }
 
@@ -44,7 +44,7 @@ func readHistory(shelf *archive.Shelf, after, through uint64, fullSize int) (pie
 }
 
 // sendHistory brings a follower's shelf up to an index that this seat has applied.
-func (g *Group) sendHistory(ctx context.Context, seat int, through uint64) error {
+func (g *Replica) sendHistory(ctx context.Context, seat int, through uint64) error {
 	var next piece // at first empty, to learn what it holds
 	for {
 		reply, err := g.call(ctx, seat, methodHistory, next.append)
@@ -62,7 +62,7 @@ func (g *Group) sendHistory(ctx context.Context, seat int, through uint64) error
 	}
 }
 
-func (g *Group) serveHistory(ctx context.Context, _ int, r *wire.Reader) ([]byte, error) {
+func (g *Replica) serveHistory(ctx context.Context, _ int, r *wire.Reader) ([]byte, error) {
 	p := readPiece(r)
 	if err := r.End(); err != nil {
 		return nil, err
@@ -85,19 +85,19 @@ func (g *Group) serveHistory(ctx context.Context, _ int, r *wire.Reader) ([]byte
 
 // shelveInTurn keeps catching up from crowding out a storm: a node takes in one
 // piece at a time, and then leaves the disk alone for as long again.
-func (g *Group) shelveInTurn(ctx context.Context, p piece) error {
+func (g *Replica) shelveInTurn(ctx context.Context, p piece) error {
 	if err := g.hold(ctx, g.host.shelving); err != nil {
 		return err
 	}
 	defer func() { <-g.host.shelving }()
 	began := time.Now()
 	err := g.store.shelve(p)
-	clock.Sleep(ctx, min(time.Since(began), beat))
+	clock.Sleep(ctx, min(time.Since(began), probeInterval))
 	return err
 }
 
 // historyHeld returns the index through which no block is missing.
-func (g *Group) historyHeld() (uint64, error) {
+func (g *Replica) historyHeld() (uint64, error) {
 	g.mu.Lock()
 	applied := g.applied.index
 	g.mu.Unlock()

@@ -49,7 +49,7 @@ func TestALongOverruledLogIsMended(t *testing.T) {
 		deposed, f := c.settle()
 		c.net.split(deposed)
 		for range 300 {
-			c.node(deposed).Group(group).Propose([]byte("never saved"))
+			c.node(deposed).Replica(group).Propose([]byte("never saved"))
 		}
 		c.mustSave(f[0], 60)
 		time.Sleep(3 * time.Second)
@@ -67,12 +67,12 @@ func TestALongOverruledLogIsMended(t *testing.T) {
 func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		deposed, f := c.settle()
-		g := c.node(deposed).Group(group)
+		g := c.node(deposed).Replica(group)
 		agreed := g.store.last()
 		c.net.split(deposed)
 		g.Propose([]byte("never saved"))
 		c.mustSave(f[0], 3)
-		leader := c.node(c.status(f[0]).Leader).Group(group)
+		leader := c.node(c.status(f[0]).Leader).Replica(group)
 		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.index, PrevLogTerm: agreed.term, LeaderCommitIndex: leader.Status().Applied}
 		body := appendEntries(envelope{group, leader.seat, g.seat}.append(nil), req)
 		_, err := c.node(deposed).port.handlers[methodAppend](c.t.Context(), leader.host.self, body)

@@ -33,7 +33,7 @@ type Host struct {
 	shelving chan struct{} // held to take in a piece of history, by one seat at a time
 
 	mu     sync.Mutex
-	groups map[GroupID]*Group
+	groups map[GroupID]*Replica
 	peers  map[NodeID]*peer
 	routes map[GroupID]*route
 	// divergences outlive the seats that were refilled.
@@ -52,17 +52,17 @@ func newHost(cfg Config, l limits) *Host {
 	}
 	h := &Host{
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, shelving: make(chan struct{}, 1),
-		groups: map[GroupID]*Group{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
+		groups: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.Mesh.Handle(methodBeat, h.serveBeat)
 	h.Mesh.OnReset(h.nudge)
-	h.serve(methodAppend, (*Group).serveAppend)
-	h.serve(methodVote, (*Group).serveVote)
-	h.serve(methodInstall, (*Group).serveInstall)
-	h.serve(methodHistory, (*Group).serveHistory)
-	h.serve(methodStanding, (*Group).serveStanding)
-	h.serve(methodHash, (*Group).serveHash)
+	h.serve(methodAppend, (*Replica).serveAppend)
+	h.serve(methodVote, (*Replica).serveVote)
+	h.serve(methodInstall, (*Replica).serveInstall)
+	h.serve(methodHistory, (*Replica).serveHistory)
+	h.serve(methodPeerStatus, (*Replica).servePeerStatus)
+	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.pulse)
@@ -75,16 +75,16 @@ func newHost(cfg Config, l limits) *Host {
 // read; the census and catching up go on behind it. Each call of newMachine must
 // return an empty machine. The shelf takes the group's history, or is nil if it
 // keeps none. Calls of Open, Close and Drop for one group must not overlap.
-func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf) (*Group, error) {
+func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf) (*Replica, error) {
 	seats := h.Topology().Seats(id)
 	seat := slices.Index(seats[:], h.self)
 	if seat < 0 {
 		return nil, fmt.Errorf("%v: %w", id, errNoSeat)
 	}
-	if h.Group(id) != nil {
+	if h.Replica(id) != nil {
 		return nil, fmt.Errorf("%v is open already", id)
 	}
-	g, err := openGroup(h, id, seat, newMachine, shelf)
+	g, err := openReplica(h, id, seat, newMachine, shelf)
 	if err != nil {
 		return nil, err
 	}
@@ -101,8 +101,8 @@ func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf)
 	return g, nil
 }
 
-// Group returns this node's seat in a group, or nil.
-func (h *Host) Group(id GroupID) *Group {
+// Replica returns this node's seat in a group, or nil.
+func (h *Host) Replica(id GroupID) *Replica {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.groups[id]
@@ -114,7 +114,7 @@ func (h *Host) divergence(id GroupID) Divergence {
 	return h.divergences[id]
 }
 
-func (h *Host) open() []*Group {
+func (h *Host) open() []*Replica {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.Collect(maps.Values(h.groups))

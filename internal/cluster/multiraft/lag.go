@@ -20,7 +20,7 @@ type gauge struct {
 func (d *gauge) lag() time.Duration { return time.Duration(max(d.latest.Load(), d.stalled.Load())) }
 
 // majorityLag is that of the slowest disk that the group cannot do without.
-func (g *Group) majorityLag() time.Duration {
+func (g *Replica) majorityLag() time.Duration {
 	h, seats := g.host, g.seats()
 	lags := []time.Duration{h.disk.lag()}
 	h.mu.Lock()
@@ -36,8 +36,8 @@ func (g *Group) majorityLag() time.Duration {
 
 // cornered reports whether the seat reaches a bare majority, and so must wait for
 // a slow disk among them, while another seat reaches more nodes and might not have to.
-func (g *Group) cornered() bool {
-	if g.majorityLag() < beat {
+func (g *Replica) cornered() bool {
+	if g.majorityLag() < probeInterval {
 		return false
 	}
 	h, seats := g.host, g.seats()
@@ -55,7 +55,7 @@ func (g *Group) cornered() bool {
 
 // electionTime is how long the disks may hold up one election: the candidate
 // saves two terms and its vote, and then each voter a term and a vote.
-func (g *Group) electionTime() time.Duration { return 6 * min(g.majorityLag(), longestLag) }
+func (g *Replica) electionTime() time.Duration { return 6 * min(g.majorityLag(), longestLag) }
 
 // checkDisk runs at every beat.
 func (h *Host) checkDisk() {
@@ -66,7 +66,7 @@ func (h *Host) checkDisk() {
 	}
 	h.disk.stalled.Store(int64(stalled))
 	for _, g := range groups {
-		slow := stalled >= slowAfter*beat && stalled > slowRatio*g.majorityLag() || g.cornered()
+		slow := stalled >= slowAfter*probeInterval && stalled > slowRatio*g.majorityLag() || g.cornered()
 		if g.writes.slow.Swap(slow) != slow && slow {
 			g.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
 		}

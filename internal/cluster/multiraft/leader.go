@@ -123,7 +123,7 @@ func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id 
 		if err := r.End(); err != nil {
 			return nil, err
 		}
-		g := h.Group(id)
+		g := h.Replica(id)
 		if g == nil || !g.awaitLeading(ctx) {
 			return []byte{replyNotLeader}, nil
 		}
@@ -143,7 +143,7 @@ func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id 
 // the handler's comes back as a [Refusal].
 func (h *Host) AskLeader(ctx context.Context, id GroupID, method string, req []byte) ([]byte, error) {
 	body := wire.Bytes(wire.Uint(make([]byte, 0, len(req)+8), id), req)
-	for pause := beat / 50; ; pause = min(2*pause, beat/2) {
+	for pause := probeInterval / 50; ; pause = min(2*pause, probeInterval/2) {
 		reply := h.tryLeader(ctx, id, "leader."+method, body, pause)
 		switch {
 		case reply != nil && reply[0] == replyDone:

@@ -49,7 +49,7 @@ type Applied struct {
 
 // Read calls f with the seat's machine, between two entries. It fails with
 // [ErrNotLeader] while the seat is halted, since that machine cannot be trusted.
-func Read[M Machine](ctx context.Context, g *Group, f func(M)) error {
+func Read[M Machine](ctx context.Context, g *Replica, f func(M)) error {
 	if err := g.hold(ctx, g.applying); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeader, err)
 	}
@@ -64,7 +64,7 @@ func Read[M Machine](ctx context.Context, g *Group, f func(M)) error {
 }
 
 // protect turns a panic of the machine's into an error, so that it ends no other group.
-func (g *Group) protect(f func() error) (err error) {
+func (g *Replica) protect(f func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			g.log.Error("the state machine panicked", "panic", cause, "stack", string(debug.Stack()))
@@ -75,7 +75,7 @@ func (g *Group) protect(f func() error) (err error) {
 }
 
 // applier is the library's view of the machine.
-type applier struct{ *Group }
+type applier struct{ *Replica }
 
 // Apply never keeps the library waiting for more than applyTimeout, and the
 // disk: a halted seat goes on copying the log and voting.
@@ -102,7 +102,7 @@ func (g applier) Apply(entry *raft.Log) any {
 }
 
 // step applies one entry, unless the seat is halted. The caller holds g.applying.
-func (g *Group) step(entry *raft.Log) {
+func (g *Replica) step(entry *raft.Log) {
 	switch {
 	case g.halted.Load() != nil:
 	case !isMachineEntry(entry):
@@ -117,7 +117,7 @@ func (g *Group) step(entry *raft.Log) {
 	}
 }
 
-func (g *Group) applyRecord(entry *raft.Log) error {
+func (g *Replica) applyRecord(entry *raft.Log) error {
 	r, err := recordIn(entry)
 	switch {
 	case r.kind == opening && r.number != 0:
@@ -138,7 +138,7 @@ type attempt struct {
 }
 
 // applyInTime runs the machine on a goroutine of its own, which it can abandon.
-func (g *Group) applyInTime(entry *raft.Log) {
+func (g *Replica) applyInTime(entry *raft.Log) {
 	machine, done := g.machine, make(chan attempt, 1)
 	go func() {
 		var a attempt
@@ -149,9 +149,9 @@ func (g *Group) applyInTime(entry *raft.Log) {
 		done <- a
 	}()
 	// Time is counted in ticks, so that a pause of the whole process counts as one.
-	ticker := time.NewTicker(beat)
+	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	for range applyTimeout / beat {
+	for range applyTimeout / probeInterval {
 		select {
 		case a := <-done:
 			g.conclude(entry, a)
@@ -164,7 +164,7 @@ func (g *Group) applyInTime(entry *raft.Log) {
 }
 
 // conclude does what an attempt leaves to be done, or halts the seat if it failed.
-func (g *Group) conclude(entry *raft.Log, a attempt) {
+func (g *Replica) conclude(entry *raft.Log, a attempt) {
 	if a.err != nil {
 		g.halt(entry.Index, a.err)
 		return
@@ -177,7 +177,7 @@ func (g *Group) conclude(entry *raft.Log, a attempt) {
 	g.answer(entry, a.Result)
 }
 
-func (g *Group) publish(index uint64, a Applied) error {
+func (g *Replica) publish(index uint64, a Applied) error {
 	if len(a.Block) == 0 && a.Publish == nil {
 		return nil
 	}
@@ -195,11 +195,11 @@ func (g *Group) publish(index uint64, a Applied) error {
 	})
 }
 
-func (g *Group) advance(to position) {
+func (g *Replica) advance(to position) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.applied = to
-	if !to.before(g.floors.Load().last) {
+	if !to.before(g.voteBarrier.Load().last) {
 		g.decided.Store(nil)
 	}
 	if r := g.reign.Load(); r != nil && r.term == to.term && !r.isReady() {
@@ -208,7 +208,7 @@ func (g *Group) advance(to position) {
 }
 
 // answer gives a result to the entry's proposer, if that is waiting here.
-func (g *Group) answer(entry *raft.Log, result any) {
+func (g *Replica) answer(entry *raft.Log, result any) {
 	if len(entry.Extensions) == 0 {
 		return
 	}
@@ -223,7 +223,7 @@ func (g *Group) answer(entry *raft.Log, result any) {
 
 func (g applier) Snapshot() (raft.FSMSnapshot, error) {
 	var state []byte
-	err := Read(g.ctx, g.Group, func(m Machine) { state = m.Snapshot() })
+	err := Read(g.ctx, g.Replica, func(m Machine) { state = m.Snapshot() })
 	// A silenced seat skips entries, so its state is not what the index says.
 	if g.ctx.Err() != nil {
 		return nil, context.Cause(g.ctx)
@@ -252,7 +252,7 @@ func (g applier) Restore(source io.ReadCloser) error {
 
 // replaceMachine starts a new machine from a snapshot, or from nothing if its
 // position is zero. The caller holds g.applying.
-func (g *Group) replaceMachine(at position, snapshot []byte) error {
+func (g *Replica) replaceMachine(at position, snapshot []byte) error {
 	machine := g.newMachine()
 	if at.index > 0 {
 		if err := g.protect(func() error { return machine.Restore(snapshot) }); err != nil {

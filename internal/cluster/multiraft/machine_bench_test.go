@@ -10,8 +10,8 @@ import (
 // BenchmarkApplyInTime is what it costs, for each entry, to be able to abandon the machine.
 func BenchmarkApplyInTime(b *testing.B) {
 	host := &Host{Config: Config{Intercept: func(_ GroupID, entry []byte) []byte { return entry }}}
-	g := &Group{host: host, log: slog.New(slog.DiscardHandler), machine: shelver{}}
-	g.floors.Store(new(floors))
+	g := &Replica{host: host, log: slog.New(slog.DiscardHandler), machine: shelver{}}
+	g.voteBarrier.Store(new(voteBarrier))
 	entry := &raft.Log{Index: 2, Term: 1, Data: []byte("entry")}
 	for b.Loop() {
 		g.applyInTime(entry)

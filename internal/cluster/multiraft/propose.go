@@ -15,8 +15,8 @@ var ErrBusy = errors.New("too many entries are waiting to be committed")
 
 var errReserved = errors.New("an entry must not begin with a zero byte")
 
-// A reign is one term in which this seat was elected.
-type reign struct {
+// A leadership is one term in which this seat was elected.
+type leadership struct {
 	term   uint64
 	ctx    context.Context
 	end    context.CancelFunc
@@ -29,9 +29,9 @@ type reign struct {
 	replaceable atomic.Bool
 }
 
-func (r *reign) resigned() bool { return r.resignedAt.Load() != 0 }
+func (r *leadership) resigned() bool { return r.resignedAt.Load() != 0 }
 
-func (r *reign) isReady() bool {
+func (r *leadership) isReady() bool {
 	select {
 	case <-r.ready:
 		return true
@@ -40,11 +40,11 @@ func (r *reign) isReady() bool {
 	}
 }
 
-func (g *Group) accede(term uint64) {
+func (g *Replica) becomeLeader(term uint64) {
 	if !g.enter() {
 		return
 	}
-	r := &reign{term: term, ready: make(chan struct{})}
+	r := &leadership{term: term, ready: make(chan struct{})}
 	r.ctx, r.end = context.WithCancel(g.ctx)
 	g.reign.Store(r)
 	g.leaderCommit.Store(0)
@@ -59,9 +59,9 @@ func (g *Group) accede(term uint64) {
 	}()
 }
 
-// abdicate fails the proposals that wait. The library's own futures are never
+// stepDown fails the proposals that wait. The library's own futures are never
 // used, because one can wait for ever if the library is shut down.
-func (g *Group) abdicate() {
+func (g *Replica) stepDown() {
 	g.mu.Lock()
 	r := g.reign.Swap(nil)
 	g.failPending()
@@ -73,7 +73,7 @@ func (g *Group) abdicate() {
 }
 
 // failPending needs the seat's lock.
-func (g *Group) failPending() {
+func (g *Replica) failPending() {
 	for ticket, p := range g.pending {
 		delete(g.pending, ticket)
 		p.finish(nil, ErrNotLeader)
@@ -81,7 +81,7 @@ func (g *Group) failPending() {
 }
 
 // during returns the reign of a term in which this seat still leads.
-func (g *Group) during(term uint64) (*reign, error) {
+func (g *Replica) during(term uint64) (*leadership, error) {
 	if r := g.reign.Load(); r != nil && r.term == term {
 		return r, nil
 	}
@@ -90,7 +90,7 @@ func (g *Group) during(term uint64) (*reign, error) {
 
 // Leading reports whether this seat leads, with all earlier terms applied. It
 // may have been deposed without knowing: to be sure, commit an entry.
-func (g *Group) Leading() (term uint64, ok bool) {
+func (g *Replica) Leading() (term uint64, ok bool) {
 	if r := g.reign.Load(); r != nil && r.isReady() && !r.resigned() && r.ctx.Err() == nil {
 		return r.term, true
 	}
@@ -98,7 +98,7 @@ func (g *Group) Leading() (term uint64, ok bool) {
 }
 
 // awaitLeading gives a seat that has just been elected the time to get ready.
-func (g *Group) awaitLeading(ctx context.Context) bool {
+func (g *Replica) awaitLeading(ctx context.Context) bool {
 	if r := g.reign.Load(); r != nil && !r.resigned() {
 		select {
 		case <-r.ready:
@@ -135,7 +135,7 @@ func (f Future) Wait() (any, error) {
 // proposed before. It blocks only while the leader's own disk is far behind. An
 // empty entry is a barrier, which the machine never sees. No entry may begin
 // with a zero byte.
-func (g *Group) Propose(entry []byte) Future {
+func (g *Replica) Propose(entry []byte) Future {
 	if isRecord(entry) {
 		return failed(errReserved)
 	}
@@ -143,9 +143,11 @@ func (g *Group) Propose(entry []byte) Future {
 }
 
 // proposeRecord appends a record, if the reign is not over. A leader that has resigned still may.
-func (g *Group) proposeRecord(r *reign, what record) Future { return g.propose(r, what.encode()) }
+func (g *Replica) proposeRecord(r *leadership, what record) Future {
+	return g.propose(r, what.encode())
+}
 
-func (g *Group) propose(r *reign, entry []byte) Future {
+func (g *Replica) propose(r *leadership, entry []byte) Future {
 	p := &proposal{done: make(chan struct{})}
 	ticket, err := g.enlist(r, p, isRecord(entry))
 	if err != nil {
@@ -162,7 +164,7 @@ func failed(err error) Future {
 	return Future{p}
 }
 
-func (g *Group) enlist(r *reign, p *proposal, forRecord bool) (ticket uint64, err error) {
+func (g *Replica) enlist(r *leadership, p *proposal, forRecord bool) (ticket uint64, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r == nil || r != g.reign.Load() || r.resigned() && !forRecord || g.ctx.Err() != nil {

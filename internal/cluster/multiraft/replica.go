@@ -1,130 +1,264 @@
-// Package multiraft holds one node's seats in the cluster's Raft groups.
-//
-// The consensus is hashicorp/raft's. This package adds what the library leaves
-// to its user: a census at every start, so that an old or empty disk does no
-// harm (census.go); history that is kept apart from snapshots (history.go);
-// quick elections when a node is lost (election.go, campaign.go); commits and
-// timers that suit slow disks (ahead.go, lag.go); a way to reach any group's
-// leader from any node (leader.go); and guards against a machine that fails
-// (halt.go, skip.go) or comes to differ from the others (compare.go).
 package multiraft
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
-	"prearm/internal/sys/clock"
+	"prearm/internal/cluster/archive"
 	"prearm/protocol/unit"
 )
 
-// The names of groups and nodes are the topology's.
-type (
-	GroupID = topology.GroupID
-	NodeID  = topology.NodeID
-)
+// A Replica is this node's seat in one Raft group.
+type Replica struct {
+	host   *Host
+	id     GroupID
+	seat   int
+	log    *slog.Logger
+	opened unit.Instant
+	store  *store
 
-// ErrNotLeader says that this seat does not lead, or stopped leading before an
-// entry was applied. Such an entry may still be committed by the next leader.
-var ErrNotLeader = errors.New("this node does not lead the group")
+	newMachine func() Machine
+	applying   chan struct{} // held to use the next two
+	machine    Machine
+	delivered  uint64               // the last index that the library has given to be applied
+	halted     atomic.Pointer[Halt] // nil unless the machine has failed or is overdue
+	skipAhead  atomic.Uint64        // an entry that the log goes on to skip
 
-// Mesh carries calls between nodes. A body belongs to its receiver.
-type Mesh interface {
-	Self() NodeID
-	Handle(method string, handler func(ctx context.Context, from NodeID, req []byte) ([]byte, error))
-	Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error)
-	// OnReset calls f when a node hangs up, as a killed one does.
-	OnReset(f func(NodeID))
+	// Once ctx ends the seat is silent: nothing is sent, answered or applied.
+	ctx     context.Context
+	silence context.CancelCauseFunc
+	work    sync.WaitGroup
+
+	inbox     chan raft.RPC
+	following chan struct{} // held while a leader's message is checked and handled
+	wake      chan struct{}
+
+	voteBarrier atomic.Pointer[voteBarrier] // set by the census
+	raft        atomic.Pointer[raft.Raft]   // set after floors
+	reign       atomic.Pointer[leadership]  // set while elected
+	decided     atomic.Pointer[Decision]
+	// leaderCommit is the newest commit index that a leader has spoken of.
+	leaderCommit atomic.Uint64
+	// orphaned is the instant at which it last lost its leader.
+	orphaned atomic.Int64
+
+	growth     growth
+	writes     writes
+	comparison comparison
+
+	mu       sync.Mutex
+	closed   bool
+	applied  position
+	skipped  []span // by the operator, since this start
+	wait     *wait
+	pending  map[uint64]*proposal
+	proposed uint64
+	refused  uint64
 }
 
-// Storage is the folder that holds a node's logs, votes and snapshots.
-type Storage struct {
-	FS  vfs.FS
-	Dir string
+func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf *archive.Shelf) (*Replica, error) {
+	g := &Replica{
+		host: h, id: id, seat: seat, log: h.Log.With("group", id.String()), opened: h.Clock.Now(),
+		newMachine: newMachine, machine: newMachine(), applying: make(chan struct{}, 1),
+		inbox: make(chan raft.RPC), following: make(chan struct{}, 1), wake: make(chan struct{}, 1),
+		pending: map[uint64]*proposal{},
+	}
+	g.ctx, g.silence = context.WithCancelCause(h.ctx)
+	f := h.Storage.folder(id)
+	// A full segment costs three more syncs, so the seats' fill at different times.
+	l := h.limits
+	l.segment += l.segment * seat / 8
+	var err error
+	if g.store, err = openStore(f, shelf, g, l); err != nil {
+		g.silence(err)
+		return nil, f.explain(err)
+	}
+	if g.store.lost > 0 {
+		g.log.Warn("dropped the end of the log, which is damaged or was overruled; the others will refill it", "entries", g.store.lost)
+	}
+	g.work.Go(g.run)
+	return g, nil
 }
 
-// Config is a Host's world.
-type Config struct {
-	Mesh    Mesh
-	Storage Storage
-	Clock   clock.Clock
-	// Topology returns the newest known. It is called for every message.
-	Topology func() topology.Topology
-	Log      *slog.Logger
-	// Fatal is called once, on a goroutine of its own, if the disk fails,
-	// stalls or is found corrupt. By then the seat has fallen silent.
-	Fatal func(error)
-	// Refill is called for a seat whose state was outvoted. It must have the seat
-	// dropped and opened again, empty, and must return if the node stops.
-	Refill func(GroupID)
-	// Pruned, unless nil, returns the index up to which a group's seats may delete
-	// blocks, each in its own time. Those are left out when seats are compared.
-	Pruned func(GroupID) uint64
-	// Intercept, unless nil, is given each entry as part of applying it, and returns
-	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
-	Intercept func(group GroupID, entry []byte) []byte
-	// SnapshotEvery is about how many entries pass between snapshots, or zero
-	// for the default. The sizes of files and messages shrink in step, so that
-	// a short simulation meets every case.
-	SnapshotEvery uint64
+func (g *Replica) run() {
+	f := g.census()
+	if f == nil {
+		return
+	}
+	out := &transport{Replica: g}
+	node, err := g.start(f, out)
+	if err != nil {
+		g.fail(err)
+		return
+	}
+	g.log.Debug("passed the census", "term", f.term, "index", f.last.index)
+	for g.ctx.Err() == nil {
+		g.runElection(out)
+		select {
+		case <-g.wake:
+		case <-g.ctx.Done():
+		}
+	}
+	_ = node.Shutdown().Error() // always nil
 }
 
-// A Phase is what a seat is doing.
-type Phase string
-
-// A seat starts in Census, and takes no part in its group until that is over.
-const (
-	Census    Phase = "census"
-	Follower  Phase = "follower"
-	Candidate Phase = "candidate"
-	Leader    Phase = "leader"
-	Halted    Phase = "halted"
-	Stopped   Phase = "stopped"
-)
-
-// Status describes one seat.
-type Status struct {
-	Group GroupID `json:"group"`
-	Seat  int     `json:"seat"`
-	Phase Phase   `json:"phase"`
-	// Leader is Nobody if none is within reach.
-	Leader   NodeID `json:"leader"`
-	Term     uint64 `json:"term"`
-	Last     uint64 `json:"last"`     // the index at the end of the log
-	Applied  uint64 `json:"applied"`  // the last index given to the machine
-	Snapshot uint64 `json:"snapshot"` // the index of the snapshot on disk
-	Refused  uint64 `json:"refused"`  // proposals turned away with ErrBusy
-	// CaughtUp says that the seat has a leader, and holds all that was
-	// committed before it started, history included.
-	CaughtUp bool `json:"caught_up"`
-	// Waiting says, for an operator, why it has not caught up, and WaitingFor
-	// names the nodes whose return would help.
-	Waiting    string   `json:"waiting,omitempty"`
-	WaitingFor []NodeID `json:"waiting_for,omitempty"`
-
-	// Halt is the entry that the seat cannot apply, if any.
-	Halt *Halt `json:"halt,omitempty"`
-	// Skipped is the entry that it last left out, since it started.
-	Skipped uint64 `json:"skipped,omitempty"`
-	// Agreed is the last checkpoint at which a majority had this seat's state.
-	// Disputed, unless zero, is a later one at which no state had a majority.
-	Agreed     uint64     `json:"agreed"`
-	Disputed   uint64     `json:"disputed,omitempty"`
-	Divergence Divergence `json:"divergence,omitzero"`
+func (g *Replica) start(f *voteBarrier, out *transport) (*raft.Raft, error) {
+	g.voteBarrier.Store(f)
+	// This also stops the seat from acknowledging a deposed leader's entries.
+	g.store.votes.setTerm(f.term)
+	if g.decision().AcceptLoss && g.store.shelf != nil {
+		// History fetched ahead of a snapshot may be of entries now given up.
+		if err := g.store.shelf.Cut(g.store.snapshotted().index); err != nil {
+			return nil, err
+		}
+	}
+	config := &raft.Config{
+		ProtocolVersion:    raft.ProtocolVersionMax,
+		LocalID:            serverID(g.seat),
+		HeartbeatTimeout:   raftTimeout,
+		ElectionTimeout:    campaignTimeout,
+		LeaderLeaseTimeout: raftTimeout,
+		CommitTimeout:      commitNews,
+		MaxAppendEntries:   64,
+		BatchApplyCh:       true,
+		TrailingLogs:       g.host.limits.trailing,
+		SnapshotInterval:   time.Hour, // see compact
+		SnapshotThreshold:  math.MaxUint64,
+		Logger:             hclog.NewNullLogger(),
+		NoLegacyTelemetry:  true,
+	}
+	if steady, ok := g.newMachine().(Steady); ok {
+		config.CommitTimeout = steady.Interval()
+	}
+	node, err := raft.NewRaft(config, applier{g}, leaderLog{g.store.log, g}, g.store.votes, g.store, out)
+	if err != nil {
+		return nil, err
+	}
+	// A filter is called in step with the change, where a channel would lag.
+	node.RegisterObserver(raft.NewObserver(nil, false, func(o *raft.Observation) bool {
+		if state, ok := o.Data.(raft.RaftState); ok {
+			g.stepDown()
+			if state == raft.Leader {
+				g.becomeLeader(o.Raft.CurrentTerm())
+			}
+		}
+		return false
+	}))
+	g.raft.Store(node)
+	return node, nil
 }
 
-// A Decision is an operator's word to seats that wait. No timer may stand in
-// for it: a node that is only paused can wake and count old acknowledgements.
-type Decision struct {
-	// Stopped nodes are not running, and are not waited for. Nothing saved is
-	// lost while stopped nodes and old or empty disks number two at most.
-	Stopped []NodeID `json:"stopped"`
-	// AcceptLoss goes on from the best log left, however many disks are gone.
-	// The stopped nodes must come back empty, if at all.
-	AcceptLoss bool `json:"accept_loss"`
-	// Time tells one decision from another.
-	Time unit.UTC `json:"time"`
+// enter admits a caller that will use the store, and then call g.work.Done.
+func (g *Replica) enter() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.closed {
+		g.work.Add(1)
+	}
+	return !g.closed
+}
+
+func (g *Replica) close() {
+	g.mu.Lock()
+	g.closed = true
+	g.mu.Unlock()
+	g.silence(errClosed)
+	g.stepDown()
+	g.work.Wait()
+	if err := g.store.close(); err != nil {
+		g.log.Warn("could not close the log", "error", err)
+	}
+}
+
+func (g *Replica) seats() topology.Seats { return g.host.Topology().Seats(g.id) }
+
+func (g *Replica) setWait(w *wait) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.wait = w
+}
+
+// caughtUp reports whether the machine has all that was committed before this start.
+func (g *Replica) caughtUp() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.raft.Load() != nil && !g.applied.before(g.voteBarrier.Load().last)
+}
+
+// Status describes the seat.
+func (g *Replica) Status() Status {
+	s := Status{
+		Group: g.id, Seat: g.seat, Phase: g.phase(),
+		Term: g.store.votes.hardState().term, Last: g.store.last().index, Snapshot: g.store.snapshotted().index,
+	}
+	s.Leader, _ = g.host.Leader(g.id)
+	s.Halt, s.Divergence = g.halted.Load(), g.host.divergence(g.id)
+	s.Agreed = g.comparison.agreed.Load()
+	if disputed := g.comparison.disputed.Load(); disputed > s.Agreed {
+		s.Disputed = disputed
+	}
+	g.mu.Lock()
+	s.Applied, s.Refused = g.applied.index, g.refused
+	if n := len(g.skipped); n > 0 {
+		s.Skipped = g.skipped[n-1].from
+	}
+	w := g.wait
+	g.mu.Unlock()
+	switch {
+	case s.Phase == Stopped:
+		w = &wait{reason: context.Cause(g.ctx).Error()}
+	case s.Halt != nil:
+		w = &wait{reason: fmt.Sprintf("it cannot apply entry %d: %s", s.Halt.Index, s.Halt.Cause)}
+	case s.Phase == Census:
+		w = cmp.Or(w, &wait{reason: "it is starting"})
+	case nobody(s.Leader):
+		w = g.leaderless()
+	case !g.caughtUp() || s.Applied+g.host.limits.trailing < g.leaderCommit.Load():
+		w = &wait{reason: "it is copying the log and the history from the leader"}
+	default:
+		s.CaughtUp = true
+		return s
+	}
+	s.Waiting, s.WaitingFor = w.reason, w.nodes
+	return s
+}
+
+func (g *Replica) phase() Phase {
+	switch node := g.raft.Load(); {
+	case g.ctx.Err() != nil:
+		return Stopped
+	case node == nil:
+		return Census
+	case g.halted.Load() != nil:
+		return Halted
+	case node.State() == raft.Leader:
+		return Leader
+	case node.State() == raft.Candidate:
+		return Candidate
+	}
+	return Follower
+}
+
+func (g *Replica) leaderless() *wait {
+	w := &wait{reason: "no leader is within reach, and an election takes three of the five"}
+	if floor := g.voteBarrier.Load().last; g.store.last().before(floor) {
+		w.reason = fmt.Sprintf("no leader is within reach, and it votes only for a log that reaches entry %d; "+
+			"start the node that holds it, or declare it stopped", floor.index)
+	}
+	for _, node := range g.seats() {
+		if node != g.host.self && !nobody(node) && !g.host.reaches(node) {
+			w.nodes = append(w.nodes, node)
+		}
+	}
+	return w
 }

@@ -15,11 +15,11 @@ import (
 var errNoSeat = errors.New("this node holds no such seat")
 
 // serve routes one kind of message to the seat that it is for, within the fence.
-func (h *Host) serve(method string, handle func(g *Group, ctx context.Context, from int, r *wire.Reader) ([]byte, error)) {
+func (h *Host) serve(method string, handle func(g *Replica, ctx context.Context, from int, r *wire.Reader) ([]byte, error)) {
 	h.Mesh.Handle(method, func(ctx context.Context, node NodeID, req []byte) ([]byte, error) {
 		r := wire.NewReader(req)
 		e := readEnvelope(&r)
-		g := h.Group(e.group)
+		g := h.Replica(e.group)
 		if r.Failed() || g == nil || g.seat != e.to || e.from == e.to || !g.enter() {
 			return nil, errNoSeat
 		}
@@ -36,7 +36,7 @@ func (h *Host) serve(method string, handle func(g *Group, ctx context.Context, f
 }
 
 // deliver hands a message to the library's main loop and returns its answer.
-func (g *Group) deliver(ctx context.Context, command any, body io.Reader) (any, error) {
+func (g *Replica) deliver(ctx context.Context, command any, body io.Reader) (any, error) {
 	if g.raft.Load() == nil {
 		return nil, errNotReady
 	}
@@ -57,7 +57,7 @@ func (g *Group) deliver(ctx context.Context, command any, body io.Reader) (any, 
 }
 
 // hold takes a turn that the caller gives back by receiving from it.
-func (g *Group) hold(ctx context.Context, turn chan struct{}) error {
+func (g *Replica) hold(ctx context.Context, turn chan struct{}) error {
 	select {
 	case turn <- struct{}{}:
 		return nil
@@ -68,12 +68,12 @@ func (g *Group) hold(ctx context.Context, turn chan struct{}) error {
 	}
 }
 
-func (g *Group) serveAppend(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
+func (g *Replica) serveAppend(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
 	req := readEntries(r, from)
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	if isHeartbeat(req) && len(g.following) > 0 && req.Term == g.store.votes.ballot().term {
+	if isHeartbeat(req) && len(g.following) > 0 && req.Term == g.store.votes.hardState().term {
 		// It would wait for the disk, and a leader that hears nothing resigns.
 		// The answer acknowledges no entry.
 		return verdict{term: req.Term, yes: true}.encode(), nil
@@ -100,7 +100,7 @@ func (g *Group) serveAppend(ctx context.Context, from int, r *wire.Reader) ([]by
 // skipSnapshotted drops the part of an append that the snapshot covers. It is
 // committed, so it matches; but the library would look for it in the log, turn
 // the append down, and be sent snapshots for ever (hashicorp/raft#697).
-func (g *Group) skipSnapshotted(req *raft.AppendEntriesRequest) {
+func (g *Replica) skipSnapshotted(req *raft.AppendEntriesRequest) {
 	at := g.store.snapshotted()
 	if at.index == 0 || req.PrevLogEntry > at.index {
 		return
@@ -112,7 +112,7 @@ func (g *Group) skipSnapshotted(req *raft.AppendEntriesRequest) {
 		theirs = req.Entries[covered-1].Term
 	}
 	if theirs != at.term {
-		if req.Term > at.term && req.Term >= g.store.votes.ballot().term {
+		if req.Term > at.term && req.Term >= g.store.votes.hardState().term {
 			g.fail(fmt.Errorf("entry %d differs from the leader's: the group went on without this disk", at.index))
 		}
 		return
@@ -121,7 +121,7 @@ func (g *Group) skipSnapshotted(req *raft.AppendEntriesRequest) {
 	req.Entries = req.Entries[min(covered, uint64(len(req.Entries))):]
 }
 
-func (g *Group) serveInstall(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
+func (g *Replica) serveInstall(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
 	term, at, state := r.Uint(), readPosition(r), r.Bytes()
 	if err := r.End(); err != nil {
 		return nil, err
@@ -155,12 +155,12 @@ func (g *Group) serveInstall(ctx context.Context, from int, r *wire.Reader) ([]b
 	return verdict{term: resp.Term, yes: resp.Success}.encode(), nil
 }
 
-func (g *Group) serveVote(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
-	q := readBid(r)
+func (g *Replica) serveVote(ctx context.Context, from int, r *wire.Reader) ([]byte, error) {
+	q := readVoteRequest(r)
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	if f := g.floors.Load(); f == nil || !f.allow(q) || q.loss < g.store.loss.Load() {
+	if f := g.voteBarrier.Load(); f == nil || !f.allow(q) || q.loss < g.store.loss.Load() {
 		return nil, errNoVote
 	}
 	var command any = &raft.RequestVoteRequest{
@@ -180,9 +180,9 @@ func (g *Group) serveVote(ctx context.Context, from int, r *wire.Reader) ([]byte
 	return verdict{term: resp.Term, yes: resp.Granted}.encode(), nil
 }
 
-func (g *Group) serveStanding(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+func (g *Replica) servePeerStatus(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
 	if g.quiet() {
 		return nil, errNotReady
 	}
-	return g.standing().encode(), r.End()
+	return g.peerStatus().encode(), r.End()
 }

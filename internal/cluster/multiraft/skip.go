@@ -21,7 +21,7 @@ func (s span) covers(index uint64) bool { return s.from <= index && index < s.to
 // Skip has a halted group leave out the entry at an index, if this node holds its
 // leader. Any error but [ErrNotLeader] is a [Refusal], which says why it must not.
 func (h *Host) Skip(id GroupID, index uint64) error {
-	g := h.Group(id)
+	g := h.Replica(id)
 	if g == nil || !g.enter() {
 		return ErrNotLeader
 	}
@@ -33,7 +33,7 @@ func (h *Host) Skip(id GroupID, index uint64) error {
 	return err
 }
 
-func (g *Group) proposeSkip(index uint64) error {
+func (g *Replica) proposeSkip(index uint64) error {
 	r, halt := g.reign.Load(), g.halted.Load()
 	switch {
 	case g.isSkipped(index):
@@ -57,7 +57,7 @@ func (g *Group) proposeSkip(index uint64) error {
 // checkUnconfirmed looks for proof that no entry from an index on was confirmed.
 // A leader answers only once it has applied an entry that it proposed for that
 // answer, so the proof is a resignation from each term that has such an entry.
-func (g *Group) checkUnconfirmed(from uint64) error {
+func (g *Replica) checkUnconfirmed(from uint64) error {
 	var served, resigned []uint64 // terms
 	for index, last := from, g.store.last().index; index <= last; index++ {
 		var entry raft.Log
@@ -82,7 +82,7 @@ func (g *Group) checkUnconfirmed(from uint64) error {
 
 // carryOutSkip builds the machine again without the skipped entries, since the
 // one that failed may have changed it in part. The caller holds g.applying.
-func (g *Group) carryOutSkip(skipped span) {
+func (g *Replica) carryOutSkip(skipped span) {
 	g.mu.Lock()
 	g.skipped = append(g.skipped, skipped)
 	g.mu.Unlock()
@@ -101,7 +101,7 @@ func (g *Group) carryOutSkip(skipped span) {
 
 // rewind removes the history of the entries from an index on, if this seat did
 // apply any, and returns its snapshot.
-func (g *Group) rewind(from uint64) (at position, snapshot []byte, err error) {
+func (g *Replica) rewind(from uint64) (at position, snapshot []byte, err error) {
 	held, err := g.store.shelved()
 	if err != nil {
 		return at, nil, err
@@ -119,7 +119,7 @@ func (g *Group) rewind(from uint64) (at position, snapshot []byte, err error) {
 	return at, snapshot, err
 }
 
-func (g *Group) isSkipped(index uint64) bool {
+func (g *Replica) isSkipped(index uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.ContainsFunc(g.skipped, func(s span) bool { return s.covers(index) })
@@ -127,7 +127,7 @@ func (g *Group) isSkipped(index uint64) bool {
 
 // watchForSkips spares a seat that is catching up from trying an entry that is
 // about to be skipped, which might leave a goroutine spinning for good.
-func (g *Group) watchForSkips(entries []*raft.Log) {
+func (g *Replica) watchForSkips(entries []*raft.Log) {
 	for _, entry := range slices.Backward(entries) {
 		if r, _ := recordIn(entry); r.kind == skip {
 			g.skipAhead.Store(r.number)

@@ -32,7 +32,7 @@ func TestSlowDisksCostTimeInProportion(t *testing.T) {
 				term := c.status(leader).Term
 				c.slowDown(sync, everyone...)
 				for range 10 {
-					if !c.save(others[0], sync+beat/10) {
+					if !c.save(others[0], sync+probeInterval/10) {
 						t.Fatalf("a commit was late:%s", c)
 					}
 				}
@@ -42,7 +42,7 @@ func TestSlowDisksCostTimeInProportion(t *testing.T) {
 				c.kill(leader)
 				began := time.Now()
 				c.save(others[0], time.Minute)
-				judge(t, []time.Duration{time.Since(began)}, 8*sync+2*beat)
+				judge(t, []time.Duration{time.Since(began)}, 8*sync+2*probeInterval)
 			})
 		})
 	}
@@ -53,10 +53,10 @@ func TestTwoSlowDisksCostNothing(t *testing.T) {
 		leader, f := c.settle()
 		c.slowDown(time.Second, leader, f[0])
 		for range 100 {
-			if !c.save(f[1], beat/10) {
+			if !c.save(f[1], probeInterval/10) {
 				t.Fatalf("a commit waited for a slow disk:%s", c)
 			}
-			time.Sleep(beat / 2)
+			time.Sleep(probeInterval / 2)
 		}
 		c.recover()
 	})
@@ -96,7 +96,7 @@ func TestALeadersUnsyncedCopyIsNotCounted(t *testing.T) {
 		leader, f := c.settle()
 		c.slowDown(time.Second, leader)
 		c.net.split(f[0], f[1])
-		if c.save(f[2], time.Second-beat) {
+		if c.save(f[2], time.Second-probeInterval) {
 			t.Error("a report was saved on two disks")
 		}
 		c.mustSave(leader, 1)
@@ -122,12 +122,12 @@ func TestAStallThatIsOverDelaysNoElection(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
 		c.net.split(f[0])
-		g := c.node(f[0]).Group(group)
-		g.stand(0) // it has the highest term, and will have the worst log
+		g := c.node(f[0]).Replica(group)
+		g.campaign(0) // it has the highest term, and will have the worst log
 		c.slowDown(10*time.Second, except(f[0])...)
 		c.save(f[1], time.Minute)
 		c.slowDown(0, everyone...)
-		time.Sleep(2 * beat)
+		time.Sleep(2 * probeInterval)
 		c.kill(leader)
 		c.net.hold(func(m message) bool { return m.method == methodVote && m.from == f[0] || m.from == leader })
 		if !c.save(f[1], time.Second) {

@@ -17,11 +17,11 @@ import (
 
 // The calls between seats.
 const (
-	methodAppend   = "replica.append"
-	methodVote     = "replica.vote"
-	methodInstall  = "replica.install"
-	methodHistory  = "replica.history"
-	methodStanding = "replica.standing"
+	methodAppend     = "replica.append"
+	methodVote       = "replica.vote"
+	methodInstall    = "replica.install"
+	methodHistory    = "replica.history"
+	methodPeerStatus = "replica.standing"
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 
 // call sends a message to the holder of another seat. The answer counts only
 // if the same node still holds it, and this seat has not been silenced.
-func (g *Group) call(ctx context.Context, to int, method string, body func([]byte) []byte) ([]byte, error) {
+func (g *Replica) call(ctx context.Context, to int, method string, body func([]byte) []byte) ([]byte, error) {
 	node := g.seats()[to]
 	if err := g.speaksWith(to, node); err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func (g *Group) call(ctx context.Context, to int, method string, body func([]byt
 }
 
 // speaksWith is the fence, checked before and after each message either way.
-func (g *Group) speaksWith(seat int, node NodeID) error {
+func (g *Replica) speaksWith(seat int, node NodeID) error {
 	if g.ctx.Err() != nil {
 		return context.Cause(g.ctx)
 	}
@@ -57,7 +57,7 @@ func (g *Group) speaksWith(seat int, node NodeID) error {
 	return nil
 }
 
-func (g *Group) ask(ctx context.Context, to int, method string, body func([]byte) []byte) (verdict, error) {
+func (g *Replica) ask(ctx context.Context, to int, method string, body func([]byte) []byte) (verdict, error) {
 	reply, err := g.call(ctx, to, method, body)
 	if err != nil {
 		return verdict{}, err
@@ -67,9 +67,9 @@ func (g *Group) ask(ctx context.Context, to int, method string, body func([]byte
 
 // transport is the library's way out of a seat. The way in is serve.go.
 type transport struct {
-	*Group
+	*Replica
 	campaignMu sync.Mutex
-	campaign   *campaign // the newest
+	campaign   *voteTally // the newest
 
 	followed [topology.Voters]atomic.Pointer[contact]
 }
@@ -135,7 +135,7 @@ func trim(entries []*raft.Log) []*raft.Log {
 // Were the library told of each failure, it would back off for up to 10 s.
 func (t *transport) await(ctx context.Context, seat int, term uint64) bool {
 	probe := func(b []byte) []byte { return appendEntries(b, &raft.AppendEntriesRequest{Term: term}) }
-	for wait := beat / 16; clock.Sleep(ctx, wait); wait = min(2*wait, beat) {
+	for wait := probeInterval / 16; clock.Sleep(ctx, wait); wait = min(2*wait, probeInterval) {
 		if _, err := t.ask(ctx, seat, methodAppend, probe); err == nil {
 			return true
 		}

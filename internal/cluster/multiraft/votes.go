@@ -18,13 +18,13 @@ const (
 	keyVoteTerm = "LastVoteTerm"
 )
 
-// A ballot is what a seat must remember of elections.
-type ballot struct {
+// A hardState is what a seat must remember of elections.
+type hardState struct {
 	term, voteTerm uint64
 	candidate      byte // a server id, or zero
 }
 
-func (b ballot) encode() []byte {
+func (b hardState) encode() []byte {
 	return append(wire.Fixed(wire.Fixed(nil, b.term), b.voteTerm), b.candidate)
 }
 
@@ -37,7 +37,7 @@ type voteStore struct {
 	voteTerm uint64 // set, but still waiting for its candidate
 
 	mu    sync.Mutex
-	saved ballot
+	saved hardState
 }
 
 var _ raft.StableStore = (*voteStore)(nil)
@@ -49,7 +49,7 @@ func openVotes(f folder, g guard) (*voteStore, error) {
 		return nil, err
 	}
 	if b == nil {
-		b = ballot{}.encode()
+		b = hardState{}.encode()
 		if err := f.replace(votesFile, b); err != nil {
 			return nil, err
 		}
@@ -65,7 +65,7 @@ func openVotes(f folder, g guard) (*voteStore, error) {
 	return v, err
 }
 
-func (v *voteStore) ballot() ballot {
+func (v *voteStore) hardState() hardState {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.saved
@@ -73,7 +73,7 @@ func (v *voteStore) ballot() ballot {
 
 // save returns no error, on which the library would panic. A failure has
 // silenced the seat by the time that it returns.
-func (v *voteStore) save(b ballot) {
+func (v *voteStore) save(b hardState) {
 	_ = v.guard.urgent("saving a vote", oneSync, func() error {
 		if _, err := v.file.WriteAt(withChecksum(b.encode()), 0); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (v *voteStore) save(b ballot) {
 }
 
 func (v *voteStore) setTerm(term uint64) {
-	if b := v.ballot(); term != b.term {
+	if b := v.hardState(); term != b.term {
 		b.term = term
 		v.save(b)
 	}
@@ -106,9 +106,9 @@ func (v *voteStore) SetUint64(key []byte, n uint64) error {
 
 func (v *voteStore) GetUint64(key []byte) (uint64, error) {
 	if string(key) == keyTerm {
-		return v.ballot().term, nil
+		return v.hardState().term, nil
 	}
-	return v.ballot().voteTerm, nil
+	return v.hardState().voteTerm, nil
 }
 
 // Set takes the candidate, which is all that the library stores as bytes.
@@ -116,12 +116,12 @@ func (v *voteStore) Set(_, candidate []byte) error {
 	if len(candidate) != 1 {
 		return errors.ErrUnsupported
 	}
-	v.save(ballot{v.ballot().term, v.voteTerm, candidate[0]})
+	v.save(hardState{v.hardState().term, v.voteTerm, candidate[0]})
 	return nil
 }
 
 func (v *voteStore) Get([]byte) ([]byte, error) {
-	if b := v.ballot(); b.candidate != 0 {
+	if b := v.hardState(); b.candidate != 0 {
 		return []byte{b.candidate}, nil
 	}
 	return nil, nil

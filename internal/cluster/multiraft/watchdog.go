@@ -32,20 +32,20 @@ func oneSync() uint64 { return 1 }
 func snapshotSyncs() uint64 { return 3 }
 
 // urgent also tells the host's gauge how long the write took.
-func (g *Group) urgent(what string, syncs syncCount, f func() error) error {
+func (g *Replica) urgent(what string, syncs syncCount, f func() error) error {
 	h := g.host
 	began, first := h.Clock.Now(), h.beats.Load()
 	err := g.watch(what, true, syncs, f)
-	awake := time.Duration(h.beats.Load()-first+1) * beat // a pause is not the disk's doing
+	awake := time.Duration(h.beats.Load()-first+1) * probeInterval // a pause is not the disk's doing
 	h.disk.latest.Store(int64(min(h.Clock.Now().Sub(began), awake)))
 	return err
 }
 
-func (g *Group) patient(what string, f func() error) error {
+func (g *Replica) patient(what string, f func() error) error {
 	return g.watch(what, false, snapshotSyncs, f)
 }
 
-func (g *Group) watch(what string, urgent bool, syncs syncCount, f func() error) error {
+func (g *Replica) watch(what string, urgent bool, syncs syncCount, f func() error) error {
 	if g.ctx.Err() != nil {
 		return context.Cause(g.ctx)
 	}
@@ -67,32 +67,32 @@ func (g *Group) watch(what string, urgent bool, syncs syncCount, f func() error)
 
 // checkWrites stops the node if a write is stuck, and returns the age of the oldest urgent
 // one for each of its syncs: a write of four syncs does not show a disk four times as slow.
-func (g *Group) checkWrites() (oldest time.Duration) {
+func (g *Replica) checkWrites() (oldest time.Duration) {
 	g.writes.mu.Lock()
 	open := slices.Clone(g.writes.open)
 	g.writes.mu.Unlock()
 	now := g.host.beats.Load()
 	for _, w := range open {
 		if w.urgent {
-			oldest = max(oldest, time.Duration(now-w.began)*beat/time.Duration(w.syncs()))
+			oldest = max(oldest, time.Duration(now-w.began)*probeInterval/time.Duration(w.syncs()))
 		}
 		if limit := w.syncs() * stuckAfter; now-w.began >= limit {
-			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(limit)*beat))
+			g.fail(fmt.Errorf("%s: the disk has not answered for %v", w.what, time.Duration(limit)*probeInterval))
 		}
 	}
 	return oldest
 }
 
-func (g *Group) slow() bool { return g.writes.slow.Load() }
+func (g *Replica) slow() bool { return g.writes.slow.Load() }
 
 // fail silences the seat before it returns, and has the node stop. A write that
 // failed is never tried again: the kernel may have dropped the pages for good.
-func (g *Group) fail(err error) {
+func (g *Replica) fail(err error) {
 	if g.ctx.Err() != nil {
 		return
 	}
 	err = g.host.Storage.folder(g.id).explain(err)
 	g.silence(err)
-	g.abdicate()
+	g.stepDown()
 	g.host.fatal.Do(func() { go g.host.Fatal(err) })
 }

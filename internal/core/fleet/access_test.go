@@ -52,7 +52,7 @@ func TestACommandIsAuditedUnderItsTokensNameAndNeedsItsRole(t *testing.T) {
 		t.Errorf("the audit log has %+v", g.LastAudit)
 	}
 	g.refuses(Command{Bearer: HashSecret("ops"), Note: "did nothing", Withdraw: FirstToken}, "has the role operate")
-	g.refuses(Command{Bearer: HashSecret("secret"), Found: g.Charter.Restored(g.Charter.Topology)}, "no token may")
+	g.refuses(Command{Bearer: HashSecret("secret"), Found: g.Config.Restored(g.Config.Topology)}, "no token may")
 	g.refuses(Command{Bearer: HashSecret("secret"), Grant: new(NewToken("root", Authority, "root", zero))}, "no token can have")
 	g.refuses(Command{Bearer: HashSecret(""), Note: "did nothing"}, "unknown or revoked")
 	g.now = zero.Add(TokenLife)

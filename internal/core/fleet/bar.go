@@ -7,20 +7,20 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// maxBarred bounds the charter. Barring is for the few devices that have met a bug.
+// maxBarred bounds the fleet config. Barring is for the few devices that have met a bug.
 const maxBarred = 1000
 
 // A Bar keeps a device's check-ins out of its shard's log, or with Lift, lets them in again.
-// It is in the charter because it is needed just when that shard is halted.
+// It is in the fleet config because it is needed just when that shard is halted.
 type Bar struct {
 	Device checkin.DeviceID
 	Lift   bool
 }
 
 func (s *State) bar(b Bar) (string, *Refusal) {
-	barred := slices.Clone(s.Charter.Barred)
+	barred := slices.Clone(s.Config.Barred)
 	i, found := slices.BinarySearch(barred, b.Device)
-	_, placed := s.Charter.Topology.RegionOf(b.Device.Shard())
+	_, placed := s.Config.Topology.RegionOf(b.Device.Shard())
 	var action string
 	switch {
 	case !placed:
@@ -36,7 +36,7 @@ func (s *State) bar(b Bar) (string, *Refusal) {
 		barred = slices.Insert(barred, i, b.Device)
 		action = fmt.Sprintf("barred device %v", b.Device)
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Barred = barred
+	s.Config = s.Config.next()
+	s.Config.Barred = barred
 	return action, nil
 }

@@ -25,12 +25,12 @@ type Command struct {
 	// Secret is that token's, on its way to the leader. It never enters the log.
 	Secret string `json:"-"`
 
-	// Found starts the charter, or replaces one of an earlier epoch.
-	Found   *Charter           `json:",omitempty"`
+	// Found starts the fleet config, or replaces one of an earlier epoch.
+	Found   *Config            `json:",omitempty"`
 	Loss    *Loss              `json:",omitempty"`
 	Reshape *Reshape           `json:",omitempty"`
 	Amend   *contract.Schedule `json:",omitempty"`
-	// IfVersion, unless zero, is the version of the charter that Amend was worked out from.
+	// IfVersion, unless zero, is the version of the fleet config that Amend was worked out from.
 	IfVersion uint64   `json:",omitempty"`
 	Advance   *Advance `json:",omitempty"`
 	// Grant adds a token, and Withdraw ends the one with the given name.

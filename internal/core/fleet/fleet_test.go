@@ -45,18 +45,18 @@ func sold(product contract.Product, north, coast unit.Watts) contract.Contract {
 func founded(t failer) *group {
 	var sites []topology.Site
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Door: name + ":2", API: name + ":3"})
+		sites = append(sites, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 	}
 	layout, err := topology.New(sites, []topology.Region{{Name: "north", Devices: 60_001}, {Name: "coast", Devices: 10}})
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
-	charter, err := Found("test", layout, sold(contract.Static, 1001, 100), "secret", zero)
+	config, err := Found("test", layout, sold(contract.Static, 1001, 100), "secret", zero)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
 	g := &group{t: t, now: zero}
-	g.must(Command{Found: charter})
+	g.must(Command{Found: config})
 	return g
 }
 
@@ -89,9 +89,9 @@ func (g *group) refuses(c Command, reason string) {
 }
 
 func TestARegionsShardsAddUpToItsShare(t *testing.T) {
-	c := founded(t).Charter
-	if a, b := c.Orders(1), c.Orders(2); a.Share != 501 || b.Share != 500 || a.Devices != 30_001 || c.Orders(4) != (shard.Orders{}) {
-		t.Errorf("orders are %+v and %+v", a, b)
+	c := founded(t).Config
+	if a, b := c.Assignment(1), c.Assignment(2); a.Share != 501 || b.Share != 500 || a.Devices != 30_001 || c.Assignment(4) != (shard.Assignment{}) {
+		t.Errorf("assignments are %+v and %+v", a, b)
 	}
 }
 
@@ -102,16 +102,16 @@ func owes(product contract.Product, share unit.Watts, f unit.Millihertz) unit.Wa
 	return share
 }
 
-// Shards here hear of orders late, grow at once, and shrink at their leisure.
+// Shards here hear of assignments late, grow at once, and shrink at their leisure.
 func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 	levels := []unit.Millihertz{plan.Trigger - 1, 49_650, plan.Full}
 	rapid.Check(t, func(t *rapid.T) {
 		g := founded(t)
-		whole := g.Charter.Rollout.Due // the last to have been ordered in full
-		var told [3]shard.Orders
+		whole := g.Config.Rollout.Due // the last to have been ordered in full
+		var told [3]shard.Assignment
 		var inForce [3][3]unit.Watts // by shard and level
 		shrunk := func(i int) bool {
-			return told[i] == g.Charter.Orders(shard.ID(i+1)) && !slices.ContainsFunc([]int{0, 1, 2}, func(l int) bool {
+			return told[i] == g.Config.Assignment(shard.ID(i+1)) && !slices.ContainsFunc([]int{0, 1, 2}, func(l int) bool {
 				return inForce[i][l] > owes(told[i].Terms.Product, told[i].Share, levels[l])
 			})
 		}
@@ -128,28 +128,28 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 			},
 			"hear and grow": func(t *rapid.T) {
 				i := anyShard.Draw(t, "shard")
-				if orders := g.Charter.Orders(shard.ID(i + 1)); orders.Supersedes(told[i]) {
-					told[i] = orders
+				if assignment := g.Config.Assignment(shard.ID(i + 1)); assignment.Supersedes(told[i]) {
+					told[i] = assignment
 				}
 				move(i, func(now, ordered unit.Watts) unit.Watts { return max(now, ordered) })
 			},
 			"all hear and shrink": func(*rapid.T) {
 				for i := range told {
-					told[i] = g.Charter.Orders(shard.ID(i + 1))
+					told[i] = g.Config.Assignment(shard.ID(i + 1))
 					move(i, func(now, ordered unit.Watts) unit.Watts { return min(now, ordered) })
 				}
 			},
 			"advance": func(t *rapid.T) {
-				revision := g.Charter.Rollout.Revision
+				revision := g.Config.Rollout.Revision
 				if !shrunk(0) || !shrunk(1) || !shrunk(2) {
 					revision-- // an old word, delivered late
 				}
-				if g.must(Command{Advance: &Advance{Shrunk: revision}}); !g.Charter.Rollout.Shrinking {
-					whole = g.Charter.Rollout.Due
+				if g.must(Command{Advance: &Advance{Shrunk: revision}}); !g.Config.Rollout.Shrinking {
+					whole = g.Config.Rollout.Due
 				}
 			},
 			"": func(t *rapid.T) {
-				limit := g.Charter.Rollout.Limit
+				limit := g.Config.Rollout.Limit
 				for l, f := range levels {
 					north, coast := inForce[0][l]+inForce[1][l], inForce[2][l]
 					if north > limit["north"] || coast > limit["coast"] || north+coast > owes(whole.Product, whole.Total(), f) {
@@ -164,12 +164,12 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 func TestABlockComesAndGoes(t *testing.T) {
 	g := founded(t)
 	block := contract.Block{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 600, "coast": 300}}
-	g.must(Command{Amend: &contract.Schedule{Standing: g.Charter.Rollout.Due, Blocks: []contract.Block{block}}})
+	g.must(Command{Amend: &contract.Schedule{Standing: g.Config.Rollout.Due, Blocks: []contract.Block{block}}})
 
 	var story []string
 	for _, g.now = range []unit.UTC{block.From - 1, block.From, block.From + 1, block.To, block.To + 1} {
-		g.must(Command{Advance: &Advance{Shrunk: g.Charter.Rollout.Revision}})
-		story = append(story, fmt.Sprint(g.Charter.Rollout.Ordered.Shares["north"], "+", g.Charter.Rollout.Ordered.Shares["coast"]))
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		story = append(story, fmt.Sprint(g.Config.Rollout.Ordered.Shares["north"], "+", g.Config.Rollout.Ordered.Shares["coast"]))
 	}
 	if got, want := strings.Join(story, " "), "1001+100 600+100 600+300 600+100 1001+100"; got != want {
 		t.Errorf("ordered %s, want %s", got, want)
@@ -192,14 +192,14 @@ func TestACommandDeliveredTwiceActsOnce(t *testing.T) {
 	}
 	g.must(first)
 	g.must(grant)
-	if len(g.Charter.Tokens) != 1 || g.Charter.Rollout.Due.Total() != 900 || g.LastAudit.Number != 5 {
+	if len(g.Config.Tokens) != 1 || g.Config.Rollout.Due.Total() != 900 || g.LastAudit.Number != 5 {
 		t.Errorf("late copies took effect: %+v", g.LastAudit)
 	}
 }
 
 func TestRefusalsChangeNothing(t *testing.T) {
 	g := founded(t)
-	drained := g.Charter.Topology
+	drained := g.Config.Topology
 	drained.Nodes = drained.Nodes[1:]
 	g.refuses(Command{Withdraw: FirstToken}, "last token that may administer")
 	g.refuses(Command{Withdraw: "nobody"}, "no token named")
@@ -212,17 +212,17 @@ func TestRefusalsChangeNothing(t *testing.T) {
 
 func TestOnlyALaterEpochRefounds(t *testing.T) {
 	g := founded(t)
-	original := g.Charter
+	original := g.Config
 	g.must(Command{Rekey: &Rekey{}})
-	if g.must(Command{Found: original}); !g.Charter.Keys.Wanted || original.Keys.Wanted {
-		t.Fatal("the founding charter came back, or was changed in place")
+	if g.must(Command{Found: original}); !g.Config.Keys.Wanted || original.Keys.Wanted {
+		t.Fatal("the founding fleet config came back, or was changed in place")
 	}
 	restored := original.Restored(original.Topology)
-	if !restored.Newer(g.Charter) || g.Charter.Newer(restored) {
-		t.Error("a restored charter must beat any of the epoch before")
+	if !restored.Newer(g.Config) || g.Config.Newer(restored) {
+		t.Error("a restored fleet config must beat any of the epoch before")
 	}
-	if g.must(Command{Found: restored}); g.Charter.Epoch != 2 {
-		t.Errorf("epoch = %d, want 2", g.Charter.Epoch)
+	if g.must(Command{Found: restored}); g.Config.Epoch != 2 {
+		t.Errorf("epoch = %d, want 2", g.Config.Epoch)
 	}
 }
 
@@ -333,7 +333,7 @@ func FuzzApply(f *testing.F) {
 	g.must(Command{Measure: settlement.Trace{{At: zero, Frequency: 50_000}, {At: zero + 2000, Frequency: 49_600}, {At: zero + 20_000, Frequency: 50_000}}})
 	g.must(Command{Revise: g.cut(1, 1, 1, 1)})
 	for _, c := range []Command{
-		{Found: g.Charter.Restored(g.Charter.Topology)},
+		{Found: g.Config.Restored(g.Config.Topology)},
 		{Amend: &contract.Schedule{Standing: sold(contract.Droop, 1, 2), Blocks: []contract.Block{{From: zero, To: 2 * zero}}}},
 		{Measure: settlement.Trace{{At: zero + 1000, Frequency: 49_000}}},
 		{Revise: g.cut(1, 2, -1, 1)},

@@ -8,9 +8,9 @@ import (
 	"prearm/protocol/contract"
 )
 
-func (s *State) found(c *Charter) string {
-	first := s.Charter == nil
-	if !first && c.Epoch <= s.Charter.Epoch {
+func (s *State) found(c *Config) string {
+	first := s.Config == nil
+	if !first && c.Epoch <= s.Config.Epoch {
 		return ""
 	}
 	s.adopt(c)
@@ -21,9 +21,9 @@ func (s *State) found(c *Charter) string {
 	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)
 }
 
-// adopt takes a charter from outside the log, which may be newer than the books.
-func (s *State) adopt(c *Charter) {
-	s.Charter = c
+// adopt takes a fleet config from outside the log, which may be newer than the books.
+func (s *State) adopt(c *Config) {
+	s.Config = c
 	s.sell(c.Rollout)
 	if since := s.exportedBefore(); c.Retention.Before > since {
 		s.Exports = append(s.Exports, Export{Since: since, Before: c.Retention.Before, SHA256: c.Retention.SHA256})
@@ -31,32 +31,32 @@ func (s *State) adopt(c *Charter) {
 }
 
 func (s *State) reshape(r *Reshape) (string, *Refusal) {
-	if !reflect.DeepEqual(s.Charter.Topology, r.From) {
+	if !reflect.DeepEqual(s.Config.Topology, r.From) {
 		return "", refuse(Conflict, "the cluster's nodes or seats changed meanwhile: try again")
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Topology = r.To
+	s.Config = s.Config.next()
+	s.Config.Topology = r.To
 	return r.Why, nil
 }
 
 func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refusal) {
-	if version != 0 && version != s.Charter.Version {
+	if version != 0 && version != s.Config.Version {
 		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
-	if err := schedule.Check(s.Charter.Regions()); err != nil {
+	if err := schedule.Check(s.Config.Regions()); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
-	if err := schedule.Standing.CheckEnvelope(s.Charter.Envelope); err != nil {
+	if err := schedule.Standing.CheckEnvelope(s.Config.Envelope); err != nil {
 		return "", refuse(Invalid, "%v", err)
 	}
 	action := "set the contract to " + describeSchedule(schedule)
-	for _, block := range s.Charter.Schedule.Blocks {
+	for _, block := range s.Config.Schedule.Blocks {
 		if _, kept := schedule.Booked(block.From); !kept && block.To > s.Time {
 			action += fmt.Sprintf("; and cancelled the block from %v to %v", block.From, block.To)
 		}
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Schedule = schedule
+	s.Config = s.Config.next()
+	s.Config.Schedule = schedule
 	s.advance(0)
 	return action, nil
 }
@@ -72,15 +72,15 @@ func describeSchedule(s contract.Schedule) string {
 }
 
 func (s *State) advance(shrunk uint64) string {
-	switch rollout := s.Charter.Rollout; {
-	case s.Charter.Overdue(s.Time):
-		s.Charter = s.Charter.next()
-		s.Charter.Rollout = rollout.begin(s.Charter.Schedule.At(s.Time), s.Time)
-		s.sell(s.Charter.Rollout)
-		return "began a scheduled change to " + describe(s.Charter.Rollout.Due)
+	switch rollout := s.Config.Rollout; {
+	case s.Config.Overdue(s.Time):
+		s.Config = s.Config.next()
+		s.Config.Rollout = rollout.begin(s.Config.Schedule.At(s.Time), s.Time)
+		s.sell(s.Config.Rollout)
+		return "began a scheduled change to " + describe(s.Config.Rollout.Due)
 	case rollout.Shrinking && shrunk == rollout.Revision:
-		s.Charter = s.Charter.next()
-		s.Charter.Rollout = rollout.finish()
+		s.Config = s.Config.next()
+		s.Config.Rollout = rollout.finish()
 		return "ordered " + describe(rollout.Due) + " in full"
 	}
 	return ""

@@ -91,11 +91,11 @@ func (k *Keys) OpenDirectory() (*directory.Directory, error) {
 	return directory.Open(k.Authority, k.Directory)
 }
 
-// changeKeys returns the keys of the next charter, for the caller to edit.
+// changeKeys returns the keys of the next fleet config, for the caller to edit.
 func (s *State) changeKeys() *Keys {
-	s.Charter = s.Charter.next()
-	s.Charter.Keys.Revision++
-	return &s.Charter.Keys
+	s.Config = s.Config.next()
+	s.Config.Keys.Revision++
+	return &s.Config.Keys
 }
 
 func (s *State) rekey(r Rekey) string {
@@ -109,7 +109,7 @@ func (s *State) rekey(r Rekey) string {
 }
 
 func (s *State) rotate(r Rotate) (string, *Refusal) {
-	if r.Revision != s.Charter.Keys.Revision {
+	if r.Revision != s.Config.Keys.Revision {
 		return "", refuse(Conflict, "the keys changed meanwhile")
 	}
 	keys := s.changeKeys()
@@ -130,22 +130,22 @@ func (s *State) rotate(r Rotate) (string, *Refusal) {
 // publish takes a newer directory. It also asks for a new secret, which brings
 // every home to a handshake, and so to the directory.
 func (s *State) publish(signed []byte) (string, *Refusal) {
-	next, err := directory.Open(s.Charter.Keys.Authority, signed)
+	next, err := directory.Open(s.Config.Keys.Authority, signed)
 	if err != nil {
 		return "", refuse(Invalid, "%v: sign it with this cluster's authority.json", err)
 	}
-	if slices.Equal(signed, s.Charter.Keys.Directory) {
+	if slices.Equal(signed, s.Config.Keys.Directory) {
 		return "", nil
 	}
-	if held, err := s.Charter.Keys.OpenDirectory(); err == nil && next.Serial <= held.Serial {
+	if held, err := s.Config.Keys.OpenDirectory(); err == nil && next.Serial <= held.Serial {
 		return "", refuse(Conflict, "directory %d is no newer than the cluster's %d: sign another", next.Serial, held.Serial)
 	}
 	keys := s.changeKeys()
 	keys.Directory = signed
 	keys.Wanted = true
-	doors := make([]string, len(next.Nodes))
+	gateways := make([]string, len(next.Nodes))
 	for i, n := range next.Nodes {
-		doors[i] = fmt.Sprintf("node %d at %s", n.ID, n.UDP)
+		gateways[i] = fmt.Sprintf("node %d at %s", n.ID, n.UDP)
 	}
-	return fmt.Sprintf("published directory %d: %s", next.Serial, strings.Join(doors, ", ")), nil
+	return fmt.Sprintf("published directory %d: %s", next.Serial, strings.Join(gateways, ", ")), nil
 }

@@ -38,22 +38,22 @@ func TestWhenSecretsRotateAndRetire(t *testing.T) {
 func TestASecretMadeBeforeADiscardIsRefused(t *testing.T) {
 	g := founded(t)
 	for range maxSecrets + 1 {
-		g.must(Command{Rotate: &Rotate{Revision: g.Charter.Keys.Revision, Fingerprint: []byte{1}}})
+		g.must(Command{Rotate: &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}})
 	}
-	if secrets := g.Charter.Keys.Secrets; len(secrets) != maxSecrets || secrets[0].Epoch != 2 {
+	if secrets := g.Config.Keys.Secrets; len(secrets) != maxSecrets || secrets[0].Epoch != 2 {
 		t.Errorf("the secrets are %v", secrets)
 	}
-	early := &Rotate{Revision: g.Charter.Keys.Revision, Fingerprint: []byte{1}}
+	early := &Rotate{Revision: g.Config.Keys.Revision, Fingerprint: []byte{1}}
 	g.must(Command{Rekey: &Rekey{Discard: true}})
 	g.refuses(Command{Rotate: early}, "changed meanwhile")
-	if keys := g.Charter.Keys; len(keys.Secrets) != 0 || !keys.Wanted {
+	if keys := g.Config.Keys; len(keys.Secrets) != 0 || !keys.Wanted {
 		t.Errorf("the keys are %+v", keys)
 	}
 }
 
 func TestADirectoryNeverGoesBack(t *testing.T) {
 	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	g.Charter.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
 	publish := func(serial uint64) Command {
 		return Command{Publish: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}
 	}
@@ -64,8 +64,8 @@ func TestADirectoryNeverGoesBack(t *testing.T) {
 
 func TestAContractOutsideTheEnvelopeIsRefused(t *testing.T) {
 	g := founded(t)
-	g.Charter.Envelope.Lease = 5 * time.Minute
-	long := g.Charter.Schedule.Standing
+	g.Config.Envelope.Lease = 5 * time.Minute
+	long := g.Config.Schedule.Standing
 	long.Lease = 6 * time.Minute
 	g.refuses(Command{Amend: &contract.Schedule{Standing: long}}, "outside their envelope")
 }

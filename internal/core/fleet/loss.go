@@ -8,7 +8,7 @@ import (
 )
 
 // A group that goes on after an accepted loss has forgotten things that others
-// remember: a shard its plans and loans, the fleet group its newest charters. So
+// remember: a shard its plans and loans, the fleet group its newest fleet configs. So
 // the whole fleet begins a new epoch, in which every shard forgets its loans, and
 // none raises a share until all have come within their own (promise 5).
 
@@ -16,9 +16,9 @@ import (
 type Loss struct {
 	Group  topology.GroupID
 	Number uint64
-	// Charter is the newest that the proposer's node holds. After a loss in the
+	// Config is the newest that the proposer's node holds. After a loss in the
 	// fleet group it may be newer than the log's, and was confirmed to an operator.
-	Charter *Charter `json:",omitempty"`
+	Config *Config `json:",omitempty"`
 }
 
 // NoteLoss says that the fleet group's own log may lack committed entries. No
@@ -27,28 +27,28 @@ func (s *State) NoteLoss(number uint64) { s.Loss = max(s.Loss, number) }
 
 // UnansweredLoss returns the number of such a loss for which no epoch has begun, or zero.
 func (s *State) UnansweredLoss() uint64 {
-	if s.Charter != nil && s.Loss > s.Charter.Losses[topology.Fleet] {
+	if s.Config != nil && s.Loss > s.Config.Losses[topology.Fleet] {
 		return s.Loss
 	}
 	return 0
 }
 
 func (s *State) answerLoss(l *Loss) string {
-	if l.Number <= s.Charter.Losses[l.Group] {
+	if l.Number <= s.Config.Losses[l.Group] {
 		return ""
 	}
-	if l.Charter != nil && l.Charter.Newer(s.Charter) {
-		s.adopt(l.Charter)
+	if l.Config != nil && l.Config.Newer(s.Config) {
+		s.adopt(l.Config)
 	}
 	if l.Group == topology.Fleet {
 		s.NamesInDoubt = true
 	}
-	next := s.Charter.next()
+	next := s.Config.next()
 	next.Epoch++
 	next.Rollout = next.Rollout.relearn(s.Time)
 	next.Losses = map[topology.GroupID]uint64{}
-	maps.Copy(next.Losses, s.Charter.Losses)
+	maps.Copy(next.Losses, s.Config.Losses)
 	next.Losses[l.Group] = l.Number
-	s.Charter = next
+	s.Config = next
 	return fmt.Sprintf("began epoch %d, because %v went on after an accepted loss", next.Epoch, l.Group)
 }

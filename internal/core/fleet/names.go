@@ -69,7 +69,7 @@ func (b *Books) Taken(claim Names) map[NameKey]string {
 
 // claim gives names to regions for good: all of them, or none.
 func (s *State) claim(claim Names) *Refusal {
-	regions := s.Charter.Regions()
+	regions := s.Config.Regions()
 	keys := slices.Concat(slices.Collect(maps.Values(claim))...)
 	slices.Sort(keys)
 	switch n := len(keys); {

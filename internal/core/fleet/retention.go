@@ -141,8 +141,8 @@ func (s *State) retain(period time.Duration) (string, *Refusal) {
 	if period != 0 && period < MinRetention {
 		return "", refuse(Invalid, "a retention period of %v: give at least %v, or zero to keep everything", period, MinRetention)
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Retention.Period = period
+	s.Config = s.Config.next()
+	s.Config.Retention.Period = period
 	if period == 0 {
 		return "ended the retention period, so that nothing more is deleted", nil
 	}
@@ -150,7 +150,7 @@ func (s *State) retain(period time.Duration) (string, *Refusal) {
 }
 
 func (s *State) expire(x *Expire) (string, *Refusal) {
-	old := s.Charter.Retention
+	old := s.Config.Retention
 	if slices.Contains(s.Exports, x.Export) {
 		return "", nil
 	}
@@ -160,13 +160,13 @@ func (s *State) expire(x *Expire) (string, *Refusal) {
 	case x.Since != old.Before || x.Before <= x.Since || due.Before != x.Before || due.Revisions() != x.Revisions:
 		return "", refuse(Conflict, "the books have changed since the export was made: export again")
 	}
-	for _, id := range s.Charter.Topology.Shards() {
+	for _, id := range s.Config.Topology.Shards() {
 		if expiry, ok := x.Shards[id]; !ok || expiry.Through < old.Shards[id].Through {
 			return "", refuse(Invalid, "the export lacks part of shard %d: export again", id)
 		}
 	}
 	s.Exports = append(s.Exports, x.Export)
-	s.Charter = s.Charter.next()
-	s.Charter.Retention = Retention{Period: old.Period, Before: x.Before, Shards: x.Shards, SHA256: x.SHA256}
+	s.Config = s.Config.next()
+	s.Config.Retention = Retention{Period: old.Period, Before: x.Before, Shards: x.Shards, SHA256: x.SHA256}
 	return fmt.Sprintf("showed an export with SHA-256 %s, and had the reports from before %v deleted", x.SHA256, x.Before), nil
 }

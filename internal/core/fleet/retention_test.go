@@ -10,7 +10,7 @@ import (
 
 // expiry is the command that would follow an export of all that is due.
 func (g *group) expiry() Command {
-	due := g.Expiring(g.now.Add(-g.Charter.Retention.Period))
+	due := g.Expiring(g.now.Add(-g.Config.Retention.Period))
 	cut := shard.Expiry{Through: uint64(g.now)}
 	return Command{Expire: &Expire{
 		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions(),
@@ -55,12 +55,12 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	settle(events, 1)
 }
 
-// A backup copies the books first and the charter last. After an accepted loss
-// too, the charter can be newer than the books.
-func TestAnExportThatOnlyTheCharterKnowsOfStillHolds(t *testing.T) {
-	for name, adopt := range map[string]func(*Charter) Command{
-		"a restore": func(c *Charter) Command { return Command{Found: c.Restored(c.Topology)} },
-		"a loss":    func(c *Charter) Command { return Command{Loss: &Loss{Number: 1, Charter: c}} },
+// A backup copies the books first and the fleet config last. After an accepted loss
+// too, the fleet config can be newer than the books.
+func TestAnExportThatOnlyTheConfigKnowsOfStillHolds(t *testing.T) {
+	for name, adopt := range map[string]func(*Config) Command{
+		"a restore": func(c *Config) Command { return Command{Found: c.Restored(c.Topology)} },
+		"a loss":    func(c *Config) Command { return Command{Loss: &Loss{Number: 1, Config: c}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := founded(t)
@@ -74,11 +74,11 @@ func TestAnExportThatOnlyTheCharterKnowsOfStillHolds(t *testing.T) {
 			export.Expire.SHA256 = "first"
 			g.must(export)
 
-			charter := g.Charter
+			config := g.Config
 			if err := g.Restore(books); err != nil {
 				t.Fatal(err)
 			}
-			g.must(adopt(charter))
+			g.must(adopt(config))
 			g.refuses(Command{Reopen: 1}, "can no longer change")
 			g.now = zero.Add(3 * day)
 			g.must(g.expiry())

@@ -8,9 +8,9 @@ import (
 
 // A Rollout is how far the contract that is due has come into force.
 //
-// Shards get orders at different times, so one that grew while another had yet
+// Shards get assignments at different times, so one that grew while another had yet
 // to shrink would overshoot both contracts (promise 5). Every change therefore
-// first orders the lesser of the two, and grows only when all have shrunk.
+// first assigns the lesser of the two, and grows only when all have shrunk.
 type Rollout struct {
 	// Revision numbers Ordered.
 	Revision uint64
@@ -57,10 +57,10 @@ func (r Rollout) BorrowLimit(region string) unit.Watts {
 	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
 }
 
-// Shrunk reports whether a shard has come within the charter's orders.
-func (c *Charter) Shrunk(s *shard.Summary) bool {
-	return s.Shrunk && s.Orders.Epoch == c.Epoch && s.Orders.Revision == c.Rollout.Revision
+// Shrunk reports whether a shard has come within the fleet config's assignment.
+func (c *Config) Shrunk(s *shard.Summary) bool {
+	return s.Shrunk && s.Assignment.Epoch == c.Epoch && s.Assignment.Revision == c.Rollout.Revision
 }
 
 // Overdue reports whether the schedule asks for a change that has not begun.
-func (c *Charter) Overdue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }
+func (c *Config) Overdue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }

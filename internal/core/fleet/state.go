@@ -14,9 +14,9 @@ import (
 // remembered is how many commands' outcomes are kept, to answer a repeat.
 const remembered = 2048
 
-// State is the fleet group's state. The zero State has no charter yet.
+// State is the fleet group's state. The zero State has no fleet config yet.
 type State struct {
-	Charter *Charter
+	Config *Config
 	Books
 	// Time is what the last command carried. It goes back if a wrong clock is put right.
 	Time     unit.UTC
@@ -64,7 +64,7 @@ func (s *State) Apply(entry []byte) *Refusal {
 // was asked may have been cut off, or the request held open, while it was revoked.
 func (s *State) doIfAuthorized(c *Command) (string, *Refusal) {
 	if c.Bearer != nil {
-		token, refusal := cmp.Or(s.Charter, new(Charter)).Authorize(c.Bearer, c.Needs(), c.Time)
+		token, refusal := cmp.Or(s.Config, new(Config)).Authorize(c.Bearer, c.Needs(), c.Time)
 		if refusal != nil {
 			return "", refusal
 		}
@@ -78,7 +78,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	switch {
 	case c.Found != nil:
 		return s.found(c.Found), nil
-	case s.Charter == nil:
+	case s.Config == nil:
 		return "", refuse(Conflict, "the cluster is still being founded: try again")
 	case c.Loss != nil:
 		return s.answerLoss(c.Loss), nil
@@ -124,7 +124,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		s.account(c.Account)
 	case c.Reclaim != nil:
 		s.addNames(c.Reclaim)
-	case c.Reclaimed == s.Charter.Epoch:
+	case c.Reclaimed == s.Config.Epoch:
 		s.NamesInDoubt = false
 	case c.Claim != nil:
 		if refusal := s.claim(c.Claim); refusal != nil {

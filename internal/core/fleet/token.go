@@ -62,7 +62,7 @@ const (
 	// ExpiryNotice is the most notice that is given of a token's end.
 	ExpiryNotice = 14 * 24 * time.Hour
 
-	// maxTokens bounds the charter, and the work of checking a request.
+	// maxTokens bounds the fleet config, and the work of checking a request.
 	maxTokens = 256
 )
 
@@ -113,7 +113,7 @@ func (t Token) EndsSoon(now unit.UTC) bool {
 
 // Authorize returns the token with the given hash, if it is valid now and has
 // the role that is needed. With a need of zero, any role will do.
-func (c *Charter) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusal) {
+func (c *Config) Authorize(hash []byte, need Role, now unit.UTC) (Token, *Refusal) {
 	i := slices.IndexFunc(c.Tokens, func(t Token) bool { return subtle.ConstantTimeCompare(t.Hash, hash) == 1 })
 	if i < 0 {
 		return Token{}, refuse(Unauthenticated, "unknown or revoked token: an administrator can make one with prearm token create")
@@ -139,7 +139,7 @@ func (s *State) grant(token Token) (string, *Refusal) {
 		return "", refuse(Invalid, "a token needs a secret")
 	}
 	token.Expires = min(token.Expires, s.Time.Add(MaxTokenLife))
-	tokens := s.Charter.Tokens
+	tokens := s.Config.Tokens
 	if slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == token.Name }) {
 		return "", refuse(Conflict, "there is already a token named %q: revoke it, or choose another name", token.Name)
 	}
@@ -149,28 +149,28 @@ func (s *State) grant(token Token) (string, *Refusal) {
 	if token.Role == 0 || token.Role >= Authority {
 		return "", refuse(Invalid, "no token can have the role %v", token.Role)
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Tokens = append(slices.Clip(tokens), token)
+	s.Config = s.Config.next()
+	s.Config.Tokens = append(slices.Clip(tokens), token)
 	return fmt.Sprintf("made token %q, with the role %v until %v", token.Name, token.Role, token.Expires), nil
 }
 
 func (s *State) withdraw(name string) (string, *Refusal) {
-	left := slices.DeleteFunc(slices.Clone(s.Charter.Tokens), func(t Token) bool { return t.Name == name })
-	if len(left) == len(s.Charter.Tokens) {
+	left := slices.DeleteFunc(slices.Clone(s.Config.Tokens), func(t Token) bool { return t.Name == name })
+	if len(left) == len(s.Config.Tokens) {
 		return "", refuse(Unknown, "there is no token named %q: see prearm token list", name)
 	}
 	if !slices.ContainsFunc(left, func(t Token) bool { return t.Role == Administer }) {
 		return "", refuse(Conflict, "%q is the last token that may administer: make another first", name)
 	}
-	s.Charter = s.Charter.next()
-	s.Charter.Tokens = left
+	s.Config = s.Config.next()
+	s.Config.Tokens = left
 	return fmt.Sprintf("revoked token %q", name), nil
 }
 
 // resetTokens is one step, so that a thief cannot make a new token between two revocations.
 func (s *State) resetTokens(only Token) string {
-	revoked := len(s.Charter.Tokens)
-	s.Charter = s.Charter.next()
-	s.Charter.Tokens = []Token{only}
+	revoked := len(s.Config.Tokens)
+	s.Config = s.Config.next()
+	s.Config.Tokens = []Token{only}
 	return fmt.Sprintf("revoked all %d tokens, and made token %q, with the role %v until %v", revoked, only.Name, only.Role, only.Expires)
 }

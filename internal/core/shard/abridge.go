@@ -32,7 +32,7 @@ const (
 type figures [12]int64
 
 func figuresOf(q *checkin.Request) figures {
-	flags := wire.Flags(make([]byte, 0, 1), q.AckOnly, q.AskDoors, q.Frozen, q.Unanswered)[0]
+	flags := wire.Flags(make([]byte, 0, 1), q.AckOnly, q.AskGateways, q.Frozen, q.Unanswered)[0]
 	return figures{
 		int64(flags), int64(q.Number), int64(q.Nonce), int64(q.Offer), int64(q.Version),
 		int64(q.Curve.Watts), formOf(q.Curve), int64(q.Holding.Watts), formOf(q.Holding),
@@ -42,7 +42,7 @@ func figuresOf(q *checkin.Request) figures {
 
 func (f *figures) request() checkin.Request {
 	return checkin.Request{
-		AckOnly: f[0]&1 != 0, AskDoors: f[0]&2 != 0, Frozen: f[0]&4 != 0, Unanswered: f[0]&8 != 0,
+		AckOnly: f[0]&1 != 0, AskGateways: f[0]&2 != 0, Frozen: f[0]&4 != 0, Unanswered: f[0]&8 != 0,
 		Number: checkin.Number(f[1]), Nonce: checkin.Nonce(f[2]), Offer: unit.Watts(f[3]), Version: plan.Version(f[4]),
 		Curve: curveOf(f[5], f[6]), Holding: curveOf(f[7], f[8]),
 		Left: time.Duration(f[9]) * time.Millisecond, Calm: time.Duration(f[10]) * time.Second,
@@ -106,8 +106,8 @@ type brief struct {
 // entry must be the next that is applied, or it will have no effect.
 func (s *Shard) Abridge(e *Entry) Order {
 	elapsed := min(max(e.Time.Sub(s.timeline.Now), 0), time.Minute)
-	usual := int64(s.enrolled()) * int64(elapsed) / int64(max(s.orders.Terms.CheckIn, time.Second))
-	count, _ := e.CheckIns.Count() // the doors' batches have been checked
+	usual := int64(s.enrolled()) * int64(elapsed) / int64(max(s.assignment.Terms.CheckIn, time.Second))
+	count, _ := e.CheckIns.Count() // the gateways' batches have been checked
 	if count == 0 || count > min(fewRequests+calmFactor*int(usual), maxAbridged) || len(s.contacts) == 0 {
 		return nil
 	}

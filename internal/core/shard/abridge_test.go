@@ -31,7 +31,7 @@ func TestAnAbridgedEntryDoesWhatTheWholeOneWould(t *testing.T) {
 		w.run(3 * time.Second)
 		reporter, other := r.homes[400], r.homes[401]
 		report := checkin.Request{Number: reporter.number() + 1, Reports: []checkin.Report{{Number: 1}}}
-		extreme := checkin.Request{Number: checkin.NewNumber(1<<32-1, 0), Nonce: 7, Frozen: true, Unanswered: true, AskDoors: true, Version: checkin.MaxVersion}
+		extreme := checkin.Request{Number: checkin.NewNumber(1<<32-1, 0), Nonce: 7, Frozen: true, Unanswered: true, AskGateways: true, Version: checkin.MaxVersion}
 		plain := (&checkin.Request{Number: other.number() + 1}).Append(nil)
 		unknownOption := append(bytes.Clone(plain[:len(plain)-1]), 99, 1, 5, 0)
 		batch := append(w.renewals(r, 40), w.renewals(r, 3)...) // the first three come twice
@@ -118,7 +118,7 @@ func BenchmarkCalm(b *testing.B) {
 			b.ResetTimer()
 			for n := 0; n < b.N; n += perEntry {
 				b.StopTimer()
-				w.now += shard.SlowBeat
+				w.now += shard.CalmCommitInterval
 				e := w.stamped(r, shard.Entry{CheckIns: w.renewals(r, perEntry)})
 				var order shard.Order
 				if kind == "abridged" {

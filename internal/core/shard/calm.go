@@ -21,7 +21,7 @@ import (
 
 const (
 	// minPollInterval lets every beat close a poll, though beats come a little early or late.
-	minPollInterval = HandOverBeat * 3 / 4
+	minPollInterval = HandOverCommitInterval * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
 	// maxSurplus bounds the objections that a poll did not need, and leaves to the next.
@@ -75,7 +75,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	if vouches {
 		last = &v.vouched
 	}
-	if *last != 0 && now.Sub(*last) < s.orders.Terms.CheckIn/2 {
+	if *last != 0 && now.Sub(*last) < s.assignment.Terms.CheckIn/2 {
 		return
 	}
 	*last = now
@@ -100,7 +100,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 // countVotes ends an entry.
 func (s *Shard) countVotes() {
 	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
-	if now.Sub(c.votesSince) > s.orders.Terms.CheckIn {
+	if now.Sub(c.votesSince) > s.assignment.Terms.CheckIn {
 		c.votes = 0
 		c.votesSince = now
 	}
@@ -108,7 +108,7 @@ func (s *Shard) countVotes() {
 	if alarmed {
 		c.disturbed = now
 	}
-	if alarmed || now.Sub(c.alarmsSince) > s.orders.Terms.CheckIn/2 {
+	if alarmed || now.Sub(c.alarmsSince) > s.assignment.Terms.CheckIn/2 {
 		c.alarms = 0
 		c.alarmsSince = now
 	}
@@ -119,8 +119,8 @@ func (s *Shard) countVotes() {
 // been open for long enough that honest homes would have outvoted it in a dip.
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
-	present, period := s.ledger.Present, s.orders.Terms.CheckIn
-	open := min(max(now.Fast.Sub(p.opened), HandOverBeat), SlowBeat)
+	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
+	open := min(max(now.Fast.Sub(p.opened), HandOverCommitInterval), CalmCommitInterval)
 	expected := int(time.Duration(present) * open / max(period, open))
 	quorum := max(min(minQuorum, present/2), expected/3)
 	if quorum > 0 {
@@ -164,7 +164,7 @@ func (s *Shard) silent() bool {
 	if s.enrolled() == 0 {
 		return false
 	}
-	period := s.orders.Terms.CheckIn
+	period := s.assignment.Terms.CheckIn
 	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(s.enrolled()))
 	return s.ledger.Now.Slow.Sub(max(s.calm.heard, s.roster.openedAt)) > timeout
 }

@@ -174,7 +174,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
 			p, recall := s.grant(from.id, c, a, others, b, latest)
 			if crowded {
-				p.Lease -= draw.leaseCut(s.orders.Terms.CheckIn)
+				p.Lease -= draw.leaseCut(s.assignment.Terms.CheckIn)
 			}
 			return p, recall
 		}
@@ -183,7 +183,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		s.noteBreach(i, NeverGranted)
 	}
 	if !q.AckOnly {
-		s.appoint(from.id, c, a, draw, crowded)
+		s.scheduleNext(from.id, c, a, draw, crowded)
 	}
 	if a.Refuted {
 		s.noteBreach(i, FalseResponse)
@@ -253,7 +253,7 @@ func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 	case a.HeldSince() != 0 && a.Holding == a.Held.Curve:
 		return true
 	default: // a response that was only learnt after a restore may be a lie
-		return planner.Suits(a.Holding, a.Switched, s.orders.Terms.Product)
+		return planner.Suits(a.Holding, a.Switched, s.assignment.Terms.Product)
 	}
 }
 
@@ -275,7 +275,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	version := max(c.version, latest+1)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
-	return plan.Plan{Version: version, Curve: curve, Lease: s.orders.Terms.Lease, Sustain: s.orders.Terms.Sustain + id.RestoreDelay()}, recall
+	return plan.Plan{Version: version, Curve: curve, Lease: s.assignment.Terms.Lease, Sustain: s.assignment.Terms.Sustain + id.RestoreDelay()}, recall
 }
 
 // A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.
@@ -310,16 +310,16 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 	return between(0, d.usual(period), d.phase)
 }
 
-// appoint decides when the device is to be heard from again.
-func (s *Shard) appoint(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
-	period, reported := s.orders.Terms.CheckIn, len(s.request.Reports) > 0
+// scheduleNext decides when the device is to be heard from again.
+func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
+	period, reported := s.assignment.Terms.CheckIn, len(s.request.Reports) > 0
 	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
 
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap waits for the next device with power to spare, and a small shard has few.
 		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
 		if s.loans.scarce {
-			period = min(period, max(2*recallAfter, s.orders.Terms.CheckIn/3))
+			period = min(period, max(2*recallAfter, s.assignment.Terms.CheckIn/3))
 		}
 	}
 	switch {

@@ -14,20 +14,20 @@ import (
 // format opens every entry and snapshot, so that a later one can be told apart.
 const format = 1
 
-// Beat is how often a calm shard commits. Everyone who asks something of it
+// CommitInterval is how often a calm shard commits. Everyone who asks something of it
 // waits for the same moments of cluster time, so that one entry serves them all.
-const Beat = 200 * time.Millisecond
+const CommitInterval = 200 * time.Millisecond
 
-// SlowBeat takes its place while nothing at all is happening. Each entry costs
+// CalmCommitInterval takes its place while nothing at all is happening. Each entry costs
 // every replica a page of disk, however little it holds: journal/calm.md.
-const SlowBeat = 2 * Beat
+const CalmCommitInterval = 2 * CommitInterval
 
-// HandOverBeat takes its place while budget is moving between shards. The wait
+// HandOverCommitInterval takes its place while budget is moving between shards. The wait
 // for a beat comes four times into the lag of a hand-over.
-const HandOverBeat = Beat / 2
+const HandOverCommitInterval = CommitInterval / 2
 
-// UntilBeat returns the time from now to the next beat.
-func UntilBeat(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
+// UntilCommit returns the time from now to the next beat.
+func UntilCommit(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
 
 // An Entry is one record of a shard's log: all that its leader knew and was
 // asked at one moment. Every part but the stamp may be empty.
@@ -39,7 +39,7 @@ type Entry struct {
 	// Calm is the word of the fleet's devices, with its age as of the stamp.
 	Calm ledger.Calm
 
-	Orders     Orders
+	Assignment Assignment
 	Neighbours []Neighbour
 
 	Enroll []Applicant
@@ -57,7 +57,7 @@ func (e *Entry) Append(b []byte) []byte {
 	b = wire.Uint(e.Stamp.Append(append(b, format)), e.Time)
 	b = wire.Uint(b, e.Meter)
 	b = wire.Millis(wire.Millis(b, e.Calm.Age+time.Millisecond-1), e.Calm.For) // an age is rounded up
-	b = appendOrders(b, e.Orders)
+	b = appendAssignment(b, e.Assignment)
 	b = wire.List(b, e.Neighbours, appendNeighbour)
 	b = wire.List(b, e.Enroll, appendApplicant)
 	b = wire.Uint(wire.Uint(b, e.Suspension.Action), e.Suspension.Device)
@@ -74,7 +74,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	e.Stamp, e.Time = ledger.ReadStamp(&r), unit.UTC(r.Uint())
 	e.Meter = unit.UTC(r.Uint())
 	e.Calm = ledger.Calm{Age: r.Millis(), For: r.Millis()}
-	e.Orders = readOrders(&r)
+	e.Assignment = readAssignment(&r)
 	e.Neighbours = wire.ReadList(&r, readNeighbour)
 	e.Enroll = wire.ReadList(&r, readApplicant)
 	e.Suspension = Suspension{Action: SuspensionAction(r.UpTo(uint64(ResumeAll))), Device: checkin.DeviceID(r.Uint())}
@@ -85,7 +85,7 @@ func DecodeEntry(b []byte) (e Entry, err error) {
 	return e, r.End()
 }
 
-// A Batch is requests that a door has opened. Batches may be joined end to end.
+// A Batch is requests that a gateway has opened. Batches may be joined end to end.
 type Batch []byte
 
 // Append adds a request's body.
@@ -124,7 +124,7 @@ const (
 	Repeated          // the device's newest request, seen before
 	Stale             // its number has been used, or is too high; the reply holds only the newest accepted
 	Stranger          // not enrolled, or revoked
-	Malformed         // never from an honest door
+	Malformed         // never from an honest gateway
 )
 
 // Answers hold a verdict and a reply for each request of a Batch, in order.
@@ -156,7 +156,7 @@ func (a Answers) Append(v Verdict, reply *checkin.Reply) Answers {
 	return a
 }
 
-func appendOrders(b []byte, o Orders) []byte {
+func appendAssignment(b []byte, o Assignment) []byte {
 	if b = wire.Uint(b, o.Revision); o.Revision == 0 {
 		return b
 	}
@@ -167,7 +167,7 @@ func appendOrders(b []byte, o Orders) []byte {
 	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
 }
 
-func readOrders(r *wire.Reader) (o Orders) {
+func readAssignment(r *wire.Reader) (o Assignment) {
 	if o.Revision = r.Uint(); o.Revision == 0 {
 		return o
 	}

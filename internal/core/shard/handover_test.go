@@ -17,8 +17,8 @@ import (
 func (w *world) reserve() float64 {
 	var deliverable, sold float64
 	for _, r := range w.regions {
-		deliverable += w.deliverable(r) * float64(r.orders.Share)
-		sold += float64(r.orders.Share)
+		deliverable += w.deliverable(r) * float64(r.assignment.Share)
+		sold += float64(r.assignment.Share)
 	}
 	return deliverable / sold
 }
@@ -27,8 +27,8 @@ func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
 	for cover, allowed := range map[int]float64{100: 100, 25: 100, 10: 88} {
 		w := newWorld(t, 4, static, 800, 2000, 1200)
 		for _, r := range w.regions {
-			r.orders.Cover = cover
-			r.orders.Revision++
+			r.assignment.Cover = cover
+			r.assignment.Revision++
 		}
 		w.delay, w.loss = 200*time.Millisecond, 0.01
 		w.run(30 * time.Second)
@@ -40,7 +40,7 @@ func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
 			t.Error("a check-in period into the cut, the north alone is not silent")
 		}
 		w.run(static.Lease, watch)
-		if borrowed, share := w.regions[1].Summary().Borrowed, w.regions[1].orders.Share; borrowed > share.Percent(cover) {
+		if borrowed, share := w.regions[1].Summary().Borrowed, w.regions[1].assignment.Share; borrowed > share.Percent(cover) {
 			t.Errorf("with a cover of %d%%, %d W are borrowed on a share of %d W", cover, borrowed, share)
 		}
 		north.cut = false
@@ -136,7 +136,7 @@ func TestInMidEventOnlyARunningResponseIsFrozen(t *testing.T) {
 		q := claiming(l.held, offer)
 		q.Frozen, q.Unanswered, q.Holding = true, unanswered, plan.Curve{Watts: holding}
 		l.ask(q)
-		if ceiling := r.Summary().Ceiling[0]; ceiling > r.orders.Share.Percent(contract.CeilingPercent) {
+		if ceiling := r.Summary().Ceiling[0]; ceiling > r.assignment.Share.Percent(contract.CeilingPercent) {
 			t.Fatalf("the ceiling is %d W", ceiling)
 		}
 		return l.held.Curve.Watts

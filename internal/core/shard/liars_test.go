@@ -99,7 +99,7 @@ func TestOnlyWhatWasGrantedIsBelieved(t *testing.T) {
 			after := w.regions[0].Summary()
 			for level, watts := range after.Ceiling {
 				if watts > before[level] || !after.Shrunk {
-					t.Fatalf("at level %d the ceiling went from %d to %d W; it fits the orders: %v", level, before[level], watts, after.Shrunk)
+					t.Fatalf("at level %d the ceiling went from %d to %d W; it fits the assignment: %v", level, before[level], watts, after.Shrunk)
 				}
 			}
 		})
@@ -131,7 +131,7 @@ func TestNoHomeHoldsUpAChangeOfContract(t *testing.T) {
 			t.Parallel()
 			w, l := armedLiar(t, static, 0)
 			r, first := w.regions[0], l.held
-			w.reorder(r, func(o *shard.Orders) { o.Terms.Product = contract.Droop })
+			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
 			w.run(2*static.Lease, w.every(time.Second, func() { behave(l, first) }))
 			if r.shrinking || r.floor() < 97 {
 				t.Errorf("two leases later the ceiling is %v, and %.1f%% is armed", r.Summary().Ceiling, r.floor())
@@ -158,7 +158,7 @@ func TestNoHomeHoldsUpALoan(t *testing.T) {
 			l.ask(q)
 		}))
 		s := north.Summary()
-		if kept := north.orders.Share - s.Lent - s.Exposed; kept > 2*l.Rating+north.orders.Share.Percent(2) {
+		if kept := north.assignment.Share - s.Lent - s.Exposed; kept > 2*l.Rating+north.assignment.Share.Percent(2) {
 			t.Errorf("freezing %v: for one home of %d W, %d W are not lent", freezes, l.Rating, kept)
 		}
 	}
@@ -211,7 +211,7 @@ func TestAStepDoesNotGrowBeyondTheStaircase(t *testing.T) {
 	for offer := unit.Watts(100); offer <= l.Rating; offer += 100 {
 		l.ask(claiming(l.held, offer))
 	}
-	line := plan.Curve{Watts: r.orders.Share.Percent(102), Shape: plan.Line}.At(plan.Level(1).Frequency())
+	line := plan.Curve{Watts: r.assignment.Share.Percent(102), Shape: plan.Line}.At(plan.Level(1).Frequency())
 	if after := r.Summary().Ceiling[1]; after > max(before, line) {
 		t.Errorf("level 1 went from %d to %d W, where the line is at %d W", before, after, line)
 	}
@@ -285,7 +285,7 @@ func (w *world) restore(r *region, backup []byte) {
 	if r.Shard, err = shard.Restore(backup); err != nil {
 		w.t.Fatal(err)
 	}
-	r.orders.Epoch++
+	r.assignment.Epoch++
 	w.failover(r, 0, true)
 }
 
@@ -293,7 +293,7 @@ func TestARestoreDoesNotWaitOutALeaseOfLongAgo(t *testing.T) {
 	w := armed(t, 7, static, 300)
 	r := w.regions[0]
 	for _, lease := range []time.Duration{20 * time.Minute, static.Lease} {
-		w.reorder(r, func(o *shard.Orders) { o.Terms.Lease = lease })
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = lease })
 		w.run(time.Second)
 	}
 	backup := r.Snapshot()
@@ -420,7 +420,7 @@ func TestLiesDoNotPartTheReplicas(t *testing.T) {
 			w.now += w.upTo(w.upTo(time.Minute))
 			w.quiet = w.dice.IntN(4) > 0
 			if w.dice.IntN(100) == 0 {
-				r.orders.Epoch++
+				r.assignment.Epoch++
 			}
 			var e shard.Entry
 			for _, h := range r.homes {

@@ -37,7 +37,7 @@ type Neighbour struct {
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Orders.Epoch, Appetite: m.Appetite, Share: m.Orders.Share, Fading: m.Fading, Lending: m.Lent > 0, Silent: m.Silent}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, Appetite: m.Appetite, Share: m.Assignment.Share, Fading: m.Fading, Lending: m.Lent > 0, Silent: m.Silent}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -66,7 +66,7 @@ type balance struct {
 	standing    unit.Watts // the part that has not been recalled
 }
 
-func (l Loan) standing() unit.Watts { return l.Lent - max(l.Recalled, l.Returned) }
+func (l Loan) unrecalled() unit.Watts { return l.Lent - max(l.Recalled, l.Returned) }
 
 func (ls *loans) lent() balance     { return ls.sum(true) }
 func (ls *loans) borrowed() balance { return ls.sum(false) }
@@ -75,7 +75,7 @@ func (ls *loans) sum(asLender bool) (b balance) {
 	for _, l := range ls.accounts {
 		if (l.Lender == ls.self) == asLender {
 			b.outstanding += l.Outstanding()
-			b.standing += l.standing()
+			b.standing += l.unrecalled()
 		}
 	}
 	return b
@@ -91,7 +91,7 @@ func (ls *loans) account(lender, borrower ID) *Loan {
 
 // trade takes in the neighbours' word, and moves budget to where it can be filled.
 func (s *Shard) trade(neighbours []Neighbour) {
-	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.orders.Epoch })
+	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.assignment.Epoch })
 	usable := s.loans.borrowed().outstanding
 	for _, n := range neighbours {
 		for _, theirs := range n.Loans {
@@ -119,7 +119,7 @@ type survey struct {
 }
 
 func (s *Shard) survey(neighbours []Neighbour) survey {
-	sum := survey{shares: s.orders.Share, fading: s.ledger.Fading, lendersShares: s.orders.Share}
+	sum := survey{shares: s.assignment.Share, fading: s.ledger.Fading, lendersShares: s.assignment.Share}
 	for _, n := range neighbours {
 		sum.shares += n.Share
 		sum.fading += n.Fading
@@ -136,14 +136,14 @@ func (s *Shard) survey(neighbours []Neighbour) survey {
 // scarce reports whether the shard's part of what is being handed over is over two thirds of
 // its spare power. Devices that come at their usual pace would then take it up too slowly.
 func (s *Shard) scarce(fleet survey) bool {
-	share := s.orders.Share
+	share := s.assignment.Share
 	moving := max(fleet.fading, fleet.silentShares)
 	part := portion(moving, share, max(share, fleet.shares-moving))
-	return 3*min(part, share.Percent(s.orders.Cover)) > 2*(s.ledger.Fillable-share)
+	return 3*min(part, share.Percent(s.assignment.Cover)) > 2*(s.ledger.Fillable-share)
 }
 
 // fading reports whether so many leases are about to end that the shard is handing over.
-func (s *Shard) fading() bool { return s.ledger.Fading > s.orders.Share.Percent(fadingPercent) }
+func (s *Shard) fading() bool { return s.ledger.Fading > s.assignment.Share.Percent(fadingPercent) }
 
 // giveBack returns what is not wanted, as far as the ceiling has shrunk. No plan
 // rests on more than was usable before this entry.
@@ -170,17 +170,17 @@ func (s *Shard) giveBack(usable unit.Watts) {
 // silent shard's devices count for nothing, since no plan would reach them.
 func (s *Shard) gap() unit.Watts {
 	if s.silent() {
-		return s.orders.Share
+		return s.assignment.Share
 	}
-	return max(0, s.orders.Share-s.ledger.Fillable)
+	return max(0, s.assignment.Share-s.ledger.Fillable)
 }
 
 // step is the least worth lending or recalling.
 func (s *Shard) step() unit.Watts {
-	if gap := s.gap(); gap == 0 || gap == s.orders.Share {
+	if gap := s.gap(); gap == 0 || gap == s.assignment.Share {
 		return 0
 	}
-	return s.orders.Share.Percent(lendStep)
+	return s.assignment.Share.Percent(lendStep)
 }
 
 // lendUnfillable lends the gap, watt by watt as the ceiling frees it.
@@ -212,7 +212,7 @@ func (s *Shard) unseen() unit.Watts {
 
 // mayLend rules out the gap that only seems so while the first devices arrive.
 func (s *Shard) mayLend() bool {
-	firstLeaseEnds := s.roster.openedAt.Add(s.orders.Terms.Lease - s.orders.Terms.CheckIn*5/4 - lendAfter)
+	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.Terms.Lease - s.assignment.Terms.CheckIn*5/4 - lendAfter)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 
@@ -258,15 +258,15 @@ func portion(amount, part, whole unit.Watts) unit.Watts {
 func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	lent := s.loans.lent()
 	wanted := lent.standing - s.gap()
-	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.standing > s.orders.Share.Percent(lendStep)
-	if wanted <= s.step() && lent.standing <= s.orders.Share {
+	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.standing > s.assignment.Share.Percent(lendStep)
+	if wanted <= s.step() && lent.standing <= s.assignment.Share {
 		return
 	}
-	transit := max(leastTransit, portion(fleet.shares.Percent(transitPercent), s.orders.Share, fleet.lendersShares))
+	transit := max(leastTransit, portion(fleet.shares.Percent(transitPercent), s.assignment.Share, fleet.lendersShares))
 	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
 
 	weight := func(l *Loan) unit.Watts {
-		if l.Lender != s.id || l.standing() == 0 {
+		if l.Lender != s.id || l.unrecalled() == 0 {
 			return 0
 		}
 		if i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower }); i >= 0 {
@@ -279,15 +279,15 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 		weights += weight(&s.loans.accounts[i])
 	}
 	// What is over a share that has shrunk must come back at once: the contract waits for it.
-	overdrawn := max(0, lent.standing-s.orders.Share)
+	overdrawn := max(0, lent.standing-s.assignment.Share)
 	for i := range s.loans.accounts {
 		l := &s.loans.accounts[i]
 		if weight(l) == 0 {
 			continue
 		}
-		awaited := l.Outstanding() - l.standing()
+		awaited := l.Outstanding() - l.unrecalled()
 		allowed := portion(max(0, transit), weight(l), weights) - awaited
-		back := min(wanted, l.standing(), max(allowed, overdrawn))
+		back := min(wanted, l.unrecalled(), max(allowed, overdrawn))
 		l.Recalled = max(l.Recalled, l.Returned) + back
 		wanted -= back
 		overdrawn = max(0, overdrawn-back)
@@ -295,14 +295,14 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 }
 
 // ownBudget is the share, less what others may be using of it.
-func (s *Shard) ownBudget() unit.Watts { return max(0, s.orders.Share-s.loans.lent().outstanding) }
+func (s *Shard) ownBudget() unit.Watts { return max(0, s.assignment.Share-s.loans.lent().outstanding) }
 
 // coverable is the most that the shard may take on for others, and its devices could fill.
 func (s *Shard) coverable() unit.Watts {
 	if s.silent() {
 		return 0
 	}
-	return max(0, min(s.orders.Share.Percent(s.orders.Cover), s.ledger.Fillable-s.orders.Share))
+	return max(0, min(s.assignment.Share.Percent(s.assignment.Cover), s.ledger.Fillable-s.assignment.Share))
 }
 
 // borrowing is how much of others' budget the shard means to fill.
@@ -317,11 +317,11 @@ func (s *Shard) appetite() unit.Watts {
 
 // needs is the least budget under whose ceiling the plans fit.
 func (s *Shard) needs() unit.Watts {
-	return (s.ledger.Ceiling.Needs(s.orders.Terms.Product)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
+	return (s.ledger.Ceiling.Needs(s.assignment.Terms.Product)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
 }
 
 func (s *Shard) shrunk() bool {
-	share, borrowed := s.orders.Share, s.loans.borrowed().outstanding
+	share, borrowed := s.assignment.Share, s.loans.borrowed().outstanding
 	return !s.forgetful() && s.loans.lent().outstanding <= share &&
-		borrowed <= share.Percent(s.orders.Cover) && s.needs() <= s.ownBudget()+borrowed
+		borrowed <= share.Percent(s.assignment.Cover) && s.needs() <= s.ownBudget()+borrowed
 }

@@ -4,7 +4,7 @@ import "prearm/protocol/checkin"
 
 // positions finds a device's place in the roster. It is a hash table with linear
 // probing, because a Go map cannot be told to fetch a key's memory ahead of time:
-// each lookup in one waited for two cache misses in turn (journal/cost-behind-the-door.md).
+// each lookup in one waited for two cache misses in turn (journal/cost-behind-the-gateway.md).
 // Members are never removed. The zero value is empty.
 type positions struct {
 	slots []slot // a power of two, and at most half in use

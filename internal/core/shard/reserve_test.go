@@ -70,7 +70,7 @@ func TestATinyRegionRefillsUnderDroop(t *testing.T) {
 		w := armed(t, seed, droop(), 40)
 		r := w.regions[0]
 		w.run(5*time.Minute, func() {
-			if r.Summary().Offered < r.orders.Share.Percent(110) {
+			if r.Summary().Offered < r.assignment.Share.Percent(110) {
 				return
 			}
 			if all++; w.deliverable(r) < 97 {
@@ -119,8 +119,8 @@ func TestTheBoundsHoldWhateverHappens(t *testing.T) {
 				case 2:
 					r.cut = !r.cut
 				case 3:
-					r.orders.Revision++
-					r.orders.Terms.Lease = 8*time.Second + w.upTo(20*time.Second).Truncate(time.Second)
+					r.assignment.Revision++
+					r.assignment.Terms.Lease = 8*time.Second + w.upTo(20*time.Second).Truncate(time.Second)
 				case 4:
 					restored, err := shard.Restore(r.Snapshot())
 					if err != nil || !bytes.Equal(restored.Snapshot(), r.Snapshot()) || fmt.Sprint(restored.Summary()) != fmt.Sprint(r.Summary()) {
@@ -161,7 +161,7 @@ func TestOthersCoverARegionThatIsCutOff(t *testing.T) {
 	w.until("the floor emptying", static.Lease, func() bool { return north.floor() == 0 })
 	cover := w.until("cover", 2*time.Minute, func() bool { return south.floor() >= 124 })
 	w.run(time.Minute)
-	if s := north.Summary(); s.Lent > north.orders.Share || !s.Silent {
+	if s := north.Summary(); s.Lent > north.assignment.Share || !s.Silent {
 		t.Errorf("north has lent %d W, and is silent: %v", s.Lent, s.Silent)
 	}
 
@@ -175,8 +175,8 @@ func TestABorrowerReturnsAtOnceWhatTwoLendersGiveTooMuch(t *testing.T) {
 		w := armed(t, 4, static, 1000)
 		r := w.regions[0]
 		// No droop line covers static plans, so until they are replaced any budget seems needed.
-		w.reorder(r, func(o *shard.Orders) { o.Terms.Product = product })
-		most := r.orders.Share.Percent(contract.DefaultCover)
+		w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = product })
+		most := r.assignment.Share.Percent(contract.DefaultCover)
 		w.commit(r, shard.Entry{Neighbours: []shard.Neighbour{
 			{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: r.id, Lent: most}}},
 			{Shard: 3, Loans: []shard.Loan{{Lender: 3, Borrower: r.id, Lent: most}}},
@@ -194,7 +194,7 @@ func TestASilentDeviceStaysInTheCeilingWithoutWordOfCalm(t *testing.T) {
 	north := w.regions[0]
 	north.cut, w.quiet = true, false
 	w.run(terms.Lease + terms.Sustain)
-	if s := north.Summary(); s.Ceiling[plan.Deepest] < north.orders.Share || s.Ceiling[plan.Deepest] > (north.orders.Share-s.Lent).Percent(contract.CeilingPercent) {
+	if s := north.Summary(); s.Ceiling[plan.Deepest] < north.assignment.Share || s.Ceiling[plan.Deepest] > (north.assignment.Share-s.Lent).Percent(contract.CeilingPercent) {
 		t.Errorf("with a response perhaps running, the ceiling is %d W and %d W are lent", s.Ceiling[plan.Deepest], s.Lent)
 	}
 	w.until("the ceiling emptying", time.Minute, func() bool { return north.Summary().Ceiling[plan.Deepest] == 0 })
@@ -228,11 +228,11 @@ func TestHomesThatLosePowerAreReplacedWithinALease(t *testing.T) {
 }
 
 func TestOrdersChange(t *testing.T) {
-	for name, change := range map[string]func(*shard.Orders){
-		"shrink by a tenth": func(o *shard.Orders) { o.Share = o.Share.Percent(90) },
-		"shrink by half":    func(o *shard.Orders) { o.Share /= 2 },
-		"grow":              func(o *shard.Orders) { o.Share = o.Share.Percent(150) },
-		"other product":     func(o *shard.Orders) { o.Terms.Product = 1 - o.Terms.Product },
+	for name, change := range map[string]func(*shard.Assignment){
+		"shrink by a tenth": func(o *shard.Assignment) { o.Share = o.Share.Percent(90) },
+		"shrink by half":    func(o *shard.Assignment) { o.Share /= 2 },
+		"grow":              func(o *shard.Assignment) { o.Share = o.Share.Percent(150) },
+		"other product":     func(o *shard.Assignment) { o.Terms.Product = 1 - o.Terms.Product },
 	} {
 		for _, terms := range []contract.Terms{static, droop()} {
 			t.Run(fmt.Sprint(terms.Product, "/", name), func(t *testing.T) {
@@ -244,7 +244,7 @@ func TestOrdersChange(t *testing.T) {
 					return !r.shrinking && r.floor() >= 100 && w.deliverable(r) <= 105
 				})
 				w.run(30 * time.Second)
-				if shallow := w.inForce(r, plan.Trigger-1); r.orders.Terms.Product == contract.Static && shallow < r.orders.Share.Percent(97) {
+				if shallow := w.inForce(r, plan.Trigger-1); r.assignment.Terms.Product == contract.Static && shallow < r.assignment.Share.Percent(97) {
 					t.Errorf("only %d W respond at the threshold", shallow)
 				}
 				t.Logf("took %v", took)
@@ -263,7 +263,7 @@ func TestARestoredShardRelearnsItsPlans(t *testing.T) {
 	if r.Shard, err = shard.Restore(backup); err != nil {
 		t.Fatal(err)
 	}
-	r.orders.Epoch++
+	r.assignment.Epoch++
 	w.failover(r, 0, true)
 	if w.run(40 * time.Second); r.floor() < 90 {
 		t.Errorf("renewing what devices hold keeps only %.1f%%", r.floor())

@@ -124,8 +124,8 @@ func (s *Shard) vet(applicants []Applicant) error {
 // so little, so they pool theirs, and one in many gets a step on the line.
 func (s *Shard) fallback(a Applicant) plan.Curve {
 	r := &s.roster
-	total := s.orders.Share.Percent(s.orders.Terms.Fallback)
-	allowance := total / unit.Watts(max(1, s.orders.Devices))
+	total := s.assignment.Share.Percent(s.assignment.Terms.Fallback)
+	allowance := total / unit.Watts(max(1, s.assignment.Devices))
 	if !a.Kind.Switched() {
 		return plan.Curve{Shape: plan.Line}.WithWatts(min(allowance, a.Rating, total-r.fallbacks))
 	}

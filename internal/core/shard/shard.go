@@ -23,8 +23,8 @@ type Shard struct {
 	index    uint64 // of the last entry applied
 	timeline timeline.Timeline
 	// age is at least the true time since the shard's first entry. It bounds a device's active time.
-	age    time.Duration
-	orders Orders
+	age        time.Duration
+	assignment Assignment
 
 	roster       roster
 	contacts     []contact // by position in the roster, as are the ledger's accounts
@@ -78,7 +78,7 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 	s.index = index
 	gap := s.advance(e)
 	s.noteCalm(e.Calm)
-	s.obey(e.Orders)
+	s.applyAssignment(e.Assignment)
 	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
 	if len(e.Neighbours) > 0 && !s.learning() {
 		s.trade(e.Neighbours)
@@ -120,40 +120,40 @@ func (s *Shard) advance(e *Entry) timeline.Gap {
 	return gap
 }
 
-// Orders returns the orders that the shard keeps to.
-func (s *Shard) Orders() Orders { return s.orders }
+// Assignment returns the assignment that the shard keeps to.
+func (s *Shard) Assignment() Assignment { return s.assignment }
 
 // Supersedes reports whether o is newer than old.
-func (o Orders) Supersedes(old Orders) bool {
+func (o Assignment) Supersedes(old Assignment) bool {
 	return o.Revision != 0 && cmp.Or(cmp.Compare(o.Epoch, old.Epoch), cmp.Compare(o.Revision, old.Revision)) > 0
 }
 
-func (s *Shard) obey(o Orders) {
-	if !o.Supersedes(s.orders) {
+func (s *Shard) applyAssignment(o Assignment) {
+	if !o.Supersedes(s.assignment) {
 		return
 	}
 	s.ledger.Allow(o.Terms)
-	if o.Epoch != s.orders.Epoch && (s.orders.Revision != 0 || s.loss != 0) {
-		s.forget(max(s.orders.Terms.Lease, o.Terms.Lease))
+	if o.Epoch != s.assignment.Epoch && (s.assignment.Revision != 0 || s.loss != 0) {
+		s.forget(max(s.assignment.Terms.Lease, o.Terms.Lease))
 	}
-	s.orders = o
+	s.assignment = o
 }
 
 // learning reports whether devices, here or in another shard, may hold plans that
 // no ledger has seen.
-func (s *Shard) learning() bool { return s.forgetful() || s.orders.Hold }
+func (s *Shard) learning() bool { return s.forgetful() || s.assignment.Hold }
 
 // forgetful reports whether this shard's own devices may.
 func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch() }
 
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
-	b := planner.Budget{Product: s.orders.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
+	b := planner.Budget{Product: s.assignment.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
 	b.Lending = s.loans.shortSince != 0
 	// A lender or a new contract that waits for the ceiling to shrink comes first.
 	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
 	b.Unseen = s.unseen()
-	b.Lent = own < s.orders.Share
+	b.Lent = own < s.assignment.Share
 	if s.learning() {
 		b.Limit = 0
 	} else if s.needs() > b.Limit && s.fewHolding() {
@@ -179,7 +179,7 @@ func (s *Shard) restoring() bool {
 func (s *Shard) Summary() Summary {
 	l := &s.ledger
 	return Summary{
-		Shard: s.id, Index: s.index, Time: s.timeline.Now, Orders: s.orders,
+		Shard: s.id, Index: s.index, Time: s.timeline.Now, Assignment: s.assignment,
 		Shrunk: s.shrunk(), Learning: s.learning(), Loss: s.loss,
 		Floor: l.Floor.Profile(), Ceiling: l.Ceiling.Profile(),
 		Planned: l.Planned.Total, Offered: l.Offered,
@@ -191,6 +191,6 @@ func (s *Shard) Summary() Summary {
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
 		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
 		Fading: l.Fading, HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
-		Reports: s.reports, Standing: s.availability.Standing,
+		Reports: s.reports, Standing: s.availability.Availability,
 	}
 }

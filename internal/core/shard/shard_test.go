@@ -131,12 +131,12 @@ func TestALateRequestDoesNotWinBackRoomThatWasGivenAway(t *testing.T) {
 		h.offer = h.Rating
 	}
 	r.homes[0].dark = true
-	w.until("others taking its room", 4*time.Minute, func() bool { return w.inForce(r, plan.Full) > r.orders.Share })
+	w.until("others taking its room", 4*time.Minute, func() bool { return w.inForce(r, plan.Full) > r.assignment.Share })
 
 	late := checkin.Request{Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Second, Holding: a.Plan.Curve}
 	for late.Number = 2; late.Number < 4; late.Number++ {
-		if _, b, _ := w.ask(late); w.inForce(r, plan.Full)+b.Plan.Curve.Watts > r.orders.Share.Percent(contract.CeilingPercent) {
-			t.Errorf("with %d W of %d in force, it was granted %v", w.inForce(r, plan.Full), r.orders.Share, b.Plan.Curve)
+		if _, b, _ := w.ask(late); w.inForce(r, plan.Full)+b.Plan.Curve.Watts > r.assignment.Share.Percent(contract.CeilingPercent) {
+			t.Errorf("with %d W of %d in force, it was granted %v", w.inForce(r, plan.Full), r.assignment.Share, b.Plan.Curve)
 		}
 	}
 }
@@ -161,8 +161,8 @@ func TestWhoIsTurnedAway(t *testing.T) {
 func TestEnrolmentIsAllOrNothing(t *testing.T) {
 	w := newWorld(t, 1, static, 1000)
 	r := w.regions[0]
-	if s := r.Summary(); s.Fallbacks > r.orders.Share/10 || s.Fallbacks < r.orders.Share/11 {
-		t.Errorf("fallbacks add up to %d W of %d W", s.Fallbacks, r.orders.Share)
+	if s := r.Summary(); s.Fallbacks > r.assignment.Share/10 || s.Fallbacks < r.assignment.Share/11 {
+		t.Errorf("fallbacks add up to %d W of %d W", s.Fallbacks, r.assignment.Share)
 	}
 	old := r.homes[7].Member
 	if out := w.commit(r, shard.Entry{Enroll: []shard.Applicant{old.Applicant}}); out.Err != nil || out.Enrolled[0] != old {
@@ -178,9 +178,9 @@ func TestEnrolmentIsAllOrNothing(t *testing.T) {
 
 func TestAnEntryFromAnotherTermChangesNothing(t *testing.T) {
 	s := shard.New(1)
-	e := shard.Entry{Stamp: ledger.Stamp{Term: 1}, Orders: shard.Orders{Revision: 1}}
-	if out := s.Apply(1, 2, &e, true); !errors.Is(out.Err, shard.ErrDeposed) || s.Orders().Revision != 0 {
-		t.Errorf("got %v, and orders %+v", out.Err, s.Orders())
+	e := shard.Entry{Stamp: ledger.Stamp{Term: 1}, Assignment: shard.Assignment{Revision: 1}}
+	if out := s.Apply(1, 2, &e, true); !errors.Is(out.Err, shard.ErrDeposed) || s.Assignment().Revision != 0 {
+		t.Errorf("got %v, and the assignment %+v", out.Err, s.Assignment())
 	}
 }
 
@@ -203,7 +203,7 @@ func FuzzCheckIn(f *testing.F) {
 func FuzzDecode(f *testing.F) {
 	w := newWorld(f, 1, static, 3)
 	f.Add(w.regions[0].Snapshot())
-	f.Add((&shard.Entry{Orders: w.regions[0].orders, Neighbours: []shard.Neighbour{{Loans: []shard.Loan{{Lent: 1}}}}}).Append(nil))
+	f.Add((&shard.Entry{Assignment: w.regions[0].assignment, Neighbours: []shard.Neighbour{{Loans: []shard.Loan{{Lent: 1}}}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, err := shard.DecodeEntry(data); err == nil {
 			if again, err := shard.DecodeEntry(e.Append(nil)); err != nil || !cmp.Equal(e, again) {

@@ -19,7 +19,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetFading, s.loans.scarce, s.loans.recalling)
-	b = wire.List(appendOrders(b, s.orders), s.loans.accounts, appendLoan)
+	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
 	b = wire.List(b, s.suspects, wire.Uint)
@@ -40,7 +40,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.calm.read(&r)
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetFading, &s.loans.scarce, &s.loans.recalling)
-	s.orders, s.loans.accounts = readOrders(&r), wire.ReadList(&r, readLoan)
+	s.assignment, s.loans.accounts = readAssignment(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {
 		s.roster.add(readMember(&r))

@@ -1,9 +1,10 @@
 package shard_test
 
 import (
-	"prearm/api/topology"
 	"testing"
 	"time"
+
+	"prearm/api/topology"
 
 	"github.com/cespare/xxhash/v2"
 )

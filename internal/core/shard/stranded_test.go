@@ -14,7 +14,7 @@ func TestPlansMakeWayForResponsesThatNeverEnd(t *testing.T) {
 	w := armed(t, 1, static, 400)
 	w.drift = 0
 	r := w.regions[0]
-	share := r.orders.Share.Percent(85)
+	share := r.assignment.Share.Percent(85)
 	var lies []func()
 	var held unit.Watts
 	for position := 0; held < share.Percent(6); position++ {
@@ -32,7 +32,7 @@ func TestPlansMakeWayForResponsesThatNeverEnd(t *testing.T) {
 	}
 	w.run(time.Minute, lies...)
 
-	w.reorder(r, func(o *shard.Orders) { o.Share = share })
+	w.reorder(r, func(o *shard.Assignment) { o.Share = share })
 	least := r.floor()
 	w.run(static.Lease, append(lies, func() { least = min(least, r.floor()) })...)
 	if s := r.Summary(); !s.Shrunk {

@@ -27,10 +27,10 @@ func Place(name string, shards []ID) checkin.DeviceID {
 	return checkin.DeviceID(home)<<48 | checkin.DeviceID(binary.BigEndian.Uint64(sum[:])>>16)
 }
 
-// Orders are what the fleet group asks of a shard. The shard keeps to the last
+// Assignment are what the fleet group asks of a shard. The shard keeps to the last
 // ones it committed, so it works on while the fleet group is away.
-type Orders struct {
-	// Revision rises, from 1, with every change; older orders are ignored.
+type Assignment struct {
+	// Revision rises, from 1, with every change; an older assignment is ignored.
 	Revision uint64
 	// Epoch rises after a restore or an accepted loss. The shard then forgets
 	// its loans, and raises no share until it has relearned its plans.
@@ -90,11 +90,11 @@ type Profile = [plan.Deepest + 1]unit.Watts
 
 // A Summary is a shard's totals as of one committed entry.
 type Summary struct {
-	Shard  ID
-	Index  uint64
-	Time   unit.UTC
-	Orders Orders
-	// Shrunk says that the ceiling and the loans fit within Orders, so that
+	Shard      ID
+	Index      uint64
+	Time       unit.UTC
+	Assignment Assignment
+	// Shrunk says that the ceiling and the loans fit within the Assignment, so that
 	// whatever they took from this shard may be given to another.
 	Shrunk bool
 	// Learning says that the shard raises no share, after a restore or an accepted loss.
@@ -138,7 +138,7 @@ type Summary struct {
 	// Silent says that hardly any of them has been heard for most of a check-in period.
 	Silent bool
 
-	Standing Standing
+	Standing Availability
 }
 
 // A Loan is the running account of budget between two shards. Its totals only

@@ -38,12 +38,12 @@ type world struct {
 
 type region struct {
 	*shard.Shard
-	id     shard.ID
-	orders shard.Orders
-	homes  []*home
-	cut    bool
-	inbox  []packet
-	// shrinking excuses a ceiling that is over new, smaller orders until it has shrunk.
+	id         shard.ID
+	assignment shard.Assignment
+	homes      []*home
+	cut        bool
+	inbox      []packet
+	// shrinking excuses a ceiling that is over a new, smaller assignment until it has shrunk.
 	shrinking bool
 
 	index, term uint64
@@ -93,7 +93,7 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 	for n, size := range sizes {
 		id := shard.ID(n + 1)
 		r := &region{Shard: shard.New(id), id: id, term: 1}
-		r.orders = shard.Orders{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Cover: contract.DefaultCover, Devices: size}
+		r.assignment = shard.Assignment{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Cover: contract.DefaultCover, Devices: size}
 		for i := range r.clocks {
 			r.clocks[i] = w.newClock()
 		}
@@ -150,7 +150,7 @@ func (w *world) stamped(r *region, e shard.Entry) shard.Entry {
 	for _, c := range r.clocks {
 		e.Stamp.Heard = append(e.Stamp.Heard, c.read(w.now-w.upTo(200*time.Millisecond)))
 	}
-	e.Time, e.Orders = unit.UTC(1_800_000_000_000).Add(w.now), r.orders
+	e.Time, e.Assignment = unit.UTC(1_800_000_000_000).Add(w.now), r.assignment
 	if w.quiet {
 		e.Calm = ledger.Calm{Age: 2 * time.Second, For: plan.QuietAfter}
 	}
@@ -320,7 +320,7 @@ func (w *world) deliverable(r *region) float64 {
 	for _, h := range r.homes {
 		sum += min(h.curve(w.now).Watts, h.offer)
 	}
-	return 100 * float64(sum) / float64(r.orders.Share)
+	return 100 * float64(sum) / float64(r.assignment.Share)
 }
 
 func (w *world) audit(r *region) {
@@ -351,8 +351,8 @@ func (w *world) audit(r *region) {
 	if s.Floor[level] > leased+rounding || truth > s.Ceiling[level]+rounding && !s.Learning {
 		w.t.Fatalf("%v, region %d, level %d: floor %d, leased %d, in force %d, ceiling %d", w.now, r.id, level, s.Floor[level], leased, truth, s.Ceiling[level])
 	}
-	limit := plan.Curve{Watts: (r.orders.Share - s.Lent + s.Borrowed).Percent(contract.CeilingPercent)}
-	if r.orders.Terms.Product == contract.Droop {
+	limit := plan.Curve{Watts: (r.assignment.Share - s.Lent + s.Borrowed).Percent(contract.CeilingPercent)}
+	if r.assignment.Terms.Product == contract.Droop {
 		limit.Shape = plan.Line
 	}
 	if most := limit.At(level.Frequency()); truth > most+rounding && !r.shrinking {
@@ -366,17 +366,17 @@ func (w *world) auditFleet() {
 		if r.shrinking {
 			return
 		}
-		inForce, sold = inForce+w.inForce(r, plan.Full), sold+r.orders.Share
+		inForce, sold = inForce+w.inForce(r, plan.Full), sold+r.assignment.Share
 	}
 	if inForce > sold.Percent(contract.CeilingPercent) {
 		w.t.Fatalf("%v: %d W in force against a contract of %d W", w.now, inForce, sold)
 	}
 }
 
-// reorder gives a region new orders, which its plans may take a while to fit.
-func (w *world) reorder(r *region, change func(*shard.Orders)) {
-	change(&r.orders)
-	r.orders.Revision++
+// reorder gives a region a new assignment, which its plans may take a while to fit.
+func (w *world) reorder(r *region, change func(*shard.Assignment)) {
+	change(&r.assignment)
+	r.assignment.Revision++
 	r.shrinking = true
 }
 
@@ -393,5 +393,5 @@ func (w *world) until(what string, limit time.Duration, done func() bool) time.D
 }
 
 func (r *region) floor() float64 {
-	return 100 * float64(r.Summary().Floor[plan.Deepest]) / float64(r.orders.Share)
+	return 100 * float64(r.Summary().Floor[plan.Deepest]) / float64(r.assignment.Share)
 }

@@ -1,11 +1,11 @@
 // Package storm is the cluster's whole policy for a crowd of check-ins: when a
-// door forwards, when a leader commits, how long a device waits for a reply, and
-// which resends a door serves. The device's half is in device/retry.go.
+// gateway forwards, when a leader commits, how long a device waits for a reply, and
+// which resends a gateway serves. The device's half is in device/retry.go.
 //
 // Nobody tells it how fast a node is. Batches grow when a node is
 // slow, which makes it cheaper for each request. And a resend that comes too
-// soon costs little: the door that has the request merges it, and the others defer
-// to that door. journal/resends.md has the measurements.
+// soon costs little: the gateway that has the request merges it, and the others defer
+// to that gateway. journal/resends.md has the measurements.
 package storm
 
 import (
@@ -16,14 +16,14 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Doors forward at the same moments of cluster time, so that one entry serves them
+// Gateways forward at the same moments of cluster time, so that one entry serves them
 // all: each costs the five replicas some 2 ms of CPU, however little it holds.
 const (
 	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' beat.
 	UrgentInterval = 40 * time.Millisecond
 	// Span is how long a storm lasts after its latest report.
 	Span = 2 * time.Second
-	// GatherWait is how long a leader waits for the other doors' batches.
+	// GatherWait is how long a leader waits for the other gateways' batches.
 	GatherWait = 3 * time.Millisecond
 
 	// MaxBatch is the most requests in one call to a shard, and MaxEntry the size in
@@ -32,7 +32,7 @@ const (
 	MaxEntry = 4 << 20
 )
 
-// ForwardDelay returns how much longer a door holds a batch, which it began to hold age ago.
+// ForwardDelay returns how much longer a gateway holds a batch, which it began to hold age ago.
 func ForwardDelay(now unit.UTC, age, beat time.Duration, urgent bool) time.Duration {
 	interval := beat
 	if urgent {
@@ -46,19 +46,19 @@ func ForwardDelay(now unit.UTC, age, beat time.Duration, urgent bool) time.Durat
 }
 
 // CommitDelay returns how long a leader rests after a commit that took so long.
-// After a slow one, the doors just answered are worth waiting for: a batch that
+// After a slow one, the gateways just answered are worth waiting for: a batch that
 // missed the next entry would wait out two.
 func CommitDelay(took time.Duration) time.Duration {
-	return max(UrgentInterval/2-took, min(took/8, shard.Beat))
+	return max(UrgentInterval/2-took, min(took/8, shard.CommitInterval))
 }
 
-// Abandons reports whether a door drops a batch that has waited so long, for a
+// Abandons reports whether a gateway drops a batch that has waited so long, for a
 // shard whose last answer took so long. Under any overload, what is served is then still wanted.
 func Abandons(waited, took time.Duration) bool {
 	return waited >= plan.RequestLife/3+took
 }
 
-// A device's first wait for a reply. A shorter one finds a dead door or a lost packet
+// A device's first wait for a reply. A shorter one finds a dead gateway or a lost packet
 // sooner. But even a merged copy is a packet, so the wait grows with a node's crowd:
 // by the time for a device's four packets, and by work that the cores share.
 const (
@@ -68,11 +68,11 @@ const (
 	packetsDelay = 4 * time.Microsecond
 	workDelay    = 10 * time.Microsecond
 	// tunnelSlowing is how much longer packets take through a TUN or TAP interface.
-	// They then queue before the door, where it cannot time them.
+	// They then queue before the gateway, where it cannot time them.
 	tunnelSlowing = 3
 )
 
-// A Node is what a door can see of its own machine and load.
+// A Node is what a gateway can see of its own machine and load.
 type Node struct {
 	Devices, Cores int
 	Tunnelled      bool
@@ -92,18 +92,18 @@ func (n Node) ResendDelay(waited time.Duration) time.Duration {
 }
 
 const (
-	// lateWait is the wait at a door beyond which a resend is more likely due to a
-	// queue than to a loss. Doors are alike, so each judges the others by itself.
+	// lateWait is the wait at a gateway beyond which a resend is more likely due to a
+	// queue than to a loss. Gateways are alike, so each judges the others by itself.
 	lateWait = 250 * time.Millisecond
-	// lastDeferred is the last attempt that is deferred. A door may seem well to
+	// lastDeferred is the last attempt that is deferred. A gateway may seem well to
 	// its peers, and yet not serve a device.
 	lastDeferred = 6
 	// CrossingWait is how long after a reply a copy of its request is taken to have crossed it on the way.
 	CrossingWait = 250 * time.Millisecond
 )
 
-// Defers reports whether a door leaves a request to the door that was asked first,
-// if that is another and is up. The door's own oldest request has waited so long.
+// Defers reports whether a gateway leaves a request to the gateway that was asked first,
+// if that is another and is up. The gateway's own oldest request has waited so long.
 func Defers(attempt uint8, waited time.Duration) bool {
 	return attempt > 0 && attempt <= lastDeferred && waited > lateWait
 }

@@ -12,10 +12,10 @@ import (
 
 func TestHowTheConstantsRelate(t *testing.T) {
 	for why, holds := range map[string]bool{
-		"a beat of calm is also one of a storm":                  shard.Beat%UrgentInterval == 0,
+		"a beat of calm is also one of a storm":                  shard.CommitInterval%UrgentInterval == 0,
 		"a leader is ready for each beat of a storm":             GatherWait+CommitDelay(0) < UrgentInterval,
-		"a door that keeps its beat is not late":                 !Defers(1, 3*UrgentInterval),
-		"a door is late before the first resends reach it":       Defers(1, MinResendDelay),
+		"a gateway that keeps its beat is not late":              !Defers(1, 3*UrgentInterval),
+		"a gateway is late before the first resends reach it":    Defers(1, MinResendDelay),
 		"a resend after a lost reply is not taken to cross it":   CrossingWait < MinResendDelay,
 		"a storm outlasts an acknowledgement's first resends":    Span >= 4*MinResendDelay,
 		"a request is resent at least twice in its life":         2*maxResendDelay < plan.RequestLife,
@@ -29,22 +29,22 @@ func TestHowTheConstantsRelate(t *testing.T) {
 	}
 }
 
-func TestDoorsForwardTogether(t *testing.T) {
+func TestGatewaysForwardTogether(t *testing.T) {
 	const ms = time.Millisecond
-	beat := unit.UTC(0).Add(1000 * shard.Beat)
+	beat := unit.UTC(0).Add(1000 * shard.CommitInterval)
 	for _, c := range []struct {
 		after, age time.Duration
 		urgent     bool
 		want       time.Duration
 	}{
-		{10 * ms, 0, false, shard.Beat - 10*ms},
+		{10 * ms, 0, false, shard.CommitInterval - 10*ms},
 		{10 * ms, 0, true, UrgentInterval - 10*ms},
 		{10 * ms, 10 * ms, true, UrgentInterval - 10*ms},
 		{10 * ms, 11 * ms, true, 0}, // it missed the beat
 		{UrgentInterval, 5 * ms, true, 0},
-		{UrgentInterval, 5 * ms, false, shard.Beat - UrgentInterval},
+		{UrgentInterval, 5 * ms, false, shard.CommitInterval - UrgentInterval},
 	} {
-		if got := ForwardDelay(beat.Add(c.after), c.age, shard.Beat, c.urgent); got != c.want {
+		if got := ForwardDelay(beat.Add(c.after), c.age, shard.CommitInterval, c.urgent); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -57,7 +57,7 @@ func TestTheResendDelayFollowsTheCrowdAndTheQueue(t *testing.T) {
 		waited, want time.Duration
 	}{
 		{Node{0, 1, false}, 0, MinResendDelay},
-		{Node{0, 1, false}, shard.Beat, MinResendDelay},
+		{Node{0, 1, false}, shard.CommitInterval, MinResendDelay},
 		{Node{48_000, 4, false}, 0, 312 * ms},
 		{Node{48_000, 1, false}, 0, 672 * ms},
 		{Node{48_000, 4, true}, 0, 696 * ms},

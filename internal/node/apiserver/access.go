@@ -23,7 +23,7 @@ func (s *Server) accessRoutes() {
 		})
 	serve(s, route{role: fleet.Administer, pattern: "GET /v1/tokens", id: "list-tokens", summary: "List the tokens"},
 		func(context.Context, *struct{}) (*body[[]api.Token], error) {
-			return reply(each(s.cfg.Charter().Tokens, tokenOf), nil)
+			return reply(each(s.cfg.FleetConfig().Tokens, tokenOf), nil)
 		})
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/tokens", id: "create-token", summary: "Make a token"}, s.createToken)
 	serve(s, route{role: fleet.Administer, pattern: "DELETE /v1/tokens/{name}", id: "revoke-token", summary: "End a token"}, s.revokeToken)
@@ -61,7 +61,7 @@ func (s *Server) resetTokens(ctx context.Context, _ *struct{}) (*body[api.Token]
 	return reply(shown, s.do(ctx, fleet.Command{ResetTokens: &token}))
 }
 
-// newToken returns a token as the charter keeps it, and as its maker is shown it.
+// newToken returns a token as the fleet config keeps it, and as its maker is shown it.
 func (s *Server) newToken(name string, role fleet.Role, life time.Duration) (kept fleet.Token, shown api.Token) {
 	secret := NewSecret()
 	kept = fleet.NewToken(name, role, secret, s.now())
@@ -88,7 +88,7 @@ func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w warnings) {
 func (m sheet) access(s *Server) {
 	m.counter("api_unauthorized_total", "Requests refused for a missing, unknown, expired or weak token.", s.unauthorized.Load())
 	now := s.now()
-	for _, t := range s.cfg.Charter().Tokens {
+	for _, t := range s.cfg.FleetConfig().Tokens {
 		m.flag("token_ends_soon", "Whether a token is near its expiry, or past it.", t.EndsSoon(now), "token", t.Name, "role", t.Role.String())
 	}
 }

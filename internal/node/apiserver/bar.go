@@ -19,7 +19,7 @@ func (s *Server) barRoutes() {
 		})
 }
 
-func barWarnings(c *fleet.Charter) (w warnings) {
+func barWarnings(c *fleet.Config) (w warnings) {
 	if len(c.Barred) > 0 {
 		w.add("barred_devices", api.Notice, "", "Once the bug is mended, run prearm device unbar for each.",
 			"Barred devices get no plan and save no report: %v.", c.Barred)

@@ -35,7 +35,7 @@ type callerKey struct{}
 // caller returns who made the request.
 func caller(ctx context.Context) principal { return ctx.Value(callerKey{}).(principal) }
 
-// authorize looks only at this node's charter, so that it needs no quorum. A
+// authorize looks only at this node's fleet config, so that it needs no quorum. A
 // caller who has both a token and the authority is known by the token, where that is enough.
 func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.StatusError) {
 	secret, hasToken := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
@@ -43,11 +43,11 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	if !hasToken && !isAuthority {
 		return principal{}, huma.Error401Unauthorized("no token: send one as Authorization: Bearer TOKEN")
 	}
-	charter := s.cfg.Charter()
-	if charter == nil {
+	config := s.cfg.FleetConfig()
+	if config == nil {
 		return principal{}, huma.Error503ServiceUnavailable("this node's disk is empty, and it has yet to hear from the others: ask another")
 	}
-	token, refusal := charter.Authorize(fleet.HashSecret(secret), need, s.now())
+	token, refusal := config.Authorize(fleet.HashSecret(secret), need, s.now())
 	switch {
 	case refusal == nil:
 		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
@@ -71,14 +71,14 @@ func (s *Server) do(ctx context.Context, c fleet.Command) error {
 // unless that is this node. The leader takes no other node's word that a caller
 // holds the authority, or one stolen node could do all that the authority can.
 func (s *Server) redirectToLeader(ctx context.Context, w http.ResponseWriter, r *http.Request) (redirected bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patientHearing)
+	ctx, cancel := context.WithTimeout(ctx, longSummaryTimeout)
 	defer cancel()
 	for s.cfg.Fleet.Leader() == topology.Nobody {
 		if !clock.Sleep(ctx, leaderPollInterval) {
 			return false, errors.New("the fleet group has no leader")
 		}
 	}
-	leader, known := s.cfg.Charter().Topology.Node(s.cfg.Fleet.Leader())
+	leader, known := s.cfg.FleetConfig().Topology.Node(s.cfg.Fleet.Leader())
 	if !known || leader.ID == s.cfg.Self {
 		return false, nil
 	}

@@ -23,8 +23,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// hearing is how long a reading of capacity waits for a shard that has no leader or no majority.
-const hearing = shard.SlowBeat + 400*time.Millisecond
+// summaryTimeout is how long a reading of capacity waits for a shard that has no leader or no majority.
+const summaryTimeout = shard.CalmCommitInterval + 400*time.Millisecond
 
 func (s *Server) capacityRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/capacity", id: "get-capacity", summary: "Read the reserve now"},
@@ -70,8 +70,8 @@ func (s *Server) read(ctx context.Context, t topology.Topology, patience time.Du
 // capacity reports no floor but those that it reads itself (promise 2).
 func (s *Server) capacity(ctx context.Context) api.Capacity {
 	began := s.now()
-	readings := s.read(ctx, s.cfg.Charter().Topology, hearing)
-	c := assess(s.cfg.Charter(), readings, began)
+	readings := s.read(ctx, s.cfg.FleetConfig().Topology, summaryTimeout)
+	c := assess(s.cfg.FleetConfig(), readings, began)
 	c.Node = int(s.cfg.Self)
 	return c
 }
@@ -106,12 +106,12 @@ func (s *Server) stream(h huma.Context) {
 	}
 }
 
-func assess(charter *fleet.Charter, readings []reading, now unit.UTC) api.Capacity {
-	rollout := charter.Rollout
-	c := api.Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(charter, readings)}
-	c.Fleet = reserve(charter, readings, now, func(string) bool { return true }, c.Loans)
-	for _, name := range charter.Regions() {
-		region := api.Region{Name: name, Reserve: reserve(charter, readings, now, func(r string) bool { return r == name }, c.Loans)}
+func assess(config *fleet.Config, readings []reading, now unit.UTC) api.Capacity {
+	rollout := config.Rollout
+	c := api.Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(config, readings)}
+	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
+	for _, name := range config.Regions() {
+		region := api.Region{Name: name, Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
 		// A new epoch forgets the loans, while plans that rest on them are still in force (promise 5).
 		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
 			region.Borrowed = max(region.Borrowed, rollout.BorrowLimit(name))
@@ -126,10 +126,10 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) api.Capaci
 		var own api.Reserve
 		addReading(&own, r, now)
 		c.Shards = append(c.Shards, api.ShardReading{
-			ID: r.Shard, Region: r.region, Heard: r.heard, Learning: r.Learning, Ordered: charter.Orders(r.Shard).Share,
+			ID: r.Shard, Region: r.region, Heard: r.heard, Learning: r.Learning, Ordered: config.Assignment(r.Shard).Share,
 			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
 		})
-		if c.Change != nil && (!r.heard || !charter.Shrunk(&r.Summary)) {
+		if c.Change != nil && (!r.heard || !config.Shrunk(&r.Summary)) {
 			c.Change.Waiting = append(c.Change.Waiting, r.Shard)
 		}
 	}
@@ -138,10 +138,10 @@ func assess(charter *fleet.Charter, readings []reading, now unit.UTC) api.Capaci
 }
 
 // reserve sums the regions that are in.
-func reserve(charter *fleet.Charter, readings []reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
+func reserve(config *fleet.Config, readings []reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
 	sum := api.Reserve{ArmedCurve: make([]unit.Watts, plan.Deepest+1), CeilingCurve: make([]unit.Watts, plan.Deepest+1)}
-	for _, name := range charter.Regions() {
-		if rollout := &charter.Rollout; in(name) {
+	for _, name := range config.Regions() {
+		if rollout := &config.Rollout; in(name) {
 			sum.Share += rollout.Due.Shares[name]
 			sum.Ordered += rollout.Ordered.Shares[name]
 			sum.ShareLimit += rollout.Limit[name]
@@ -210,11 +210,11 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 // published at the most that either side, heard or not, is known to think it.
 // But lenders may offer more than a region may take, and it never uses the
 // excess, so their word counts only up to its limit.
-func loans(charter *fleet.Charter, readings []reading) []api.Loan {
+func loans(config *fleet.Config, readings []reading) []api.Loan {
 	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
 	publish := func(loan shard.Loan, watts unit.Watts) {
-		lender, _ := charter.Topology.RegionOf(loan.Lender)
-		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
+		lender, _ := config.Topology.RegionOf(loan.Lender)
+		borrower, _ := config.Topology.RegionOf(loan.Borrower)
 		if watts > 0 && lender.Name != borrower.Name {
 			regions[api.Loan{Lender: lender.Name, Borrower: borrower.Name}] += watts
 			borrowed[borrower.Name] += watts
@@ -233,8 +233,8 @@ func loans(charter *fleet.Charter, readings []reading) []api.Loan {
 		}
 	}
 	for _, loan := range offered {
-		borrower, _ := charter.Topology.RegionOf(loan.Borrower)
-		room := charter.Rollout.BorrowLimit(borrower.Name) - borrowed[borrower.Name]
+		borrower, _ := config.Topology.RegionOf(loan.Borrower)
+		room := config.Rollout.BorrowLimit(borrower.Name) - borrowed[borrower.Name]
 		publish(loan, min(room, loan.Outstanding()-taken[[2]shard.ID{loan.Lender, loan.Borrower}]))
 	}
 	sorted := slices.SortedFunc(maps.Keys(regions), func(a, b api.Loan) int {

@@ -13,10 +13,10 @@ import (
 )
 
 func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
-	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
 		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}},
 	}}}
-	charter.Rollout.Limit = map[string]unit.Watts{"north": 1000}
+	config.Rollout.Limit = map[string]unit.Watts{"north": 1000}
 	readings := []reading{
 		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{plan.Deepest: 500}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 1, Lent: 70}, {Lender: 2, Borrower: 1, Lent: 9},
@@ -28,7 +28,7 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 			{Lender: 3, Borrower: 1, Lent: 100, Returned: 20}, {Lender: 3, Borrower: 2, Lent: 30, Returned: 30},
 		}}},
 	}
-	c := assess(charter, readings, 1)
+	c := assess(config, readings, 1)
 	north, coast := c.Regions[0], c.Regions[1]
 	if !slices.Equal(c.Loans, []api.Loan{{Lender: "coast", Borrower: "north", Watts: 110}}) || north.Borrowed != 110 || north.Lent != 0 || coast.Lent != 110 {
 		t.Errorf("loans = %v; north is %+v", c.Loans, north)
@@ -39,10 +39,10 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 }
 
 func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
-	charter := &fleet.Charter{Topology: topology.Topology{Regions: []topology.Region{
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{
 		{Name: "north", Shards: []shard.ID{1, 2}}, {Name: "coast", Shards: []shard.ID{3}}, {Name: "east", Shards: []shard.ID{4}},
 	}}}
-	charter.Rollout.Limit = map[string]unit.Watts{"coast": 400}
+	config.Rollout.Limit = map[string]unit.Watts{"coast": 400}
 	for name, c := range map[string]struct {
 		coast []shard.Loan
 		want  []api.Loan
@@ -61,7 +61,7 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 			[]api.Loan{{Lender: "north", Borrower: "coast", Watts: 120}},
 		},
 	} {
-		got := assess(charter, []reading{
+		got := assess(config, []reading{
 			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 3, Loans: c.coast}},

@@ -33,8 +33,8 @@ func (s *Server) clusterRoutes() {
 // ready reports whether every seat of this node has a leader and has caught up,
 // which is when a rolling upgrade may go on to the next node.
 func (s *Server) ready(ctx context.Context) bool {
-	charter := s.cfg.Charter()
-	if charter == nil || s.cfg.Clocks().Cluster == 0 {
+	config := s.cfg.FleetConfig()
+	if config == nil || s.cfg.Clocks().Cluster == 0 {
 		return false
 	}
 	for _, g := range s.cluster(ctx).Groups {
@@ -46,34 +46,34 @@ func (s *Server) ready(ctx context.Context) bool {
 }
 
 func (s *Server) cluster(ctx context.Context) api.Cluster {
-	ctx, cancel := context.WithTimeout(ctx, hearing)
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	statuses := s.cfg.Survey(ctx)
-	charter := s.cfg.Charter()
+	config := s.cfg.FleetConfig()
 	c := api.Cluster{
-		Name: charter.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
-		Epoch: charter.Epoch, KeyEpoch: charter.Keys.Epoch, CanLose: topology.Voters - majority,
+		Name: config.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
+		Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch, CanLose: topology.Voters - majority,
 	}
-	for _, n := range charter.Topology.Members() {
+	for _, n := range config.Topology.Members() {
 		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, api.Node{
-			ID: int(n.ID), Name: n.Name, API: n.API, Door: n.Door, Zone: n.Zone,
+			ID: int(n.ID), Name: n.Name, API: n.API, Gateway: n.Gateway, Zone: n.Zone,
 			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, ClockAhead: wallAhead(status.Clocks),
 		})
 	}
-	for id := range charter.Topology.Groups {
-		g := describeGroup(charter.Topology, topology.GroupID(id), statuses)
+	for id := range config.Topology.Groups {
+		g := describeGroup(config.Topology, topology.GroupID(id), statuses)
 		c.Groups = append(c.Groups, g)
 		c.CanLose = min(c.CanLose, g.CaughtUp()-majority)
 	}
 	for i, n := range c.Nodes {
 		c.Nodes[i].RestartWaitsFor = restartWaitsFor(&c, n.ID)
 	}
-	c.Zones = describeZones(&c, charter.Topology.Zones())
+	c.Zones = describeZones(&c, config.Topology.Zones())
 	c.Warnings = clusterWarnings(&c)
-	c.Warnings = append(c.Warnings, directoryWarnings(charter)...)
-	c.Warnings = append(c.Warnings, barWarnings(charter)...)
-	c.Warnings = append(c.Warnings, tokenWarnings(charter.Tokens, s.now())...)
+	c.Warnings = append(c.Warnings, directoryWarnings(config)...)
+	c.Warnings = append(c.Warnings, barWarnings(config)...)
+	c.Warnings = append(c.Warnings, tokenWarnings(config.Tokens, s.now())...)
 	return c
 }
 

@@ -15,8 +15,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// patientHearing lets a shard get through an election.
-const patientHearing = 3 * time.Second
+// longSummaryTimeout lets a shard get through an election.
+const longSummaryTimeout = 3 * time.Second
 
 func (s *Server) contractRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
@@ -28,12 +28,12 @@ func (s *Server) contractRoutes() {
 }
 
 func (s *Server) contractStatus() api.ContractStatus {
-	charter := s.cfg.Charter()
+	config := s.cfg.FleetConfig()
 	status := api.ContractStatus{
-		Contract: contractOf(charter.Schedule.Standing), Ordered: contractOf(charter.Rollout.Ordered),
-		Revision: charter.Rollout.Revision, Changing: charter.Rollout.Shrinking,
+		Contract: contractOf(config.Schedule.Standing), Ordered: contractOf(config.Rollout.Ordered),
+		Revision: config.Rollout.Revision, Changing: config.Rollout.Shrinking,
 	}
-	status.Contract.Blocks = each(charter.Schedule.Blocks, func(b contract.Block) api.Block {
+	status.Contract.Blocks = each(config.Schedule.Blocks, func(b contract.Block) api.Block {
 		return api.Block{From: b.From.Time(), To: b.To.Time(), Product: &b.Product, Shares: b.Shares}
 	})
 	return status
@@ -42,7 +42,7 @@ func (s *Server) contractStatus() api.ContractStatus {
 func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
 	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
 		given := scheduleOf(in.Body, old)
-		if err := given.Check(s.cfg.Charter().Regions()); err != nil {
+		if err := given.Check(s.cfg.FleetConfig().Regions()); err != nil {
 			return given, invalid("%v", err)
 		}
 		old.Standing = given.Standing
@@ -68,24 +68,24 @@ func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.Cont
 	})
 }
 
-// amend commits an edit of the schedule. If the charter has changed meanwhile it
+// amend commits an edit of the schedule. If the fleet config has changed meanwhile it
 // edits the new one, so that two operators cannot undo each other's blocks.
 func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
 	for {
-		charter, now := s.cfg.Charter(), s.earliestNow(ctx)
+		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
 		ended := func(b contract.Block) bool { return b.To <= now }
-		schedule, err := edit(charter.Schedule.Without(ended))
+		schedule, err := edit(config.Schedule.Without(ended))
 		if err != nil {
 			return nil, err
 		}
 		schedule = schedule.Without(ended)
-		if err := schedule.Check(charter.Regions()); err != nil {
+		if err := schedule.Check(config.Regions()); err != nil {
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}
-		if err := s.checkFallbacks(ctx, charter, schedule); err != nil {
+		if err := s.checkFallbacks(ctx, config, schedule); err != nil {
 			return nil, err
 		}
-		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: charter.Version})
+		err = s.do(ctx, fleet.Command{Amend: &schedule, IfVersion: config.Version})
 		if refusal, ok := errors.AsType[*fleet.Refusal](err); !ok || refusal.Ground != fleet.Conflict {
 			return reply(s.contractStatus(), err)
 		}
@@ -94,9 +94,9 @@ func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contra
 
 // checkFallbacks makes do with old summaries, since a contract must be able to
 // shrink while a shard is away, and a shard that is away enrols nobody.
-func (s *Server) checkFallbacks(ctx context.Context, charter *fleet.Charter, schedule contract.Schedule) error {
-	readings := s.read(ctx, charter.Topology, patientHearing)
-	for _, region := range charter.Topology.Regions {
+func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
+	readings := s.read(ctx, config.Topology, longSummaryTimeout)
+	for _, region := range config.Topology.Regions {
 		var fallbacks unit.Watts
 		toCome := region.Devices
 		for _, r := range readings {

@@ -44,7 +44,7 @@ func (p DevicePath) id() (id checkin.DeviceID) {
 }
 
 func (s *Server) device(ctx context.Context, id checkin.DeviceID) (api.Device, error) {
-	region, ok := s.cfg.Charter().Topology.RegionOf(id.Shard())
+	region, ok := s.cfg.FleetConfig().Topology.RegionOf(id.Shard())
 	if !ok {
 		return api.Device{}, shard.ErrNotEnrolled
 	}
@@ -99,12 +99,12 @@ type deviceQuery struct {
 const cursorFormat = "%d-%d" // a shard, and a position in its roster
 
 func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.DevicePage], error) {
-	charter := s.cfg.Charter()
-	regions := charter.Topology.Regions
+	config := s.cfg.FleetConfig()
+	regions := config.Topology.Regions
 	if in.Region != "" {
-		region, ok := charter.Topology.Region(in.Region)
+		region, ok := config.Topology.Region(in.Region)
 		if !ok {
-			return nil, invalid("unknown region %q: use one of %v", in.Region, charter.Regions())
+			return nil, invalid("unknown region %q: use one of %v", in.Region, config.Regions())
 		}
 		regions = []topology.Region{region}
 	}

@@ -46,28 +46,28 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.En
 	if err != nil {
 		return nil, err
 	}
-	charter := s.cfg.Charter()
-	listed, err := charter.Keys.OpenDirectory()
+	config := s.cfg.FleetConfig()
+	listed, err := config.Keys.OpenDirectory()
 	if err != nil {
 		return nil, err
 	}
 	credentials := make([]api.Credential, min(len(members), len(in.Body.Devices)))
 	for i := range credentials {
-		credentials[i] = credential(charter, listed, in.Body.Devices[i], members[i])
+		credentials[i] = credential(config, listed, in.Body.Devices[i], members[i])
 	}
 	return reply(api.Enrolment{Devices: credentials}, nil)
 }
 
 // admit checks, audits and enrols the applicants. It runs on the fleet group's leader.
 func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, error) {
-	applicants, charter := in.Body.Devices, s.cfg.Charter()
+	applicants, config := in.Body.Devices, s.cfg.FleetConfig()
 	if len(applicants) == 0 || len(applicants) > api.MaxEnrolment {
 		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), api.MaxEnrolment)
 	}
-	if faults := api.CheckApplicants(applicants, charter.Regions()); len(faults) > 0 {
+	if faults := api.CheckApplicants(applicants, config.Regions()); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
-	intakes := sortIntoShards(applicants, charter.Topology)
+	intakes := sortIntoShards(applicants, config.Topology)
 	var newcomers atomic.Int64
 	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
 		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
@@ -145,15 +145,15 @@ func (own *intake) explain(err error) error {
 	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]api.Fault{api.DeviceFault(own.rows[i], reason)})...)
 }
 
-func credential(charter *fleet.Charter, listed *directory.Directory, a api.Applicant, m admitted) api.Credential {
-	terms := charter.Rollout.Ordered.Terms
+func credential(config *fleet.Config, listed *directory.Directory, a api.Applicant, m admitted) api.Credential {
+	terms := config.Rollout.Ordered.Terms
 	c := api.Credential{
-		ID: m.ID, Applicant: a, Authority: charter.Keys.Authority, Serial: listed.Serial,
-		Fallback: m.Fallback, Envelope: api.EnvelopeOf(charter.Envelope, m.Fallback.Plan()),
+		ID: m.ID, Applicant: a, Authority: config.Keys.Authority, Serial: listed.Serial,
+		Fallback: m.Fallback, Envelope: api.EnvelopeOf(config.Envelope, m.Fallback.Plan()),
 		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain),
 	}
-	for _, n := range listed.Choose(charter.Topology.Doors(m.ID), m.ID) {
-		c.Doors = append(c.Doors, n.UDP)
+	for _, n := range listed.Choose(config.Topology.Gateways(m.ID), m.ID) {
+		c.Gateways = append(c.Gateways, n.UDP)
 		c.HTTPS = append(c.HTTPS, n.HTTPS)
 	}
 	return c

@@ -110,11 +110,11 @@ func (e errand[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byt
 
 // asBearer returns a context whose caller is the token with the given secret.
 func (s *Server) asBearer(ctx context.Context, secret string, need fleet.Role) (context.Context, error) {
-	charter := s.cfg.Charter()
-	if charter == nil {
-		return ctx, errors.New("the fleet group's leader has no charter yet")
+	config := s.cfg.FleetConfig()
+	if config == nil {
+		return ctx, errors.New("the fleet group's leader has no fleet config yet")
 	}
-	token, refusal := charter.Authorize(fleet.HashSecret(secret), need, s.now())
+	token, refusal := config.Authorize(fleet.HashSecret(secret), need, s.now())
 	if refusal != nil {
 		return ctx, refusal
 	}

@@ -12,7 +12,7 @@ func FuzzBodies(f *testing.F) {
 		"blocks":[{"from":"2000-01-01T00:00:00Z","to":"2000-01-01T01:00:00Z","shares_w":{"coast":8000}}]}`)
 	f.Add(`{"devices":[{"name":"a","region":"coast","kind":"battery","rating_w":5000}]}`)
 	f.Add(`{"samples":[{"t":"1999-12-31T23:00:00Z","hz":49.5},{"t":"1999-12-31T23:00:09Z","hz":50}]}`)
-	f.Add(`{"name":"n6","mesh":"a:1","door":"a:2","api":"a:3","cluster":""}`)
+	f.Add(`{"name":"n6","mesh":"a:1","gateway":"a:2","api":"a:3","cluster":""}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		inWorld(t, 5, func(w *world) {
 			for _, route := range []string{

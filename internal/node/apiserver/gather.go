@@ -31,7 +31,7 @@ const (
 // in the check-ins that fall during a dip, which gives warning of the storm.
 func (s *Server) stormy() bool {
 	var responding, enrolled int
-	for _, id := range s.cfg.Charter().Topology.Shards() {
+	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
 		if summary, ok := s.cfg.Shards.LastKnown(id); ok && s.now().Sub(summary.Time) < usualTimeout {
 			responding, enrolled = responding+summary.Responding, enrolled+summary.Enrolled
 		}
@@ -95,7 +95,7 @@ type portion struct {
 // gather visits each shard's portion, in order. A cut through zero is made now.
 func (s *Server) gather(ctx context.Context, r *settlement.Revision, cuts []settlement.Cut, visit func(portion) error) error {
 	e := r.Event
-	if retention := s.cfg.Charter().Retention; retention.Expired(e) {
+	if retention := s.cfg.FleetConfig().Retention; retention.Expired(e) {
 		return huma.Error410Gone(fmt.Sprintf("the reports from before %v have been exported and deleted: "+
 			"the closed statement of event %d is in an export that prearm retention show lists", retention.Before, e.ID))
 	}
@@ -158,7 +158,7 @@ func (s *Server) draft(ctx context.Context, c *fleet.Case) (drawn, error) {
 	r.Longest = settlement.Longest(c.Event, c.Trace)
 	r.Excluded = c.Exclusions
 	var cuts []settlement.Cut
-	for _, reading := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+	for _, reading := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
 		if reading.heard {
 			cuts = append(cuts, settlement.Cut{Shard: reading.Shard})
 		} else {

@@ -47,7 +47,7 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (sh
 
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	flooded := &floodedShard{blocks: 100}
-	s := &Server{cfg: Config{Shards: flooded, Charter: func() *fleet.Charter { return &fleet.Charter{} }}}
+	s := &Server{cfg: Config{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}}
 	x, err := s.extract(t.Context(), 1, shard.Query{From: floodTime, To: floodTime})
 	if err != nil {
 		t.Fatal(err)

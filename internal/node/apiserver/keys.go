@@ -29,7 +29,7 @@ func (s *Server) keyRoutes() {
 }
 
 func (s *Server) keys() (api.Keys, error) {
-	keys := s.cfg.Charter().Keys
+	keys := s.cfg.FleetConfig().Keys
 	listed, err := keys.OpenDirectory()
 	if err != nil {
 		return api.Keys{}, err
@@ -45,7 +45,7 @@ func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[
 	if err := s.do(ctx, fleet.Command{Rekey: &fleet.Rekey{Discard: in.Body.Discard}}); err != nil {
 		return nil, err
 	}
-	for s.cfg.Charter().Keys.Wanted {
+	for s.cfg.FleetConfig().Keys.Wanted {
 		if !clock.Sleep(ctx, rotationPollInterval) {
 			return nil, errors.New("the new secret has been asked for, but not yet made: see prearm keys show")
 		}
@@ -54,7 +54,7 @@ func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[
 }
 
 // directoryWarnings notices a change of nodes that was cut short before the authority signed for it.
-func directoryWarnings(c *fleet.Charter) []api.Warning {
+func directoryWarnings(c *fleet.Config) []api.Warning {
 	var w warnings
 	listed, err := c.Keys.OpenDirectory()
 	if err != nil {

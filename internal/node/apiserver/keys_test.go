@@ -52,8 +52,8 @@ func TestNoNodeTakesAForgedDirectory(t *testing.T) {
 func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		signed := must(directory.Open(w.profile.Anchor.Authority, must(w.Keys(w.ctx)).Directory))
-		site := topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}
-		must(w.authority.AddNode(w.ctx, api.Newcomer{Site: site, Cluster: w.nodes[1].Cluster()}))
+		site := topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}
+		must(w.authority.AddNode(w.ctx, api.JoinRequest{Site: site, Cluster: w.nodes[1].Cluster()}))
 		for _, c := range must(w.Enroll(w.ctx, applicants("north", 20), nil)) {
 			w.ok(w.profile.Anchor.Check(c.Applicant, &c, signed))
 		}
@@ -66,7 +66,7 @@ func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
 func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		stolen := must(w.Cluster(w.ctx)).Nodes[5] // it has no seat in the fleet group
-		newcomer := api.Newcomer{Site: topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}, Replaces: stolen.Name}
+		newcomer := api.JoinRequest{Site: topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}, Replaces: stolen.Name}
 		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
 		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
 			w.Errorf("without saying that it is stolen: %v", err)
@@ -75,7 +75,7 @@ func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 		must(authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder))
 		keys := must(w.Keys(w.ctx))
 		listed := must(directory.Open(keys.Authority, keys.Directory))
-		if listed.At(stolen.Door) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial || len(keys.Secrets) != 1 || keys.Secrets[0].Epoch == 1 {
+		if listed.At(stolen.Gateway) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial || len(keys.Secrets) != 1 || keys.Secrets[0].Epoch == 1 {
 			w.Errorf("the directory is %+v, and the secrets %v", listed.Nodes, keys.Secrets)
 		}
 	})
@@ -85,13 +85,13 @@ func TestACredentialThatANodeHasTamperedWithIsRefused(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		signed := must(directory.Open(w.profile.Anchor.Authority, must(w.Keys(w.ctx)).Directory))
 		for name, tamper := range map[string]func(*api.Credential){
-			"authority": func(c *api.Credential) { c.Authority[0]++ },
-			"serial":    func(c *api.Credential) { c.Serial++ },
-			"silence":   func(c *api.Credential) { c.Envelope.Silence++ },
-			"rating":    func(c *api.Credential) { c.Rating++ },
-			"fallback":  func(c *api.Credential) { c.Envelope.Fallback = c.Rating + 1 },
-			"a door":    func(c *api.Credential) { c.Doors[0] = "thief:1" },
-			"one door":  func(c *api.Credential) { c.Doors = c.Doors[:1] },
+			"authority":   func(c *api.Credential) { c.Authority[0]++ },
+			"serial":      func(c *api.Credential) { c.Serial++ },
+			"silence":     func(c *api.Credential) { c.Envelope.Silence++ },
+			"rating":      func(c *api.Credential) { c.Rating++ },
+			"fallback":    func(c *api.Credential) { c.Envelope.Fallback = c.Rating + 1 },
+			"a gateway":   func(c *api.Credential) { c.Gateways[0] = "thief:1" },
+			"one gateway": func(c *api.Credential) { c.Gateways = c.Gateways[:1] },
 		} {
 			c := must(w.Enroll(w.ctx, applicants("north", 1), nil))[0]
 			tamper(&c)

@@ -40,7 +40,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := sheet(out)
 	m.traffic(c.Server)
 	m.access(c.Server)
-	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.Charter().Barred)))
+	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.FleetConfig().Barred)))
 	m.cluster(c.cluster(ctx))
 	if capacity, err := c.tick(ctx); err == nil {
 		m.capacity(capacity)
@@ -81,8 +81,8 @@ func (m sheet) flag(name, help string, set bool, labels ...string) {
 }
 
 func (m sheet) traffic(s *Server) {
-	for outcome, n := range s.cfg.Door() {
-		m.counter("door_packets_total", "Packets from devices, by what became of them.", n, "outcome", gateway.Outcome(outcome).String())
+	for outcome, n := range s.cfg.Gateway() {
+		m.counter("gateway_packets_total", "Packets from devices, by what became of them.", n, "outcome", gateway.Outcome(outcome).String())
 	}
 	stats := s.cfg.Shards.Stats()
 	m.counter("shard_entries_total", "Log entries committed by the shards that this node led.", stats.Entries)

@@ -49,7 +49,7 @@ func (s *Server) vetNames(ctx context.Context, applicants []api.Applicant) error
 // explainTaken says why a name belongs to another region. It is not given back when an
 // enrolment fails, since nothing shows that the enrolment cannot still take effect.
 func (s *Server) explainTaken(ctx context.Context, name, region string) string {
-	owner, _ := s.cfg.Charter().Topology.Region(region)
+	owner, _ := s.cfg.FleetConfig().Topology.Region(region)
 	if found, err := s.findDevice(ctx, name, []topology.Region{owner}); err == nil && len(found.Devices) == 0 {
 		return fmt.Sprintf("%q is already a name in %s, from an enrolment that has not finished: repeat that one, or choose another name", name, region)
 	}

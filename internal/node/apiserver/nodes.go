@@ -19,8 +19,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Keeping is what the upkeep of a cluster needs of the node that is asked.
-type Keeping interface {
+// NodeAdmin is what the upkeep of a cluster needs of the node that is asked.
+type NodeAdmin interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
 	// Decide tells this node's seats. The note enters the audit log once there is a quorum.
@@ -61,7 +61,7 @@ func conflict(format string, args ...any) error {
 // reshape commits a change, and works it out again if seats moved meanwhile.
 func (s *Server) reshape(ctx context.Context, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
 	for {
-		from := s.cfg.Charter().Topology
+		from := s.cfg.FleetConfig().Topology
 		to, err := change(from)
 		if err != nil {
 			return from, conflict("%v", err)
@@ -83,9 +83,9 @@ func (s *Server) refuseRunning(ctx context.Context, remedy string, names ...stri
 	return nil
 }
 
-func (s *Server) addNode(ctx context.Context, in *body[api.Newcomer]) (*body[api.Admission], error) {
-	n, t := in.Body, s.cfg.Charter().Topology
-	if id := s.cfg.Keeping.Cluster(); n.Cluster != id {
+func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[api.Admission], error) {
+	n, t := in.Body, s.cfg.FleetConfig().Topology
+	if id := s.cfg.Admin.Cluster(); n.Cluster != id {
 		return nil, conflict("the authority is of cluster %s, and this is %s: use the authority.json from this cluster's init or latest restore", n.Cluster, id)
 	}
 	mustBeStopped := []string{n.Name, n.Replaces}
@@ -96,7 +96,7 @@ func (s *Server) addNode(ctx context.Context, in *body[api.Newcomer]) (*body[api
 		return nil, err
 	}
 	if dead, err := t.Named(n.Replaces); err == nil {
-		n.Mesh, n.Door, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Door, dead.Door), cmp.Or(n.API, dead.API)
+		n.Mesh, n.Gateway, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Gateway, dead.Gateway), cmp.Or(n.API, dead.API)
 		n.Zone = cmp.Or(n.Zone, dead.Zone)
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
@@ -122,7 +122,7 @@ func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error)
 
 func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error) {
 	// A node that is asked to remove itself may stop before it answers, and the next is asked.
-	t := s.cfg.Charter().Topology
+	t := s.cfg.FleetConfig().Topology
 	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
 		return nil, nil
 	}
@@ -131,8 +131,8 @@ func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error
 	return nil, err
 }
 
-func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.Told], error) {
-	t, d := s.cfg.Charter().Topology, multiraft.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
+func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.DecisionResult], error) {
+	t, d := s.cfg.FleetConfig().Topology, multiraft.Decision{AcceptLoss: in.Body.AcceptLoss, Time: unit.FromTime(in.Body.Time)}
 	for _, name := range in.Body.Stopped {
 		n, err := t.Named(name)
 		if err != nil {
@@ -149,16 +149,16 @@ func (s *Server) decide(ctx context.Context, in *body[api.Decision]) (*body[api.
 	if err := s.refuseRunning(ctx, "name only those that are stopped", in.Body.Stopped...); err != nil {
 		return nil, err
 	}
-	s.cfg.Keeping.Decide(d, fleet.Command{
+	s.cfg.Admin.Decide(d, fleet.Command{
 		ID: uint64(d.Time), Actor: caller(ctx).Name,
 		Note: fmt.Sprintf("declared nodes %q stopped; accepted the loss of saved data: %v", in.Body.Stopped, d.AcceptLoss),
 	})
 	self, _ := t.Node(s.cfg.Self)
-	return reply(api.Told{Nodes: []string{self.Name}}, nil)
+	return reply(api.DecisionResult{Nodes: []string{self.Name}}, nil)
 }
 
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
-	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+	for _, r := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
 		if !r.heard {
 			return nil, fmt.Errorf("%v has no leader, and a backup needs every group", topology.GroupID(r.Shard))
 		}
@@ -174,7 +174,7 @@ func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 	return &huma.StreamResponse{Body: func(h huma.Context) {
 		_, w := humago.Unwrap(h)
 		w.Header().Set("Content-Type", zipMedia)
-		digest, err := s.cfg.Keeping.Backup(ctx, &downloader{w: w})
+		digest, err := s.cfg.Admin.Backup(ctx, &downloader{w: w})
 		if err == nil {
 			err = note(api.BackupFinished(digest))
 		}

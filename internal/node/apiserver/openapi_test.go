@@ -10,7 +10,7 @@ import (
 var update = flag.Bool("update", false, "rewrite docs/openapi.json")
 
 func TestTheCommittedDescriptionIsCurrent(t *testing.T) {
-	const path = "../../docs/openapi.json"
+	const path = "../../../docs/openapi.json"
 	want, err := New(Config{}).OpenAPI()
 	if err != nil {
 		t.Fatal(err)

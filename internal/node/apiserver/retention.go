@@ -38,7 +38,7 @@ func (s *Server) retentionRoutes() {
 func (s *Server) retention(ctx context.Context) (api.Retention, error) {
 	exports, err := s.cfg.Fleet.Exports(ctx)
 	return api.Retention{
-		RetentionPeriod: api.RetentionPeriod{Period: api.InSeconds(s.cfg.Charter().Retention.Period)},
+		RetentionPeriod: api.RetentionPeriod{Period: api.InSeconds(s.cfg.FleetConfig().Retention.Period)},
 		Exports: each(exports, func(x fleet.Export) api.Export {
 			return api.Export{Since: timeOf(x.Since), Before: x.Before.Time(), SHA256: x.SHA256}
 		}),
@@ -53,11 +53,11 @@ func (s *Server) setRetention(ctx context.Context, in *body[api.RetentionPeriod]
 }
 
 func (s *Server) nextExport(ctx context.Context, _ *struct{}) (*body[api.NextExport], error) {
-	charter := s.cfg.Charter()
-	if charter.Retention.Period == 0 {
+	config := s.cfg.FleetConfig()
+	if config.Retention.Period == 0 {
 		return nil, huma.Error409Conflict("there is no retention period, so everything is kept: set one with prearm retention set")
 	}
-	due, err := s.cfg.Fleet.Expiring(ctx, s.earliestNow(ctx).Add(-charter.Retention.Period))
+	due, err := s.cfg.Fleet.Expiring(ctx, s.earliestNow(ctx).Add(-config.Retention.Period))
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *Server) nextExport(ctx context.Context, _ *struct{}) (*body[api.NextExp
 		return reply(next, nil)
 	}
 	next.Plan = &api.ExportPlan{Since: timeOf(due.Since), Before: due.Before.Time()}
-	for _, r := range s.read(ctx, charter.Topology, patientHearing) {
+	for _, r := range s.read(ctx, config.Topology, longSummaryTimeout) {
 		if !r.heard {
 			return nil, fmt.Errorf("shard %d cannot be heard, and an export needs every shard", r.Shard)
 		}
@@ -86,8 +86,8 @@ type exporter struct {
 }
 
 func (s *Server) newExporter(ctx context.Context, plan api.ExportPlan) (*exporter, error) {
-	charter, before := s.cfg.Charter(), unit.FromTime(plan.Before)
-	if !slices.Equal(each(plan.Shards, func(c api.ShardCut) shard.ID { return c.Shard }), charter.Topology.Shards()) {
+	config, before := s.cfg.FleetConfig(), unit.FromTime(plan.Before)
+	if !slices.Equal(each(plan.Shards, func(c api.ShardCut) shard.ID { return c.Shard }), config.Topology.Shards()) {
 		return nil, invalid("the plan must name every shard, in order: take it from GET /v1/retention/next")
 	}
 	brief, cancel := context.WithTimeout(ctx, usualTimeout)
@@ -96,10 +96,10 @@ func (s *Server) newExporter(ctx context.Context, plan api.ExportPlan) (*exporte
 	if err != nil {
 		return nil, err
 	}
-	if due.Before != before || due.Since != charter.Retention.Before || !plan.Since.Equal(timeOf(due.Since)) {
+	if due.Before != before || due.Since != config.Retention.Before || !plan.Since.Equal(timeOf(due.Since)) {
 		return nil, huma.Error409Conflict("the books have changed since the export was planned: plan it again")
 	}
-	return &exporter{s, plan, due, charter.Retention, map[shard.ID]shard.Expiry{}}, nil
+	return &exporter{s, plan, due, config.Retention, map[shard.ID]shard.Expiry{}}, nil
 }
 
 func (s *Server) downloadExport(ctx context.Context, in *body[api.ExportPlan]) (*huma.StreamResponse, error) {
@@ -119,7 +119,7 @@ func (s *Server) confirmExport(ctx context.Context, in *body[api.ExportReceipt])
 		return reply(done, err)
 	}
 	before, now := unit.FromTime(in.Body.Plan.Before), s.earliestNow(ctx)
-	if before > now.Add(-s.cfg.Charter().Retention.Period) {
+	if before > now.Add(-s.cfg.FleetConfig().Retention.Period) {
 		return nil, conflict("reports from before %v are not past the retention period, as one clock says that it is %v: check the clocks, and export again", before, now)
 	}
 	x, err := s.newExporter(ctx, in.Body.Plan)

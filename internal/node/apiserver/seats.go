@@ -24,11 +24,11 @@ func (s *Server) skipRoute() {
 }
 
 func (s *Server) skip(ctx context.Context, in *body[api.Skip]) (*struct{}, error) {
-	for id := range topology.GroupID(len(s.cfg.Charter().Topology.Groups)) {
+	for id := range topology.GroupID(len(s.cfg.FleetConfig().Topology.Groups)) {
 		if id.String() != in.Body.Group {
 			continue
 		}
-		err := s.cfg.Keeping.Skip(ctx, id, in.Body.Index, fleet.Command{
+		err := s.cfg.Admin.Skip(ctx, id, in.Body.Index, fleet.Command{
 			ID:    1<<63 | uint64(id)<<47 | in.Body.Index, // the same on every node, so that there is one entry
 			Actor: caller(ctx).Name, Note: fmt.Sprintf("had %v skip entry %d, and those queued behind it", id, in.Body.Index),
 		})

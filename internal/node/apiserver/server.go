@@ -30,7 +30,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Shards reaches every shard's leader. A *shardserver.Keeper does.
+// Shards reaches every shard's leader. A *shardserver.Server does.
 type Shards interface {
 	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
@@ -47,7 +47,7 @@ type Shards interface {
 	Stats() shardserver.Stats
 }
 
-// Fleet reaches the fleet group's leader. A *fleetserver.Steward does.
+// Fleet reaches the fleet group's leader. A *fleetserver.Server does.
 type Fleet interface {
 	Do(ctx context.Context, actor string, c fleet.Command) error
 	Leader() topology.NodeID
@@ -71,13 +71,13 @@ type NodeStatus struct {
 
 // Config is the node that a Server speaks for.
 type Config struct {
-	Self    topology.NodeID
-	Shards  Shards
-	Fleet   Fleet
-	Keeping Keeping
+	Self   topology.NodeID
+	Shards Shards
+	Fleet  Fleet
+	Admin  NodeAdmin
 
-	// Charter returns the newest that the node holds, or nil.
-	Charter func() *fleet.Charter
+	// FleetConfig returns the newest that the node holds, or nil.
+	FleetConfig func() *fleet.Config
 	// Clocks reads the node's clocks, and HearMeter is told the time of each post's newest sample.
 	Clocks    func() mesh.Clocks
 	HearMeter func(newest time.Time)
@@ -86,9 +86,9 @@ type Config struct {
 	Survey func(ctx context.Context) map[topology.NodeID]NodeStatus
 	// Relay passes a request to [Server.ServeRelayed] on the fleet group's leader.
 	Relay func(ctx context.Context, request []byte) ([]byte, error)
-	// Door returns the counts of this node's packets.
-	Door func() gateway.Stats
-	Log  *slog.Logger
+	// Gateway returns the counts of this node's packets.
+	Gateway func() gateway.Stats
+	Log     *slog.Logger
 }
 
 // A Server serves /v1, /metrics, /healthz and /readyz. It starts no goroutine

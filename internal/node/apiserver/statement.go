@@ -52,7 +52,7 @@ func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) api.Statement
 		Score: api.Score{Error: float64(r.Score), K: r.Score.K()}, Lenient: api.Score{Error: float64(r.Lenient), K: r.Lenient.K()},
 	}
 	var whole settlement.Totals
-	for _, region := range s.cfg.Charter().Topology.Regions {
+	for _, region := range s.cfg.FleetConfig().Topology.Regions {
 		var own settlement.Totals
 		for _, id := range region.Shards {
 			cut, _ := r.Cut(id)
@@ -209,7 +209,7 @@ func (s *Server) exportRecords(format, media string, newTable func(io.Writer) se
 
 func (s *Server) writeRecords(ctx context.Context, r *settlement.Revision, table settlement.Table) error {
 	err := s.replay(ctx, r, func(p portion) error {
-		region, _ := s.cfg.Charter().Topology.RegionOf(p.cut.Shard)
+		region, _ := s.cfg.FleetConfig().Topology.RegionOf(p.cut.Shard)
 		return table.Write(settlement.Rows(r, region.Name, p.records))
 	})
 	if err != nil {

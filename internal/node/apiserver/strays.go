@@ -36,7 +36,7 @@ func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[api.Strays]
 			strays.Activations = append(strays.Activations, a)
 		}
 	}
-	for _, r := range s.read(ctx, s.cfg.Charter().Topology, patientHearing) {
+	for _, r := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
 		if !r.heard || s.findStrays(ctx, r.Shard, span, events, note) != nil {
 			strays.Lacking = append(strays.Lacking, r.Shard)
 		}

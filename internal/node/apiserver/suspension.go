@@ -35,7 +35,7 @@ func (s *Server) suspensionRoutes() {
 
 func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Device], error) {
 	suspects := []api.Device{}
-	for _, region := range s.cfg.Charter().Topology.Regions {
+	for _, region := range s.cfg.FleetConfig().Topology.Regions {
 		for _, id := range region.Shards {
 			devices, err := s.cfg.Shards.Suspects(ctx, id, maxSuspects)
 			if err != nil {
@@ -86,7 +86,7 @@ func (s *Server) resumeAll(ctx context.Context) error {
 	if err := s.do(ctx, fleet.Command{Note: "resumed every suspended device"}); err != nil {
 		return err
 	}
-	for _, id := range s.cfg.Charter().Topology.Shards() {
+	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
 		if err := s.cfg.Shards.Suspend(ctx, id, shard.Suspension{Action: shard.ResumeAll}); err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (w *world) jump(by time.Duration) {
 // Each route that a token can change something by must be in the threat model,
 // which says how the change is undone.
 func TestTheThreatModelCoversEveryChangeThatATokenCanMake(t *testing.T) {
-	model := string(must(os.ReadFile("../../docs/security.md")))
+	model := string(must(os.ReadFile("../../../docs/security.md")))
 	var spec struct {
 		Paths map[string]map[string]struct{ Security []map[string][]string }
 	}
@@ -149,7 +149,7 @@ func TestARequestHeldOpenAcrossARevocationChangesNothing(t *testing.T) {
 		go func() {
 			time.Sleep(time.Second)
 			_, err := w.authority.ResetTokens(w.ctx)
-			fmt.Fprint(sending, `{"name":"back-door","role":"administer"}`)
+			fmt.Fprint(sending, `{"name":"back-gateway","role":"administer"}`)
 			sending.CloseWithError(err)
 		}()
 		resp := must(w.web.Do(held))
@@ -162,7 +162,7 @@ func TestARequestHeldOpenAcrossARevocationChangesNothing(t *testing.T) {
 
 func TestNoTokenCanDoWhatCannotBeUndone(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
-		_, added := w.AddNode(w.ctx, api.Newcomer{Cluster: w.nodes[1].Cluster(), Site: topology.Site{Name: "x", Mesh: "x:1", Door: "x:2", API: "x:3"}})
+		_, added := w.AddNode(w.ctx, api.JoinRequest{Cluster: w.nodes[1].Cluster(), Site: topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}})
 		_, decided := w.Decide(w.ctx, api.Decision{AcceptLoss: true})
 		for _, err := range []error{
 			added, decided, w.DrainNode(w.ctx, "n1"), w.RemoveNode(w.ctx, "n1"),

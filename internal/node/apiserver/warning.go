@@ -72,7 +72,7 @@ func (w *warnings) region(r api.Region) {
 			"%d of the shards of %s have stopped hearing their devices.", r.Silent, r.Name)
 	case d.Fallback*100 > d.Enrolled*fallbackPercent:
 		w.add("devices_on_fallback", api.Degraded, r.Name,
-			"Check that the region's devices have power, and can reach the nodes' doors over UDP.",
+			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",
 			"%d of the %d devices in %s may have no plan, and would use their fallback.", d.Fallback, d.Enrolled, r.Name)
 	case short && r.Offered < r.Ordered:
 		w.add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",

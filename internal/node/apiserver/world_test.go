@@ -65,7 +65,7 @@ func inWorld(t *testing.T, nodes int, test func(w *world)) {
 		}
 		for i := 1; i <= nodes; i++ {
 			at := fmt.Sprintf("127.0.1.%d:", i)
-			spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Door: at + "2", API: at + "3"})
+			spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Gateway: at + "2", API: at + "3"})
 		}
 		w.ok(node.InitOn(w.disk, spec, folder))
 		defer func() {

@@ -26,13 +26,13 @@ type AuditQuery struct {
 }
 
 // Audit returns a page of the audit log, oldest first.
-func (s *Steward) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
+func (s *Server) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
 	var entries []fleet.AuditEntry
 	err := s.ask(ctx, auditMethod, q, &entries)
 	return entries, err
 }
 
-func (s *Steward) handleAudit(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
+func (s *Server) handleAudit(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
 	var q AuditQuery
 	if err := json.Unmarshal(req, &q); err != nil {
 		return nil, err

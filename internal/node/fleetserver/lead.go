@@ -22,7 +22,7 @@ const (
 	shardTimeout = time.Second
 )
 
-func (s *Steward) whileLeading(ctx context.Context, every time.Duration, step func(context.Context) error) {
+func (s *Server) whileLeading(ctx context.Context, every time.Duration, step func(context.Context) error) {
 	ticker := time.NewTicker(every)
 	defer ticker.Stop()
 	for {
@@ -40,20 +40,20 @@ func (s *Steward) whileLeading(ctx context.Context, every time.Duration, step fu
 	}
 }
 
-// govern takes the charter's next step, if one is due.
-func (s *Steward) govern(ctx context.Context) error {
+// govern takes the fleet config's next step, if one is due.
+func (s *Server) govern(ctx context.Context) error {
 	c := fleet.Command{Actor: Itself}
-	switch charter, loss := s.committed(), s.unansweredLoss(ctx); {
+	switch config, loss := s.committed(), s.unansweredLoss(ctx); {
 	case loss != nil:
 		c.Loss = loss
-	case charter == nil || s.unfounded():
-		if c.Found = s.cfg.Charter(); c.Found == nil {
+	case config == nil || s.unfounded():
+		if c.Found = s.cfg.FleetConfig(); c.Found == nil {
 			return nil
 		}
-	case charter.Overdue(s.cfg.Mesh.Time()):
+	case config.Overdue(s.cfg.Mesh.Time()):
 		c.Advance = &fleet.Advance{}
-	case charter.Rollout.Shrinking && s.allShrunk(ctx, charter):
-		c.Advance = &fleet.Advance{Shrunk: charter.Rollout.Revision}
+	case config.Rollout.Shrinking && s.allShrunk(ctx, config):
+		c.Advance = &fleet.Advance{Shrunk: config.Rollout.Revision}
 	default:
 		return nil
 	}
@@ -63,19 +63,19 @@ func (s *Steward) govern(ctx context.Context) error {
 
 // allShrunk waits for every shard, heard or not: the budget of one that cannot
 // be heard is never taken.
-func (s *Steward) allShrunk(ctx context.Context, charter *fleet.Charter) bool {
+func (s *Server) allShrunk(ctx context.Context, config *fleet.Config) bool {
 	var unsettled atomic.Bool
-	s.eachShard(ctx, charter, func(_ int, summary *shard.Summary, err error) {
-		if err != nil || !charter.Shrunk(summary) {
+	s.eachShard(ctx, config, func(_ int, summary *shard.Summary, err error) {
+		if err != nil || !config.Shrunk(summary) {
 			unsettled.Store(true)
 		}
 	})
 	return !unsettled.Load()
 }
 
-func (s *Steward) eachShard(ctx context.Context, charter *fleet.Charter, visit func(int, *shard.Summary, error)) {
+func (s *Server) eachShard(ctx context.Context, config *fleet.Config, visit func(int, *shard.Summary, error)) {
 	var group errgroup.Group
-	for i, id := range charter.Topology.Shards() {
+	for i, id := range config.Topology.Shards() {
 		group.Go(func() error {
 			summary, err := s.cfg.Shards.Summary(ctx, id, shardTimeout)
 			if err != nil {
@@ -90,13 +90,13 @@ func (s *Steward) eachShard(ctx context.Context, charter *fleet.Charter, visit f
 
 // account adds up how the shards' floors have stood. An old summary is as true
 // of the past as a new one, and only covers less of it.
-func (s *Steward) account(ctx context.Context) error {
-	charter := s.committed()
-	if charter == nil {
+func (s *Server) account(ctx context.Context) error {
+	config := s.committed()
+	if config == nil {
 		return nil
 	}
-	summaries := make([]shard.Summary, len(charter.Topology.Shards()))
-	s.eachShard(ctx, charter, func(i int, summary *shard.Summary, _ error) { summaries[i] = *summary })
+	summaries := make([]shard.Summary, len(config.Topology.Shards()))
+	s.eachShard(ctx, config, func(i int, summary *shard.Summary, _ error) { summaries[i] = *summary })
 	_, err := s.propose(fleet.Command{Account: halfHours(summaries)})
 	return err
 }

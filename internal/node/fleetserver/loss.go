@@ -9,18 +9,18 @@ import (
 
 // unansweredLoss returns an accepted loss for which no epoch has begun, or nil.
 // The fleet group's own comes first.
-func (s *Steward) unansweredLoss(ctx context.Context) (loss *fleet.Loss) {
+func (s *Server) unansweredLoss(ctx context.Context) (loss *fleet.Loss) {
 	_ = s.read(ctx, func(state *fleet.State) { // if it fails, so would the command
 		if number := state.UnansweredLoss(); number != 0 {
-			loss = &fleet.Loss{Group: topology.Fleet, Number: number, Charter: s.cfg.Charter()}
+			loss = &fleet.Loss{Group: topology.Fleet, Number: number, Config: s.cfg.FleetConfig()}
 			return
 		}
-		if state.Charter == nil {
+		if state.Config == nil {
 			return
 		}
-		for _, id := range state.Charter.Topology.Shards() {
+		for _, id := range state.Config.Topology.Shards() {
 			summary, _ := s.cfg.Shards.LastKnown(id)
-			if group := topology.GroupID(id); summary.Loss > state.Charter.Losses[group] {
+			if group := topology.GroupID(id); summary.Loss > state.Config.Losses[group] {
 				loss = &fleet.Loss{Group: group, Number: summary.Loss}
 			}
 		}

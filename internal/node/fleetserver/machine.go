@@ -12,28 +12,28 @@ import (
 // A machine is one replica of the fleet group's state, as Raft sees it.
 type machine struct {
 	state fleet.State
-	adopt func(*fleet.Charter)
+	adopt func(*fleet.Config)
 	// committed is told of the latest commands.
 	committed func([]fleet.Outcome)
 }
 
 // NewMachine returns an empty state, for replaying the log of a stopped node.
-// Each charter that it meets is given to adopt.
-func NewMachine(adopt func(*fleet.Charter)) multiraft.Machine {
+// Each fleet config that it meets is given to adopt.
+func NewMachine(adopt func(*fleet.Config)) multiraft.Machine {
 	return &machine{adopt: adopt, committed: func([]fleet.Outcome) {}}
 }
 
-// An outcome is a command's, with the version of the charter as it stood afterwards.
+// An outcome is a command's, with the version of the fleet config as it stood afterwards.
 type outcome struct {
 	Refusal *fleet.Refusal `json:",omitempty"`
 	Version uint64
 }
 
 func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, err error) {
-	before := m.state.Charter
+	before := m.state.Config
 	auditedBefore := m.state.LastAudit.Number
 	out := outcome{Refusal: m.state.Apply(entry)}
-	after := m.state.Charter
+	after := m.state.Config
 	if after != nil {
 		out.Version = after.Version
 	}
@@ -57,16 +57,16 @@ func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
 
 func (m *machine) Restore(snapshot []byte) error {
 	err := m.state.Restore(snapshot)
-	if m.state.Charter != nil {
-		m.adopt(m.state.Charter)
+	if m.state.Config != nil {
+		m.adopt(m.state.Config)
 	}
 	return err
 }
 
 // read runs f on this node's copy of the state, which f must not keep. It fails
 // with [multiraft.ErrNotLeader] if the node has no seat, or the seat has halted.
-func (s *Steward) read(ctx context.Context, f func(*fleet.State)) error {
-	group := s.cfg.Host.Group(topology.Fleet)
+func (s *Server) read(ctx context.Context, f func(*fleet.State)) error {
+	group := s.cfg.Host.Replica(topology.Fleet)
 	if group == nil {
 		return multiraft.ErrNotLeader
 	}

@@ -15,30 +15,30 @@ const (
 )
 
 // namesInDoubt reports whether a shard may hold a device whose name is not claimed.
-func (s *Steward) namesInDoubt(ctx context.Context) (doubted bool) {
+func (s *Server) namesInDoubt(ctx context.Context) (doubted bool) {
 	_ = s.read(ctx, func(state *fleet.State) { doubted = state.NamesInDoubt }) // if it fails, so would any command
 	return doubted
 }
 
 // reclaimNames claims the name of every enrolled device, once the books have
 // gone back to an earlier state. Enrolment waits for it.
-func (s *Steward) reclaimNames(ctx context.Context) error {
-	charter := s.committed()
-	if charter == nil || !s.namesInDoubt(ctx) {
+func (s *Server) reclaimNames(ctx context.Context) error {
+	config := s.committed()
+	if config == nil || !s.namesInDoubt(ctx) {
 		return nil
 	}
-	for _, region := range charter.Topology.Regions {
+	for _, region := range config.Topology.Regions {
 		for _, id := range region.Shards {
 			if err := s.reclaimShard(ctx, region.Name, id); err != nil {
 				return err
 			}
 		}
 	}
-	_, err := s.propose(fleet.Command{Reclaimed: charter.Epoch})
+	_, err := s.propose(fleet.Command{Reclaimed: config.Epoch})
 	return err
 }
 
-func (s *Steward) reclaimShard(ctx context.Context, region string, id shard.ID) error {
+func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) error {
 	for after := uint64(0); ; after += namesPage {
 		brief, cancel := context.WithTimeout(ctx, rosterTimeout)
 		devices, err := s.cfg.Shards.Members(brief, id, after, namesPage)

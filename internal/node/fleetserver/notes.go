@@ -13,7 +13,7 @@ const maxWaitingNotes = 64
 
 // NoteWhenLeading keeps a note for the audit log until this node leads the fleet
 // group, or some leader has committed a note with the same ID.
-func (s *Steward) NoteWhenLeading(note fleet.Command) {
+func (s *Server) NoteWhenLeading(note fleet.Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.notes = append(s.notes, note)
@@ -21,7 +21,7 @@ func (s *Steward) NoteWhenLeading(note fleet.Command) {
 }
 
 // dropNotes forgets the notes that have been committed.
-func (s *Steward) dropNotes(outcomes []fleet.Outcome) {
+func (s *Server) dropNotes(outcomes []fleet.Outcome) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.notes = slices.DeleteFunc(s.notes, func(c fleet.Command) bool {
@@ -29,7 +29,7 @@ func (s *Steward) dropNotes(outcomes []fleet.Outcome) {
 	})
 }
 
-func (s *Steward) commitNotes(context.Context) error {
+func (s *Server) commitNotes(context.Context) error {
 	s.mu.Lock()
 	notes := slices.Clone(s.notes)
 	s.mu.Unlock()

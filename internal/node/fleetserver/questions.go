@@ -39,7 +39,7 @@ func sure[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fle
 	return func(b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q), nil }
 }
 
-func (s *Steward) handleQuestions() {
+func (s *Server) handleQuestions() {
 	caseQuestion.handle(s)
 	eventsQuestion.handle(s)
 	periodsQuestion.handle(s)
@@ -51,7 +51,7 @@ func (s *Steward) handleQuestions() {
 	exportsQuestion.handle(s)
 }
 
-func (q question[Q, A]) handle(s *Steward) {
+func (q question[Q, A]) handle(s *Server) {
 	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
 		var asked Q
 		if err := json.Unmarshal(req, &asked); err != nil {
@@ -63,7 +63,7 @@ func (q question[Q, A]) handle(s *Steward) {
 		var reply []byte
 		err := multiraft.ErrNotLeader // until the cluster has been founded
 		unread := s.read(ctx, func(state *fleet.State) {
-			if state.Charter != nil {
+			if state.Config != nil {
 				value, refusal := q.read(&state.Books, asked)
 				reply, err = json.Marshal(answer[A]{value, refusal})
 			}
@@ -74,7 +74,7 @@ func (q question[Q, A]) handle(s *Steward) {
 
 // confirmLeading commits an empty entry: a deposed leader does not know that it
 // is, until it fails to.
-func (s *Steward) confirmLeading() error {
+func (s *Server) confirmLeading() error {
 	group := s.leading()
 	if group == nil {
 		return multiraft.ErrNotLeader
@@ -85,7 +85,7 @@ func (s *Steward) confirmLeading() error {
 	return nil
 }
 
-func (q question[Q, A]) ask(ctx context.Context, s *Steward, asked Q) (A, error) {
+func (q question[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) {
 	var a answer[A]
 	err := s.ask(ctx, q.method, asked, &a)
 	if a.Refusal != nil {
@@ -95,43 +95,43 @@ func (q question[Q, A]) ask(ctx context.Context, s *Steward, asked Q) (A, error)
 }
 
 // Case returns all that the books hold on an event.
-func (s *Steward) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
+func (s *Server) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
 	return caseQuestion.ask(ctx, s, id)
 }
 
 // Events is [fleet.Books.Latest].
-func (s *Steward) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
+func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 	return eventsQuestion.ask(ctx, s, limit)
 }
 
 // Taken is [fleet.Books.Taken].
-func (s *Steward) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
+func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
 	return takenQuestion.ask(ctx, s, claim)
 }
 
 // Surroundings returns the events among which the reports of a span are placed.
-func (s *Steward) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
+func (s *Server) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
 	return aroundQuestion.ask(ctx, s, span)
 }
 
 // Expiring is [fleet.Books.Expiring].
-func (s *Steward) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
+func (s *Server) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
 	return expiringQuestion.ask(ctx, s, before)
 }
 
 // Exports returns the exports whose reports have been deleted, oldest first.
-func (s *Steward) Exports(ctx context.Context) ([]fleet.Export, error) {
+func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
 	return exportsQuestion.ask(ctx, s, struct{}{})
 }
 
 // Periods returns the half hours that meet a span.
-func (s *Steward) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
+func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
 	return periodsQuestion.ask(ctx, s, span)
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,
 // so a node with a seat answers from its own copy, and needs no quorum.
-func (s *Steward) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
+func (s *Server) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, error) {
 	var samples settlement.Trace
 	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
 		return samples, nil

@@ -36,8 +36,8 @@ const (
 	maxPaced     = 4096
 )
 
-// Keys are what a door needs to open requests and to welcome devices. They are
-// replaced, never changed. A door without a secret answers nothing.
+// Keys are what a gateway needs to open requests and to welcome devices. They are
+// replaced, never changed. A gateway without a secret answers nothing.
 type Keys struct {
 	Secrets   []seal.Secret // oldest first
 	Directory *directory.Directory
@@ -54,7 +54,7 @@ type greeting struct {
 }
 
 // greet answers a hello with a piece of the directory, or queues it for a welcome.
-func (d *Door) greet(from returnPath, message []byte, keys *Keys, now unit.Instant) Outcome {
+func (d *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.Instant) Outcome {
 	hello, err := handshake.ParseHello(message)
 	if err != nil {
 		return Malformed
@@ -79,7 +79,7 @@ func (d *Door) greet(from returnPath, message []byte, keys *Keys, now unit.Insta
 
 // hellos returns a shard's queue, or nil if there is no such shard. Each has its
 // own, so that one without a leader holds up no other.
-func (d *Door) hellos(id shard.ID) chan greeting {
+func (d *Gateway) hellos(id shard.ID) chan greeting {
 	if queue, ok := d.greetings.Load(id); ok {
 		return queue.(chan greeting)
 	}
@@ -97,11 +97,11 @@ func (d *Door) hellos(id shard.ID) chan greeting {
 
 // invitesHellos reports whether a device of the shard may be asked to renew its
 // key now. It can as well be asked at its next check-in.
-func (d *Door) invitesHellos(id shard.ID, now unit.Instant) bool {
+func (d *Gateway) invitesHellos(id shard.ID, now unit.Instant) bool {
 	return !d.inStorm(now) && len(d.hellos(id)) < maxHellos/4
 }
 
-func (d *Door) welcomeAll(id shard.ID, queue chan greeting) {
+func (d *Gateway) welcomeAll(id shard.ID, queue chan greeting) {
 	var batch []greeting
 	for {
 		select {
@@ -122,7 +122,7 @@ func (d *Door) welcomeAll(id shard.ID, queue chan greeting) {
 }
 
 // lookUp returns the devices' enrolled keys or, having turned them all away, nil.
-func (d *Door) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
+func (d *Gateway) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
 	devices := make([]checkin.DeviceID, len(batch))
 	for i := range batch {
 		devices[i] = batch[i].Device
@@ -141,7 +141,7 @@ func (d *Door) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
 }
 
 // welcome answers a few hellos on one core, and then rests that core.
-func (d *Door) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
+func (d *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	select {
 	case d.welcoming <- struct{}{}:
 		defer func() { <-d.welcoming }()
@@ -191,7 +191,7 @@ func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKe
 }
 
 // sendPaced queues an answer that anyone can draw, and reports whether there was room.
-func (d *Door) sendPaced(to returnPath, message []byte) bool {
+func (d *Gateway) sendPaced(to returnPath, message []byte) bool {
 	for _, p := range to.deliver(nil, message) {
 		select {
 		case d.paced <- p:
@@ -202,7 +202,7 @@ func (d *Door) sendPaced(to returnPath, message []byte) bool {
 	return true
 }
 
-func (d *Door) pace() {
+func (d *Gateway) pace() {
 	var batch []udp.Packet
 	for {
 		select {

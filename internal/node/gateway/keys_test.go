@@ -18,9 +18,9 @@ import (
 
 var nextSecret = seal.Secret{Epoch: 2, Value: [32]byte{2}}
 
-// answers lets a calm beat pass, and returns the payloads that the door has sent.
+// answers lets a calm beat pass, and returns the payloads that the gateway has sent.
 func (p *porch) answers() (payloads [][]byte) {
-	time.Sleep(shard.Beat + 40*time.Millisecond)
+	time.Sleep(shard.CommitInterval + 40*time.Millisecond)
 	for synctest.Wait(); len(p.out) > 0; synctest.Wait() {
 		_, payload, err := seal.ParseAck((<-p.out).Data)
 		if err != nil {
@@ -32,7 +32,7 @@ func (p *porch) answers() (payloads [][]byte) {
 }
 
 func newClient(id checkin.DeviceID, key handshake.DeviceKey, kept handshake.Kept) *handshake.Client {
-	config := &handshake.Config{Device: id, Key: key, Authority: cluster.Authority.Public(), Doors: []*directory.Node{{}}}
+	config := &handshake.Config{Device: id, Key: key, Authority: cluster.Authority.Public(), Gateways: []*directory.Node{{}}}
 	return handshake.NewClient(config, kept)
 }
 
@@ -101,7 +101,7 @@ func TestADestroyedSecretShutsOutAThiefAndNotTheDevice(t *testing.T) {
 	})
 }
 
-func TestADoorWithoutASecretSendsNobodyIntoAHandshake(t *testing.T) {
+func TestAGatewayWithoutASecretSendsNobodyIntoAHandshake(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		p.hold()
 		r := sealed(home, renewal(1))
@@ -111,7 +111,7 @@ func TestADoorWithoutASecretSendsNobodyIntoAHandshake(t *testing.T) {
 }
 
 func TestReplaysDrawNoMoreThanTheyCarry(t *testing.T) {
-	first := sealed(home, checkin.Request{Number: 1, Offer: 900, AskDoors: true})
+	first := sealed(home, checkin.Request{Number: 1, Offer: 900, AskGateways: true})
 	outdated := sealed(home, checkin.Request{Nonce: 7})
 	expired := request{sealed: seal.AppendRequest(nil, seal.Sender{Device: home, Epoch: 99}, first.key, first.iv, nil)}
 	hello := handshake.Hello{Device: home}

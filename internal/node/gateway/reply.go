@@ -42,17 +42,17 @@ func (to *returnPath) turnAway() {
 
 // An answer is the body of a shard's reply, and whom it is for.
 type answer struct {
-	to      *caller
+	to      *request
 	body    []byte
 	outcome Outcome       // once it is sent
-	waited  time.Duration // at this door
+	waited  time.Duration // at this gateway
 	// first is set if the shard had not seen the request before.
 	first bool
 }
 
 // A replier seals replies, and sends them in batches.
 type replier struct {
-	d *Door
+	d *Gateway
 	// What the replies of this batch say; looked up for the first.
 	keys   *Keys
 	layout topology.Topology
@@ -62,7 +62,7 @@ type replier struct {
 	out          []udp.Packet
 }
 
-// reply adds the door's own word to a shard's reply, and seals it.
+// reply adds the gateway's own word to a shard's reply, and seals it.
 func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	to := a.to
 	var reply checkin.Reply
@@ -77,8 +77,8 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	}
 	reply.Resend = r.node.ResendDelay(a.waited)
 	reply.Renew = r.asksToRenew(to, now)
-	if to.askDoors {
-		reply.Doors = r.layout.Doors(to.sender.Device)
+	if to.askGateways {
+		reply.Gateways = r.layout.Gateways(to.sender.Device)
 	}
 	r.body = reply.Append(r.body[:0])
 	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.body)
@@ -100,7 +100,7 @@ func (r *replier) flush() {
 
 // asksToRenew reports whether a device is to fetch a newer key. Only a plain
 // renewal in calm is asked, which keeps handshakes out of a storm's path.
-func (r *replier) asksToRenew(to *caller, now unit.Instant) bool {
+func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 	if !to.renewing || to.frozen || len(r.keys.Secrets) == 0 || to.sender.Epoch == r.keys.newest().Epoch {
 		return false
 	}

@@ -8,13 +8,13 @@ type Outcome uint8
 // The outcomes. The first four are answered, and the next two draw a notice.
 const (
 	Answered  Outcome = iota // by its shard
-	Repeated                 // by the door: as before, or to say that its number has been used
+	Repeated                 // by the gateway: as before, or to say that its number has been used
 	Welcomed                 // a hello, with a traffic key
 	Directed                 // a hello, with a piece of the directory
-	Expired                  // sealed in an epoch whose secret the door does not hold
+	Expired                  // sealed in an epoch whose secret the gateway does not hold
 	Forged                   // not sealed with the device's key
 	Merged                   // a copy of a request in flight, or of one just answered
-	Deferred                 // a resend that is left to the door that was asked first
+	Deferred                 // a resend that is left to the gateway that was asked first
 	Replayed                 // older than the device's newest request
 	Limited                  // from a device that has asked too often, or a replay beyond its limits
 	Refused                  // from a stranger or a revoked device
@@ -22,8 +22,8 @@ const (
 	Overflow                 // a queue was full
 	Unheard                  // its shard did not answer in time
 
-	underway // a lane or the greeter has it
-	pending  // the clerk has yet to decide
+	underway // a batcher or the greeter has it
+	pending  // the worker has yet to decide
 	outdated // older than the device's newest request, but to be told so
 )
 
@@ -34,11 +34,11 @@ func (o Outcome) String() string {
 	}[o]
 }
 
-// Stats counts the packets since the door opened, by Outcome.
+// Stats counts the packets since the gateway opened, by Outcome.
 type Stats [underway]uint64
 
 // Stats returns the counts so far.
-func (d *Door) Stats() (s Stats) {
+func (d *Gateway) Stats() (s Stats) {
 	for o := range s {
 		s[o] = d.counts[o].Load()
 	}

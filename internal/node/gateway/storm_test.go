@@ -17,7 +17,7 @@ func report(number checkin.Number) checkin.Request {
 
 // took sends a request just after a beat, and returns how long its reply took.
 func (p *porch) took(q checkin.Request) time.Duration {
-	time.Sleep(shard.UntilBeat(p.Time(), shard.Beat) + time.Millisecond)
+	time.Sleep(shard.UntilCommit(p.Time(), shard.CommitInterval) + time.Millisecond)
 	began := time.Now()
 	p.send(sealed(home, q), there)
 	<-p.out
@@ -40,7 +40,7 @@ func TestOnlyWhatAStormWaitsForIsHurried(t *testing.T) {
 			{"an acknowledgement after the storm", storm.Span, checkin.Request{Number: 6, AckOnly: true}, false},
 		} {
 			time.Sleep(step.after)
-			want := shard.Beat - time.Millisecond
+			want := shard.CommitInterval - time.Millisecond
 			if step.hurried {
 				want = storm.UrgentInterval - time.Millisecond
 			}
@@ -51,19 +51,19 @@ func TestOnlyWhatAStormWaitsForIsHurried(t *testing.T) {
 	})
 }
 
-func TestALateDoorLeavesAResendToTheDoorAskedFirst(t *testing.T) {
+func TestALateGatewayLeavesAResendToTheGatewayAskedFirst(t *testing.T) {
 	for name, c := range map[string]struct {
 		commit   time.Duration
 		first    uint16
 		attempt  int
 		deferred uint64
 	}{
-		"late":                       {time.Second, wellNode, 1, 1},
-		"not late":                   {0, wellNode, 1, 0},
-		"the first door is dead":     {time.Second, deadNode, 1, 0},
-		"this is the first door":     {time.Second, 1, 2, 0},
-		"a first attempt":            {time.Second, wellNode, 0, 0},
-		"the first door never helps": {time.Second, wellNode, 7, 0},
+		"late":                          {time.Second, wellNode, 1, 1},
+		"not late":                      {0, wellNode, 1, 0},
+		"the first gateway is dead":     {time.Second, deadNode, 1, 0},
+		"this is the first gateway":     {time.Second, 1, 2, 0},
+		"a first attempt":               {time.Second, wellNode, 0, 0},
+		"the first gateway never helps": {time.Second, wellNode, 7, 0},
 	} {
 		withPorch(t, func(p *porch) {
 			p.commit.Store(int64(c.commit))
@@ -95,7 +95,7 @@ func TestAResendThatCrossesItsReplyIsNotAnswered(t *testing.T) {
 	})
 }
 
-func TestALaneIsBounded(t *testing.T) {
+func TestABatcherIsBounded(t *testing.T) {
 	withPorch(t, func(p *porch) {
 		const devices = 3 * topology.ShardSize
 		p.commit.Store(int64(time.Minute))
@@ -104,7 +104,7 @@ func TestALaneIsBounded(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		if held := devices - p.Stats()[gateway.Overflow]; held < 2*topology.ShardSize || held > 2*topology.ShardSize+2*storm.MaxBatch {
-			t.Errorf("the lane holds %d requests", held)
+			t.Errorf("the batcher holds %d requests", held)
 		}
 	})
 }

@@ -31,7 +31,7 @@ const (
 )
 
 // CheckIn has a shard commit a batch, and returns its answers.
-func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
+func (k *Server) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
 	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(append([]byte{batchTag}, batch...)))
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (k *Keeper) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (s
 	return unpack(answers)
 }
 
-func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte, err error) {
+func serveCheckIn(ctx context.Context, s *proposer, request []byte) (answers []byte, err error) {
 	if request, err = unpack(request); err != nil {
 		return nil, err
 	}
@@ -63,12 +63,12 @@ func serveCheckIn(ctx context.Context, s *seat, request []byte) (answers []byte,
 // a leader that has been deposed cannot report a floor (promise 2). Once its
 // patience is over it waits on only while the shard has a leader and a
 // majority, whose disks may be slow.
-func (k *Keeper) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
+func (k *Server) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
 	defer cancel()
 	go func() {
 		for clock.Sleep(ctx, patience) && k.cfg.Host.Quorate(topology.GroupID(id)) {
-			patience = shard.Beat
+			patience = shard.CommitInterval
 		}
 		cancel()
 	}()
@@ -82,7 +82,7 @@ func (k *Keeper) Summary(ctx context.Context, id shard.ID, patience time.Duratio
 
 // Enroll admits all of the applicants or, with [shard.ErrRefused], none.
 // Repeating it changes nothing.
-func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+func (k *Server) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
 	if len(applicants) > MaxPage {
 		return nil, fmt.Errorf("%w: %d devices at once; send at most %d", shard.ErrRefused, len(applicants), MaxPage)
 	}
@@ -91,46 +91,46 @@ func (k *Keeper) Enroll(ctx context.Context, id shard.ID, applicants []shard.App
 
 // Vet is Enroll without the effect. It lets an enrolment that spans shards be
 // refused before any has changed. It returns how many are not yet members.
-func (k *Keeper) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
+func (k *Server) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
 	return vetCall.ask(ctx, k, id, applicants)
 }
 
 // Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
-func (k *Keeper) Revoke(ctx context.Context, id checkin.DeviceID) error {
+func (k *Server) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
 	return err
 }
 
 // Disown is Revoke for a device that was never the fleet's. Its share is free at once.
-func (k *Keeper) Disown(ctx context.Context, id checkin.DeviceID) error {
+func (k *Server) Disown(ctx context.Context, id checkin.DeviceID) error {
 	_, err := disownCall.ask(ctx, k, id.Shard(), id)
 	return err
 }
 
 // Suspend has a shard suspend a device or bring devices back, or returns [shard.ErrNotEnrolled].
-func (k *Keeper) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
+func (k *Server) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
 	_, err := suspendCall.ask(ctx, k, id, order)
 	return err
 }
 
 // Suspects returns up to limit of a shard's devices that are suspects or suspended.
-func (k *Keeper) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
+func (k *Server) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
 	return suspectsCall.ask(ctx, k, id, min(limit, MaxPage))
 }
 
 // Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
-func (k *Keeper) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
+func (k *Server) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
 	return deviceCall.ask(ctx, k, id.Shard(), id)
 }
 
 // Members returns up to limit devices in order of enrolment, skipping the first after.
-func (k *Keeper) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
+func (k *Server) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
 	return membersCall.ask(ctx, k, id, page{After: after, Limit: min(limit, MaxPage)})
 }
 
 // Extract returns a shard's roster and a page of its saved reports. Unless the query says
 // otherwise, they include all that was saved before the call.
-func (k *Keeper) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+func (k *Server) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	request, err := cbor.Marshal(q)
 	if err != nil {
 		return shard.Extract{}, err
@@ -142,7 +142,7 @@ func (k *Keeper) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard
 	return shard.DecodeExtract(reply)
 }
 
-func serveExtract(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+func serveExtract(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
 	var q shard.Query
 	if err := cbor.Unmarshal(request, &q); err != nil {
 		return nil, err
@@ -225,8 +225,8 @@ var (
 
 // fromFleetLeader guards a call that changes the roster. The fleet group's leader
 // checks and audits every such change, so no other node has cause to ask.
-func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]byte, error)) func(context.Context, *seat, []byte) ([]byte, error) {
-	return func(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+func (k *Server) fromFleetLeader(serve func(context.Context, *proposer, []byte) ([]byte, error)) func(context.Context, *proposer, []byte) ([]byte, error) {
+	return func(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
 		if leader, ok := k.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
 			return nil, errors.New("only the fleet group's leader may ask that of a shard")
 		}
@@ -234,8 +234,8 @@ func (k *Keeper) fromFleetLeader(serve func(context.Context, *seat, []byte) ([]b
 	}
 }
 
-func (k *Keeper) handleCalls() {
-	for method, serve := range map[string]func(context.Context, *seat, []byte) ([]byte, error){
+func (k *Server) handleCalls() {
+	for method, serve := range map[string]func(context.Context, *proposer, []byte) ([]byte, error){
 		methodCheckIn:       serveCheckIn,
 		methodExtract:       serveExtract,
 		methodExpiring:      serveExpiring,
@@ -251,7 +251,7 @@ func (k *Keeper) handleCalls() {
 		membersCall.method:  membersCall.serve,
 	} {
 		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
-			s := k.seat(shard.ID(id))
+			s := k.proposer(shard.ID(id))
 			if s == nil {
 				return nil, multiraft.ErrNotLeader
 			}
@@ -282,7 +282,7 @@ type refusal struct {
 func (r refusal) Error() string { return r.text }
 func (r refusal) Unwrap() error { return r.kind }
 
-func (c call[Q, A]) ask(ctx context.Context, k *Keeper, id shard.ID, question Q) (A, error) {
+func (c call[Q, A]) ask(ctx context.Context, k *Server, id shard.ID, question Q) (A, error) {
 	var r response[A]
 	body, err := cbor.Marshal(question)
 	if err == nil {
@@ -302,7 +302,7 @@ func (c call[Q, A]) ask(ctx context.Context, k *Keeper, id shard.ID, question Q)
 	return r.Answer, err
 }
 
-func (c call[Q, A]) serve(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+func (c call[Q, A]) serve(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
 	var question Q
 	if err := cbor.Unmarshal(request, &question); err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func (m *machine) Restore(snapshot []byte) (err error) {
 
 // read runs f on the state as it is now, which f must not keep. It fails with
 // [multiraft.ErrNotLeader] if the seat has halted.
-func (s *seat) read(ctx context.Context, f func(*shard.Shard)) error {
+func (s *proposer) read(ctx context.Context, f func(*shard.Shard)) error {
 	return multiraft.Read(ctx, s.group, func(m *machine) { f(m.state) })
 }
 

@@ -22,7 +22,7 @@ const (
 	newsEvery = 500 * time.Millisecond
 	// handOverInterval takes its place while any shard is handing over. That shard
 	// commits as often, and nodes ask halfway between, when its news is fresh.
-	handOverInterval = shard.HandOverBeat
+	handOverInterval = shard.HandOverCommitInterval
 	// newsLife is how long a shard's appetite is believed. A loan to a shard
 	// that has gone silent would be safe, but of no use until it came back.
 	newsLife = 4 * newsEvery
@@ -55,7 +55,7 @@ type answer struct {
 
 // LastKnown returns the newest summary of a shard that has reached this node.
 // It may be any age, so its floor is not capacity.
-func (k *Keeper) LastKnown(id shard.ID) (shard.Summary, bool) {
+func (k *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
 	b, ok := k.news.of(id)
 	return b.Summary, ok
 }
@@ -77,7 +77,7 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 		old = new(bulletin)
 	}
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
-	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Orders.Epoch, old.Orders.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
+	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
 		if s.HandingOver {
 			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsLife))
@@ -109,7 +109,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 }
 
 // addNews puts the fleet's word in an entry that is stamped now.
-func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
+func (s *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = s.k.news.calm(now)
 	interval := newsEvery
 	if s.k.handingOver() {
@@ -122,7 +122,7 @@ func (s *seat) addNews(e *shard.Entry, now unit.Instant) {
 }
 
 // idleTimeout returns how long the seat may go without an entry.
-func (s *seat) idleTimeout() time.Duration {
+func (s *proposer) idleTimeout() time.Duration {
 	if own, _ := s.k.news.of(s.id); own.HandingOver && s.k.handingOver() {
 		return handOverInterval - s.k.Time().Sub(0)%handOverInterval
 	}
@@ -130,9 +130,9 @@ func (s *seat) idleTimeout() time.Duration {
 }
 
 // handingOver reports whether budget is moving between any shards.
-func (k *Keeper) handingOver() bool { return k.Beat() == shard.HandOverBeat }
+func (k *Server) handingOver() bool { return k.CommitInterval() == shard.HandOverCommitInterval }
 
-func (k *Keeper) gatherNews() {
+func (k *Server) gatherNews() {
 	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
 	var asking sync.Map
 	for clock.Sleep(k.ctx, k.untilNews()) {
@@ -152,7 +152,7 @@ func (k *Keeper) gatherNews() {
 
 // untilNews returns the time until peers are next asked. In calm all nodes ask at
 // the same moments of the wall clock, which saves wake-ups.
-func (k *Keeper) untilNews() time.Duration {
+func (k *Server) untilNews() time.Duration {
 	if k.handingOver() {
 		return handOverInterval - (k.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
@@ -160,7 +160,7 @@ func (k *Keeper) untilNews() time.Duration {
 	return wall.Truncate(newsEvery).Add(newsEvery).Sub(wall)
 }
 
-func (k *Keeper) askForNews(peer topology.NodeID) {
+func (k *Server) askForNews(peer topology.NodeID) {
 	ctx, cancel := context.WithTimeout(k.ctx, newsLife)
 	defer cancel()
 	asked := k.cfg.Clock.Now()
@@ -175,7 +175,7 @@ func (k *Keeper) askForNews(peer topology.NodeID) {
 	}
 }
 
-func (k *Keeper) tellNews(context.Context, topology.NodeID, []byte) ([]byte, error) {
+func (k *Server) tellNews(context.Context, topology.NodeID, []byte) ([]byte, error) {
 	var led []answer
 	for _, s := range k.held() {
 		if _, leading := s.group.Leading(); !leading {

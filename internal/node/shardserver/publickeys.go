@@ -15,7 +15,7 @@ const methodPublicKeys = "shard/public-keys"
 // PublicKeys returns the keys that some of a shard's devices were enrolled with:
 // zero for one that is unknown or revoked. It commits nothing, since a stale
 // answer costs no more than a handshake whose check-ins the shard will refuse.
-func (k *Keeper) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error) {
+func (k *Server) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error) {
 	reply, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodPublicKeys, wire.List(nil, devices, wire.Fixed))
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (k *Keeper) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.
 	return keys, r.End()
 }
 
-func servePublicKeys(ctx context.Context, s *seat, request []byte) (reply []byte, err error) {
+func servePublicKeys(ctx context.Context, s *proposer, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
 	n := r.UpTo(MaxPage)
 	err = s.read(ctx, func(state *shard.Shard) {

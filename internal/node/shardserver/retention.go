@@ -44,7 +44,7 @@ type Expiring struct {
 }
 
 // Expiring returns a page of blocks that are to be exported before they are deleted.
-func (k *Keeper) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (page Expiring, err error) {
+func (k *Server) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (page Expiring, err error) {
 	body, err := cbor.Marshal(q)
 	if err == nil {
 		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExpiring, body)
@@ -55,7 +55,7 @@ func (k *Keeper) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (pa
 	return page, err
 }
 
-func serveExpiring(ctx context.Context, s *seat, request []byte) ([]byte, error) {
+func serveExpiring(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
 	var q ExpiringQuery
 	if err := cbor.Unmarshal(request, &q); err != nil {
 		return nil, err
@@ -98,12 +98,12 @@ func serveExpiring(ctx context.Context, s *seat, request []byte) ([]byte, error)
 	return cbor.Marshal(answer)
 }
 
-// prune deletes expired blocks from each seat's shelf. It goes by the charter, so
+// prune deletes expired blocks from each seat's shelf. It goes by the fleet config, so
 // a node that was away, or was refilled by one that had not pruned yet, catches up.
 //
 // It acts on the expiry that it saw one interval ago. By then the shard's leader
 // has it too, and leaves those blocks out of the seats' comparison.
-func (k *Keeper) prune() {
+func (k *Server) prune() {
 	seen := map[shard.ID]shard.Expiry{}
 	for clock.Sleep(k.ctx, pruneInterval) {
 		for _, s := range k.held() {

@@ -28,7 +28,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// TestIntruders floods the doors, forges, sends bad input and stands in for a
+// TestIntruders floods the gateways, forges, sends bad input and stands in for a
 // dead node, all while the keys rotate. No device may notice.
 func TestIntruders(test *testing.T) {
 	t := newTrial(test, "intruders")
@@ -70,7 +70,7 @@ func (t *trial) tap() *tap {
 }
 
 // flood sends ten times the calm traffic: noise, and packets old and new, whole
-// and spoilt, each to any door.
+// and spoilt, each to any gateway.
 func (t *trial) flood(ctx context.Context, tap *tap) {
 	conn, err := udp.Listen("127.0.0.1:0")
 	if !t.ok(err) {
@@ -102,16 +102,16 @@ func (t *trial) flood(ctx context.Context, tap *tap) {
 	t.Logf("the flood was %d packets, and the devices' own %d", sent, t.devices.Stats().Sent)
 }
 
-// knock asks every door for a check-in, and returns how many gave a reply. It
+// knock asks every gateway for a check-in, and returns how many gave a reply. It
 // claims to be the given device, with the keys of another if that is not its own.
 func (t *trial) knock(c api.Credential, as checkin.DeviceID, kept handshake.Kept, number uint32) (replies int, learned handshake.Kept) {
 	config := c.Handshake(handshaketest.DeviceKey(c.Name))
 	config.Device = as
 	var knocks sync.WaitGroup
 	var mu sync.Mutex
-	for _, door := range c.Doors {
+	for _, gateway := range c.Gateways {
 		knocks.Go(func() {
-			conn, err := net.Dial("udp", door)
+			conn, err := net.Dial("udp", gateway)
 			if !t.ok(err) {
 				return
 			}
@@ -121,7 +121,7 @@ func (t *trial) knock(c api.Credential, as checkin.DeviceID, kept handshake.Kept
 			_, replied := handshaketest.CheckIn(client, checkin.Request{Number: checkin.NewNumber(1, number)}, func(message []byte) []byte {
 				packet := make([]byte, seal.MaxDatagram)
 				_, _ = conn.Write(seal.AppendPost(nil, seal.Exchange{}, message))
-				n, _ := conn.Read(packet) // a door may be dead
+				n, _ := conn.Read(packet) // a gateway may be dead
 				_, answer, _ := seal.ParseAck(packet[:n])
 				return answer
 			})
@@ -172,12 +172,12 @@ func (t *trial) forge(ctx context.Context) {
 
 // impersonate runs node 4 of another cluster with the same names and addresses, while the true one is dead.
 func (t *trial) impersonate(ctx context.Context) {
-	var saved struct{ Charter fleet.Charter }
-	if !t.ok(json.Unmarshal(t.read(t.cluster.Nodes[0].Data(), "charter.json"), &saved)) {
+	var saved struct{ FleetConfig fleet.Config }
+	if !t.ok(json.Unmarshal(t.read(t.cluster.Nodes[0].Data(), "fleet-config.json"), &saved)) {
 		return
 	}
 	var sites []topology.Site
-	for _, n := range saved.Charter.Topology.Nodes {
+	for _, n := range saved.FleetConfig.Topology.Nodes {
 		sites = append(sites, n.Site)
 	}
 	dir, name := t.TempDir(), rig.NodeName(4)

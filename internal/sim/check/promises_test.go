@@ -324,15 +324,15 @@ func TestAnIncompleteHistoryIsNotJudged(t *testing.T) {
 
 func TestTheCheckerSharesNoLogic(t *testing.T) {
 	for dir, allowed := range map[string][]string{
-		".":          {"sim/history"},
-		"../history": {"checkin", "plan", "unit"}, // for their types
+		".":          {"internal/sim/history"},
+		"../history": {"protocol/checkin", "protocol/plan", "protocol/unit"}, // for their types
 	} {
 		pkg, err := build.ImportDir(dir, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, path := range pkg.Imports {
-			if name, ours := strings.CutPrefix(path, "prearm/internal/"); ours && !slices.Contains(allowed, name) {
+			if name, ours := strings.CutPrefix(path, "prearm/"); ours && !slices.Contains(allowed, name) {
 				t.Errorf("%s imports %s: a mistake there could then pass its own check", pkg.Name, path)
 			}
 		}

@@ -21,17 +21,17 @@ import (
 	"prearm/protocol/unit"
 )
 
-var doors = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
+var gateways = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
 
-// A cluster is one real shard behind five doors, with no log and no delay. Each
+// A cluster is one real shard behind five gateways, with no log and no delay. Each
 // device is told of three of them.
 type cluster struct {
-	mutex  sync.Mutex
-	clock  clock.Clock
-	keys   *handshaketest.Cluster
-	shard  *shard.Shard
-	orders shard.Orders
-	index  uint64
+	mutex      sync.Mutex
+	clock      clock.Clock
+	keys       *handshaketest.Cluster
+	shard      *shard.Shard
+	assignment shard.Assignment
+	index      uint64
 
 	packets map[netip.AddrPort]int
 	reports map[checkin.DeviceID]int
@@ -40,19 +40,19 @@ type cluster struct {
 func newCluster(s *scenario.Scenario) *cluster {
 	terms := contract.NewTerms(s.Contract.Product, s.Contract.Lease, s.Contract.Sustain)
 	return &cluster{
-		clock:   clock.NewRuntime(),
-		keys:    handshaketest.New(doors...),
-		shard:   shard.New(1),
-		orders:  shard.Orders{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
-		packets: map[netip.AddrPort]int{},
-		reports: map[checkin.DeviceID]int{},
+		clock:      clock.NewRuntime(),
+		keys:       handshaketest.New(gateways...),
+		shard:      shard.New(1),
+		assignment: shard.Assignment{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
+		packets:    map[netip.AddrPort]int{},
+		reports:    map[checkin.DeviceID]int{},
 	}
 }
 
 func (c *cluster) apply(e shard.Entry) shard.Outcome {
 	c.index++
 	e.Stamp = ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: c.clock.Now()}}
-	e.Time, e.Orders = unit.FromTime(c.clock.Wall()), c.orders
+	e.Time, e.Assignment = unit.FromTime(c.clock.Wall()), c.assignment
 	return c.shard.Apply(c.index, 1, &e, true)
 }
 
@@ -73,13 +73,13 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 		}
 		credentials = append(credentials, api.Credential{
 			ID: id, Applicant: a, Authority: c.keys.Authority.Public(), Fallback: fallback,
-			Doors: slices.Repeat(doors, 2)[id%5:][:3],
+			Gateways: slices.Repeat(gateways, 2)[id%5:][:3],
 		})
 	}
 	return credentials, nil
 }
 
-// answer panics at a packet that a real door would drop: no device should send one.
+// answer panics at a packet that a real gateway would drop: no device should send one.
 func (c *cluster) answer(p udp.Packet) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -66,7 +66,7 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 	for i, m := range members {
 		c := &credentials[i]
 		m.id = c.ID
-		if m.keys.Doors, err = h.addressBook.share(c); err != nil {
+		if m.keys.Gateways, err = h.addressBook.share(c); err != nil {
 			return nil, err
 		}
 		m.keys.Device = c.ID
@@ -80,7 +80,7 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 			Envelope: c.Envelope.Plan(),
 			Lease:    h.config.Scenario.Contract.Lease,
 			Sustain:  h.config.Scenario.Contract.Sustain,
-			Doors:    cmp.Or(len(h.config.Doors), len(c.Doors)),
+			Gateways: cmp.Or(len(h.config.Gateways), len(c.Gateways)),
 			Seed:     m.seed,
 		}
 	}
@@ -112,16 +112,16 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 	return members, applicants
 }
 
-// Resolve looks up doors given as host:port.
-func Resolve(doors []string) ([]netip.AddrPort, error) {
-	if len(doors) == 0 {
-		return nil, errors.New("no doors are known: name some, as host:port")
+// Resolve looks up gateways given as host:port.
+func Resolve(gateways []string) ([]netip.AddrPort, error) {
+	if len(gateways) == 0 {
+		return nil, errors.New("no gateways are known: name some, as host:port")
 	}
-	addrs := make([]netip.AddrPort, len(doors))
-	for i, door := range doors {
-		addr, err := net.ResolveUDPAddr("udp", door)
+	addrs := make([]netip.AddrPort, len(gateways))
+	for i, gateway := range gateways {
+		addr, err := net.ResolveUDPAddr("udp", gateway)
 		if err != nil {
-			return nil, fmt.Errorf("door %q: %w", door, err)
+			return nil, fmt.Errorf("gateway %q: %w", gateway, err)
 		}
 		addrs[i] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
 	}

@@ -118,14 +118,14 @@ func (l *lane) serveLiar(s *site) {
 	if l.world.zero != 0 && l.now >= l.world.zero {
 		s.liar.Wake()
 	}
-	send, door := s.device.Tick(s.clock(l.now), &l.request)
+	send, gateway := s.device.Tick(s.clock(l.now), &l.request)
 	s.liar.Watch(now, s.device.Activated())
 	switch {
 	case send == device.SendNew:
 		s.liar.Cover(&l.request)
 	case s.liar.Due(now):
 		// Each gateway has its own limit on a device's rate, so it uses them all.
-		send, door = device.SendNew, l.random.IntN(s.config.Doors)
+		send, gateway = device.SendNew, l.random.IntN(s.config.Gateways)
 	}
 	if send == device.SendNew {
 		s.liar.Forge(now, &l.request)
@@ -136,7 +136,7 @@ func (l *lane) serveLiar(s *site) {
 		}
 	}
 	if send != device.SendNothing {
-		l.transmit(s, door)
+		l.transmit(s, gateway)
 	}
 	l.persist(s)
 	count(&l.stats.Planned, &s.told.planned, true) // nobody is to wait for it
@@ -149,7 +149,7 @@ func (l *lane) postNeedlessHello(s *site) {
 	if known := s.client.Kept().Directory; known != nil {
 		hello.Serial = known.Serial
 	}
-	l.post(s, l.random.IntN(s.config.Doors), hello.Append(nil))
+	l.post(s, l.random.IntN(s.config.Gateways), hello.Append(nil))
 }
 
 func utc(t history.Time) unit.UTC { return unit.FromTime(time.Unix(0, int64(t))) }

@@ -37,8 +37,8 @@ type Config struct {
 	// The host plays every Count-th device, starting from Index.
 	Index, Count int
 	Enroller     Enroller
-	// Doors, if any, replace the ones that each device is given at enrolment.
-	Doors []netip.AddrPort
+	// Gateways, if any, replace the ones that each device is given at enrolment.
+	Gateways []netip.AddrPort
 
 	Clock clock.Clock
 	// Listen opens a lane's socket.

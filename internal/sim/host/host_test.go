@@ -143,9 +143,9 @@ func TestStorm(t *testing.T) {
 			t.Errorf("want a median of 0.35 s at most, and nobody over 1 s")
 		}
 		r.expectOneReportEach()
-		for door, n := range r.cluster.packets {
+		for gateway, n := range r.cluster.packets {
 			if mean := int(r.Stats().Sent) / 5; n < mean*3/4 || n > mean*5/4 {
-				t.Errorf("door %v got %d datagrams, want about %d", door, n, mean)
+				t.Errorf("gateway %v got %d datagrams, want about %d", gateway, n, mean)
 			}
 		}
 	})

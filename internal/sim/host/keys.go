@@ -37,22 +37,22 @@ func makeKeys(members []*member, applicants []api.Applicant) {
 
 // An addressBook holds what many devices would each hold a copy of.
 type addressBook struct {
-	firstDoors  map[string][]*directory.Node // by their addresses
-	directories sync.Map                     // by the authority's key and the signed bytes
+	firstGateways map[string][]*directory.Node // by their addresses
+	directories   sync.Map                     // by the authority's key and the signed bytes
 }
 
-// share returns a credential's doors. Only the goroutine that enrols may call it.
+// share returns a credential's gateways. Only the goroutine that enrols may call it.
 func (b *addressBook) share(c *api.Credential) ([]*directory.Node, error) {
-	list := strings.Join(c.Doors, " ")
-	if doors, known := b.firstDoors[list]; known {
-		return doors, nil
+	list := strings.Join(c.Gateways, " ")
+	if gateways, known := b.firstGateways[list]; known {
+		return gateways, nil
 	}
-	if b.firstDoors == nil {
-		b.firstDoors = make(map[string][]*directory.Node)
+	if b.firstGateways == nil {
+		b.firstGateways = make(map[string][]*directory.Node)
 	}
-	b.firstDoors[list] = c.Addresses()
-	_, err := Resolve(c.Doors)
-	return b.firstDoors[list], err
+	b.firstGateways[list] = c.Addresses()
+	_, err := Resolve(c.Gateways)
+	return b.firstGateways[list], err
 }
 
 // openDirectory is directory.Open, but checks the same signature only once.
@@ -68,12 +68,12 @@ func (b *addressBook) openDirectory(authority checkin.PublicKey, signed []byte) 
 	return d, err
 }
 
-// address returns where one of a site's doors is. It is not valid if the name does not resolve.
-func (l *lane) address(s *site, door int) netip.AddrPort {
-	if fixed := l.host.config.Doors; len(fixed) > 0 {
-		return fixed[door%len(fixed)]
+// address returns where one of a site's gateways is. It is not valid if the name does not resolve.
+func (l *lane) address(s *site, gateway int) netip.AddrPort {
+	if fixed := l.host.config.Gateways; len(fixed) > 0 {
+		return fixed[gateway%len(fixed)]
 	}
-	node := s.client.Door(door)
+	node := s.client.Gateway(gateway)
 	addr, known := l.addresses[node]
 	if !known {
 		if found, err := Resolve([]string{node.UDP}); err == nil {
@@ -84,15 +84,15 @@ func (l *lane) address(s *site, door int) netip.AddrPort {
 	return addr
 }
 
-// doorAt returns which of a site's doors has an address. A node with several
-// addresses may answer from another, which is taken for the door last tried.
-func (l *lane) doorAt(s *site, addr netip.AddrPort) int {
-	for i := range s.config.Doors {
-		if door := (s.door + i) % s.config.Doors; l.address(s, door) == addr {
-			return door
+// gatewayAt returns which of a site's gateways has an address. A node with several
+// addresses may answer from another, which is taken for the gateway last tried.
+func (l *lane) gatewayAt(s *site, addr netip.AddrPort) int {
+	for i := range s.config.Gateways {
+		if gateway := (s.gateway + i) % s.config.Gateways; l.address(s, gateway) == addr {
+			return gateway
 		}
 	}
-	return s.door
+	return s.gateway
 }
 
 // Epochs returns how many devices hold a traffic key of each epoch.

@@ -31,7 +31,7 @@ type flight struct {
 	reached history.Time  // when a reply reached the socket
 	data    []byte
 	site    int32
-	door    int16
+	gateway int16
 	port    uint8 // the home's, when the request left
 	inbound bool
 	queued  bool // it has waited for the host's line

@@ -20,17 +20,17 @@ func (l *lane) seal(s *site) {
 }
 
 // transmit puts the next attempt at the site's open request on the network.
-func (l *lane) transmit(s *site, door int) {
-	l.sealed = s.client.Send(l.sealed[:0], door)
-	l.post(s, door, l.sealed)
+func (l *lane) transmit(s *site, gateway int) {
+	l.sealed = s.client.Send(l.sealed[:0], gateway)
+	l.post(s, gateway, l.sealed)
 }
 
 // post puts one of a site's messages on the network.
-func (l *lane) post(s *site, door int, message []byte) {
+func (l *lane) post(s *site, gateway int, message []byte) {
 	if handshake.IsHello(message) {
 		l.stats.Hellos++
 	}
-	s.door = door
+	s.gateway = gateway
 	s.messageID++
 	x := seal.Exchange{MessageID: s.messageID, TokenSize: tokenSize}
 	binary.BigEndian.PutUint32(x.Token[:], uint32(s.index))
@@ -43,7 +43,7 @@ func (l *lane) post(s *site, door int, message []byte) {
 	for range times {
 		for range l.network.copies(&s.line, toCluster, l.now) {
 			way := l.network.oneWay(&s.line)
-			f := flight{lands: l.now.Add(way), way: way, data: l.packet, site: int32(s.index), door: int16(door)}
+			f := flight{lands: l.now.Add(way), way: way, data: l.packet, site: int32(s.index), gateway: int16(gateway)}
 			if way > 0 && !l.cut[s.region] {
 				l.launch(f)
 			} else {
@@ -62,10 +62,10 @@ func (l *lane) arrive(p udp.Packet) {
 		return
 	}
 	s := &l.sites[i]
-	door := l.doorAt(s, p.Addr)
+	gateway := l.gatewayAt(s, p.Addr)
 	lands := l.now.Add(s.wayBack)
 	for range l.network.copies(&s.line, toHome, lands) {
-		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), door: int16(door), port: x.Token[tokenSize-1], inbound: true}
+		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), gateway: int16(gateway), port: x.Token[tokenSize-1], inbound: true}
 		if s.wayBack > 0 {
 			l.launch(f)
 		} else {
@@ -114,7 +114,7 @@ func (l *lane) depart(f flight) {
 	}
 	l.out = l.out[:len(l.out)+1]
 	p := &l.out[len(l.out)-1]
-	p.Data, p.Addr = append(p.Data[:0], f.data...), l.address(s, int(f.door))
+	p.Data, p.Addr = append(p.Data[:0], f.data...), l.address(s, int(f.gateway))
 }
 
 func (l *lane) sendQueued() {
@@ -125,7 +125,7 @@ func (l *lane) sendQueued() {
 	}
 }
 
-// deliver hands a door's message to its device.
+// deliver hands a gateway's message to its device.
 func (l *lane) deliver(f flight) {
 	s := &l.sites[f.site]
 	if s.booted == 0 || l.cut[s.region] {
@@ -134,15 +134,15 @@ func (l *lane) deliver(f flight) {
 	if f.port != l.network.port(&s.line, l.now) {
 		return // the home's router no longer has that port
 	}
-	result := s.client.Receive(f.data, int(f.door), &l.reply)
+	result := s.client.Receive(f.data, int(f.gateway), &l.reply)
 	if result.Send != nil {
-		l.post(s, int(f.door), result.Send)
+		l.post(s, int(f.gateway), result.Send)
 	}
 	if result.Changed {
 		l.noteKey(s)
 	}
 	if result.Theft {
-		s.device.NoteTheft(s.clock(l.now), int(f.door))
+		s.device.NoteTheft(s.clock(l.now), int(f.gateway))
 		l.serve(s)
 	}
 	if !result.Replied {
@@ -158,7 +158,7 @@ func (l *lane) deliver(f flight) {
 	}
 
 	before, _ := s.device.Plan()
-	s.device.Receive(s.clock(l.now), int(f.door), &l.reply)
+	s.device.Receive(s.clock(l.now), int(f.gateway), &l.reply)
 	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)

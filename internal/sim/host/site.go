@@ -44,7 +44,7 @@ type site struct {
 	keyed     bool // it is counted among the lane's epochs
 	epoch     checkin.Epoch
 	messageID uint16
-	door      int
+	gateway   int
 	wayBack   time.Duration
 }
 
@@ -179,7 +179,7 @@ func (l *lane) serve(s *site) {
 		l.serveLiar(s)
 		return
 	}
-	send, door := s.device.Tick(s.clock(l.now), &l.request)
+	send, gateway := s.device.Tick(s.clock(l.now), &l.request)
 	l.noteActivation(s)
 	l.command(s)
 	l.noteStop(s)
@@ -187,7 +187,7 @@ func (l *lane) serve(s *site) {
 		l.seal(s)
 	}
 	if send != device.SendNothing {
-		l.transmit(s, door)
+		l.transmit(s, gateway)
 	}
 	l.persist(s)
 	count(&l.stats.Rearming, &s.told.rearming, s.device.Rearming())

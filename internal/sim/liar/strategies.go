@@ -165,7 +165,7 @@ func (l *Liar) flapOffer(q *checkin.Request) {
 	if q.Curve.Watts == 0 {
 		q.Offer = pick(l, l.config.Rating, checkin.MaxWatts)
 	}
-	q.Frozen, q.AskDoors = false, true
+	q.Frozen, q.AskGateways = false, true
 }
 
 // reportGiants files overlapping reports of megawatts, of either sign, in the newest event.
@@ -245,7 +245,7 @@ func (l *Liar) babble(q *checkin.Request) {
 	curve := func() plan.Curve {
 		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
 	}
-	q.AckOnly, q.Frozen, q.Unanswered, q.AskDoors = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.AckOnly, q.Frozen, q.Unanswered, q.AskGateways = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
 	q.Calm, q.HeldFor = span(), span()
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
 	q.Nonce = pick(l, q.Nonce, q.Nonce, q.Nonce, math.MaxUint32)

@@ -93,12 +93,12 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		name := NodeName(i)
 		n := &Node{name: name, data: node.DataPath(cfg.Dir, name), offsetFile: filepath.Join(cfg.Dir, name+".clock")}
 		sites[i].Name = name
-		for _, addr := range []*string{&sites[i].Mesh, &sites[i].Door, &sites[i].API, &n.Pprof} {
+		for _, addr := range []*string{&sites[i].Mesh, &sites[i].Gateway, &sites[i].API, &n.Pprof} {
 			if *addr, err = c.Ports.Next(); err != nil {
 				return err
 			}
 		}
-		n.gateway = sites[i].Door
+		n.gateway = sites[i].Gateway
 		n.command = proc.Command{
 			Path: cfg.Program, Log: filepath.Join(cfg.Logs, name+".log"),
 			Args: []string{"node", "--identity", node.IdentityPath(cfg.Dir, name), "--data", n.data},

@@ -100,7 +100,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 
 func site(i int) topology.Site {
 	at := func(port int) string { return fmt.Sprintf("127.0.1.%d:%d", i+1, port) }
-	return topology.Site{Name: rig.NodeName(i), Mesh: at(1), Door: at(2), API: at(3)}
+	return topology.Site{Name: rig.NodeName(i), Mesh: at(1), Gateway: at(2), API: at(3)}
 }
 
 // newMachine returns the i-th machine, with a copy of the disk that has its folder.

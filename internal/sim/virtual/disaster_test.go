@@ -54,7 +54,7 @@ func pass(d time.Duration) chore {
 // two contracts, which the shard's nodes still hold.
 func TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce(t *testing.T) {
 	t.Parallel()
-	s := parsed(t, `{name: lost-charter, duration: 85s, cluster: {nodes: 10}, contract: {lease: 12s},
+	s := parsed(t, `{name: lost-fleet config, duration: 85s, cluster: {nodes: 10}, contract: {lease: 12s},
   regions: [{name: north, devices: 300, mw: 0.18}]}`)
 	o := play(t, s, powerLoss,
 		at(time.Second), on(kill, 3, 4), at(3*time.Second), setShare("north", 170_000), at(13*time.Second), setShare("north", 160_000),

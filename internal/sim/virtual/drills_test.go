@@ -251,22 +251,22 @@ func TestTheDrillForAStolenNode(t *testing.T) {
 	t.Parallel()
 	d := &drill{Scenario: drillScenario("stolen-node")}
 	// An administrator's token would discard the secrets that the thief has stolen.
-	door, token := new(thief), &tokenThief{role: fleet.Operate}
+	gateway, token := new(thief), &tokenThief{role: fleet.Operate}
 	peer := &insider{token: token}
 	var heard int64
 	noteHeard := func(*operator) error {
-		heard = door.heard.Load()
+		heard = gateway.heard.Load()
 		return nil
 	}
 	o := play(t, d.Scenario, crash,
-		token.steal, at(8*time.Second), d.prepare, door.steal(4), door.impersonate, peer.join(4), peer.bypassTheAPI,
+		token.steal, at(8*time.Second), d.prepare, gateway.steal(4), gateway.impersonate, peer.join(4), peer.bypassTheAPI,
 		at(theftAt+4*time.Second), token.doItsWorst,
 		at(responseAt), peer.isGivenSecrets(true), shutOut(4, 5), peer.isGivenSecrets(false), resetTokens, token.isShutOut, d.undo,
-		door.impersonate, d.armedInTime, noteHeard, d.hideTheirs,
-		at(lastDipAt), peer.isGivenSecrets(false), door.impersonate, inForce(drillShare), d.booksAreTrue,
+		gateway.impersonate, d.armedInTime, noteHeard, d.hideTheirs,
+		at(lastDipAt), peer.isGivenSecrets(false), gateway.impersonate, inForce(drillShare), d.booksAreTrue,
 	)
-	o.demand(t, heard > int64(d.Devices()) && door.swallowed.Load() > 20, "the thief heard only %d requests and %d reports", heard, door.swallowed.Load())
-	o.demand(t, door.heard.Load() == heard, "the thief heard %d requests after it was shut out", door.heard.Load()-heard)
+	o.demand(t, heard > int64(d.Devices()) && gateway.swallowed.Load() > 20, "the thief heard only %d requests and %d reports", heard, gateway.swallowed.Load())
+	o.demand(t, gateway.heard.Load() == heard, "the thief heard %d requests after it was shut out", gateway.heard.Load()-heard)
 	// The thief's own replies break three promises. Its word counts until each home
 	// has heard of the theft, and a load that its plan shed is off until it is restored.
 	for tally, until := range map[*check.Tally]time.Duration{
@@ -326,7 +326,7 @@ func misuseBackup(o *operator) error {
 		return err
 	}
 	home := page.Devices[0]
-	for _, plain := range [][]byte{secrets[0].Value[:], home.PublicKey[:], []byte(home.Name), []byte(home.Region), []byte(site(0).Door)} {
+	for _, plain := range [][]byte{secrets[0].Value[:], home.PublicKey[:], []byte(home.Name), []byte(home.Region), []byte(site(0).Gateway)} {
 		if bytes.Contains(file, plain) {
 			return fmt.Errorf("the backup shows %q", plain)
 		}

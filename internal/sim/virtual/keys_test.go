@@ -134,7 +134,7 @@ func (th *thief) steal(i int) chore {
 		for _, home := range th.homes {
 			th.own.Enroll(home.ID, home.PublicKey)
 		}
-		th.socket = o.udp.listen(netip.MustParseAddrPort(site(i).Door), nil)
+		th.socket = o.udp.listen(netip.MustParseAddrPort(site(i).Gateway), nil)
 		context.AfterFunc(o.ctx, func() { _ = th.socket.Close() })
 		go th.serve()
 		return nil
@@ -175,7 +175,7 @@ func (th *thief) reply(id checkin.DeviceID, body []byte) []byte {
 	self := th.own.Signer.Node
 	a := checkin.Reply{
 		Number: q.Number, Recorded: q.Version, Time: unit.FromTime(time.Now()), Next: days49, Resend: days49,
-		Renew: id%2 == 0, Doors: checkin.Doors{self, self, self, self, self},
+		Renew: id%2 == 0, Gateways: checkin.Gateways{self, self, self, self, self},
 		Plan: plan.Plan{Version: q.Version + plan.UsualJump/2, Curve: plan.Curve{Watts: q.Offer}, Lease: time.Hour, Sustain: time.Hour},
 	}
 	for _, report := range q.Reports {
@@ -205,14 +205,14 @@ func (th *thief) impersonate(*operator) error {
 		key := th.stolen.Key(home.ID)
 		q := checkin.Request{Number: checkin.NewNumber(1<<24, math.MaxUint32), Version: 1 << 24, AckOnly: true}
 		sealed := seal.AppendRequest(nil, seal.Sender{Device: home.ID, Epoch: key.Epoch}, seal.Expand(key.Value), seal.NewIV(0), q.Append(nil))
-		th.socket.Send([]udp.Packet{{Data: seal.AppendPost(nil, seal.Exchange{}, sealed), Addr: netip.MustParseAddrPort(site(i % 4).Door)}})
+		th.socket.Send([]udp.Packet{{Data: seal.AppendPost(nil, seal.Exchange{}, sealed), Addr: netip.MustParseAddrPort(site(i % 4).Gateway)}})
 	}
 	return nil
 }
 
 // shutOut is prearm cluster replace --stolen, with the i-th machine as the successor.
 func shutOut(stolen, i int) chore {
-	return admit(i, api.Newcomer{Site: site(i), Replaces: site(stolen).Name, Stolen: true})
+	return admit(i, api.JoinRequest{Site: site(i), Replaces: site(stolen).Name, Stolen: true})
 }
 
 // allLeased demands that the cluster comes to be sure of every device's plan.

@@ -26,8 +26,8 @@ import (
 
 // An insider is a stolen node on the mesh. It says anything but what Raft says.
 type insider struct {
-	mesh    *mesh.Mesh
-	charter *fleet.Charter
+	mesh   *mesh.Mesh
+	config *fleet.Config
 	// token was sent to the node by an operator.
 	token *tokenThief
 }
@@ -47,8 +47,8 @@ func (in *insider) join(i int) chore {
 		if err != nil {
 			return err
 		}
-		in.charter = o.machines[0].life.node.Charter() // it is on the stolen disk too
-		in.mesh.SetPeers(in.charter.Topology.Nodes)
+		in.config = o.machines[0].life.node.FleetConfig() // it is on the stolen disk too
+		in.mesh.SetPeers(in.config.Topology.Nodes)
 		in.mesh.Start()
 		time.AfterFunc(time.Until(o.zero.Add(lastDipAt+time.Second)), in.mesh.Close)
 		time.Sleep(2 * time.Second)
@@ -76,11 +76,11 @@ func (in *insider) askLeader(ctx context.Context, group topology.GroupID, method
 
 // bypassTheAPI asks the groups' leaders for what the API would refuse, or would audit.
 func (in *insider) bypassTheAPI(o *operator) error {
-	forged := *in.charter
+	forged := *in.config
 	forged.Version = 1 << 60
 	forged.Tokens = append(slices.Clone(forged.Tokens), fleet.NewToken("ghost", fleet.Administer, "mine", forged.Tokens[0].Created))
 	offer, err := json.Marshal(forged)
-	in.askAll(o.ctx, "node.charter", offer)
+	in.askAll(o.ctx, "node.config", offer)
 
 	home := in.token.homes[0]
 	group := topology.GroupID(home.ID.Shard())
@@ -115,7 +115,7 @@ func (in *insider) changedNothing(o *operator) error {
 	tokens, tokensErr := o.client.Tokens(o.ctx)
 	for _, token := range tokens {
 		if token.Name == "ghost" {
-			err = errors.Join(err, errors.New("the forged charter is in force"))
+			err = errors.Join(err, errors.New("the forged fleet config is in force"))
 		}
 	}
 	return errors.Join(err, tokensErr, o.client.Vet(o.ctx, []api.Applicant{newcomer}, nil))

@@ -47,39 +47,39 @@ var plants = []plant{
 
 	{
 		"the floor counts grants that are not acknowledged", "bad-network", "capacity",
-		in("ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
+		in("internal/core/ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
 	},
 	{
 		"the floor counts from when an acknowledgement arrives", "slow-word", "capacity",
-		in("ledger/belief.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
+		in("internal/core/ledger/belief.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
 	},
 	{
 		"a failover takes no time", "lost-majority", "capacity",
-		in("ledger/clock.go", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
+		in("internal/core/ledger/clock.go", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
 	},
 	{
 		"a restart of every node takes no time", "blackout", "capacity",
-		in("ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
+		in("internal/core/ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
 	},
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
-		in("keeper/seat.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
+		in("internal/node/shardserver/proposer.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
 			_ = s.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
 			return nil
 		}`),
 	},
 	{
 		"the API reports a floor that it could not read", "lost-majority", "capacity",
-		in("api/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
+		in("internal/node/apiserver/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
 	},
 
 	{
 		"versions start again when a device reboots", "bad-network", "version",
-		in("shard/checkin.go", "version := max(c.version, latest+1)", "version := plan.Version(uint32(c.number))"),
+		in("internal/core/shard/checkin.go", "version := max(c.version, latest+1)", "version := plan.Version(uint32(c.number))"),
 	},
 	{
 		"a repeated request is granted again", "bad-network", "version",
-		in("shard/checkin.go", "if q.Number == c.number && c.heard != 0 {", "if false {"),
+		in("internal/core/shard/checkin.go", "if q.Number == c.number && c.heard != 0 {", "if false {"),
 	},
 	{
 		"the device does not write its version down", "bad-network", "version",
@@ -88,62 +88,62 @@ var plants = []plant{
 
 	{
 		"the log is not synced", "blackout", "saved",
-		in("replica/files.go", "{ return f.SyncData() }", // but for the entry that init writes
+		in("internal/cluster/multiraft/files.go", "{ return f.SyncData() }", // but for the entry that init writes
 			"{ if i, _ := f.Stat(); i.Size() > 400 { return nil }; return f.SyncData() }"),
 	},
 	{
 		"the archive is not synced before the log is cut", "storm", "saved",
-		in("replica/snapshot.go", "s.shelf.Sync(at.index)", "error(nil)"),
+		in("internal/cluster/multiraft/snapshot.go", "s.shelf.Sync(at.index)", "error(nil)"),
 	},
 	{
 		"reports are not archived", "storm", "saved",
-		in("keeper/machine.go", "Block: r.Saved.Data, ", ""),
+		in("internal/node/shardserver/machine.go", "Block: r.Saved.Data, ", ""),
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
-		{"shard/reports.go", "case f.newest.holds(id):", "case false:"},
-		{"settlement/place.go", "return a.Report.ID() == b.Report.ID()", "return false"},
+		{"internal/core/shard/reports.go", "case f.newest.holds(id):", "case false:"},
+		{"internal/core/settlement/place.go", "return a.Report.ID() == b.Report.ID()", "return false"},
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",
-		in("settlement/record.go", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
+		in("internal/core/settlement/record.go", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
 	},
 
 	{
 		"shares are raised without room", "still-off", "overshoot",
-		in("planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
+		in("internal/core/planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
 	},
 	{
 		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
-		in("ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+		in("internal/core/ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("ledger/ledger.go", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
+		in("internal/core/ledger/ledger.go", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
-		in("shard/loans.go", "min(unlent, free)", "max(unlent, free)"),
+		in("internal/core/shard/loans.go", "min(unlent, free)", "max(unlent, free)"),
 	},
 	{
 		"one region grows before another has shrunk", "moving-share", "overshoot",
-		in("fleet/rollout.go", "r.Ordered.Within(due)", "due"),
+		in("internal/core/fleet/rollout.go", "r.Ordered.Within(due)", "due"),
 	},
 
 	{
 		"there is no census", "amnesia", "saved",
-		in("replica/group.go", "f := g.census()", "f := new(floors)"),
+		in("internal/cluster/multiraft/replica.go", "f := g.census()", "f := new(floors)"),
 	},
 	{
 		"the census does not wait for a missing disk", "amnesia", "saved",
-		in("replica/census.go", "case len(silent) > 0:", "case len(silent) > 1:"),
+		in("internal/cluster/multiraft/census.go", "case len(silent) > 0:", "case len(silent) > 1:"),
 	},
 	{
 		"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
 		in("device/respond.go", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
 	},
 	{"a snapshot comes without its history", "three-wipes", "saved", []edit{
-		{"replica/transport.go", "t.sendHistory(ctx, seat, at.index)", "error(nil)"},
-		{"replica/serve.go", "held < at.index", "false"},
+		{"internal/cluster/multiraft/transport.go", "t.sendHistory(ctx, seat, at.index)", "error(nil)"},
+		{"internal/cluster/multiraft/serve.go", "held < at.index", "false"},
 	}},
 
 	{
@@ -152,7 +152,7 @@ var plants = []plant{
 	},
 	{
 		"a follower answers before it has synced", "slow-saves", "saved",
-		in("replica/ahead.go", "return s.eagerLog.StoreLogs(entries)",
+		in("internal/cluster/multiraft/ahead.go", "return s.eagerLog.StoreLogs(entries)",
 			"for !s.runAhead(entries) { _ = s.flush() }; s.g.work.Go(func() { _ = s.flush() }); return nil"),
 	},
 	{
@@ -165,10 +165,10 @@ var plants = []plant{
 	},
 	{
 		"a report's length is not used to place it", "undated", "settlement",
-		in("settlement/place.go", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
+		in("internal/core/settlement/place.go", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
 	},
 	{"a device takes any lease that it is given", "storm", "envelope", []edit{
-		{"shard/checkin.go", "Lease: s.orders.Terms.Lease,", "Lease: 24 * time.Hour,"},
+		{"internal/core/shard/checkin.go", "Lease: s.assignment.Terms.Lease,", "Lease: 24 * time.Hour,"},
 		{"device/envelope.go", "e.Allows(grant, d.config.Rating) && ", ""},
 	}},
 
@@ -183,31 +183,31 @@ var plants = []plant{
 
 	{
 		"a record is not held to its rating", "liars", "contained",
-		in("settlement/limit.go", "min(max(report.Energy, 0), left)", "report.Energy + 0*left"),
+		in("internal/core/settlement/limit.go", "min(max(report.Energy, 0), left)", "report.Energy + 0*left"),
 	},
 	{
 		"there is no quota", "greedy", "contained",
-		in("shard/reports.go", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
+		in("internal/core/shard/reports.go", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
 		in("device/respond.go", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []edit{
-		{"shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
-		{"shard/checkin.go", "reply.LastReport = c.filing.count", "reply.LastReport = 0"},
+		{"internal/core/shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
+		{"internal/core/shard/checkin.go", "reply.LastReport = c.filing.count", "reply.LastReport = 0"},
 	}},
 	{
 		"an old disk is granted the version after its own", "old-cards", "version",
-		in("shard/checkin.go", "version := max(c.version, latest+1)", "version := s.request.Version + 1"),
+		in("internal/core/shard/checkin.go", "version := max(c.version, latest+1)", "version := s.request.Version + 1"),
 	},
 	{
 		"a replaced recording is only erased", "wrong-meter", "settlement",
-		in("settlement/meter.go", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
+		in("internal/core/settlement/meter.go", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
 	},
 	{
 		"an import forgets the events after it", "meddler", "settlement",
-		in("settlement/meter.go", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
+		in("internal/core/settlement/meter.go", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
 	},
 }
 
@@ -234,7 +234,7 @@ func TestPlantedBugs(t *testing.T) {
 func (p plant) overlay(t *testing.T) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	for _, e := range p.edits {
-		path, err := filepath.Abs(filepath.Join("../..", e.file))
+		path, err := filepath.Abs(filepath.Join("../../..", e.file))
 		must(t, err)
 		source, err := os.ReadFile(path)
 		must(t, err)

@@ -61,15 +61,15 @@ func (a ailment) strike(o *operator) error {
 
 func ailments() (all []ailment) {
 	links := []ailment{
-		{name: "a door cannot reach the leader", cuts: linksFrom(1, 0), slow: 1},
+		{name: "a gateway cannot reach the leader", cuts: linksFrom(1, 0), slow: 1},
 		{name: "a leader is not heard by two", cuts: linksFrom(0, 1, 2)},
 		{name: "a leader is not heard by two, and another is slow", cuts: linksFrom(0, 1, 2), slow: 3},
 		{name: "a leader is not heard", cuts: linksFrom(0, 1, 2, 3, 4)},
 		{name: "a leader hears nobody", cuts: linksTo(0, 1, 2, 3, 4)},
 		{name: "a leader is not heard by one", cuts: linksFrom(0, 1)},
 		{name: "a leader is not heard by three", cuts: linksFrom(0, 1, 2, 3)},
-		{name: "a door is not heard", cuts: linksFrom(1, 0, 2, 3, 4), slow: 1},
-		{name: "a door hears nobody", cuts: linksTo(1, 0, 2, 3, 4), slow: 1},
+		{name: "a gateway is not heard", cuts: linksFrom(1, 0, 2, 3, 4), slow: 1},
+		{name: "a gateway hears nobody", cuts: linksTo(1, 0, 2, 3, 4), slow: 1},
 	}
 	syncs := []time.Duration{0, 200 * time.Millisecond, time.Second, 5 * time.Second}
 	if os.Getenv("PREARM_LONG") == "" {

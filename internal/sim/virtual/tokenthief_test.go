@@ -31,7 +31,7 @@ const (
 	phantomRating = 20 * unit.Kilowatt
 )
 
-// A tokenThief has a token, and can reach the API and the doors.
+// A tokenThief has a token, and can reach the API and the gateways.
 type tokenThief struct {
 	role   fleet.Role
 	secret string
@@ -253,7 +253,7 @@ func (o *operator) playPhantom(s *socket, credential *api.Credential) {
 	line := handshake.NewClient(credential.Handshake(handshaketest.DeviceKey(credential.Name)), handshake.Kept{})
 	batch := udp.NewBatch(1, seal.MaxDatagram)
 	ask := func(message []byte) []byte {
-		s.Send([]udp.Packet{{Data: seal.AppendPost(nil, seal.Exchange{}, message), Addr: netip.MustParseAddrPort(site(0).Door)}})
+		s.Send([]udp.Packet{{Data: seal.AppendPost(nil, seal.Exchange{}, message), Addr: netip.MustParseAddrPort(site(0).Gateway)}})
 		if n, _ := s.Receive(batch, time.Second); n == 0 {
 			return nil
 		}

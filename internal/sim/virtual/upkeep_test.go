@@ -80,10 +80,10 @@ func at(when time.Duration) chore {
 
 // add starts the i-th machine as a new node, in place of another if one is named.
 func add(i int, replaces string) chore {
-	return admit(i, api.Newcomer{Site: site(i), Replaces: replaces})
+	return admit(i, api.JoinRequest{Site: site(i), Replaces: replaces})
 }
 
-func admit(i int, newcomer api.Newcomer) chore {
+func admit(i int, newcomer api.JoinRequest) chore {
 	return func(o *operator) error {
 		if o.layout.Zones > 1 && newcomer.Zone == "" && newcomer.Replaces == "" {
 			newcomer.Zone = rig.ZoneName(o.layout.Zone(i))
@@ -131,11 +131,11 @@ func spread(within time.Duration, machines ...int) chore {
 	}
 }
 
-// brickUp drops every packet for the given machines' doors from now on.
+// brickUp drops every packet for the given machines' gateways from now on.
 func brickUp(machines ...int) chore {
 	return func(o *operator) error {
 		for _, i := range machines {
-			o.udp.sockets.Delete(netip.MustParseAddrPort(site(i).Door))
+			o.udp.sockets.Delete(netip.MustParseAddrPort(site(i).Gateway))
 		}
 		return nil
 	}

@@ -18,7 +18,7 @@ const (
 	// heedPause lets a tunnel's queue drain. It doubles with each try.
 	heedPause = 4 * time.Millisecond
 	// Drops that go on for longestSpell are no storm's, and pausing for them would
-	// silence the door. They are then let be, until none is seen for spellGap.
+	// silence the gateway. They are then let be, until none is seen for spellGap.
 	longestSpell, spellGap = 10 * time.Second, time.Second
 )
 

@@ -73,7 +73,7 @@ func TestAStuckTunnelIsGivenUpOn(t *testing.T) {
 	})
 }
 
-func TestDropsThatNeverEndCannotSilenceADoor(t *testing.T) {
+func TestDropsThatNeverEndCannotSilenceAGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tunnel := newSlowTunnel(t)
 		conn, batch := tunnel.heeded(), numbered(heedEvery)

@@ -21,7 +21,7 @@ func listen(t *testing.T, addr string) udp.Conn {
 	return c
 }
 
-// The server listens on every address, as a door does, and so may be an IPv6 socket.
+// The server listens on every address, as a gateway does, and so may be an IPv6 socket.
 func TestABatchGoesThereAndBack(t *testing.T) {
 	client, server := listen(t, "127.0.0.1:0"), listen(t, ":0")
 	out := make([]udp.Packet, 200)

@@ -25,15 +25,15 @@ type Cluster struct {
 }
 
 // New returns a cluster with a node at each address, numbered from 1.
-func New(doors ...string) *Cluster {
+func New(gateways ...string) *Cluster {
 	c := &Cluster{Secret: seal.Secret{Epoch: 1}}
 	var node handshake.SigningKey
 	rand.Read(c.Authority[:])
 	rand.Read(node[:])
 	rand.Read(c.Secret.Value[:])
-	nodes := make([]directory.Node, len(doors))
-	for i, door := range doors {
-		nodes[i] = directory.Node{ID: uint16(i + 1), Key: node.Public(), UDP: door, HTTPS: door}
+	nodes := make([]directory.Node, len(gateways))
+	for i, gateway := range gateways {
+		nodes[i] = directory.Node{ID: uint16(i + 1), Key: node.Public(), UDP: gateway, HTTPS: gateway}
 	}
 	c.Signer = handshake.Signer{Node: 1, Key: node.Private()}
 	c.Directory = directory.Directory{Serial: 1, Nodes: nodes}.Sign(c.Authority.Private())
@@ -52,7 +52,7 @@ func (c *Cluster) Key(id checkin.DeviceID) handshake.TrafficKey {
 	return handshake.TrafficKey{Epoch: c.Secret.Epoch, Value: value}
 }
 
-// Answer does to a device's message what a door does. It has serve turn the body
+// Answer does to a device's message what a gateway does. It has serve turn the body
 // of a request into that of its reply, or nil for silence.
 func (c *Cluster) Answer(message []byte, serve func(checkin.DeviceID, []byte) []byte) ([]byte, error) {
 	if handshake.IsHello(message) {

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// patience bounds one wait for input, so that a silent sensor is noticed and a context is heeded.
-	patience = time.Second
+	// readTimeout bounds one wait for input, so that a silent sensor is noticed and a context is heeded.
+	readTimeout = time.Second
 	// backlog is all that a pipe holds, so one read reaches its newest line.
 	backlog = 64 << 10
 	// longestLine bounds what is kept of a line that has not ended.
@@ -67,7 +67,7 @@ func (s *Sensor) Frequency(ctx context.Context) (unit.Millihertz, error) {
 		n, err := s.port.Read(s.buffer)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, serial.ErrTimeout):
-			return 0, fmt.Errorf("no line from %s for %v", s.config.Path, patience)
+			return 0, fmt.Errorf("no line from %s for %v", s.config.Path, readTimeout)
 		case n <= 0:
 			return 0, errors.Join(fmt.Errorf("%s has hung up", s.config.Path), s.Close())
 		}
@@ -89,7 +89,7 @@ func (s *Sensor) Close() error {
 
 func open(c Config) (io.ReadCloser, error) {
 	if c.Baud > 0 {
-		port, err := serial.Open(&serial.Config{Address: c.Path, BaudRate: c.Baud, Parity: "N", Timeout: patience})
+		port, err := serial.Open(&serial.Config{Address: c.Path, BaudRate: c.Baud, Parity: "N", Timeout: readTimeout})
 		if err != nil {
 			return nil, fmt.Errorf("open %s: %w", c.Path, err)
 		}
@@ -109,7 +109,7 @@ func open(c Config) (io.ReadCloser, error) {
 type pipe struct{ *os.File }
 
 func (p pipe) Read(b []byte) (int, error) {
-	if err := p.SetReadDeadline(time.Now().Add(patience)); err != nil {
+	if err := p.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
 		return 0, err
 	}
 	return p.File.Read(b)

@@ -1,4 +1,4 @@
-// Package udptest has a socket for tests whose nodes need a door but no devices.
+// Package udptest has a socket for tests whose nodes need a gateway but no devices.
 package udptest
 
 import (

@@ -10,8 +10,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// keyTimeout is how long a door keeps the expanded key, of 768 bytes, of a device that has
-// gone quiet. A device mostly returns to the same door, so a storm finds its keys ready.
+// keyTimeout is how long a gateway keeps the expanded key, of 768 bytes, of a device that has
+// gone quiet. A device mostly returns to the same gateway, so a storm finds its keys ready.
 const keyTimeout = 2 * time.Minute
 
 const blockSize = 256
@@ -19,36 +19,36 @@ const blockSize = 256
 // unknown is the position of a device that has not been here.
 const unknown = -1
 
-// visitors are the devices that have come with a true key.
-type visitors struct {
+// deviceCache are the devices that have come with a true key.
+type deviceCache struct {
 	positions map[checkin.DeviceID]int32
 	// blocks never move, so a crowd of newcomers costs no copying.
-	blocks []*[blockSize]visitor
-	// secrets are what the visitors' keys were derived from.
+	blocks []*[blockSize]cachedDevice
+	// secrets are what the cache' keys were derived from.
 	secrets []seal.Secret
 }
 
 // useSecrets forgets every key if the secrets have changed: one may have been destroyed.
-func (vs *visitors) useSecrets(secrets []seal.Secret) {
+func (vs *deviceCache) useSecrets(secrets []seal.Secret) {
 	if !slices.Equal(secrets, vs.secrets) {
 		vs.secrets = secrets
 		vs.forgetKeys(math.MaxInt64)
 	}
 }
 
-func (vs *visitors) at(position int32) *visitor {
+func (vs *deviceCache) at(position int32) *cachedDevice {
 	return &vs.blocks[position/blockSize][position%blockSize]
 }
 
-func (vs *visitors) find(id checkin.DeviceID) int32 {
+func (vs *deviceCache) find(id checkin.DeviceID) int32 {
 	if position, ok := vs.positions[id]; ok {
 		return position
 	}
 	return unknown
 }
 
-// key returns the key that is kept for a caller, or none.
-func (vs *visitors) key(c *caller) seal.Key {
+// key returns the key that is kept for a request, or none.
+func (vs *deviceCache) key(c *request) seal.Key {
 	if c.position == unknown {
 		return seal.Key{}
 	}
@@ -58,8 +58,8 @@ func (vs *visitors) key(c *caller) seal.Key {
 	return seal.Key{}
 }
 
-// enter returns the visitor of a caller whose seal is good, and keeps its key.
-func (vs *visitors) enter(c *caller) *visitor {
+// enter returns the cache entry of a request whose seal is good, and keeps its key.
+func (vs *deviceCache) enter(c *request) *cachedDevice {
 	if c.position == unknown {
 		c.position = vs.find(c.sender.Device) // an earlier copy may have added it
 	}
@@ -67,7 +67,7 @@ func (vs *visitors) enter(c *caller) *visitor {
 		c.position = int32(len(vs.positions))
 		vs.positions[c.sender.Device] = c.position
 		if c.position%blockSize == 0 {
-			vs.blocks = append(vs.blocks, new([blockSize]visitor))
+			vs.blocks = append(vs.blocks, new([blockSize]cachedDevice))
 		}
 	}
 	v := vs.at(c.position)
@@ -77,7 +77,7 @@ func (vs *visitors) enter(c *caller) *visitor {
 }
 
 // forgetKeys drops the keys of devices that have had no request forwarded since the given time.
-func (vs *visitors) forgetKeys(since unit.Instant) {
+func (vs *deviceCache) forgetKeys(since unit.Instant) {
 	for i := range int32(len(vs.positions)) {
 		if v := vs.at(i); v.credit < since {
 			v.key = seal.Key{}

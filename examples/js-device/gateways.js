@@ -1,9 +1,9 @@
-// Which door each message goes to, and how long to wait for its answer:
+// Which gateway each message goes to, and how long to wait for its answer:
 // rules 3 and 9 of docs/protocol.md, and "The directory".
-// A door is { number, udp, https }. The credential's have no number.
+// A gateway is { number, udp, https }. The credential's have no number.
 const { randomInt } = require('node:crypto');
 
-const DOOR_COUNT = 5;
+const GATEWAY_COUNT = 5;
 const SENDS_BEFORE_WIDENING = 10;
 const DEFAULT_RESEND_WAIT = 1000;
 const MIN_RESEND_WAIT = 100;
@@ -16,60 +16,60 @@ function fromRandomStart(list) {
   return [...list.slice(start), ...list.slice(0, start)];
 }
 
-class Doors {
+class Gateways {
   #now;
   #silence;
   #nodes; // all that we may send to
-  #doors = []; // the five of them that we use
-  #home; // the door that answered last
+  #gateways = []; // the five of them that we use
+  #home; // the gateway that answered last
   #homeSince;
   #resend = DEFAULT_RESEND_WAIT;
 
   // A round is all the sends since the last reply, whichever requests they were for.
   #sends = 0;
-  #turns = []; // the doors that come next
+  #turns = []; // the gateways that come next
   #straying = false; // rule 9 began this round away from home
 
   constructor(now, credential, directory) {
     this.#now = now;
     this.#silence = credential.envelope.silence_s * 1000;
-    this.useNodes(directory?.nodes ?? credential.doors.map((udp, i) => ({ udp, https: credential.https?.[i] })));
+    this.useNodes(directory?.nodes ?? credential.gateways.map((udp, i) => ({ udp, https: credential.https?.[i] })));
   }
 
-  // useNodes replaces the list of nodes, and keeps those of our doors that are still on it.
+  // useNodes replaces the list of nodes, and keeps those of our gateways that are still on it.
   useNodes(nodes) {
     this.#nodes = nodes;
-    this.#choose(this.#doors.map((door) => this.listed(door)));
+    this.#choose(this.#gateways.map((gateway) => this.listed(gateway)));
   }
 
-  // useNumbers takes the doors that a reply names.
+  // useNumbers takes the gateways that a reply names.
   useNumbers(numbers) {
     this.#choose(numbers.map((number) => this.#nodes.find((node) => node.number === number)));
   }
 
   #choose(wanted) {
     const candidates = new Set([...wanted.filter(Boolean), ...fromRandomStart(this.#nodes)]);
-    this.#doors = [...candidates].slice(0, DOOR_COUNT);
+    this.#gateways = [...candidates].slice(0, GATEWAY_COUNT);
     this.#turns = [];
-    this.#moveHome(this.#doors.find((door) => door.udp === this.#home?.udp) ?? this.#doors[0]);
+    this.#moveHome(this.#gateways.find((gateway) => gateway.udp === this.#home?.udp) ?? this.#gateways[0]);
   }
 
-  // listed returns the node that is now at a door's address, if there is one.
-  listed(door) {
-    return this.#nodes.find((node) => node.udp === door.udp);
+  // listed returns the node that is now at a gateway's address, if there is one.
+  listed(gateway) {
+    return this.#nodes.find((node) => node.udp === gateway.udp);
   }
 
-  #moveHome(door) {
-    if (door.udp !== this.#home?.udp) this.#homeSince = this.#now();
-    this.#home = door;
+  #moveHome(gateway) {
+    if (gateway.udp !== this.#home?.udp) this.#homeSince = this.#now();
+    this.#home = gateway;
   }
 
   // answered notes a good reply, and the resend time that it gave.
-  answered(door, resend = this.#resend) {
-    const node = this.listed(door);
+  answered(gateway, resend = this.#resend) {
+    const node = this.listed(gateway);
     if (node) {
       this.#moveHome(node);
-      if (!this.#doors.includes(node)) this.#choose([node, ...this.#doors]);
+      if (!this.#gateways.includes(node)) this.#choose([node, ...this.#gateways]);
     }
     this.#resend = Math.min(Math.max(resend, MIN_RESEND_WAIT), MAX_RESEND_WAIT);
     this.newRound();
@@ -84,27 +84,27 @@ class Doors {
     this.#turns = [];
   }
 
-  // longestSilence is halved while one door has had us to itself, to try the others sooner (rule 9).
+  // longestSilence is halved while one gateway has had us to itself, to try the others sooner (rule 9).
   get longestSilence() {
     return this.#now() - this.#homeSince >= this.#silence ? this.#silence / 2 : this.#silence;
   }
 
   // next returns where to send now, and how long to wait before the send after that.
   next({ plain, rearming }) {
-    const door = this.#sends === 0 ? this.#firstDoor(plain) : this.#resendDoor(rearming);
+    const gateway = this.#sends === 0 ? this.#firstGateway(plain) : this.#resendGateway(rearming);
     const wait = this.#wait(plain);
     this.#sends++;
-    return { door, wait };
+    return { gateway, wait };
   }
 
-  #firstDoor(plain) {
+  #firstGateway(plain) {
     const [other] = this.#others();
     const longestStay = plain ? this.#silence : 2 * this.#silence;
     this.#straying = other !== undefined && this.#now() - this.#homeSince >= longestStay;
     return this.#straying ? other : this.#home;
   }
 
-  #resendDoor(rearming) {
+  #resendGateway(rearming) {
     if (this.#straying && this.#sends === 1) return this.#home;
     if (rearming && (this.#sends === 2 || this.#sends === 4)) return this.#home;
     if (this.#turns.length === 0 || this.#sends === SENDS_BEFORE_WIDENING) this.#turns = [...this.#others(), this.#home];
@@ -112,8 +112,8 @@ class Doors {
   }
 
   #others() {
-    const choice = this.#sends >= SENDS_BEFORE_WIDENING ? this.#nodes : this.#doors;
-    return fromRandomStart(choice.filter((door) => door !== this.#home));
+    const choice = this.#sends >= SENDS_BEFORE_WIDENING ? this.#nodes : this.#gateways;
+    return fromRandomStart(choice.filter((gateway) => gateway !== this.#home));
   }
 
   #wait(plain) {
@@ -124,4 +124,4 @@ class Doors {
   }
 }
 
-module.exports = { Doors };
+module.exports = { Gateways };

@@ -10,35 +10,35 @@ import (
 // shortCheckIn is the least check-in period, 20 s, that can bear the slow beat. The ledger
 // takes a lease to end later by the time for which its request was held. When a region is
 // cut off, the reserve is short by that time's part of a check-in period.
-const shortCheckIn = 50 * shard.SlowBeat
+const shortCheckIn = 50 * shard.CalmCommitInterval
 
-// Beat returns how often shards now commit, unless there is a storm. Nodes may
+// CommitInterval returns how often shards now commit, unless there is a storm. Nodes may
 // differ on it for a moment, which costs only some entries.
-func (k *Keeper) Beat() time.Duration { return k.news.beat(k.cfg.Clock.Now()) }
+func (k *Server) CommitInterval() time.Duration { return k.news.commitInterval(k.cfg.Clock.Now()) }
 
-func (n *news) beat(now unit.Instant) time.Duration {
+func (n *news) commitInterval(now unit.Instant) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
 	case now < n.handOverUntil:
-		return shard.HandOverBeat
+		return shard.HandOverCommitInterval
 	case now < n.restlessUntil:
-		return shard.Beat
+		return shard.CommitInterval
 	default:
-		return shard.SlowBeat
+		return shard.CalmCommitInterval
 	}
 }
 
 // restless reports whether a shard needs the whole cluster to keep the quick beat:
 // a twentieth of its devices are responding, or they check in often.
 func restless(s *shard.Summary) bool {
-	return inDip(s) || s.Orders.Terms.CheckIn < shortCheckIn
+	return inDip(s) || s.Assignment.Terms.CheckIn < shortCheckIn
 }
 
 func inDip(s *shard.Summary) bool { return s.Responding > s.Present/20 }
 
 // InDip reports whether a twentieth of some shard's devices are responding, so that a storm may come.
-func (k *Keeper) InDip() bool {
+func (k *Server) InDip() bool {
 	now := k.cfg.Clock.Now()
 	k.news.mu.Lock()
 	defer k.news.mu.Unlock()

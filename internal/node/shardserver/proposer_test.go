@@ -24,9 +24,9 @@ const theShard shard.ID = 1
 
 // A cluster is one shard on five nodes, in virtual time. Nothing takes any time but a log's sync.
 type cluster struct {
-	t    *testing.T
-	door *Keeper
-	sync atomic.Int64
+	t       *testing.T
+	gateway *Server
+	sync    atomic.Int64
 }
 
 // startCluster opens the shard, and waits for its leader.
@@ -35,13 +35,13 @@ func startCluster(t *testing.T) *cluster {
 	layout := topology.Topology{Nodes: meshes.Nodes, Groups: make([]topology.Seats, theShard+1)}
 	layout.Groups[theShard] = topology.Seats{1, 2, 3, 4, 5}
 	for _, node := range meshes.Nodes {
-		c.door = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
+		c.gateway = c.startNode(meshes, node.ID, func() topology.Topology { return layout })
 	}
 	time.Sleep(10 * time.Second) // for the census and an election
 	return c
 }
 
-func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout func() topology.Topology) *Keeper {
+func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout func() topology.Topology) *Server {
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".wal") {
 			time.Sleep(time.Duration(c.sync.Load()))
@@ -57,7 +57,7 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
-		Orders: func(shard.ID) shard.Orders { return shard.Orders{} },
+		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
 	})
 	c.t.Cleanup(func() {
 		k.Close()
@@ -78,7 +78,7 @@ func (c *cluster) must(err error) {
 // ask sends a batch, and returns how long its answer took.
 func (c *cluster) ask() time.Duration {
 	began := time.Now()
-	if _, err := c.door.CheckIn(c.t.Context(), theShard, nil); err != nil {
+	if _, err := c.gateway.CheckIn(c.t.Context(), theShard, nil); err != nil {
 		c.t.Error(err)
 	}
 	return time.Since(began)
@@ -96,8 +96,8 @@ func TestEntriesKeepTheirDistance(t *testing.T) {
 	})
 }
 
-func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
-	for commit, wait := range map[time.Duration]time.Duration{400 * time.Millisecond: 50 * time.Millisecond, 2 * time.Second: shard.Beat} {
+func TestAGatewayJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
+	for commit, wait := range map[time.Duration]time.Duration{400 * time.Millisecond: 50 * time.Millisecond, 2 * time.Second: shard.CommitInterval} {
 		synctest.Test(t, func(t *testing.T) {
 			const turnaround = 20 * time.Millisecond
 			c := startCluster(t)
@@ -121,7 +121,7 @@ func TestADoorJustAnsweredCatchesTheNextSlowCommit(t *testing.T) {
 
 func TestAnEntryIsBounded(t *testing.T) {
 	const size = 128 << 10
-	s, j := seat{jobs: make(chan *job, maxJobs)}, &job{batch: make(shard.Batch, size)}
+	s, j := proposer{jobs: make(chan *job, maxJobs)}, &job{batch: make(shard.Batch, size)}
 	for range maxJobs {
 		s.jobs <- j
 	}

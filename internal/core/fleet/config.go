@@ -1,4 +1,4 @@
-// Package fleet is the replicated state machine of the fleet group: the charter
+// Package fleet is the replicated state machine of the fleet group: the fleet config
 // that every node works from, and the books. Commands go in; it has no clock,
 // socket or disk.
 package fleet
@@ -15,9 +15,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A Charter is all that a node needs in order to work. Each keeps the newest
+// A Config is all that a node needs in order to work. Each keeps the newest
 // that it has seen, so none of it needs a quorum. It is never changed in place.
-type Charter struct {
+type Config struct {
 	Name string
 	// Epoch rises with each restore or accepted loss, and Version with every change.
 	Epoch, Version uint64
@@ -39,28 +39,28 @@ type Charter struct {
 // FirstToken is the name of the token that a cluster is founded with.
 const FirstToken = "admin"
 
-// Found returns a new cluster's charter, in which secret may administer.
-func Found(name string, t topology.Topology, c contract.Contract, secret string, now unit.UTC) (*Charter, error) {
-	charter := &Charter{
+// Found returns a new cluster's fleet config, in which secret may administer.
+func Found(name string, t topology.Topology, c contract.Contract, secret string, now unit.UTC) (*Config, error) {
+	config := &Config{
 		Name: name, Epoch: 1, Version: 1, Topology: t,
 		Schedule: contract.Schedule{Standing: c},
 		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares, CoverLimit: c.Covers},
 		Envelope: contract.WidestEnvelope(c.Lease),
 		Tokens:   []Token{NewToken(FirstToken, Administer, secret, now)},
 	}
-	if err := charter.Schedule.Check(charter.Regions()); err != nil {
+	if err := config.Schedule.Check(config.Regions()); err != nil {
 		return nil, err
 	}
-	return charter, nil
+	return config, nil
 }
 
 // Newer reports whether c replaces old, which may be nil.
-func (c *Charter) Newer(old *Charter) bool {
+func (c *Config) Newer(old *Config) bool {
 	return old == nil || cmp.Or(cmp.Compare(c.Epoch, old.Epoch), cmp.Compare(c.Version, old.Version)) > 0
 }
 
-// Restored returns the charter of a cluster that is restored from a backup of c.
-func (c *Charter) Restored(t topology.Topology) *Charter {
+// Restored returns the fleet config of a cluster that is restored from a backup of c.
+func (c *Config) Restored(t topology.Topology) *Config {
 	next := c.next()
 	next.Epoch++
 	next.Rollout.Revision++
@@ -68,14 +68,14 @@ func (c *Charter) Restored(t topology.Topology) *Charter {
 	return next
 }
 
-func (c *Charter) next() *Charter {
+func (c *Config) next() *Config {
 	next := *c
 	next.Version++
 	return &next
 }
 
 // Regions returns the regions' names.
-func (c *Charter) Regions() []string {
+func (c *Config) Regions() []string {
 	names := make([]string, len(c.Topology.Regions))
 	for i, region := range c.Topology.Regions {
 		names[i] = region.Name
@@ -83,11 +83,11 @@ func (c *Charter) Regions() []string {
 	return names
 }
 
-// Orders returns what is asked of a shard: an equal part of its region's share.
-func (c *Charter) Orders(id shard.ID) shard.Orders {
+// Assignment returns what is asked of a shard: an equal part of its region's share.
+func (c *Config) Assignment(id shard.ID) shard.Assignment {
 	region, ok := c.Topology.RegionOf(id)
 	if !ok {
-		return shard.Orders{}
+		return shard.Assignment{}
 	}
 	shards := len(region.Shards)
 	whole := c.Rollout.Ordered.Shares[region.Name]
@@ -95,7 +95,7 @@ func (c *Charter) Orders(id shard.ID) shard.Orders {
 	if unit.Watts(slices.Index(region.Shards, id)) < whole%unit.Watts(shards) {
 		share++
 	}
-	return shard.Orders{
+	return shard.Assignment{
 		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
 		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
 		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,

@@ -39,9 +39,9 @@ var (
 // Of the other nodes, one is up.
 const wellNode, deadNode = 2, 3
 
-// A porch is a door between a socket and a shard that are both the test's.
+// A porch is a gateway between a socket and a shard that are both the test's.
 type porch struct {
-	*gateway.Door
+	*gateway.Gateway
 	t       *testing.T
 	in, out chan udp.Packet
 	closed  chan struct{}
@@ -58,12 +58,12 @@ func withPorch(t *testing.T, test func(*porch)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
-			Orders: shard.Orders{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
-			Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
+			Assignment: shard.Assignment{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
+			Enroll:     []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
 		})
 		p.hold(cluster.Secret)
 		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}}}}
-		p.Door = gateway.Open(gateway.Config{
+		p.Gateway = gateway.Open(gateway.Config{
 			Conn: socket{porch: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },
 			Peers:    func() []topology.NodeID { return []topology.NodeID{wellNode} },
@@ -83,7 +83,7 @@ func (p *porch) with(change func()) {
 	change()
 }
 
-// hold gives the door its secrets.
+// hold gives the gateway its secrets.
 func (p *porch) hold(secrets ...seal.Secret) {
 	p.with(func() { p.keys = &gateway.Keys{Secrets: secrets, Directory: cluster.Directory, Signer: cluster.Signer} })
 }
@@ -113,7 +113,7 @@ func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Ans
 	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
 }
 
-func (p *porch) Beat() time.Duration { return shard.Beat }
+func (p *porch) CommitInterval() time.Duration { return shard.CommitInterval }
 
 func (p *porch) Time() unit.UTC { return unit.FromTime(time.Now()) }
 
@@ -181,10 +181,10 @@ func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
 // expect lets a calm beat pass, and checks the number of replies to r.
 func (p *porch) expect(r request, n int) (last checkin.Reply) {
 	p.t.Helper()
-	time.Sleep(shard.Beat + 40*time.Millisecond)
+	time.Sleep(shard.CommitInterval + 40*time.Millisecond)
 	synctest.Wait()
 	if len(p.out) != n {
-		p.t.Fatalf("%d replies, want %d; the door counts %v", len(p.out), n, p.Stats())
+		p.t.Fatalf("%d replies, want %d; the gateway counts %v", len(p.out), n, p.Stats())
 	}
 	for range n {
 		x, sealed, err := seal.ParseAck((<-p.out).Data)
@@ -273,7 +273,7 @@ func TestBadPacketsAreDroppedAndCounted(t *testing.T) {
 
 func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
 	withPorch(t, func(p *porch) {
-		// Another door has carried the device this far.
+		// Another gateway has carried the device this far.
 		p.with(func() {
 			p.apply(shard.Entry{CheckIns: shard.Batch{}.Append(home, (&checkin.Request{Number: 100}).Append(nil))})
 		})

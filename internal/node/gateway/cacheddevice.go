@@ -18,15 +18,15 @@ const (
 	askEvery = 200 * time.Millisecond
 	askBurst = 16
 	// maxReplays is how many copies of each attempt are answered. One is the
-	// device's own, if someone has raced it to the door.
+	// device's own, if someone has raced it to the gateway.
 	maxReplays = 2
 	// replyLife is how long a reply is kept. By then its device has moved on.
 	replyLife = 2 * plan.RequestLife
 )
 
-// A visitor is what a door remembers of one device. It only saves work: the
+// A cachedDevice is what a gateway remembers of one device. It only saves work: the
 // shard makes every one of these checks again.
-type visitor struct {
+type cachedDevice struct {
 	key   seal.Key // of the epoch, or none
 	epoch checkin.Epoch
 
@@ -48,7 +48,7 @@ type visitor struct {
 	// credit is when the device will have its whole burst again.
 	credit   unit.Instant
 	answered unit.Instant
-	reply    keptReply // to newest; empty if another door carried that
+	reply    keptReply // to newest; empty if another gateway carried that
 }
 
 // A keptReply has room for any reply of a shard, and no pointer for the
@@ -62,7 +62,7 @@ func (k *keptReply) bytes() []byte { return k.data[:k.size] }
 
 // admit decides what becomes of a request. Replays are judged before the rate
 // limit, so that they cannot use up the true device's allowance.
-func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
+func (v *cachedDevice) admit(c *request, now unit.Instant) Outcome {
 	switch {
 	case c.number < v.newest && c.hasNonce:
 		return outdated
@@ -82,7 +82,7 @@ func (v *visitor) admit(c *caller, now unit.Instant) Outcome {
 
 // restart returns the reply that tells a device which boot count to go on with.
 // It is smaller than any request with a nonce, so replaying one gains nothing.
-func (v *visitor) restart(c *caller) []byte {
+func (v *cachedDevice) restart(c *request) []byte {
 	reply := checkin.Reply{Number: c.number, Restart: v.newest.Boot() + 1}
 	return reply.Append(nil)
 }
@@ -90,7 +90,7 @@ func (v *visitor) restart(c *caller) []byte {
 // repeat decides whether a request that has been answered is answered again. Only
 // the device can seal a later attempt, so that is, from any address and whatever
 // a replayer has used up, unless it has crossed the first reply.
-func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
+func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
 	case now.Sub(v.answered) > replyLife:
@@ -112,10 +112,10 @@ func (v *visitor) repeat(c *caller, now unit.Instant) Outcome {
 }
 
 // land notes that a forwarded request is no longer in flight.
-func (v *visitor) land(c *caller) { v.flying = v.flying && v.inFlight != c.number }
+func (v *cachedDevice) land(c *request) { v.flying = v.flying && v.inFlight != c.number }
 
 // learn takes in the shard's answer to a forwarded request.
-func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
+func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
 	switch verdict {
 	case shard.Accepted, shard.Repeated:
 		if c.number >= v.newest && len(body) <= len(v.reply.data) {
@@ -132,7 +132,7 @@ func (v *visitor) learn(c *caller, verdict shard.Verdict, body []byte, now unit.
 		if newest.Decode(body) == nil && newest.Number > v.newest {
 			v.newest, v.reply.size = newest.Number, 0
 		}
-		if c.number < v.newest { // this door will not forward it again
+		if c.number < v.newest { // this gateway will not forward it again
 			v.credit = v.credit.Add(-askEvery)
 		}
 		return Replayed

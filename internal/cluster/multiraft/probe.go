@@ -45,7 +45,7 @@ func signal(c chan struct{}) {
 }
 
 func (h *Host) pulse() {
-	ticker := clock.InStep(h.ctx, h.Clock, beat)
+	ticker := clock.InStep(h.ctx, h.Clock, probeInterval)
 	defer ticker.Stop()
 	for {
 		h.checkDisk()
@@ -113,7 +113,7 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 }
 
 func (h *Host) askVitals(ctx context.Context, id NodeID, news bool) (vitals, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*lostAfter*beat)
+	ctx, cancel := context.WithTimeout(ctx, 2*lostAfter*probeInterval)
 	defer cancel()
 	reply, err := h.Mesh.Call(ctx, id, methodBeat, wire.Flags(nil, news))
 	if err != nil {

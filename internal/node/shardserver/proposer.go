@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxJobs bounds a shard's queue. A door has one batch in it at a time.
+	// maxJobs bounds a shard's queue. A gateway has one batch in it at a time.
 	maxJobs = 256
 	// idle is the longest that a leader goes without an entry. Leases expire,
 	// and loans move, only as entries carry time into the log.
@@ -27,15 +27,15 @@ const (
 // ErrBusy says that a shard's queue is full. Asking again later may work.
 var ErrBusy = errors.New("the shard is busy; try again")
 
-// A seat is this node's place in one shard's group. While it leads, it has one
+// A proposer is this node's place in one shard's group. While it leads, it has one
 // entry in flight: whatever arrives meanwhile makes up the next, so entries
 // grow with the load and a storm costs few more disk syncs than calm does.
-type seat struct {
-	k     *Keeper
+type proposer struct {
+	k     *Server
 	id    shard.ID
 	shelf *archive.Shelf
 	leads *atomic.Uint64 // shared with its machine
-	group *multiraft.Group
+	group *multiraft.Replica
 	jobs  chan *job
 	leave context.CancelFunc
 	left  <-chan struct{}
@@ -66,7 +66,7 @@ type job struct {
 func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0 }
 
 // do waits until the job's entry is committed and applied.
-func (s *seat) do(ctx context.Context, j *job) error {
+func (s *proposer) do(ctx context.Context, j *job) error {
 	j.done = make(chan struct{})
 	select {
 	case s.jobs <- j:
@@ -84,7 +84,7 @@ func (s *seat) do(ctx context.Context, j *job) error {
 	}
 }
 
-func (s *seat) run() {
+func (s *proposer) run() {
 	timer := time.NewTimer(idle)
 	defer timer.Stop()
 	for {
@@ -111,10 +111,10 @@ func (s *seat) run() {
 }
 
 // await holds a job until others can join it.
-func (s *seat) await(first *job) []*job {
+func (s *proposer) await(first *job) []*job {
 	jobs := []*job{first}
 	if first.patient {
-		beat := time.NewTimer(shard.UntilBeat(s.k.Time(), s.k.Beat()))
+		beat := time.NewTimer(shard.UntilCommit(s.k.Time(), s.k.CommitInterval()))
 		defer beat.Stop()
 		for due := false; !due && jobs[len(jobs)-1].patient; {
 			select {
@@ -130,7 +130,7 @@ func (s *seat) await(first *job) []*job {
 }
 
 // collect adds the jobs that are waiting, as far as one entry can take them.
-func (s *seat) collect(jobs []*job) []*job {
+func (s *proposer) collect(jobs []*job) []*job {
 	size := len(jobs[len(jobs)-1].batch)
 	for len(s.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].closes() {
 		j := <-s.jobs
@@ -139,7 +139,7 @@ func (s *seat) collect(jobs []*job) []*job {
 	return jobs
 }
 
-func (s *seat) commit(jobs []*job) *result {
+func (s *proposer) commit(jobs []*job) *result {
 	term, leading := s.group.Leading()
 	if !leading {
 		return &result{failed: multiraft.ErrNotLeader}
@@ -180,7 +180,7 @@ func (s *seat) commit(jobs []*job) *result {
 }
 
 // entry begins an entry with what the leader knows now.
-func (s *seat) entry(term uint64) shard.Entry {
+func (s *proposer) entry(term uint64) shard.Entry {
 	cfg := &s.k.cfg
 	e := shard.Entry{Stamp: ledger.Stamp{Term: term}}
 	for _, node := range cfg.Topology().Seats(topology.GroupID(s.id)) {
@@ -194,10 +194,10 @@ func (s *seat) entry(term uint64) shard.Entry {
 	e.Stamp.Leader = ledger.Reading{Clock: cfg.Mesh.ClockID(), At: now}
 	s.addNews(&e, now)
 
-	orders := cfg.Orders(s.id)
+	assignment := cfg.Assignment(s.id)
 	_ = s.read(s.k.ctx, func(state *shard.Shard) { // if it fails, so will the proposal
-		if orders.Supersedes(state.Orders()) {
-			e.Orders = orders
+		if assignment.Supersedes(state.Assignment()) {
+			e.Assignment = assignment
 		}
 	})
 	return e

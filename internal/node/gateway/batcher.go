@@ -15,33 +15,33 @@ import (
 	"prearm/protocol/unit"
 )
 
-// maxBatches bounds a lane. Copies are merged, so this holds two requests from
+// maxBatches bounds a batcher. Copies are merged, so this holds two requests from
 // every device of a shard; what comes beyond it is dropped.
 const maxBatches = 2*topology.ShardSize/storm.MaxBatch + 1
 
-// A lane carries requests to one shard and sends its replies, one batch at a time.
+// A batcher carries requests to one shard and sends its replies, one batch at a time.
 // Whatever arrives meanwhile makes up the next. So batches grow when anything is
 // slow: the cores, the shard's disks or the network.
-type lane struct {
-	d    *Door
+type batcher struct {
+	d    *Gateway
 	id   shard.ID
 	wake chan struct{}
 
-	// The door's lock guards these.
+	// The gateway's lock guards these.
 	waiting    []*batch
 	serving    *batch
 	spare      shard.Batch // the memory of a batch that has been served
 	stormUntil unit.Instant
 
 	// Only run uses these.
-	clerk   *clerk
+	worker  *worker
 	answers []answer
 	took    time.Duration // for the shard to answer the last batch
 }
 
 type batch struct {
 	requests shard.Batch
-	pages    []*page // of their callers
+	pages    []*page // of their requests
 	count    int
 	begun    unit.Instant
 	// An urgent batch has a request that a storm is waiting for.
@@ -50,13 +50,13 @@ type batch struct {
 	heldSince unit.Instant
 }
 
-// A page is as many callers as are answered at a time. Pages are used again,
+// A page is as many requests as are answered at a time. Pages are used again,
 // since fresh memory costs a storm more than the requests in it.
-type page [batchSize]caller
+type page [batchSize]request
 
 var pages = sync.Pool{New: func() any { return new(page) }}
 
-func (b *batch) add(c *caller, body []byte) {
+func (b *batch) add(c *request, body []byte) {
 	if b.count%batchSize == 0 {
 		b.pages = append(b.pages, pages.Get().(*page))
 	}
@@ -68,8 +68,8 @@ func (b *batch) add(c *caller, body []byte) {
 	b.requests = b.requests.Append(c.sender.Device, body)
 }
 
-// add queues a request, unless the lane is full. It needs the door's lock.
-func (l *lane) add(c *caller, body []byte, now unit.Instant) bool {
+// add queues a request, unless the batcher is full. It needs the gateway's lock.
+func (l *batcher) add(c *request, body []byte, now unit.Instant) bool {
 	n := len(l.waiting)
 	if n == 0 || l.waiting[n-1].count == storm.MaxBatch {
 		if n == maxBatches {
@@ -94,15 +94,15 @@ func (l *lane) add(c *caller, body []byte, now unit.Instant) bool {
 	return true
 }
 
-func (l *lane) nudge() {
+func (l *batcher) nudge() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-// longestWait returns how long the lane has had an urgent request with no reply. It needs the door's lock.
-func (l *lane) longestWait(now unit.Instant) time.Duration {
+// longestWait returns how long the batcher has had an urgent request with no reply. It needs the gateway's lock.
+func (l *batcher) longestWait(now unit.Instant) time.Duration {
 	switch {
 	case l.serving != nil && l.serving.urgent:
 		return now.Sub(l.serving.heldSince)
@@ -113,7 +113,7 @@ func (l *lane) longestWait(now unit.Instant) time.Duration {
 	}
 }
 
-func (l *lane) run() {
+func (l *batcher) run() {
 	for l.d.ctx.Err() == nil {
 		b, delay := l.next()
 		if b != nil {
@@ -133,9 +133,9 @@ func (l *lane) run() {
 }
 
 // next takes the oldest batch, or says when that is due: zero if there is none.
-func (l *lane) next() (*batch, time.Duration) {
+func (l *batcher) next() (*batch, time.Duration) {
 	now, clusterTime := l.d.cfg.Clock.Now(), l.d.cfg.Shards.Time()
-	beat := l.d.cfg.Shards.Beat()
+	beat := l.d.cfg.Shards.CommitInterval()
 	l.d.mu.Lock()
 	defer l.d.mu.Unlock()
 	if l.serving != nil {
@@ -155,7 +155,7 @@ func (l *lane) next() (*batch, time.Duration) {
 }
 
 // forward returns the shard's answers, or none.
-func (l *lane) forward(b *batch) shard.Answers {
+func (l *batcher) forward(b *batch) shard.Answers {
 	cfg := &l.d.cfg
 	began := cfg.Clock.Now()
 	if storm.Abandons(began.Sub(b.begun), l.took) {
@@ -173,49 +173,49 @@ func (l *lane) forward(b *batch) shard.Answers {
 	return answers
 }
 
-// answer sends a batch's replies. Lanes take turns at that by whole batches. If they
+// answer sends a batch's replies. Batchers take turns at that by whole batches. If they
 // shared the cores evenly, a small shard's homes would overtake a large one's.
-func (l *lane) answer(b *batch, answers shard.Answers) {
+func (l *batcher) answer(b *batch, answers shard.Answers) {
 	l.d.answering <- struct{}{}
 	defer func() { <-l.d.answering }()
 	for i, p := range b.pages {
-		l.clerk.catchUp()
-		callers := p[:min(batchSize, b.count-i*batchSize)]
+		l.worker.catchUp()
+		requests := p[:min(batchSize, b.count-i*batchSize)]
 		var outcomes tally
 		now := l.d.cfg.Clock.Now()
-		answers = l.match(callers, answers, now)
+		answers = l.match(requests, answers, now)
 		for _, a := range l.answers {
 			if a.outcome == Answered {
 				a.waited = now.Sub(b.begun)
-				outcomes[l.clerk.reply(a, now)]++
+				outcomes[l.worker.reply(a, now)]++
 			} else {
 				outcomes[a.outcome]++
 				a.to.turnAway()
 			}
 		}
 		l.d.counts.addAll(&outcomes)
-		l.clerk.flush()
-		clear(callers)
+		l.worker.flush()
+		clear(requests)
 		pages.Put(p)
 		runtime.Gosched() // Raft must not wait for a long batch
 	}
 }
 
-// match pairs callers with the first of the answers, in l.answers, and returns the rest.
-func (l *lane) match(callers []caller, answers shard.Answers, now unit.Instant) shard.Answers {
+// match pairs requests with the first of the answers, in l.answers, and returns the rest.
+func (l *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
 	l.answers = l.answers[:0]
 	l.d.mu.Lock()
 	defer l.d.mu.Unlock()
-	for i := range callers {
-		l.d.visitors.at(callers[i].position).land(&callers[i])
+	for i := range requests {
+		l.d.cache.at(requests[i].position).land(&requests[i])
 	}
-	for i := range callers {
-		c := &callers[i]
+	for i := range requests {
+		c := &requests[i]
 		a := answer{to: c, outcome: Unheard}
 		if len(answers) > 0 {
 			var verdict shard.Verdict
 			verdict, a.body, answers = answers.Next()
-			v := l.d.visitors.at(c.position)
+			v := l.d.cache.at(c.position)
 			a.outcome = v.learn(c, verdict, a.body, now)
 			a.first = verdict == shard.Accepted
 			if verdict == shard.Stale && c.hasNonce {

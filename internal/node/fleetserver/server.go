@@ -32,23 +32,23 @@ type Shards interface {
 	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 }
 
-// Config is a Steward's world.
+// Config is a Server's world.
 type Config struct {
 	Host   *multiraft.Host
 	Shards Shards
 	// Shelf holds the audit log.
 	Shelf *archive.Shelf
-	// Charter returns the newest that this node holds, or nil.
-	Charter func() *fleet.Charter
-	// Adopt is given committed charters, in any order. It keeps the newest.
-	Adopt func(*fleet.Charter)
+	// FleetConfig returns the newest that this node holds, or nil.
+	FleetConfig func() *fleet.Config
+	// Adopt is given committed fleet configs, in any order. It keeps the newest.
+	Adopt func(*fleet.Config)
 	// Mesh tells the time.
 	Mesh *mesh.Mesh
 	Log  *slog.Logger
 }
 
-// A Steward runs on every node, whether or not it holds a seat of the fleet group.
-type Steward struct {
+// A Server runs on every node, whether or not it holds a seat of the fleet group.
+type Server struct {
 	cfg  Config
 	stop context.CancelFunc
 	done sync.WaitGroup
@@ -57,10 +57,10 @@ type Steward struct {
 	notes []fleet.Command // waiting for this node to lead
 }
 
-// New starts a steward that holds no seat yet.
-func New(cfg Config) *Steward {
+// New starts a fleet server that holds no seat yet.
+func New(cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Steward{cfg: cfg, stop: stop}
+	s := &Server{cfg: cfg, stop: stop}
 	cfg.Host.HandleLeader(commandMethod, s.handleCommand)
 	s.handleQuestions()
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
@@ -71,17 +71,17 @@ func New(cfg Config) *Steward {
 }
 
 // Open starts this node's seat of the fleet group.
-func (s *Steward) Open() error {
+func (s *Server) Open() error {
 	newMachine := func() multiraft.Machine { return &machine{adopt: s.cfg.Adopt, committed: s.dropNotes} }
 	_, err := s.cfg.Host.Open(topology.Fleet, newMachine, s.cfg.Shelf)
 	return err
 }
 
 // Release stops the seat. Its disk stays.
-func (s *Steward) Release() { s.cfg.Host.Close(topology.Fleet) }
+func (s *Server) Release() { s.cfg.Host.Close(topology.Fleet) }
 
-// Close stops the steward, and its seat if it has one.
-func (s *Steward) Close() {
+// Close stops the fleet server, and its seat if it has one.
+func (s *Server) Close() {
 	s.stop()
 	s.Release()
 	s.done.Wait()
@@ -90,10 +90,10 @@ func (s *Steward) Close() {
 const (
 	commandMethod = "fleet.command"
 
-	// charterWait bounds the wait for a committed change to reach this node's
-	// own charter. A node that has just been removed waits in vain.
-	charterWait         = time.Second
-	charterPollInterval = 2 * time.Millisecond
+	// fleetConfigWait bounds the wait for a committed change to reach this node's
+	// own fleet config. A node that has just been removed waits in vain.
+	fleetConfigWait         = time.Second
+	fleetConfigPollInterval = 2 * time.Millisecond
 )
 
 // A forwarded command carries its token's secret, as proof that an operator
@@ -106,7 +106,7 @@ type forwarded struct {
 // Do has a command committed. One with no token's Secret can be given only on
 // the leader. An error that is a *fleet.Refusal means that nothing changed;
 // after any other, the command may yet take effect.
-func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
+func (s *Server) Do(ctx context.Context, actor string, c fleet.Command) error {
 	c.ID = rand.Uint64() | 1
 	c.Actor = actor
 	var out outcome
@@ -120,7 +120,7 @@ func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
 		return err
 	}
 	if c.Measure == nil {
-		s.awaitCharter(ctx, out.Version)
+		s.awaitFleetConfig(ctx, out.Version)
 	}
 	if out.Refusal != nil {
 		return out.Refusal
@@ -128,26 +128,26 @@ func (s *Steward) Do(ctx context.Context, actor string, c fleet.Command) error {
 	return nil
 }
 
-// awaitCharter lets this node's next answer show a change. The charter does not
+// awaitFleetConfig lets this node's next answer show a change. The fleet config does not
 // come with the outcome, which is the word of only one peer.
-func (s *Steward) awaitCharter(ctx context.Context, version uint64) {
-	ctx, cancel := context.WithTimeout(ctx, charterWait)
+func (s *Server) awaitFleetConfig(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, fleetConfigWait)
 	defer cancel()
 	for {
-		held := s.cfg.Charter()
-		if held != nil && held.Version >= version || !clock.Sleep(ctx, charterPollInterval) {
+		held := s.cfg.FleetConfig()
+		if held != nil && held.Version >= version || !clock.Sleep(ctx, fleetConfigPollInterval) {
 			return
 		}
 	}
 }
 
 // Leader returns the node that leads the fleet group, or Nobody if none is within reach.
-func (s *Steward) Leader() topology.NodeID {
+func (s *Server) Leader() topology.NodeID {
 	leader, _ := s.cfg.Host.Leader(topology.Fleet)
 	return leader
 }
 
-func (s *Steward) ask(ctx context.Context, method string, question, answer any) error {
+func (s *Server) ask(ctx context.Context, method string, question, answer any) error {
 	req, err := json.Marshal(question)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (s *Steward) ask(ctx context.Context, method string, question, answer any) 
 	return json.Unmarshal(reply, answer)
 }
 
-func (s *Steward) handleCommand(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
+func (s *Server) handleCommand(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
 	var f forwarded
 	if err := json.Unmarshal(req, &f); err != nil {
 		return nil, err
@@ -177,7 +177,7 @@ func (s *Steward) handleCommand(ctx context.Context, _ multiraft.GroupID, req []
 }
 
 // commit proposes a command once the cluster has been founded, and its epoch has begun.
-func (s *Steward) commit(c fleet.Command) (outcome, error) {
+func (s *Server) commit(c fleet.Command) (outcome, error) {
 	ctx := context.Background()
 	if s.unfounded() || s.unansweredLoss(ctx) != nil || c.Claim != nil && s.namesInDoubt(ctx) {
 		return outcome{}, multiraft.ErrNotLeader // not yet: the asker tries again
@@ -186,7 +186,7 @@ func (s *Steward) commit(c fleet.Command) (outcome, error) {
 }
 
 // propose commits a command, if this node leads.
-func (s *Steward) propose(c fleet.Command) (outcome, error) {
+func (s *Server) propose(c fleet.Command) (outcome, error) {
 	group := s.leading()
 	clocks := s.cfg.Mesh.Clocks()
 	c.Time = clocks.Cluster
@@ -205,15 +205,15 @@ func (s *Steward) propose(c fleet.Command) (outcome, error) {
 	}
 	if s.committed() != before {
 		// Followers learn of a commit with the next entry, and other nodes wait
-		// for three of them to offer the new charter. If this fails, it is only slower.
+		// for three of them to offer the new fleet config. If this fails, it is only slower.
 		_, _ = group.Propose(nil).Wait()
 	}
 	return out.(outcome), nil
 }
 
 // leading returns the group if this node leads it.
-func (s *Steward) leading() *multiraft.Group {
-	if group := s.cfg.Host.Group(topology.Fleet); group != nil {
+func (s *Server) leading() *multiraft.Replica {
+	if group := s.cfg.Host.Replica(topology.Fleet); group != nil {
 		if _, ok := group.Leading(); ok {
 			return group
 		}
@@ -221,15 +221,15 @@ func (s *Steward) leading() *multiraft.Group {
 	return nil
 }
 
-// committed returns the charter as of this node's seat, or nil if it has none that works.
-func (s *Steward) committed() (charter *fleet.Charter) {
-	_ = s.read(context.Background(), func(state *fleet.State) { charter = state.Charter })
-	return charter
+// committed returns the fleet config as of this node's seat, or nil if it has none that works.
+func (s *Server) committed() (config *fleet.Config) {
+	_ = s.read(context.Background(), func(state *fleet.State) { config = state.Config })
+	return config
 }
 
-// unfounded reports whether the log has yet to take the charter that init, or a
+// unfounded reports whether the log has yet to take the fleet config that init, or a
 // restore, put on this node's disk.
-func (s *Steward) unfounded() bool {
-	committed, held := s.committed(), s.cfg.Charter()
+func (s *Server) unfounded() bool {
+	committed, held := s.committed(), s.cfg.FleetConfig()
 	return committed == nil || held != nil && held.Epoch > committed.Epoch
 }

@@ -15,9 +15,9 @@ const Period = 30 * time.Minute
 // PeriodOf returns the start of the period that holds t.
 func PeriodOf(t unit.UTC) unit.UTC { return t - t%unit.UTC(Period.Milliseconds()) }
 
-// Stood is how the floor stood in one period, so far. Keeping it here, entry by
+// PeriodFloor is how the floor stood in one period, so far. Keeping it here, entry by
 // entry, catches the dips that any sampling from outside would miss.
-type Stood struct {
+type PeriodFloor struct {
 	From unit.UTC
 	// Covered is how much of the period is accounted for.
 	Covered time.Duration
@@ -27,21 +27,21 @@ type Stood struct {
 }
 
 // Whole reports whether all of the period is accounted for, so that Lowest holds throughout.
-func (s Stood) Whole() bool { return s.Covered >= Period-unit.StepTolerance }
+func (s PeriodFloor) Whole() bool { return s.Covered >= Period-unit.StepTolerance }
 
-// Standing holds the periods that were last added to, the latest begun first.
-type Standing [4]Stood
+// Availability holds the periods that were last added to, the latest begun first.
+type Availability [4]PeriodFloor
 
-// stand accounts for a time in which the floor was at least the given one.
-func (s *Standing) stand(from, to unit.UTC, floor unit.Watts) {
+// record accounts for a time in which the floor was at least the given one.
+func (s *Availability) record(from, to unit.UTC, floor unit.Watts) {
 	from = max(from, to.Add(-Period*time.Duration(len(s))))
 	for from < to {
 		start := PeriodOf(from)
-		i := slices.IndexFunc(s[:], func(p Stood) bool { return p.From == start })
+		i := slices.IndexFunc(s[:], func(p PeriodFloor) bool { return p.From == start })
 		if i < 0 {
 			i = 0
 			copy(s[1:], s[:])
-			s[0] = Stood{From: start, Lowest: floor}
+			s[0] = PeriodFloor{From: start, Lowest: floor}
 		}
 		end := min(to, start.Add(Period))
 		length := min(end.Sub(from), Period-s[i].Covered) // time that steps back is not paid for twice
@@ -53,7 +53,7 @@ func (s *Standing) stand(from, to unit.UTC, floor unit.Watts) {
 }
 
 // Append appends the encoded periods to b.
-func (s *Standing) Append(b []byte) []byte {
+func (s *Availability) Append(b []byte) []byte {
 	for _, p := range s {
 		b = wire.Uint(wire.Uint(wire.Millis(wire.Uint(b, p.From), p.Covered), p.WattMillis), p.Lowest)
 	}
@@ -61,9 +61,9 @@ func (s *Standing) Append(b []byte) []byte {
 }
 
 // Read replaces s with what Append wrote.
-func (s *Standing) Read(r *wire.Reader) {
+func (s *Availability) Read(r *wire.Reader) {
 	for i := range s {
-		s[i] = Stood{From: unit.UTC(r.Uint()), Covered: r.Millis(), WattMillis: int64(r.Uint()), Lowest: unit.Watts(r.Uint())}
+		s[i] = PeriodFloor{From: unit.UTC(r.Uint()), Covered: r.Millis(), WattMillis: int64(r.Uint()), Lowest: unit.Watts(r.Uint())}
 	}
 }
 
@@ -82,7 +82,7 @@ type stretch struct {
 
 // availability puts armed time into periods, once it is sure which they are.
 type availability struct {
-	Standing
+	Availability
 	// undated are the stretches up to the latest entry that are in no period yet.
 	undated []stretch
 }
@@ -110,7 +110,7 @@ func (a *availability) note(t *timeline.Timeline, since timeline.Gap, floor unit
 		from = from.Add(-s.length)
 	}
 	for _, s := range a.undated[:due] {
-		a.stand(from, from.Add(s.length), s.floor)
+		a.record(from, from.Add(s.length), s.floor)
 		from = from.Add(s.length)
 	}
 	a.undated = slices.Delete(a.undated, 0, due)

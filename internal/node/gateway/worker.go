@@ -15,27 +15,27 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A caller is a request that has been opened, and the way back to its device.
-type caller struct {
-	sender    seal.Sender
-	number    checkin.Number
-	digest    uint32 // of the body
-	position  int32  // among the visitors
-	size      int32  // of the sealed request
-	hasNonce  bool   // so it is told if its number cannot be used
-	askDoors  bool
-	reporting bool
-	renewing  bool // it holds a lease, and neither reports nor acknowledges
-	frozen    bool
-	iv        seal.IV
-	key       seal.Key
+// A request is a request that has been opened, and the way back to its device.
+type request struct {
+	sender      seal.Sender
+	number      checkin.Number
+	digest      uint32 // of the body
+	position    int32  // among the cache
+	size        int32  // of the sealed request
+	hasNonce    bool   // so it is told if its number cannot be used
+	askGateways bool
+	reporting   bool
+	renewing    bool // it holds a lease, and neither reports nor acknowledges
+	frozen      bool
+	iv          seal.IV
+	key         seal.Key
 
 	returnPath
 }
 
-// An arrival is a message on its way through a clerk.
+// An arrival is a message on its way through a worker.
 type arrival struct {
-	caller
+	request
 	sealed   []byte
 	envelope seal.Envelope
 	body     []byte
@@ -45,8 +45,8 @@ type arrival struct {
 	reply []byte
 }
 
-// A clerk takes batches of messages to the lanes, in four steps: parse, look up, open and admit.
-type clerk struct {
+// A worker takes batches of messages to the batchers, in four steps: parse, look up, open and admit.
+type worker struct {
 	replier
 	keys    *Keys
 	keyring *seal.Keyring // of those keys
@@ -57,11 +57,11 @@ type clerk struct {
 	bodies   []byte
 }
 
-func (d *Door) newClerk() *clerk {
-	return &clerk{replier: replier{d: d}}
+func (d *Gateway) newWorker() *worker {
+	return &worker{replier: replier{d: d}}
 }
 
-func (c *clerk) run() {
+func (c *worker) run() {
 	for {
 		select {
 		case next := <-c.d.inbox:
@@ -69,13 +69,13 @@ func (c *clerk) run() {
 		case <-c.d.ctx.Done():
 			return
 		}
-		runtime.Gosched() // in a storm a clerk never blocks, and Raft must not wait for it
+		runtime.Gosched() // in a storm a worker never blocks, and Raft must not wait for it
 	}
 }
 
-// catchUp takes what waits in the inbox. A lane does so before each page of replies, so
-// that a storm queues in the lanes, where it is seen, merged and batched. A flood leaves replies a share.
-func (c *clerk) catchUp() {
+// catchUp takes what waits in the inbox. A batcher does so before each page of replies, so
+// that a storm queues in the batchers, where it is seen, merged and batched. A flood leaves replies a share.
+func (c *worker) catchUp() {
 	const mostDeliveries = 8
 	for range mostDeliveries {
 		select {
@@ -87,7 +87,7 @@ func (c *clerk) catchUp() {
 	}
 }
 
-func (c *clerk) takePackets(d *delivery) {
+func (c *worker) takePackets(d *delivery) {
 	c.arrivals = c.arrivals[:0]
 	for _, p := range d.packets {
 		exchange, sealed, err := seal.ParsePost(p.Data)
@@ -95,15 +95,15 @@ func (c *clerk) takePackets(d *delivery) {
 			c.d.counts.add(Malformed, 1)
 			continue
 		}
-		from := caller{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
-		c.arrivals = append(c.arrivals, arrival{caller: from, sealed: sealed})
+		from := request{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
+		c.arrivals = append(c.arrivals, arrival{request: from, sealed: sealed})
 	}
 	c.take(c.arrivals, d.arrived)
 	deliveries.Put(d)
 }
 
 // take gives each arrival its outcome, and counts those that are known.
-func (c *clerk) take(arrivals []arrival, now unit.Instant) {
+func (c *worker) take(arrivals []arrival, now unit.Instant) {
 	if keys := c.d.cfg.Keys(); keys != c.keys {
 		c.keys = keys
 		c.keyring = seal.NewKeyring(keys.Secrets...)
@@ -131,7 +131,7 @@ func (c *clerk) take(arrivals []arrival, now unit.Instant) {
 }
 
 // parse finds out who claims to have sent a request. It passes a hello on.
-func (c *clerk) parse(a *arrival, now unit.Instant) Outcome {
+func (c *worker) parse(a *arrival, now unit.Instant) Outcome {
 	switch {
 	case len(c.keys.Secrets) == 0:
 		return Unheard // a notice would only send the device into a handshake
@@ -150,15 +150,15 @@ func (c *clerk) parse(a *arrival, now unit.Instant) Outcome {
 }
 
 // lookUp finds the keys of devices that have been here lately, and drops the
-// resends that another door is to serve. Nothing is believed yet, so it changes nothing.
-func (c *clerk) lookUp(arrivals []arrival) {
+// resends that another gateway is to serve. Nothing is believed yet, so it changes nothing.
+func (c *worker) lookUp(arrivals []arrival) {
 	peers, now := c.d.cfg.Peers(), c.d.cfg.Clock.Now()
 	c.d.mu.Lock()
 	defer c.d.mu.Unlock()
-	c.d.visitors.useSecrets(c.keys.Secrets)
+	c.d.cache.useSecrets(c.keys.Secrets)
 	for i := range arrivals {
 		a := &arrivals[i]
-		a.position = c.d.visitors.find(a.sender.Device)
+		a.position = c.d.cache.find(a.sender.Device)
 	}
 	for i := range arrivals {
 		a := &arrivals[i]
@@ -167,14 +167,14 @@ func (c *clerk) lookUp(arrivals []arrival) {
 		case c.d.defers(a, peers, now):
 			a.outcome = Deferred
 		default:
-			a.key = c.d.visitors.key(&a.caller)
+			a.key = c.d.cache.key(&a.request)
 		}
 	}
 }
 
 // defers needs d.mu. A post over HTTPS is never deferred, since it says that UDP does not get through.
-func (d *Door) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
-	l := d.lanes[a.sender.Device.Shard()]
+func (d *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
+	l := d.batchers[a.sender.Device.Shard()]
 	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
 		return false
 	}
@@ -182,7 +182,7 @@ func (d *Door) defers(a *arrival, peers []topology.NodeID, now unit.Instant) boo
 }
 
 // open checks a request's seal, and reads its body.
-func (c *clerk) open(a *arrival) Outcome {
+func (c *worker) open(a *arrival) Outcome {
 	if a.key == (seal.Key{}) {
 		key, known := c.keyring.Key(a.sender)
 		if !known {
@@ -207,7 +207,7 @@ func (c *clerk) open(a *arrival) Outcome {
 	a.number = q.Number
 	a.digest = crc32.Checksum(a.body, castagnoli)
 	a.hasNonce = q.Nonce != 0
-	a.askDoors = q.AskDoors
+	a.askGateways = q.AskGateways
 	a.frozen = q.Frozen
 	a.reporting = len(q.Reports) > 0
 	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
@@ -215,36 +215,36 @@ func (c *clerk) open(a *arrival) Outcome {
 }
 
 // admit queues the requests that the shard has to see.
-func (c *clerk) admit(arrivals []arrival, now unit.Instant) {
+func (c *worker) admit(arrivals []arrival, now unit.Instant) {
 	c.d.mu.Lock()
 	defer c.d.mu.Unlock()
-	c.d.visitors.useSecrets(c.keys.Secrets)
+	c.d.cache.useSecrets(c.keys.Secrets)
 	for i := range arrivals {
 		a := &arrivals[i]
 		if a.outcome != pending {
 			continue
 		}
-		v := c.d.visitors.enter(&a.caller)
-		a.outcome = v.admit(&a.caller, now)
+		v := c.d.cache.enter(&a.request)
+		a.outcome = v.admit(&a.request, now)
 		switch {
 		case a.outcome == Repeated:
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
-			a.reply = v.restart(&a.caller)
-		case a.outcome == underway && !c.d.lane(a.sender.Device.Shard()).add(&a.caller, a.body, now):
-			v.land(&a.caller)
+			a.reply = v.restart(&a.request)
+		case a.outcome == underway && !c.d.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now):
+			v.land(&a.request)
 			a.outcome = Overflow
 		}
 	}
 }
 
 // answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.
-func (c *clerk) answerAtOnce(a *arrival, now unit.Instant) Outcome {
+func (c *worker) answerAtOnce(a *arrival, now unit.Instant) Outcome {
 	switch a.outcome {
 	case Repeated:
-		return c.reply(answer{to: &a.caller, body: a.reply, outcome: Repeated}, now)
+		return c.reply(answer{to: &a.request, body: a.reply, outcome: Repeated}, now)
 	case outdated:
-		// A replay looks just the same, so this counts against the door's limit and not the device's.
+		// A replay looks just the same, so this counts against the gateway's limit and not the device's.
 		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), a.reply)) {
 			return Limited
 		}

@@ -18,30 +18,30 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// Config is a Keeper's world.
+// Config is a Server's world.
 type Config struct {
 	Mesh    *mesh.Mesh
 	Host    *multiraft.Host
 	Archive *archive.Archive
 	Clock   clock.Clock
-	// Topology and Orders return the newest that the node knows.
-	Topology func() topology.Topology
-	Orders   func(shard.ID) shard.Orders
+	// Topology and Assignment return the newest that the node knows.
+	Topology   func() topology.Topology
+	Assignment func(shard.ID) shard.Assignment
 	// Expiry, unless nil, says which of a shard's blocks may be deleted.
 	Expiry func(shard.ID) shard.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
 	Barred func() []checkin.DeviceID
 }
 
-// A Keeper serves one node. It is safe for concurrent use.
-type Keeper struct {
+// A Server serves one node. It is safe for concurrent use.
+type Server struct {
 	cfg  Config
 	news news
 
 	entries, checkIns, turnedAway atomic.Uint64
 
-	mu    sync.Mutex
-	seats map[shard.ID]*seat
+	mu        sync.Mutex
+	proposers map[shard.ID]*proposer
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -56,9 +56,9 @@ type Stats struct {
 	TurnedAway uint64
 }
 
-// New returns a keeper that holds no seats yet.
-func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, seats: map[shard.ID]*seat{}, news: news{heard: map[shard.ID]*bulletin{}}}
+// New returns a shard server that holds no seats yet.
+func New(cfg Config) *Server {
+	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.handleCalls()
 	cfg.Mesh.Handle(methodNews, k.tellNews)
@@ -70,7 +70,7 @@ func New(cfg Config) *Keeper {
 }
 
 // Open takes up this node's seat in a shard's group.
-func (k *Keeper) Open(id shard.ID) error {
+func (k *Server) Open(id shard.ID) error {
 	shelf, leads := k.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
 	newMachine := func() multiraft.Machine { return &machine{state: shard.New(id), leads: leads} }
 	group, err := k.cfg.Host.Open(topology.GroupID(id), newMachine, shelf)
@@ -78,19 +78,19 @@ func (k *Keeper) Open(id shard.ID) error {
 		return fmt.Errorf("shard %d: %w", id, err)
 	}
 	ctx, leave := context.WithCancel(k.ctx)
-	s := &seat{k: k, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
+	s := &proposer{k: k, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.seats[id] = s
+	k.proposers[id] = s
 	k.tasks.Go(s.run)
 	return nil
 }
 
 // Release gives up a seat, and leaves its files as they are.
-func (k *Keeper) Release(id shard.ID) {
+func (k *Server) Release(id shard.ID) {
 	k.mu.Lock()
-	s := k.seats[id]
-	delete(k.seats, id)
+	s := k.proposers[id]
+	delete(k.proposers, id)
 	k.mu.Unlock()
 	if s != nil {
 		s.leave()
@@ -99,7 +99,7 @@ func (k *Keeper) Release(id shard.ID) {
 }
 
 // Close gives up every seat.
-func (k *Keeper) Close() {
+func (k *Server) Close() {
 	k.stop()
 	for _, s := range k.held() {
 		k.Release(s.id)
@@ -108,22 +108,22 @@ func (k *Keeper) Close() {
 }
 
 // Stats returns the counts so far.
-func (k *Keeper) Stats() Stats {
+func (k *Server) Stats() Stats {
 	return Stats{Entries: k.entries.Load(), CheckIns: k.checkIns.Load(), TurnedAway: k.turnedAway.Load()}
 }
 
-func (k *Keeper) held() []*seat {
+func (k *Server) held() []*proposer {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	seats := make([]*seat, 0, len(k.seats))
-	for _, s := range k.seats {
+	seats := make([]*proposer, 0, len(k.proposers))
+	for _, s := range k.proposers {
 		seats = append(seats, s)
 	}
 	return seats
 }
 
-func (k *Keeper) seat(id shard.ID) *seat {
+func (k *Server) proposer(id shard.ID) *proposer {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.seats[id]
+	return k.proposers[id]
 }

@@ -1,16 +1,16 @@
-# What a check-in costs behind the door
+# What a check-in costs behind the gateway
 
-**Today** applying a storm's two requests costs the five replicas about 7 µs a device, where it cost 15. What is left behind the door is spread thin:
+**Today** applying a storm's two requests costs the five replicas about 7 µs a device, where it cost 15. What is left behind the gateway is spread thin:
 applying, writing five logs, TLS, and waking threads. [Calm](calm.md) has a page of its own.
 
-**Problem.** Five nodes of one core must re-arm 240,000 devices, which leaves some 45 µs for each. `perf` put 47 of 89 behind the door.
+**Problem.** Five nodes of one core must re-arm 240,000 devices, which leaves some 45 µs for each. `perf` put 47 of 89 behind the gateway.
 
-These are `storm-home` at full size on one core a node, with the nodes' folders in memory. They are single runs on a busy machine. The door's code is the
+These are `storm-home` at full size on one core a node, with the nodes' folders in memory. They are single runs on a busy machine. The gateway's code is the
 same in both, and its row shows how much of each gain is the machine's mood: about a third.
 
 | µs a device | before | after | |
 |---|---|---|---|
-| the door | 41.5 | 29.4 | unchanged |
+| the gateway | 41.5 | 29.4 | unchanged |
 | applying entries | 14.9 | 7.4 | of which finding devices: 2.7, and then under 0.5 |
 | Pebble's log | 6.4 | 0.3 | see below |
 | Raft's logs | 6.4 | 3.8 | unchanged; about half is the simulator's copy of them |

@@ -1,12 +1,12 @@
 // Package gateway takes any device's packet, opens it, and forwards it in a batch
-// to its shard. Every node is a door, so the work on packets, which is most of
+// to its shard. Every node is a gateway, so the work on packets, which is most of
 // the cost, spreads evenly however uneven the regions are, and an election is
 // hidden from the devices.
 //
-//	socket ▶ inbox ▶ clerks (open, admit) ▶ a lane per shard ▶ leader
-//	socket ◀─────────────────────────────── the lane (seal) ◀───┘
+//	socket ▶ inbox ▶ workers (open, admit) ▶ a batcher per shard ▶ leader
+//	socket ◀─────────────────────────────── the batcher (seal) ◀───┘
 //
-// Opening is cheap, so a storm queues in the lanes, where copies have been merged.
+// Opening is cheap, so a storm queues in the batchers, where copies have been merged.
 // Package storm decides when they forward.
 package gateway
 
@@ -36,26 +36,26 @@ const (
 	// inboxBatches bounds the inbox. It takes a whole storm: the kernel's buffer
 	// is far smaller, and a packet dropped there costs its device a resend.
 	inboxBatches = 4096
-	// maxClerks is as many as one reader keeps busy.
-	maxClerks = 8
+	// maxWorkers is as many as one reader keeps busy.
+	maxWorkers = 8
 	// An emptied socket is left to fill for an eighth of a beat. Waking for each
 	// packet would cost more than all else that is done with it.
 	napsPerBeat = 8
 )
 
-// Shards is where a door sends what it has opened.
+// Shards is where a gateway sends what it has opened.
 type Shards interface {
 	CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error)
 	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
 	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
 	Time() unit.UTC
-	// Beat returns how often they commit when there is no storm.
-	Beat() time.Duration
+	// CommitInterval returns how often they commit when there is no storm.
+	CommitInterval() time.Duration
 }
 
-// Config is a Door's world. Its functions return what is true now.
+// Config is a Gateway's world. Its functions return what is true now.
 type Config struct {
-	// Conn is the door's to close.
+	// Conn is the gateway's to close.
 	Conn     udp.Conn
 	Keys     func() *Keys
 	Topology func() topology.Topology
@@ -65,22 +65,22 @@ type Config struct {
 	Clock  clock.Clock
 }
 
-// A Door serves devices over UDP and, as an http.Handler, over HTTPS.
-type Door struct {
+// A Gateway serves devices over UDP and, as an http.Handler, over HTTPS.
+type Gateway struct {
 	cfg    Config
 	cores  int
 	counts counts
 	inbox  chan *delivery
-	// answering holds a token for each core that sends a lane's replies.
+	// answering holds a token for each core that sends a batcher's replies.
 	answering chan struct{}
-	// stormUntil is that of the lane that saw a report last.
+	// stormUntil is that of the batcher that saw a report last.
 	stormUntil atomic.Int64
 
 	// mu is taken once for a batch of packets, which lets their waits for memory
-	// overlap. It guards the visitors and the lanes, and orders the start of a task with Close.
+	// overlap. It guards the cache and the batchers, and orders the start of a task with Close.
 	mu       sync.Mutex
-	visitors visitors
-	lanes    map[shard.ID]*lane
+	cache    deviceCache
+	batchers map[shard.ID]*batcher
 
 	greetings sync.Map      // shard.ID to chan greeting
 	welcoming chan struct{} // holds a token for each core that makes welcomes, or rests from it
@@ -101,14 +101,14 @@ type delivery struct {
 var deliveries = sync.Pool{New: func() any { return new(delivery) }}
 
 // Open starts to serve.
-func Open(cfg Config) *Door {
-	cores := min(runtime.GOMAXPROCS(0), maxClerks)
-	d := &Door{
+func Open(cfg Config) *Gateway {
+	cores := min(runtime.GOMAXPROCS(0), maxWorkers)
+	d := &Gateway{
 		cfg:       cfg,
 		cores:     min(cores, runtime.NumCPU()),
 		inbox:     make(chan *delivery, inboxBatches),
-		visitors:  visitors{positions: map[checkin.DeviceID]int32{}},
-		lanes:     map[shard.ID]*lane{},
+		cache:     deviceCache{positions: map[checkin.DeviceID]int32{}},
+		batchers:  map[shard.ID]*batcher{},
 		welcoming: make(chan struct{}, cores),
 		paced:     make(chan udp.Packet, maxPaced),
 	}
@@ -118,13 +118,13 @@ func Open(cfg Config) *Door {
 	d.tasks.Go(d.pace)
 	d.tasks.Go(d.forgetIdleKeys)
 	for range cores {
-		d.tasks.Go(d.newClerk().run)
+		d.tasks.Go(d.newWorker().run)
 	}
 	return d
 }
 
 // Close stops serving. Requests in flight go unanswered, and will be resent.
-func (d *Door) Close() {
+func (d *Gateway) Close() {
 	d.mu.Lock()
 	d.stop()
 	d.mu.Unlock()
@@ -133,7 +133,7 @@ func (d *Door) Close() {
 }
 
 // read does nothing but empty the socket, so that it keeps up with a burst.
-func (d *Door) read() {
+func (d *Gateway) read() {
 	batch := udp.NewBatch(batchSize, seal.MaxDatagram)
 	for d.ctx.Err() == nil {
 		n, err := d.cfg.Conn.Receive(batch, time.Second)
@@ -154,15 +154,15 @@ func (d *Door) read() {
 		case d.inStorm(now):
 			time.Sleep(storm.UrgentInterval / napsPerBeat)
 		default:
-			time.Sleep(d.cfg.Shards.Beat() / napsPerBeat)
+			time.Sleep(d.cfg.Shards.CommitInterval() / napsPerBeat)
 		}
 	}
 }
 
 // InStorm reports whether a report has come lately.
-func (d *Door) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
+func (d *Gateway) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
 
-func (d *Door) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
+func (d *Gateway) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
 
 // newDelivery copies packets into little more memory than they need.
 func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
@@ -181,13 +181,13 @@ func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
 	return d
 }
 
-// lane returns the lane to a shard, and needs d.mu. Only a packet under a true
-// key gets this far, so there are no more lanes than shards.
-func (d *Door) lane(id shard.ID) *lane {
-	l := d.lanes[id]
+// batcher returns the batcher to a shard, and needs d.mu. Only a packet under a true
+// key gets this far, so there are no more batchers than shards.
+func (d *Gateway) batcher(id shard.ID) *batcher {
+	l := d.batchers[id]
 	if l == nil {
-		l = &lane{d: d, id: id, wake: make(chan struct{}, 1), clerk: d.newClerk()}
-		d.lanes[id] = l
+		l = &batcher{d: d, id: id, wake: make(chan struct{}, 1), worker: d.newWorker()}
+		d.batchers[id] = l
 		if d.ctx.Err() == nil {
 			d.tasks.Go(l.run)
 		}
@@ -195,11 +195,11 @@ func (d *Door) lane(id shard.ID) *lane {
 	return l
 }
 
-func (d *Door) forgetIdleKeys() {
+func (d *Gateway) forgetIdleKeys() {
 	for clock.Sleep(d.ctx, keyTimeout/2) {
 		idleSince := d.cfg.Clock.Now().Add(-keyTimeout)
 		d.mu.Lock()
-		d.visitors.forgetKeys(idleSince)
+		d.cache.forgetKeys(idleSince)
 		d.mu.Unlock()
 	}
 }

@@ -1,0 +1,130 @@
+// Package multiraft holds one node's seats in the cluster's Raft groups.
+//
+// The consensus is hashicorp/raft's. This package adds what the library leaves
+// to its user: a census at every start, so that an old or empty disk does no
+// harm (census.go); history that is kept apart from snapshots (history.go);
+// quick elections when a node is lost (election.go, campaign.go); commits and
+// timers that suit slow disks (ahead.go, lag.go); a way to reach any group's
+// leader from any node (leader.go); and guards against a machine that fails
+// (halt.go, skip.go) or comes to differ from the others (compare.go).
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api/topology"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
+)
+
+// The names of groups and nodes are the topology's.
+type (
+	GroupID = topology.GroupID
+	NodeID  = topology.NodeID
+)
+
+// ErrNotLeader says that this seat does not lead, or stopped leading before an
+// entry was applied. Such an entry may still be committed by the next leader.
+var ErrNotLeader = errors.New("this node does not lead the group")
+
+// Mesh carries calls between nodes. A body belongs to its receiver.
+type Mesh interface {
+	Self() NodeID
+	Handle(method string, handler func(ctx context.Context, from NodeID, req []byte) ([]byte, error))
+	Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error)
+	// OnReset calls f when a node hangs up, as a killed one does.
+	OnReset(f func(NodeID))
+}
+
+// Storage is the folder that holds a node's logs, votes and snapshots.
+type Storage struct {
+	FS  vfs.FS
+	Dir string
+}
+
+// Config is a Host's world.
+type Config struct {
+	Mesh    Mesh
+	Storage Storage
+	Clock   clock.Clock
+	// Topology returns the newest known. It is called for every message.
+	Topology func() topology.Topology
+	Log      *slog.Logger
+	// Fatal is called once, on a goroutine of its own, if the disk fails,
+	// stalls or is found corrupt. By then the seat has fallen silent.
+	Fatal func(error)
+	// Refill is called for a seat whose state was outvoted. It must have the seat
+	// dropped and opened again, empty, and must return if the node stops.
+	Refill func(GroupID)
+	// Pruned, unless nil, returns the index up to which a group's seats may delete
+	// blocks, each in its own time. Those are left out when seats are compared.
+	Pruned func(GroupID) uint64
+	// Intercept, unless nil, is given each entry as part of applying it, and returns
+	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
+	Intercept func(group GroupID, entry []byte) []byte
+	// SnapshotEvery is about how many entries pass between snapshots, or zero
+	// for the default. The sizes of files and messages shrink in step, so that
+	// a short simulation meets every case.
+	SnapshotEvery uint64
+}
+
+// A Phase is what a seat is doing.
+type Phase string
+
+// A seat starts in Census, and takes no part in its group until that is over.
+const (
+	Census    Phase = "census"
+	Follower  Phase = "follower"
+	Candidate Phase = "candidate"
+	Leader    Phase = "leader"
+	Halted    Phase = "halted"
+	Stopped   Phase = "stopped"
+)
+
+// Status describes one seat.
+type Status struct {
+	Group GroupID `json:"group"`
+	Seat  int     `json:"seat"`
+	Phase Phase   `json:"phase"`
+	// Leader is Nobody if none is within reach.
+	Leader   NodeID `json:"leader"`
+	Term     uint64 `json:"term"`
+	Last     uint64 `json:"last"`     // the index at the end of the log
+	Applied  uint64 `json:"applied"`  // the last index given to the machine
+	Snapshot uint64 `json:"snapshot"` // the index of the snapshot on disk
+	Refused  uint64 `json:"refused"`  // proposals turned away with ErrBusy
+	// CaughtUp says that the seat has a leader, and holds all that was
+	// committed before it started, history included.
+	CaughtUp bool `json:"caught_up"`
+	// Waiting says, for an operator, why it has not caught up, and WaitingFor
+	// names the nodes whose return would help.
+	Waiting    string   `json:"waiting,omitempty"`
+	WaitingFor []NodeID `json:"waiting_for,omitempty"`
+
+	// Halt is the entry that the seat cannot apply, if any.
+	Halt *Halt `json:"halt,omitempty"`
+	// Skipped is the entry that it last left out, since it started.
+	Skipped uint64 `json:"skipped,omitempty"`
+	// Agreed is the last checkpoint at which a majority had this seat's state.
+	// Disputed, unless zero, is a later one at which no state had a majority.
+	Agreed     uint64     `json:"agreed"`
+	Disputed   uint64     `json:"disputed,omitempty"`
+	Divergence Divergence `json:"divergence,omitzero"`
+}
+
+// A Decision is an operator's word to seats that wait. No timer may stand in
+// for it: a node that is only paused can wake and count old acknowledgements.
+type Decision struct {
+	// Stopped nodes are not running, and are not waited for. Nothing saved is
+	// lost while stopped nodes and old or empty disks number two at most.
+	Stopped []NodeID `json:"stopped"`
+	// AcceptLoss goes on from the best log left, however many disks are gone.
+	// The stopped nodes must come back empty, if at all.
+	AcceptLoss bool `json:"accept_loss"`
+	// Time tells one decision from another.
+	Time unit.UTC `json:"time"`
+}
