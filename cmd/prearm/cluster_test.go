@@ -16,7 +16,8 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/cli/clitest"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/scenario"
@@ -45,7 +46,7 @@ func (t *terminal) must(err error) {
 
 func (t *terminal) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(line)...)
-	cmd.Env = append(os.Environ(), "PREARM_PROFILE="+node.ProfilePath(t.dir))
+	cmd.Env = append(os.Environ(), "PREARM_PROFILE="+bootstrap.ProfilePath(t.dir))
 	return cmd
 }
 
@@ -61,7 +62,7 @@ func (t *terminal) expect(status int, words, format string, args ...any) {
 
 func (t *terminal) start(dir string, names ...string) {
 	for _, name := range names {
-		cmd := t.command(fmt.Sprintf("node --identity %s --data %s", node.IdentityPath(dir, name), node.DataPath(dir, name)))
+		cmd := t.command(fmt.Sprintf("node --identity %s --data %s", nodedir.IdentityPath(dir, name), nodedir.DataPath(dir, name)))
 		cmd.Stderr = new(bytes.Buffer)
 		t.must(cmd.Start())
 		t.nodes[name] = cmd
@@ -89,7 +90,7 @@ func (t *terminal) port() string {
 }
 
 func (t *terminal) client() *client.Client {
-	profile, err := client.LoadProfile(node.ProfilePath(t.dir))
+	profile, err := client.LoadProfile(bootstrap.ProfilePath(t.dir))
 	t.must(err)
 	c, err := client.New(profile)
 	t.must(err)
@@ -152,7 +153,7 @@ func TestTheLifeOfACluster(test *testing.T) {
 	t.expect(0, "prearm node --identity", "init %s --out %s", file, t.dir)
 	t.start(t.dir, "a", "b", "c", "d", "e")
 	t.awaitWhole()
-	t.expect(2, "is in use", "node --identity %s --data %s", node.IdentityPath(t.dir, "a"), node.DataPath(t.dir, "a"))
+	t.expect(2, "is in use", "node --identity %s --data %s", nodedir.IdentityPath(t.dir, "a"), nodedir.DataPath(t.dir, "a"))
 	fleet := t.bootDevices()
 	t.awaitFleet(0)
 	fleet.Play(dip)
@@ -180,7 +181,7 @@ func TestTheLifeOfACluster(test *testing.T) {
 	t.awaitFleet(1)
 
 	// The site is lost.
-	backup, authority := filepath.Join(spare, "backup.zip"), node.AuthorityPath(t.dir)
+	backup, authority := filepath.Join(spare, "backup.zip"), bootstrap.AuthorityPath(t.dir)
 	t.expect(0, "holds all that was saved", "backup %s", backup)
 	for _, name := range strings.Fields("b c d e f") {
 		t.must(t.nodes[name].Process.Signal(syscall.SIGTERM))

@@ -15,6 +15,7 @@ import (
 
 	"prearm/internal/core/shard"
 	"prearm/internal/node"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
@@ -35,12 +36,12 @@ func main() {
 	times := flag.Int("times", 10, "the flood, as a multiple of the calm traffic")
 	flag.Parse()
 	s := must(scenario.Load(run.Folder(*out).Scenario()))
-	id := must(node.LoadIdentity(vfs.Default, node.IdentityPath(*out+"/cluster", "node-0")))
+	id := must(nodedir.LoadIdentity(vfs.Default, nodedir.IdentityPath(*out+"/cluster", "node-0")))
 	var gateways []netip.AddrPort
 	for _, n := range id.Topology.Members() {
 		gateways = append(gateways, netip.MustParseAddrPort(n.Gateway))
 	}
-	packets := forge(s, id, must(node.ReadSecrets(vfs.Default, node.DataPath(*out+"/cluster", "node-0")))[0])
+	packets := forge(s, id, must(node.ReadSecrets(vfs.Default, nodedir.DataPath(*out+"/cluster", "node-0")))[0])
 
 	// A device checks in six times a lease, and the chatty repeat themselves.
 	calm := float64(s.Devices()) * 6 / s.Contract.Lease.Seconds() * (1 + s.Fleet.Chatty.Share*float64(s.Fleet.Chatty.Factor-1))
@@ -58,7 +59,7 @@ func main() {
 }
 
 // forge returns, for each device, noise, a forgery and two replays.
-func forge(s *scenario.Scenario, id node.Identity, secret seal.Secret) (packets [][]byte) {
+func forge(s *scenario.Scenario, id nodedir.Identity, secret seal.Secret) (packets [][]byte) {
 	keyring := seal.NewKeyring(secret)
 	old := checkin.Request{Number: checkin.NewNumber(0, 1)}
 	for _, r := range s.Regions {

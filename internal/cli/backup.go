@@ -12,7 +12,8 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
-	"prearm/internal/node"
+	"prearm/internal/node/backup"
+	"prearm/internal/node/bootstrap"
 )
 
 func backupCommand() *cobra.Command {
@@ -44,7 +45,7 @@ It is encrypted and signed. Only the holder of authority.json can read or restor
 			if err != nil {
 				return err
 			}
-			seal, err := node.VerifyBackup(file, size, profile.CA)
+			seal, err := backup.Verify(file, size, profile.CA)
 			if err != nil {
 				return err
 			}
@@ -63,7 +64,7 @@ It is encrypted and signed. Only the holder of authority.json can read or restor
 // checkAudited demands that a copy of the audit log names a backup, and did so
 // before any theft. A thief with a node's identity can sign and date a backup, and
 // with a token can have the log name it. But it cannot date the log's entry.
-func checkAudited(path string, backup *node.Backup, stolenSince time.Time) error {
+func checkAudited(path string, backup *bootstrap.Backup, stolenSince time.Time) error {
 	var named *api.AuditEntry
 	err := readAuditCopy(path, func(e api.AuditEntry) {
 		if named == nil && e.Action == api.BackupFinished(backup.Digest) {
@@ -114,7 +115,7 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	if afterTheft && (f.audit == "" || f.nodes == "") {
 		return errors.New("--stolen-since needs --audit, which dates the backup, and --nodes, which leaves the stolen node out")
 	}
-	authority, err := node.LoadAuthority(vfs.Default, f.authority)
+	authority, err := bootstrap.LoadAuthority(vfs.Default, f.authority)
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
-	backup, err := node.OpenBackup(file, size, authority)
+	backup, err := bootstrap.OpenBackup(file, size, authority)
 	if err == nil && f.audit != "" {
 		err = checkAudited(f.audit, backup, f.stolenSince.Time)
 	}
@@ -137,9 +138,9 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	spec := node.Spec{Nodes: backup.Sites()}
+	spec := bootstrap.Spec{Nodes: backup.Sites()}
 	if f.nodes != "" {
-		if spec, err = node.LoadSpec(f.nodes); err != nil {
+		if spec, err = bootstrap.LoadSpec(f.nodes); err != nil {
 			return err
 		}
 	}

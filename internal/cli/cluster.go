@@ -13,7 +13,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 )
 
 func clusterCommand() *cobra.Command {
@@ -79,7 +79,7 @@ func (j *joining) join(s session) error {
 	if err != nil {
 		return err
 	}
-	if err := node.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
+	if err := bootstrap.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
 	admission, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)

@@ -7,7 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 )
 
 const exampleCluster = `name: home
@@ -38,11 +39,11 @@ for the operator. All of them hold secrets. The cluster file looks like this:
 ` + exampleCluster,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			spec, err := node.LoadSpec(args[0])
+			spec, err := bootstrap.LoadSpec(args[0])
 			if err != nil {
 				return err
 			}
-			if err := node.Init(spec, out); err != nil {
+			if err := bootstrap.Init(spec, out); err != nil {
 				return err
 			}
 			printFolders(cmd.OutOrStdout(), out, spec.Nodes)
@@ -63,10 +64,10 @@ func printFolders(w io.Writer, dir string, sites []topology.Site) {
 	for _, site := range sites {
 		printStart(w, dir, site.Name)
 	}
-	fmt.Fprintf(w, "Other commands reach the cluster with --profile %s\n", node.ProfilePath(dir))
-	fmt.Fprintf(w, "Keep %s safe: without it you can neither add a node nor restore a backup.\n", node.AuthorityPath(dir))
+	fmt.Fprintf(w, "Other commands reach the cluster with --profile %s\n", bootstrap.ProfilePath(dir))
+	fmt.Fprintf(w, "Keep %s safe: without it you can neither add a node nor restore a backup.\n", bootstrap.AuthorityPath(dir))
 }
 
 func printStart(w io.Writer, dir, name string) {
-	fmt.Fprintf(w, "  prearm node --identity %s --data %s\n", node.IdentityPath(dir, name), node.DataPath(dir, name))
+	fmt.Fprintf(w, "  prearm node --identity %s --data %s\n", nodedir.IdentityPath(dir, name), nodedir.DataPath(dir, name))
 }

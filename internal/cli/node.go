@@ -18,6 +18,7 @@ import (
 
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/node"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/clock"
 )
@@ -67,7 +68,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 		runtime.GOMAXPROCS(4)
 	}
 	world := node.RealWorld()
-	identity, err := node.LoadIdentity(world.FS, f.identity)
+	identity, err := nodedir.LoadIdentity(world.FS, f.identity)
 	if err != nil {
 		return err
 	}

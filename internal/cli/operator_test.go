@@ -19,6 +19,8 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/proc"
 	"prearm/protocol/checkin"
 )
@@ -31,7 +33,7 @@ type operator struct {
 
 func newOperator(t *testing.T) operator {
 	t.Chdir(t.TempDir())
-	t.Setenv("PREARM_PROFILE", node.ProfilePath("."))
+	t.Setenv("PREARM_PROFILE", bootstrap.ProfilePath("."))
 	o := operator{T: t}
 	ports := new(proc.Ports)
 	t.Cleanup(ports.Close)
@@ -40,15 +42,15 @@ func newOperator(t *testing.T) operator {
 		o.ok(err)
 		return addr
 	}
-	spec := node.Spec{Regions: []node.RegionSpec{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}}
+	spec := bootstrap.Spec{Regions: []bootstrap.RegionSpec{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}}
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: port(), Gateway: port(), API: port()})
 	}
-	o.ok(node.Init(spec, "."))
+	o.ok(bootstrap.Init(spec, "."))
 	for _, site := range spec.Nodes {
-		identity, err := node.LoadIdentity(vfs.Default, node.IdentityPath(".", site.Name))
+		identity, err := nodedir.LoadIdentity(vfs.Default, nodedir.IdentityPath(".", site.Name))
 		o.ok(err)
-		n, err := node.Start(node.Config{Identity: identity, Data: node.DataPath(".", site.Name), World: node.RealWorld(), Log: slog.New(slog.DiscardHandler)})
+		n, err := node.Start(node.Config{Identity: identity, Data: nodedir.DataPath(".", site.Name), World: node.RealWorld(), Log: slog.New(slog.DiscardHandler)})
 		o.ok(err)
 		t.Cleanup(n.Close)
 		o.nodes = append(o.nodes, n)

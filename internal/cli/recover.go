@@ -10,7 +10,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 )
 
 func skipCommand() *cobra.Command {
@@ -66,21 +66,21 @@ With --drop-from it is also the last resort for an entry that prearm cluster ski
 }
 
 func (f recoverFlags) run(w io.Writer, folders []string) error {
-	authority, err := node.LoadAuthority(vfs.Default, f.authority)
+	authority, err := bootstrap.LoadAuthority(vfs.Default, f.authority)
 	if err != nil {
 		return err
 	}
-	var spec node.Spec
+	var spec bootstrap.Spec
 	if f.nodes != "" {
-		if spec, err = node.LoadSpec(f.nodes); err != nil {
+		if spec, err = bootstrap.LoadSpec(f.nodes); err != nil {
 			return err
 		}
 	}
-	disaster := node.Disaster{Sites: spec.Nodes, DropFrom: f.dropFrom}
+	disaster := bootstrap.Disaster{Sites: spec.Nodes, DropFrom: f.dropFrom}
 	for _, dir := range folders {
-		disaster.Survivors = append(disaster.Survivors, node.Survivor{Disk: vfs.Default, Dir: dir})
+		disaster.Survivors = append(disaster.Survivors, bootstrap.Survivor{Disk: vfs.Default, Dir: dir})
 	}
-	recovery, err := node.Recover(disaster, vfs.Default, authority, f.out)
+	recovery, err := bootstrap.Recover(disaster, vfs.Default, authority, f.out)
 	if err != nil {
 		return err
 	}

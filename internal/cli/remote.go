@@ -19,7 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api/client"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/durable"
 )
 
@@ -67,10 +67,10 @@ func byAuthority(cmd *cobra.Command, run func(s session, args []string) error) *
 	return remote(cmd, run)
 }
 
-func loadAuthority(cmd *cobra.Command) (node.Authority, error) {
-	beside := filepath.Join(filepath.Dir(profilePath(cmd)), filepath.Base(node.AuthorityPath("")))
+func loadAuthority(cmd *cobra.Command) (bootstrap.Authority, error) {
+	beside := filepath.Join(filepath.Dir(profilePath(cmd)), filepath.Base(bootstrap.AuthorityPath("")))
 	path := cmp.Or(cmd.Flag("authority").Value.String(), os.Getenv("PREARM_AUTHORITY"), beside)
-	authority, err := node.LoadAuthority(vfs.Default, path)
+	authority, err := bootstrap.LoadAuthority(vfs.Default, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("this needs the cluster's authority, and there is no %s: give the file with --authority", path)
 	}

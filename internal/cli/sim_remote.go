@@ -14,7 +14,7 @@ import (
 
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/multihost"
@@ -53,7 +53,7 @@ called node-N, and listens on three ports from PORT + 3N: mesh, gateway and API.
 				addr := func(i int) string { return net.JoinHostPort(machine, strconv.Itoa(port+3*n+i)) }
 				sites[n] = topology.Site{Name: rig.NodeName(n), Mesh: addr(0), Gateway: addr(1), API: addr(2)}
 			}
-			return node.Init(rig.Spec(s, sites), out)
+			return bootstrap.Init(rig.Spec(s, sites), out)
 		},
 	}
 	f.add(cmd.Flags())

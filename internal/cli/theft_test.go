@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 )
 
 func TestAnOperatorShutsOutAThief(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAnOperatorShutsOutAThief(t *testing.T) {
 	o.Setenv("PREARM_TOKEN", "")
 	o.types("status", exitFailed, "revoked")
 
-	o.ok(os.Rename(node.AuthorityPath("."), "safe.json"))
+	o.ok(os.Rename(bootstrap.AuthorityPath("."), "safe.json"))
 	o.types("token reset", exitFailed, "needs the cluster's authority")
 	o.types("token reset --authority safe.json", exitOK, "now holds the token admin")
 	o.awaits("the first node knows the new token", func() bool { return execute(o.Context(), []string{"audit"}, io.Discard, io.Discard) == exitOK })
@@ -76,7 +76,7 @@ func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
 	o.types("audit verify cut.jsonl", exitBroken, "broken at line 2")
 
 	// A thief with a node's key could sign a backup, but the copy would not name it.
-	restore := "restore prearm.backup --out restored --authority " + node.AuthorityPath(".")
+	restore := "restore prearm.backup --out restored --authority " + bootstrap.AuthorityPath(".")
 	o.types(restore+" --audit early.jsonl", exitFailed, "does not name this backup")
 	o.types(restore+" --audit audit.jsonl", exitOK, "Restored")
 
@@ -105,7 +105,7 @@ func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
   - {name: d, mesh: "d:1", gateway: "d:2", api: "d:3"}
   - {name: g, mesh: "g:1", gateway: "g:2", api: "g:3"}
 `)
-	flags := " --out restored --authority " + node.AuthorityPath(".") + " --stolen-since " + theft
+	flags := " --out restored --authority " + bootstrap.AuthorityPath(".") + " --stolen-since " + theft
 	o.types("restore before.backup"+flags, exitFailed, "needs --audit")
 	flags += " --audit audit.jsonl --nodes cluster.yaml"
 	o.types("restore after.backup"+flags, exitFailed, "after the theft")

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"prearm/api"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 )
 
 func TestTheExampleClusterHasZones(t *testing.T) {
@@ -17,7 +17,7 @@ func TestTheExampleClusterHasZones(t *testing.T) {
 	if err := os.WriteFile(path, []byte(exampleCluster), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if spec, err := node.LoadSpec(path); err != nil || spec.Nodes[4].Zone != "hill" {
+	if spec, err := bootstrap.LoadSpec(path); err != nil || spec.Nodes[4].Zone != "hill" {
 		t.Errorf("got %+v, %v", spec.Nodes, err)
 	}
 }

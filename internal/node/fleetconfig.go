@@ -1,14 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -16,40 +11,10 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
+	"prearm/internal/node/nodedir"
 )
 
 const methodFleetConfig = "node.config"
-
-// A savedFleetConfig has a checksum because a damaged fleet config that looked newer
-// would keep this node from taking the true one.
-type savedFleetConfig struct {
-	Sum         uint32          `json:"crc32"`
-	FleetConfig json.RawMessage `json:"config"`
-}
-
-func (f *folder) saveFleetConfig(c *fleet.Config) error {
-	text, err := json.Marshal(c)
-	if err != nil {
-		return err
-	}
-	return writeJSON(f.disk, f.path(fleetConfigFile), savedFleetConfig{crc32.ChecksumIEEE(text), text})
-}
-
-// loadFleetConfig returns nil if the folder has none.
-func (f *folder) loadFleetConfig() (*fleet.Config, error) {
-	var saved savedFleetConfig
-	if err := readJSON(f.disk, f.path(fleetConfigFile), &saved); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	var text bytes.Buffer
-	if json.Compact(&text, saved.FleetConfig) != nil || crc32.ChecksumIEEE(text.Bytes()) != saved.Sum {
-		return nil, fmt.Errorf("%s fails its checksum", f.path(fleetConfigFile))
-	}
-	c := new(fleet.Config)
-	return c, json.Unmarshal(saved.FleetConfig, c)
-}
 
 // FleetConfig returns the newest fleet config on this node's disk: nil, if the node has
 // lost its disk and has yet to hear from a peer.
@@ -70,8 +35,8 @@ func (n *Node) adopt(c *fleet.Config) {
 	if !c.Newer(n.fleetConfig.Load()) {
 		return
 	}
-	if err := n.folder.saveFleetConfig(c); err != nil {
-		n.diskFault(explain(err))
+	if err := n.folder.SaveFleetConfig(c); err != nil {
+		n.diskFault(nodedir.Explain(err))
 		return
 	}
 	n.fleetConfig.Store(c)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/protocol/checkin"
 )
@@ -37,16 +39,16 @@ func FuzzFolder(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file uint8, at uint16, damage []byte) {
 		b := bench{T: t, disk: vfs.NewMem()}
-		b.must(InitOn(b.disk, spec(), "/first"))
-		paths := append(b.files("/first/b"), AuthorityPath("/first"))
+		b.must(bootstrap.InitOn(b.disk, spec(), "/first"))
+		paths := append(b.files("/first/b"), bootstrap.AuthorityPath("/first"))
 		path := paths[int(file)%len(paths)]
 		text := []byte(b.read(path))
 		i := int(at) % (len(text) + 1)
 		b.must(durable.Replace(b.disk, path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
 
-		_, _ = LoadIdentity(b.disk, IdentityPath("/first", "b"))
-		_, _ = LoadAuthority(b.disk, AuthorityPath("/first"))
-		_ = Inspect(b.disk, DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
+		_, _ = nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "b"))
+		_, _ = bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))
+		_ = Inspect(b.disk, nodedir.DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
 	})
 }
 

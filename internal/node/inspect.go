@@ -10,6 +10,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
@@ -19,26 +20,26 @@ import (
 // archive. One that is in both is visited twice. Archived is its size in the
 // archive, and zero for a visit to a log.
 func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
-	f := &folder{disk: disk, dir: dir}
-	config, err := f.loadFleetConfig()
+	f := nodedir.At(disk, dir)
+	config, err := f.LoadFleetConfig()
 	if config == nil || err != nil {
 		return err // a node with no fleet config has taken no seat
 	}
-	if err := f.takeLock(); err != nil {
+	if err := f.Lock(); err != nil {
 		return err
 	}
-	err = f.withArchive(func(history *archive.Archive) error {
+	err = f.WithArchive(func(history *archive.Archive) error {
 		for _, id := range config.Topology.Shards() {
-			if err := f.inspect(history, topology.GroupID(id), visit); err != nil {
+			if err := inspect(f, history, topology.GroupID(id), visit); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", id, dir, err)
 			}
 		}
 		return nil
 	})
-	return errors.Join(err, f.close())
+	return errors.Join(err, f.Close())
 }
 
-func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
+func inspect(f *nodedir.Folder, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
 	var encoded []byte
 	each := func(device checkin.DeviceID, report *checkin.Report) {
 		encoded = report.Append(wire.Fixed(encoded[:0], device))
@@ -47,6 +48,6 @@ func (f *folder) inspect(history *archive.Archive, g topology.GroupID, visit fun
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
 		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
-		f.storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(entry, logged) }),
+		f.Storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(entry, logged) }),
 	)
 }

@@ -28,7 +28,7 @@ func (n *Node) metrics() []prometheus.Collector {
 }
 
 func (n *Node) diskFree() float64 {
-	usage, err := n.folder.disk.GetDiskUsage(n.folder.dir)
+	usage, err := n.folder.Disk.GetDiskUsage(n.folder.Dir)
 	if err != nil {
 		return math.NaN()
 	}

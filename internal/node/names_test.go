@@ -23,9 +23,9 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 			n.Close()
 		}
 
-		backup, err := openBytes(file.Bytes(), b.authority("/first"))
+		opened, err := openBytes(file.Bytes(), b.authority("/first"))
 		b.must(err)
-		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
+		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites(), "/third"))
 		nodes := b.start("/third", "a b c d e f")
 		key := fleet.KeyOf("home")
 		taken, err := nodes[0].fleetServer.Taken(b.Context(), fleet.Names{"elsewhere": {key}})

@@ -23,6 +23,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
@@ -55,7 +56,7 @@ func RealWorld() World {
 
 // Config is what a node starts from.
 type Config struct {
-	Identity Identity
+	Identity nodedir.Identity
 	// Data is the data folder. If it is missing or empty, peers fill it.
 	Data string
 	// Bind, unless empty, is the host to listen on, whatever the node's addresses say.
@@ -76,7 +77,7 @@ type Node struct {
 	self    topology.Node
 	log     *slog.Logger
 
-	folder      *folder
+	folder      *nodedir.Folder
 	mesh        *mesh.Mesh
 	archive     *archive.Archive
 	host        *multiraft.Host
@@ -106,7 +107,7 @@ type Node struct {
 
 // Start starts a node, and does not wait for its peers.
 func Start(cfg Config) (*Node, error) {
-	cluster, self, err := cfg.Identity.holder()
+	cluster, self, err := cfg.Identity.Holder()
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +128,10 @@ func Start(cfg Config) (*Node, error) {
 }
 
 func (n *Node) start() (err error) {
-	if n.folder, err = openFolder(n.cfg.World.FS, n.cfg.Data, ownerOf(n.cluster, n.self)); err != nil {
+	if n.folder, err = nodedir.Open(n.cfg.World.FS, n.cfg.Data, nodedir.OwnerOf(n.cluster, n.self)); err != nil {
 		return err
 	}
-	n.onClose(func() { _ = n.folder.close() })
+	n.onClose(func() { _ = n.folder.Close() })
 	ports, err := n.listen()
 	if err != nil {
 		return err
@@ -140,7 +141,7 @@ func (n *Node) start() (err error) {
 	}
 	secrets, err := n.newSecretKeeper()
 	if err != nil {
-		return explain(err)
+		return nodedir.Explain(err)
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
@@ -196,9 +197,9 @@ func (n *Node) listen() (p ports, err error) {
 }
 
 func (n *Node) openDisk() error {
-	c, err := n.folder.loadFleetConfig()
+	c, err := n.folder.LoadFleetConfig()
 	if err != nil {
-		return explain(err)
+		return nodedir.Explain(err)
 	}
 	if c == nil {
 		n.log.Info("the data folder is empty, and will be filled from peers")
@@ -206,7 +207,7 @@ func (n *Node) openDisk() error {
 	}
 	n.fleetConfig.Store(c)
 	n.seated.Store(new(fleet.Config))
-	if n.archive, err = archive.Open(n.folder.disk, n.folder.path(archiveDir), n.diskFault); err != nil {
+	if n.archive, err = archive.Open(n.folder.Disk, n.folder.Path(nodedir.ArchiveDir), n.diskFault); err != nil {
 		return err
 	}
 	n.onClose(func() { _ = n.archive.Close() }) // what it has not synced is in the logs
@@ -231,7 +232,7 @@ func (n *Node) barred() []checkin.DeviceID {
 // assemble builds the parts, each on those before it.
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = multiraft.NewHost(multiraft.Config{
-		Mesh: n.mesh, Storage: n.folder.storage(), Clock: n.cfg.World.Clock,
+		Mesh: n.mesh, Storage: n.folder.Storage(), Clock: n.cfg.World.Clock,
 		Topology: n.topology, Log: n.log, Fatal: n.diskFault, Refill: n.requestRefill,
 		SnapshotEvery: n.cfg.SnapshotEvery, Intercept: n.cfg.Intercept,
 		Pruned: func(id topology.GroupID) uint64 { return n.expiry(shard.ID(id)).Through },

@@ -23,6 +23,9 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/node/backup"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
 	"prearm/internal/sys/udp/udptest"
@@ -31,8 +34,8 @@ import (
 
 // These tests have no devices. Those in sim/virtual do.
 
-func spec() Spec {
-	s := Spec{Regions: []RegionSpec{{Name: "north", Devices: 10, MW: 0.01}}}
+func spec() bootstrap.Spec {
+	s := bootstrap.Spec{Regions: []bootstrap.RegionSpec{{Name: "north", Devices: 10, MW: 0.01}}}
 	for _, name := range strings.Fields("a b c d e f") {
 		s.Nodes = append(s.Nodes, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 	}
@@ -60,8 +63,8 @@ func (c skippingClock) Wall() time.Time { return c.Clock.Wall().Add(time.Duratio
 func onBench(t *testing.T, test func(b bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := bench{t, vfs.NewMem(), meshtest.NewNetwork(), new(atomic.Int64)}
-		b.must(InitOn(b.disk, spec(), "/first"))
-		b.must(InitOn(b.disk, spec(), "/second"))
+		b.must(bootstrap.InitOn(b.disk, spec(), "/first"))
+		b.must(bootstrap.InitOn(b.disk, spec(), "/second"))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the timers of closed connections
 		test(b)
 	})
@@ -75,11 +78,11 @@ func (b bench) must(err error) {
 }
 
 func (b bench) try(identity, data string) (*Node, error) {
-	id, err := LoadIdentity(b.disk, identity)
+	id, err := nodedir.LoadIdentity(b.disk, identity)
 	if err != nil {
 		return nil, err
 	}
-	_, self, _ := id.holder()
+	_, self, _ := id.Holder()
 	host := b.net.Host(self.ID)
 	n, err := Start(Config{Identity: id, Data: data, Log: slog.New(slog.DiscardHandler), World: World{
 		Clock: skippingClock{clock.NewRuntime(), b.skipped}, FS: b.disk, Listen: host.Listen, Dial: host.Dial,
@@ -95,7 +98,7 @@ func (b bench) try(identity, data string) (*Node, error) {
 func (b bench) start(dir, names string) (nodes []*Node) {
 	b.Helper()
 	for _, name := range strings.Fields(names) {
-		n, err := b.try(IdentityPath(dir, name), DataPath(dir, name))
+		n, err := b.try(nodedir.IdentityPath(dir, name), nodedir.DataPath(dir, name))
 		b.must(err)
 		nodes = append(nodes, n)
 	}
@@ -140,7 +143,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		b.start("/first", "a")
 		_, err := b.net.Host(0).Listen("b:3")
 		b.must(err)
-		b.edit(IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
+		b.edit(nodedir.IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
 		b.edit("/first/e/data/fleet-config.json", `"Version": 1`, `"Version": 9`)
 		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
 		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 999`)
@@ -158,7 +161,7 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		} {
 			synctest.Wait()
 			before := b.disk.String()
-			_, err := b.try(IdentityPath("/first", mistake.node), mistake.data)
+			_, err := b.try(nodedir.IdentityPath("/first", mistake.node), mistake.data)
 			if says(b.T, err, mistake.want); b.disk.String() != before {
 				b.Errorf("%q changed the disk", mistake.want)
 			}
@@ -169,11 +172,11 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 
 func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 	onBench(t, func(b bench) {
-		id, err := LoadIdentity(b.disk, IdentityPath("/first", "a"))
+		id, err := nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "a"))
 		b.must(err)
 		host := b.net.Host(1)
 		var bound []string
-		n, err := Start(Config{Identity: id, Data: DataPath("/first", "a"), Bind: "0.0.0.0", Log: slog.New(slog.DiscardHandler), World: World{
+		n, err := Start(Config{Identity: id, Data: nodedir.DataPath("/first", "a"), Bind: "0.0.0.0", Log: slog.New(slog.DiscardHandler), World: World{
 			Clock: clock.NewRuntime(), FS: b.disk, Dial: host.Dial,
 			Listen:    func(addr string) (net.Listener, error) { bound = append(bound, addr); return host.Listen(addr) },
 			ListenUDP: func(addr string) (udp.Conn, error) { bound = append(bound, addr); return udptest.ListenSilent(addr) },
@@ -189,7 +192,7 @@ func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 	onBench(t, func(b bench) {
 		for _, site := range spec().Nodes {
-			b.must(b.disk.RemoveAll(DataPath("/first", site.Name)))
+			b.must(b.disk.RemoveAll(nodedir.DataPath("/first", site.Name)))
 		}
 		nodes := b.start("/first", "a b c d e f")
 		time.Sleep(time.Minute)
@@ -201,7 +204,7 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 
 func TestAWipedNodeGetsTheFleetConfigWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
-		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
+		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "f")))
 		wiped := b.start("/first", "f a b")[0]
 		wiped.Close()
 		if again := b.start("/first", "f")[0]; wiped.FleetConfig() == nil || len(again.FleetConfig().Tokens) != 1 {
@@ -223,17 +226,17 @@ func TestANodeOfAnotherClusterTakesNoPart(t *testing.T) {
 
 func TestInitKeepsSecretsAndOverwritesNothing(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
-	if err := Init(spec(), dir); err != nil {
+	if err := bootstrap.Init(spec(), dir); err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{IdentityPath(dir, "a"), DataPath(dir, "a"), ProfilePath(dir), AuthorityPath(dir)} {
+	for _, path := range []string{nodedir.IdentityPath(dir, "a"), nodedir.DataPath(dir, "a"), bootstrap.ProfilePath(dir), bootstrap.AuthorityPath(dir)} {
 		if info, err := os.Stat(path); err != nil || info.Mode()&0o077 != 0 {
 			t.Errorf("%s: %v, %v", path, info.Mode(), err)
 		}
 	}
-	before, _ := os.ReadFile(AuthorityPath(dir))
-	says(t, Init(spec(), dir), "already exists")
-	if after, _ := os.ReadFile(AuthorityPath(dir)); !bytes.Equal(before, after) {
+	before, _ := os.ReadFile(bootstrap.AuthorityPath(dir))
+	says(t, bootstrap.Init(spec(), dir), "already exists")
+	if after, _ := os.ReadFile(bootstrap.AuthorityPath(dir)); !bytes.Equal(before, after) {
 		t.Error("the authority has changed")
 	}
 }
@@ -262,9 +265,9 @@ func TestABadClusterFileIsNamedAndMakesNothing(t *testing.T) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		s, err := LoadSpec(path)
+		s, err := bootstrap.LoadSpec(path)
 		if err == nil {
-			err = InitOn(disk, s, "/new")
+			err = bootstrap.InitOn(disk, s, "/new")
 		}
 		says(t, err, want)
 		if made, _ := disk.List("/"); len(made) > 0 {
@@ -283,14 +286,14 @@ func takeBackup(t *testing.T, then func(b bench, nodes []*Node, file []byte)) {
 	})
 }
 
-func (b bench) authority(dir string) Authority {
-	authority, err := LoadAuthority(b.disk, AuthorityPath(dir))
+func (b bench) authority(dir string) bootstrap.Authority {
+	authority, err := bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath(dir))
 	b.must(err)
 	return authority
 }
 
-func openBytes(file []byte, authority Authority) (*Backup, error) {
-	return OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
+func openBytes(file []byte, authority bootstrap.Authority) (*bootstrap.Backup, error) {
+	return bootstrap.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
 }
 
 func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
@@ -299,9 +302,9 @@ func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 		says(b.T, err, "another fleet's")
 
 		right := b.authority("/first")
-		backup, err := openBytes(file, right)
+		opened, err := openBytes(file, right)
 		b.must(err)
-		b.must(backup.Restore(b.disk, right, backup.Sites()[:5], "/third"))
+		b.must(opened.Restore(b.disk, right, opened.Sites()[:5], "/third"))
 		for _, n := range old[:5] {
 			n.Close()
 		}
@@ -339,35 +342,22 @@ func TestADamagedBackupIsRefused(t *testing.T) {
 	})
 }
 
-func FuzzClusterFile(f *testing.F) {
-	f.Add([]byte(clusterFile(north + "contract: {product: droop, lease: 1m, fallback_percent: 0}")))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		s, err := parseSpec(text)
-		if err != nil {
-			return
-		}
-		if c, err := s.config("token", time.Now()); err == nil && !c.Topology.AtRest() {
-			t.Errorf("seats would move at once in %+v", c.Topology)
-		}
-	})
-}
-
 // FuzzManifest zips and seals its input itself, or no change would get past the signature.
 func FuzzManifest(f *testing.F) {
 	folders := vfs.NewMem()
-	if err := InitOn(folders, spec(), "/first"); err != nil {
+	if err := bootstrap.InitOn(folders, spec(), "/first"); err != nil {
 		f.Fatal(err)
 	}
-	authority, _ := LoadAuthority(folders, AuthorityPath("/first"))
-	signer, _ := LoadIdentity(folders, IdentityPath("/first", "a"))
-	config, _ := spec().config("token", time.Now())
-	seed, _ := json.Marshal(Manifest{FleetConfig: config})
+	authority, _ := bootstrap.LoadAuthority(folders, bootstrap.AuthorityPath("/first"))
+	signer, _ := nodedir.LoadIdentity(folders, nodedir.IdentityPath("/first", "a"))
+	config, _ := nodedir.At(folders, nodedir.DataPath("/first", "a")).LoadFleetConfig()
+	seed, _ := json.Marshal(backup.Manifest{FleetConfig: config})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
 		var file bytes.Buffer
-		_, err := signer.writeSealed(&file, 1, func(plain io.Writer) error {
+		_, err := backup.Write(&file, signer, 1, func(plain io.Writer) error {
 			out := zip.NewWriter(plain)
-			for _, name := range []string{"fleet", "shard-1", manifestName} {
+			for _, name := range []string{"fleet", "shard-1", backup.ManifestName} {
 				member, _ := out.CreateHeader(&zip.FileHeader{Name: name})
 				_, _ = member.Write(manifest)
 			}
@@ -376,12 +366,12 @@ func FuzzManifest(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		backup, err := openBytes(file.Bytes(), authority)
+		opened, err := openBytes(file.Bytes(), authority)
 		if err != nil {
 			return
 		}
 		disk := vfs.NewMem()
-		err = backup.Restore(disk, authority, backup.Sites(), "/new")
+		err = opened.Restore(disk, authority, opened.Sites(), "/new")
 		if made, _ := disk.List("/new"); err == nil || len(made) > 0 {
 			t.Errorf("a backup whose groups are garbage left %v: %v", made, err)
 		}

@@ -17,6 +17,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
+	"prearm/internal/node/nodedir"
 	"prearm/protocol/handshake"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
@@ -45,7 +46,7 @@ type secretKeeper struct {
 
 // ReadSecrets returns those in a data folder, oldest first.
 func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
-	err = readJSON(disk, disk.PathJoin(data, secretsFile), &secrets)
+	err = nodedir.ReadJSON(disk, disk.PathJoin(data, nodedir.SecretsFile), &secrets)
 	return secrets, err
 }
 
@@ -54,7 +55,7 @@ func (n *Node) newSecretKeeper() (*secretKeeper, error) {
 	k := &secretKeeper{Node: n, seen: new(fleet.Config)}
 	n.gatewayKeys.Store(new(gateway.Keys))
 	var err error
-	k.held, err = ReadSecrets(n.folder.disk, n.folder.dir)
+	k.held, err = ReadSecrets(n.folder.Disk, n.folder.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.log.Warn("the secrets will be fetched from peers", "why", err)
 	}
@@ -75,7 +76,7 @@ func (k *secretKeeper) run() {
 		case <-ticker.C:
 		}
 		if err := k.step(); err != nil {
-			k.diskFault(explain(err))
+			k.diskFault(nodedir.Explain(err))
 			return
 		}
 	}
@@ -108,7 +109,7 @@ func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
 	}
 	named := named(c.Keys.Secrets, slices.Concat(k.held, offered))
 	if !slices.Equal(named, k.held) {
-		if err := writeSecret(k.folder.disk, k.folder.path(secretsFile), named); err != nil {
+		if err := nodedir.WriteSecret(k.folder.Disk, k.folder.Path(nodedir.SecretsFile), named); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,10 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/node/backup"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
+	"prearm/protocol/directory"
 	"prearm/protocol/seal"
 )
 
@@ -65,7 +69,7 @@ func TestASecretIsInOneFileOfEachNodeUntilItIsDestroyed(t *testing.T) {
 		nodes := b.start("/first", "a b c d e f")
 		first := b.secrets(nodes...)[0]
 		files := b.filesWith(first, "/first")
-		if len(files) != len(nodes) || slices.ContainsFunc(files, func(path string) bool { return !strings.HasSuffix(path, secretsFile) }) {
+		if len(files) != len(nodes) || slices.ContainsFunc(files, func(path string) bool { return !strings.HasSuffix(path, nodedir.SecretsFile) }) {
 			b.Errorf("the secret is in %v", files)
 		}
 		b.command(nodes, fleet.Command{Rekey: &fleet.Rekey{}})
@@ -86,7 +90,7 @@ func TestSecretsOutlastARestartOfAllAndTheLossOfADisk(t *testing.T) {
 		for _, n := range nodes {
 			n.Close()
 		}
-		b.must(b.disk.RemoveAll(DataPath("/first", "a")))
+		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "a")))
 		if after := b.secrets(b.start("/first", "a b c d e f")...); !slices.Equal(after, before) {
 			b.Errorf("the epoch was %d, and is now %d", before[0].Epoch, after[0].Epoch)
 		}
@@ -135,11 +139,12 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		if !given() {
 			b.Fatal("a listed node was given nothing")
 		}
-		authority, err := LoadAuthority(b.disk, AuthorityPath("/first"))
+		authority, err := bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))
 		b.must(err)
 		listed, err := nodes[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
-		b.command(nodes, fleet.Command{Publish: authority.sign(successor(listed, listed.Nodes[:5]))})
+		shorter := directory.Directory{Serial: listed.Serial + 1, Nodes: listed.Nodes[:5]}
+		b.command(nodes, fleet.Command{Publish: shorter.Sign(authority.SigningKey.Private()).Signed})
 		if given() {
 			b.Error("it was given the secrets")
 		}
@@ -149,13 +154,13 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 // A backup is encrypted, so a search of its file would find nothing whatever it held.
 func TestAnOpenedBackupHoldsNoSecret(t *testing.T) {
 	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
-		backup, err := openBytes(file, b.authority("/first"))
+		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
 		b.must(b.disk.MkdirAll("/opened", 0o700))
-		for _, member := range backup.members.File {
+		for _, member := range opened.Members.File {
 			plain, err := b.disk.Create(b.disk.PathJoin("/opened", member.Name), vfs.WriteCategoryUnspecified)
 			b.must(err)
-			b.must(readMember(backup.members, member.Name, func(r io.Reader) error {
+			b.must(opened.Read(member.Name, func(r io.Reader) error {
 				_, err := io.Copy(plain, r)
 				return err
 			}))
@@ -166,7 +171,7 @@ func TestAnOpenedBackupHoldsNoSecret(t *testing.T) {
 				b.Errorf("the secret of epoch %d is in %v", secret.Epoch, paths)
 			}
 		}
-		if manifest := b.read("/opened/" + manifestName); strings.Contains(manifest, "PRIVATE KEY") || !strings.Contains(manifest, "Tokens") {
+		if manifest := b.read("/opened/" + backup.ManifestName); strings.Contains(manifest, "PRIVATE KEY") || !strings.Contains(manifest, "Tokens") {
 			b.Errorf("the manifest is %s", manifest)
 		}
 	})

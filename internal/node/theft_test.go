@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -23,13 +24,16 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/backup"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
 
-func (b bench) identity(dir, name string) Identity {
-	id, err := LoadIdentity(b.disk, IdentityPath(dir, name))
+func (b bench) identity(dir, name string) nodedir.Identity {
+	id, err := nodedir.LoadIdentity(b.disk, nodedir.IdentityPath(dir, name))
 	b.must(err)
 	return id
 }
@@ -37,7 +41,7 @@ func (b bench) identity(dir, name string) Identity {
 // impostor joins the mesh of the cluster in /first with a node's stolen identity.
 func (b bench) impostor(name string) *mesh.Mesh {
 	id := b.identity("/first", name)
-	_, self, err := id.holder()
+	_, self, err := id.Holder()
 	b.must(err)
 	host := b.net.Host(self.ID)
 	listener, err := host.Listen(self.Mesh)
@@ -116,7 +120,7 @@ func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 	onBench(t, func(b bench) {
 		honest := b.start("/first", "b")
-		b.must(b.disk.RemoveAll(DataPath("/first", "f")))
+		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "f")))
 		empty := b.start("/first", "f")[0]
 		b.offer(b.impostor("a"), forgery(honest[0].FleetConfig()), empty)
 		b.demandFleetConfig(nil, empty)
@@ -216,13 +220,13 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 
 func TestABackupShowsNothingWithoutTheAuthority(t *testing.T) {
 	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
-		for _, plain := range []string{"north", "shard-1", manifestName, fleet.FirstToken} {
+		for _, plain := range []string{"north", "shard-1", backup.ManifestName, fleet.FirstToken} {
 			if bytes.Contains(file, []byte(plain)) {
 				b.Errorf("the backup shows %q", plain)
 			}
 		}
 		authority := b.authority("/first")
-		if strings.Contains(b.read(IdentityPath("/first", "f")), authority.BackupKey) {
+		if strings.Contains(b.read(nodedir.IdentityPath("/first", "f")), authority.BackupKey) {
 			b.Error("a node holds the key")
 		}
 		authority.BackupKey = b.authority("/second").BackupKey
@@ -237,28 +241,28 @@ func TestAForgedBackupDoesNotRestore(t *testing.T) {
 		forger := b.identity("/second", "a")
 		forger.BackupRecipient = b.identity("/first", "a").BackupRecipient
 		var file bytes.Buffer
-		_, err := forger.writeSealed(&file, 1, func(plain io.Writer) error { return nodes[0].writeContents(context.Background(), plain) })
+		_, err := backup.Write(&file, forger, 1, func(plain io.Writer) error { return nodes[0].writeContents(context.Background(), plain) })
 		b.must(err)
 		_, err = openBytes(file.Bytes(), b.authority("/first"))
 		says(b.T, err, "forged")
 
 		// The forger's contents, under the true backup's signature.
-		_, member, err := splitSealed(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		forged, err := zip.NewReader(bytes.NewReader(file.Bytes()), int64(file.Len()))
 		b.must(err)
-		contents, err := io.ReadAll(member)
+		contents, err := fs.ReadFile(forged, forged.File[0].Name)
 		b.must(err)
-		seal, _, err := splitSealed(bytes.NewReader(genuine), int64(len(genuine)))
+		seal, err := backup.Verify(bytes.NewReader(genuine), int64(len(genuine)), b.authority("/first").Root.Certificate)
 		b.must(err)
 		digest := sha256.Sum256(contents)
 		for claimed, want := range map[string]string{seal.Digest: "not those that were signed", hex.EncodeToString(digest[:]): "forged"} {
 			var spliced bytes.Buffer
 			out := zip.NewWriter(&spliced)
-			first, err := out.CreateHeader(stored(contentsName))
+			first, err := backup.AddMember(out, forged.File[0].Name)
 			b.must(err)
 			_, err = first.Write(contents)
 			b.must(err)
 			seal.Digest = claimed
-			b.must(writeMember(out, sealName, seal))
+			b.must(backup.WriteMember(out, forged.File[1].Name, seal))
 			b.must(out.Close())
 			_, err = openBytes(spliced.Bytes(), b.authority("/first"))
 			says(b.T, err, want)
@@ -273,9 +277,9 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 		for _, n := range old {
 			n.Close()
 		}
-		backup, err := openBytes(file, b.authority("/first"))
+		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
-		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites(), "/third"))
+		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites(), "/third"))
 		after, err := b.start("/third", "a b c d e f")[0].fleetServer.Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		if n := len(before); n == 0 || len(after) <= n || !slices.Equal(after[:n], before) || !after[n].Follows(before[n-1]) {
@@ -291,10 +295,10 @@ func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
 		for _, n := range old {
 			n.Close()
 		}
-		backup, err := openBytes(file, b.authority("/first"))
+		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
-		b.must(backup.NoteTheft(b.authority("/first")))
-		b.must(backup.Restore(b.disk, b.authority("/first"), backup.Sites()[:5], "/third"))
+		b.must(opened.NoteTheft(b.authority("/first")))
+		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites()[:5], "/third"))
 		listed, err := b.start("/third", "a b c d e")[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		if listed.LastTheft <= held.Serial || len(listed.Nodes) != 5 {
@@ -317,7 +321,7 @@ func TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires(t *testing.T) {
 			_, err = leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Now().Add(after)})
 			return err == nil
 		}
-		byName := b.read(BrowserRootPath("/first"))
+		byName := b.read(bootstrap.BrowserRootPath("/first"))
 		byAddress, err := authority.BrowserRoot([]string{"10.0.0.1:8443", "[fd00::1]:8443"})
 		b.must(err)
 		const year = 366 * 24 * time.Hour
@@ -348,14 +352,14 @@ func TestTheBrowsersRootServesOnlyTheNodesHostsAndExpires(t *testing.T) {
 
 func BenchmarkSealingABackup(b *testing.B) {
 	disk := vfs.NewMem()
-	if err := InitOn(disk, spec(), "/first"); err != nil {
+	if err := bootstrap.InitOn(disk, spec(), "/first"); err != nil {
 		b.Fatal(err)
 	}
-	id, _ := LoadIdentity(disk, IdentityPath("/first", "a"))
+	id, _ := nodedir.LoadIdentity(disk, nodedir.IdentityPath("/first", "a"))
 	contents := make([]byte, 64<<20)
 	b.SetBytes(int64(len(contents)))
 	for b.Loop() {
-		_, err := id.writeSealed(io.Discard, 1, func(plain io.Writer) error {
+		_, err := backup.Write(io.Discard, id, 1, func(plain io.Writer) error {
 			_, err := plain.Write(contents)
 			return err
 		})

@@ -8,7 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
 	"prearm/protocol/handshake"
@@ -67,7 +67,7 @@ func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		stolen := must(w.Cluster(w.ctx)).Nodes[5] // it has no seat in the fleet group
 		newcomer := api.JoinRequest{Site: topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}, Replaces: stolen.Name}
-		authority := must(node.LoadAuthority(w.disk, node.AuthorityPath(folder)))
+		authority := must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder)))
 		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
 			w.Errorf("without saying that it is stolen: %v", err)
 		}

@@ -18,8 +18,8 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/node"
 	"prearm/internal/node/apiserver"
+	"prearm/internal/node/nodedir"
 )
 
 const day = 24 * time.Hour
@@ -177,7 +177,7 @@ func TestANodesCertificateIsNotTheAuthority(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		profile := w.profile
 		profile.Token = ""
-		profile.Authority = new(must(must(node.LoadIdentity(w.disk, node.IdentityPath(folder, "n5"))).Credentials.KeyPair()))
+		profile.Authority = new(must(must(nodedir.LoadIdentity(w.disk, nodedir.IdentityPath(folder, "n5"))).Credentials.KeyPair()))
 		thief := must(client.NewWithDialer(profile, w.dial))
 		defer thief.Close()
 		_, err := thief.ResetTokens(w.ctx)
@@ -276,7 +276,7 @@ func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
 		}
 		for id := range topology.NodeID(5) {
 			w.stop(id + 1)
-			w.ok(w.disk.RemoveAll(node.DataPath(folder, fmt.Sprint("n", id+1))))
+			w.ok(w.disk.RemoveAll(nodedir.DataPath(folder, fmt.Sprint("n", id+1))))
 			w.start(id + 1)
 			w.awaitHealth()
 		}

@@ -24,6 +24,8 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/udp/udptest"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -59,15 +61,15 @@ func inWorld(t *testing.T, nodes int, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, ctx: t.Context(), net: meshtest.NewNetwork(), disk: vfs.NewMem(), nodes: map[topology.NodeID]*node.Node{}}
 		w.clock = meshtest.NewClock()
-		spec := node.Spec{
-			Regions:  []node.RegionSpec{{Name: "north", Devices: 60_000, MW: share.MW()}, {Name: "coast", Devices: 10, MW: share.MW()}},
-			Contract: node.ContractSpec{Lease: lease},
+		spec := bootstrap.Spec{
+			Regions:  []bootstrap.RegionSpec{{Name: "north", Devices: 60_000, MW: share.MW()}, {Name: "coast", Devices: 10, MW: share.MW()}},
+			Contract: bootstrap.ContractSpec{Lease: lease},
 		}
 		for i := 1; i <= nodes; i++ {
 			at := fmt.Sprintf("127.0.1.%d:", i)
 			spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Gateway: at + "2", API: at + "3"})
 		}
-		w.ok(node.InitOn(w.disk, spec, folder))
+		w.ok(bootstrap.InitOn(w.disk, spec, folder))
 		defer func() {
 			for id := range w.nodes {
 				w.stop(id)
@@ -108,7 +110,7 @@ func (w *world) refused(err error, status int, reason string) {
 func (w *world) start(id topology.NodeID) {
 	name, host := fmt.Sprint("n", id), w.net.Host(id)
 	w.nodes[id] = must(node.Start(node.Config{
-		Identity: must(node.LoadIdentity(w.disk, node.IdentityPath(folder, name))), Data: node.DataPath(folder, name),
+		Identity: must(nodedir.LoadIdentity(w.disk, nodedir.IdentityPath(folder, name))), Data: nodedir.DataPath(folder, name),
 		Log: slog.New(slog.DiscardHandler), SnapshotEvery: 64,
 		World: node.World{
 			Clock: w.clock, FS: w.disk, Listen: host.Listen, Dial: host.Dial,
@@ -131,11 +133,11 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 }
 
 func (w *world) connect() {
-	file := must(w.disk.Open(node.ProfilePath(folder)))
+	file := must(w.disk.Open(bootstrap.ProfilePath(folder)))
 	defer file.Close()
 	w.ok(json.NewDecoder(file).Decode(&w.profile))
 	w.Client = w.with(w.profile.Token)
-	holder := must(must(node.LoadAuthority(w.disk, node.AuthorityPath(folder))).Empower(w.profile))
+	holder := must(must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder))).Empower(w.profile))
 	holder.Token = ""
 	w.authority = must(client.NewWithDialer(holder, w.dial))
 	w.Cleanup(w.authority.Close)

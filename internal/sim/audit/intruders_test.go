@@ -17,7 +17,8 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sys/udp"
@@ -181,11 +182,11 @@ func (t *trial) impersonate(ctx context.Context) {
 		sites = append(sites, n.Site)
 	}
 	dir, name := t.TempDir(), rig.NodeName(4)
-	t.ok(node.Init(rig.Spec(t.Scenario, sites), dir))
+	t.ok(bootstrap.Init(rig.Spec(t.Scenario, sites), dir))
 	t.until(t.Faults[0].At + time.Second)
 	stranger, err := proc.Start(proc.Command{
 		Path: t.program, Log: t.path("logs", "stranger.log"),
-		Args: []string{"node", "--identity", node.IdentityPath(dir, name), "--data", node.DataPath(dir, name)},
+		Args: []string{"node", "--identity", nodedir.IdentityPath(dir, name), "--data", nodedir.DataPath(dir, name)},
 	})
 	if !t.ok(err) {
 		return

@@ -17,6 +17,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/sim/rig"
 )
 
@@ -35,7 +36,7 @@ func TestARestore(test *testing.T) {
 		t.until(30 * time.Second)
 		t.killNodes()
 		t.holdNoSecret(backup, t.cluster.Nodes[0].Data())
-		t.ok(command(t.program, "restore", backup, "--authority", node.AuthorityPath(t.path("cluster")), "--out", restored))
+		t.ok(command(t.program, "restore", backup, "--authority", bootstrap.AuthorityPath(t.path("cluster")), "--out", restored))
 		for i, n := range t.cluster.Nodes {
 			folder := filepath.Dir(n.Data())
 			t.ok(os.RemoveAll(folder))

@@ -16,7 +16,8 @@ import (
 
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/link"
 	"prearm/internal/sim/proc"
 	"prearm/internal/sim/scenario"
@@ -54,19 +55,19 @@ type Cluster struct {
 
 // Spec returns what init needs to found the scenario's cluster at the sites,
 // which it puts in the scenario's zones.
-func Spec(s *scenario.Scenario, sites []topology.Site) node.Spec {
+func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 	sites = slices.Clone(sites)
 	if s.Cluster.Zones > 1 {
 		for i := range sites {
 			sites[i].Zone = ZoneName(s.Cluster.Zone(i))
 		}
 	}
-	spec := node.Spec{
+	spec := bootstrap.Spec{
 		Nodes:    sites,
-		Contract: node.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
+		Contract: bootstrap.ContractSpec{Product: s.Contract.Product, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain, Cover: &s.Contract.Cover},
 	}
 	for _, r := range s.Regions {
-		spec.Regions = append(spec.Regions, node.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})
+		spec.Regions = append(spec.Regions, bootstrap.RegionSpec{Name: r.Name, Devices: r.Devices, MW: r.MW})
 	}
 	return spec
 }
@@ -80,7 +81,7 @@ func ZoneName(n int) string { return fmt.Sprintf("zone-%d", n) }
 // New founds a cluster, and starts none of its nodes.
 func New(cfg Config) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Cluster{ProfilePath: node.ProfilePath(cfg.Dir), stopLinks: cancel}
+	c := &Cluster{ProfilePath: bootstrap.ProfilePath(cfg.Dir), stopLinks: cancel}
 	if err := c.found(ctx, cfg); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -91,7 +92,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 	sites := make([]topology.Site, cfg.Scenario.Cluster.Nodes)
 	for i := range sites {
 		name := NodeName(i)
-		n := &Node{name: name, data: node.DataPath(cfg.Dir, name), offsetFile: filepath.Join(cfg.Dir, name+".clock")}
+		n := &Node{name: name, data: nodedir.DataPath(cfg.Dir, name), offsetFile: filepath.Join(cfg.Dir, name+".clock")}
 		sites[i].Name = name
 		for _, addr := range []*string{&sites[i].Mesh, &sites[i].Gateway, &sites[i].API, &n.Pprof} {
 			if *addr, err = c.Ports.Next(); err != nil {
@@ -101,7 +102,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		n.gateway = sites[i].Gateway
 		n.command = proc.Command{
 			Path: cfg.Program, Log: filepath.Join(cfg.Logs, name+".log"),
-			Args: []string{"node", "--identity", node.IdentityPath(cfg.Dir, name), "--data", n.data},
+			Args: []string{"node", "--identity", nodedir.IdentityPath(cfg.Dir, name), "--data", n.data},
 		}
 		if cfg.Cores != nil {
 			n.command.Cores = cfg.Cores[i]
@@ -117,13 +118,13 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
-	if err := node.Init(Spec(cfg.Scenario, sites), cfg.Dir); err != nil {
+	if err := bootstrap.Init(Spec(cfg.Scenario, sites), cfg.Dir); err != nil {
 		return err
 	}
 	if c.Profile, err = client.LoadProfile(c.ProfilePath); err != nil {
 		return err
 	}
-	authority, err := node.LoadAuthority(vfs.Default, node.AuthorityPath(cfg.Dir))
+	authority, err := bootstrap.LoadAuthority(vfs.Default, bootstrap.AuthorityPath(cfg.Dir))
 	if err != nil {
 		return err
 	}

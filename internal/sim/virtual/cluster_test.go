@@ -18,7 +18,8 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh/meshtest"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
@@ -53,7 +54,7 @@ type cluster struct {
 	udp       datagrams
 	machines  []*machine
 	client    *client.Client
-	authority node.Authority
+	authority bootstrap.Authority
 	// robbed says that a thief has lied to homes, and in their names.
 	robbed bool
 	// profile has the first token, and not the authority.
@@ -80,7 +81,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		sites[i].Zone = zoneOf(i)
 	}
 	disk := vfs.NewCrashableMem()
-	if err := node.InitOn(disk, rig.Spec(s, sites), folder); err != nil {
+	if err := bootstrap.InitOn(disk, rig.Spec(s, sites), folder); err != nil {
 		return nil, err
 	}
 	for i := range sites {
@@ -94,7 +95,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		}
 	}
 	var err error
-	c.authority, err = node.LoadAuthority(disk, node.AuthorityPath(folder))
+	c.authority, err = bootstrap.LoadAuthority(disk, bootstrap.AuthorityPath(folder))
 	return c, errors.Join(err, c.connect(disk))
 }
 
@@ -107,12 +108,12 @@ func site(i int) topology.Site {
 func (c *cluster) newMachine(i int, disk *vfs.MemFS) (m *machine, err error) {
 	m = &machine{cluster: c, id: topology.NodeID(i + 1), name: site(i).Name, copies: map[int]*vfs.MemFS{}}
 	m.random, m.disk = rand.New(rand.NewPCG(c.seed, uint64(i))), m.image(disk, 0)
-	m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name))
+	m.identity, err = nodedir.LoadIdentity(m.disk, nodedir.IdentityPath(folder, m.name))
 	return m, err
 }
 
 func (c *cluster) connect(disk vfs.FS) error {
-	file, err := disk.Open(node.ProfilePath(folder))
+	file, err := disk.Open(bootstrap.ProfilePath(folder))
 	if err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (c *cluster) blackout() {
 func (c *cluster) recordDisks(into history.Folder) (errs error) {
 	for i, m := range c.machines {
 		syncs, err := witness.Read(&m.syncLog)
-		errs = errors.Join(errs, err, history.WriteSyncs(into, i, syncs), witness.RecordDisk(into, i, m.disk, node.DataPath(folder, m.name)))
+		errs = errors.Join(errs, err, history.WriteSyncs(into, i, syncs), witness.RecordDisk(into, i, m.disk, nodedir.DataPath(folder, m.name)))
 	}
 	return errs
 }

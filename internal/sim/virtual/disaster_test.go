@@ -11,7 +11,8 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/protocol/unit"
 )
 
@@ -94,12 +95,12 @@ func TestAfterAShardLosesEntriesNoLoanIsSpentTwice(t *testing.T) {
 }
 
 // recoverFrom makes a new cluster from some machines' disks, and puts it on every machine.
-func (o *operator) recoverFrom(d node.Disaster, machines ...int) (*node.Recovery, error) {
+func (o *operator) recoverFrom(d bootstrap.Disaster, machines ...int) (*bootstrap.Recovery, error) {
 	for _, i := range machines {
-		d.Survivors = append(d.Survivors, node.Survivor{Disk: o.machines[i].disk, Dir: node.DataPath(folder, site(i).Name)})
+		d.Survivors = append(d.Survivors, bootstrap.Survivor{Disk: o.machines[i].disk, Dir: nodedir.DataPath(folder, site(i).Name)})
 	}
 	disk := vfs.NewCrashableMem()
-	recovery, err := node.Recover(d, disk, o.authority, folder)
+	recovery, err := bootstrap.Recover(d, disk, o.authority, folder)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +128,7 @@ func changeUnderWay(want bool) chore {
 func TestAClusterIsRecoveredFromTwoDisksAndTheAuthority(t *testing.T) {
 	t.Parallel()
 	fromTwoDisks := func(o *operator) error {
-		recovery, err := o.recoverFrom(node.Disaster{}, 3, 4)
+		recovery, err := o.recoverFrom(bootstrap.Disaster{}, 3, 4)
 		if err != nil {
 			return err
 		}
@@ -175,7 +176,7 @@ func TestARecoveryCanDropAnEntryThatCannotBeApplied(t *testing.T) {
 		if err := on(kill, allFive...)(o); err != nil {
 			return err
 		}
-		recovery, err := o.recoverFrom(node.Disaster{DropFrom: map[string]int64{"fleet": index}}, allFive...)
+		recovery, err := o.recoverFrom(bootstrap.Disaster{DropFrom: map[string]int64{"fleet": index}}, allFive...)
 		if err == nil && (recovery.Groups[0].Complete() || !recovery.Groups[1].Complete()) {
 			err = fmt.Errorf("the groups were recovered as %+v", recovery.Groups)
 		}

@@ -15,6 +15,8 @@ import (
 	"prearm/api/client"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
@@ -312,14 +314,14 @@ func TestTheDrillForAStolenBackup(t *testing.T) {
 	o.demandThreeDips(t)
 }
 
-func openBackup(file []byte, authority node.Authority) (*node.Backup, error) {
-	return node.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
+func openBackup(file []byte, authority bootstrap.Authority) (*bootstrap.Backup, error) {
+	return bootstrap.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
 }
 
 // misuseBackup searches a backup for secrets, tries another cluster's key on it, and edits it.
 func misuseBackup(o *operator) error {
 	file, m := o.backup.Bytes(), o.machines[0]
-	secrets, diskErr := node.ReadSecrets(m.disk, node.DataPath(folder, m.name))
+	secrets, diskErr := node.ReadSecrets(m.disk, nodedir.DataPath(folder, m.name))
 	page, pageErr := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 1})
 	other, otherErr := newCluster(upkeep("other"), func(int) string { return "" }, crash, nil)
 	if err := errors.Join(diskErr, pageErr, otherErr); err != nil {

@@ -14,6 +14,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/node"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
@@ -119,7 +120,7 @@ func (th *thief) steal(i int) chore {
 		keys, err := o.client.Keys(o.ctx) // all of this is on the disk too
 		page, pageErr := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 10_000})
 		m.Kill()
-		secrets, diskErr := node.ReadSecrets(m.disk, node.DataPath(folder, m.name))
+		secrets, diskErr := node.ReadSecrets(m.disk, nodedir.DataPath(folder, m.name))
 		listed, openErr := directory.Open(keys.Authority, keys.Directory)
 		if err := errors.Join(err, pageErr, diskErr, openErr, m.WipeDisk()); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/node"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
@@ -29,7 +30,7 @@ type machine struct {
 	*cluster
 	id       topology.NodeID
 	name     string
-	identity node.Identity
+	identity nodedir.Identity
 	random   *rand.Rand
 
 	disk   *vfs.MemFS
@@ -83,7 +84,7 @@ func (m *machine) Start() (err error) {
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	l.node, err = node.Start(node.Config{
-		Identity: m.identity, Data: node.DataPath(folder, m.name),
+		Identity: m.identity, Data: nodedir.DataPath(folder, m.name),
 		World: node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
 		Log:   m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
 	})

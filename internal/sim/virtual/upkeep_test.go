@@ -15,7 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api"
-	"prearm/internal/node"
+	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/host"
@@ -328,7 +329,7 @@ func rotateKeys(o *operator) error {
 
 // restore puts the backup on the disks of every machine.
 func restore(o *operator) error {
-	backup, err := node.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()), o.authority)
+	backup, err := bootstrap.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()), o.authority)
 	if err != nil {
 		return err
 	}
@@ -343,7 +344,7 @@ func restore(o *operator) error {
 func (o *operator) install(disk *vfs.MemFS) (err error) {
 	for _, m := range o.machines {
 		m.disk = m.image(disk, 0)
-		if m.identity, err = node.LoadIdentity(m.disk, node.IdentityPath(folder, m.name)); err != nil {
+		if m.identity, err = nodedir.LoadIdentity(m.disk, nodedir.IdentityPath(folder, m.name)); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,7 @@
-package node
+// Package bootstrap is the work of the off-line authority: it founds a cluster, admits
+// and dismisses nodes, and founds the cluster again from a backup or from surviving disks.
+// A running node needs none of it.
+package bootstrap
 
 import (
 	"cmp"
@@ -16,6 +19,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/apiserver"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/protocol/plan"
 )
@@ -36,9 +40,9 @@ func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	if err != nil {
 		return err
 	}
-	return founding{disk, dir, authority, config, token}.write(func(f *folder, groups []topology.GroupID) error {
+	return founding{disk, dir, authority, config, token}.write(func(f *nodedir.Folder, groups []topology.GroupID) error {
 		for _, g := range groups {
-			if err := f.storage().Seed(g); err != nil {
+			if err := f.Storage().Seed(g); err != nil {
 				return err
 			}
 		}
@@ -56,7 +60,7 @@ type founding struct {
 }
 
 // A seeder puts the start of each of a node's groups into its data folder.
-type seeder func(*folder, []topology.GroupID) error
+type seeder func(*nodedir.Folder, []topology.GroupID) error
 
 // write leaves either all of the folders or none.
 func (f founding) write(seed seeder) error {
@@ -115,7 +119,7 @@ func (f founding) writeOperator() error {
 	if err := durable.MakeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
 		return err
 	}
-	if err := writeSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {
+	if err := nodedir.WriteSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {
 		return err
 	}
 	browserRoot, err := f.authority.BrowserRoot(profile.Nodes)
@@ -125,19 +129,19 @@ func (f founding) writeOperator() error {
 	if err := durable.Replace(f.disk, BrowserRootPath(f.dir), []byte(browserRoot)); err != nil {
 		return err
 	}
-	return writeSecret(f.disk, ProfilePath(f.dir), profile)
+	return nodedir.WriteSecret(f.disk, ProfilePath(f.dir), profile)
 }
 
 func (f founding) writeNode(n topology.Node, seed seeder) error {
 	if err := f.authority.WriteIdentity(f.disk, f.dir, f.config.Topology, n.ID); err != nil {
 		return err
 	}
-	data, err := openFolder(f.disk, DataPath(f.dir, n.Name), ownerOf(f.authority.Cluster, n))
+	data, err := nodedir.Open(f.disk, nodedir.DataPath(f.dir, n.Name), nodedir.OwnerOf(f.authority.Cluster, n))
 	if err != nil {
 		return err
 	}
 	if err = seed(data, f.config.Topology.Held(n.ID)); err == nil {
-		err = data.saveFleetConfig(f.config)
+		err = data.SaveFleetConfig(f.config)
 	}
-	return errors.Join(err, data.close())
+	return errors.Join(err, data.Close())
 }

@@ -1,4 +1,4 @@
-package node
+package bootstrap
 
 import (
 	"errors"
@@ -14,6 +14,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
 	"prearm/protocol/unit"
 )
@@ -79,35 +80,35 @@ func (r *Recovery) read(survivors []Survivor, authority Authority, seen map[topo
 	if len(survivors) == 0 {
 		return then()
 	}
-	f := &folder{disk: survivors[0].Disk, dir: survivors[0].Dir}
-	var found owner
-	if err := readJSON(f.disk, f.path(ownerFile), &found); err != nil {
-		return fmt.Errorf("%s is no data folder: %w", f.dir, err)
+	f := nodedir.At(survivors[0].Disk, survivors[0].Dir)
+	found, err := f.Owner()
+	if err != nil {
+		return fmt.Errorf("%s is no data folder: %w", f.Dir, err)
 	}
 	switch {
 	case found.Format != mesh.Format:
-		return fmt.Errorf("%s has format %d, and this program reads %d: run the version that wrote it", f.dir, found.Format, mesh.Format)
+		return fmt.Errorf("%s has format %d, and this program reads %d: run the version that wrote it", f.Dir, found.Format, mesh.Format)
 	case found.Cluster != authority.Cluster:
 		return fmt.Errorf("%s is of cluster %s, and the authority of %s: use the authority.json from that cluster's init or latest restore",
-			f.dir, found.Cluster, authority.Cluster)
+			f.Dir, found.Cluster, authority.Cluster)
 	case seen[found.Node]:
-		return fmt.Errorf("%s is a second folder of node %s: give each node's once", f.dir, found.Name)
+		return fmt.Errorf("%s is a second folder of node %s: give each node's once", f.Dir, found.Name)
 	}
 	seen[found.Node] = true
-	if err := f.takeLock(); err != nil {
+	if err := f.Lock(); err != nil {
 		return err
 	}
-	err := f.withArchive(func(history *archive.Archive) error {
+	err = f.WithArchive(func(history *archive.Archive) error {
 		if err := r.readFolder(f, found.Name, history); err != nil {
-			return fmt.Errorf("%s: %w; if it is damaged, leave it out", f.dir, err)
+			return fmt.Errorf("%s: %w; if it is damaged, leave it out", f.Dir, err)
 		}
 		return r.read(survivors[1:], authority, seen, then)
 	})
-	return errors.Join(err, f.close())
+	return errors.Join(err, f.Close())
 }
 
-func (r *Recovery) readFolder(f *folder, name string, history *archive.Archive) error {
-	config, err := f.loadFleetConfig()
+func (r *Recovery) readFolder(f *nodedir.Folder, name string, history *archive.Archive) error {
+	config, err := f.LoadFleetConfig()
 	if config == nil || err != nil {
 		return err // a node with no fleet config has taken no seat
 	}
@@ -117,7 +118,7 @@ func (r *Recovery) readFolder(f *folder, name string, history *archive.Archive) 
 	}
 	for i := range r.Groups {
 		id, group := topology.GroupID(i), &r.Groups[i]
-		remains, err := f.storage().Remains(id, history.Shelf(id))
+		remains, err := f.Storage().Remains(id, history.Shelf(id))
 		if err != nil {
 			return err
 		}
@@ -189,8 +190,8 @@ func (r *Recovery) replayGroup(id topology.GroupID, remains *multiraft.Remains) 
 	return state.Summary().Time, nil
 }
 
-func (r *Recovery) seed(f *folder, groups []topology.GroupID) error {
-	return f.withArchive(func(history *archive.Archive) error {
+func (r *Recovery) seed(f *nodedir.Folder, groups []topology.GroupID) error {
+	return f.WithArchive(func(history *archive.Archive) error {
 		for _, g := range groups {
 			backup, w := io.Pipe()
 			written := make(chan struct{})
@@ -198,7 +199,7 @@ func (r *Recovery) seed(f *folder, groups []topology.GroupID) error {
 				defer close(written)
 				w.CloseWithError(r.Groups[g].remains.Backup(w))
 			}()
-			err := f.storage().Restore(g, history.Shelf(g), backup, nil)
+			err := f.Storage().Restore(g, history.Shelf(g), backup, nil)
 			backup.CloseWithError(err)
 			<-written
 			if err != nil {

@@ -1,4 +1,6 @@
-package node
+// Package backup is the file format of a backup: encrypted to the off-line authority,
+// and signed by the node that wrote it.
+package backup
 
 import (
 	"archive/zip"
@@ -13,6 +15,8 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/nodedir"
 	"prearm/protocol/unit"
 )
 
@@ -46,14 +50,14 @@ func (s Seal) message() []byte {
 	return fmt.Appendf(nil, "prearm backup\n%d\n%d\n%s", s.Format, int64(s.Begun), s.Digest)
 }
 
-// writeSealed encrypts and signs what fill writes, and returns its digest.
-func (id Identity) writeSealed(w io.Writer, begun unit.UTC, fill func(io.Writer) error) (digest string, err error) {
+// Write encrypts and signs what fill writes, and returns its digest.
+func Write(w io.Writer, id nodedir.Identity, begun unit.UTC, fill func(io.Writer) error) (digest string, err error) {
 	recipient, err := age.ParseHybridRecipient(id.BackupRecipient)
 	if err != nil {
 		return "", fmt.Errorf("the identity's backup recipient: %w", err)
 	}
 	file, hash := zip.NewWriter(w), sha256.New()
-	member, err := file.CreateHeader(stored(contentsName))
+	member, err := AddMember(file, contentsName)
 	if err != nil {
 		return "", err
 	}
@@ -72,15 +76,15 @@ func (id Identity) writeSealed(w io.Writer, begun unit.UTC, fill func(io.Writer)
 	if err != nil {
 		return "", err
 	}
-	if err := writeMember(file, sealName, seal); err != nil {
+	if err := WriteMember(file, sealName, seal); err != nil {
 		return "", err
 	}
 	return seal.Digest, file.Close()
 }
 
-// VerifyBackup reads a backup through, and checks that it is just as a node
+// Verify reads a backup through, and checks that it is just as a node
 // wrote it. It needs only the authority's certificate, which is public.
-func VerifyBackup(file io.ReaderAt, size int64, authorityCertificate string) (Seal, error) {
+func Verify(file io.ReaderAt, size int64, authorityCertificate string) (Seal, error) {
 	seal, _, err := verifySealed(file, size, authorityCertificate)
 	return seal, err
 }
@@ -127,13 +131,44 @@ func splitSealed(file io.ReaderAt, size int64) (seal Seal, contents *io.SectionR
 	return seal, io.NewSectionReader(file, offset, int64(min(members.File[0].CompressedSize64, uint64(size)))), err
 }
 
+// Contents are what an opened backup holds.
+type Contents struct {
+	Seal
+	Manifest
+	Members *zip.Reader
+}
+
+// OpenContents checks a backup's signature, and opens it with the authority's backup key.
+func OpenContents(file io.ReaderAt, size int64, authorityCertificate, backupKey string) (*Contents, error) {
+	seal, members, err := unseal(file, size, authorityCertificate, backupKey)
+	if err != nil {
+		return nil, err
+	}
+	c := &Contents{Seal: seal, Members: members}
+	err = c.Read(ManifestName, func(r io.Reader) error {
+		return json.NewDecoder(io.LimitReader(r, maxManifest)).Decode(&c.Manifest)
+	})
+	if err != nil {
+		return nil, damaged(err)
+	}
+	if c.FleetConfig == nil {
+		return nil, damaged(errors.New("it has no fleet config"))
+	}
+	return c, nil
+}
+
+// Read passes one member to use, and fails if the member is damaged.
+func (c *Contents) Read(name string, use func(io.Reader) error) error {
+	return readMember(c.Members, name, use)
+}
+
 // unseal checks a backup and returns its contents, which are decrypted as they are read.
-func (a Authority) unseal(file io.ReaderAt, size int64) (Seal, *zip.Reader, error) {
-	seal, encrypted, err := verifySealed(file, size, a.Root.Certificate)
+func unseal(file io.ReaderAt, size int64, authorityCertificate, backupKey string) (Seal, *zip.Reader, error) {
+	seal, encrypted, err := verifySealed(file, size, authorityCertificate)
 	if err != nil {
 		return Seal{}, nil, err
 	}
-	key, err := age.ParseHybridIdentity(a.BackupKey)
+	key, err := age.ParseHybridIdentity(backupKey)
 	if err != nil {
 		return Seal{}, nil, fmt.Errorf("the authority's backup key: %w", err)
 	}
@@ -148,11 +183,14 @@ func (a Authority) unseal(file io.ReaderAt, size int64) (Seal, *zip.Reader, erro
 	return seal, members, nil
 }
 
-// stored is a member that is not compressed, which would take a core from the devices.
-func stored(name string) *zip.FileHeader { return &zip.FileHeader{Name: name, Method: zip.Store} }
+// AddMember begins a member that is not compressed, which would take a core from the devices.
+func AddMember(file *zip.Writer, name string) (io.Writer, error) {
+	return file.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
+}
 
-func writeMember(file *zip.Writer, name string, value any) error {
-	member, err := file.CreateHeader(stored(name))
+// WriteMember adds a member that holds the value as JSON.
+func WriteMember(file *zip.Writer, name string, value any) error {
+	member, err := AddMember(file, name)
 	if err != nil {
 		return err
 	}
@@ -173,4 +211,15 @@ func readMember(members *zip.Reader, name string, use func(io.Reader) error) err
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// A backup's contents are a zip file, with a member for each group and then a manifest.
+const (
+	ManifestName = "manifest.json"
+	maxManifest  = 16 << 20
+)
+
+// A Manifest describes a backup's contents.
+type Manifest struct {
+	FleetConfig *fleet.Config `json:"config"`
 }

@@ -1,4 +1,4 @@
-package node
+package nodedir
 
 import (
 	"bytes"
@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// readJSON refuses a key that v has no field for.
-func readJSON(disk vfs.FS, path string, v any) error {
+// ReadJSON refuses a key that v has no field for.
+func ReadJSON(disk vfs.FS, path string, v any) error {
 	file, err := disk.Open(path)
 	if err != nil {
 		return err
@@ -40,9 +40,9 @@ func writeJSON(disk vfs.FS, path string, v any) error {
 	return durable.Replace(disk, path, append(text, '\n'))
 }
 
-// writeSecret is writeJSON, for its owner's eyes only. Its folder, from
+// WriteSecret is writeJSON, for its owner's eyes only. Its folder, from
 // durable.MakeDir, already shuts others out.
-func writeSecret(disk vfs.FS, path string, v any) error {
+func WriteSecret(disk vfs.FS, path string, v any) error {
 	if err := writeJSON(disk, path, v); err != nil || vfs.Root(disk) != vfs.Root(vfs.Default) {
 		return err
 	}

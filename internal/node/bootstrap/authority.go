@@ -1,4 +1,4 @@
-package node
+package bootstrap
 
 import (
 	"crypto/rand"
@@ -9,24 +9,19 @@ import (
 	"path/filepath"
 	"time"
 
-	"filippo.io/age"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
 	"prearm/protocol/handshake"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // operatorFolder lies beside the nodes' folders, so no node may have its name.
 const operatorFolder = "operator"
-
-// IdentityPath is where Init, given dir, writes a node's identity.
-func IdentityPath(dir, name string) string { return filepath.Join(dir, name, "identity.json") }
-
-// DataPath is where Init, given dir, seeds a node's data folder.
-func DataPath(dir, name string) string { return filepath.Join(dir, name, "data") }
 
 // ProfilePath is where Init, given dir, writes the operator's profile.
 func ProfilePath(dir string) string { return filepath.Join(dir, operatorFolder, "profile.json") }
@@ -36,44 +31,6 @@ func AuthorityPath(dir string) string { return filepath.Join(dir, operatorFolder
 
 // BrowserRootPath is where Init, given dir, writes the certificate for browsers to trust.
 func BrowserRootPath(dir string) string { return filepath.Join(dir, operatorFolder, "browser-ca.pem") }
-
-// An Identity is all that a node needs besides its data folder, which it can
-// lose. It never changes, and it is secret.
-type Identity struct {
-	Credentials mesh.Credentials `json:"credentials"`
-	// SigningKey speaks to homes, for as long as the directory lists this node.
-	SigningKey handshake.SigningKey `json:"signing_key"`
-	// BackupRecipient is the public key, in age's form, to which backups are encrypted.
-	BackupRecipient string `json:"backup_recipient"`
-	// Topology is the cluster as it was when this node joined. It gives the
-	// node's own addresses, and where to look for peers after a loss of data.
-	Topology topology.Topology `json:"topology"`
-}
-
-// LoadIdentity reads an identity file.
-func LoadIdentity(disk vfs.FS, path string) (Identity, error) {
-	var id Identity
-	err := readJSON(disk, path, &id)
-	if err == nil {
-		_, _, err = id.holder()
-	}
-	if err != nil {
-		return Identity{}, fmt.Errorf("reading the node's identity: %w; use the identity.json that prearm wrote for this node", err)
-	}
-	return id, nil
-}
-
-func (id Identity) holder() (cluster string, self topology.Node, err error) {
-	cluster, number, err := id.Credentials.Holder()
-	if err != nil {
-		return "", self, err
-	}
-	self, ok := id.Topology.Node(number)
-	if !ok || id.SigningKey == (handshake.SigningKey{}) {
-		return "", self, errors.New("it lacks the node's signing key or its addresses")
-	}
-	return cluster, self, nil
-}
 
 // An Authority makes identities, signs the directory, opens backups, and does what no token may.
 // The daily work does not need it, so it can be kept off line.
@@ -110,7 +67,7 @@ func newClusterID() string {
 // LoadAuthority reads an authority file.
 func LoadAuthority(disk vfs.FS, path string) (Authority, error) {
 	var a Authority
-	err := readJSON(disk, path, &a)
+	err := nodedir.ReadJSON(disk, path, &a)
 	if err == nil {
 		_, err = a.Root.Issue(a.Cluster, 1)
 	}
@@ -159,9 +116,9 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 	if err != nil {
 		return fmt.Errorf("the authority's backup key: %w", err)
 	}
-	path := IdentityPath(dir, n.Name)
+	path := nodedir.IdentityPath(dir, n.Name)
 	if err := durable.MakeDir(disk, disk.PathDir(path)); err != nil {
 		return err
 	}
-	return writeSecret(disk, path, Identity{Credentials: credentials, SigningKey: a.nodeKey(n.ID), BackupRecipient: backupKey.Recipient().String(), Topology: t})
+	return nodedir.WriteSecret(disk, path, nodedir.Identity{Credentials: credentials, SigningKey: a.nodeKey(n.ID), BackupRecipient: backupKey.Recipient().String(), Topology: t})
 }

@@ -1,0 +1,183 @@
+// Package nodedir is what a node keeps on its disk: an identity, which never changes,
+// and a data folder, which its peers can refill.
+package nodedir
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/fleet"
+	"prearm/internal/sys/durable"
+)
+
+// What a data folder holds.
+const (
+	lockFile        = "LOCK"
+	ownerFile       = "owner.json"
+	fleetConfigFile = "fleet-config.json"
+	SecretsFile     = "secrets.json"
+	raftDir         = "raft"
+	ArchiveDir      = "archive"
+)
+
+// An Owner says whose a data folder is.
+type Owner struct {
+	Format  int             `json:"format"`
+	Cluster string          `json:"cluster"`
+	Node    topology.NodeID `json:"node"`
+	Name    string          `json:"name"`
+}
+
+// OwnerOf returns the owner of a node's data folder.
+func OwnerOf(cluster string, n topology.Node) Owner {
+	return Owner{Format: mesh.Format, Cluster: cluster, Node: n.ID, Name: n.Name}
+}
+
+// A Folder is a data folder.
+type Folder struct {
+	Disk vfs.FS
+	Dir  string
+	lock io.Closer
+}
+
+// At names the data folder of a node that is not running, and does not lock it.
+func At(disk vfs.FS, dir string) *Folder { return &Folder{Disk: disk, Dir: dir} }
+
+// Owner reads whose the folder is.
+func (f *Folder) Owner() (found Owner, err error) {
+	err = ReadJSON(f.Disk, f.Path(ownerFile), &found)
+	return found, err
+}
+
+// Open locks a node's data folder, and claims it if it is empty.
+func Open(disk vfs.FS, dir string, self Owner) (*Folder, error) {
+	f := &Folder{Disk: disk, Dir: dir}
+	if err := durable.MakeDir(disk, dir); err != nil {
+		return nil, fmt.Errorf("making the data folder: %w", err)
+	}
+	// Once before the lock, to leave no lock file in a folder that is not ours.
+	if _, err := f.belongsTo(self); err != nil {
+		return nil, err
+	}
+	if err := f.Lock(); err != nil {
+		return nil, err
+	}
+	claimed, err := f.belongsTo(self)
+	if err == nil && !claimed {
+		err = Explain(writeJSON(disk, f.Path(ownerFile), self))
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Lock shuts other processes out of the folder until it is closed.
+func (f *Folder) Lock() (err error) {
+	if f.lock, err = f.Disk.Lock(f.Path(lockFile)); err != nil {
+		return fmt.Errorf("the data folder %s is in use or cannot be written (%w); stop the node that has it, or give another", f.Dir, err)
+	}
+	return nil
+}
+
+// belongsTo returns false for an empty folder, and an error for another's.
+func (f *Folder) belongsTo(self Owner) (bool, error) {
+	const remedy = "give this node's own data folder, or an empty one for it to fill from its peers"
+	switch found, err := f.Owner(); {
+	case errors.Is(err, fs.ErrNotExist):
+		names, err := f.Disk.List(f.Dir)
+		names = slices.DeleteFunc(names, func(name string) bool {
+			return name == lockFile || name == ownerFile+".new" || name == "lost+found"
+		})
+		if len(names) > 0 {
+			return false, fmt.Errorf("%s holds %s, and is no data folder; %s", f.Dir, names[0], remedy)
+		}
+		return false, err
+	case err != nil:
+		return false, fmt.Errorf("%w; %s", err, remedy)
+	case found.Format != self.Format:
+		return false, fmt.Errorf("the data folder %s has format %d, and this program reads %d; "+
+			"run the version that wrote it, and see \"Upgrading\" in operating.md", f.Dir, found.Format, self.Format)
+	case found.Cluster != self.Cluster:
+		return false, fmt.Errorf("the data folder %s belongs to another cluster (%s, not %s); %s", f.Dir, found.Cluster, self.Cluster, remedy)
+	case found.Node != self.Node:
+		return false, fmt.Errorf("the data folder %s belongs to node %d (%s), not node %d (%s); %s", f.Dir, found.Node, found.Name, self.Node, self.Name, remedy)
+	}
+	return true, nil
+}
+
+// Explain adds the remedy to a failure of the disk, if err is not nil.
+func Explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; make room on the disk or replace it, "+
+		"and if it is damaged start the node on an empty data folder, which the others refill", err)
+}
+
+// Path returns where a file of the folder is.
+func (f *Folder) Path(name string) string { return f.Disk.PathJoin(f.Dir, name) }
+
+// Storage is where the folder keeps Raft's logs and snapshots.
+func (f *Folder) Storage() multiraft.Storage {
+	return multiraft.Storage{FS: f.Disk, Dir: f.Path(raftDir)}
+}
+
+// Close gives up the lock.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// WithArchive opens the archive of a node that is not running.
+func (f *Folder) WithArchive(use func(*archive.Archive) error) error {
+	fault, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	history, err := archive.Open(f.Disk, f.Path(ArchiveDir), fail)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(history), history.Close(), context.Cause(fault))
+}
+
+// A savedFleetConfig has a checksum because a damaged fleet config that looked newer
+// would keep this node from taking the true one.
+type savedFleetConfig struct {
+	Sum         uint32          `json:"crc32"`
+	FleetConfig json.RawMessage `json:"config"`
+}
+
+// SaveFleetConfig replaces the folder's fleet config durably.
+func (f *Folder) SaveFleetConfig(c *fleet.Config) error {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return writeJSON(f.Disk, f.Path(fleetConfigFile), savedFleetConfig{crc32.ChecksumIEEE(text), text})
+}
+
+// LoadFleetConfig returns nil if the folder has none.
+func (f *Folder) LoadFleetConfig() (*fleet.Config, error) {
+	var saved savedFleetConfig
+	if err := ReadJSON(f.Disk, f.Path(fleetConfigFile), &saved); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	if json.Compact(&text, saved.FleetConfig) != nil || crc32.ChecksumIEEE(text.Bytes()) != saved.Sum {
+		return nil, fmt.Errorf("%s fails its checksum", f.Path(fleetConfigFile))
+	}
+	c := new(fleet.Config)
+	return c, json.Unmarshal(saved.FleetConfig, c)
+}
