@@ -286,11 +286,15 @@ func (m *chain) Apply(index, _ uint64, entry []byte) (Applied, error) {
 
 func (m *chain) NoteLoss(number uint64) { m.loss.Store(number) }
 
-func (m *chain) Snapshot() []byte { return wire.Fixed(nil, m.digest) }
+// Snapshot differs from node to node, as two versions of a compressor would make it.
+func (m *chain) Snapshot() []byte { return wire.Uint(m.Uncompressed(), m.process.Mesh.Self()) }
+
+func (m *chain) Uncompressed() []byte { return wire.Fixed(nil, m.digest) }
 
 func (m *chain) Restore(snapshot []byte) error {
 	r := wire.NewReader(snapshot)
 	m.digest = r.Fixed()
+	r.Uint() // the node that wrote it
 	return r.End()
 }
 

@@ -128,7 +128,11 @@ func (g *Replica) beginComparison(history span) {
 	var state []byte
 	began := time.Now()
 	err := g.protect(func() error {
-		state = g.machine.Snapshot()
+		if machine, ok := g.machine.(Compressed); ok {
+			state = machine.Uncompressed()
+		} else {
+			state = g.machine.Snapshot()
+		}
 		return nil
 	})
 	// The time is capped because the process may have been paused.

@@ -21,7 +21,7 @@ type Machine interface {
 	// NoteLoss says that the group has gone on without entries that may have been
 	// committed. A later loss has a higher number, and each is told many times.
 	NoteLoss(number uint64)
-	// Snapshot returns the whole state. Equal states must give equal bytes.
+	// Snapshot returns the whole state. Equal states must give equal bytes, unless it is [Compressed].
 	Snapshot() []byte
 	// Restore fills a new machine from a snapshot.
 	Restore(snapshot []byte) error
@@ -31,6 +31,12 @@ type Machine interface {
 // followers of the last commit, so they need no message of their own for it.
 type Steady interface {
 	Interval() time.Duration
+}
+
+// A Compressed machine's snapshots may differ between two builds that have the same
+// state. Seats compare what Uncompressed returns instead.
+type Compressed interface {
+	Uncompressed() []byte
 }
 
 // Applied is what an entry leaves to be done outside the machine.

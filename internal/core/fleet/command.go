@@ -124,6 +124,7 @@ const (
 	Unauthenticated               // its token is unknown, revoked or expired
 	Forbidden                     // its token has too weak a role
 	TooLarge                      // it would be too much work for one entry
+	Unreadable                    // this build does not know its fields, though a newer one may
 )
 
 // A Refusal says why a command changed nothing, and what to do instead.

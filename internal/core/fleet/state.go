@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 
 	"prearm/protocol/unit"
@@ -33,13 +34,27 @@ type Outcome struct {
 	Refusal *Refusal `json:",omitempty"`
 }
 
+// DecodeStrictly is json.Unmarshal, but fails at a field that v lacks. Dropping a
+// field that a newer node wrote would quietly change what that node meant.
+func DecodeStrictly(r io.Reader, v any) error {
+	decoder := json.NewDecoder(r)
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(v)
+}
+
+// ReadCommand reads one entry of the log, or refuses it as Unreadable.
+func ReadCommand(entry []byte) (c Command, _ *Refusal) {
+	if err := DecodeStrictly(bytes.NewReader(entry), &c); err != nil {
+		return Command{}, refuse(Unreadable, "the command cannot be read: %v", err)
+	}
+	return c, nil
+}
+
 // Apply carries out one entry of the log, unless it refuses to.
 func (s *State) Apply(entry []byte) *Refusal {
-	var c Command
-	decoder := json.NewDecoder(bytes.NewReader(entry))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&c); err != nil {
-		return refuse(Invalid, "this node cannot read the command (%v): finish upgrading every node first", err)
+	c, unreadable := ReadCommand(entry)
+	if unreadable != nil {
+		return unreadable
 	}
 	if i := slices.IndexFunc(s.Outcomes, func(o Outcome) bool { return o.ID == c.ID }); i >= 0 {
 		return s.Outcomes[i].Refusal
@@ -134,14 +149,21 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	return c.Note, nil
 }
 
-// Snapshot returns the whole state, as compressed JSON.
+// JSON returns the whole state. Equal states give equal bytes.
+func (s *State) JSON() []byte {
+	text, err := json.Marshal(s)
+	if err != nil {
+		panic(err) // all of the state came from JSON
+	}
+	return text
+}
+
+// Snapshot returns the JSON, compressed. Two versions of Go may compress it differently.
 func (s *State) Snapshot() []byte {
 	var b bytes.Buffer
 	zip, _ := gzip.NewWriterLevel(&b, gzip.BestSpeed) // the level is valid
-	if err := json.NewEncoder(zip).Encode(s); err != nil {
-		panic(err) // all of the state came from JSON
-	}
-	_ = zip.Close() // a bytes.Buffer takes everything
+	_, _ = zip.Write(s.JSON())                        // a bytes.Buffer takes everything
+	_ = zip.Close()
 	return b.Bytes()
 }
 
@@ -151,7 +173,7 @@ func (s *State) Restore(snapshot []byte) error {
 	if len(snapshot) > 0 {
 		zip, err := gzip.NewReader(bytes.NewReader(snapshot))
 		if err == nil {
-			err = json.NewDecoder(zip).Decode(&restored)
+			err = DecodeStrictly(zip, &restored)
 		}
 		if err != nil {
 			return fmt.Errorf("reading the fleet group's snapshot: %w", err)

@@ -3,6 +3,7 @@ package fleetserver
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
@@ -33,6 +34,10 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 	before := m.state.Config
 	auditedBefore := m.state.LastAudit.Number
 	out := outcome{Refusal: m.state.Apply(entry)}
+	if out.Refusal != nil && out.Refusal.Ground == fleet.Unreadable {
+		// Its peers may have carried the command out, so this seat halts.
+		return applied, fmt.Errorf("%w; is this node older than the others?", out.Refusal)
+	}
 	after := m.state.Config
 	if after != nil {
 		out.Version = after.Version
@@ -54,6 +59,9 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
 
 func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
+
+// Uncompressed implements [multiraft.Compressed].
+func (m *machine) Uncompressed() []byte { return m.state.JSON() }
 
 func (m *machine) Restore(snapshot []byte) error {
 	err := m.state.Restore(snapshot)

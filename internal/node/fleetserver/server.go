@@ -4,6 +4,7 @@
 package fleetserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -161,7 +162,7 @@ func (s *Server) ask(ctx context.Context, method string, question, answer any) e
 
 func (s *Server) handleCommand(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
 	var f forwarded
-	if err := json.Unmarshal(req, &f); err != nil {
+	if err := fleet.DecodeStrictly(bytes.NewReader(req), &f); err != nil {
 		return nil, err
 	}
 	if f.Command.Claim != nil && multiraft.Asker(ctx) != s.Leader() {
@@ -197,6 +198,10 @@ func (s *Server) propose(c fleet.Command) (outcome, error) {
 	entry, err := json.Marshal(c)
 	if err != nil {
 		return outcome{}, err
+	}
+	if _, refusal := fleet.ReadCommand(entry); refusal != nil {
+		refusal.Ground = fleet.Invalid
+		return outcome{Refusal: refusal}, nil // in the log it would halt every seat
 	}
 	before := s.committed()
 	out, err := group.Propose(entry).Wait()
