@@ -5,6 +5,7 @@ package deploy_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -16,7 +17,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	check(t, err)
 	for _, name := range []string{"prearm-node.service", "prearm-agent.service"} {
 		unit := filepath.Join(t.TempDir(), name)
-		check(t, os.WriteFile(unit, []byte(strings.Replace(read(t, "systemd", name), "/usr/bin/prearm", self, 1)), 0o644))
+		check(t, os.WriteFile(unit, []byte(regexp.MustCompile(`/usr/bin/prearm\S*`).ReplaceAllLiteralString(read(t, "systemd", name), self)), 0o644))
 		// A setting that systemd does not know is only a warning.
 		if said := run(t, "systemd-analyze", "verify", "--man=no", unit); strings.Contains(said, name) {
 			t.Errorf("%s", said)

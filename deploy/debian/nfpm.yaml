@@ -6,13 +6,13 @@ section: net
 maintainer: The prearm authors
 description: |-
   fast frequency reserve from a fleet of home devices
-  One program is the coordinator node, the device agent and the command line.
+  The coordinator node, the command line and the simulator.
   Installing it starts nothing.
 depends:
   - systemd (>= 247)
 contents:
   - { src: "${STAGE}/prearm", dst: /usr/bin/prearm, expand: true, file_info: { mode: 0755 } }
-  - { src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/ }
+  - { src: deploy/systemd/prearm-node.service, dst: /usr/lib/systemd/system/prearm-node.service }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/prearm.conf }
   - { src: deploy/systemd/sysctl.conf, dst: /usr/lib/sysctl.d/60-prearm.conf }
   - { dst: /etc/prearm, type: dir, file_info: { mode: 0755 } }

@@ -29,7 +29,7 @@ const (
 var (
 	errForeign    = errors.New("something else is controlling the equipment")
 	errOverridden = errors.New("the equipment was taken back during the response")
-	errNoTimer    = errors.New("the equipment took a command without its revert timer: run prearm agent probe")
+	errNoTimer    = errors.New("the equipment took a command without its revert timer: run prearm-agent probe")
 )
 
 // A command is what the device wants of the equipment. The zero command leaves it alone.

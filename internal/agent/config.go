@@ -44,7 +44,7 @@ type Config struct {
 	// has a Profile instead, with a token that may post its trace.
 	Credential string `yaml:"credential"`
 	Profile    string `yaml:"profile"`
-	// Key is the device's own, from prearm device keygen: device.key beside the credential, unless set.
+	// Key is the device's own, from prearm-agent keygen: device.key beside the credential, unless set.
 	Key string `yaml:"key"`
 	// State is a folder that the agent may write.
 	State string `yaml:"state"`

@@ -96,7 +96,7 @@ func newField(t *testing.T, homes []*home) *field {
 
 	f.meter = fmt.Sprintf("frequency: {modbus: {url: %q, register: 70, table: input, format: float32}}\n", f.inverter(nil))
 	f.write("reference.yaml", f.meter+"state: reference\nprofile: "+f.cluster.ProfilePath)
-	f.run("reference", os.Args[0], "agent", "--reference", f.path("reference.yaml"))
+	f.run("reference", os.Args[0], "agent", "meter", f.path("reference.yaml"))
 
 	var credentials []api.Credential
 	f.eventually("enrolment", func() (any, bool) {
@@ -266,7 +266,7 @@ func (h *home) start() {
 		h.feed(h.process.Stdin.Write)
 		return
 	}
-	h.process = h.run(h.name(), os.Args[0], "agent", h.path(h.name()+".yaml"))
+	h.process = h.run(h.name(), os.Args[0], "agent", "run", h.path(h.name()+".yaml"))
 }
 
 func (h *home) status() (s agent.Status) {

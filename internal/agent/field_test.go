@@ -19,15 +19,19 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/agent"
+	"prearm/internal/agent/agentcli"
 	"prearm/internal/cli"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
-// TestMain lets this binary stand in for prearm.
+// TestMain lets this binary stand in for prearm, and after the word "agent" for prearm-agent.
 func TestMain(m *testing.M) {
 	const asPrearm = "PREARM_TEST_CHILD"
 	if os.Getenv(asPrearm) != "" {
+		if os.Args[1] == "agent" {
+			os.Exit(agentcli.Main(os.Args[2:], os.Stdout, os.Stderr))
+		}
 		os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr))
 	}
 	os.Setenv(asPrearm, "1")

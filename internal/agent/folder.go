@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/device"
 	"prearm/internal/agent/flash"
 	"prearm/internal/sys/durable"
@@ -29,7 +27,7 @@ func (f folder) path(name string) string { return filepath.Join(string(f), name)
 
 // openState locks and reads the device's state.
 func (f folder) openState(id checkin.DeviceID) (*flash.Ring, device.State, error) {
-	if err := durable.MakeDir(vfs.Default, string(f)); err != nil {
+	if err := durable.MakeDir(durable.OS, string(f)); err != nil {
 		return nil, device.State{}, err
 	}
 	ring, value, err := flash.Open(f.path(id.String() + ".state"))
@@ -62,9 +60,9 @@ func (f folder) setOptedOut(out bool) error {
 	if err := os.Remove(f.path(optOutFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, string(f))
+	return durable.SyncDir(durable.OS, string(f))
 }
 
 func (f folder) write(name string, content []byte) error {
-	return durable.Replace(vfs.Default, f.path(name), content)
+	return durable.Replace(durable.OS, f.path(name), content)
 }

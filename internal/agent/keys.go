@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/api"
 	"prearm/internal/sys/durable"
 	"prearm/protocol/directory"
@@ -28,13 +26,13 @@ func MakeKey(path string) (handshake.DeviceKey, error) {
 		return key, err
 	}
 	_, err = fmt.Fprintf(file, "%x\n", key[:])
-	return key, errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+	return key, errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(durable.OS, filepath.Dir(path)))
 }
 
 func loadKey(path string) (key handshake.DeviceKey, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return key, fmt.Errorf("key: %w; prearm device keygen makes one", err)
+		return key, fmt.Errorf("key: %w; prearm-agent keygen makes one", err)
 	}
 	if err := key.UnmarshalText(bytes.TrimSpace(text)); err != nil {
 		return key, fmt.Errorf("%s: %w", path, err)
@@ -50,7 +48,7 @@ func (c Config) loadKey(credential api.Credential) (handshake.DeviceKey, error) 
 	}
 	key, err := loadKey(path)
 	if err == nil && key.Public() != credential.PublicKey {
-		err = fmt.Errorf("%s is not for the key in %s: enrol the public half that prearm device keygen prints", c.Credential, path)
+		err = fmt.Errorf("%s is not for the key in %s: enrol the public half that prearm-agent keygen prints", c.Credential, path)
 	}
 	return key, err
 }

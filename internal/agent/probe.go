@@ -123,9 +123,9 @@ func (f folder) passedProbe(hardware string) (*Findings, error) {
 	text, err := os.ReadFile(f.path(probeFile))
 	switch {
 	case err != nil || json.Unmarshal(text, &found) != nil:
-		return nil, fmt.Errorf("%s has no probe of this equipment: run prearm agent probe first", f)
+		return nil, fmt.Errorf("%s has no probe of this equipment: run prearm-agent probe first", f)
 	case found.Hardware != hardware:
-		return nil, errors.New("the sensor, the equipment or its rating has changed since the probe: run prearm agent probe again")
+		return nil, errors.New("the sensor, the equipment or its rating has changed since the probe: run prearm-agent probe again")
 	case len(found.Refusals) > 0:
 		return nil, fmt.Errorf("the probe refused this equipment: %s", strings.Join(found.Refusals, "; "))
 	}

@@ -100,7 +100,7 @@ func TestAMistakeIsNamed(t *testing.T) {
 		batteryFile + "water_heater: {url: 'http://relay'}":         "exactly one of",
 		batteryFile + sensor:                                        "changed since the probe",
 		strings.Replace(batteryFile, "127.0.0.1:0", ":4980", 1):     "set page.password",
-		strings.Replace(batteryFile, "state: state", "state: x", 1): "run prearm agent probe first",
+		strings.Replace(batteryFile, "state: state", "state: x", 1): "run prearm-agent probe first",
 		strings.Replace(batteryFile, "c.json", "none.json", 1):      "prearm device enroll",
 		heater:          "no frequency",
 		heater + sensor: "is for a battery",

@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/core/fleet"
+	"prearm/internal/sys/command"
 )
 
 func tokenCommand() *cobra.Command {
@@ -41,7 +42,7 @@ func tokenCommand() *cobra.Command {
 			t.line("revoked %s; a node that is cut off honours it until it hears from the others", args[0])
 		})
 	})
-	return commandGroup("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke, tokenResetCommand())
+	return command.Group("token", "Manage the tokens of the API and the console", tokenCreateCommand(), list, revoke, tokenResetCommand())
 }
 
 func tokenCreateCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/command"
 )
 
 // auditPollInterval is how far a followed copy may lag the cluster's log.
@@ -145,7 +146,7 @@ func readAuditCopy(path string, visit func(api.AuditEntry)) error {
 // chainError gives a broken chain its own exit status.
 func chainError(path string, err error) error {
 	if errors.Is(err, client.ErrBrokenChain) {
-		return broken(fmt.Errorf("%s: %w", path, err))
+		return command.Broken(fmt.Errorf("%s: %w", path, err))
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"prearm/api/client"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/command"
 )
 
 func backupCommand() *cobra.Command {
@@ -105,7 +106,7 @@ What happened after the backup is lost. Enrol, revoke and settle again whatever 
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the backup")
 	cmd.Flags().StringVar(&f.audit, "audit", "", "refuse the backup unless this `FILE`, from prearm audit copy, names it")
 	cmd.Flags().Var(&f.stolenSince, "stolen-since", "a node was stolen after this time: refuse a later backup, and tell homes of the theft")
-	mustGive(cmd, "authority")
+	command.MustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
 }

@@ -14,10 +14,11 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/command"
 )
 
 func clusterCommand() *cobra.Command {
-	return commandGroup("cluster", "Add, drain, remove and replace nodes",
+	return command.Group("cluster", "Add, drain, remove and replace nodes",
 		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand(), skipCommand(), browserRootCommand())
 }
 
@@ -47,7 +48,7 @@ func addCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	j := newJoining(cmd)
-	return byAuthority(mustGive(cmd, "mesh", "gateway", "api"), func(s session, args []string) error {
+	return byAuthority(command.MustGive(cmd, "mesh", "gateway", "api"), func(s session, args []string) error {
 		j.Name = args[0]
 		return j.join(s)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/internal/sys/command"
 	"prearm/internal/sys/yamlfile"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -107,7 +108,7 @@ func contractCommand() *cobra.Command {
 		}
 		return s.show(status, func(t table) { printBookings(t, nil, status.Contract.Blocks) })
 	})
-	return commandGroup("contract", "See and change what has been sold", show, contractSetCommand(), cancel)
+	return command.Group("contract", "See and change what has been sold", show, contractSetCommand(), cancel)
 }
 
 // printBookings says how the blocks that are booked differ from those that were given.

@@ -19,12 +19,14 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/agent/agentcli"
+	"prearm/internal/sys/command"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
 func deviceCommand() *cobra.Command {
-	return commandGroup("device", "Enrol, inspect, suspend and revoke devices", keygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
+	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())
 }
@@ -39,7 +41,7 @@ func enrollCommand() *cobra.Command {
 		Aliases: []string{"enrol"},
 		Short:   "Enrol devices, and write their credentials",
 		Long: `Enrol devices, and write their credentials: one line of JSON each, in the same
-order. A line on its own is the credential file of prearm agent. Enrolling again
+order. A line on its own is the credential file of prearm-agent. Enrolling again
 gives the same credentials, so after a failure just repeat the command. Each public
 key is the 64 hex digits that prearm device keygen printed on that device.
 
@@ -60,7 +62,7 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
-	return mustGive(cmd, "out")
+	return command.MustGive(cmd, "out")
 }
 
 func regionNames(ctx context.Context, c *client.Client) ([]string, error) {

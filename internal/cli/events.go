@@ -11,10 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/internal/sys/command"
 )
 
 func meterCommand() *cobra.Command {
-	return commandGroup("meter", "Feed and correct the reference meter's trace, from which events come", meterImportCommand(), meterEraseCommand())
+	return command.Group("meter", "Feed and correct the reference meter's trace, from which events come", meterImportCommand(), meterEraseCommand())
 }
 
 func meterImportCommand() *cobra.Command {

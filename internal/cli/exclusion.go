@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/internal/sys/command"
 )
 
 func deviceExcludeCommand() *cobra.Command {
@@ -19,7 +20,7 @@ func deviceExcludeCommand() *cobra.Command {
 	})
 	cmd.Flags().Uint64Var(&event, "event", 0, "the event's number")
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for the device's record and the audit log")
-	return mustGive(mustGive(cmd, "event"), "reason")
+	return command.MustGive(command.MustGive(cmd, "event"), "reason")
 }
 
 func deviceIncludeCommand() *cobra.Command {
@@ -31,7 +32,7 @@ func deviceIncludeCommand() *cobra.Command {
 		return s.showStatement(s.Include(s.ctx, event, d.ID))
 	})
 	cmd.Flags().Uint64Var(&event, "event", 0, "the event's number")
-	return mustGive(cmd, "event")
+	return command.MustGive(cmd, "event")
 }
 
 func (s session) showStatement(statement api.Statement, err error) error {

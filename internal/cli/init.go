@@ -9,6 +9,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/command"
 )
 
 const exampleCluster = `name: home
@@ -56,7 +57,7 @@ for the operator. All of them hold secrets. The cluster file looks like this:
 
 func outFlag(cmd *cobra.Command, out *string) {
 	cmd.Flags().StringVar(out, "out", "", "the `DIR` to make the folders in")
-	mustGive(cmd, "out")
+	command.MustGive(cmd, "out")
 }
 
 func printFolders(w io.Writer, dir string, sites []topology.Site) {

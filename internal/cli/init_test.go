@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/command"
 )
 
 func TestTheClusterFileInTheHelpWorks(t *testing.T) {
@@ -14,8 +16,8 @@ func TestTheClusterFileInTheHelpWorks(t *testing.T) {
 		t.Fatal(err)
 	}
 	var out strings.Builder
-	status := execute(t.Context(), []string{"init", file, "--out", dir}, &out, &out)
-	if status != exitOK || strings.Count(out.String(), "prearm node --identity") != 5 {
+	status := command.Execute(t.Context(), rootCommand(), []string{"init", file, "--out", dir}, &out, &out)
+	if status != command.ExitOK || strings.Count(out.String(), "prearm node --identity") != 5 {
 		t.Errorf("status %d:\n%s", status, &out)
 	}
 }

@@ -1,16 +1,14 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"prearm/api"
-	"prearm/internal/agent"
+	"prearm/internal/sys/command"
 )
 
 func keysCommand() *cobra.Command {
-	return commandGroup("keys", "See and rotate what protects the devices' traffic", keysShowCommand(), keysRotateCommand())
+	return command.Group("keys", "See and rotate what protects the devices' traffic", keysShowCommand(), keysRotateCommand())
 }
 
 func keysShowCommand() *cobra.Command {
@@ -58,24 +56,5 @@ func printSecrets(t table, keys api.Keys) {
 	t.row("EPOCH", "SECRET MADE")
 	for _, secret := range keys.Secrets {
 		t.row(secret.Epoch, when(secret.Made))
-	}
-}
-
-func keygenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "keygen FILE",
-		Short: "On a device, make its key, and print the public half",
-		Long: `On a device, make its key, and print the public half for prearm device enroll.
-FILE is the key of the agent's file, and should never leave the device. If it
-already exists it is left as it is, and its public half is printed again.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := agent.MakeKey(args[0])
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", key.Public())
-			return err
-		},
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/command"
 )
 
 type nodeFlags struct {
@@ -56,7 +57,7 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	cobra.CheckErr(flags.MarkHidden("wall-offset-file"))
 	flags.StringVar(&f.syncLogs, "sync-logs", "", "copy what each sync of a log makes durable, with its time, into this folder")
 	cobra.CheckErr(flags.MarkHidden("sync-logs"))
-	return mustGive(cmd, "identity", "data")
+	return command.MustGive(cmd, "identity", "data")
 }
 
 func (f nodeFlags) run(cmd *cobra.Command) error {
@@ -100,7 +101,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 		return nil
 	case <-n.Failed():
 		// No Close: it could wait for ever on a stalled disk, and a node can die at any moment.
-		return broken(n.Err())
+		return command.Broken(n.Err())
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/proc"
+	"prearm/internal/sys/command"
 	"prearm/protocol/checkin"
 )
 
@@ -66,14 +67,14 @@ func (o operator) ok(err error) {
 }
 
 // types runs a command, checks its status and what it says, and returns its result.
-func (o operator) types(command string, status int, says ...string) string {
+func (o operator) types(line string, status int, says ...string) string {
 	o.Helper()
 	var out, chatter strings.Builder
-	got := execute(o.Context(), strings.Fields(command), &out, &chatter)
+	got := command.Execute(o.Context(), rootCommand(), strings.Fields(line), &out, &chatter)
 	all := strings.Join(strings.Fields(out.String()+chatter.String()), " ")
 	for _, want := range append(says, "") {
 		if got != status || !strings.Contains(all, want) {
-			o.Fatalf("prearm %s: status %d, want %d and %q:\n%s%s", command, got, status, want, &out, &chatter)
+			o.Fatalf("prearm %s: status %d, want %d and %q:\n%s%s", line, got, status, want, &out, &chatter)
 		}
 	}
 	return out.String()
@@ -98,28 +99,28 @@ func TestAnOperatorsDay(t *testing.T) {
 	for _, n := range o.nodes[2:] {
 		n.Close()
 	}
-	o.types("status --check", exitBroken, "NO QUORUM", "north 72.000 0.000+? ?", "Node e does not answer")
+	o.types("status --check", command.ExitBroken, "NO QUORUM", "north 72.000 0.000+? ?", "Node e does not answer")
 }
 
 func (o operator) enrols() {
-	key := strings.TrimSpace(o.types("device keygen device.key", exitOK))
-	if again := strings.TrimSpace(o.types("device keygen device.key", exitOK)); again != key || strings.Contains(o.reads("device.key"), key) {
+	key := strings.TrimSpace(o.types("device keygen device.key", command.ExitOK))
+	if again := strings.TrimSpace(o.types("device keygen device.key", command.ExitOK)); again != key || strings.Contains(o.reads("device.key"), key) {
 		o.Errorf("the key was %s, and is now %s", key, again)
 	}
 	const header = "name,region,kind,rating_w\n"
 	o.writes("bad.csv", header+"a,north,battery,5000\n")
-	o.types("device enroll bad.csv --out keys", exitFailed, "public_key")
+	o.types("device enroll bad.csv --out keys", command.ExitFailed, "public_key")
 	o.writesDevices("bad.csv", header+"a,north,battery,5000\n\nb,north,toaster,900\nc,moon,battery,1\nd,north\ne,north,battery,5kW\n")
-	o.types("device enroll bad.csv --out keys", exitFailed, "nothing was enrolled",
+	o.types("device enroll bad.csv --out keys", command.ExitFailed, "nothing was enrolled",
 		`bad.csv:4: unknown kind "toaster"`, `bad.csv:5: unknown region "moon"`, "bad.csv:6: wrong number of fields", `bad.csv:7: rating_w "5kW"`)
 
 	o.writesDevices("bad.csv", "name,region,kind,rating_w,rating_kw\na,north,battery,5,5\n")
-	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:1: column 5, "rating_kw", is unknown`)
+	o.types("device enroll bad.csv --out keys", command.ExitFailed, `bad.csv:1: column 5, "rating_kw", is unknown`)
 	o.writesDevices("bad.csv", header+"home,north,battery,5000\nhome,coast,water_heater,3000\n")
-	o.types("device enroll bad.csv --out keys", exitFailed, `bad.csv:3: "home" is listed twice`)
+	o.types("device enroll bad.csv --out keys", command.ExitFailed, `bad.csv:3: "home" is listed twice`)
 
 	o.writesDevices("few.csv", "\ufeffrating_w,name,kind,region\n5000,home,battery,north\n3000,tank,water_heater,coast\n")
-	o.types("device enroll few.csv --out keys", exitOK, "enrolled 2 devices")
+	o.types("device enroll few.csv --out keys", command.ExitOK, "enrolled 2 devices")
 	var credential api.Credential
 	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
 	if credential.Region != "coast" || len(credential.Gateways) != 5 || len(credential.HTTPS) != 5 || credential.PublicKey == (checkin.PublicKey{}) {
@@ -132,25 +133,25 @@ func (o operator) enrols() {
 		fmt.Fprintf(&many, "new-%d,north,battery,5000\n", i)
 	}
 	o.writesDevices("many.csv", header+many.String()+"home,north,battery,1\n")
-	o.types("device enroll many.csv --out more-keys", exitFailed, "nothing was enrolled", `many.csv:10002: "home" is already a battery of 5000 W`)
+	o.types("device enroll many.csv --out more-keys", command.ExitFailed, "nothing was enrolled", `many.csv:10002: "home" is already a battery of 5000 W`)
 	if _, err := os.Stat("more-keys"); err == nil {
 		o.Error("a failed enrolment left a file")
 	}
-	o.types("status", exitOK, "north 72.000 0.000 0.000 0.000 0.000 1 1 0")
+	o.types("status", command.ExitOK, "north 72.000 0.000 0.000 0.000 0.000 1 1 0")
 
-	o.types("device show home --region coast", exitFailed, "no device has the name")
-	o.types("device show "+credential.ID.String(), exitOK, "a water_heater of 3000 W in coast", "state new")
-	o.types("device suspend "+credential.ID.String()+" --region north", exitFailed, "no device has the name")
-	o.types("device bar "+credential.ID.String(), exitOK, "barred")
-	o.types("status", exitOK, "barred_devices")
-	o.types("device unbar "+credential.ID.String(), exitOK)
-	o.types("device suspend tank", exitOK, "suspended tank")
-	o.types("device suspects", exitOK, "tank coast suspended")
-	o.types("device resume tank", exitOK, "resumed tank")
-	o.types("device resume-all", exitOK)
-	o.types("device revoke tank", exitOK)
-	o.types("device show tank --region coast --json", exitOK, `"state": "revoked"`)
-	o.types("__complete device show --region c", exitOK, "coast north")
+	o.types("device show home --region coast", command.ExitFailed, "no device has the name")
+	o.types("device show "+credential.ID.String(), command.ExitOK, "a water_heater of 3000 W in coast", "state new")
+	o.types("device suspend "+credential.ID.String()+" --region north", command.ExitFailed, "no device has the name")
+	o.types("device bar "+credential.ID.String(), command.ExitOK, "barred")
+	o.types("status", command.ExitOK, "barred_devices")
+	o.types("device unbar "+credential.ID.String(), command.ExitOK)
+	o.types("device suspend tank", command.ExitOK, "suspended tank")
+	o.types("device suspects", command.ExitOK, "tank coast suspended")
+	o.types("device resume tank", command.ExitOK, "resumed tank")
+	o.types("device resume-all", command.ExitOK)
+	o.types("device revoke tank", command.ExitOK)
+	o.types("device show tank --region coast --json", command.ExitOK, `"state": "revoked"`)
+	o.types("__complete device show --region c", command.ExitOK, "coast north")
 }
 
 // writesDevices writes a CSV file, with a column of public keys added.
@@ -169,69 +170,69 @@ func (o operator) writesDevices(name, text string) {
 
 func (o operator) changesTheContract() {
 	o.writes("contract.yaml", exampleContract)
-	o.types("contract set contract.yaml --wait", exitOK, "every shard has been ordered")
-	shown := o.types("contract show", exitOK, "north: 50")
+	o.types("contract set contract.yaml --wait", command.ExitOK, "every shard has been ordered")
+	shown := o.types("contract show", command.ExitOK, "north: 50")
 	o.writes("contract.yaml", shown)
-	o.types("contract set contract.yaml", exitOK)
-	if again := o.types("contract show", exitOK); again != shown {
+	o.types("contract set contract.yaml", command.ExitOK)
+	if again := o.types("contract show", command.ExitOK); again != shown {
 		o.Errorf("the contract did not survive being shown and set:\n%s\nwas:\n%s", again, shown)
 	}
 	o.writes("contract.yaml", "{product: static, lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
-	o.types("contract set contract.yaml", exitOK, "the block from 2030-01-01T23:00:00.000Z to 2030-01-02T03:00:00.000Z is still booked")
-	o.types("contract cancel 2030-01-01T23:00:00Z", exitOK)
-	o.types("contract cancel 2030-01-01T23:00:00Z", exitFailed, "no block is booked")
+	o.types("contract set contract.yaml", command.ExitOK, "the block from 2030-01-01T23:00:00.000Z to 2030-01-02T03:00:00.000Z is still booked")
+	o.types("contract cancel 2030-01-01T23:00:00Z", command.ExitOK)
+	o.types("contract cancel 2030-01-01T23:00:00Z", command.ExitFailed, "no block is booked")
 	o.writes("contract.yaml", exampleContract+"---\nlease: 1m\n")
-	o.types("contract set contract.yaml", exitFailed, "would be ignored")
+	o.types("contract set contract.yaml", command.ExitFailed, "would be ignored")
 	o.writes("contract.yaml", exampleContract+"check_in: 100s\n")
-	o.types("contract set contract.yaml", exitFailed, "use 30s or less")
+	o.types("contract set contract.yaml", command.ExitFailed, "use 30s or less")
 	o.writes("contract.yaml", exampleContract+"leese: 1m\n")
-	o.types("contract set contract.yaml", exitFailed, `[7:1] unknown field "leese"`)
+	o.types("contract set contract.yaml", command.ExitFailed, `[7:1] unknown field "leese"`)
 	o.writes("contract.yaml", "{lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
-	o.types("contract set contract.yaml", exitFailed, "needs product, lease and sustain")
+	o.types("contract set contract.yaml", command.ExitFailed, "needs product, lease and sustain")
 }
 
 func (o operator) settles() {
-	o.types("settle", exitFailed, "there are no events")
+	o.types("settle", command.ExitFailed, "there are no events")
 	start := time.Now().Add(-3 * time.Second).UTC().Format(time.RFC3339Nano)
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n1,50\n")
-	o.types("meter import trace.csv", exitFailed, "give --start")
-	o.types("meter import trace.csv --start "+start, exitFailed, "trace.csv:4:", "is not after the sample before")
+	o.types("meter import trace.csv", command.ExitFailed, "give --start")
+	o.types("meter import trace.csv --start "+start, command.ExitFailed, "trace.csv:4:", "is not after the sample before")
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n")
-	o.types("meter import trace.csv --start "+start, exitOK, "49.600 unsettled")
+	o.types("meter import trace.csv --start "+start, command.ExitOK, "49.600 unsettled")
 
-	o.types("settle --csv records.csv --parquet records.parquet --series series.csv", exitOK, "revision 1", "provisional", "north 1 0 0 0 0 1")
+	o.types("settle --csv records.csv --parquet records.parquet --series series.csv", command.ExitOK, "revision 1", "provisional", "north 1 0 0 0 0 1")
 	if !strings.Contains(o.reads("records.csv"), ",home,north,battery,missing,0,,") || !strings.HasSuffix(o.reads("records.parquet"), "PAR1") || !strings.HasPrefix(o.reads("series.csv"), "t,f_hz,") {
 		o.Errorf("the files are wrong:\n%s", o.reads("records.csv"))
 	}
-	o.types("settle --csv same --series ./same", exitFailed, "its own")
-	o.types("device exclude home --event 1 --reason gone\x1b[2J", exitFailed, "one line")
-	o.types("settle 1 --revision 1 --close", exitOK, "closed")
-	o.types("settle 1 --revision 1 --reopen", exitFailed, "[reopen revision]")
-	o.types("events", exitOK, "closed 1")
-	o.types("strays --json", exitOK, `"total": 0`)
-	o.types("availability --from "+start, exitOK, "MEAN ARMED")
+	o.types("settle --csv same --series ./same", command.ExitFailed, "its own")
+	o.types("device exclude home --event 1 --reason gone\x1b[2J", command.ExitFailed, "one line")
+	o.types("settle 1 --revision 1 --close", command.ExitOK, "closed")
+	o.types("settle 1 --revision 1 --reopen", command.ExitFailed, "[reopen revision]")
+	o.types("events", command.ExitOK, "closed 1")
+	o.types("strays --json", command.ExitOK, `"total": 0`)
+	o.types("availability --from "+start, command.ExitOK, "MEAN ARMED")
 }
 
 func (o operator) correctsAndExpires() {
 	start := time.Now().Add(-48 * time.Hour).UTC().Format(time.RFC3339)
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.6\n6,50\n20,50\n40,50\n42,49.6\n46,50\n60,50\n")
-	o.types("meter import trace.csv --start "+start, exitOK)
+	o.types("meter import trace.csv --start "+start, command.ExitOK)
 	o.writes("trace.csv", "seconds,hz\n0,50\n2,49.3\n6,50\n30,50\n60,50\n")
-	o.types("meter import trace.csv --start "+start, exitFailed, "49.300 Hz at", "use prearm meter import --replace")
-	o.types("meter import trace.csv --replace --start "+start, exitFailed, "with --reason")
-	o.types("meter import trace.csv --replace --reason noise --start "+start, exitOK, "49.600 withdrawn", "49.300 unsettled")
-	o.types("device exclude home --event 1 --reason stolen", exitFailed, "is closed")
+	o.types("meter import trace.csv --start "+start, command.ExitFailed, "49.300 Hz at", "use prearm meter import --replace")
+	o.types("meter import trace.csv --replace --start "+start, command.ExitFailed, "with --reason")
+	o.types("meter import trace.csv --replace --reason noise --start "+start, command.ExitOK, "49.600 withdrawn", "49.300 unsettled")
+	o.types("device exclude home --event 1 --reason stolen", command.ExitFailed, "is closed")
 
-	o.types("retention show", exitOK, "kept for ever")
-	o.types("retention set 1w", exitFailed, "write it as 400d")
-	o.types("retention set 1ns", exitFailed, "write it as 400d")
-	o.types("retention set 1d", exitOK, "kept for 1d")
-	o.types("retention export old", exitBroken, "prearm settle 2 --close")
-	o.types("settle 2 --close --csv records.csv", exitOK)
-	o.types("retention export old", exitOK, "EXPORTED AND DELETED BEFORE")
-	o.types("settle 2 --csv again.csv", exitFailed, "have been exported and deleted")
-	o.types("settle 2 --csv again.csv --exports .", exitFailed, "lacks")
-	o.types("settle 2 --csv again.csv --exports old", exitOK, "closed")
+	o.types("retention show", command.ExitOK, "kept for ever")
+	o.types("retention set 1w", command.ExitFailed, "write it as 400d")
+	o.types("retention set 1ns", command.ExitFailed, "write it as 400d")
+	o.types("retention set 1d", command.ExitOK, "kept for 1d")
+	o.types("retention export old", command.ExitBroken, "prearm settle 2 --close")
+	o.types("settle 2 --close --csv records.csv", command.ExitOK)
+	o.types("retention export old", command.ExitOK, "EXPORTED AND DELETED BEFORE")
+	o.types("settle 2 --csv again.csv", command.ExitFailed, "have been exported and deleted")
+	o.types("settle 2 --csv again.csv --exports .", command.ExitFailed, "lacks")
+	o.types("settle 2 --csv again.csv --exports old", command.ExitOK, "closed")
 	if o.reads("again.csv") != o.reads("records.csv") {
 		o.Errorf("from the export, the records are %q", o.reads("again.csv"))
 	}
@@ -247,16 +248,16 @@ func (o operator) correctsAndExpires() {
 	for _, name := range files {
 		o.writes(name, strings.Replace(o.reads(name), "Z,", "Z;", 1))
 	}
-	o.types("settle 2 --csv again.csv --exports old", exitFailed, "has been changed")
+	o.types("settle 2 --csv again.csv --exports old", command.ExitFailed, "has been changed")
 }
 
 func (o operator) sharesAccess() {
-	secret := strings.TrimSpace(o.types("token create wall", exitOK))
-	o.types("keys rotate", exitOK, "EPOCH SECRET MADE 1 ")
-	o.types("keys show", exitOK, "NODE GATEWAY HTTPS 1 ")
+	secret := strings.TrimSpace(o.types("token create wall", command.ExitOK))
+	o.types("keys rotate", command.ExitOK, "EPOCH SECRET MADE 1 ")
+	o.types("keys show", command.ExitOK, "NODE GATEWAY HTTPS 1 ")
 	o.Setenv("PREARM_TOKEN", secret)
-	o.types("audit", exitOK, `admin made token "wall", with the role read`, "admin closed the statement")
-	o.types("token list", exitFailed, `token "wall" has the role read`)
+	o.types("audit", command.ExitOK, `admin made token "wall", with the role read`, "admin closed the statement")
+	o.types("token list", command.ExitFailed, `token "wall" has the role read`)
 }
 
 // As root, --csv /dev/null would otherwise put a plain file in the device's place.

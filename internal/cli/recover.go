@@ -11,6 +11,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/command"
 )
 
 func skipCommand() *cobra.Command {
@@ -60,7 +61,7 @@ With --drop-from it is also the last resort for an entry that prearm cluster ski
 	cmd.Flags().StringVar(&f.authority, "authority", "", "the old cluster's authority `FILE`")
 	cmd.Flags().StringVar(&f.nodes, "nodes", "", "take the nodes from this cluster `FILE`, and not from the folders")
 	cmd.Flags().StringToInt64Var(&f.dropFrom, "drop-from", nil, "lose the entry `GROUP=INDEX`, which cannot be applied, and all after it")
-	mustGive(cmd, "authority")
+	command.MustGive(cmd, "authority")
 	outFlag(cmd, &f.out)
 	return cmd
 }

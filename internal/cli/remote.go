@@ -187,7 +187,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+	return durable.SyncDir(durable.OS, filepath.Dir(path))
 }
 
 // timeFlag reads a time in RFC 3339, or a date.

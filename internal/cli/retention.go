@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"prearm/api"
+	"prearm/internal/sys/command"
 	"prearm/internal/sys/durable"
 )
 
@@ -44,7 +44,7 @@ checksum. Only then do the nodes delete what it holds, so FOLDER has the only co
 The exit status is 1 if a statement that is not closed holds up the rest.`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error { return s.exportExpired(args[0]) })
-	return commandGroup("retention", "Export old reports, and get their disk space back", show, set, export)
+	return command.Group("retention", "Export old reports, and get their disk space back", show, set, export)
 }
 
 func parsePeriod(text string) (time.Duration, error) {
@@ -91,7 +91,7 @@ func exportName(before time.Time, sum string) string {
 }
 
 func (s session) exportExpired(folder string) error {
-	if err := durable.MakeDir(vfs.Default, folder); err != nil {
+	if err := durable.MakeDir(durable.OS, folder); err != nil {
 		return err
 	}
 	next := api.NextExport{More: true}
@@ -114,7 +114,7 @@ func (s session) exportExpired(folder string) error {
 	if err := s.showRetention(s.Retention(s.ctx)); err != nil || next.Open == 0 {
 		return err
 	}
-	return broken(fmt.Errorf("event %d is past the period, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
+	return command.Broken(fmt.Errorf("event %d is past the period, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
 }
 
 // keepExport makes an export durable, and returns the checksum of what it then reads back.
@@ -135,7 +135,7 @@ func (s session) keepExport(folder string, plan api.ExportPlan) (string, error) 
 	if err := os.Rename(file.Name(), filepath.Join(folder, exportName(plan.Before, sum))); err != nil {
 		return "", err
 	}
-	return sum, durable.SyncDir(vfs.Default, folder)
+	return sum, durable.SyncDir(durable.OS, folder)
 }
 
 func checksum(path string) (string, error) {

@@ -15,6 +15,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/sys/command"
 )
 
 type settleFlags struct {
@@ -91,7 +92,7 @@ func (f *settleFlags) run(s session, args []string) error {
 		return err
 	}
 	if len(statement.Lacking) > 0 {
-		return broken(fmt.Errorf("the statement lacks shards %v: settle again when they can be heard", statement.Lacking))
+		return command.Broken(fmt.Errorf("the statement lacks shards %v: settle again when they can be heard", statement.Lacking))
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
+	"prearm/internal/sys/command"
 )
 
 func simCheckCommand() *cobra.Command {
@@ -36,7 +37,7 @@ the history is damaged or incomplete.`,
 				summary.Print(cmd.OutOrStdout())
 			}
 			if !summary.Kept() {
-				return broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
+				return command.Broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
 			}
 			return nil
 		},

@@ -16,6 +16,7 @@ import (
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/command"
 )
 
 type simHostFlags struct {
@@ -47,7 +48,7 @@ fleet to be armed. The slice's history is left in OUT/history.`,
 	flags.StringVar(&f.out, "out", "", "the `DIR` for the history and the devices' disk")
 	flags.StringVar(&f.start, "start", "", "the `TIME` of zero in RFC 3339, or - to read it later from standard input")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiles, to anyone, at `HOST:PORT`")
-	return mustGive(cmd, "profile", "out", "start")
+	return command.MustGive(cmd, "profile", "out", "start")
 }
 
 func (f *simHostFlags) run(cmd *cobra.Command, path string) error {

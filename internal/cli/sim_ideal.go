@@ -11,6 +11,7 @@ import (
 	"prearm/internal/sim/ideal"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/command"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/contract"
 )
@@ -44,7 +45,7 @@ real devices reach it. prearm sim run --ideal starts it for you.`,
 	cmd.Flags().StringVar(&listen, "listen", "", "the `HOST:PORT` at which it took packets")
 	cmd.Flags().DurationVar(&terms.Lease, "lease", terms.Lease, "the lease of each plan")
 	cmd.Flags().DurationVar(&terms.Sustain, "sustain", terms.Sustain, "the sustain time of each plan")
-	return mustGive(cmd, "data", "listen")
+	return command.MustGive(cmd, "data", "listen")
 }
 
 // measureIdealRun is judgeRun for a run against the ideal.

@@ -22,6 +22,7 @@ import (
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/command"
 )
 
 // These commands play one scenario on many machines. docs/simulator.md has the procedure.
@@ -60,7 +61,7 @@ called node-N, and listens on three ports from PORT + 3N: mesh, gateway and API.
 	cmd.Flags().StringSliceVar(&machines, "machines", nil, "the nodes' `HOSTS`, as names or addresses with commas between")
 	cmd.Flags().IntVar(&port, "port", 7400, "the first port")
 	cmd.Flags().StringVar(&out, "out", "", "the `DIR` for the nodes' folders and the operator's profile")
-	return mustGive(cmd, "machines", "out")
+	return command.MustGive(cmd, "machines", "out")
 }
 
 func simObserveCommand() *cobra.Command {
@@ -120,7 +121,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
 	flags.BoolVar(&r.Ideal, "ideal", false, "give only the waits: you will put prearm sim ideal in each node's place before time zero")
 	flags.BoolVar(&r.Disks, "disks", true, "wait for prearm sim disk from every node")
-	return mustGive(cmd, "profile", "out")
+	return command.MustGive(cmd, "profile", "out")
 }
 
 // empowerForMeterFaults adds the authority's powers if the observer will have to replace a recording.
@@ -164,7 +165,7 @@ func (f *memberFlags) command(cmd *cobra.Command, work func(*cobra.Command, clie
 		}
 		return os.RemoveAll(scratch)
 	}
-	return mustGive(cmd, "observer", "profile")
+	return command.MustGive(cmd, "observer", "profile")
 }
 
 func simJoinCommand() *cobra.Command {
@@ -178,7 +179,7 @@ the devices, and send it their history.`,
 	}
 	cmd.Flags().IntVar(&f.index, "index", 0, "which slice to play, from 0")
 	cmd.Flags().IntVar(&f.packetRate, "packet-rate", 0, "send at most `N` packets a second, where this machine's network drops a faster burst")
-	return mustGive(f.command(cmd, f.join), "index")
+	return command.MustGive(f.command(cmd, f.join), "index")
 }
 
 func (f *memberFlags) join(cmd *cobra.Command, profile client.Profile, member *multihost.Member, scratch string) error {
@@ -247,7 +248,7 @@ func simDiskCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&f.index, "node", 0, "the node's number, from 0")
 	cmd.Flags().StringVar(&data, "data", "", "its data folder, `DIR`")
-	return mustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *multihost.Member, scratch string) error {
+	return command.MustGive(f.command(cmd, func(cmd *cobra.Command, _ client.Profile, member *multihost.Member, scratch string) error {
 		if err := run.RecordDisk(history.Dir(scratch), f.index, data); err != nil {
 			return err
 		}

@@ -18,10 +18,11 @@ import (
 	"prearm/internal/sim/observe"
 	"prearm/internal/sim/run"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/command"
 )
 
 func simCommand() *cobra.Command {
-	return commandGroup("sim", "Play scenarios against a real cluster, and judge what happened",
+	return command.Group("sim", "Play scenarios against a real cluster, and judge what happened",
 		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(),
 		simAwaitCommand(), simDiskCommand(), simIdealCommand())
 }
@@ -164,10 +165,10 @@ func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 	summary.Print(cmd.OutOrStdout())
 	printWaits(cmd, summary.Storms, summary.HostLagMSMax)
 	if !summary.Kept() {
-		return broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
+		return command.Broken(fmt.Errorf("promises broken: %s", strings.Join(summary.Broken(), ", ")))
 	}
 	if lacks := summary.Unrecovered(); expectRecovery && len(lacks) > 0 {
-		return broken(fmt.Errorf("the fleet did not recover: %s", strings.Join(lacks, "; ")))
+		return command.Broken(fmt.Errorf("the fleet did not recover: %s", strings.Join(lacks, "; ")))
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/sys/command"
 	"prearm/protocol/unit"
 )
 
@@ -37,7 +38,7 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		if i := slices.IndexFunc(status.warnings(), func(w api.Warning) bool { return w.Severity != api.Notice }); check && i >= 0 {
-			return broken(fmt.Errorf("not healthy: %s", status.warnings()[i].Code))
+			return command.Broken(fmt.Errorf("not healthy: %s", status.warnings()[i].Code))
 		}
 		return nil
 	})

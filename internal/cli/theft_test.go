@@ -9,36 +9,39 @@ import (
 	"time"
 
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/sys/command"
 )
 
 func TestAnOperatorShutsOutAThief(t *testing.T) {
 	o := newOperator(t)
 	o.writesDevices("ours.csv", "name,region,kind,rating_w\nours,north,battery,5000\n")
-	o.types("device enroll ours.csv --out keys", exitOK)
-	secret := strings.TrimSpace(o.types("token create thief --role administer", exitOK))
+	o.types("device enroll ours.csv --out keys", command.ExitOK)
+	secret := strings.TrimSpace(o.types("token create thief --role administer", command.ExitOK))
 	time.Sleep(10 * time.Millisecond)
 	theft := time.Now().UTC().Format(time.RFC3339Nano)
 	time.Sleep(10 * time.Millisecond)
 
 	o.Setenv("PREARM_TOKEN", secret)
 	o.writesDevices("junk.csv", "name,region,kind,rating_w\njunk-1,north,battery,5000\njunk-2,coast,battery,5000\n")
-	o.types("device enroll junk.csv --out junk-keys", exitOK)
-	o.types("token revoke admin", exitOK)
+	o.types("device enroll junk.csv --out junk-keys", command.ExitOK)
+	o.types("token revoke admin", command.ExitOK)
 	o.Setenv("PREARM_TOKEN", "")
-	o.types("status", exitFailed, "revoked")
+	o.types("status", command.ExitFailed, "revoked")
 
 	o.ok(os.Rename(bootstrap.AuthorityPath("."), "safe.json"))
-	o.types("token reset", exitFailed, "needs the cluster's authority")
-	o.types("token reset --authority safe.json", exitOK, "now holds the token admin")
-	o.awaits("the first node knows the new token", func() bool { return execute(o.Context(), []string{"audit"}, io.Discard, io.Discard) == exitOK })
-	o.types("audit", exitOK, "thief enrolled 2", `thief revoked token "admin"`, "authority revoked all 1 tokens")
-	o.writes("junk.txt", o.types("device list --enrolled-since "+theft, exitOK))
-	o.types("device revoke-list junk.csv --authority safe.json", exitFailed, "junk.csv:1", "nothing was revoked")
-	o.types("device revoke-list junk.txt --authority safe.json", exitOK, "revoked 2 devices")
-	o.types("device revoke-list junk.txt --disown --authority safe.json", exitOK, "revoked 2 devices")
-	o.types("audit", exitOK, `authority revoked and disowned device "junk-1"`)
-	o.types("device list", exitOK, "ours north new", "junk-1 north revoked", "junk-2 coast revoked")
-	o.types("cluster browser-ca --authority safe.json", exitOK, "BEGIN CERTIFICATE")
+	o.types("token reset", command.ExitFailed, "needs the cluster's authority")
+	o.types("token reset --authority safe.json", command.ExitOK, "now holds the token admin")
+	o.awaits("the first node knows the new token", func() bool {
+		return command.Execute(o.Context(), rootCommand(), []string{"audit"}, io.Discard, io.Discard) == command.ExitOK
+	})
+	o.types("audit", command.ExitOK, "thief enrolled 2", `thief revoked token "admin"`, "authority revoked all 1 tokens")
+	o.writes("junk.txt", o.types("device list --enrolled-since "+theft, command.ExitOK))
+	o.types("device revoke-list junk.csv --authority safe.json", command.ExitFailed, "junk.csv:1", "nothing was revoked")
+	o.types("device revoke-list junk.txt --authority safe.json", command.ExitOK, "revoked 2 devices")
+	o.types("device revoke-list junk.txt --disown --authority safe.json", command.ExitOK, "revoked 2 devices")
+	o.types("audit", command.ExitOK, `authority revoked and disowned device "junk-1"`)
+	o.types("device list", command.ExitOK, "ours north new", "junk-1 north revoked", "junk-2 coast revoked")
+	o.types("cluster browser-ca --authority safe.json", command.ExitOK, "BEGIN CERTIFICATE")
 }
 
 func (o operator) awaits(what string, done func() bool) {
@@ -52,51 +55,51 @@ func (o operator) awaits(what string, done func() bool) {
 
 func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
 	o := newOperator(t)
-	o.types("audit copy early.jsonl", exitOK)
+	o.types("audit copy early.jsonl", command.ExitOK)
 	ctx, stop := context.WithCancel(o.Context())
 	defer stop()
 	followed := make(chan int, 1)
 	o.writes("audit.jsonl", o.reads("early.jsonl")+`{"number":`) // as a crash might leave it
 	go func() {
-		followed <- execute(ctx, strings.Fields("audit copy audit.jsonl --follow"), io.Discard, io.Discard)
+		followed <- command.Execute(ctx, rootCommand(), strings.Fields("audit copy audit.jsonl --follow"), io.Discard, io.Discard)
 	}()
-	o.types("token create wall", exitOK)
-	o.types("backup prearm.backup", exitOK)
+	o.types("token create wall", command.ExitOK)
+	o.types("backup prearm.backup", command.ExitOK)
 	o.awaits("the copy names the backup", func() bool { return strings.Contains(o.reads("audit.jsonl"), "finished the backup") })
 	stop()
-	if status := <-followed; status != exitOK {
+	if status := <-followed; status != command.ExitOK {
 		o.Errorf("following ended with status %d", status)
 	}
-	o.types("audit verify audit.jsonl", exitOK, "unbroken chain of 4 entries")
+	o.types("audit verify audit.jsonl", command.ExitOK, "unbroken chain of 4 entries")
 
 	lines := strings.SplitAfter(o.reads("audit.jsonl"), "\n")
 	o.writes("edited.jsonl", strings.Replace(o.reads("audit.jsonl"), "wall", "hall", 1))
-	o.types("audit verify edited.jsonl", exitBroken, "broken at line 2")
+	o.types("audit verify edited.jsonl", command.ExitBroken, "broken at line 2")
 	o.writes("cut.jsonl", lines[0]+lines[2])
-	o.types("audit verify cut.jsonl", exitBroken, "broken at line 2")
+	o.types("audit verify cut.jsonl", command.ExitBroken, "broken at line 2")
 
 	// A thief with a node's key could sign a backup, but the copy would not name it.
 	restore := "restore prearm.backup --out restored --authority " + bootstrap.AuthorityPath(".")
-	o.types(restore+" --audit early.jsonl", exitFailed, "does not name this backup")
-	o.types(restore+" --audit audit.jsonl", exitOK, "Restored")
+	o.types(restore+" --audit early.jsonl", command.ExitFailed, "does not name this backup")
+	o.types(restore+" --audit audit.jsonl", command.ExitOK, "Restored")
 
 	for _, n := range o.nodes {
 		n.Close()
 	}
 	other := newOperator(t)
 	other.writes("audit.jsonl", strings.Join(lines, ""))
-	other.types("audit copy audit.jsonl", exitBroken, "does not hold entry 4")
+	other.types("audit copy audit.jsonl", command.ExitBroken, "does not hold entry 4")
 }
 
 // A thief who has a node and a token can have the log name its backup, but only after the theft.
 func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
 	o := newOperator(t)
-	o.types("backup before.backup", exitOK)
+	o.types("backup before.backup", command.ExitOK)
 	time.Sleep(100 * time.Millisecond)
 	theft := time.Now().UTC().Format(time.RFC3339Nano)
 	time.Sleep(100 * time.Millisecond)
-	o.types("backup after.backup", exitOK)
-	o.types("audit copy audit.jsonl", exitOK)
+	o.types("backup after.backup", command.ExitOK)
+	o.types("audit copy audit.jsonl", command.ExitOK)
 
 	o.writes("cluster.yaml", `nodes:
   - {name: a, mesh: "a:1", gateway: "a:2", api: "a:3"}
@@ -106,8 +109,8 @@ func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
   - {name: g, mesh: "g:1", gateway: "g:2", api: "g:3"}
 `)
 	flags := " --out restored --authority " + bootstrap.AuthorityPath(".") + " --stolen-since " + theft
-	o.types("restore before.backup"+flags, exitFailed, "needs --audit")
+	o.types("restore before.backup"+flags, command.ExitFailed, "needs --audit")
 	flags += " --audit audit.jsonl --nodes cluster.yaml"
-	o.types("restore after.backup"+flags, exitFailed, "after the theft")
-	o.types("restore before.backup"+flags, exitOK, "Restored")
+	o.types("restore after.backup"+flags, command.ExitFailed, "after the theft")
+	o.types("restore before.backup"+flags, command.ExitOK, "Restored")
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/command"
 )
 
 func TestAMistakeIsAnsweredWithItsRemedy(t *testing.T) {
@@ -21,8 +23,8 @@ func TestAMistakeIsAnsweredWithItsRemedy(t *testing.T) {
 		"sim host storm.yaml":   "usage: prearm sim host SCENARIO --profile FILE",
 	} {
 		var out, chatter strings.Builder
-		status := execute(t.Context(), strings.Fields(line), &out, &chatter)
-		if status != exitFailed || out.Len() > 0 || !strings.Contains(chatter.String(), want) {
+		status := command.Execute(t.Context(), rootCommand(), strings.Fields(line), &out, &chatter)
+		if status != command.ExitFailed || out.Len() > 0 || !strings.Contains(chatter.String(), want) {
 			t.Errorf("prearm %s: want status 2 and %q, got %d:\n%s%s", line, want, status, &out, &chatter)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/checkin"
 )
 
@@ -44,7 +45,7 @@ func FuzzFolder(f *testing.F) {
 		path := paths[int(file)%len(paths)]
 		text := []byte(b.read(path))
 		i := int(at) % (len(text) + 1)
-		b.must(durable.Replace(b.disk, path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
+		b.must(durable.Replace(vfsdisk.Of(b.disk), path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
 
 		_, _ = nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "b"))
 		_, _ = bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/apiserver"
+	"prearm/internal/sys/version"
 )
 
 const (
@@ -83,16 +83,8 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
-	return json.Marshal(status{apiserver.NodeStatus{Version: Version(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
+	return json.Marshal(status{apiserver.NodeStatus{Version: version.String(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
 }
-
-// Version returns the program's version, as the Go toolchain stamped it.
-var Version = sync.OnceValue(func() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
-	}
-	return "unknown"
-})
 
 // Decide gives the authority's decision to this node's seats. No node passes a
 // decision on, or a stolen one could have the others accept a loss.

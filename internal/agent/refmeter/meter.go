@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/api"
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/flash"
@@ -67,7 +65,7 @@ func (m *Meter) Run(ctx context.Context) error {
 }
 
 func (m *Meter) restore() (*flash.Ring, []byte, error) {
-	if err := durable.MakeDir(vfs.Default, m.State); err != nil {
+	if err := durable.MakeDir(durable.OS, m.State); err != nil {
 		return nil, nil, err
 	}
 	ring, saved, err := flash.Open(filepath.Join(m.State, "reference.state"))

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft-wal/types"
@@ -43,12 +44,12 @@ type folder struct {
 
 func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-func (f folder) sync() error { return durable.SyncDir(f.fs, f.dir) }
+func (f folder) sync() error { return durable.SyncDir(vfsdisk.Of(f.fs), f.dir) }
 
 // replace durably swaps a file for one that holds the parts and a checksum.
 func (f folder) replace(name string, parts ...[]byte) error {
 	sum := binary.BigEndian.AppendUint32(nil, checksum(parts...))
-	return durable.Replace(f.fs, f.path(name), append(parts, sum)...)
+	return durable.Replace(vfsdisk.Of(f.fs), f.path(name), append(parts, sum)...)
 }
 
 // read returns the contents of a file that ends in a checksum, or nil if the

@@ -14,6 +14,7 @@ import (
 
 	"prearm/internal/cluster/archive"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 )
 
 var errClosed = errors.New("the node is stopping")
@@ -153,7 +154,7 @@ func (h *Host) Drop(id GroupID) error {
 	if err := errors.Join(f.fs.RemoveAll(dropped), f.fs.Rename(f.dir, dropped)); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(f.fs, f.fs.PathDir(f.dir)), f.fs.RemoveAll(dropped))
+	return errors.Join(durable.SyncDir(vfsdisk.Of(f.fs), f.fs.PathDir(f.dir)), f.fs.RemoveAll(dropped))
 }
 
 // Shutdown closes every seat and stops the host.

@@ -11,6 +11,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 )
 
 // A guard stands over a seat's use of its disk.
@@ -52,7 +53,7 @@ func (s Storage) folder(id GroupID) folder {
 
 func openStore(f folder, shelf *archive.Shelf, g guard, l limits) (*store, error) {
 	s := &store{folder: f, guard: g, shelf: shelf, saving: make(chan struct{}, 1)}
-	err := durable.MakeDir(f.fs, f.dir)
+	err := durable.MakeDir(vfsdisk.Of(f.fs), f.dir)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/handshake"
 
 	"filippo.io/age"
@@ -117,7 +118,7 @@ func (a Authority) WriteIdentity(disk vfs.FS, dir string, t topology.Topology, i
 		return fmt.Errorf("the authority's backup key: %w", err)
 	}
 	path := nodedir.IdentityPath(dir, n.Name)
-	if err := durable.MakeDir(disk, disk.PathDir(path)); err != nil {
+	if err := durable.MakeDir(vfsdisk.Of(disk), disk.PathDir(path)); err != nil {
 		return err
 	}
 	return nodedir.WriteSecret(disk, path, nodedir.Identity{Credentials: credentials, SigningKey: a.nodeKey(n.ID), BackupRecipient: backupKey.Recipient().String(), Topology: t})

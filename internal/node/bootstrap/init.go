@@ -21,6 +21,7 @@ import (
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/plan"
 )
 
@@ -116,7 +117,7 @@ func (f founding) writeOperator() error {
 	for _, n := range f.config.Topology.Nodes {
 		profile.Nodes = append(profile.Nodes, n.API)
 	}
-	if err := durable.MakeDir(f.disk, filepath.Join(f.dir, operatorFolder)); err != nil {
+	if err := durable.MakeDir(vfsdisk.Of(f.disk), filepath.Join(f.dir, operatorFolder)); err != nil {
 		return err
 	}
 	if err := nodedir.WriteSecret(f.disk, AuthorityPath(f.dir), f.authority); err != nil {
@@ -126,7 +127,7 @@ func (f founding) writeOperator() error {
 	if err != nil {
 		return err
 	}
-	if err := durable.Replace(f.disk, BrowserRootPath(f.dir), []byte(browserRoot)); err != nil {
+	if err := durable.Replace(vfsdisk.Of(f.disk), BrowserRootPath(f.dir), []byte(browserRoot)); err != nil {
 		return err
 	}
 	return nodedir.WriteSecret(f.disk, ProfilePath(f.dir), profile)

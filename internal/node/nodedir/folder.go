@@ -21,6 +21,7 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 )
 
 // What a data folder holds.
@@ -65,7 +66,7 @@ func (f *Folder) Owner() (found Owner, err error) {
 // Open locks a node's data folder, and claims it if it is empty.
 func Open(disk vfs.FS, dir string, self Owner) (*Folder, error) {
 	f := &Folder{Disk: disk, Dir: dir}
-	if err := durable.MakeDir(disk, dir); err != nil {
+	if err := durable.MakeDir(vfsdisk.Of(disk), dir); err != nil {
 		return nil, fmt.Errorf("making the data folder: %w", err)
 	}
 	// Once before the lock, to leave no lock file in a folder that is not ours.

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,7 +38,7 @@ func writeJSON(disk vfs.FS, path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(disk, path, append(text, '\n'))
+	return durable.Replace(vfsdisk.Of(disk), path, append(text, '\n'))
 }
 
 // WriteSecret is writeJSON, for its owner's eyes only. Its folder, from

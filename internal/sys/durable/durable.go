@@ -5,16 +5,15 @@ package durable
 import (
 	"errors"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
 )
 
 // MakeDir makes a folder, and those above it, for their owner alone.
-func MakeDir(disk vfs.FS, dir string) error {
+func MakeDir(disk Disk, dir string) error {
 	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := disk.PathDir(dir)
+	parent := filepath.Dir(dir)
 	if parent != dir && parent != "." {
 		if err := MakeDir(disk, parent); err != nil {
 			return err
@@ -27,7 +26,7 @@ func MakeDir(disk vfs.FS, dir string) error {
 }
 
 // SyncDir makes lasting whatever has been made, renamed or removed in a folder.
-func SyncDir(disk vfs.FS, dir string) error {
+func SyncDir(disk Disk, dir string) error {
 	d, err := disk.OpenDir(dir)
 	if err != nil {
 		return err
@@ -37,9 +36,9 @@ func SyncDir(disk vfs.FS, dir string) error {
 
 // Replace makes a file hold the parts, end to end. After a crash it is the old
 // file or the new, never a mixture.
-func Replace(disk vfs.FS, path string, parts ...[]byte) error {
+func Replace(disk Disk, path string, parts ...[]byte) error {
 	draft := path + ".new"
-	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
+	file, err := disk.Create(draft)
 	if err != nil {
 		return err
 	}
@@ -57,5 +56,5 @@ func Replace(disk vfs.FS, path string, parts ...[]byte) error {
 	if err := disk.Rename(draft, path); err != nil {
 		return err
 	}
-	return SyncDir(disk, disk.PathDir(path))
+	return SyncDir(disk, filepath.Dir(path))
 }

@@ -1,10 +1,13 @@
-package durable
+package durable_test
 
 import (
 	"errors"
 	"io"
 	"math/rand/v2"
 	"testing"
+
+	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -29,7 +32,7 @@ func afterCrash(t *testing.T, disk *vfs.MemFS, keptPercent int, dice *rand.Rand)
 
 func TestACrashLeavesTheOldFileOrTheNew(t *testing.T) {
 	disk, dice := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	if err := errors.Join(MakeDir(disk, dir), Replace(disk, path, []byte("old"))); err != nil {
+	if err := errors.Join(durable.MakeDir(vfsdisk.Of(disk), dir), durable.Replace(vfsdisk.Of(disk), path, []byte("old"))); err != nil {
 		t.Fatal(err)
 	}
 	crashBefore := errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -40,7 +43,7 @@ func TestACrashLeavesTheOldFileOrTheNew(t *testing.T) {
 		}
 		return nil
 	})
-	if err := Replace(errorfs.Wrap(disk, crashBefore), path, []byte("new"), []byte(" one")); err != nil {
+	if err := durable.Replace(vfsdisk.Of(errorfs.Wrap(disk, crashBefore)), path, []byte("new"), []byte(" one")); err != nil {
 		t.Fatal(err)
 	}
 	if got := afterCrash(t, disk, 0, dice); got != "new one" {

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"fmt"
@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandGroup is a command that only holds others.
-func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+// Group is a command that only holds others.
+func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   name,
 		Short: short,
@@ -28,8 +28,8 @@ func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command
 	return cmd
 }
 
-// addSection lists commands under a heading in their parent's help.
-func addSection(parent *cobra.Command, heading string, commands ...*cobra.Command) {
+// AddSection lists commands under a heading in their parent's help.
+func AddSection(parent *cobra.Command, heading string, commands ...*cobra.Command) {
 	parent.AddGroup(&cobra.Group{ID: heading, Title: heading + ":"})
 	for _, cmd := range commands {
 		cmd.GroupID = heading
@@ -37,7 +37,8 @@ func addSection(parent *cobra.Command, heading string, commands ...*cobra.Comman
 	parent.AddCommand(commands...)
 }
 
-func mustGive(cmd *cobra.Command, flags ...string) *cobra.Command {
+// MustGive marks flags as required, and returns cmd.
+func MustGive(cmd *cobra.Command, flags ...string) *cobra.Command {
 	for _, name := range flags {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

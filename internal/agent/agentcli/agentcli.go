@@ -1,4 +1,5 @@
-package cli
+// Package agentcli is the prearm-agent command, which holds only what runs in a home.
+package agentcli
 
 import (
 	"context"
@@ -17,34 +18,49 @@ import (
 	"prearm/api/client"
 	"prearm/internal/agent"
 	"prearm/internal/agent/refmeter"
+	"prearm/internal/sys/command"
 )
 
-func agentCommand() *cobra.Command {
-	var asReference bool
-	cmd := &cobra.Command{
-		Use:   "agent FILE",
-		Short: "Run one device in a home, against real equipment",
-		Long: "Run one device in a home, against real equipment. FILE is the YAML file of docs/agent.md.\n" +
-			"The equipment must first have passed prearm agent probe.",
+// Main runs one command and returns the process's exit status.
+func Main(args []string, stdout, stderr io.Writer) int {
+	root := command.Root("prearm-agent", "Run one device in a home, as part of a fast frequency reserve")
+	root.AddCommand(KeygenCommand(), probeCommand(), runCommand(), meterCommand())
+	return command.Main(root, args, stdout, stderr)
+}
+
+func runCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "run FILE",
+		Short: "Run the device, against real equipment",
+		Long: "Run the device, against real equipment. FILE is the YAML file of docs/agent.md.\n" +
+			"The equipment must first have passed prearm-agent probe.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			config, err := agent.LoadConfig(args[0])
-			if err != nil {
-				return err
-			}
-			// The work is tiny: one processor will do, and a heap of 1 MB.
-			runtime.GOMAXPROCS(1)
-			debug.SetGCPercent(25)
-			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if asReference {
-				return runReferenceMeter(cmd.Context(), config, log)
-			}
-			return agent.Run(cmd.Context(), config, log)
-		},
+		RunE: serve(agent.Run),
 	}
-	cmd.Flags().BoolVar(&asReference, "reference", false, "be the reference meter, whose trace defines events")
-	cmd.AddCommand(probeCommand())
-	return cmd
+}
+
+func meterCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "meter FILE",
+		Short: "Be the reference meter, whose trace defines events",
+		Args:  cobra.ExactArgs(1),
+		RunE:  serve(runReferenceMeter),
+	}
+}
+
+// serve returns the body of a command that runs, on the file that it is given, until it is interrupted.
+func serve(run func(context.Context, agent.Config, *slog.Logger) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		config, err := agent.LoadConfig(args[0])
+		if err != nil {
+			return err
+		}
+		// The work is tiny: one processor will do, and a heap of 1 MB.
+		runtime.GOMAXPROCS(1)
+		debug.SetGCPercent(25)
+		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		return run(cmd.Context(), config, log)
+	}
 }
 
 func runReferenceMeter(ctx context.Context, config agent.Config, log *slog.Logger) error {
@@ -92,7 +108,7 @@ func probeCommand() *cobra.Command {
 				err = printFindings(cmd.OutOrStdout(), found)
 			}
 			if err == nil && len(found.Refusals) > 0 {
-				return broken(errors.New("refused for this product: " + strings.Join(found.Refusals, "; ")))
+				return command.Broken(errors.New("refused for this product: " + strings.Join(found.Refusals, "; ")))
 			}
 			return err
 		},
@@ -114,4 +130,24 @@ func printFindings(out io.Writer, f agent.Findings) error {
 		fmt.Fprintf(w, "accepted\tfull power within %v of a crossing\n", f.Response())
 	}
 	return w.Flush()
+}
+
+// KeygenCommand makes a device's key. A factory that has only the prearm program runs it from there.
+func KeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "On a device, make its key, and print the public half",
+		Long: `On a device, make its key, and print the public half for prearm device enroll.
+FILE is the key of the agent's file, and should never leave the device. If it
+already exists it is left as it is, and its public half is printed again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := agent.MakeKey(args[0])
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", key.Public())
+			return err
+		},
+	}
 }
