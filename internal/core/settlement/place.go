@@ -274,6 +274,10 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 			best = (crossing.From + crossing.To) / 2
 		case !byShape.Holds(date):
 			best = byShape.inside(date)
+		default:
+			// No sensor sees a dip before it begins, so a date that says so is early, by
+			// up to its doubt. One that is late stays, since a slow sensor is truly late.
+			best = min(max(date, byShape.inside(date)), date.Add(r.Dating.Doubt))
 		}
 		options = append(options, option{dip.Event, crossing, best, dip.Replaced})
 	}

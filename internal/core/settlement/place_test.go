@@ -208,3 +208,19 @@ func TestAReportIsNotPlacedIfItMayLieInAHole(t *testing.T) {
 		}
 	}
 }
+
+// A home that heard the time only over slow round trips may date its crossing
+// before frequency fell, and the fleet would be scored on power that came too soon.
+func TestADateIsNotPutBeforeItsDipIfItsDoubtAllows(t *testing.T) {
+	dip := square{100, 4, 49.6}
+	around := surroundingsOf(dip)
+	for _, c := range []struct{ date, doubt, want float64 }{
+		{99.65, 0.45, 100},
+		{99.65, 0.1, 99.75},
+		{100.3, 0.45, 100.3}, // a slow sensor is truly late
+	} {
+		if got := place(around, dip.dated(c.date, c.doubt))[0].Crossing; got.Sub(at(c.want)).Abs() > Tick/2 {
+			t.Errorf("a date of %v s, give or take %v, became %v, want %v", c.date, c.doubt, got, at(c.want))
+		}
+	}
+}
