@@ -24,6 +24,11 @@ type Trace struct {
 	Samples []Sample `json:"samples"`
 }
 
+// A MeterReceipt answers a post of samples.
+type MeterReceipt struct {
+	ClusterTime time.Time `json:"cluster_time,omitzero" required:"false" doc:"When the post arrived, by the cluster's clock."`
+}
+
 // A Recording is a true trace, to take the place of a wrong one.
 type Recording struct {
 	Samples []Sample  `json:"samples" doc:"With none, the period is left as a hole."`

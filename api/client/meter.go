@@ -15,27 +15,32 @@ import (
 const traceReach = 35 * time.Second
 
 // PostMeter adds samples, in order of time, to the reference meter's trace.
+// A meter that posts as it reads should use a [LiveMeter].
 func (c *Client) PostMeter(ctx context.Context, samples []api.Sample) error {
-	return c.postSamples(ctx, "/v1/meter", samples, api.MaxSamples)
+	_, err := c.postSamples(ctx, "/v1/meter", samples, api.MaxSamples)
+	return err
 }
 
 // ImportMeter is PostMeter, but stops at samples that contradict the trace.
 func (c *Client) ImportMeter(ctx context.Context, samples []api.Sample) error {
-	return c.postSamples(ctx, "/v1/meter?must_agree=true", samples, api.MaxSamples)
+	_, err := c.postSamples(ctx, "/v1/meter?must_agree=true", samples, api.MaxSamples)
+	return err
 }
 
-// postSamples sends so many at a time, or fewer where the cluster finds that too much work.
-func (c *Client) postSamples(ctx context.Context, path string, samples []api.Sample, atOnce int) error {
+// postSamples sends so many at a time, or fewer where the cluster finds that too
+// much work. It returns the last receipt.
+func (c *Client) postSamples(ctx context.Context, path string, samples []api.Sample, atOnce int) (api.MeterReceipt, error) {
+	var receipt api.MeterReceipt
 	for chunk := range slices.Chunk(samples, atOnce) {
-		err := c.Call(ctx, http.MethodPost, path, api.Trace{Samples: chunk}, nil)
+		err := c.Call(ctx, http.MethodPost, path, api.Trace{Samples: chunk}, &receipt)
 		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusRequestEntityTooLarge && len(chunk) > 1 {
-			err = c.postSamples(ctx, path, chunk, (len(chunk)+1)/2)
+			receipt, err = c.postSamples(ctx, path, chunk, (len(chunk)+1)/2)
 		}
 		if err != nil {
-			return err
+			return api.MeterReceipt{}, err
 		}
 	}
-	return nil
+	return receipt, nil
 }
 
 // EventsDuring returns the events that meet a period, oldest first.

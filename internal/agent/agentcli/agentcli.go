@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -80,7 +81,7 @@ func runReferenceMeter(ctx context.Context, config agent.Config, log *slog.Logge
 	if err != nil {
 		return err
 	}
-	meter := refmeter.Meter{Read: sensor.Frequency, Post: cluster.PostMeter, State: config.State, Log: log}
+	meter := refmeter.Meter{Read: sensor.Frequency, Post: cluster.LiveMeter(time.Now).Post, State: config.State, Log: log}
 	return errors.Join(meter.Run(ctx), sensor.Close())
 }
 

@@ -44,6 +44,8 @@ type Command struct {
 	Publish []byte `json:",omitempty"`
 
 	Measure settlement.Trace `json:",omitempty"`
+	// MeterAhead is how far the clock of Measure's meter is ahead of the cluster's.
+	MeterAhead time.Duration `json:",omitempty"`
 	// MustAgree refuses a Measure that contradicts the trace.
 	MustAgree bool                 `json:",omitempty"`
 	Replace   *Replace             `json:",omitempty"`
@@ -70,7 +72,7 @@ type Command struct {
 // Needs returns the least role that may give the command. Whatever is not listed
 // here needs the authority, so a new kind of command is closed to tokens until it is.
 func (c *Command) Needs() Role {
-	allowed := Command{ID: c.ID, Time: c.Time, Clocks: c.Clocks, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure}
+	allowed := Command{ID: c.ID, Time: c.Time, Clocks: c.Clocks, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure, MeterAhead: c.MeterAhead}
 	if reflect.DeepEqual(*c, allowed) {
 		return Meter
 	}

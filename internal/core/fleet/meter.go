@@ -30,14 +30,15 @@ type Replace struct {
 }
 
 // measure is audited only when it adds an event: a live meter posts all day.
-func (b *Books) measure(samples settlement.Trace, mustAgree bool) (string, *Refusal) {
+func (b *Books) measure(c *Command) (string, *Refusal) {
+	samples := c.Measure
 	if refusal := b.roomFor(samples, 1); refusal != nil {
 		return "", refusal
 	}
 	if len(samples) > 1 && b.Meter.Work(samples) > maxReviewed {
 		return "", refuse(TooLarge, "these samples come near over %d that are kept: send each half by itself", maxReviewed)
 	}
-	if mustAgree {
+	if c.MustAgree {
 		if s, found := b.Meter.Contradiction(samples); found {
 			return "", refuse(Conflict, "%.3f Hz at %v contradicts the trace that is already there: if that is wrong, use prearm meter import --replace", s.Frequency.Hz(), s.At)
 		}
@@ -46,6 +47,9 @@ func (b *Books) measure(samples settlement.Trace, mustAgree bool) (string, *Refu
 	b.Meter.Add(samples)
 	if b.Meter.LastID == before {
 		return "", nil
+	}
+	if !c.MustAgree && c.Clocks.Meter != 0 {
+		b.Meter.NoteLive(before, c.Clocks.Meter, c.MeterAhead)
 	}
 	return "posted the trace that shows " + eventRange(before+1, b.Meter.LastID), nil
 }

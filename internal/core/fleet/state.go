@@ -118,7 +118,7 @@ func (s *State) do(c *Command) (string, *Refusal) {
 	case c.Publish != nil:
 		return s.publish(c.Publish)
 	case c.Measure != nil:
-		return s.measure(c.Measure, c.MustAgree)
+		return s.measure(c)
 	case c.Replace != nil:
 		return s.replace(c.Replace)
 	case c.Revise != nil:

@@ -35,6 +35,8 @@ type Dip struct {
 	MinDepth, MaxDepth unit.Millihertz
 	// Replaced says that the operator has put a recording in place of what the meter posted.
 	Replaced bool `json:",omitempty"`
+	// MeterAhead is how far the live meter's clock was ahead of the cluster's, up to unit.MeterTolerance.
+	MeterAhead time.Duration `json:",omitempty"`
 }
 
 // Surroundings are the events among which reports are placed.
@@ -70,6 +72,7 @@ func (m *Meter) Surroundings(s Span) Surroundings {
 	for _, e := range events[first:end] {
 		for _, dip := range dipsOf(e, m.Trace.Around(e.Shown())) {
 			dip.Replaced = anyMeets(m.Replaced, e.stay())
+			dip.MeterAhead = m.Live[e.ID]
 			around.Dips = append(around.Dips, dip)
 		}
 	}

@@ -27,6 +27,9 @@ const (
 	coarseAfter = 30 * time.Minute
 	coarseGrain = 10 * time.Second
 
+	// maxLiveDelay is how soon after its crossing an event must be posted to count as live.
+	maxLiveDelay = time.Minute
+
 	// maxDisagreement is more than two sound meters differ by, even in a fall.
 	maxDisagreement unit.Millihertz = 100
 
@@ -50,6 +53,9 @@ type Meter struct {
 	// sample still to come could make into events.
 	NearMisses []Event
 	LastID     EventID
+	// Live holds the events that the meter posted as they happened, and for each,
+	// how far its clock was then ahead of the cluster's.
+	Live map[EventID]time.Duration `json:",omitempty"`
 }
 
 // Add takes in samples, and brings the events up to date. Where there already
@@ -63,10 +69,27 @@ func (m *Meter) Add(samples Trace) {
 	}
 }
 
+// NoteLive records that the events numbered after lastID came from a meter that
+// is posting live, and whose clock shows now. Those of its backlog are left out.
+func (m *Meter) NoteLive(lastID EventID, now unit.UTC, ahead time.Duration) {
+	for _, e := range meeting(m.Events, Span{now, now}.widened(maxLiveDelay)) {
+		if e.ID <= lastID {
+			continue
+		}
+		if m.Live == nil {
+			m.Live = make(map[EventID]time.Duration)
+		}
+		m.Live[e.ID] = min(max(ahead, -unit.MeterTolerance), unit.MeterTolerance)
+	}
+}
+
 // Replace forgets the trace in a span, and takes in samples that lie within it.
 // An event that they do not show is withdrawn, and one that they do keeps its
 // id. The caller must first reopen the events that are [Meter.Near] the span.
 func (m *Meter) Replace(s Span, samples Trace) {
+	for _, e := range meeting(m.Events, s) {
+		delete(m.Live, e.ID)
+	}
 	from, to := m.Trace.within(s)
 	m.Trace = slices.Delete(m.Trace, from, to)
 	m.Known = without(m.Known, s)

@@ -232,7 +232,7 @@ func (p *Placer) byDate(r *checkin.Report, offsets []time.Duration) (options []o
 		date := r.Crossing.Add(offset)
 		when := Span{date, date}.widened(r.Dating.Doubt + dateMargin)
 		for _, dip := range p.look(when) {
-			options = append(options, option{dip.Event, when, date, dip.Replaced})
+			options = append(options, option{dip.Event, when, dip.onMetersClock(r, date), dip.Replaced})
 		}
 	}
 	return slices.Compact(options)
@@ -268,7 +268,8 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 		if crossing.From > crossing.To {
 			continue
 		}
-		best := date
+		date := dip.onMetersClock(r, date)
+		var best unit.UTC
 		switch {
 		case date == 0 || shard.Vague(r):
 			best = (crossing.From + crossing.To) / 2
@@ -291,6 +292,15 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 		options = append(options, option{crossing: Span{horizon.To, when.To}})
 	}
 	return options
+}
+
+// onMetersClock corrects a report's date for a difference between the cluster's clock and
+// the meter's that is too small for the timeline to see. A date that has been corrected already stays as it is.
+func (d Dip) onMetersClock(r *checkin.Report, date unit.UTC) unit.UTC {
+	if date == 0 || date != r.Crossing {
+		return date
+	}
+	return date.Add(d.MeterAhead)
 }
 
 // inside moves a time that lies outside a span of crossings to the nearest likely one.

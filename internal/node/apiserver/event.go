@@ -34,11 +34,13 @@ func (s *Server) eventRoutes() {
 }
 
 type meterRequest struct {
-	MustAgree bool `query:"must_agree" doc:"Refuse samples that contradict the trace, as an import should and a live meter should not. It needs the role operate."`
+	MustAgree bool  `query:"must_agree" doc:"Refuse samples that contradict the trace, as an import should and a live meter should not. It needs the role operate."`
+	AheadMS   int64 `query:"ahead_ms" doc:"How far a live meter's clock is ahead of the cluster's, by the cluster_time in earlier answers. Reports are moved by this much, up to 2 s, to be scored."`
 	Body      api.Trace
 }
 
-func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*struct{}, error) {
+func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*body[api.MeterReceipt], error) {
+	receipt := api.MeterReceipt{ClusterTime: timeOf(s.cfg.Clocks().Cluster)}
 	if len(in.Body.Samples) == 0 {
 		return nil, invalid("0 samples: send 1 to %d at a time", api.MaxSamples)
 	}
@@ -47,7 +49,12 @@ func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*struct{}, er
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.do(ctx, fleet.Command{Measure: trace, MustAgree: in.MustAgree})
+	command := fleet.Command{Measure: trace, MustAgree: in.MustAgree}
+	// A larger difference is for the timelines to correct.
+	if limit := unit.MeterTolerance.Milliseconds(); -limit <= in.AheadMS && in.AheadMS <= limit {
+		command.MeterAhead = time.Duration(in.AheadMS) * time.Millisecond
+	}
+	return reply(receipt, s.do(ctx, command))
 }
 
 func (s *Server) replaceMeter(ctx context.Context, in *body[api.Recording]) (*struct{}, error) {

@@ -28,6 +28,7 @@ const (
 type Meter struct {
 	admin    *client.Client
 	poster   *client.Client // has a token that can only post; nil until that has been made
+	live     *client.LiveMeter
 	failures int
 	hz       func(time.Time) float64
 	unsent   time.Time
@@ -93,6 +94,15 @@ func (m *Meter) faultAt(t time.Time) *meterFault {
 	return nil
 }
 
+// now reads the meter's clock.
+func (m *Meter) now() time.Time {
+	now := time.Now()
+	if fault := m.faultAt(now); fault != nil {
+		return now.Add(fault.by)
+	}
+	return now
+}
+
 // flush posts the samples up to a time, in one request for each stretch that has one fault or none.
 func (m *Meter) flush(ctx context.Context, until time.Time) error {
 	for m.unsent.Before(until) {
@@ -128,8 +138,9 @@ func (m *Meter) post(ctx context.Context, samples []api.Sample) error {
 			return err
 		}
 		m.poster = m.admin.WithToken(token.Secret)
+		m.live = m.poster.LiveMeter(m.now)
 	}
-	err := m.poster.PostMeter(ctx, samples)
+	err := m.live.Post(ctx, samples)
 	if err != nil {
 		m.failures++
 		m.poster.Prefer(m.failures) // a node that is cut off may not know the token
