@@ -127,11 +127,36 @@ func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
 	}
 }
 
-func TestRestoringIsARamp(t *testing.T) {
+func TestLoadIsRestoredInTheSlotOfThePlanThatShedIt(t *testing.T) {
+	for _, slot := range []plan.Slot{0, 60, plan.LastSlot} {
+		grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1000}, Lease: 2 * time.Minute, Sustain: time.Hour, Restore: slot}
+		r := newRig(1)
+		r.boot()
+		r.run(time.Second, plan.Nominal)
+		r.answer(checkin.Reply{Plan: grant})
+		r.run(time.Second, 49_600)
+		for r.Activated() {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		released := r.now
+		grant.Version, grant.Restore = 2, 30
+		r.answer(checkin.Reply{Plan: grant})
+		for r.Setpoint() > 0 {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		if off := r.now.Sub(released); off < slot.Start() || off > slot.End()+SamplePeriod || off > plan.RestoreWindow {
+			t.Errorf("in slot %d the load was restored %v after the release", slot, off)
+		}
+	}
+}
+
+func TestRestoringFromTheFallbackIsARamp(t *testing.T) {
 	const devices = 4000
 	var back [plan.RestoreWindow / time.Second]int
 	for seed := range uint64(devices) {
-		r := armedRig(seed, plan.Curve{Watts: 1000})
+		r := newRig(seed)
+		r.config.Fallback = plan.Curve{Watts: 1000}
+		r.boot()
 		r.run(time.Second, 49_600)
 		for r.Activated() {
 			r.run(SamplePeriod, plan.Nominal)

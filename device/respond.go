@@ -110,10 +110,11 @@ func (d *Device) start(now unit.Instant) {
 	}
 	d.responding, d.due = true, now
 	d.response = response{
-		version:  version,
-		curve:    curve,
-		ends:     now.Add(d.sustain(version)),
-		followed: d.meter.frequency,
+		version:      version,
+		curve:        curve,
+		ends:         now.Add(d.sustain(version)),
+		restoreDelay: d.restoreDelay(version),
+		followed:     d.meter.frequency,
 	}
 	d.activation.use(version, curve)
 	d.activation.baseline = d.baseline
@@ -127,6 +128,14 @@ func (d *Device) sustain(version plan.Version) time.Duration {
 		return d.plan.Sustain
 	}
 	return max(d.plan.Sustain, min(d.config.Sustain, d.config.Envelope.Hold))
+}
+
+// restoreDelay returns how long after the release a response under a version ends.
+func (d *Device) restoreDelay(version plan.Version) time.Duration {
+	if version == 0 {
+		return d.config.ID.Stagger()
+	}
+	return d.config.ID.RestoreDelay(d.plan.Restore)
 }
 
 // follow delivers what the response owes, as far as the owner's limits allow (promise 7).
@@ -147,18 +156,17 @@ func (d *Device) follow(now unit.Instant) {
 }
 
 // release ends the activation and files its report. Load that is still off
-// comes back after the device's own delay, so that the fleet's return is a ramp.
+// comes back after the response's own delay, so that the fleet's return is a ramp.
 func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
 	d.file(now)
 	d.exchange.release(now)
 	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
-	d.retry.unanswered = 0
 	d.activated, d.due = false, now
 
 	if r := &d.response; d.responding && !r.released {
 		r.released = true
-		r.ends = min(r.ends, now.Add(d.config.ID.RestoreDelay()))
+		r.ends = min(r.ends, now.Add(r.restoreDelay))
 		if d.setpoint == 0 {
 			d.handBack(now)
 		}

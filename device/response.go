@@ -26,10 +26,11 @@ const (
 type response struct {
 	version plan.Version // zero for the fallback
 	curve   plan.Curve
-	// ends is when the equipment is handed back: after the sustain time or,
-	// once released, at the moment drawn for its restoring.
-	ends     unit.Instant
-	released bool
+	// ends is when the equipment is handed back: after the sustain time, or
+	// restoreDelay after the release.
+	ends         unit.Instant
+	restoreDelay time.Duration
+	released     bool
 
 	followed unit.Millihertz // where on the line a battery stands
 	sheds    int

@@ -73,8 +73,8 @@ The dip itself gets what was armed. Then the silent homes that answered it stay 
 power, promise 5 allows a reserve of at most 105% − *S*. **That is the least hole.** *S* is at most the region's share. It grows as leases end, and falls evenly to nothing
 over the 45 s after the release. For 30% of the contract the worst dip is one just as the leases begin to end. *S* then reaches 18%, which leaves 87%.
 
-A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now the delay follows from the device's id, which costs no byte and gives a
-server no say, and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
+A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now [its plan names the delay](restoring.md),
+and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
 allowed for a sensor that is released late; the rest is the lag above, and the 0.5% that is left free. So the reserve is short of 97% by no more than *S*, which is what the test demands.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.

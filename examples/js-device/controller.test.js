@@ -10,7 +10,7 @@ const DIP = 49_500;
 const EPOCH = 1_767_225_600_000; // the cluster's time at the first boot
 const STEP = { w: 2000, level: 0 };
 
-const grant = (version, changes) => ({ grant: { version, curve: STEP, lease: 120_000, sustain: 900_000, ...changes } });
+const grant = (version, changes) => ({ grant: { version, curve: STEP, lease: 120_000, sustain: 900_000, restore: 60, ...changes } });
 
 class Bench {
   constructor(synced, bootTime = EPOCH) {
@@ -173,7 +173,7 @@ test('rule 15: the release is reported at once, re-arming takes two trips, and t
   bench.reply({ recorded: 2 });
 
   while (bench.watts > 0) bench.run(50, CALM);
-  assert.equal(bench.home.time - releasedAt, Math.ceil(Number(BigInt(`0x${ID}`) % 45_000n) / 50) * 50);
+  assert.equal(bench.home.time - releasedAt, Math.ceil((60 * 350 + Number(BigInt(`0x${ID}`) % 350n)) / 50) * 50);
   assert.equal(bench.request.holding.w, 0);
 });
 

@@ -15,6 +15,7 @@ class Plans {
   #versionAtBoot;
   // The curve and the lease's end are in memory alone, so a reboot voids them.
   #curve = NO_CURVE;
+  #restore;
   #expires = 0;
 
   constructor({ now, credential, disk }) {
@@ -35,7 +36,7 @@ class Plans {
   // terms are what a response would follow if it began now (rule 12).
   get terms() {
     if (!this.valid) return this.fallback;
-    return { version: this.version, curve: this.#curve, trigger: threshold(this.#curve), sustain: this.sustain };
+    return { version: this.version, curve: this.#curve, trigger: threshold(this.#curve), sustain: this.sustain, restore: this.#restore };
   }
 
   get fallback() {
@@ -63,9 +64,10 @@ class Plans {
   }
 
   // take needs the time at which the request was first sent. Sync the disk before naming the new version.
-  take({ version, curve, lease, sustain }, sentAt) {
+  take({ version, curve, lease, sustain, restore }, sentAt) {
     Object.assign(this.#kept, { version, lease, sustain });
     this.#curve = curve;
+    this.#restore = restore;
     this.#expires = sentAt + lease - Math.ceil(lease / 2000);
     this.takenAt = this.#now();
   }

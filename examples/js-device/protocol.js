@@ -8,8 +8,9 @@ const { Reader, curve, flags, int, join, option, uint } = require('./wire');
 // The first byte of each message.
 const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd0 };
 
-const FORMAT = 2;
+const FORMAT = 3;
 const MAX_COUNTER = 2 ** 32 - 1;
+const LAST_SLOT = 127;
 const MAX_REQUEST_BYTES = 1100;
 const MAX_DIRECTORY_BYTES = 16384;
 const RESEND_BYTES = 160;
@@ -68,6 +69,7 @@ function decodeReply(body) {
   };
   const version = read.uint();
   if (version !== 0) reply.grant = { version, curve: read.curve(), lease: read.ms(), sustain: read.ms() };
+  if (reply.grant?.curve.w > 0) reply.grant.restore = read.uint(LAST_SLOT);
 
   const options = read.options();
   if (options.has(1)) reply.renew = true;

@@ -20,7 +20,7 @@ const request = {
 
 const reply = {
   boot: 7, sequence: 300, confirm: true, recorded: 41, saved: 3, time: 1_767_225_620_150, era: 2, next: 20_000, resend: 1000,
-  grant: { version: 42, curve: { w: 1800, line: true }, lease: 120_000, sustain: 900_000 },
+  grant: { version: 42, curve: { w: 1800, line: true }, lease: 120_000, sustain: 900_000, restore: 60 },
   renew: true, gateways: [1, 2, 3, 4, 5],
 };
 

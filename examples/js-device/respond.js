@@ -7,7 +7,8 @@ const ACTIVATE_BELOW = 49_800;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const SENSOR_TIMEOUT = 1000;
-const MAX_RESTORE_DELAY = 45_000n;
+const RESTORE_WINDOW = 45_000n;
+const SLOT_LENGTH = 350;
 const MAX_POINTS = 64;
 
 // A step above level 0 comes back on after the frequency has stayed clear of it for this long:
@@ -143,14 +144,14 @@ class Responder {
   #now;
   #battery;
   #plans;
-  #restoreDelay;
+  #id;
   #response; // the one that has the battery, which may outlast its activation
 
   constructor({ now, credential, battery }, plans) {
     this.#now = now;
     this.#battery = battery;
     this.#plans = plans;
-    this.#restoreDelay = Number(BigInt(`0x${credential.id}`) % MAX_RESTORE_DELAY);
+    this.#id = BigInt(`0x${credential.id}`);
   }
 
   // state is a row of rule 14's table, or 'idle' between activations.
@@ -210,10 +211,15 @@ class Responder {
     if (this.activation && this.sensor.silent(at)) this.#end({ earlyEnd: true });
   }
 
+  #restoreDelay({ version, restore }) { // rule 15
+    if (version === 0) return Number(this.#id % RESTORE_WINDOW);
+    return restore * SLOT_LENGTH + Number(this.#id % BigInt(SLOT_LENGTH));
+  }
+
   #end({ earlyEnd }) { // rule 15
     const { activation } = this;
     if (this.state === 'running') {
-      const delay = this.#response.watts > 0 ? this.#restoreDelay : 0;
+      const delay = this.#response.watts > 0 ? this.#restoreDelay(this.#response.terms) : 0;
       this.#response.endsAt = Math.min(this.#response.endsAt, this.sensor.readAt + delay);
     }
     this.activation = undefined;

@@ -12,7 +12,7 @@ import (
 )
 
 // format opens every body, so that a later one can be told apart.
-const format = 2
+const format = 3
 
 // lineForm stands for plan.Line where a step's level would be.
 const lineForm = uint64(plan.Deepest) + 1
@@ -148,7 +148,11 @@ func AppendPlan(b []byte, p plan.Plan) []byte {
 	if b = wire.Uint(b, p.Version); p.Version == 0 {
 		return b
 	}
-	return wire.Millis(wire.Millis(AppendCurve(b, p.Curve), p.Lease), p.Sustain)
+	b = wire.Millis(wire.Millis(AppendCurve(b, p.Curve), p.Lease), p.Sustain)
+	if p.Curve.Watts == 0 {
+		return b
+	}
+	return wire.Uint(b, p.Restore)
 }
 
 // ReadPlan reads what AppendPlan wrote.
@@ -157,7 +161,11 @@ func ReadPlan(r *wire.Reader) plan.Plan {
 	if version == 0 {
 		return plan.Plan{}
 	}
-	return plan.Plan{Version: version, Curve: ReadCurve(r), Lease: r.Millis(), Sustain: r.Millis()}
+	p := plan.Plan{Version: version, Curve: ReadCurve(r), Lease: r.Millis(), Sustain: r.Millis()}
+	if p.Curve.Watts > 0 {
+		p.Restore = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
+	}
+	return p
 }
 
 // AppendCurve appends c to b. No share takes one byte.

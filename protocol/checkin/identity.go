@@ -70,9 +70,13 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
 }
 
-// RestoreDelay returns how long after a release the device keeps its load off.
-// Ids are random, so the fleet's load comes back in a ramp. The delay is fixed
-// so that a shard knows when a home that it cannot hear is back on.
-func (id DeviceID) RestoreDelay() time.Duration {
+// Stagger returns a time within plan.RestoreWindow. Ids are random, so it spreads
+// out what no shard deals out: the end of a fallback, and of the sustain time.
+func (id DeviceID) Stagger() time.Duration {
 	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
+}
+
+// RestoreDelay returns how long after a release the device keeps its load off, in a plan's slot.
+func (id DeviceID) RestoreDelay(slot plan.Slot) time.Duration {
+	return slot.Start() + time.Duration(uint64(id)%uint64(plan.SlotLength.Milliseconds()))*time.Millisecond
 }

@@ -21,6 +21,8 @@ type Plan struct {
 	Lease time.Duration
 	// Sustain is the longest that one response under this plan may run.
 	Sustain time.Duration
+	// Restore is when such a response ends after its release. A plan of no watts has none.
+	Restore Slot
 }
 
 // Shape is how a curve rises as frequency falls.

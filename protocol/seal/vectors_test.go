@@ -38,7 +38,7 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 	}
 	reply := checkin.Reply{
 		Number: request.Number, Confirm: true, Recorded: 41, Saved: 3, Time: 1_767_225_620_150, Era: 2, Next: 20_000 * ms, Resend: 1000 * ms,
-		Plan:  plan.Plan{Version: 42, Curve: plan.Curve{Watts: 1800, Shape: plan.Line}, Lease: 120_000 * ms, Sustain: 900_000 * ms},
+		Plan:  plan.Plan{Version: 42, Curve: plan.Curve{Watts: 1800, Shape: plan.Line}, Lease: 120_000 * ms, Sustain: 900_000 * ms, Restore: 60},
 		Renew: true, Gateways: checkin.Gateways{1, 2, 3, 4, 5},
 	}
 	if *update {

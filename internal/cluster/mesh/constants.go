@@ -5,7 +5,7 @@ import "time"
 // Format rises with any change to what nodes say to each other or keep on disk,
 // or to what applying an entry does. Nodes that differ in it do not connect, nor
 // open each other's data folders: from one log they would reach different states.
-const Format = 4
+const Format = 5
 
 const (
 	// PingEvery is the time between two pings of one peer.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -12,9 +13,10 @@ import (
 // the fate of the grant before it.
 type Account struct {
 	Switched bool
-	// restoreMillis is how long after a release the device restores its load.
-	restoreMillis uint16
-	Fallback      unit.Watts
+	kind     checkin.Kind
+	// restoredBy is the latest restore slot of Held, Sent and Holding.
+	restoredBy plan.Slot
+	Fallback   unit.Watts
 
 	Offer unit.Watts
 	// Held is the plan that the device last acknowledged, and Sent the newest
@@ -87,6 +89,7 @@ func (a *Account) grant(p plan.Plan, now *Clock) {
 	// The lease began with the request, and the device takes its own clock's drift off it.
 	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(p.Lease)}
 	a.expires = max(a.expires, a.Sent.ends)
+	a.allowRestore(p)
 	// Its lease starts with the request, and so after the held plan was sent.
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
 }

@@ -36,7 +36,7 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	switch {
 	case q.Left > 0 && l.counts(a, &a.Held, q.Curve):
 	case q.Left > 0 && l.Learning():
-		a.Held = Grant{Plan: plan.Plan{Version: q.Version, Curve: q.Curve}, ends: l.unknownUntil}
+		a.Held = Grant{Plan: plan.Plan{Version: q.Version, Curve: q.Curve, Restore: plan.LastSlot}, ends: l.unknownUntil}
 		neverGranted = false
 	default:
 		a.Held = Grant{Plan: a.Held.Plan}
@@ -56,6 +56,7 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	}
 	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestOf(q.Left)), a.Held.ends))
 	a.state = leased
+	l.hearRestore(a)
 	l.judgeResponse(a, replanned)
 	return neverGranted
 }

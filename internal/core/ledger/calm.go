@@ -56,8 +56,7 @@ func (l *Ledger) ended(a *Account) bool {
 	if a.stillResponding() {
 		return l.outlasted(a.expires)
 	}
-	restoreDelay := time.Duration(a.restoreMillis) * time.Millisecond
-	return l.Over(a.expires) || a.expires <= l.released && restoreDelay <= l.restored
+	return l.Over(a.expires) || a.expires <= l.released && a.restoredBy.End() <= l.restored
 }
 
 // stillResponding reports whether the device was last heard responding to a dip

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -56,16 +57,18 @@ func (l *Ledger) instants() []*unit.Instant {
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Switched, a.Frozen, a.Refuted, a.Recalled)
-	b = wire.Uint(b, a.restoreMillis)
+	b = wire.Flags(b, a.Frozen, a.Refuted, a.Recalled)
+	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
 	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Switched, &a.Frozen, &a.Refuted, &a.Recalled)
-	a.restoreMillis = uint16(r.UpTo(math.MaxUint16))
+	r.Flags(&a.Frozen, &a.Refuted, &a.Recalled)
+	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
+	a.Switched = a.kind.Switched()
+	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())

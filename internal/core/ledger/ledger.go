@@ -50,8 +50,8 @@ type times struct {
 }
 
 // Open adds an account, and returns its position.
-func (l *Ledger) Open(switched bool, fallback unit.Watts, restoreDelay time.Duration) int {
-	l.accounts = append(l.accounts, Account{Switched: switched, Fallback: fallback, restoreMillis: uint16(restoreDelay.Milliseconds())})
+func (l *Ledger) Open(kind checkin.Kind, fallback unit.Watts) int {
+	l.accounts = append(l.accounts, Account{Switched: kind.Switched(), kind: kind, Fallback: fallback})
 	l.add(&l.accounts[len(l.accounts)-1], +1)
 	return len(l.accounts) - 1
 }
@@ -151,7 +151,7 @@ func (l *Ledger) Close(i int) {
 func (l *Ledger) WriteOff(i int) {
 	a := &l.accounts[i]
 	l.add(a, -1)
-	*a = Account{Switched: a.Switched, restoreMillis: a.restoreMillis}
+	*a = Account{Switched: a.Switched, kind: a.kind}
 	l.add(a, +1)
 }
 

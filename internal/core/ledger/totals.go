@@ -29,6 +29,8 @@ type Totals struct {
 	Sure, Armed, Pending, Frozen, Holding int
 	// Present devices may hold a valid plan.
 	Present int
+
+	restores restoreTotals
 }
 
 // add counts an account in, or with a sign of -1 out again.
@@ -57,6 +59,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.Present, true)
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
+	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
 	t.Stranded += sign * max(0, a.Holding.Watts-planned.Watts)
 	t.Offered += sign * a.Offer
 	if a.Sure() {

@@ -275,7 +275,11 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	version := max(c.version, latest+1)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
-	return plan.Plan{Version: version, Curve: curve, Lease: s.assignment.Terms.Lease, Sustain: s.assignment.Terms.Sustain + id.RestoreDelay()}, recall
+	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.Terms.Lease, Sustain: s.assignment.Terms.Sustain + id.Stagger()}
+	if curve.Watts > 0 {
+		p.Restore = others.RestoreSlot(a, uint32(id))
+	}
+	return p, recall
 }
 
 // A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.
@@ -333,7 +337,7 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 	}
 	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
 		// It has just been released, and its lender may want its share as soon as its load is back on.
-		c.next = min(c.next, max(id.RestoreDelay(), recallAfter))
+		c.next = min(c.next, max(a.RestoredBy().End(), recallAfter))
 	}
 }
 

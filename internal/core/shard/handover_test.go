@@ -80,9 +80,11 @@ func TestSilentHomesLeaveTheCeilingAsTheirLoadsComeBack(t *testing.T) {
 		w.commit(r, shard.Entry{})
 		for _, h := range r.homes {
 			d, _ := r.Device(h.ID)
-			mayBeOff := calm < max(plan.ReleasedAfter, 3*time.Second+h.ID.RestoreDelay())
-			if mayBeOff && d.Ceiling < h.plan.Curve.Watts || !mayBeOff && d.Ceiling > 0 {
-				t.Fatalf("after %v of calm, a home that restores in %v is counted for %d W of %d", calm, h.ID.RestoreDelay(), d.Ceiling, h.plan.Curve.Watts)
+			mayBeOff := calm < max(plan.ReleasedAfter, 3*time.Second+h.ID.RestoreDelay(h.plan.Restore))
+			// It may have taken its last plan or kept the one before, and the ledger goes by whole slots.
+			surelyOn := calm >= max(plan.ReleasedAfter, 3*time.Second+max(d.Held.Restore, d.Sent.Restore).End())
+			if mayBeOff && d.Ceiling < h.plan.Curve.Watts || surelyOn && d.Ceiling > 0 {
+				t.Fatalf("after %v of calm, a home that restores in slot %d is counted for %d W of %d", calm, h.plan.Restore, d.Ceiling, h.plan.Curve.Watts)
 			}
 		}
 	}

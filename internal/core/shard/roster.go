@@ -48,7 +48,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 		i, known := r.positions.find(a.ID)
 		if !known {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
-			i = s.ledger.Open(a.Kind.Switched(), m.Fallback.Watts, a.ID.RestoreDelay())
+			i = s.ledger.Open(a.Kind, m.Fallback.Watts)
 			r.add(m)
 			s.contacts = append(s.contacts, contact{id: a.ID, rating: a.Rating, filing: filing{activeUntil: s.age}})
 		}

@@ -178,7 +178,7 @@ var plants = []plant{
 	},
 	{
 		"load is not restored", "storm", "owner",
-		in("device/respond.go", "min(r.ends, now.Add(d.config.ID.RestoreDelay()))", "r.ends + 0"),
+		in("device/respond.go", "min(r.ends, now.Add(r.restoreDelay))", "r.ends + 0"),
 	},
 
 	{

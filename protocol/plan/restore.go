@@ -1,0 +1,22 @@
+package plan
+
+import "time"
+
+// A Slot says when, after a release, a device restores its load. The shard deals
+// slots out so that each holds the same power, which makes the fleet's return a ramp.
+type Slot uint8
+
+const (
+	// Slots is how many there are. A power of two, and each fits one byte on the wire.
+	Slots = 128
+	// LastSlot ends 44.8 s after the release, within RestoreWindow.
+	LastSlot Slot = Slots - 1
+	// SlotLength is how long each lasts.
+	SlotLength = 350 * time.Millisecond
+)
+
+// Start returns how long after a release the slot begins.
+func (s Slot) Start() time.Duration { return time.Duration(s) * SlotLength }
+
+// End returns how long after a release all of the slot's loads have been handed back.
+func (s Slot) End() time.Duration { return s.Start() + SlotLength }
