@@ -23,7 +23,7 @@ func (d *Device) Backlog() (unsaved int, dropped uint64) { return len(d.disk.Rep
 
 // makeRoom readies the backlog for one more report.
 func (k *disk) makeRoom() {
-	if len(k.Reports) == MaxBacklog {
+	if len(k.Reports) >= MaxBacklog {
 		k.dropLeast()
 	}
 	if n := len(k.Reports); n >= detailedReports {

@@ -7,6 +7,7 @@
 //	a frequency reading      Sample
 //	news of the equipment    Observe
 //	a reply, once opened     Receive
+//	a new directory          NoteDirectory
 //	word of a stolen node    NoteTheft
 //	a write is on disk       Synced
 //

@@ -2,7 +2,6 @@ package device
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -130,32 +129,6 @@ func TestAnOldStateCannotWidenANewEnvelope(t *testing.T) {
 	d := Boot(r.config, State{Sustain: days49}, 0)
 	if _, sustain := d.Terms(); sustain != r.config.Envelope.Hold {
 		t.Errorf("the fallback may run for %v", sustain)
-	}
-}
-
-func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
-	r := armedRig(1, plan.Curve{Watts: 1000})
-	for n := range checkin.ReportNumber(maxReceipts + 1) {
-		r.swing(time.Second)
-		r.answer(checkin.Reply{Saved: n + 1})
-	}
-	r.NoteTheft(r.now, 2)
-	r.serve()
-	if r.request.Nonce == 0 || r.retry.home != 2 {
-		t.Errorf("it went to gateway %d with %+v, want a request with its nonce at the gateway that told it", r.retry.home, r.request)
-	}
-	var resent []checkin.ReportNumber
-	for range 10 {
-		r.run(2*time.Second, plan.Nominal)
-		for _, report := range r.request.Reports {
-			if !slices.Contains(resent, report.Number) {
-				resent = append(resent, report.Number)
-			}
-		}
-		r.answer(checkin.Reply{Saved: r.exchange.carried})
-	}
-	if unsaved, _ := r.Backlog(); unsaved != 0 || !slices.Equal(resent, []checkin.ReportNumber{2, 3, 4, 5, 6, 7, 8, 9}) {
-		t.Errorf("it sent %v again, and has %d unsaved", resent, unsaved)
 	}
 }
 

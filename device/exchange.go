@@ -180,13 +180,23 @@ func (d *Device) vouchForCalm(q *checkin.Request) {
 	q.HeldFor = seen.Sub(d.taken)
 }
 
+// The most bytes that each can take once encoded: a request with no report, a
+// report with no power, and one point of that power.
+const (
+	requestBytes    = 62
+	reportBytes     = 84
+	breakpointBytes = 8
+)
+
+// mostBytes bounds a report's encoded size.
+func mostBytes(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
+
 // fit returns as many of the oldest reports as are sure to fit one request.
 func fit(reports []checkin.Report) []checkin.Report {
-	// The most bytes that each can take once encoded.
-	const request, report, breakpoint = 62, 84, 8
-	room := checkin.MaxBody - request
+	room := checkin.MaxBody - requestBytes
 	for i := range reports {
-		if room -= report + breakpoint*len(reports[i].Power); room < 0 || i == checkin.MaxReports {
+		room -= mostBytes(&reports[i])
+		if room < 0 || i == checkin.MaxReports {
 			return reports[:i]
 		}
 	}

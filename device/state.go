@@ -21,6 +21,11 @@ type State struct {
 	Dropped uint64               // reports lost to a full backlog
 	Reports []checkin.Report     // not yet saved, oldest first
 
+	// Receipts are the newest reports that were said to be saved, oldest first.
+	Receipts []checkin.Report
+	// LastTheft is the newest theft for which receipts were sent again.
+	LastTheft uint64
+
 	// Passed is a time that had surely passed when the state was written. After
 	// a reboot it is all that the device knows of the time.
 	Passed checkin.Moment
@@ -35,8 +40,6 @@ type disk struct {
 	changes, handed, synced Mark
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
-	// receipts are the last reports said to be saved.
-	receipts []checkin.Report
 
 	waiting     []waitingReport
 	lastCrossed unit.Instant // of the newest report of this boot, or never
@@ -85,7 +88,7 @@ func (k *disk) forget(saved checkin.ReportNumber) bool {
 	return n > 0
 }
 
-const stateFormat = 1
+const stateFormat = 2
 
 // Append appends the encoded state to b. A checksum is the shell's business.
 func (s *State) Append(b []byte) []byte {
@@ -93,11 +96,26 @@ func (s *State) Append(b []byte) []byte {
 	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)
 	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
 	b = s.Passed.Append(b)
-	b = wire.Uint(b, len(s.Reports))
-	for i := range s.Reports {
-		b = s.Reports[i].Append(b)
+	b = appendReports(b, s.Reports)
+	b = appendReports(b, s.Receipts)
+	return wire.Uint(b, s.LastTheft)
+}
+
+func appendReports(b []byte, reports []checkin.Report) []byte {
+	b = wire.Uint(b, len(reports))
+	for i := range reports {
+		b = reports[i].Append(b)
 	}
 	return b
+}
+
+func readReports(r *wire.Reader, most uint64) (reports []checkin.Report) {
+	for range r.UpTo(most) {
+		var report checkin.Report
+		report.Read(r)
+		reports = append(reports, report)
+	}
+	return reports
 }
 
 // Decode replaces s with the state that Append wrote.
@@ -109,10 +127,8 @@ func (s *State) Decode(b []byte) error {
 	*s = State{Boot: uint32(r.UpTo(math.MaxUint32)), Version: plan.Version(r.Uint()), Sustain: r.Millis()}
 	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
 	s.Passed = checkin.ReadMoment(&r)
-	for range r.UpTo(MaxBacklog) {
-		var report checkin.Report
-		report.Read(&r)
-		s.Reports = append(s.Reports, report)
-	}
+	s.Reports = readReports(&r, MaxBacklog+maxReceipts)
+	s.Receipts = readReports(&r, maxReceipts)
+	s.LastTheft = r.Uint()
 	return r.End()
 }

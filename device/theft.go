@@ -7,25 +7,56 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A stolen node can say "saved" of a report that it throws away. So a device
-// remembers the last few that it was told were saved, and sends them again if it
-// learns of a theft. They are not written to disk, which would make every
-// renewal's write some ten times as large.
+// A stolen node can say "saved" of a report that it throws away. So a device keeps
+// the newest reports that it was told were saved, as receipts on its disk, and sends
+// them again when it learns of a theft.
 
-// maxReceipts is ten days of events.
-const maxReceipts = 8
+const (
+	// receiptBytes keeps a state with no unsaved report inside one 4,096-byte page of
+	// flash. A write costs a whole page anyway, so receipts add no wear.
+	receiptBytes = 3900
+	// maxReceipts is about seven weeks of events.
+	maxReceipts = receiptBytes / (reportBytes + breakpointBytes)
+)
 
-// keepReceipts remembers reports that the device has been told are saved.
+// keepReceipts remembers reports that the device has been told are saved. To make
+// room, the oldest receipts first keep only their mean power, and then are dropped.
 func (k *disk) keepReceipts(saved []checkin.Report) {
-	k.receipts = append(k.receipts, saved...)
-	k.receipts = slices.Delete(k.receipts, 0, max(len(k.receipts)-maxReceipts, 0))
+	k.Receipts = append(k.Receipts, saved...)
+	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
+	size := 0
+	for i := range k.Receipts {
+		size += mostBytes(&k.Receipts[i])
+	}
+	for i := 0; size > receiptBytes; i++ {
+		size -= mostBytes(&k.Receipts[i])
+		level(&k.Receipts[i])
+		size += mostBytes(&k.Receipts[i])
+	}
+}
+
+// NoteDirectory takes the LastTheft of the directory that the shell holds. Call it
+// after Boot, and whenever the directory changes. For a theft that is new to the
+// device, its receipts become unsaved reports again. The cluster counts no report
+// twice, so nothing is lost by doubting them all.
+//
+// The theft is noted in the same write as the reports, so no loss of power can part the two.
+func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
+	k := &d.disk
+	if lastTheft <= k.LastTheft {
+		return
+	}
+	k.LastTheft = lastTheft
+	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
+	k.Receipts = nil
+	k.changes++
+	d.due = now
 }
 
 // NoteTheft takes word, from the given gateway, that a node which the device
 // believed has turned out to be stolen. The device starts afresh at that gateway.
 func (d *Device) NoteTheft(now unit.Instant, gateway int) {
 	d.answered(now, gateway, firstResend) // the thief may have named a long wait
-	d.disk.refile()
 
 	x := &d.exchange
 	x.open = false
@@ -33,15 +64,4 @@ func (d *Device) NoteTheft(now unit.Instant, gateway int) {
 	x.pressing = true
 	x.next = now
 	d.due = now
-}
-
-// refile makes the reports that were said to be saved unsaved again. The cluster
-// stores none twice, so nothing is lost by doubting them all.
-func (k *disk) refile() {
-	n := min(len(k.receipts), MaxBacklog-len(k.Reports))
-	if n > 0 {
-		k.Reports = slices.Insert(k.Reports, 0, k.receipts[len(k.receipts)-n:]...)
-		k.receipts = nil
-		k.changes++
-	}
 }

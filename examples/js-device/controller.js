@@ -40,6 +40,7 @@ class Controller {
     this.#responder.onEnd = (crossedAt, account) => this.#onRelease(crossedAt, account);
     this.#link = link;
     link.onReply = (reply, request, sentAt) => this.#onReply(reply, request, sentAt);
+    link.onDirectory = (directory) => this.#reports.noteDirectory(directory);
     link.onTheft = () => this.#onTheft();
 
     this.#countBoot((this.#disk.state.boot ?? 0) + 1);
@@ -127,7 +128,6 @@ class Controller {
   }
 
   #onTheft() {
-    this.#reports.distrustSaved();
     this.#sendNonce = true;
     this.#ask({ news: true });
   }

@@ -255,6 +255,8 @@ test('a report beyond the quota waits for next, and a theft makes saved ones uns
   bench.run(50, CALM);
   bench.reply({ saved: 1 });
   assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.unsaved, []);
+  assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.receipts.map((report) => report.number), [1]);
+  bench.link.onDirectory({ lastTheft: 7 });
   bench.link.onTheft();
   assert.deepEqual([bench.request.reports, bench.request.nonce], [refused.reports, refused.reports[0].nonce]);
 });

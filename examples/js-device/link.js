@@ -10,6 +10,7 @@ const LAST_ATTEMPT = 255;
 class Link {
   // The owner sets these two.
   onReply; // (reply, request, sentAt)
+  onDirectory = () => {}; // (directory), just before it is synced
   onTheft; // () must ask again
 
   gateways;
@@ -147,6 +148,7 @@ class Link {
     const stolen = old !== undefined && directory.lastTheft > old.serial;
     this.#trust.directory = directory;
     if (stolen) delete this.#trust.key;
+    this.onDirectory(directory);
     this.#disk.sync();
     this.#log(`directory ${directory.serial} lists ${directory.nodes.length} nodes${stolen ? ', after a theft' : ''}`);
 

@@ -5,7 +5,7 @@ const DRIFT = 1 / 2000;
 const FIX_REACH = 2_000_000; // a fix dates only what is this near to it
 const VAGUE_DOUBT = 500;
 const VAGUE_REPLIES = 3; // how many more replies to wait for, if the first is vague
-const REMEMBERED = 8; // saved reports, in case it was a thief that said so
+const REMEMBERED = 42; // saved reports, in case it was a thief that said so
 const MAX_GAP = 2 ** 32;
 
 // A fix is { at, time, doubt, era }. dateBy gives the same for another moment, as far as the fix can tell.
@@ -28,18 +28,17 @@ function combine(a, b) {
 class Reports {
   #now;
   #nonce;
-  #kept; // { number, unsaved, checkpoint, passed }, on disk
+  #kept; // { number, unsaved, receipts, lastTheft, checkpoint, passed }, on disk
   #passedAtBoot;
   #fix;
   #replies = 0;
   #held = new Map(); // from a report that awaits a better date to its crossedAt, if that was in this boot
   #previous; // { report, crossedAt } of this boot's last
-  #saved = [];
 
   constructor({ now, disk }, nonce) {
     this.#now = now;
     this.#nonce = nonce;
-    disk.state.reports ??= { number: 0, unsaved: [] };
+    disk.state.reports ??= { number: 0, unsaved: [], receipts: [], lastTheft: 0 };
     this.#kept = disk.state.reports;
     this.#passedAtBoot = this.#kept.passed;
     disk.beforeSync = () => { this.#kept.passed = this.#surelyPassed(now()); };
@@ -125,12 +124,15 @@ class Reports {
   // markSaved takes those of a request's reports that the reply's `saved` covers.
   markSaved(reports) {
     this.#kept.unsaved = this.unsaved.filter((report) => !reports.includes(report));
-    this.#saved = [...this.#saved, ...reports].slice(-REMEMBERED);
+    this.#kept.receipts = [...this.#kept.receipts, ...reports].slice(-REMEMBERED);
   }
 
-  distrustSaved() {
-    this.unsaved.unshift(...this.#saved);
-    this.#saved = [];
+  // noteDirectory counts the saved reports as unsaved again, once for each theft.
+  noteDirectory({ lastTheft }) {
+    if (lastTheft <= this.#kept.lastTheft) return;
+    this.#kept.lastTheft = lastTheft;
+    this.unsaved.unshift(...this.#kept.receipts);
+    this.#kept.receipts = [];
   }
 }
 

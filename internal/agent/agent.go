@@ -118,6 +118,7 @@ func newAgent(w world, s setup) *agent {
 		ID: s.credential.ID, Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
 		Envelope: s.credential.Envelope.Plan(), Gateways: min(len(s.credential.Gateways), len(checkin.Gateways{})), Seed: s.seed,
 	}, s.state, w.clock.Now())
+	a.device.NoteDirectory(w.clock.Now(), s.kept.LastTheft())
 	return a
 }
 
@@ -247,11 +248,11 @@ func (a *agent) updateEquipment(now unit.Instant) {
 }
 
 func (a *agent) receive(now unit.Instant, d delivery) {
+	a.device.NoteDirectory(now, d.lastTheft)
 	if d.theft {
 		a.device.NoteTheft(now, d.gateway)
-		return
 	}
-	if a.device.Receive(now, d.gateway, &d.Reply) {
+	if d.replied && a.device.Receive(now, d.gateway, &d.Reply) {
 		a.courier.answered(d)
 		a.heard = a.clock.Wall()
 	}

@@ -30,12 +30,15 @@ const helloTimeout = 5 * time.Second
 // until that returns true or ctx ends. A failure is a lost packet.
 type carrier func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
 
-// A delivery is a reply that has been opened, or else word that a node was stolen.
+// A delivery is what a message from a node means for the device.
 type delivery struct {
 	checkin.Reply
 	gateway int
 	https   bool
-	theft   bool
+	// replied says that Reply is the open request's, and theft that a node which the device believed was stolen.
+	replied, theft bool
+	// lastTheft is that of the directory that the device now holds.
+	lastTheft uint64
 }
 
 // A courier sends the device's one open request. Each send has a goroutine,
@@ -120,9 +123,11 @@ func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
 	if result.Changed {
 		replace(c.unsaved, struct{}{})
 	}
+	d.lastTheft = c.client.Kept().LastTheft()
 	c.mu.Unlock()
+	d.replied = result.Replied
 	d.theft = result.Theft
-	if result.Replied || result.Theft {
+	if result.Replied || result.Changed {
 		c.deliver(ctx, d)
 	}
 	return result.Replied || result.Changed || result.Send != nil

@@ -40,6 +40,14 @@ type Kept struct {
 	Key       TrafficKey           // zero until the first welcome
 }
 
+// LastTheft returns that of the directory, or zero if there is none yet.
+func (k Kept) LastTheft() uint64 {
+	if k.Directory == nil {
+		return 0
+	}
+	return k.Directory.LastTheft
+}
+
 // A Client seals one device's requests and opens what comes back, making a
 // handshake whenever a gateway asks for one. It has no timer: a lost hello is made
 // good by the request's next resend. It is not safe for concurrent use.

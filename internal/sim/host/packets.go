@@ -140,9 +140,12 @@ func (l *lane) deliver(f flight) {
 	}
 	if result.Changed {
 		l.noteKey(s)
+		s.device.NoteDirectory(s.clock(l.now), s.client.Kept().LastTheft())
 	}
 	if result.Theft {
 		s.device.NoteTheft(s.clock(l.now), int(f.gateway))
+	}
+	if result.Changed {
 		l.serve(s)
 	}
 	if !result.Replied {

@@ -90,6 +90,7 @@ func (l *lane) switchOn(s *site) {
 	config := s.config
 	config.Seed += uint64(s.lives)
 	s.device, s.checkpoints = *device.Boot(config, state, s.clock(l.now)), device.Checkpoints{}
+	s.device.NoteDirectory(s.clock(l.now), s.client.Kept().LastTheft())
 	l.record.On(l.now, s.index)
 	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
 	l.advance(s)

@@ -1,0 +1,97 @@
+package device
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// swallow has the device go through some dips, and be told of each that its report is saved.
+func (r *rig) swallow(dips int) {
+	for range dips {
+		r.swing(time.Second)
+		r.answer(checkin.Reply{Saved: r.exchange.carried})
+	}
+}
+
+// saveAll says "saved" to every request for a while, and returns the reports that came.
+func (r *rig) saveAll() (numbers []checkin.ReportNumber) {
+	for range 20 {
+		r.run(2*time.Second, plan.Nominal)
+		for _, report := range r.request.Reports {
+			if !slices.Contains(numbers, report.Number) {
+				numbers = append(numbers, report.Number)
+			}
+		}
+		r.answer(checkin.Reply{Saved: r.exchange.carried})
+	}
+	return numbers
+}
+
+func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
+	const theft = 7
+	for name, hearOfTheft := range map[string]func(*rig){
+		"with no reboot": func(r *rig) { r.NoteDirectory(r.now, theft) },
+		"after a reboot": func(r *rig) {
+			r.boot()
+			r.NoteDirectory(r.now, theft)
+		},
+		"and the power fails once that is on disk": func(r *rig) {
+			r.NoteDirectory(r.now, theft)
+			r.serve()
+			r.boot()
+			r.NoteDirectory(r.now, theft)
+		},
+		"and the power fails before that is on disk": func(r *rig) {
+			r.NoteDirectory(r.now, theft)
+			r.boot()
+			r.NoteDirectory(r.now, theft)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := armedRig(1, plan.Curve{Watts: 1000})
+			r.swallow(maxReceipts + 1)
+			hearOfTheft(r)
+			r.request = checkin.Request{}
+			resent := r.saveAll()
+			if len(resent) != maxReceipts || resent[0] != 2 || !slices.IsSorted(resent) || len(r.stored().Reports) > 0 {
+				t.Errorf("it sent %v again, and has %d unsaved", resent, len(r.stored().Reports))
+			}
+			r.boot()
+			r.NoteDirectory(r.now, theft)
+			if again := r.saveAll(); len(again) > 0 {
+				t.Errorf("for the same theft it sent %v once more", again)
+			}
+		})
+	}
+}
+
+func TestAfterATheftADeviceStartsAfreshAtTheGatewayThatToldIt(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.NoteTheft(r.now, 2)
+	r.serve()
+	if r.request.Nonce == 0 || r.retry.home != 2 {
+		t.Errorf("it went to gateway %d with %+v", r.retry.home, r.request)
+	}
+}
+
+func TestReceiptsFitOnePageOfFlashAndKeepTheirEnergy(t *testing.T) {
+	const pageLessHeader = 4096 - 16
+	largest := checkin.Report{Nonce: 1, Number: 1 << 52, Crossing: 1 << 42, Duration: time.Hour, Energy: 1 << 30}
+	for i := range checkin.MaxBreakpoints {
+		point := checkin.Breakpoint{After: time.Duration(i) * 50 * time.Second, Watts: checkin.MaxWatts - unit.Watts(i)}
+		largest.Power = append(largest.Power, point)
+	}
+	k := disk{State: State{Boot: 1 << 31, Version: checkin.MaxVersion, Filed: 1 << 52, LastTheft: 1 << 52}}
+	for n := range 2 * maxReceipts {
+		k.keepReceipts([]checkin.Report{largest})
+		size := len(k.Append(nil))
+		if size > pageLessHeader || len(k.Receipts) != min(n+1, maxReceipts) || k.Receipts[0].Energy != largest.Energy {
+			t.Fatalf("after %d reports the state has %d receipts in %d bytes; the oldest is %+v", n+1, len(k.Receipts), size, k.Receipts[0])
+		}
+	}
+}
