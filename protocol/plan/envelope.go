@@ -35,6 +35,11 @@ func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
 	return p.Curve.Watts <= rating && p.Lease <= e.Lease && p.Sustain <= e.Hold
 }
 
+// ReturnTimeout is the longest that a stolen node can keep a home from the true cluster.
+// The home leaves any node after twice its silence, may just have been told to stay
+// away for one more, and then needs the life of one request to be heard.
+func (e *Envelope) ReturnTimeout() time.Duration { return 3*e.Silence + RequestLife }
+
 // HighestVersion returns the highest version that a device may take, given the
 // one that it booted with and how long it has run.
 func (e *Envelope) HighestVersion(atBoot Version, uptime time.Duration) Version {

@@ -98,6 +98,7 @@ func (c *Config) Assignment(id shard.ID) shard.Assignment {
 	return shard.Assignment{
 		Revision: c.Rollout.Revision, Epoch: c.Epoch, Terms: c.Rollout.Ordered.Terms,
 		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
+		LastTheft: c.Keys.LastTheft, ReturnTimeout: c.Envelope.ReturnTimeout(),
 		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
 	}
 }

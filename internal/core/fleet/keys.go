@@ -33,6 +33,8 @@ type Keys struct {
 	// Authority signs the Directory, of which homes believe nothing else.
 	Authority checkin.PublicKey
 	Directory []byte
+	// LastTheft is the Directory's.
+	LastTheft uint64 `json:",omitempty"`
 
 	// Secrets are those that are good now, oldest first. Nodes destroy any other.
 	Secrets []SecretName
@@ -128,7 +130,8 @@ func (s *State) rotate(r Rotate) (string, *Refusal) {
 }
 
 // publish takes a newer directory. It also asks for a new secret, which brings
-// every home to a handshake, and so to the directory.
+// every home to a handshake, and so to the directory. If the directory tells of a
+// theft, the same step destroys the old secrets and tells the shards.
 func (s *State) publish(signed []byte) (string, *Refusal) {
 	next, err := directory.Open(s.Config.Keys.Authority, signed)
 	if err != nil {
@@ -147,5 +150,12 @@ func (s *State) publish(signed []byte) (string, *Refusal) {
 	for i, n := range next.Nodes {
 		gateways[i] = fmt.Sprintf("node %d at %s", n.ID, n.UDP)
 	}
-	return fmt.Sprintf("published directory %d: %s", next.Serial, strings.Join(gateways, ", ")), nil
+	action := fmt.Sprintf("published directory %d: %s", next.Serial, strings.Join(gateways, ", "))
+	if next.LastTheft > keys.LastTheft {
+		keys.LastTheft = next.LastTheft
+		keys.Secrets = nil
+		s.Config.Rollout.Revision++
+		action += "; a node was stolen, so every secret is destroyed"
+	}
+	return action, nil
 }

@@ -69,3 +69,14 @@ func TestAContractOutsideTheEnvelopeIsRefused(t *testing.T) {
 	long.Lease = 6 * time.Minute
 	g.refuses(Command{Amend: &contract.Schedule{Standing: long}}, "outside their envelope")
 }
+
+func TestWordOfATheftDestroysTheSecretsAndReachesTheShards(t *testing.T) {
+	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	g.Config.Keys.Secrets = []SecretName{{Epoch: 1}}
+	before := g.Config.Assignment(1)
+	g.must(Command{Publish: directory.Directory{Serial: 2, LastTheft: 2, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed})
+	if after := g.Config.Assignment(1); len(g.Config.Keys.Secrets) > 0 || !after.Supersedes(before) || after.LastTheft != 2 {
+		t.Errorf("the keys are %+v, and a shard is told %+v", g.Config.Keys, after)
+	}
+}

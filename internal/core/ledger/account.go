@@ -16,7 +16,9 @@ type Account struct {
 	kind     checkin.Kind
 	// restoredBy is the latest restore slot of Held, Sent and Holding.
 	restoredBy plan.Slot
-	Fallback   unit.Watts
+	// doubt is the most watts that a stolen node may have left in force: see theft.go.
+	doubt    int32
+	Fallback unit.Watts
 
 	Offer unit.Watts
 	// Held is the plan that the device last acknowledged, and Sent the newest

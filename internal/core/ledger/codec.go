@@ -52,13 +52,14 @@ func (l *Ledger) Len() int { return len(l.accounts) }
 func (l *Ledger) instants() []*unit.Instant {
 	return []*unit.Instant{
 		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
-		&l.dueFast, &l.dueSlow,
+		&l.dueFast, &l.dueSlow, &l.doubts.trustFrom, &l.doubts.until,
 	}
 }
 
 func (a *Account) append(b []byte) []byte {
 	b = wire.Flags(b, a.Frozen, a.Refuted, a.Recalled)
 	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
+	b = wire.Uint(b, a.doubt)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
 	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
@@ -69,6 +70,7 @@ func (a *Account) read(r *wire.Reader) {
 	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
+	a.doubt = int32(r.UpTo(uint64(checkin.MaxWatts)))
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())

@@ -40,6 +40,7 @@ type Ledger struct {
 	restored time.Duration
 	// calmSince is when the calm that ran until released began.
 	calmSince unit.Instant
+	doubts    doubts
 	// Nothing expires before these, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
 }
@@ -109,11 +110,20 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 	a := &l.accounts[i]
 	l.add(a, -1)
 	neverGranted = l.hear(a, q)
+	doubtBefore := a.doubt
+	if doubtBefore > 0 {
+		a.lowerDoubt(q)
+		neverGranted = false // the thief may have granted it
+	}
 	if decide != nil {
-		var p plan.Plan
-		if p, a.Recalled = decide(a, &l.Totals); p.Version != 0 {
+		p, recall := decide(a, &l.Totals)
+		a.Recalled = recall
+		if p.Version != 0 {
 			a.grant(p, &l.Now)
 		}
+	}
+	if l.Now.Slow < l.doubts.trustFrom {
+		a.doubt = doubtBefore // the request may be the thief's
 	}
 	l.expire(a, l.Now.Fast)
 	l.add(a, +1)
@@ -127,6 +137,9 @@ func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, siz
 	counted := a.Ceiling()
 	widened := most(counted, form.WithWatts(1))
 	room := t.Ceiling.room(widened, product, size)
+	if t.Doubted > 0 {
+		room = t.roomBesideDoubts(a, room)
+	}
 	switch {
 	case widened == counted:
 		return max(room, counted.Watts)
@@ -196,6 +209,9 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	if a.Sure() && a.sureUntil <= horizon {
 		return true
 	}
+	if l.doubtExpired(a) {
+		return true
+	}
 	return a.state == leased && a.expires < l.Now.Slow || a.state == silent && l.ended(a)
 }
 
@@ -212,6 +228,9 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.state == silent && l.ended(a) {
 		l.retire(a)
 	}
+	if l.doubtExpired(a) {
+		a.doubt = 0
+	}
 	l.schedule(a)
 }
 
@@ -221,5 +240,8 @@ func (l *Ledger) schedule(a *Account) {
 	}
 	if a.state != absent {
 		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepEvery)))
+	}
+	if a.doubt > 0 {
+		l.dueSlow = min(l.dueSlow, max(l.doubts.until, l.Now.Slow.Add(sweepEvery)))
 	}
 }

@@ -25,6 +25,8 @@ type Totals struct {
 	Fading unit.Watts
 	// Stranded is what the running responses of present devices add to their plans. No cut frees it.
 	Stranded unit.Watts
+	// Doubted is what may be in force beyond the ceiling, after a node was stolen.
+	Doubted unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
 	// Present devices may hold a valid plan.
@@ -44,6 +46,7 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	t.Floor.add(floor, sign)
 	ceiling := a.Ceiling()
 	t.Ceiling.add(ceiling, sign)
+	t.Doubted += sign * max(0, unit.Watts(a.doubt)-ceiling.Watts)
 	count(&t.Sure, a.Sure())
 	count(&t.Armed, floor.Watts > 0)
 	if !a.Sure() {

@@ -29,7 +29,9 @@ type contact struct {
 	id     checkin.DeviceID // as in the roster, which is not in the cache
 	number checkin.Number
 	// version is the highest that it has been sent or has named, as far as countLimit allows.
-	version   plan.Version
+	version plan.Version
+	// granted is the last version that it was sent, however high.
+	granted   plan.Version
 	heard     unit.UTC
 	next      time.Duration
 	rating    unit.Watts    // zero once revoked
@@ -160,19 +162,13 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if c.suspended {
 		q.Offer = 0
 	}
-	// A stolen node may have taken the device's version beyond countLimit, where
-	// c.version does not follow. Its grants must still rise if one goes unacknowledged.
-	latest := q.Version
-	if q.Version == a.Held.Version {
-		latest = max(latest, min(a.Sent.Version, checkin.MaxVersion-1))
-	}
 	// After a release, a reboot, a lapse or a recall it may have come with a crowd.
 	crowded := len(q.Reports) > 0 || q.Left == 0 || a.Recalled
 	draw := newDraw(from.id, c.number)
 	var decide ledger.Decider
 	if !q.AckOnly {
 		decide = func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
-			p, recall := s.grant(from.id, c, a, others, b, latest)
+			p, recall := s.grant(from.id, c, a, others, b)
 			if crowded {
 				p.Lease -= draw.leaseCut(s.assignment.Terms.CheckIn)
 			}
@@ -257,7 +253,7 @@ func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 	}
 }
 
-func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget, latest plan.Version) (plan.Plan, bool) {
+func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
 	if s.request.Version == checkin.MaxVersion {
 		return plan.Plan{}, false // it could not acknowledge another
 	}
@@ -270,9 +266,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	if s.request.Frozen && !s.request.Answered() && s.request.Left == 0 && curve.Watts == 0 && a.Fallback > 0 {
 		return plan.Plan{}, recall // in mid-event its fallback is worth more than no share
 	}
-	c.version++ // promise 3
-	// A device whose own version is beyond countLimit is still granted the next.
-	version := max(c.version, latest+1)
+	version := c.nextVersion(s.request.Version)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
 	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.Terms.Lease, Sustain: s.assignment.Terms.Sustain + id.Stagger()}
@@ -280,6 +274,24 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		p.Restore = others.RestoreSlot(a, uint32(id))
 	}
 	return p, recall
+}
+
+// maxVersionLead is how far the last grant may be ahead of the version that a device
+// names, and still be counted on from: eight months of renewals. One that is further
+// ahead answered a forged request, and the device's envelope might refuse its successor.
+const maxVersionLead = 1 << 20
+
+// nextVersion returns the version of a new grant, above all earlier ones (promise 3).
+// A stolen node may have raised the device's version beyond countLimit, where
+// c.version does not follow. The count then goes on from the device's own.
+func (c *contact) nextVersion(named plan.Version) plan.Version {
+	c.version++
+	last := named
+	if c.granted > named && c.granted-named <= maxVersionLead {
+		last = min(c.granted, checkin.MaxVersion-1)
+	}
+	c.granted = max(c.version, last+1)
+	return c.granted
 }
 
 // A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.

@@ -162,6 +162,7 @@ func appendAssignment(b []byte, o Assignment) []byte {
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
 	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold)
+	b = wire.Millis(wire.Uint(b, o.LastTheft), o.ReturnTimeout)
 	t := o.Terms
 	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
 	return wire.Millis(wire.Millis(wire.Millis(b, t.Lease), t.CheckIn), t.Sustain)
@@ -175,6 +176,8 @@ func readAssignment(r *wire.Reader) (o Assignment) {
 	o.Cover = int(r.UpTo(contract.MaxCover))
 	o.Loss = r.Uint()
 	r.Flags(&o.Hold)
+	o.LastTheft = r.Uint()
+	o.ReturnTimeout = r.Millis()
 	t := &o.Terms
 	t.Product, t.Fallback = contract.Product(r.UpTo(uint64(contract.Droop))), int(r.UpTo(100))
 	t.Lease, t.CheckIn, t.Sustain = r.Millis(), r.Millis(), r.Millis()

@@ -317,7 +317,8 @@ func (s *Shard) appetite() unit.Watts {
 
 // needs is the least budget under whose ceiling the plans fit.
 func (s *Shard) needs() unit.Watts {
-	return (s.ledger.Ceiling.Needs(s.assignment.Terms.Product)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
+	inForce := s.ledger.Ceiling.Needs(s.assignment.Terms.Product) + s.ledger.Doubted
+	return (inForce*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
 }
 
 func (s *Shard) shrunk() bool {

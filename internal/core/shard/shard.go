@@ -10,6 +10,7 @@ import (
 	"prearm/internal/core/planner"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // ErrDeposed is the outcome of an entry that was stamped in one term and
@@ -135,6 +136,9 @@ func (s *Shard) applyAssignment(o Assignment) {
 	s.ledger.Allow(o.Terms)
 	if o.Epoch != s.assignment.Epoch && (s.assignment.Revision != 0 || s.loss != 0) {
 		s.forget(max(s.assignment.Terms.Lease, o.Terms.Lease))
+	}
+	if o.LastTheft > s.assignment.LastTheft {
+		s.ledger.NoteTheft(o.ReturnTimeout, func(position int) unit.Watts { return s.contacts[position].rating })
 	}
 	s.assignment = o
 }

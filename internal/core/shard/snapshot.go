@@ -82,6 +82,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
 	b = wire.Flags(b, c.confirm, c.suspended)
+	b = wire.Uint(b, c.granted)
 	b = wire.Int(wire.Int(b, c.voter.objected), c.voter.vouched)
 	f := c.filing
 	b = wire.List(b, f.earlier, appendRun)
@@ -95,6 +96,7 @@ func readContact(r *wire.Reader) contact {
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 	}
 	r.Flags(&c.confirm, &c.suspended)
+	c.granted = plan.Version(r.Uint())
 	c.voter = voter{objected: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
 	c.filing = filing{
 		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),

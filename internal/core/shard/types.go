@@ -38,8 +38,12 @@ type Assignment struct {
 	// Hold says that some shard has yet to do so, and that none may raise a share.
 	Hold bool
 	// Loss is the number of the shard's newest loss for which an epoch has begun.
-	Loss  uint64
-	Terms contract.Terms
+	Loss uint64
+	// LastTheft rises when a stolen node is shut out. Every home that can reach
+	// the cluster then does so within ReturnTimeout.
+	LastTheft     uint64
+	ReturnTimeout time.Duration
+	Terms         contract.Terms
 	// Share is the shard's standing part of its region's share.
 	Share unit.Watts
 	// Cover is the percentage of that which it may take on for others.

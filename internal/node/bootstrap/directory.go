@@ -60,6 +60,7 @@ func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 		nodes = append(nodes, a.listing(n))
 	}
 	keys.Directory = a.sign(successor(before, nodes))
+	keys.LastTheft = before.LastTheft
 	return keys, nil
 }
 
@@ -100,9 +101,6 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Joi
 		next.LastTheft = next.Serial
 	}
 	err = c.Publish(ctx, a.sign(next))
-	if err == nil && newcomer.Stolen {
-		_, err = c.RotateKeys(ctx, api.Rotation{Discard: true})
-	}
 	if err == nil {
 		err = a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
 	}

@@ -75,7 +75,7 @@ var plants = []plant{
 
 	{
 		"versions start again when a device reboots", "bad-network", "version",
-		in("internal/core/shard/checkin.go", "version := max(c.version, latest+1)", "version := plan.Version(uint32(c.number))"),
+		in("internal/core/shard/checkin.go", "version := c.nextVersion(s.request.Version)", "version := plan.Version(uint32(c.number))"),
 	},
 	{
 		"a repeated request is granted again", "bad-network", "version",
@@ -199,7 +199,7 @@ var plants = []plant{
 	}},
 	{
 		"an old disk is granted the version after its own", "old-cards", "version",
-		in("internal/core/shard/checkin.go", "version := max(c.version, latest+1)", "version := s.request.Version + 1"),
+		in("internal/core/shard/checkin.go", "version := c.nextVersion(s.request.Version)", "version := s.request.Version + 1"),
 	},
 	{
 		"a replaced recording is only erased", "wrong-meter", "settlement",
