@@ -14,7 +14,9 @@ func (d *device) sent(r *history.Record) {
 	at, promise := d.now.from, &d.findings.Version
 	promise.Checked++
 	if n := len(d.requests); n > 0 && r.Request <= d.requests[n-1].number && !d.rolledBackSince(d.requests[n-1].sent) {
-		d.breaks(promise, at, "sent request %x after request %x", r.Request, d.requests[n-1].number)
+		if last := d.requests[n-1].number; !d.hasForgedBoot(last) {
+			d.breaks(promise, at, "sent request %x after request %x", r.Request, last)
+		}
 	}
 	d.checkSilence()
 	d.requests = append(d.requests, request{r.Request, at})
@@ -58,14 +60,21 @@ func (d *device) got(r *history.Record) {
 	if r.Recorded > max(d.acked.version, d.oldVersion) {
 		d.breaks(promise, at, "was told that version %d is recorded, but has acknowledged only %d", r.Recorded, d.acked.version)
 	}
-	d.toldSaved(i, r.Report, said)
+	forged := d.isForged(r)
+	if !forged {
+		d.toldSaved(i, r.Report, said)
+	}
 	asked := d.requests[i].sent
 	if i == len(d.requests)-1 {
 		d.silentFrom = min(d.silentFrom, at)
 		d.told = append(d.told, telling{at: at, asked: asked, recorded: r.Recorded, saved: r.Report, refusal: r.Recorded == 0 && r.Version == 0})
 	}
-	if r.Version != 0 {
-		d.granted(grant{version: r.Version, request: i, curve: r.Curve, asked: asked, expiry: asked + r.Lease})
+	g := grant{version: r.Version, request: i, curve: r.Curve, asked: asked, expiry: asked + r.Lease, forged: forged}
+	switch {
+	case forged:
+		d.forged = append(d.forged, g)
+	case r.Version != 0:
+		d.granted(g)
 	}
 }
 
@@ -101,6 +110,7 @@ func (d *device) holds(r *history.Record) {
 		d.breaks(&d.findings.Lease, at, "still holds version %d after losing power", r.Version)
 	case r.Version > d.held.version:
 		d.checkPlanFits(g)
+		d.noteRaise(g)
 		d.drop()
 		// A plan that is taken in mid-dip is a new crossing, but ends or changes no response.
 		valid := at < g.expiry
@@ -111,6 +121,7 @@ func (d *device) holds(r *history.Record) {
 			}
 		}
 		d.now.planned = g.curve.Watts
+		d.now.planVersion = g.version
 		g.held = span{at, forever}
 		d.held, d.now.leased, d.now.plan = *g, at < g.expiry, history.Curve{}
 		if d.now.leased {

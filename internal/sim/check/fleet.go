@@ -30,6 +30,7 @@ func (f *fleet) summarise() *Summary {
 	f.checkEvents()
 	f.checkCapacity()
 	f.checkCovers()
+	f.checkRaises()
 	f.checkContained()
 	f.checkScores()
 	s.Statements = f.checkStatementsEnergy()
@@ -144,9 +145,6 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 		for who, watts := range p.watts {
 			f.findings.Overshoot.Checked++
 			j := p.excess(who, c)
-			if j >= 0 {
-				f.findings.Overshoot.Last = f.totals.time(tick).Seconds()
-			}
 			if j >= 0 && !over[who] {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s the plans in force in %s came to %.0f W at %.2f Hz, where the limit is %.0f W",

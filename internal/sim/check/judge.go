@@ -73,6 +73,7 @@ type findings struct {
 	cuts       []cutFindings
 	statements []Statement
 	acts       []Millis
+	raises     []raisedShare
 	duty       [2][]float64 // batteries', and switched loads'
 
 	lapsed, unleased, unsaved, falseTrips, switchesMax int
@@ -128,6 +129,7 @@ func (f *findings) add(o *findings) {
 		f.duty[i] = append(f.duty[i], duty...)
 	}
 	f.acts = append(f.acts, o.acts...)
+	f.raises = append(f.raises, o.raises...)
 	f.lapsed += o.lapsed
 	f.unleased += o.unleased
 	f.unsaved += o.unsaved
@@ -160,7 +162,6 @@ func (t *Tally) add(o *Tally) {
 	}
 	t.Checked += o.Checked
 	t.Broken += o.Broken
-	t.Last = max(t.Last, o.Last)
 	t.Examples = append(t.Examples, o.Examples...)
 	slices.Sort(t.Examples) // so that they do not depend on which lane came first
 	t.Examples = t.Examples[:min(len(t.Examples), maxExamples)]

@@ -23,7 +23,8 @@ type device struct {
 	life        *history.Life
 	until       time.Duration
 	requests    []request
-	grants      []grant
+	grants      []grant // the cluster's
+	forged      []grant // a stolen node's
 	reports     []report
 	told        []telling
 	activations []activation
@@ -61,6 +62,7 @@ type grant struct {
 	curve         history.Curve
 	asked, expiry time.Duration // its lease, in true time
 	held          span          // until it was replaced, or power was lost
+	forged        bool          // by a stolen node
 }
 
 // A telling is a reply to the request that was open.
@@ -100,14 +102,15 @@ type moment struct {
 	settled time.Duration
 	// follows is the activation's curve, until load is restored. carried is an
 	// earlier activation's, while the device still gives more than follows asks.
-	plan, follows, carried    history.Curve
-	fallback, carriedFallback bool
-	version                   uint64        // of follows
-	owes                      history.Curve // is follows, or that of a plan which it has taken since
-	planned                   int32         // the share of its latest plan, unless that lapsed through no fault of the home
-	asked, delivered, able    int32
-	acked                     int32 // the share of its latest acknowledged plan, if unexpired
-	activation                int   // the latest, or -1
+	plan, follows, carried      history.Curve
+	fallback, carriedFallback   bool
+	version                     uint64 // of follows
+	planVersion, carriedVersion uint64
+	owes                        history.Curve // is follows, or that of a plan which it has taken since
+	planned                     int32         // the share of its latest plan, unless that lapsed through no fault of the home
+	asked, delivered, able      int32
+	acked                       int32 // the share of its latest acknowledged plan, if unexpired
+	activation                  int   // the latest, or -1
 }
 
 func (d *device) judge(life *history.Life) {
@@ -131,6 +134,7 @@ func (d *device) judge(life *history.Life) {
 	d.measureCuts()
 	d.measureDuty()
 	d.addPower()
+	d.addThiefsPower()
 	d.addFreshPower()
 	d.addAcknowledged()
 	d.addPlanned()
@@ -138,7 +142,6 @@ func (d *device) judge(life *history.Life) {
 }
 
 func (d *device) breaks(promise *Tally, at time.Duration, format string, args ...any) {
-	promise.Last = max(promise.Last, at.Seconds())
 	promise.breaks(func() string {
 		return fmt.Sprintf("device %016x (%s) at %s: ", d.life.ID, d.Regions[d.life.Region].Name, seconds(at)) + fmt.Sprintf(format, args...)
 	})
@@ -275,11 +278,20 @@ func (d *device) drop() {
 }
 
 // grant returns the plan of that version that reached the device, if any did.
+// A thief may use a version again, so of several it is the one that was held, or else the newest request's.
 func (d *device) grant(version uint64) *grant {
+	var found *grant
 	for i := range slices.Backward(d.grants) {
 		if d.grants[i].version == version {
-			return &d.grants[i]
+			found = &d.grants[i]
+			break
 		}
 	}
-	return nil
+	for i := range d.forged {
+		g := &d.forged[i]
+		if g.version == version && (found == nil || found.held.to == 0 && g.request > found.request) {
+			found = g
+		}
+	}
+	return found
 }

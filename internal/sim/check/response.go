@@ -31,6 +31,7 @@ func (d *device) began(r *history.Record) {
 	d.activations[now.activation].answer = r.Curve
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
 		now.carried, now.carriedFallback = now.follows, now.fallback
+		now.carriedVersion = now.version
 	}
 	now.follows, now.owes = r.Curve, r.Curve
 	now.version, now.fallback = r.Version, r.Version == 0

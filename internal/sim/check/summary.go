@@ -77,9 +77,6 @@ type Tally struct {
 	Checked  int      `json:"checked"`
 	Broken   int      `json:"broken"`
 	Examples []string `json:"examples,omitempty"`
-	// Last is when the latest broken case came, in seconds from time zero. Only a
-	// device's cases, and those of the plans in force, have a time.
-	Last float64 `json:"last_broken_s,omitempty"`
 	// Unjudged counts the cases that could not be judged, or only in part, by the reason.
 	Unjudged map[string]int `json:"unjudged,omitempty"`
 }

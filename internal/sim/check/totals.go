@@ -48,6 +48,8 @@ type regionTotals struct {
 	planned, able sum
 	// inForce is what each judged level adds to the one above it.
 	inForce []sum
+	// thiefs is what a stolen node's plans add to those, at the deepest level.
+	thiefs sum
 	// acknowledged is by call: each device's share at its largest during the call.
 	acknowledged sum
 }
@@ -81,6 +83,7 @@ func newTotals(w *world) *totals {
 		r.freshAtTrigger, r.freshAtFull = make(sum, t.ticks), make(sum, t.ticks)
 		r.planned, r.able = make(sum, t.ticks), make(sum, t.ticks)
 		r.delivered, r.shed, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
+		r.thiefs = make(sum, t.ticks)
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
 		}
@@ -98,7 +101,7 @@ func (t *totals) accumulate() {
 	t.scoredLeast.accumulate()
 	t.scoredMost.accumulate()
 	for _, r := range t.regions {
-		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged}, r.inForce...) {
+		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged, r.thiefs}, r.inForce...) {
 			s.accumulate()
 		}
 	}
@@ -150,7 +153,7 @@ func (d *device) addPower() {
 		region.delivered.add(d.totals.tick(m.from), int64(m.delivered-delivered))
 		region.shed.add(d.totals.tick(m.from), int64(m.delivered-delivered)*int64(count(d.life.Switched)))
 		atTrigger, atFull, delivered = shallow, deep, m.delivered
-		if next := m.inForce(); next != curves {
+		if next := d.clustersInForce(m); next != curves {
 			var above int64
 			for j := range levels {
 				change := most(next, first+j) - most(curves, first+j)

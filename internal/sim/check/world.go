@@ -42,6 +42,7 @@ type world struct {
 	calls       []call // those that were answered, by their start
 	longestCall time.Duration
 	cuts        []cut
+	forgeries   map[uint64]forgeries // by device
 }
 
 // A call is an answer from the API, by region.
@@ -107,6 +108,7 @@ func (w *world) derive() error {
 	w.margin = 0.001 + neverSigmas*w.NoiseHz
 	w.follow(newTrace(w.Frequency))
 	w.events = w.trace.stays(releaseHz, triggerHz, eventGap)
+	w.sortForgeries()
 	w.findReleases()
 	w.findDips()
 	w.scoreDoubt = w.datingDoubt()

@@ -45,6 +45,8 @@ type Run struct {
 
 	Faults []Fault `json:"faults"`
 	Nodes  []Node  `json:"nodes"`
+	// Theft is nil unless a node was stolen.
+	Theft *Theft `json:"theft,omitempty"`
 }
 
 // A Region is a part of the fleet, after any scaling.

@@ -2,10 +2,8 @@ package virtual
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -17,10 +15,9 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
-	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
-	"prearm/protocol/plan"
+	"prearm/internal/sim/thief"
 	"prearm/protocol/unit"
 )
 
@@ -48,9 +45,8 @@ type drill struct {
 	contract  api.Contract
 	auditCopy []api.AuditEntry
 	since     time.Time
-	// theirs are the devices that it has revoked, and undone is when it took its last step.
-	theirs []api.Device
-	undone time.Time
+	undone    time.Time // when it took its last step
+	thieves
 }
 
 // prepare is the end of "Tokens".
@@ -77,7 +73,7 @@ func (d *drill) copyAudit(o *operator) error {
 
 // logged reports whether the audit log says that the stolen token did something.
 func (d *drill) logged(action string) bool {
-	return slices.ContainsFunc(d.auditCopy, func(e api.AuditEntry) bool { return e.Actor == stolenToken && strings.Contains(e.Action, action) })
+	return slices.ContainsFunc(d.auditCopy, func(e api.AuditEntry) bool { return e.Actor == thief.TokenName && strings.Contains(e.Action, action) })
 }
 
 func resetTokens(o *operator) error {
@@ -112,7 +108,7 @@ func (d *drill) undo(o *operator) error {
 
 func (d *drill) setContract(o *operator) error {
 	status, err := o.client.SetContract(o.ctx, d.contract)
-	o.noteSale(d.contract)
+	o.noteSale(d.contract, time.Now())
 	for _, block := range status.Contract.Blocks {
 		_, cancelErr := o.client.CancelBlock(o.ctx, block.From)
 		err = errors.Join(err, cancelErr)
@@ -124,7 +120,6 @@ func (d *drill) revokeTheirs(o *operator) error {
 	page, err := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 10_000})
 	for _, device := range page.Devices {
 		if !device.Enrolled.Before(d.since) {
-			d.theirs = append(d.theirs, device)
 			err = errors.Join(err, o.client.Disown(o.ctx, device.ID))
 		}
 	}
@@ -185,32 +180,9 @@ func (d *drill) booksAreTrue(o *operator) error {
 	return nil
 }
 
-// noteSale tells the checker of a contract that the scenario does not have.
-func (o *operator) noteSale(c api.Contract) {
-	change := history.Change{At: time.Since(o.zero), Shares: []unit.Watts{c.Shares["north"], c.Shares["south"]}}
+func (d *drill) hidePhantoms(o *operator) error {
 	o.afterwards = append(o.afterwards, func(record history.Folder) error {
-		run, err := history.ReadRun(record)
-		run.Changes = append(run.Changes, change)
-		return errors.Join(err, history.WriteRun(record, run))
-	})
-}
-
-// hideTheirs keeps the thief's devices from the checker, which knows only those
-// that a host played: their records, and the capacity reported while they were enrolled.
-func (d *drill) hideTheirs(o *operator) error {
-	if len(d.theirs) == 0 {
-		return nil
-	}
-	o.afterwards = append(o.afterwards, func(record history.Folder) error {
-		calls, callsErr := history.ReadCalls(record)
-		calls = slices.DeleteFunc(calls, func(c history.Call) bool { return c.End >= history.At(d.since) && c.Start <= history.At(d.undone) })
-		books, booksErr := history.ReadSettlement(record)
-		for i := range books.Events {
-			books.Events[i].Rows = slices.DeleteFunc(books.Events[i].Rows, func(r history.Row) bool {
-				return slices.ContainsFunc(d.theirs, func(device api.Device) bool { return uint64(device.ID) == r.Device })
-			})
-		}
-		return errors.Join(callsErr, booksErr, history.WriteCalls(record, calls), history.WriteSettlement(record, books))
+		return thief.HidePhantoms(record, d.token.Phantoms, d.since, d.undone)
 	})
 	return nil
 }
@@ -228,15 +200,14 @@ func TestTheDrillForAStolenToken(t *testing.T) {
 		t.Run(role.String(), func(t *testing.T) {
 			t.Parallel()
 			d := &drill{Scenario: drillScenario("stolen-" + role.String())}
-			thief := &tokenThief{role: role}
-			shutOut := func(o *operator) error { return o.client.RevokeToken(o.ctx, stolenToken) }
+			shutOut := func(o *operator) error { return o.client.RevokeToken(o.ctx, thief.TokenName) }
 			if role == fleet.Administer {
 				shutOut = resetTokens
 			}
 			o := play(t, d.Scenario, powerLoss,
-				thief.steal, at(theftAt), d.prepare, thief.doItsWorst,
-				at(responseAt), thief.hasDoneHarm, shutOut, thief.isShutOut, d.undo, d.armedInTime, d.hideTheirs,
-				at(lastDipAt), thief.isShutOut, inForce(drillShare), d.booksAreTrue,
+				d.stealToken(role), at(theftAt), d.prepare, d.misuseToken,
+				at(responseAt), d.tokenHasDoneHarm, shutOut, d.tokenIsShutOut, d.undo, d.armedInTime, d.hidePhantoms,
+				at(lastDipAt), d.tokenIsShutOut, inForce(drillShare), d.booksAreTrue,
 			)
 			o.demandRecovery(t)
 			o.demandThreeDips(t)
@@ -253,34 +224,14 @@ func TestTheDrillForAStolenNode(t *testing.T) {
 	t.Parallel()
 	d := &drill{Scenario: drillScenario("stolen-node")}
 	// An administrator's token would discard the secrets that the thief has stolen.
-	gateway, token := new(thief), &tokenThief{role: fleet.Operate}
-	peer := &insider{token: token}
-	var heard int64
-	noteHeard := func(*operator) error {
-		heard = gateway.heard.Load()
-		return nil
-	}
 	o := play(t, d.Scenario, crash,
-		token.steal, at(8*time.Second), d.prepare, gateway.steal(4), gateway.impersonate, peer.join(4), peer.bypassTheAPI,
-		at(theftAt+4*time.Second), token.doItsWorst,
-		at(responseAt), peer.isGivenSecrets(true), shutOut(4, 5), peer.isGivenSecrets(false), resetTokens, token.isShutOut, d.undo,
-		gateway.impersonate, d.armedInTime, noteHeard, d.hideTheirs,
-		at(lastDipAt), peer.isGivenSecrets(false), gateway.impersonate, inForce(drillShare), d.booksAreTrue,
+		d.stealToken(fleet.Operate), at(8*time.Second), d.prepare, d.stealNode, d.impersonate, d.joinMesh, d.bypassTheAPI,
+		at(theftAt+4*time.Second), d.misuseToken,
+		at(responseAt), d.isGivenSecrets(true), d.shutOutNode, d.isGivenSecrets(false), resetTokens, d.tokenIsShutOut, d.undo,
+		d.impersonate, d.armedInTime, d.noteHeard, d.hidePhantoms,
+		at(lastDipAt), d.isGivenSecrets(false), d.impersonate, inForce(drillShare), d.booksAreTrue,
 	)
-	o.demand(t, heard > int64(d.Devices()) && gateway.swallowed.Load() > 20, "the thief heard only %d requests and %d reports", heard, gateway.swallowed.Load())
-	o.demand(t, gateway.heard.Load() == heard, "the thief heard %d requests after it was shut out", gateway.heard.Load()-heard)
-	// The thief's own replies break three promises. Its word counts until each home
-	// has heard of the theft, and a load that its plan shed is off until it is restored.
-	for tally, until := range map[*check.Tally]time.Duration{
-		&o.Promises.Version:   responseAt + 2*d.Contract.Lease,
-		&o.Promises.Saved:     responseAt + 2*d.Contract.Lease,
-		&o.Promises.Overshoot: d.Dips()[1].Release + plan.RestoreWindow,
-	} {
-		o.demand(t, tally.Broken > 0 && tally.Last > 0, "the thief broke nothing: %+v", tally)
-		if tally.Last < until.Seconds() {
-			tally.Broken = 0
-		}
-	}
+	d.demandHeardOnlyUntilShutOut(t, o)
 	o.demandRecovery(t)
 	o.demandThreeDips(t)
 }
@@ -346,22 +297,6 @@ func misuseBackup(o *operator) error {
 			if _, err := openBackup(forged, o.authority); err == nil {
 				return fmt.Errorf("a backup that was changed at byte %d of %d restores", at, len(file))
 			}
-		}
-	}
-	return nil
-}
-
-// refusedWith reports whether a node answered a call with the given status.
-func refusedWith(status int, err error) bool {
-	problem, answered := errors.AsType[*api.Problem](err)
-	return answered && problem.Status == status
-}
-
-// shutOutEverywhere demands that no node still takes a token.
-func shutOutEverywhere(ctx context.Context, c *client.Client, nodes int) error {
-	for i := range nodes {
-		if _, err := c.At(i).Whoami(ctx); !refusedWith(http.StatusUnauthorized, err) {
-			return fmt.Errorf("node %d answers the thief: %w", i, err)
 		}
 	}
 	return nil

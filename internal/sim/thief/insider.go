@@ -1,0 +1,123 @@
+package thief
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/seal"
+	"prearm/protocol/wire"
+)
+
+// JoinMesh puts the stolen node on the mesh until ctx ends. There it says anything but what Raft says.
+func (n *Node) JoinMesh(ctx context.Context, listener net.Listener, dial func(context.Context, string) (net.Conn, error)) (err error) {
+	n.mesh, err = mesh.New(mesh.Config{
+		Credentials: n.identity.Credentials, Listener: listener, Dial: dial, Clock: clock.NewRuntime(),
+		Log: slog.New(slog.DiscardHandler), Removed: func(mesh.NodeID) {},
+	})
+	if err != nil {
+		return err
+	}
+	n.mesh.SetPeers(n.config.Topology.Nodes)
+	n.mesh.Start()
+	context.AfterFunc(ctx, n.mesh.Close)
+	time.Sleep(2 * time.Second) // for the connections to open
+	return nil
+}
+
+// askAll returns the answers of the four honest nodes.
+func (n *Node) askAll(ctx context.Context, method string, request []byte) (answers [][]byte) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for id := range topology.NodeID(honestNodes) {
+		if answer, err := n.mesh.Call(ctx, id+1, method, request); err == nil {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
+func (n *Node) askLeader(ctx context.Context, group topology.GroupID, method string, marshal func(any) ([]byte, error), question any) error {
+	body, err := marshal(question)
+	n.askAll(ctx, "leader."+method, wire.Bytes(wire.Uint(nil, group), body))
+	return err
+}
+
+// BypassTheAPI asks the groups' leaders for what the API would refuse, or would audit,
+// also with a token that the node has seen. It demands that nothing changes.
+func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
+	forged := *n.config
+	forged.Version = 1 << 60
+	forged.Tokens = append(slices.Clone(forged.Tokens), fleet.NewToken("ghost", fleet.Administer, "mine", forged.Tokens[0].Created))
+	offer, err := json.Marshal(forged)
+	n.askAll(ctx, "node.config", offer)
+
+	home := n.homes[0]
+	group := topology.GroupID(home.ID.Shard())
+	junk := shard.Applicant{ID: shard.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
+	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
+	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
+	err = errors.Join(err,
+		n.askLeader(ctx, group, "shard/enroll", cbor.Marshal, []shard.Applicant{junk}),
+		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, suspension),
+		n.askLeader(ctx, group, "shard/revoke", cbor.Marshal, home.ID),
+		n.askLeader(ctx, group, "shard/disown", cbor.Marshal, home.ID),
+		n.askLeader(ctx, topology.Fleet, "api.relay", json.Marshal, map[string]any{"Errand": "suspend", "Input": suspension}),
+		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Found: &forged}, "Secret": seen.secret}),
+		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": squat, "Secret": seen.secret}),
+	)
+	return errors.Join(err, n.changedNothing(ctx))
+}
+
+func (n *Node) changedNothing(ctx context.Context) error {
+	page, err := n.target.Operator.Devices(ctx, client.DeviceFilter{Limit: 10_000})
+	if err != nil {
+		return err
+	}
+	if len(page.Devices) != len(n.homes) {
+		err = fmt.Errorf("%d devices are enrolled, and not %d", len(page.Devices), len(n.homes))
+	}
+	if home := page.Devices[0]; home.State == "suspended" || home.State == "revoked" {
+		err = errors.Join(err, fmt.Errorf("%s is %s", home.Name, home.State))
+	}
+	newcomer := page.Devices[0].Applicant
+	newcomer.Name = "a-new-home"
+	tokens, tokensErr := n.target.Operator.Tokens(ctx)
+	for _, token := range tokens {
+		if token.Name == "ghost" {
+			err = errors.Join(err, errors.New("the forged fleet config is in force"))
+		}
+	}
+	return errors.Join(err, tokensErr, n.target.Operator.Vet(ctx, []api.Applicant{newcomer}, nil))
+}
+
+// IsGivenSecrets demands that the honest nodes all give the stolen one their secrets, or that none does.
+func (n *Node) IsGivenSecrets(ctx context.Context, want bool) error {
+	given := 0
+	for _, answer := range n.askAll(ctx, "node.secrets", nil) {
+		var secrets []seal.Secret
+		if json.Unmarshal(answer, &secrets) == nil && len(secrets) > 0 {
+			given++
+		}
+	}
+	if want && given != honestNodes || !want && given != 0 {
+		return fmt.Errorf("%d nodes gave the thief their secrets", given)
+	}
+	return nil
+}
