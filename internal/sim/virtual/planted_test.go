@@ -1,251 +1,230 @@
 package virtual
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"prearm/internal/sys/depth"
+	"prearm/internal/sys/mutant"
 )
 
-// A plant is a bug put into the real code, or a safeguard taken out of it. The
-// compiler is given the change as an overlay, so no switch for it is shipped.
+// A plant is a bug put into the real code, or a safeguard taken out of it.
 type plant struct {
 	name     string
 	incident string // that shows it
 	breaks   string // the promise
-	edits    []edit
+	edits    []mutant.Edit
 }
 
-type edit struct{ file, old, new string }
-
-func in(file, old, new string) []edit { return []edit{{file, old, new}} }
+func in(declaration, old, new string) []mutant.Edit {
+	return []mutant.Edit{{In: declaration, Old: old, New: new}}
+}
 
 var plants = []plant{
 	{
 		"the device waits for a deeper dip", "storm", "act",
-		in("device/respond.go", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250"),
+		in("device:Device.start", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250"),
 	},
 	{
 		"a response stops when its lease does", "long-cut", "act",
-		in("device/respond.go", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
+		in("device:Device.start", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
 	},
 	{
 		"the release has no dwell", "storm", "act",
-		in("device/respond.go", "d.meter.highFor(now) >= plan.ReleaseDwell", "d.meter.highFor(now) > 0"),
+		in("device:Device.act", "d.meter.highFor(now) >= plan.ReleaseDwell", "d.meter.highFor(now) > 0"),
 	},
 	{
 		"the lease is not checked at the crossing", "long-cut", "lease",
-		in("device/respond.go", "if d.leased(now) {", "if d.plan.Version != 0 {"),
+		in("device:Device.terms", "if d.leased(now) {", "if d.plan.Version != 0 {"),
 	},
 	{
 		"the lease counts from the reply", "last-second", "lease",
-		in("device/exchange.go", "refused := a.Plan.Version != 0", "x.opened = now; refused := a.Plan.Version != 0"),
+		in("device:Device.Receive", "refused := a.Plan.Version != 0", "x.opened = now; refused := a.Plan.Version != 0"),
 	},
 
 	{
 		"the floor counts grants that are not acknowledged", "bad-network", "capacity",
-		in("internal/core/ledger/account.go", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
+		in("internal/core/ledger:Account.Floor", "least(a.Held.Curve, a.Sent.Curve)", "a.Sent.Curve"),
 	},
 	{
 		"the floor counts from when an acknowledgement arrives", "slow-word", "capacity",
-		in("internal/core/ledger/belief.go", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
+		in("internal/core/ledger:Ledger.hear", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
 	},
 	{
 		"a failover takes no time", "lost-majority", "capacity",
-		in("internal/core/ledger/clock.go", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
+		in("internal/core/ledger:Clock.advance", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
 	},
 	{
 		"a restart of every node takes no time", "blackout", "capacity",
-		in("internal/core/ledger/clock.go", "c.Fast = c.Fast.Add(unknown)", ""),
+		in("internal/core/ledger:Clock.advance", "c.Fast = c.Fast.Add(unknown)", ""),
 	},
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
-		in("internal/node/shardserver/proposer.go", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
+		in("internal/node/shardserver:proposer.do", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
 			_ = s.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
 			return nil
 		}`),
 	},
 	{
 		"the API reports a floor that it could not read", "lost-majority", "capacity",
-		in("internal/node/apiserver/capacity.go", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
+		in("internal/node/apiserver:Server.read", "r.Summary, r.known = s.cfg.Shards.LastKnown(id)", "r.Summary, r.heard = s.cfg.Shards.LastKnown(id)"),
 	},
 
 	{
 		"versions start again when a device reboots", "bad-network", "version",
-		in("internal/core/shard/checkin.go", "version := c.nextVersion(s.request.Version)", "version := plan.Version(uint32(c.number))"),
+		in("internal/core/shard:Shard.grant", "version := c.nextVersion(s.request.Version)", "version := plan.Version(uint32(c.number))"),
 	},
 	{
 		"a repeated request is granted again", "bad-network", "version",
-		in("internal/core/shard/checkin.go", "if q.Number == c.number && c.heard != 0 {", "if false {"),
+		in("internal/core/shard:Shard.checkIn", "if q.Number == c.number && c.heard != 0 {", "if false {"),
 	},
 	{
 		"the device does not write its version down", "bad-network", "version",
-		in("device/exchange.go", "d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain", "d.disk.Sustain = grant.Sustain"),
+		in("device:Device.take", "d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain", "d.disk.Sustain = grant.Sustain"),
 	},
 
 	{
 		"the log is not synced", "blackout", "saved",
-		in("internal/cluster/multiraft/files.go", "{ return f.SyncData() }", // but for the entry that init writes
+		in("internal/cluster/multiraft:segmentFile.Sync", "{ return f.SyncData() }", // but for the entry that init writes
 			"{ if i, _ := f.Stat(); i.Size() > 400 { return nil }; return f.SyncData() }"),
 	},
 	{
 		"the archive is not synced before the log is cut", "storm", "saved",
-		in("internal/cluster/multiraft/snapshot.go", "s.shelf.Sync(at.index)", "error(nil)"),
+		in("internal/cluster/multiraft:store.saveSnapshot", "s.shelf.Sync(at.index)", "error(nil)"),
 	},
 	{
 		"reports are not archived", "storm", "saved",
-		in("internal/node/shardserver/machine.go", "Block: r.Saved.Data, ", ""),
+		in("internal/node/shardserver:machine.Apply", "Block: r.Saved.Data, ", ""),
 	},
-	{"a report that is sent twice is settled twice", "bad-network", "settlement", []edit{
-		{"internal/core/shard/reports.go", "case f.newest.holds(id):", "case false:"},
-		{"internal/core/settlement/place.go", "return a.Report.ID() == b.Report.ID()", "return false"},
+	{"a report that is sent twice is settled twice", "bad-network", "settlement", []mutant.Edit{
+		{In: "internal/core/shard:filing.holds", Old: "case f.newest.holds(id):", New: "case false:"},
+		{In: "internal/core/settlement:withoutCopies", Old: "return a.Report.ID() == b.Report.ID()", New: "return false"},
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",
-		in("internal/core/settlement/record.go", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
+		in("internal/core/settlement:Fold", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
 	},
 
 	{
 		"shares are raised without room", "still-off", "overshoot",
-		in("internal/core/planner/planner.go", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
+		in("internal/core/planner:decision.room", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
 	},
 	{
 		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
-		in("internal/core/ledger/account.go", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+		in("internal/core/ledger:Account.Ceiling", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("internal/core/ledger/ledger.go", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
+		in("internal/core/ledger:Ledger.expire", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
-		in("internal/core/shard/loans.go", "min(unlent, free)", "max(unlent, free)"),
+		in("internal/core/shard:Shard.lendUnfillable", "min(unlent, free)", "max(unlent, free)"),
 	},
 	{
 		"one region grows before another has shrunk", "moving-share", "overshoot",
-		in("internal/core/fleet/rollout.go", "r.Ordered.Within(due)", "due"),
+		in("internal/core/fleet:Rollout.begin", "r.Ordered.Within(due)", "due"),
 	},
 
 	{
 		"there is no census", "amnesia", "saved",
-		in("internal/cluster/multiraft/replica.go", "f := g.census()", "f := new(floors)"),
+		in("internal/cluster/multiraft:Replica.run", "f := g.census()", "f := new(floors)"),
 	},
 	{
 		"the census does not wait for a missing disk", "amnesia", "saved",
-		in("internal/cluster/multiraft/census.go", "case len(silent) > 0:", "case len(silent) > 1:"),
+		in("internal/cluster/multiraft:roll.cold", "case len(silent) > 0:", "case len(silent) > 1:"),
 	},
 	{
 		"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
-		in("device/respond.go", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
+		in("device:Device.start", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
 	},
-	{"a snapshot comes without its history", "three-wipes", "saved", []edit{
-		{"internal/cluster/multiraft/transport.go", "t.sendHistory(ctx, seat, at.index)", "error(nil)"},
-		{"internal/cluster/multiraft/serve.go", "held < at.index", "false"},
+	{"a snapshot comes without its history", "three-wipes", "saved", []mutant.Edit{
+		{In: "internal/cluster/multiraft:transport.InstallSnapshot", Old: "t.sendHistory(ctx, seat, at.index)", New: "error(nil)"},
+		{In: "internal/cluster/multiraft:Replica.serveInstall", Old: "held < at.index", New: "false"},
 	}},
 
 	{
 		"a lease is stretched by 300 ms", "last-second", "lease",
-		in("device/exchange.go", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
+		in("device:Device.take", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
 	},
 	{
 		"a follower answers before it has synced", "slow-saves", "saved",
-		in("internal/cluster/multiraft/ahead.go", "return s.eagerLog.StoreLogs(entries)",
+		in("internal/cluster/multiraft:leaderLog.StoreLogs", "return s.eagerLog.StoreLogs(entries)",
 			"for !s.runAhead(entries) { _ = s.flush() }; s.g.work.Go(func() { _ = s.flush() }); return nil"),
 	},
 	{
 		"reports claim a twentieth more than was delivered", "storm", "energy",
-		in("device/report.go", "math.Round(a.energy)", "math.Round(a.energy * 1.05)"),
+		in("device:activation.report", "math.Round(a.energy)", "math.Round(a.energy * 1.05)"),
 	},
 	{
 		"the last commands on the line are not counted", "slow-fall", "energy",
-		in("device/resume.go", "case obeyed >= 0:", "case obeyed >= 0 && !r.handedBack():"),
+		in("device:resumption.drawChanged", "case obeyed >= 0:", "case obeyed >= 0 && !r.handedBack():"),
 	},
 	{
 		"a report's length is not used to place it", "undated", "settlement",
-		in("internal/core/settlement/place.go", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
+		in("internal/core/settlement:Dip.crossingOf", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
 	},
-	{"a device takes any lease that it is given", "storm", "envelope", []edit{
-		{"internal/core/shard/checkin.go", "Lease: s.assignment.Terms.Lease,", "Lease: 24 * time.Hour,"},
-		{"device/envelope.go", "e.Allows(grant, d.config.Rating) && ", ""},
+	{"a device takes any lease that it is given", "storm", "envelope", []mutant.Edit{
+		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.Terms.Lease,", New: "Lease: 24 * time.Hour,"},
+		{In: "device:Device.allows", Old: "e.Allows(grant, d.config.Rating) && ", New: ""},
 	}},
 
 	{
 		"the owner's limits are ignored", "owners", "owner",
-		in("device/respond.go", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
+		in("device:Device.follow", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
 	},
 	{
 		"load is not restored", "storm", "owner",
-		in("device/respond.go", "min(r.ends, now.Add(r.restoreDelay))", "r.ends + 0"),
+		in("device:Device.release", "min(r.ends, now.Add(r.restoreDelay))", "r.ends + 0"),
 	},
 
 	{
 		"a record is not held to its rating", "liars", "contained",
-		in("internal/core/settlement/limit.go", "min(max(report.Energy, 0), left)", "report.Energy + 0*left"),
+		in("internal/core/settlement:Revision.Limit", "min(max(report.Energy, 0), left)", "report.Energy + 0*left"),
 	},
 	{
 		"there is no quota", "greedy", "contained",
-		in("internal/core/shard/reports.go", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
+		in("internal/core/shard:Shard.fileReport", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
-		in("device/respond.go", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
+		in("device:Device.start", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
 	},
-	{"reports are told apart by their numbers alone", "old-cards", "settlement", []edit{
-		{"internal/core/shard/reports.go", "r.nonce == id.Nonce && r.first", "r.first"},
-		{"internal/core/shard/checkin.go", "reply.LastReport = c.filing.count", "reply.LastReport = 0"},
+	{"reports are told apart by their numbers alone", "old-cards", "settlement", []mutant.Edit{
+		{In: "internal/core/shard:run.holds", Old: "r.nonce == id.Nonce && r.first", New: "r.first"},
+		{In: "internal/core/shard:Shard.reply", Old: "reply.LastReport = c.filing.count", New: "reply.LastReport = 0"},
 	}},
 	{
 		"an old disk is granted the version after its own", "old-cards", "version",
-		in("internal/core/shard/checkin.go", "version := c.nextVersion(s.request.Version)", "version := s.request.Version + 1"),
+		in("internal/core/shard:Shard.grant", "version := c.nextVersion(s.request.Version)", "version := s.request.Version + 1"),
 	},
 	{
 		"a replaced recording is only erased", "wrong-meter", "settlement",
-		in("internal/core/settlement/meter.go", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
+		in("internal/core/settlement:Meter.Replace", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
 	},
 	{
 		"an import forgets the events after it", "meddler", "settlement",
-		in("internal/core/settlement/meter.go", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
+		in("internal/core/settlement:Meter.review", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
 	},
 }
 
 // TestPlantedBugs always checks that each plant still fits the code. Running
-// them means a build each, so that is for PREARM_LONG.
+// them takes a build each, so the quick run leaves that out.
 func TestPlantedBugs(t *testing.T) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := p.overlay(t)
-			if os.Getenv("PREARM_LONG") == "" {
+			overlay := mutant.Plant(t, p.edits...)
+			if !depth.Long() {
 				return
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", "^TestIncidents$/^"+p.incident+"$").CombinedOutput()
-			example := regexp.MustCompile(`(?m)^\s+` + p.breaks + `: .*`).Find(out)
-			if example == nil {
+			out, _ := overlay.RunTests(t, "^TestIncidents$/^"+p.incident+"$")
+			example := regexp.MustCompile(`(?m)^\s+` + p.breaks + `: .*`).FindString(out)
+			if example == "" {
 				t.Fatalf("%s does not break %q:\n%s", p.incident, p.breaks, out)
 			}
-			t.Log(strings.TrimSpace(string(example)))
+			t.Log(strings.TrimSpace(example))
 		})
 	}
-}
-
-func (p plant) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range p.edits {
-		path, err := filepath.Abs(filepath.Join("../../..", e.file))
-		must(t, err)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		if n := strings.Count(string(source), e.old); n != 1 {
-			t.Fatalf("%s has %q %d times: plant this bug in the code as it now is", e.file, e.old, n)
-		}
-		replace[path] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		must(t, os.WriteFile(replace[path], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
-	}
-	text, err := json.Marshal(map[string]any{"Replace": replace})
-	path := filepath.Join(dir, "overlay.json")
-	must(t, err, os.WriteFile(path, text, 0o600))
-	return path
 }
