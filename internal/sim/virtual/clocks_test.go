@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -66,6 +67,7 @@ func expectOneActivationEach(events int) chore {
 }
 
 func TestReportsArePlacedWhateverTheClocksDo(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	const day = 24 * time.Hour
 	restartAll := []chore{on(kill, everyMachine...), on(start, everyMachine...)}
 	for name, c := range map[string]struct {

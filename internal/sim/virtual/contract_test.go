@@ -10,6 +10,7 @@ import (
 	"prearm/api"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -55,6 +56,7 @@ func refused(reason string, spoil func(*api.Contract)) chore {
 
 // The south's homes can give about 0.43 MW, and the north may cover 0.19 MW.
 func TestARegionThatHasSoldTooMuch(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s := parsed(t, `{name: oversold, duration: 65s, contract: {lease: 12s},
   regions: [{name: north, devices: 1000, mw: 0.75}, {name: south, devices: 300, mw: 0.55}],

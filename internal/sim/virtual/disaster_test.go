@@ -2,7 +2,6 @@ package virtual
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -54,6 +54,7 @@ func pass(d time.Duration) chore {
 // Nodes 0 to 4 hold the fleet group. The two that are left never saw the last
 // two contracts, which the shard's nodes still hold.
 func TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s := parsed(t, `{name: lost-fleet config, duration: 85s, cluster: {nodes: 10}, contract: {lease: 12s},
   regions: [{name: north, devices: 300, mw: 0.18}]}`)
@@ -68,13 +69,11 @@ func TestAfterTheFleetGroupLosesEntriesTheConfirmedContractIsInForce(t *testing.
 // Nodes 5 to 9 hold the north's shard, and 10 to 14 the south's. Two nodes are down
 // while the south lends to the north, and then the other three disks are lost.
 func TestAfterAShardLosesEntriesNoLoanIsSpentTwice(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	for name, first := range map[string]int{"the borrower": 5, "the lender": 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if first == 5 && os.Getenv("PREARM_LONG") == "" {
-				t.Skip("set PREARM_LONG to run this")
-			}
 			s := parsed(t, `{name: lost-loan, duration: 105s, cluster: {nodes: 15}, contract: {lease: 12s},
   regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 300, mw: 0.18}],
   faults: [{at: 4s, do: cut_region, region: south, for: 60s}]}`)

@@ -18,6 +18,7 @@ import (
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sim/thief"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
 
@@ -195,6 +196,7 @@ func (o outcome) demandThreeDips(t *testing.T) {
 }
 
 func TestTheDrillForAStolenToken(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	for _, role := range []fleet.Role{fleet.Meter, fleet.Read, fleet.Operate, fleet.Administer} {
 		t.Run(role.String(), func(t *testing.T) {

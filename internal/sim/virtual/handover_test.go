@@ -2,7 +2,6 @@ package virtual
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
 
@@ -19,12 +19,6 @@ const (
 	// shareBackWithin is how soon a region that is healed and released has its share again.
 	shareBackWithin = 30 * time.Second
 )
-
-func skipUnlessLong(t *testing.T) {
-	if os.Getenv("PREARM_LONG") == "" {
-		t.Skip("set PREARM_LONG=1")
-	}
-}
 
 // northCut cuts the north off at 10 s, so that its leases end from about 105 s to 130 s.
 func northCut(t *testing.T) *scenario.Scenario {
@@ -90,7 +84,7 @@ func (o outcome) demandSharesBack(t *testing.T, s *scenario.Scenario) {
 }
 
 func TestHandOver(t *testing.T) {
-	skipUnlessLong(t)
+	depth.SkipUnlessLong(t)
 	cases := map[string]func(*testing.T) *scenario.Scenario{
 		"north": northCut,
 		"short-lease": func(t *testing.T) *scenario.Scenario {
@@ -131,8 +125,12 @@ func TestHandOver(t *testing.T) {
 // The silent homes that answer such a dip stay in force until their load is back on,
 // though their leases end. The reserve may be short by that much, and no more.
 func TestADipAtAnySecondOfAHandOver(t *testing.T) {
-	skipUnlessLong(t)
-	for second := 104; second <= 134; second++ {
+	depth.SkipUnlessLong(t)
+	step := 3
+	if depth.Audit() {
+		step = 1
+	}
+	for second := 104; second <= 134; second += step {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
 			t.Parallel()
 			s := withDip(northCut(t), time.Duration(second)*time.Second)
@@ -169,7 +167,7 @@ func (o outcome) demandWholeDips(t *testing.T) {
 }
 
 func TestALongEventStaysWhole(t *testing.T) {
-	skipUnlessLong(t)
+	depth.SkipUnlessLong(t)
 	t.Run("long-event", func(t *testing.T) {
 		t.Parallel()
 		play(t, shipped(t, "long-event"), crash).demandWholeDips(t)

@@ -1,13 +1,13 @@
 package virtual
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // TestIncidents plays the scenarios in testdata. Each is aimed at some of the
@@ -15,7 +15,7 @@ import (
 func TestIncidents(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.yaml")
 	must(t, err)
-	if os.Getenv("PREARM_LONG") == "" {
+	if !depth.Long() {
 		paths = []string{"testdata/amnesia.yaml", "testdata/blackout.yaml"}
 	}
 	for _, path := range paths {

@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 func discardKeys(o *operator) error {
@@ -102,6 +103,7 @@ func allLeased(within time.Duration) chore {
 
 // The thief holds on through a dip, and goes on at its old address to the end.
 func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s, th := upkeep("stolen"), new(thieves)
 	s.Duration = 110 * time.Second

@@ -2,11 +2,11 @@ package virtual
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/liar"
+	"prearm/internal/sys/depth"
 )
 
 // liarsChance is all that a liar could spoil. The south is cut off in a dip that
@@ -27,7 +27,7 @@ amendments: [{at: 105s, mw: {north: 0.14, south: 0.11}}]
 
 func TestNoLieHarmsAnotherHome(t *testing.T) {
 	strategies := liar.Strategies()
-	if os.Getenv("PREARM_LONG") == "" {
+	if !depth.Long() {
 		strategies = nil // the schedules have liars too
 	}
 	for _, strategy := range strategies {

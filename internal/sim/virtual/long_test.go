@@ -12,6 +12,7 @@ import (
 
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
 
@@ -19,7 +20,7 @@ import (
 // at PREARM_SCALE, and demands what the reserve must show beyond its promises.
 func TestScenarios(t *testing.T) {
 	tests := map[string]func(*testing.T){"storm-home-kill": leaderKilled}
-	if os.Getenv("PREARM_LONG") != "" {
+	if depth.Long() {
 		tests["drift"], tests["partition"], tests["no-majority"] = drift, partition, noMajority
 		tests["one-shard"], tests["returning"] = oneShard, returning
 		tests["amend"] = func(t *testing.T) { amended(t, shipped(t, "amend")) }

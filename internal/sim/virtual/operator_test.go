@@ -1,12 +1,12 @@
 package virtual
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // A meddler whose requests were all refused would test nothing.
@@ -14,7 +14,7 @@ func TestExtremeRequestsAreTakenAndStopNothing(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Load("testdata/meddler.yaml")
 	must(t, err)
-	if os.Getenv("PREARM_LONG") == "" {
+	if !depth.Long() {
 		s.Faults = []scenario.Fault{{Do: scenario.Meddle, For: new(8 * time.Second)}}
 		s.Name = brief
 	}
@@ -29,6 +29,7 @@ func TestExtremeRequestsAreTakenAndStopNothing(t *testing.T) {
 }
 
 func TestTheTrueRecordingUndoesAWrongMeter(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s, err := scenario.Load("testdata/wrong-meter.yaml")
 	must(t, err)

@@ -14,25 +14,24 @@ import (
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // onceFailed are the seeds that have ever failed; the journal says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
 var onceFailed = []uint64{20, 89, 148, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
 
-// seeds returns those that PREARM_SEEDS names, as FIRST-LAST, or else the first
-// few and the last that failed. A long run has 200, and all that ever failed.
+// seeds returns those that PREARM_SEEDS names, as FIRST-LAST. Otherwise the quick run
+// has the first few. The long run has 20 and the audit 200, each with all that ever failed.
 func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
-	first, last := uint64(1), few
+	first, last := uint64(1), depth.Choose(few, 20, 200)
 	if named := os.Getenv("PREARM_SEEDS"); named != "" {
 		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
 			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
 		}
 		onceFailed = nil
-	} else if os.Getenv("PREARM_LONG") != "" {
-		last = 200
-	} else {
-		onceFailed = onceFailed[max(len(onceFailed)-1, 0):]
+	} else if !depth.Long() {
+		onceFailed = nil
 	}
 	for seed := first; seed <= last; seed++ {
 		if !slices.Contains(onceFailed, seed) {
@@ -79,7 +78,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 0, 86, 140, 528, 597, 617, 7200022) {
+	for _, seed := range seeds(t, 1, 86, 140, 528, 597, 617, 7200022) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"runtime/debug"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // A drag says how long a sync that begins now takes.
@@ -131,7 +131,7 @@ func mendDisks(o *operator) error {
 
 func slowCases() (cases []slowCase) {
 	all, leader, followers := []int{0, 1, 2, 3, 4}, []int{0}, []int{1, 2}
-	if os.Getenv("PREARM_LONG") == "" {
+	if !depth.Long() {
 		return []slowCase{{who: "all", machines: all, sync: time.Second, kill: true}, {who: "leader", machines: leader, sync: time.Second}}
 	}
 	for _, ms := range []time.Duration{0, 50, 200, 500, 1000, 2000} {

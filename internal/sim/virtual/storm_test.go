@@ -3,9 +3,10 @@ package virtual
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
+
+	"prearm/internal/sys/depth"
 )
 
 // homeStorm is released at 10.3 s, over the home network.
@@ -72,7 +73,7 @@ func ailments() (all []ailment) {
 		{name: "a gateway hears nobody", cuts: linksTo(1, 0, 2, 3, 4), slow: 1},
 	}
 	syncs := []time.Duration{0, 200 * time.Millisecond, time.Second, 5 * time.Second}
-	if os.Getenv("PREARM_LONG") == "" {
+	if !depth.Long() {
 		links, syncs = links[:2], syncs[2:3]
 	}
 	for _, a := range links {

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -31,6 +32,7 @@ func (c *cluster) checkSuspects(ctx context.Context, s *scenario.Scenario) error
 
 // No droop line covers a static plan, so the south grows only once every such plan is gone.
 func TestFrozenLiarsAndStuckSensorsDoNotJamTheContract(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s := parsed(t, `{name: jam, duration: 130s, contract: {lease: 12s},
   fleet: {hostile: {share: 0.01, strategy: stay_frozen}, stuck: {share: 0.01}},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +21,7 @@ import (
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // An operator changes a cluster through its API while a scenario is played.
@@ -219,6 +219,7 @@ func (o outcome) demandNoLapse(t *testing.T) {
 
 // Every seat moves, so the first dip's reports reach the end only by being copied.
 func TestAClusterMovesToNewMachinesUnnoticed(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	play(t, upkeep("move"), crash,
 		at(6*time.Second), add(5, ""), add(6, ""), add(7, ""), add(8, ""), add(9, ""),
@@ -231,6 +232,7 @@ func TestAClusterMovesToNewMachinesUnnoticed(t *testing.T) {
 }
 
 func TestDevicesFollowAClusterToNewMachines(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s := upkeep("follow")
 	s.Duration = 130 * time.Second
@@ -380,10 +382,7 @@ func movingFaults(seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
 }
 
 func TestSeatsMoveThroughFaults(t *testing.T) {
-	last := uint64(1)
-	if os.Getenv("PREARM_LONG") != "" {
-		last = 100
-	}
+	last := depth.Choose[uint64](1, 20, 100)
 	for seed := uint64(1); seed <= last; seed++ {
 		how, early := []death{crash, powerLoss, tornWrite}[seed%3], time.Duration(seed%4)*time.Second
 		t.Run(fmt.Sprint("grow-", seed), func(t *testing.T) {

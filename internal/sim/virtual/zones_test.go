@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // inStatus demands something of the cluster's status, within a few seconds.
@@ -67,6 +68,7 @@ func manyRegions(name string, nodes, regions int) *scenario.Scenario {
 // The nodes are listed site by site, so that dealing the seats in that order would
 // give each group to one site. The zone dies as the second dip's reports arrive.
 func TestFifteenNodesBearTheLossOfEachZone(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	for zone := range 3 {
 		t.Run(rig.ZoneName(zone), func(t *testing.T) {
@@ -90,6 +92,7 @@ func TestFifteenNodesBearTheLossOfEachZone(t *testing.T) {
 
 // Nodes 0, 3 and 6 are the first zone. It is lost for good, and their successors take its name.
 func TestAClusterThatHasGrownBearsTheLossOfAZone(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	play(t, manyRegions("grow-zones", 5, 3), powerLoss,
 		at(6*time.Second), add(5, ""), add(6, ""), add(7, ""), add(8, ""),
@@ -126,6 +129,7 @@ func TestARestartThatWouldWaitIsForetold(t *testing.T) {
 }
 
 func TestTheZoneLossScenarioKeepsEveryPromise(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	t.Parallel()
 	s, err := scenario.Load("../../../scenarios/zone-loss.yaml")
 	must(t, err)
