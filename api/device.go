@@ -162,7 +162,7 @@ type Activation struct {
 	Baseline unit.Watts           `json:"baseline_w"`
 	ToFull   Seconds              `json:"to_full_s"`
 	Duration Seconds              `json:"duration_s"`
-	Energy   unit.Joules          `json:"energy_j"`
+	Energy   float64              `json:"energy_j"`
 }
 
 const deviceLocation = "body.devices[%d]"

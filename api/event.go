@@ -77,15 +77,15 @@ type Statement struct {
 
 // Totals sum a statement's records.
 type Totals struct {
-	Records     int         `json:"records"`
-	Delivered   int         `json:"delivered"`
-	NoShare     int         `json:"no_share"`
-	Fallback    int         `json:"fallback"`
-	Missing     int         `json:"missing"`
-	Unplaced    int         `json:"unplaced" doc:"Devices with a saved report that may be this event's, and none that surely is."`
-	Excluded    int         `json:"excluded" doc:"Devices that the operator has left out."`
-	Activations int         `json:"activations"`
-	Energy      unit.Joules `json:"energy_j"`
+	Records     int     `json:"records"`
+	Delivered   int     `json:"delivered"`
+	NoShare     int     `json:"no_share"`
+	Fallback    int     `json:"fallback"`
+	Missing     int     `json:"missing"`
+	Unplaced    int     `json:"unplaced" doc:"Devices with a saved report that may be this event's, and none that surely is."`
+	Excluded    int     `json:"excluded" doc:"Devices that the operator has left out."`
+	Activations int     `json:"activations"`
+	Energy      float64 `json:"energy_j"`
 }
 
 // Grounds say why a device is to be left out of a statement.

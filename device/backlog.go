@@ -43,7 +43,7 @@ func level(r *checkin.Report) {
 	for _, point := range r.Power {
 		peak = max(peak, point.Watts)
 	}
-	mean := unit.Watts(int64(r.Energy) * 1000 / millis)
+	mean := unit.Watts(int64(r.Energy) / millis)
 	r.Power = []checkin.Breakpoint{{After: start, Watts: min(mean, peak)}}
 }
 

@@ -16,7 +16,7 @@ func TestACheckpointHoldsTheEnergyOfItsWholeDuration(t *testing.T) {
 
 	report := r.Checkpoint(r.now).Reports[0]
 	whole := float64(r.config.Fallback.Watts) * report.Duration.Seconds()
-	if got := float64(report.Energy); got < 0.9*whole || got > whole {
+	if got := report.Energy.Joules(); got < 0.9*whole || got > whole {
 		t.Errorf("a checkpoint of %v holds %.0f J, want nearly %.0f J", report.Duration, got, whole)
 	}
 	if last := report.Power[len(report.Power)-1]; last.After != report.Duration {

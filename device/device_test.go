@@ -43,7 +43,7 @@ func TestALongDroopResponseFitsOneReport(t *testing.T) {
 		drawn += float64(p.Watts+report.Power[i].Watts) / 2 * (p.After - report.Power[i].After).Seconds()
 	}
 	const want = 1000 * 600 // half of the share, on average
-	if len(report.Power) != checkin.MaxBreakpoints || math.Abs(float64(report.Energy)/want-1) > 0.01 || math.Abs(drawn/want-1) > 0.02 {
+	if len(report.Power) != checkin.MaxBreakpoints || math.Abs(report.Energy.Joules()/want-1) > 0.01 || math.Abs(drawn/want-1) > 0.02 {
 		t.Errorf("%d breakpoints enclose %.0f J and the report says %d J; want %d, and both near %d J",
 			len(report.Power), drawn, report.Energy, checkin.MaxBreakpoints, want)
 	}

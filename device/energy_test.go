@@ -33,8 +33,8 @@ func TestPowerThatTheHomeNoLongerWantsIsNotReported(t *testing.T) {
 		r.observe()
 		r.run(6*time.Second, 49_600)
 		r.run(2*time.Second, plan.Nominal)
-		if got := r.stored().Reports[0].Energy; got < 8400 || got > 9000 {
-			t.Errorf("%s after 3 s at 3 kW, and the report says %d J", name, got)
+		if got := r.stored().Reports[0].Energy.Joules(); got < 8400 || got > 9000 {
+			t.Errorf("%s after 3 s at 3 kW, and the report says %v J", name, got)
 		}
 	}
 }
@@ -108,8 +108,8 @@ func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
 		a.measure(50*ms, 1000, 1000)
 		a.measure(100*ms, 1000, 1000)
 		a.measure(150*ms, 0, 0)
-		if got := a.report(150 * ms).Energy; got != 100 {
-			t.Errorf("with a command as the power rose (%v), 1 kW for 0.1 s is %d J", commanded, got)
+		if got := a.report(150 * ms).Energy.Joules(); got != 100 {
+			t.Errorf("with a command as the power rose (%v), 1 kW for 0.1 s is %v J", commanded, got)
 		}
 	}
 }
@@ -127,8 +127,8 @@ func TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad(t *testing.T) {
 		r.observe()
 	}
 	r.run(2*time.Second, plan.Nominal)
-	if got := r.stored().Reports[0].Energy; got > 10_500 {
-		t.Errorf("2500 W for 4 s are reported as %d J", got)
+	if got := r.stored().Reports[0].Energy.Joules(); got > 10_500 {
+		t.Errorf("2500 W for 4 s are reported as %v J", got)
 	}
 }
 
@@ -190,7 +190,7 @@ func TestABatteryOnAStepResumesThoughItsDrawStaysTheSame(t *testing.T) {
 	r.run(3*time.Second, 49_600)
 	r.run(2*time.Second, plan.Nominal)
 	if second := r.stored().Reports[1]; second.Baseline != -3000 || second.Energy != 0 {
-		t.Errorf("it had nothing more to give, and reports %d J against %d W", second.Energy, second.Baseline)
+		t.Errorf("it had nothing more to give, and reports %v J against %d W", second.Energy, second.Baseline)
 	}
 }
 
@@ -208,8 +208,8 @@ func TestALoadThatResumesInTheNextDipIsReportedAsAStep(t *testing.T) {
 	}
 	r.run(2*time.Second, plan.Nominal)
 	second := r.stored().Reports[1]
-	if second.Energy != 1800 {
-		t.Errorf("3 kW for 0.6 s is reported as %d J", second.Energy)
+	if second.Energy != 1800*unit.Joule {
+		t.Errorf("3 kW for 0.6 s is reported as %v J", second.Energy)
 	}
 	if lastOff := second.Power[1]; lastOff.Watts != 3000 || lastOff.After != 700*time.Millisecond {
 		t.Errorf("the load was off until 0.7 s, and the report draws %v", second.Power)
@@ -232,9 +232,20 @@ func TestAHandBackThatIsCalledOffCostsNoEnergy(t *testing.T) {
 		r.now = r.now.Add(SamplePeriod)
 		r.Sample(r.now, 49_700)
 		r.run(time.Second, 49_700)
-		want := unit.Joules(500 * (r.activation.age(r.now) - 150*time.Millisecond).Seconds())
-		if got := r.Checkpoint(r.now).Reports[0].Energy; got < want-1 || got > want+1 {
-			t.Errorf("read meanwhile %v: it gave %d J without a break, and reports %d J", readMeanwhile, want, got)
+		want := 500 * (r.activation.age(r.now) - 150*time.Millisecond).Seconds()
+		if got := r.Checkpoint(r.now).Reports[0].Energy.Joules(); got < want-1 || got > want+1 {
+			t.Errorf("read meanwhile %v: it gave %v J without a break, and reports %v J", readMeanwhile, want, got)
 		}
+	}
+}
+
+// A fleet on its fallback gives a brief dip about 3 J a home. In whole joules their sum was 2.6% short.
+func TestATinyResponseIsReportedToTheMillijoule(t *testing.T) {
+	const ms = unit.Instant(time.Millisecond)
+	var a activation
+	a.measure(0, 12, 12)
+	a.measure(200*ms, 0, 0)
+	if got := a.report(1000 * ms).Energy; got != 2400 {
+		t.Errorf("12 W for 0.2 s is reported as %v J", got)
 	}
 }

@@ -238,7 +238,7 @@ func TestYearsOffLineCostDetailButNoReport(t *testing.T) {
 
 	oldest, newest := h.stored[0], h.stored[len(h.stored)-1]
 	drawn := float64(oldest.Power[0].Watts) * (oldest.Duration - oldest.Power[0].After).Seconds()
-	if len(oldest.Power) != 1 || oldest.Energy == 0 || math.Abs(drawn/float64(oldest.Energy)-1) > 0.02 || len(newest.Power) < 10 {
+	if len(oldest.Power) != 1 || oldest.Energy == 0 || math.Abs(drawn/oldest.Energy.Joules()-1) > 0.02 || len(newest.Power) < 10 {
 		t.Errorf("the oldest report is %+v, and the newest has %d points", oldest, len(newest.Power))
 	}
 }

@@ -73,7 +73,7 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 		EarlyEnd:  a.earlyEnd,
 		ToFull:    a.toFull,
 		Duration:  a.age(now),
-		Energy:    unit.Joules(math.Round(a.energy)),
+		Energy:    unit.FromJoules(a.energy),
 		Power:     a.power.points,
 	}
 }

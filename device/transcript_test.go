@@ -158,7 +158,7 @@ func (s *story) describeSend(send Send, gateway int) {
 		if r.Crossing != 0 {
 			crossing = fmt.Sprintf("at %.2f", r.Crossing.Sub(epoch).Seconds())
 		}
-		fmt.Fprintf(&s.out, "%11sreport %d on %s, %s for %v: baseline %d W, full in %v, %d J %v\n",
+		fmt.Fprintf(&s.out, "%11sreport %d on %s, %s for %v: baseline %d W, full in %v, %v J %v\n",
 			"", r.Number, nameOf(r.Version), crossing, r.Duration, r.Baseline, r.ToFull, r.Energy, r.Power)
 	}
 }

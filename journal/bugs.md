@@ -823,3 +823,12 @@
 - **Cause.** A write that meets a change of segments waits for four syncs, and four times the others' lag is what counts as slow.
 - **Fix.** The gauge divides a write's age by the syncs that it is known to wait for.
 - **Missed because** the test's log did not fill a segment until writes were padded.
+
+## Whole joules put a brief event 2.6% out
+
+- **Symptom.** `TestFaultSchedules/9103`, about one run in 25: an event was settled for 265 J of 272 J.
+- **Cause.** Every home came back from a loss of power for the last 0.2 s of a dip, and 84 gave 2 to 4 J each on their fallbacks. Each report was right to the nearest joule:
+  the true energies, rounded one by one, came to 265 J too.
+- **Fix.** Reports, records and sums count millijoules. The API and the files still say joules, to three decimals.
+- **Missed because** the errors of rounding cancel in any event of more than a few hundred joules.
+- **Kept out by** `device.TestATinyResponseIsReportedToTheMillijoule`, and the seed.

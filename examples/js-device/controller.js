@@ -177,7 +177,7 @@ class Controller {
   // settleReports says whether some reports should go at once. Those that the quota kept out should not.
   #settleReports(reply, request, sentAt) {
     const saved = request.reports.filter((report) => report.number <= reply.saved);
-    for (const report of saved) this.#log(`report ${report.number} is saved: ${report.energy} J`);
+    for (const report of saved) this.#log(`report ${report.number} is saved: ${report.energy / 1000} J`);
     this.#reports.markSaved(saved);
     this.#reports.numberAbove(reply.lastReport ?? 0);
     this.#reports.hearTime(reply, sentAt);

@@ -167,7 +167,7 @@ test('rule 15: the release is reported at once, re-arming takes two trips, and t
   const crossedAt = bench.dip();
   const releasedAt = bench.home.time;
   const [report] = bench.request.reports;
-  assert.deepEqual([report.crossing.time, report.duration, report.energy, report.lateStart], [EPOCH + crossedAt, 3000, 5950, false]);
+  assert.deepEqual([report.crossing.time, report.duration, report.energy, report.lateStart], [EPOCH + crossedAt, 3000, 5_950_000, false]);
   bench.reply({ saved: 1, ...grant(2) });
   assert.deepEqual([bench.request.ackOnly, bench.request.reports, bench.request.holding], [true, [], STEP]);
   bench.reply({ recorded: 2 });

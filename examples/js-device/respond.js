@@ -80,7 +80,7 @@ class Activation {
   #lowest = ACTIVATE_BELOW;
   #answeredAt;
   #toFull = 0;
-  #joules = 0;
+  #millijoules = 0;
   #power = []; // [ms since the crossing, watts]
 
   constructor(at, terms, lateStart) {
@@ -103,7 +103,7 @@ class Activation {
 
     const point = [at - this.crossedAt, watts];
     const previous = this.#power.at(-1) ?? point;
-    this.#joules += ((point[0] - previous[0]) * (point[1] + previous[1])) / 2000;
+    this.#millijoules += ((point[0] - previous[0]) * (point[1] + previous[1])) / 2;
     this.#power.push(point);
     this.#thin();
   }
@@ -127,7 +127,7 @@ class Activation {
       baseline: 0, // this battery is idle between responses
       toFull: this.#toFull,
       duration: this.#power.at(-1)[0],
-      energy: Math.round(this.#joules),
+      energy: Math.round(this.#millijoules),
       power: [...this.#power],
     };
   }

@@ -88,6 +88,6 @@ func exchange(conn udp.Conn, gateways []netip.AddrPort, devices []api.Credential
 func deliver(r *checkin.Report, w unit.Watts) {
 	const rise = 300 * time.Millisecond
 	r.Version, r.Curve, r.Baseline = plan.Version(r.Number), plan.Curve{Watts: w}, w
-	r.ToFull, r.Duration, r.Energy = rise, dip, unit.Joules(w)*unit.Joules(dip/time.Second)
+	r.ToFull, r.Duration, r.Energy = rise, dip, w.For(dip)
 	r.Power = []checkin.Breakpoint{{After: rise / 2}, {After: rise, Watts: w}, {After: dip - time.Second, Watts: w - 20}, {After: dip, Watts: w}}
 }

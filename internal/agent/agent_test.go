@@ -34,7 +34,7 @@ func (h *home) wantNote(part string) {
 func (h *home) wantReport(w unit.Watts, d, slack time.Duration) {
 	h.t.Helper()
 	reports := h.now().reports
-	if len(reports) != 1 || reports[0].Energy < energy(w, d-slack) || reports[0].Energy > energy(w, d) || reports[0].Crossing == 0 {
+	if len(reports) != 1 || reports[0].Energy < w.For(d-slack) || reports[0].Energy > w.For(d) || reports[0].Crossing == 0 {
 		h.t.Errorf("want one dated report of %d W for %v, got %+v", w, d, reports)
 	}
 }

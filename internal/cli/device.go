@@ -222,7 +222,7 @@ func printActivations(t table, activations []api.Activation) {
 		if a.Version == 0 {
 			plan = "fallback: " + plan
 		}
-		t.row(a.Device, a.Number, when(a.Crossing), cmp.Or(a.Stray, fmt.Sprint(a.Event)), plan, fmt.Sprintf("%.1f", a.Duration), a.Energy)
+		t.row(a.Device, a.Number, when(a.Crossing), cmp.Or(a.Stray, fmt.Sprint(a.Event)), plan, fmt.Sprintf("%.1f", a.Duration), fmt.Sprintf("%.0f", a.Energy))
 	}
 }
 

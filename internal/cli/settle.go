@@ -159,7 +159,7 @@ func printStatement(t table, st api.Statement) {
 	t.row("REGION", "RECORDS", "DELIVERED", "NO SHARE", "FALLBACK", "UNPLACED", "MISSING", "KWH")
 	const joulesPerKWh = 3.6e6
 	for _, r := range append(st.Regions, api.RegionTotals{Name: "all", Totals: st.Totals}) {
-		t.row(r.Name, r.Records, r.Delivered, r.NoShare, r.Fallback, r.Unplaced, r.Missing, fmt.Sprintf("%.2f", float64(r.Energy)/joulesPerKWh))
+		t.row(r.Name, r.Records, r.Delivered, r.NoShare, r.Fallback, r.Unplaced, r.Missing, fmt.Sprintf("%.2f", r.Energy/joulesPerKWh))
 	}
 }
 

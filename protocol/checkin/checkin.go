@@ -153,7 +153,7 @@ type Report struct {
 	// Duration runs from the crossing to the end of the activation.
 	Duration time.Duration
 	// Energy is what was delivered, against the baseline, within Duration.
-	Energy unit.Joules
+	Energy unit.Millijoules
 	// Power is the delivery against the baseline, as points in order of time
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint

@@ -133,7 +133,7 @@ func (p *Report) Read(r *wire.Reader) {
 	p.Baseline = unit.Watts(r.Within(int64(MaxWatts)))
 	p.ToFull = r.Millis()
 	p.Duration = r.Millis()
-	p.Energy = unit.Joules(r.Within(1 << 40))
+	p.Energy = unit.Millijoules(r.Within(1 << 50))
 	n := int(r.UpTo(MaxBreakpoints))
 	p.Power = slices.Grow(p.Power[:0], n)[:n]
 	var after time.Duration

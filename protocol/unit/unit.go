@@ -5,6 +5,7 @@ package unit
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -26,8 +27,27 @@ func (w Watts) MW() float64 { return float64(w) / float64(Megawatt) }
 // Percent returns p percent of w, rounded towards zero.
 func (w Watts) Percent(p int) Watts { return w * Watts(p) / 100 }
 
-// Joules is energy.
+// Joules is energy that is stored.
 type Joules int64
+
+// Millijoules is energy that was delivered. A brief response gives only a few
+// joules, and rounding each to a whole one would put an event's sum 2% out (promise 10).
+type Millijoules int64
+
+// Joule is one joule.
+const Joule Millijoules = 1000
+
+// FromJoules rounds joules to the nearest millijoule.
+func FromJoules(j float64) Millijoules { return Millijoules(math.Round(j * float64(Joule))) }
+
+// Joules returns e in joules.
+func (e Millijoules) Joules() float64 { return float64(e) / float64(Joule) }
+
+// String returns e in joules, with as many decimals as it needs.
+func (e Millijoules) String() string { return strconv.FormatFloat(e.Joules(), 'f', -1, 64) }
+
+// For returns the energy of w over the whole milliseconds of d.
+func (w Watts) For(d time.Duration) Millijoules { return Millijoules(int64(w) * d.Milliseconds()) }
 
 // Millihertz is grid frequency.
 type Millihertz int32

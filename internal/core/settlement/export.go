@@ -33,10 +33,10 @@ type Row struct {
 	ToFull   *int64 `parquet:"to_full_ms"`
 
 	// These cover every activation.
-	Duration       *int64 `parquet:"duration_ms"`
-	Peak           *int64 `parquet:"peak_w"`
-	Energy         *int64 `parquet:"energy_j"`
-	FallbackEnergy *int64 `parquet:"fallback_energy_j"`
+	Duration       *int64   `parquet:"duration_ms"`
+	Peak           *int64   `parquet:"peak_w"`
+	Energy         *float64 `parquet:"energy_j"`
+	FallbackEnergy *float64 `parquet:"fallback_energy_j"`
 
 	// Excluded is why the operator has left the device out.
 	Excluded string `parquet:"excluded_because,dict"`
@@ -63,21 +63,23 @@ func (row *Row) fill(r Record) {
 	row.Version, row.Share, row.Baseline = new(int64(main.Version)), new(int64(main.Curve.Watts)), new(int64(main.Baseline))
 	row.Crossing, row.ToFull = int64(main.Crossing), new(main.ToFull.Milliseconds())
 
-	var duration, peak, energy, fallbackEnergy int64
+	var duration, peak int64
+	var energy, fallbackEnergy unit.Millijoules
 	numbers := make([]string, len(r.Reports))
 	for i, report := range r.Reports {
 		numbers[i] = strconv.FormatUint(uint64(report.Number), 10)
 		duration += report.Duration.Milliseconds()
-		energy += int64(report.Energy)
+		energy += report.Energy
 		if report.OnFallback() {
-			fallbackEnergy += int64(report.Energy)
+			fallbackEnergy += report.Energy
 		}
 		for _, point := range report.Power {
 			peak = max(peak, int64(point.Watts))
 		}
 	}
 	row.Reports = strings.Join(numbers, " ")
-	row.Duration, row.Peak, row.Energy, row.FallbackEnergy = &duration, &peak, &energy, &fallbackEnergy
+	row.Duration, row.Peak = &duration, &peak
+	row.Energy, row.FallbackEnergy = new(energy.Joules()), new(fallbackEnergy.Joules())
 }
 
 // A Table is a statement's file, written a shard at a time.
@@ -111,7 +113,7 @@ func (t csvTable) Write(rows []Row) error {
 		fields = append(fields[:0],
 			decimal(&r.Event), decimal(&r.Revision), r.Device, r.Name, r.Region, r.Kind, r.Status, decimal(&r.Activations), r.Reports,
 			decimal(r.Version), decimal(r.Share), decimal(r.Baseline), crossing, decimal(r.ToFull),
-			decimal(r.Duration), decimal(r.Peak), decimal(r.Energy), decimal(r.FallbackEnergy), r.Excluded)
+			decimal(r.Duration), decimal(r.Peak), joules(r.Energy), joules(r.FallbackEnergy), r.Excluded)
 		if err := t.out.Write(fields); err != nil {
 			return err
 		}
@@ -129,6 +131,13 @@ func decimal(n *int64) string {
 		return ""
 	}
 	return strconv.FormatInt(*n, 10)
+}
+
+func joules(j *float64) string {
+	if j == nil {
+		return ""
+	}
+	return unit.FromJoules(*j).String()
 }
 
 type parquetTable struct{ out *parquet.GenericWriter[Row] }

@@ -7,7 +7,6 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
 )
 
 // This file bounds what one home can do to a statement (promise 8).
@@ -52,7 +51,7 @@ func (r *Revision) Limit(records []Record) {
 		if at, found := r.Excluded.Find(record.ID); found {
 			*record = Record{Member: record.Member, Excluded: r.Excluded[at].Reason}
 		}
-		left := energy(record.Rating, r.Longest)
+		left := record.Rating.For(r.Longest)
 		for _, report := range record.Reports {
 			report.Energy = min(max(report.Energy, 0), left)
 			left -= report.Energy
@@ -61,8 +60,4 @@ func (r *Revision) Limit(records []Record) {
 			}
 		}
 	}
-}
-
-func energy(w unit.Watts, d time.Duration) unit.Joules {
-	return unit.Joules(int64(w) * d.Milliseconds() / 1000)
 }

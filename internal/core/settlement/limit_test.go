@@ -20,15 +20,15 @@ func TestOneHomeAddsNoMoreThanItsRating(t *testing.T) {
 		for range rapid.IntRange(1, 16).Draw(t, "reports") {
 			liar.Reports = append(liar.Reports, &checkin.Report{
 				Crossing: at(rapid.Float64Range(10, 40).Draw(t, "crossing")), Duration: 20 * time.Second, Baseline: watts.Draw(t, "baseline"),
-				Energy: 20 * unit.Joules(watts.Draw(t, "energy")),
+				Energy: 20 * unit.Joule * unit.Millijoules(watts.Draw(t, "energy")),
 				Power:  []checkin.Breakpoint{{Watts: watts.Draw(t, "from")}, {After: time.Second, Watts: watts.Draw(t, "to")}},
 			})
 		}
 		records := []Record{liar}
 		revision.Limit(records)
 		// The dip lasts 8.5 s.
-		if got := Total(records).Energy; got < 0 || got > rating*10.5 {
-			t.Fatalf("it is settled for %d J", got)
+		if got := Total(records).Energy.Joules(); got < 0 || got > rating*10.5 {
+			t.Fatalf("it is settled for %v J", got)
 		}
 		series := NewSeries(theDip)
 		series.Add(records)

@@ -105,7 +105,7 @@ type Totals struct {
 	// Devices counts the records of each Status.
 	Devices     [Excluded + 1]int
 	Activations int
-	Energy      unit.Joules
+	Energy      unit.Millijoules
 }
 
 // Total sums records.

@@ -28,7 +28,7 @@ func (t ReportsCSV) Write(index uint64, block []byte) error {
 			crossing = r.Crossing.String()
 		}
 		_ = t.out.Write([]string{
-			fmt.Sprint(index), id.String(), fmt.Sprint(uint64(r.Number)), crossing, fmt.Sprint(r.Duration.Milliseconds()), fmt.Sprint(int64(r.Energy)),
+			fmt.Sprint(index), id.String(), fmt.Sprint(uint64(r.Number)), crossing, fmt.Sprint(r.Duration.Milliseconds()), r.Energy.String(),
 			base64.StdEncoding.EncodeToString(r.Append(nil)),
 		})
 	})

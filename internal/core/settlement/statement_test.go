@@ -37,7 +37,7 @@ func fold(x shard.Extract) []Record {
 func step(number checkin.ReportNumber, version plan.Version, watts unit.Watts, crossing float64, delay time.Duration) checkin.Report {
 	r := checkin.Report{Number: number, Version: version, Curve: plan.Curve{Watts: watts}, Baseline: 700, Crossing: at(crossing), Duration: 9 * time.Second}
 	if watts > 0 {
-		r.ToFull, r.Energy = delay+100*time.Millisecond, unit.Joules(watts)*8
+		r.ToFull, r.Energy = delay+100*time.Millisecond, watts.For(8*time.Second)
 		r.Power = []checkin.Breakpoint{{After: delay}, {After: r.ToFull, Watts: watts}}
 	}
 	return r
@@ -104,7 +104,7 @@ func TestEveryEnrolledDeviceHasOneRecord(t *testing.T) {
 	if diff := cmp.Diff(streetCSV, string(export(t, NewCSV, rows))); diff != "" {
 		t.Errorf("(-want +got)\n%s", diff)
 	}
-	want := Totals{Devices: [Excluded + 1]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280}
+	want := Totals{Devices: [Excluded + 1]int{Missing: 3, Unplaced: 1, NoShare: 1, Fallback: 1, Delivered: 3}, Activations: 6, Energy: 65280 * unit.Joule}
 	if got := Total(records); got != want {
 		t.Errorf("totals = %+v, want %+v", got, want)
 	}

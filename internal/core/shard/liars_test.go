@@ -343,7 +343,7 @@ func TestAReportIsCutToTheRating(t *testing.T) {
 	_, out := l.ask(checkin.Request{Reports: []checkin.Report{giant}})
 	got := storedIn(t, out)[0]
 	want := []checkin.Breakpoint{{Watts: -l.Rating}, {After: time.Second, Watts: l.Rating}}
-	if got.Curve.Watts != l.Rating || math.Abs(float64(got.Energy)-10*float64(l.Rating)) > 10 || !reflect.DeepEqual(got.Power, want) {
+	if got.Curve.Watts != l.Rating || math.Abs(got.Energy.Joules()-10*float64(l.Rating)) > 10 || !reflect.DeepEqual(got.Power, want) {
 		t.Errorf("a home of %d W has stored %+v", l.Rating, got)
 	}
 }
@@ -450,7 +450,7 @@ func (w *world) babble(d shard.Device) checkin.Request {
 		q.Holding = plans[w.dice.IntN(len(plans))].Curve
 	}
 	if oneIn(2) {
-		q.Reports = []checkin.Report{{Number: 1 + checkin.ReportNumber(w.dice.IntN(30)), Duration: w.upTo(5 * time.Minute), Energy: 1 << 20}}
+		q.Reports = []checkin.Report{{Number: 1 + checkin.ReportNumber(w.dice.IntN(30)), Duration: w.upTo(5 * time.Minute), Energy: 1 << 30}}
 	}
 	return q
 }

@@ -137,8 +137,8 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 // clampReport limits a report to what equipment of the given rating could have
 // done in the report's duration, and reports whether it claimed more.
 func clampReport(r *checkin.Report, rating unit.Watts) (clamped bool) {
-	// The duration was rounded down to the millisecond, and the energy to the nearest joule.
-	most := unit.Joules(int64(rating)*(r.Duration.Milliseconds()+1)/1000 + 1)
+	// The duration was rounded down to the millisecond, and a meter may count in whole joules.
+	most := rating.For(r.Duration+time.Millisecond) + unit.Joule
 	clamped = r.Energy > most || r.Energy < -most || r.Curve.Watts > rating
 	r.Energy = min(max(r.Energy, -most), most)
 	r.Curve.Watts = min(r.Curve.Watts, rating)

@@ -29,8 +29,8 @@ func TestADeviceCanBeLeftOutOfAStatementAndPutBack(t *testing.T) {
 		}
 		w.checkIn(liar, lies...)
 		lied := must(w.Settle(w.ctx, 1))
-		if added := lied.Energy - honest.Energy; added <= 0 || added > 7*unit.Joules(liar.Rating) || lied.Peak > honest.Peak+liar.Rating {
-			w.Errorf("in an event of 4.5 s, a home of %d W added %d J and %d W", liar.Rating, added, lied.Peak-honest.Peak)
+		if added := lied.Energy - honest.Energy; added <= 0 || added > 7*float64(liar.Rating) || lied.Peak > honest.Peak+liar.Rating {
+			w.Errorf("in an event of 4.5 s, a home of %d W added %v J and %d W", liar.Rating, added, lied.Peak-honest.Peak)
 		}
 		before := w.exportAll(w.Client, lied.Revision)
 

@@ -69,7 +69,7 @@ func totalsOf(t settlement.Totals) api.Totals {
 	return api.Totals{
 		Records: t.Records(), Delivered: t.Devices[settlement.Delivered], NoShare: t.Devices[settlement.NoShare],
 		Fallback: t.Devices[settlement.Fallback], Missing: t.Devices[settlement.Missing], Unplaced: t.Devices[settlement.Unplaced],
-		Excluded: t.Devices[settlement.Excluded], Activations: t.Activations, Energy: t.Energy,
+		Excluded: t.Devices[settlement.Excluded], Activations: t.Activations, Energy: t.Energy.Joules(),
 	}
 }
 

@@ -30,7 +30,7 @@ func (w *world) dip() time.Time {
 }
 
 func (h *home) report(number checkin.ReportNumber, crossing time.Time) checkin.Report {
-	r := checkin.Report{Number: number, Version: h.plan.Version, Curve: h.plan.Curve, Duration: 5 * time.Second, Energy: 5 * unit.Joules(h.plan.Curve.Watts)}
+	r := checkin.Report{Number: number, Version: h.plan.Version, Curve: h.plan.Curve, Duration: 5 * time.Second, Energy: h.plan.Curve.Watts.For(5 * time.Second)}
 	r.Power = []checkin.Breakpoint{{After: 300 * time.Millisecond}, {After: 600 * time.Millisecond, Watts: h.plan.Curve.Watts}}
 	if !crossing.IsZero() {
 		r.Crossing = unit.FromTime(crossing)

@@ -116,7 +116,7 @@ func (events knownEvents) activationOf(p *settlement.Placement) api.Activation {
 	r := &p.Report
 	a := api.Activation{
 		Device: p.Device, Number: r.Number, Event: uint64(p.Event), Version: r.Version, Curve: api.CurveOf(r.Curve),
-		Baseline: r.Baseline, ToFull: api.InSeconds(r.ToFull), Duration: api.InSeconds(r.Duration), Energy: r.Energy,
+		Baseline: r.Baseline, ToFull: api.InSeconds(r.ToFull), Duration: api.InSeconds(r.Duration), Energy: r.Energy.Joules(),
 	}
 	if p.Event != 0 || r.Crossing != 0 {
 		a.Crossing = p.Crossing.Time()

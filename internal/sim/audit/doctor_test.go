@@ -61,13 +61,13 @@ var forgeries = []struct {
 	}},
 	{"a record gained a tenth", "energy", func(r *record) {
 		rows := r.books.Events[0].Rows
-		row := &rows[slices.IndexFunc(rows, func(row history.Row) bool { return row.Energy > 10_000 })]
+		row := &rows[slices.IndexFunc(rows, func(row history.Row) bool { return row.Energy.Joules() > 10_000 })]
 		row.Energy += row.Energy / 10
 	}},
 	{"a node had stopped by itself", "contained", func(r *record) { r.run.Nodes = []history.Node{{Stops: []string{"panic"}}} }},
 	{"a record was doubled", "settlement", func(r *record) { r.books.Events[0].Rows = append(r.books.Events[0].Rows, *r.delivered()) }},
 	{"a record was dropped", "settlement", func(r *record) { r.books.Events[0].Rows = r.books.Events[0].Rows[1:] }},
-	{"a record gained a joule", "settlement", func(r *record) { r.delivered().Energy++ }},
+	{"a record gained a millijoule", "settlement", func(r *record) { r.delivered().Energy++ }},
 	{"a delivery was called a fallback", "settlement", func(r *record) { r.delivered().Outcome = history.Fallback }},
 	{"a report was called a stray, after one clock jumped twice", "settlement", func(r *record) {
 		jump := history.Fault{Do: "clock", From: r.run.Zero, Nodes: []int{0}}

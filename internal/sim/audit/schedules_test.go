@@ -91,7 +91,7 @@ func (t *trial) judgeEnergy() {
 			case history.Power:
 				watts = r.Watts
 			case history.Reported:
-				reported = float64(r.Energy)
+				reported = r.Energy.Joules()
 			default:
 			}
 		}

@@ -129,7 +129,7 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 	case row.Activations > len(needed)+len(allowed):
 		d.breaks(promise, from, "is recorded with %d activations, but reported %d in this event", row.Activations, len(needed)+len(allowed))
 	case !found:
-		d.breaks(promise, from, "is settled for %d J in %d activations, which is not what it reported of this event", row.Energy, row.Activations)
+		d.breaks(promise, from, "is settled for %v J in %d activations, which is not what it reported of this event", row.Energy, row.Activations)
 	case len(held) == 1 && row.Outcome != history.Unplaced:
 		if want := d.outcomesOf(held[0], int64(row.Energy), capped); !slices.Contains(want, row.Outcome) {
 			d.breaks(promise, from, "is recorded as %v, but its report %d shows %v", row.Outcome, held[0].number, want[0])
@@ -172,7 +172,7 @@ func (d *device) capped(event int, row history.Row) bool {
 	stated, rating := d.stated(d.books.Events[event]), float64(d.life.Rating)
 	least := rating * (min(stated.to, d.Duration) - stated.from + releaseDwell).Seconds()
 	most := math.Ceil(rating * d.longestActivation(stated).Seconds())
-	return least <= float64(row.Energy) && float64(row.Energy) <= most
+	return least <= row.Energy.Joules() && row.Energy.Joules() <= most
 }
 
 // choose finds the reports that add up to a record: all that are needed, and some

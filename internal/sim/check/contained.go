@@ -27,8 +27,8 @@ func (d *device) judgeLiar(life *history.Life) {
 		switch {
 		case len(rows) != 1:
 			d.breaks(promise, stated.from, "lies, and has %d records in the event's statement", len(rows))
-		case rows[0].Energy < 0 || float64(rows[0].Energy) > math.Ceil(limit):
-			d.breaks(promise, stated.from, "lies, and is settled for %d J, where its rating could give %.0f J", rows[0].Energy, limit)
+		case rows[0].Energy < 0 || rows[0].Energy.Joules() > math.Ceil(limit):
+			d.breaks(promise, stated.from, "lies, and is settled for %v J, where its rating could give %.0f J", rows[0].Energy, limit)
 		}
 	}
 	d.checkQuota()

@@ -43,7 +43,7 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 		most += whole
 		doubt += wholeDoubt
 	}
-	settled := float64(row.Energy)
+	settled := row.Energy.Joules()
 	if d.capped(event, row) {
 		// The rest was delivered after the event.
 		least, most = min(least, settled), min(most, settled)
@@ -98,7 +98,8 @@ func (f *fleet) checkStatementsEnergy() []Statement {
 	for i := range statements {
 		s := &statements[i]
 		from := f.stated(f.books.Events[i]).from
-		s.AtS, s.DeliveredJ, s.UnknownJ = round(from.Seconds()), math.Round(s.DeliveredJ), math.Round(s.UnknownJ)
+		s.AtS = round(from.Seconds())
+		s.SettledJ, s.DeliveredJ, s.UnknownJ = round(s.SettledJ), round(s.DeliveredJ), round(s.UnknownJ)
 		f.findings.Energy.Checked++
 		if known := s.DeliveredJ - s.UnknownJ; math.Abs(s.SettledJ-known) > energyWithin*known+1 {
 			f.findings.Energy.breaks(func() string {

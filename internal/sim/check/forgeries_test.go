@@ -72,16 +72,16 @@ var earlySavings = []doctoring{
 }
 
 // claim has a home report an energy, and be settled for it.
-func claim(s *story, h *home, energy unit.Joules) {
+func claim(s *story, h *home, joules float64) {
 	report := activationReport
-	report.Energy = energy
+	report.Energy = unit.FromJoules(joules)
 	h.facts["report"] = h.reports(h.facts["report"].at, 3, 10, report)
-	s.books.Events[0].Rows[h.ID-1].Energy = energy
+	s.books.Events[0].Rows[h.ID-1].Energy = report.Energy
 }
 
-func claimAll(s *story, energy unit.Joules) {
+func claimAll(s *story, joules float64) {
 	for _, h := range s.homes {
-		claim(s, h, energy)
+		claim(s, h, joules)
 	}
 }
 
@@ -109,7 +109,7 @@ func secondDip(s *story, seconds float64) {
 		s.run.Frequency = append(s.run.Frequency, history.Point{At: after(p[0]), Hz: p[1]})
 	}
 	event := history.Event{Start: utc(60.75), End: utc(end + 0.25)}
-	report := checkin.Report{Number: 2, Version: 20, Crossing: utc(61.1), Energy: unit.Joules(1000*seconds - 50)}
+	report := checkin.Report{Number: 2, Version: 20, Crossing: utc(61.1), Energy: unit.FromJoules(1000*seconds - 50)}
 	for _, h := range s.homes {
 		h.facts["began 2"], h.facts["full 2"] = began(61.1, 20, kilowatt), power(61.3, 1000)
 		h.facts["ended 2"], h.facts["filed 2"] = fact{end + 1.25, (*history.Lane).Ended}, filed(end+1.255, 2)
@@ -230,8 +230,8 @@ var liars = []doctoring{
 			call.Regions[0].Armed = 49_500
 		}
 	}},
-	{"it is settled for all that its rating could give", "", "", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_020 }},
-	{"or a joule more", "contained", "could give 19020 J", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_021 }},
+	{"it is settled for all that its rating could give", "", "", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_020_000 }},
+	{"or a joule more", "contained", "could give 19020 J", func(s *story, h *home) { lie(s, h); s.books.Events[0].Rows[0].Energy = 19_021_000 }},
 	{"it raises the power that is scored", "contained", "scored on 104000 W", func(s *story, h *home) {
 		lie(s, h)
 		s.books.Events[0].Response.Watts[5] = 104_000
@@ -268,7 +268,7 @@ func sleeps(s *story, h *home, sensor history.Sensor) {
 }
 
 // sticks keeps a home responding until it loses power at 50 s, and has it settled for the given energy.
-func sticks(s *story, h *home, settled unit.Joules) {
+func sticks(s *story, h *home, settled float64) {
 	h.forget(19.25, 80)
 	h.facts["fails"] = fact{15, func(l *history.Lane, at history.Time, i int) {
 		l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
@@ -277,7 +277,7 @@ func sticks(s *story, h *home, settled unit.Joules) {
 	h.facts["on"], h.facts["began again"] = fact{79.5, (*history.Lane).On}, began(79.6, 0, fallback)
 	h.facts["report"] = h.reports(79.7, 3, 10, activationReport)
 	h.facts["saved"] = got(79.8, checkin.Reply{Number: 3, Recorded: 10, Saved: 1})
-	s.books.Events[0].Rows[0].Energy = settled
+	s.books.Events[0].Rows[0].Energy = unit.FromJoules(settled)
 }
 
 // rollBack gives a home at 30 s the disk that it had at 5 s. It then names version 10 again.

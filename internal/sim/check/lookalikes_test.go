@@ -56,7 +56,7 @@ func sensorFailsBetween(s *story, h *home) {
 	h.facts["full 2"] = power(62, 67)
 	h.facts["ended 2"] = fact{65.25, (*history.Lane).Ended}
 	h.facts["filed 2"] = filed(65.255, 2)
-	h.facts["report"] = h.reports(75.5, 3, 10, checkin.Report{Number: 1, Energy: measured}, checkin.Report{Number: 2, Energy: 218})
+	h.facts["report"] = h.reports(75.5, 3, 10, checkin.Report{Number: 1, Energy: measured}, checkin.Report{Number: 2, Energy: 218_000})
 	h.facts["saved"] = got(75.6, checkin.Reply{Number: 3, Recorded: 10, Saved: 2})
 	unplace(s, 0, 1)
 }

@@ -56,7 +56,7 @@ var falseBooks = []doctoring{
 		lie(s, h)
 		s.books.Events[0].Response = nil
 		s.books.Events[0].End = utc(40)
-		s.books.Events[0].Rows[0].Energy = 60_000
+		s.books.Events[0].Rows[0].Energy = 60_000_000
 	}},
 	{"the event never ends", "settlement", "longer than its event", func(s *story, _ *home) { s.books.Events[0].End = 0 }},
 	{"an event that ends with the run has no statement", "settlement", "0 statements", func(s *story, _ *home) {

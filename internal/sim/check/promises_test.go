@@ -202,7 +202,7 @@ var doctorings = []doctoring{
 		s.books.Events[0].Rows[0], s.books.Events[1].Rows[0] = s.books.Events[1].Rows[0], s.books.Events[0].Rows[0]
 	}},
 	{"a report is folded in twice", "settlement", "2 activations", func(s *story, _ *home) { s.books.Events[0].Rows[0].Activations = 2 }},
-	{"its energy is counted twice", "settlement energy", "15900 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy = 15_900 }},
+	{"its energy is counted twice", "settlement energy", "15900 J", func(s *story, _ *home) { s.books.Events[0].Rows[0].Energy = 15_900_000 }},
 	{"the wrong outcome", "settlement", "as no_share", func(s *story, _ *home) { s.books.Events[0].Rows[0].Outcome = history.NoShare }},
 	{"the event is not settled", "settlement", "0 statements", func(s *story, _ *home) {
 		s.books.Events, s.books.Unmatched = nil, s.disks[0]

@@ -35,7 +35,7 @@ type story struct {
 
 type home struct {
 	history.Device
-	energy unit.Joules // see measured
+	energy unit.Millijoules // see measured
 	liar   bool
 	facts  map[string]fact // by a name, so that a test can change one
 }
@@ -122,7 +122,7 @@ func (h *home) forget(from, to float64) {
 
 // measured, as the energy of a report or a record, stands for what the home's
 // facts say that it delivered in its first activation.
-const measured unit.Joules = -1
+const measured unit.Millijoules = -1
 
 var activationReport = checkin.Report{Number: 1, Version: 10, Crossing: utc(11.1), Energy: measured}
 
@@ -158,7 +158,7 @@ func (s *story) measure(t *testing.T) {
 				break
 			}
 		}
-		s.homes[life.ID-1].energy = unit.Joules(joules)
+		s.homes[life.ID-1].energy = unit.FromJoules(joules)
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -168,7 +168,7 @@ func (d *demo) tellSettlement(ctx context.Context, tripped time.Time) error {
 	const joulesPerKWh = 3.6e6
 	d.say("Settled: %s records, one for each home. %s delivered, %s had no share, %s used their fallback, %s are missing; %.1f kWh.",
 		count(statement.Records), count(statement.Delivered), count(statement.NoShare), count(statement.Fallback), count(statement.Missing),
-		float64(statement.Energy)/joulesPerKWh)
+		statement.Energy/joulesPerKWh)
 	return nil
 }
 

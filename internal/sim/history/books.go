@@ -45,7 +45,7 @@ type Row struct {
 	Device      uint64
 	Outcome     Outcome
 	Activations int // how many were folded into it
-	Energy      unit.Joules
+	Energy      unit.Millijoules
 }
 
 // Outcome is what a row says of its device.
@@ -100,7 +100,7 @@ func ReadSettlement(folder Folder) (Settlement, error) {
 	s, err := readJSON[Settlement](folder, "settlement.json")
 	for i := 0; i < len(s.Events) && err == nil; i++ {
 		s.Events[i].Rows, err = readTable(folder, statementName(i), 4, func(c []uint64) Row {
-			return Row{Device: c[0], Outcome: Outcome(c[1]), Activations: int(c[2]), Energy: unit.Joules(c[3])}
+			return Row{Device: c[0], Outcome: Outcome(c[1]), Activations: int(c[2]), Energy: unit.Millijoules(c[3])}
 		})
 	}
 	return s, err

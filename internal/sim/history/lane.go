@@ -220,13 +220,13 @@ type Record struct {
 
 	Asked, Watts int32 // Power; Watts also for Able
 
-	Request  uint64        // Sent, Got
-	Version  uint64        // Sent, Reported, Got, Holds, Began
-	Lease    time.Duration // Got
-	Recorded uint64        // Got
-	Report   uint64        // Reported, Filed; for Got, the last that is saved
-	Crossing unit.UTC      // Reported
-	Energy   unit.Joules   // Reported
+	Request  uint64           // Sent, Got
+	Version  uint64           // Sent, Reported, Got, Holds, Began
+	Lease    time.Duration    // Got
+	Recorded uint64           // Got
+	Report   uint64           // Reported, Filed; for Got, the last that is saved
+	Crossing unit.UTC         // Reported
+	Energy   unit.Millijoules // Reported
 
 	// Claimed also has Curve, Lease (what is left of it) and Watts (the offer).
 	Claim Claim

@@ -118,7 +118,7 @@ func (l *Life) unpack(packed []byte) {
 		case Sent:
 			r.Request, r.Version = f.uint(), f.uint()
 		case Reported:
-			r.Report, r.Version, r.Crossing, r.Energy = f.uint(), f.uint(), unit.UTC(f.next()), unit.Joules(f.next())
+			r.Report, r.Version, r.Crossing, r.Energy = f.uint(), f.uint(), unit.UTC(f.next()), unit.Millijoules(f.next())
 		case Got:
 			r.Request, r.Version, r.Curve = f.uint(), f.uint(), unpackCurve(f.next())
 			r.Lease, r.Recorded, r.Report = time.Duration(f.next())*time.Microsecond, f.uint(), f.uint()

@@ -20,7 +20,7 @@ func TestEachReportIsWhatItsHomeDelivered(t *testing.T) {
 		s.Regions[0].MW *= 8
 		r := start(t, s)
 		r.finish(func(life *history.Life) {
-			var reported unit.Joules
+			var reported unit.Millijoules
 			var joules, watts float64
 			var last history.Time
 			active := false
@@ -39,8 +39,8 @@ func TestEachReportIsWhatItsHomeDelivered(t *testing.T) {
 				}
 			}
 			// A step up and a step down may each be seen one sample late.
-			if math.Abs(float64(reported)-joules) > 0.1*float64(life.Rating) {
-				t.Errorf("a home of %d W reported %d J, and delivered %.0f J", life.Rating, reported, joules)
+			if math.Abs(reported.Joules()-joules) > 0.1*float64(life.Rating) {
+				t.Errorf("a home of %d W reported %v J, and delivered %.0f J", life.Rating, reported, joules)
 			}
 		})
 	})

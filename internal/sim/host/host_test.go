@@ -240,15 +240,15 @@ func TestAnActivationCutShortIsReportedUpToItsCheckpoint(t *testing.T) {
 		s, dark := dip(), 10*time.Second
 		s.Faults = []scenario.Fault{{At: 17 * time.Second, Do: scenario.RebootDevices, Share: 1, For: &dark}}
 		r := start(t, s)
-		var joules unit.Joules
+		var energy unit.Millijoules
 		r.finish(func(life *history.Life) {
 			if i := slices.IndexFunc(life.Records, func(r history.Record) bool { return r.Kind == history.Reported }); i >= 0 {
-				joules += life.Records[i].Energy
+				energy += life.Records[i].Energy
 			}
 		})
 		r.expectOneReportEach()
 		// The dip was 6 s old, and its last checkpoint at most 0.25 s.
-		if seconds := float64(joules) / float64(s.Share()); seconds < 5.4 || seconds > 6 {
+		if seconds := energy.Joules() / float64(s.Share()); seconds < 5.4 || seconds > 6 {
 			t.Errorf("the share was reported for %.1f s", seconds)
 		}
 	})

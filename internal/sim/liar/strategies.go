@@ -13,7 +13,7 @@ import (
 const (
 	maxCount  = 1<<53 - 1
 	maxDate   = unit.UTC(1 << 43)
-	maxEnergy = unit.Joules(1 << 40)
+	maxEnergy = unit.Millijoules(1 << 50)
 	maxSpan   = 49 * 24 * time.Hour
 )
 
@@ -280,6 +280,6 @@ func (l *Liar) plausibleReport() checkin.Report {
 func (l *Liar) claimRating(r *checkin.Report) {
 	rating := l.config.Rating
 	r.Baseline, r.ToFull = rating, time.Millisecond
-	r.Energy = unit.Joules(float64(rating) * r.Duration.Seconds())
+	r.Energy = rating.For(r.Duration)
 	r.Power = []checkin.Breakpoint{{Watts: rating}, {After: r.Duration, Watts: rating}}
 }

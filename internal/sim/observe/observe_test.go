@@ -59,9 +59,9 @@ faults:
 
 func TestRecordsAreReadByColumnNameAndDoublesAreKept(t *testing.T) {
 	const header = "energy_j,name,status,device,activations\n"
-	rows, err := readRecords(strings.NewReader(header + "900,a,delivered,00010000000000ff,2\n,a,missing,00010000000000ff,0\n"))
+	rows, err := readRecords(strings.NewReader(header + "900.025,a,delivered,00010000000000ff,2\n,a,missing,00010000000000ff,0\n"))
 	want := []history.Row{
-		{Device: 1<<48 | 0xff, Outcome: history.Delivered, Activations: 2, Energy: 900},
+		{Device: 1<<48 | 0xff, Outcome: history.Delivered, Activations: 2, Energy: 900_025},
 		{Device: 1<<48 | 0xff, Outcome: history.Missing},
 	}
 	if diff := cmp.Diff(want, rows); err != nil || diff != "" {

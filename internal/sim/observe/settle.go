@@ -126,10 +126,10 @@ func readRecords(r io.Reader) ([]history.Row, error) {
 		device, err1 := strconv.ParseUint(fields[column[0]], 16, 64)
 		outcome, err2 := history.ParseOutcome(fields[column[1]])
 		activations, err3 := strconv.Atoi(fields[column[2]])
-		energy, err4 := strconv.ParseInt(cmp.Or(fields[column[3]], "0"), 10, 64) // empty if missing
+		energy, err4 := strconv.ParseFloat(cmp.Or(fields[column[3]], "0"), 64) // empty if missing
 		if err := errors.Join(err1, err2, err3, err4); err != nil {
 			return nil, fmt.Errorf("record %d: %w", len(rows)+1, err)
 		}
-		rows = append(rows, history.Row{Device: device, Outcome: outcome, Activations: activations, Energy: unit.Joules(energy)})
+		rows = append(rows, history.Row{Device: device, Outcome: outcome, Activations: activations, Energy: unit.FromJoules(energy)})
 	}
 }

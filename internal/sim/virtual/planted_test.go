@@ -155,7 +155,7 @@ var plants = []plant{
 	},
 	{
 		"reports claim a twentieth more than was delivered", "storm", "energy",
-		in("device:activation.report", "math.Round(a.energy)", "math.Round(a.energy * 1.05)"),
+		in("device:activation.report", "FromJoules(a.energy)", "FromJoules(a.energy * 1.05)"),
 	},
 	{
 		"the last commands on the line are not counted", "slow-fall", "energy",
