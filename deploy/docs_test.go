@@ -33,10 +33,18 @@ func commands(t *testing.T, page string) string {
 func TestTheOperatingGuideWorks(t *testing.T) {
 	t.Parallel()
 	need(t, "jq", "apt-get install jq")
-	// Each run has addresses of its own, so the guide's ports are free.
-	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
-	script := read(t, "testdata/world.bash") + strings.ReplaceAll(commands(t, "../docs/operating.md"), "10.0.0.", network)
+	script := read(t, "testdata/world.bash") + strings.ReplaceAll(commands(t, "../docs/operating.md"), "10.0.0.", ownNetwork())
 	bash(t, t.TempDir(), script)
+}
+
+func TestTheTutorialWorks(t *testing.T) {
+	t.Parallel()
+	bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/tutorial.md"), "127.0.0.", ownNetwork()))
+}
+
+// ownNetwork returns the start of some loopback addresses whose ports no other test is using.
+func ownNetwork() string {
+	return fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
 }
 
 func TestTheReadmeWorks(t *testing.T) {
