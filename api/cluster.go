@@ -21,6 +21,7 @@ type Cluster struct {
 	Time     time.Time     `json:"time"`
 	Clock    Clock         `json:"clock"`
 	Node     int           `json:"node" doc:"The node that answered."`
+	Format   int           `json:"format" doc:"Of what nodes store and say. It rises when the operator commits an upgrade."`
 	Epoch    uint64        `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
 	KeyEpoch checkin.Epoch `json:"key_epoch"`
 	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
@@ -33,15 +34,16 @@ type Cluster struct {
 
 // A Node is one coordinator.
 type Node struct {
-	ID         int     `json:"id"`
-	Name       string  `json:"name"`
-	API        string  `json:"api"`
-	Gateway    string  `json:"gateway"`
-	Zone       string  `json:"zone,omitempty"`
-	Reachable  bool    `json:"reachable"`
-	Draining   bool    `json:"draining,omitempty"`
-	Version    string  `json:"version,omitempty" doc:"Of its program."`
-	ClockAhead Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
+	ID           int     `json:"id"`
+	Name         string  `json:"name"`
+	API          string  `json:"api"`
+	Gateway      string  `json:"gateway"`
+	Zone         string  `json:"zone,omitempty"`
+	Reachable    bool    `json:"reachable"`
+	Draining     bool    `json:"draining,omitempty"`
+	Version      string  `json:"version,omitempty" doc:"Of its program."`
+	NewestFormat int     `json:"newest_format,omitempty" doc:"The newest that its program has."`
+	ClockAhead   Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
 
 	RestartWaitsFor []int `json:"restart_waits_for,omitempty" doc:"Absent nodes. If this node restarted now, groups would stop until those were back or declared stopped."`
 }

@@ -54,5 +54,7 @@ field, entries had been compressed and the planner had changed, and nothing mark
   applied, so two versions make different plans of one log.
 - *Stop all five, and start the new version.* Each would replay its log from its own last snapshot, under the new rules, and so differ
   from the others and from what the devices were told.
-- **Chosen:** one number, `mesh.Format`, in the data folder and in the TLS handshake. Across a rise of it a cluster goes by backup and
-  restore, since a backup is state and not a log. It costs a pause, and nothing checks that we remember to raise the number.
+- *At first we chose* one number, in the data folder and in the TLS handshake. Across a rise of it a cluster goes by backup and
+  restore, since a backup is state and not a log. It costs a pause, and nothing checked that we remembered to raise the number.
+
+Today such an upgrade [is rolled](upgrades.md).

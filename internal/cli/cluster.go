@@ -18,8 +18,8 @@ import (
 )
 
 func clusterCommand() *cobra.Command {
-	return command.Group("cluster", "Add, drain, remove and replace nodes",
-		addCommand(), drainCommand(), removeCommand(), replaceCommand(), decideCommand(), skipCommand(), browserRootCommand())
+	return command.Group("cluster", "Add, drain, remove, replace and upgrade nodes",
+		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), skipCommand(), browserRootCommand())
 }
 
 // joining is what the commands that bring in a node have in common.

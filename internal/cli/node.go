@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/format"
 	"prearm/internal/node"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/witness"
@@ -31,10 +32,13 @@ type nodeFlags struct {
 	pprof, wallOffset string
 	syncLogs          string
 	json, verbose     bool
+	build             format.Build
 }
 
-func nodeCommand() *cobra.Command {
-	var f nodeFlags
+func nodeCommand() *cobra.Command { return nodeCommandOf(format.Shipped) }
+
+func nodeCommandOf(build format.Build) *cobra.Command {
+	f := nodeFlags{build: build}
 	cmd := &cobra.Command{
 		Use:   "node --identity FILE --data DIR",
 		Short: "Run one node of a cluster",
@@ -89,7 +93,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 	}
-	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, World: world, Log: f.logger(cmd)})
+	n, err := node.Start(node.Config{Identity: identity, Data: f.data, Bind: f.bind, Routes: f.routes, Build: f.build, World: world, Log: f.logger(cmd)})
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		return fmt.Errorf("%w; run this node on the machine that has that address, or behind NAT give --bind 0.0.0.0", err)
 	} else if err != nil {

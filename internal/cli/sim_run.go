@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 func simCommand() *cobra.Command {
 	return command.Group("sim", "Play scenarios against a real cluster, and judge what happened",
 		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(),
-		simAwaitCommand(), simDiskCommand(), simIdealCommand())
+		simAwaitCommand(), simDiskCommand(), simIdealCommand(), simNextNodeCommand())
 }
 
 // scenarioFlags change a scenario as it is loaded.
@@ -123,7 +122,7 @@ func (f *simRunFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if f.Ideal && slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Wipe }) {
+	if f.Ideal && s.Uses(scenario.Wipe) {
 		return errors.New("--ideal takes its keys from the nodes' folders, which this scenario wipes: use kill in place of wipe")
 	}
 	if f.Program, err = os.Executable(); err != nil {

@@ -56,7 +56,7 @@ func (s clusterStatus) print(t table) {
 	if c.CanLose < 0 {
 		spare = "NO QUORUM in some groups"
 	}
-	t.line("%s at %s, as node %s sees it", c.Name, when(c.Time), s.nodeName(c.Node))
+	t.line("%s at %s, as node %s sees it; format %d", c.Name, when(c.Time), s.nodeName(c.Node), c.Format)
 	t.line("%s MW armed of %s MW sold (%v); %s\n", megawatts(fleet.Armed), megawatts(fleet.Share), s.Capacity.Product, spare)
 
 	t.row("REGION", "SHARE MW", "ARMED", "CEILING", "LENT", "BORROWED", "DEVICES", "ON FALLBACK", "PENDING")
@@ -66,7 +66,7 @@ func (s clusterStatus) print(t table) {
 	printReserve(t, "all", fleet)
 
 	t.line("")
-	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS")
+	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "NEWEST FORMAT")
 	for _, n := range c.Nodes {
 		s.printNode(t, n)
 	}
@@ -113,11 +113,11 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 	}
 	switch {
 	case !n.Reachable:
-		t.row(n.Name, n.API, "unreachable", seats, "?", "?")
+		t.row(n.Name, n.API, "unreachable", seats, "?", "?", "?")
 	case n.Draining:
-		t.row(n.Name, n.API, "draining", seats, caughtUp, leads)
+		t.row(n.Name, n.API, "draining", seats, caughtUp, leads, n.NewestFormat)
 	default:
-		t.row(n.Name, n.API, "up", seats, caughtUp, leads)
+		t.row(n.Name, n.API, "up", seats, caughtUp, leads, n.NewestFormat)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/node/nodedir"
 )
 
@@ -27,6 +29,15 @@ func (n *Node) FleetConfig() *fleet.Config {
 
 func (n *Node) topology() topology.Topology { return n.fleetConfig.Load().Topology }
 
+// format returns the one that the cluster has committed to, as far as this node knows.
+func (n *Node) format() *format.Format {
+	committed, err := n.cfg.Build.Find(n.fleetConfig.Load().Format)
+	if err != nil {
+		return n.cfg.Build.Oldest() // its disk is empty; adopt keeps no config that the build lacks
+	}
+	return committed
+}
+
 // adopt keeps a committed fleet config, if it is newer. It syncs the fleet config before
 // anything acts on it, so a seat that was fenced stays so after a crash.
 func (n *Node) adopt(c *fleet.Config) {
@@ -35,13 +46,17 @@ func (n *Node) adopt(c *fleet.Config) {
 	if !c.Newer(n.fleetConfig.Load()) {
 		return
 	}
+	if err := n.cfg.Build.Check(c.Format); err != nil {
+		n.diskFault(fmt.Errorf("its cluster has been upgraded: %w", err))
+		return
+	}
 	if err := n.folder.SaveFleetConfig(c); err != nil {
 		n.diskFault(nodedir.Explain(err))
 		return
 	}
 	n.fleetConfig.Store(c)
 	n.dialPeers()
-	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version)
+	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version, "format", c.Format)
 	for _, changed := range []chan struct{}{n.toSeat, n.toSpread, n.toKeep} {
 		select {
 		case changed <- struct{}{}:

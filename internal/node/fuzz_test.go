@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"prearm/internal/core/format"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
@@ -49,7 +50,7 @@ func FuzzFolder(f *testing.F) {
 
 		_, _ = nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "b"))
 		_, _ = bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))
-		_ = Inspect(b.disk, nodedir.DataPath("/first", "b"), func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
+		_ = Inspect(b.disk, nodedir.DataPath("/first", "b"), format.Shipped, func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
 	})
 }
 

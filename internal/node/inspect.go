@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
@@ -19,7 +20,7 @@ import (
 // Inspect visits every report on a stopped node's disk, in its logs or in its
 // archive. One that is in both is visited twice. Archived is its size in the
 // archive, and zero for a visit to a log.
-func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
+func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
 	f := nodedir.At(disk, dir)
 	config, err := f.LoadFleetConfig()
 	if config == nil || err != nil {
@@ -30,7 +31,7 @@ func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.R
 	}
 	err = f.WithArchive(func(history *archive.Archive) error {
 		for _, id := range config.Topology.Shards() {
-			if err := inspect(f, history, topology.GroupID(id), visit); err != nil {
+			if err := inspect(f, build, history, topology.GroupID(id), visit); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", id, dir, err)
 			}
 		}
@@ -39,7 +40,7 @@ func Inspect(disk vfs.FS, dir string, visit func(_ checkin.DeviceID, _ checkin.R
 	return errors.Join(err, f.Close())
 }
 
-func inspect(f *nodedir.Folder, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
+func inspect(f *nodedir.Folder, build format.Build, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
 	var encoded []byte
 	each := func(device checkin.DeviceID, report *checkin.Report) {
 		encoded = report.Append(wire.Fixed(encoded[:0], device))
@@ -48,6 +49,6 @@ func inspect(f *nodedir.Folder, history *archive.Archive, g topology.GroupID, vi
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
 		history.Shelf(g).Blocks(0, math.MaxUint64, func(b archive.Block) error { return shard.ReadBlock(b.Data, each) }),
-		f.Storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(entry, logged) }),
+		f.Storage().Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(build, entry, logged) }),
 	)
 }

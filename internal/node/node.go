@@ -20,6 +20,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
@@ -65,6 +66,8 @@ type Config struct {
 	Routes map[string]string
 	World  World
 	Log    *slog.Logger
+	// Build is the formats that the node has. Nil means [format.Shipped].
+	Build format.Build
 	// SnapshotEvery and Intercept are as in [multiraft.Config].
 	SnapshotEvery uint64
 	Intercept     func(topology.GroupID, []byte) []byte
@@ -111,6 +114,9 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Build == nil {
+		cfg.Build = format.Shipped
+	}
 	n := &Node{
 		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
 		adopting: make(chan struct{}, 1), toSeat: make(chan struct{}, 1), toSpread: make(chan struct{}, 1),
@@ -128,7 +134,7 @@ func Start(cfg Config) (*Node, error) {
 }
 
 func (n *Node) start() (err error) {
-	if n.folder, err = nodedir.Open(n.cfg.World.FS, n.cfg.Data, nodedir.OwnerOf(n.cluster, n.self)); err != nil {
+	if n.folder, err = nodedir.Open(n.cfg.World.FS, n.cfg.Data, nodedir.OwnerOf(n.cluster, n.self), n.cfg.Build); err != nil {
 		return err
 	}
 	n.onClose(func() { _ = n.folder.Close() })
@@ -204,6 +210,8 @@ func (n *Node) openDisk() error {
 	if c == nil {
 		n.log.Info("the data folder is empty, and will be filled from peers")
 		c = &fleet.Config{Topology: n.cfg.Identity.Topology}
+	} else if err := n.cfg.Build.Check(c.Format); err != nil {
+		return fmt.Errorf("the data folder %s: %w", n.cfg.Data, err)
 	}
 	n.fleetConfig.Store(c)
 	n.seated.Store(new(fleet.Config))
@@ -241,15 +249,17 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.shardServer = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
 		Assignment: func(id shard.ID) shard.Assignment { return n.fleetConfig.Load().Assignment(id) },
+		Format:     n.format, Build: n.cfg.Build,
 	})
 	n.onClose(n.shardServer.Close)
 	n.fleetServer = fleetserver.New(fleetserver.Config{
 		Host: n.host, Shards: n.shardServer, FleetConfig: n.FleetConfig, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
-		Shelf: n.archive.Shelf(topology.Fleet),
+		Shelf: n.archive.Shelf(topology.Fleet), Build: n.cfg.Build,
 	})
 	n.onClose(n.fleetServer.Close)
 	n.gateway = gateway.Open(gateway.Config{
 		Conn: socket, Keys: n.gatewayKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.shardServer, Clock: n.cfg.World.Clock,
+		Protocols: n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
 	})
 	n.onClose(n.gateway.Close)
 	n.mesh.Handle(methodFleetConfig, n.hearFleetConfig)

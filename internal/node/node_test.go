@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/format"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
@@ -145,8 +145,8 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 		b.must(err)
 		b.edit(nodedir.IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
 		b.edit("/first/e/data/fleet-config.json", `"Version": 1`, `"Version": 9`)
-		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 1`)
-		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, mesh.Format), `"format": 999`)
+		b.edit("/first/f/data/owner.json", fmt.Sprint(`"format": `, format.Shipped.Newest().Number), `"format": 0`)
+		b.edit("/second/f/data/owner.json", fmt.Sprint(`"format": `, format.Shipped.Newest().Number), `"format": 99`)
 		for _, mistake := range []struct{ node, data, want string }{
 			{"a", "/first/a/data", "is in use"},
 			{"b", "/first/b/data", "the api address: listen b:3: address already in use"},
@@ -155,8 +155,8 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			{"c", "/first/c", "is no data folder"},
 			{"d", "/first/d/data", `unknown field "singing_key"`},
 			{"e", "/first/e/data", "fails its checksum"},
-			{"f", "/first/f/data", "has format 1"},
-			{"f", "/second/f/data", "has format 999"},
+			{"f", "/first/f/data", "has format 0"},
+			{"f", "/second/f/data", "has format 99"},
 			{"g", "/first/g/data", "use the identity.json that prearm wrote"},
 		} {
 			synctest.Wait()

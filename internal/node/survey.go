@@ -83,7 +83,8 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
-	return json.Marshal(status{apiserver.NodeStatus{Version: version.String(), Seats: n.host.Status(), Clocks: n.mesh.Clocks()}, seated})
+	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
+	return json.Marshal(status{own, seated})
 }
 
 // Decide gives the authority's decision to this node's seats. No node passes a

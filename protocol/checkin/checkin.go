@@ -110,6 +110,8 @@ type Reply struct {
 	// Resend is how long to wait for a reply before a request's first resend.
 	Resend time.Duration
 
+	// Newer says that every gateway also serves the [Protocol] after the request's.
+	Newer bool
 	// Renew asks the device to fetch a new traffic key. The old one stays good for hours.
 	Renew bool
 	// Gateways, unless zero, replace the nodes at which the device checks in.

@@ -11,8 +11,8 @@ import (
 	"prearm/protocol/wire"
 )
 
-// format opens every body, so that a later one can be told apart.
-const format = 3
+// format opens every body that this file writes and reads.
+const format = byte(FirstProtocol)
 
 // lineForm stands for plan.Line where a step's level would be.
 const lineForm = uint64(plan.Deepest) + 1
@@ -45,7 +45,7 @@ func (q *Request) Append(b []byte) []byte {
 // Decode replaces q with the request in body, reusing the memory of q's reports.
 func (q *Request) Decode(body []byte) error {
 	r := wire.NewReader(body)
-	if r.Uint() != format || len(body) > MaxBody {
+	if r.Uint() != uint64(format) || len(body) > MaxBody {
 		r.Fail()
 	}
 	q.Number = readNumber(&r)
@@ -72,7 +72,7 @@ func (q *Request) Decode(body []byte) error {
 // Append appends the encoded reply to b.
 func (a *Reply) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), a.Number)
-	b = wire.Flags(b, a.Confirm)
+	b = wire.Flags(b, a.Confirm, a.Newer)
 	b = wire.Uint(b, a.Recorded)
 	b = wire.Uint(b, a.Saved)
 	b = wire.Uint(b, a.Time)
@@ -86,11 +86,11 @@ func (a *Reply) Append(b []byte) []byte {
 // Decode replaces a with the reply in body.
 func (a *Reply) Decode(body []byte) error {
 	r := wire.NewReader(body)
-	if r.Uint() != format {
+	if r.Uint() != uint64(format) {
 		r.Fail()
 	}
 	*a = Reply{Number: readNumber(&r)}
-	r.Flags(&a.Confirm)
+	r.Flags(&a.Confirm, &a.Newer)
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
 	a.Time = unit.UTC(r.UpTo(maxUTC))

@@ -28,6 +28,8 @@ type Config struct {
 	Serial uint64
 	// Gateways are where to start; only their addresses are used. There must be one at least.
 	Gateways []*directory.Node
+	// Protocols are the later versions of the check-in that the device speaks.
+	Protocols checkin.Protocols
 	// OpenDirectory, if set, stands in for [directory.Open], so that the devices
 	// of one process can share the result.
 	OpenDirectory func(checkin.PublicKey, []byte) (*directory.Directory, error)
@@ -57,9 +59,10 @@ type Client struct {
 	body  []byte // of the open request
 	plain []byte
 
-	sent       bool // iv has been used
-	waiting    bool // for the open request's reply
-	greeted    bool // a notice has drawn a hello since the last Send
+	sent       bool             // iv has been used
+	waiting    bool             // for the open request's reply
+	greeted    bool             // a notice has drawn a hello since the last Send
+	protocol   checkin.Protocol // not kept on disk: each boot begins with the first
 	unanswered int
 	gateways   [len(checkin.Gateways{})]*directory.Node
 
@@ -74,7 +77,7 @@ type Client struct {
 
 // NewClient returns a client that goes on from what was kept.
 func NewClient(config *Config, kept Kept) *Client {
-	c := &Client{config: config}
+	c := &Client{config: config, protocol: checkin.FirstProtocol}
 	for i := range c.gateways {
 		c.gateways[i] = config.Gateways[i%len(config.Gateways)]
 	}
@@ -93,6 +96,9 @@ func (c *Client) Kept() Kept { return c.kept }
 // Gateway returns the node behind one of the device's gateways.
 func (c *Client) Gateway(gateway int) *directory.Node { return c.gateways[gateway%len(c.gateways)] }
 
+// Protocol returns the version that the device now speaks.
+func (c *Client) Protocol() checkin.Protocol { return c.protocol }
+
 // Open makes q the open request, in place of any other.
 func (c *Client) Open(q *checkin.Request) {
 	c.body = q.Append(c.body[:0])
@@ -105,6 +111,9 @@ func (c *Client) Open(q *checkin.Request) {
 func (c *Client) Send(b []byte, gateway int) []byte {
 	c.greeted = false
 	c.unanswered++
+	if c.unanswered > searchAfter {
+		c.protocol = checkin.FirstProtocol // the cluster may have been restored from before its upgrade
+	}
 	if c.unanswered > searchAfter && c.kept.Directory != nil {
 		c.search(gateway % len(c.gateways))
 	}
@@ -132,7 +141,8 @@ func (c *Client) appendAttempt(b []byte, gateway int) []byte {
 		c.iv = seal.NewIV(c.Gateway(gateway).ID)
 	}
 	c.sent = true
-	return seal.AppendRequest(b, seal.Sender{Device: c.config.Device, Epoch: c.kept.Key.Epoch}, c.key, c.iv, c.body)
+	body := c.config.Protocols.Encode(c.body, c.protocol)
+	return seal.AppendRequest(b, seal.Sender{Device: c.config.Device, Epoch: c.kept.Key.Epoch}, c.key, c.iv, body)
 }
 
 func (c *Client) appendHello(b []byte, gateway int) []byte {
@@ -190,8 +200,15 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 		return Result{}
 	}
 	plain, err := seal.OpenReply(c.plain[:0], c.key, c.iv.Request(), message)
-	if err != nil || reply.Decode(plain) != nil {
+	if err != nil {
 		return Result{}
+	}
+	body, in := c.config.Protocols.Decode(plain)
+	if reply.Decode(body) != nil {
+		return Result{}
+	}
+	if reply.Newer {
+		c.protocol = min(in+1, c.config.Protocols.Newest())
 	}
 	c.plain = plain
 	first := c.waiting

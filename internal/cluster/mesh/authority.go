@@ -128,7 +128,7 @@ func (c Credentials) tlsConfig() (*tls.Config, error) {
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{fmt.Sprint("prearm-mesh/", Format)},
+		NextProtos:                  []string{protocolName},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil

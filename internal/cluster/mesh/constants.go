@@ -2,10 +2,9 @@ package mesh
 
 import "time"
 
-// Format rises with any change to what nodes say to each other or keep on disk,
-// or to what applying an entry does. Nodes that differ in it do not connect, nor
-// open each other's data folders: from one log they would reach different states.
-const Format = 5
+// protocolName is agreed in the TLS handshake, and names the frames and the pings. A build
+// that lays those out anew offers a second name beside it, so that it can join older ones.
+const protocolName = "prearm-mesh/1"
 
 const (
 	// PingEvery is the time between two pings of one peer.

@@ -10,8 +10,7 @@ import (
 	"time"
 )
 
-var errOtherFormat = fmt.Errorf("it runs a version of prearm whose format is not %d; "+
-	"run one version on every node, as \"Upgrading\" in operating.md says", Format)
+var errOtherFormat = errors.New("it runs a version of prearm that does not speak " + protocolName + `: see "Upgrading" in operating.md`)
 
 // A link is this node's way to one peer. It keeps one connection up, and
 // makes this node's calls on it; the peer's calls come on the peer's own.

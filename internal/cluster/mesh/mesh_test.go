@@ -281,7 +281,7 @@ func TestANodeOfAnotherFormatIsRefusedAndNamedOnce(t *testing.T) {
 		older, _ := c.Net.Host(1).Listen(c.Nodes[0].Mesh)
 		defer older.Close()
 		go func() {
-			config := &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"prearm-mesh/1"}}
+			config := &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"prearm-mesh/0"}}
 			for raw, err := older.Accept(); err == nil; raw, err = older.Accept() {
 				_ = tls.Server(raw, config).HandshakeContext(t.Context())
 				raw.Close()
@@ -289,7 +289,7 @@ func TestANodeOfAnotherFormatIsRefusedAndNamedOnce(t *testing.T) {
 		}()
 		time.Sleep(5 * time.Second)
 		m.Close()
-		if n := bytes.Count(log.Bytes(), []byte("run one version on every node")); n != 1 {
+		if n := bytes.Count(log.Bytes(), []byte("does not speak prearm-mesh/1")); n != 1 {
 			t.Errorf("the remedy is logged %d times:\n%s", n, &log)
 		}
 	})

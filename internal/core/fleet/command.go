@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/format"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -40,6 +41,8 @@ type Command struct {
 	ResetTokens *Token  `json:",omitempty"`
 	Rekey       *Rekey  `json:",omitempty"`
 	Rotate      *Rotate `json:",omitempty"`
+	// Upgrade commits the cluster to a newer format.
+	Upgrade format.Number `json:",omitempty"`
 	// Publish replaces the directory with a newer one that the authority has signed.
 	Publish []byte `json:",omitempty"`
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -19,6 +20,8 @@ import (
 // that it has seen, so none of it needs a quorum. It is never changed in place.
 type Config struct {
 	Name string
+	// Format is what the cluster has committed to. Every node writes and speaks it, whatever its build.
+	Format format.Number
 	// Epoch rises with each restore or accepted loss, and Version with every change.
 	Epoch, Version uint64
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
@@ -42,7 +45,7 @@ const FirstToken = "admin"
 // Found returns a new cluster's fleet config, in which secret may administer.
 func Found(name string, t topology.Topology, c contract.Contract, secret string, now unit.UTC) (*Config, error) {
 	config := &Config{
-		Name: name, Epoch: 1, Version: 1, Topology: t,
+		Name: name, Format: format.Shipped.Newest().Number, Epoch: 1, Version: 1, Topology: t,
 		Schedule: contract.Schedule{Standing: c},
 		Rollout:  Rollout{Revision: 1, Since: now, Due: c, Ordered: c, Limit: c.Shares, CoverLimit: c.Covers},
 		Envelope: contract.WidestEnvelope(c.Lease),

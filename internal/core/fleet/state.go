@@ -115,6 +115,8 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.rekey(*c.Rekey), nil
 	case c.Rotate != nil:
 		return s.rotate(*c.Rotate)
+	case c.Upgrade != 0:
+		return s.upgrade(c.Upgrade)
 	case c.Publish != nil:
 		return s.publish(c.Publish)
 	case c.Measure != nil:

@@ -52,13 +52,13 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	config := s.cfg.FleetConfig()
 	c := api.Cluster{
 		Name: config.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
-		Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch, CanLose: topology.Voters - majority,
+		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch, CanLose: topology.Voters - majority,
 	}
 	for _, n := range config.Topology.Members() {
 		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, api.Node{
 			ID: int(n.ID), Name: n.Name, API: n.API, Gateway: n.Gateway, Zone: n.Zone,
-			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, ClockAhead: wallAhead(status.Clocks),
+			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
 		})
 	}
 	for id := range config.Topology.Groups {

@@ -97,11 +97,13 @@ func (m sheet) traffic(s *Server) {
 func (m sheet) cluster(c api.Cluster) {
 	m.gauge("cluster_spare_nodes", "How many more nodes may fail with every group still working.", float64(c.CanLose))
 	m.clock(c.Clock)
+	m.gauge("cluster_format", "The format that the cluster has committed to.", float64(c.Format))
 	m.gauge("key_epoch", "The epoch of the newest secret behind the devices' traffic keys.", float64(c.KeyEpoch))
 	for _, n := range c.Nodes {
 		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
 		if n.ID == c.Node {
 			m.gauge("build_info", "This node's version.", 1, "version", n.Version)
+			m.gauge("build_format", "The newest format that this node's program has.", float64(n.NewestFormat))
 			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
@@ -65,8 +66,10 @@ type Fleet interface {
 // A NodeStatus is what one node says of itself.
 type NodeStatus struct {
 	Version string
-	Seats   []multiraft.Status
-	Clocks  mesh.Clocks
+	// NewestFormat is the newest that its program has.
+	NewestFormat format.Number
+	Seats        []multiraft.Status
+	Clocks       mesh.Clocks
 }
 
 // Config is the node that a Server speaks for.
@@ -123,6 +126,7 @@ func New(cfg Config) *Server {
 	s.capacityRoutes()
 	s.clusterRoutes()
 	s.nodeRoutes()
+	s.upgradeRoutes()
 	s.contractRoutes()
 	s.deviceRoutes()
 	s.suspensionRoutes()

@@ -117,6 +117,7 @@ func clusterWarnings(c *api.Cluster) []api.Warning {
 	}
 	w.restarts(c)
 	w.zones(c)
+	w.upgrade(c)
 	if len(behind) > 0 {
 		w.add("catching_up", api.Notice, "", "Stop no other node until it is over. If it lasts, prearm status says who waits for whom.",
 			"Groups %v have a seat that has not caught up.", behind)

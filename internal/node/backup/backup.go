@@ -30,8 +30,8 @@ const (
 	maxSeal = 64 << 10
 )
 
-// backupFormat rises only when a snapshot or the history is laid out anew. A
-// backup holds no log to replay, so it carries a cluster across a rise of mesh.Format.
+// backupFormat numbers the layout of the file and its seal. The contents are in the
+// cluster's format, which the manifest gives.
 const backupFormat = 2
 
 // A Seal is what can be known of a backup without the authority.

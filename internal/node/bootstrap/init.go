@@ -18,6 +18,7 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/durable"
@@ -137,7 +138,7 @@ func (f founding) writeNode(n topology.Node, seed seeder) error {
 	if err := f.authority.WriteIdentity(f.disk, f.dir, f.config.Topology, n.ID); err != nil {
 		return err
 	}
-	data, err := nodedir.Open(f.disk, nodedir.DataPath(f.dir, n.Name), nodedir.OwnerOf(f.authority.Cluster, n))
+	data, err := nodedir.Open(f.disk, nodedir.DataPath(f.dir, n.Name), nodedir.OwnerOf(f.authority.Cluster, n), format.Shipped)
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
-	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
@@ -85,9 +85,10 @@ func (r *Recovery) read(survivors []Survivor, authority Authority, seen map[topo
 	if err != nil {
 		return fmt.Errorf("%s is no data folder: %w", f.Dir, err)
 	}
+	if err := format.Shipped.Check(found.Format); err != nil {
+		return fmt.Errorf("%s: %w", f.Dir, err)
+	}
 	switch {
-	case found.Format != mesh.Format:
-		return fmt.Errorf("%s has format %d, and this program reads %d: run the version that wrote it", f.Dir, found.Format, mesh.Format)
 	case found.Cluster != authority.Cluster:
 		return fmt.Errorf("%s is of cluster %s, and the authority of %s: use the authority.json from that cluster's init or latest restore",
 			f.Dir, found.Cluster, authority.Cluster)
@@ -183,7 +184,7 @@ func (r *Recovery) replayGroup(id topology.GroupID, remains *multiraft.Remains) 
 	if err != nil {
 		return 0, err
 	}
-	state, err := shard.Restore(snapshot)
+	state, _, err := format.Shipped.Restore(snapshot)
 	if err != nil {
 		return 0, err
 	}

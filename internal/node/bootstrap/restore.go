@@ -9,6 +9,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/nodedir"
@@ -63,6 +64,9 @@ func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site
 
 // refound writes the folders of a cluster that takes over from an old one, in a new epoch.
 func refound(disk vfs.FS, dir string, authority Authority, old *fleet.Config, sites []topology.Site, seed seeder) error {
+	if err := format.Shipped.Check(old.Format); err != nil {
+		return fmt.Errorf("the old cluster: %w", err)
+	}
 	t, err := topology.New(sites, old.Topology.Regions)
 	if err != nil {
 		return err

@@ -8,11 +8,13 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 )
 
 // A machine is one replica of the fleet group's state, as Raft sees it.
 type machine struct {
 	state fleet.State
+	build format.Build
 	adopt func(*fleet.Config)
 	// committed is told of the latest commands.
 	committed func([]fleet.Outcome)
@@ -21,7 +23,7 @@ type machine struct {
 // NewMachine returns an empty state, for replaying the log of a stopped node.
 // Each fleet config that it meets is given to adopt.
 func NewMachine(adopt func(*fleet.Config)) multiraft.Machine {
-	return &machine{adopt: adopt, committed: func([]fleet.Outcome) {}}
+	return &machine{build: format.Shipped, adopt: adopt, committed: func([]fleet.Outcome) {}}
 }
 
 // An outcome is a command's, with the version of the fleet config as it stood afterwards.
@@ -37,6 +39,9 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 	if out.Refusal != nil && out.Refusal.Ground == fleet.Unreadable {
 		// Its peers may have carried the command out, so this seat halts.
 		return applied, fmt.Errorf("%w; is this node older than the others?", out.Refusal)
+	}
+	if err := m.checkFormat(); err != nil {
+		return applied, err
 	}
 	after := m.state.Config
 	if after != nil {
@@ -64,11 +69,22 @@ func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
 func (m *machine) Uncompressed() []byte { return m.state.JSON() }
 
 func (m *machine) Restore(snapshot []byte) error {
-	err := m.state.Restore(snapshot)
-	if m.state.Config != nil {
-		m.adopt(m.state.Config)
+	if err := m.state.Restore(snapshot); err != nil {
+		return err
 	}
-	return err
+	if m.state.Config != nil {
+		m.adopt(m.state.Config) // which stops the node, if it lacks the format
+	}
+	return m.checkFormat()
+}
+
+// checkFormat halts the seat, and not the node, at a format that this build lacks. If no
+// build has that format, all five halt before any node has adopted it, and the entry can be skipped.
+func (m *machine) checkFormat() error {
+	if m.state.Config == nil {
+		return nil
+	}
+	return m.build.Check(m.state.Config.Format)
 }
 
 // read runs f on this node's copy of the state, which f must not keep. It fails

@@ -19,6 +19,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 )
@@ -43,6 +44,7 @@ type Config struct {
 	FleetConfig func() *fleet.Config
 	// Adopt is given committed fleet configs, in any order. It keeps the newest.
 	Adopt func(*fleet.Config)
+	Build format.Build
 	// Mesh tells the time.
 	Mesh *mesh.Mesh
 	Log  *slog.Logger
@@ -73,7 +75,9 @@ func New(cfg Config) *Server {
 
 // Open starts this node's seat of the fleet group.
 func (s *Server) Open() error {
-	newMachine := func() multiraft.Machine { return &machine{adopt: s.cfg.Adopt, committed: s.dropNotes} }
+	newMachine := func() multiraft.Machine {
+		return &machine{build: s.cfg.Build, adopt: s.cfg.Adopt, committed: s.dropNotes}
+	}
 	_, err := s.cfg.Host.Open(topology.Fleet, newMachine, s.cfg.Shelf)
 	return err
 }

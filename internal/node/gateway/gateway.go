@@ -63,6 +63,10 @@ type Config struct {
 	Peers  func() []topology.NodeID
 	Shards Shards
 	Clock  clock.Clock
+	// Protocols are the later versions that this gateway serves. If there are any, CommonProtocol
+	// returns the newest that every gateway serves, to which homes are invited.
+	Protocols      checkin.Protocols
+	CommonProtocol func() checkin.Protocol
 }
 
 // A Gateway serves devices over UDP and, as an http.Handler, over HTTPS.

@@ -54,9 +54,10 @@ type answer struct {
 type replier struct {
 	d *Gateway
 	// What the replies of this batch say; looked up for the first.
-	keys   *Keys
-	layout topology.Topology
-	node   storm.Node
+	keys           *Keys
+	layout         topology.Topology
+	node           storm.Node
+	commonProtocol checkin.Protocol
 
 	body, sealed []byte
 	out          []udp.Packet
@@ -73,15 +74,19 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	if r.keys == nil {
 		r.keys = r.d.cfg.Keys()
 		r.layout = r.d.cfg.Topology()
+		if len(r.d.cfg.Protocols) > 0 {
+			r.commonProtocol = r.d.cfg.CommonProtocol()
+		}
 		r.node = storm.Node{Devices: devicesPerNode(r.layout), Cores: r.d.cores, Tunnelled: udp.Tunnelled(r.d.cfg.Conn)}
 	}
 	reply.Resend = r.node.ResendDelay(a.waited)
+	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	if to.askGateways {
 		reply.Gateways = r.layout.Gateways(to.sender.Device)
 	}
 	r.body = reply.Append(r.body[:0])
-	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.body)
+	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.d.cfg.Protocols.Encode(r.body, to.protocol))
 	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
 		return Limited // a replay from a forged address draws no more than it carries
 	}

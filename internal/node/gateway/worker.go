@@ -27,6 +27,7 @@ type request struct {
 	reporting   bool
 	renewing    bool // it holds a lease, and neither reports nor acknowledges
 	frozen      bool
+	protocol    checkin.Protocol
 	iv          seal.IV
 	key         seal.Key
 
@@ -197,7 +198,7 @@ func (c *worker) open(a *arrival) Outcome {
 		c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
 		return Forged
 	}
-	a.body = bodies[len(c.bodies):]
+	a.body, a.protocol = c.d.cfg.Protocols.Decode(bodies[len(c.bodies):])
 	c.bodies = bodies
 
 	q := &c.request
@@ -245,7 +246,8 @@ func (c *worker) answerAtOnce(a *arrival, now unit.Instant) Outcome {
 		return c.reply(answer{to: &a.request, body: a.reply, outcome: Repeated}, now)
 	case outdated:
 		// A replay looks just the same, so this counts against the gateway's limit and not the device's.
-		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), a.reply)) {
+		body := c.d.cfg.Protocols.Encode(a.reply, a.protocol)
+		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), body)) {
 			return Limited
 		}
 		return Repeated

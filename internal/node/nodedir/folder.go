@@ -17,9 +17,9 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
-	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
 )
@@ -36,7 +36,8 @@ const (
 
 // An Owner says whose a data folder is.
 type Owner struct {
-	Format  int             `json:"format"`
+	// Format is the newest that the folder may hold. It is read before anything else.
+	Format  format.Number   `json:"format"`
 	Cluster string          `json:"cluster"`
 	Node    topology.NodeID `json:"node"`
 	Name    string          `json:"name"`
@@ -44,7 +45,7 @@ type Owner struct {
 
 // OwnerOf returns the owner of a node's data folder.
 func OwnerOf(cluster string, n topology.Node) Owner {
-	return Owner{Format: mesh.Format, Cluster: cluster, Node: n.ID, Name: n.Name}
+	return Owner{Cluster: cluster, Node: n.ID, Name: n.Name}
 }
 
 // A Folder is a data folder.
@@ -63,21 +64,22 @@ func (f *Folder) Owner() (found Owner, err error) {
 	return found, err
 }
 
-// Open locks a node's data folder, and claims it if it is empty.
-func Open(disk vfs.FS, dir string, self Owner) (*Folder, error) {
+// Open locks a node's data folder, and claims it if it is empty. It refuses one of a format that the build lacks.
+func Open(disk vfs.FS, dir string, self Owner, build format.Build) (*Folder, error) {
 	f := &Folder{Disk: disk, Dir: dir}
 	if err := durable.MakeDir(vfsdisk.Of(disk), dir); err != nil {
 		return nil, fmt.Errorf("making the data folder: %w", err)
 	}
 	// Once before the lock, to leave no lock file in a folder that is not ours.
-	if _, err := f.belongsTo(self); err != nil {
+	if _, err := f.belongsTo(self, build); err != nil {
 		return nil, err
 	}
 	if err := f.Lock(); err != nil {
 		return nil, err
 	}
-	claimed, err := f.belongsTo(self)
+	claimed, err := f.belongsTo(self, build)
 	if err == nil && !claimed {
+		self.Format = build.Oldest().Number
 		err = Explain(writeJSON(disk, f.Path(ownerFile), self))
 	}
 	if err != nil {
@@ -95,7 +97,7 @@ func (f *Folder) Lock() (err error) {
 }
 
 // belongsTo returns false for an empty folder, and an error for another's.
-func (f *Folder) belongsTo(self Owner) (bool, error) {
+func (f *Folder) belongsTo(self Owner, build format.Build) (bool, error) {
 	const remedy = "give this node's own data folder, or an empty one for it to fill from its peers"
 	switch found, err := f.Owner(); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -109,9 +111,8 @@ func (f *Folder) belongsTo(self Owner) (bool, error) {
 		return false, err
 	case err != nil:
 		return false, fmt.Errorf("%w; %s", err, remedy)
-	case found.Format != self.Format:
-		return false, fmt.Errorf("the data folder %s has format %d, and this program reads %d; "+
-			"run the version that wrote it, and see \"Upgrading\" in operating.md", f.Dir, found.Format, self.Format)
+	case build.Check(found.Format) != nil:
+		return false, fmt.Errorf("the data folder %s: %w", f.Dir, build.Check(found.Format))
 	case found.Cluster != self.Cluster:
 		return false, fmt.Errorf("the data folder %s belongs to another cluster (%s, not %s); %s", f.Dir, found.Cluster, self.Cluster, remedy)
 	case found.Node != self.Node:
@@ -160,11 +161,24 @@ type savedFleetConfig struct {
 
 // SaveFleetConfig replaces the folder's fleet config durably.
 func (f *Folder) SaveFleetConfig(c *fleet.Config) error {
+	if err := f.raiseFormat(c.Format); err != nil {
+		return err
+	}
 	text, err := json.Marshal(c)
 	if err != nil {
 		return err
 	}
 	return writeJSON(f.Disk, f.Path(fleetConfigFile), savedFleetConfig{crc32.ChecksumIEEE(text), text})
+}
+
+// raiseFormat makes older programs refuse the folder.
+func (f *Folder) raiseFormat(to format.Number) error {
+	owner, err := f.Owner()
+	if err != nil || owner.Format >= to {
+		return err
+	}
+	owner.Format = to
+	return writeJSON(f.Disk, f.Path(ownerFile), owner)
 }
 
 // LoadFleetConfig returns nil if the folder has none.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -14,6 +15,10 @@ import (
 // A machine is one replica of a shard, as Raft sees it.
 type machine struct {
 	state *shard.Shard
+	build format.Build
+	// format is the newest of any entry applied, and so that of a snapshot. It follows
+	// the log, and not the fleet config, so that every replica changes over at one entry.
+	format *format.Format
 	// leads is the term in which this replica last proposed an entry. Entries
 	// of other terms have nobody here waiting for their answers.
 	leads *atomic.Uint64
@@ -23,7 +28,11 @@ type machine struct {
 
 // NewMachine returns an empty shard, for replaying the log of a stopped node.
 func NewMachine(id shard.ID) multiraft.Machine {
-	return &machine{state: shard.New(id), leads: new(atomic.Uint64)}
+	return newMachine(id, format.Shipped, new(atomic.Uint64))
+}
+
+func newMachine(id shard.ID, build format.Build, leads *atomic.Uint64) *machine {
+	return &machine{state: shard.New(id), build: build, format: build.Oldest(), leads: leads}
 }
 
 // A result is what applying an entry gives its proposer.
@@ -34,10 +43,11 @@ type result struct {
 }
 
 func (m *machine) Apply(index, term uint64, data []byte) (multiraft.Applied, error) {
-	entry, err := decodeEntry(data, &m.unpacked)
+	entry, in, err := decodeEntry(m.build, data, &m.unpacked)
 	if err != nil {
 		return multiraft.Applied{}, fmt.Errorf("%w; is this node older than the others?", err)
 	}
+	m.format = format.Later(m.format, in)
 	mine := term == m.leads.Load()
 	r := &result{Outcome: m.state.Apply(index, term, &entry, mine)}
 	if mine {
@@ -46,13 +56,18 @@ func (m *machine) Apply(index, term uint64, data []byte) (multiraft.Applied, err
 	return multiraft.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Work: r.Work, Result: r}, nil
 }
 
-// decodeEntry returns an entry whose check-ins point into data or scratch.
-func decodeEntry(data []byte, scratch *[]byte) (shard.Entry, error) {
+// decodeEntry returns an entry whose check-ins point into data or scratch, and the format that it is in.
+func decodeEntry(build format.Build, data []byte, scratch *[]byte) (shard.Entry, *format.Format, error) {
 	plain, err := unpackInto(scratch, data)
 	if err != nil {
-		return shard.Entry{}, err
+		return shard.Entry{}, nil, err
 	}
-	return shard.DecodeEntry(plain)
+	in, err := build.Of(plain)
+	if err != nil {
+		return shard.Entry{}, nil, err
+	}
+	entry, err := in.DecodeEntry(plain)
+	return entry, in, err
 }
 
 // Interval implements [multiraft.Steady].
@@ -60,11 +75,16 @@ func (*machine) Interval() time.Duration { return idle }
 
 func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
 
-func (m *machine) Snapshot() []byte { return m.state.Snapshot() }
+func (m *machine) Snapshot() []byte { return m.format.Snapshot(m.state) }
 
-func (m *machine) Restore(snapshot []byte) (err error) {
-	m.state, err = shard.Restore(snapshot)
-	return err
+func (m *machine) Restore(snapshot []byte) error {
+	state, in, err := m.build.Restore(snapshot)
+	if err != nil {
+		return err
+	}
+	m.state = state
+	m.format = in
+	return nil
 }
 
 // read runs f on the state as it is now, which f must not keep. It fails with
@@ -75,8 +95,8 @@ func (s *proposer) read(ctx context.Context, f func(*shard.Shard)) error {
 
 // ReportsIn visits every report that a shard's log entry carries. It is for
 // inspecting the disk of a stopped node.
-func ReportsIn(data []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
-	entry, err := decodeEntry(data, new([]byte))
+func ReportsIn(build format.Build, data []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) error {
+	entry, _, err := decodeEntry(build, data, new([]byte))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -36,7 +37,7 @@ func TestEntriesAreReadPackedOrNot(t *testing.T) {
 	}
 	for _, data := range [][]byte{plain, small} {
 		reports := 0
-		if err := ReportsIn(data, func(checkin.DeviceID, checkin.ReportNumber) { reports++ }); err != nil || reports != devices {
+		if err := ReportsIn(format.Shipped, data, func(checkin.DeviceID, checkin.ReportNumber) { reports++ }); err != nil || reports != devices {
 			t.Errorf("an entry of %d bytes gave %d reports and error %v, want %d", len(data), reports, err, devices)
 		}
 	}

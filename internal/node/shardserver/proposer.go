@@ -161,7 +161,7 @@ func (s *proposer) commit(jobs []*job) *result {
 	}
 
 	s.leads.Store(term)
-	s.encoded = entry.Append(s.encoded[:0])
+	s.encoded = s.k.cfg.Format().AppendEntry(&entry, s.encoded[:0])
 	applied, err := s.group.Propose(pack(s.encoded)).Wait()
 	if err != nil {
 		return &result{failed: err}

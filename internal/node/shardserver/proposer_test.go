@@ -16,6 +16,7 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 )
@@ -58,6 +59,7 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: clock, Topology: layout,
 		Assignment: func(shard.ID) shard.Assignment { return shard.Assignment{} },
+		Build:      format.Shipped, Format: format.Shipped.Newest,
 	})
 	c.t.Cleanup(func() {
 		k.Close()

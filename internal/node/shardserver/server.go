@@ -13,6 +13,7 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -27,6 +28,9 @@ type Config struct {
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
 	Assignment func(shard.ID) shard.Assignment
+	// Format returns the one of Build's that the cluster has committed to.
+	Format func() *format.Format
+	Build  format.Build
 	// Expiry, unless nil, says which of a shard's blocks may be deleted.
 	Expiry func(shard.ID) shard.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
@@ -72,8 +76,8 @@ func New(cfg Config) *Server {
 // Open takes up this node's seat in a shard's group.
 func (k *Server) Open(id shard.ID) error {
 	shelf, leads := k.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
-	newMachine := func() multiraft.Machine { return &machine{state: shard.New(id), leads: leads} }
-	group, err := k.cfg.Host.Open(topology.GroupID(id), newMachine, shelf)
+	empty := func() multiraft.Machine { return newMachine(id, k.cfg.Build, leads) }
+	group, err := k.cfg.Host.Open(topology.GroupID(id), empty, shelf)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", id, err)
 	}

@@ -69,6 +69,7 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 		}
 	}
 	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	d.upgrade(rand.New(rand.NewPCG(seed, 0x75706772))) // "upgr"
 	return &s
 }
 
@@ -194,6 +195,7 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 		f.Region, calm = d.region(), repayment
 	case scenario.RebootDevices:
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
+	case scenario.Upgrade: // drawn apart
 	}
 	d.Faults = append(d.Faults, f)
 	d.last(f.Until() + calm)

@@ -22,6 +22,8 @@ type Node interface {
 	// Kill returns once the node, which may be paused, has gone.
 	Kill()
 	Start() error
+	// Upgrade stops the node cleanly, if it runs, and installs a build with the next format.
+	Upgrade() error
 	// Pause returns once the node has stopped running.
 	Pause()
 	Resume()

@@ -23,6 +23,7 @@ func (d *diary) note(what string) error {
 
 func (d *diary) Kill()                           { _ = d.note("kill") }
 func (d *diary) Start() error                    { return d.note("start") }
+func (d *diary) Upgrade() error                  { return d.note("upgrade") }
 func (d *diary) Pause()                          { _ = d.note("pause") }
 func (d *diary) Resume()                         { _ = d.note("resume") }
 func (d *diary) SetClock(by time.Duration) error { return d.note("clock " + by.String()) }
@@ -87,6 +88,14 @@ func TestANodeComesBackOnlyWhenItsLastFaultIsUndone(t *testing.T) {
 		"2s kill, 4s start",
 		"5s clock 1h0m0s, 6s clock 59m0s, 7s clock -1m0s, 1m0s clock 0s",
 		"")
+}
+
+func TestAnUpgradeInstallsTheBuildEvenOnANodeThatIsDown(t *testing.T) {
+	expect(t, play(t, `
+- {at: 1s, do: kill, node: 1, for: 5s}
+- {at: 2s, do: upgrade, node: [0, 1], for: 1s}`),
+		"2s upgrade, 3s start",
+		"1s kill, 2s upgrade, 6s start")
 }
 
 func TestARollbackCopiesEveryNodeThatMayLeadOneAtATime(t *testing.T) {

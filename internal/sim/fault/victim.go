@@ -47,6 +47,9 @@ func (v *victim) strike(f scenario.Fault, label int) error {
 	case scenario.Rollback:
 		v.kill()
 		return v.node.RestoreDisk(label)
+	case scenario.Upgrade:
+		v.down++
+		return v.node.Upgrade()
 	case scenario.Pause:
 		v.pause()
 	case scenario.Clock:
@@ -79,7 +82,7 @@ func (v *victim) kill() {
 
 func (v *victim) undo(f scenario.Fault) error {
 	switch f.Do {
-	case scenario.Kill, scenario.Wipe, scenario.Rollback:
+	case scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Upgrade:
 		if v.down--; v.down > 0 {
 			return nil
 		}

@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/device"
 	"prearm/internal/sim/home"
+	"prearm/internal/sim/next"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 )
@@ -101,6 +102,9 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 			m := &member{region: r, seed: mix(mix(s.Seed, 0), uint64(place))}
 			m.driftPPM = int((2*m.draw(clockRate) - 1) * s.Fleet.Clock.DriftPPM)
 			m.chatty = m.draw(chattiness) < s.Fleet.Chatty.Share
+			if n%2 == 1 { // the other half keep the first release's firmware
+				m.keys.Protocols = next.Build.Newest().Protocols
+			}
 			m.line = newLine(m.seed)
 			m.home = home.New(s.Fleet, m.seed, h.began)
 			members = append(members, m)

@@ -228,6 +228,8 @@ type Stats struct {
 	Sent, Received, Shed uint64
 	// Hellos counts the messages of handshakes among those that devices sent.
 	Hellos uint64
+	// Newer counts the replies to devices that have moved on from the first protocol.
+	Newer uint64
 	// Lag is the latest that any reading was taken, from time zero on.
 	Lag time.Duration
 }
@@ -244,6 +246,7 @@ func (h *Host) Stats() (total Stats) {
 		total.Sent += s.Sent
 		total.Received += s.Received
 		total.Hellos += s.Hellos
+		total.Newer += s.Newer
 		total.Shed += s.Shed
 		total.Lag = max(total.Lag, s.Lag)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/seal"
 )
@@ -150,6 +151,9 @@ func (l *lane) deliver(f flight) {
 	}
 	if !result.Replied {
 		return
+	}
+	if s.client.Protocol() > checkin.FirstProtocol {
+		l.stats.Newer++
 	}
 	if l.reply.Saved != s.told.saved {
 		s.told.saved = l.reply.Saved

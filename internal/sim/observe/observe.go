@@ -65,7 +65,7 @@ func (o *Observer) Begin(zero time.Time) {
 	close(o.begun)
 }
 
-// Watch is the meter, amends the contract and asks for the capacity until ctx ends.
+// Watch is the meter, amends the contract, commits an upgrade and asks for the capacity until ctx ends.
 func (o *Observer) Watch(ctx context.Context) {
 	var all sync.WaitGroup
 	all.Go(func() { o.meter.Run(ctx) })
@@ -75,6 +75,9 @@ func (o *Observer) Watch(ctx context.Context) {
 	}
 	if len(o.scenario.Amendments) > 0 {
 		all.Go(func() { o.amend(ctx) })
+	}
+	if o.scenario.Uses(scenario.Upgrade) {
+		all.Go(func() { o.commitUpgrade(ctx) })
 	}
 	for i, f := range o.scenario.Faults {
 		if f.Do == scenario.Meddle {

@@ -86,9 +86,24 @@ func (n *Node) Kill() {
 	}
 }
 
-func (n *Node) stop() error {
+// Upgrade sends SIGTERM. From then on the node starts as the stand-in for the next release.
+func (n *Node) Upgrade() error {
+	if n.command.Args[0] == "node" { // and not upgraded already, or the ideal
+		n.command.Args = append([]string{"sim", "next-node"}, n.command.Args[1:]...)
+	}
+	return n.terminate()
+}
+
+func (n *Node) terminate() error {
 	if p := n.process(true); p != nil && p.Stop(stopGrace) != nil {
 		return fmt.Errorf("%s did not stop cleanly: %s", n.name, p.Epitaph())
+	}
+	return nil
+}
+
+func (n *Node) stop() error {
+	if err := n.terminate(); err != nil {
+		return err
 	}
 	var crashed error
 	for _, epitaph := range n.Stops() {

@@ -113,7 +113,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		if cfg.Witness {
 			n.command.Args = append(n.command.Args, "--sync-logs", n.SyncLogs())
 		}
-		if uses(cfg.Scenario, scenario.Clock) {
+		if cfg.Scenario.Uses(scenario.Clock) {
 			n.command.Args = append(n.command.Args, "--wall-offset-file", n.offsetFile)
 		}
 		c.Nodes = append(c.Nodes, n)
@@ -132,14 +132,10 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	// Proxies cost time, so only a run that needs them pays.
-	if uses(cfg.Scenario, scenario.Isolate) || cfg.Scenario.Cluster.ZoneRTT > 0 {
+	if cfg.Scenario.Uses(scenario.Isolate) || cfg.Scenario.Cluster.ZoneRTT > 0 {
 		return c.interpose(ctx, sites, cfg.Scenario.Cluster)
 	}
 	return nil
-}
-
-func uses(s *scenario.Scenario, do scenario.Action) bool {
-	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == do })
 }
 
 // interpose routes each node's calls to each other through a link of their own.

@@ -152,6 +152,7 @@ type outOfReach struct{}
 
 func (outOfReach) Kill()                        {}
 func (outOfReach) Start() error                 { return nil }
+func (outOfReach) Upgrade() error               { return nil }
 func (outOfReach) Pause()                       {}
 func (outOfReach) Resume()                      {}
 func (outOfReach) SetClock(time.Duration) error { return nil }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ const (
 	Isolate  Action = "isolate"
 	Clock    Action = "clock"
 	Starve   Action = "starve"
+	Upgrade  Action = "upgrade"
 )
 
 // The faults that strike devices. The hosts play these.
@@ -75,6 +77,11 @@ func (f Fault) Until() time.Duration {
 	default:
 		return Never
 	}
+}
+
+// Uses reports whether the scenario has a fault of that kind.
+func (s *Scenario) Uses(do Action) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == do })
 }
 
 // Active reports whether the fault holds at time t.

@@ -111,6 +111,7 @@ var takes = map[Action][]string{
 	Isolate:         {"node", "one_way"},
 	Clock:           {"node", "by"},
 	Starve:          {"node", "share"},
+	Upgrade:         {"node"},
 	CutRegion:       {"region"},
 	RebootDevices:   {"share", "region"},
 	RollbackDevices: {"share", "region", "age"},

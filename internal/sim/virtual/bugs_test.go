@@ -19,6 +19,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/core/format"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/shardserver"
@@ -228,7 +229,7 @@ func TestAHomeThatHaltsItsShardIsBarredAndLosesNothing(t *testing.T) {
 		}
 		culprit = page.Devices[0].ID
 		return plantBug(func(_ topology.GroupID, data []byte) []byte {
-			_ = shardserver.ReportsIn(data, func(id checkin.DeviceID, _ checkin.ReportNumber) { // the fleet group's entries hold none
+			_ = shardserver.ReportsIn(format.Shipped, data, func(id checkin.DeviceID, _ checkin.ReportNumber) { // the fleet group's entries hold none
 				if id == culprit {
 					panic("a bug")
 				}

@@ -18,9 +18,11 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh/meshtest"
+	"prearm/internal/core/format"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/next"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sim/witness"
@@ -62,6 +64,9 @@ type cluster struct {
 	// afterwards add to the history what only the operator knows.
 	afterwards []func(history.Folder) error
 
+	// newcomers is the build of the nodes that join: the next, if the scenario upgrades the rest.
+	newcomers format.Build
+
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
 	snapshots, torn atomic.Int64
@@ -75,6 +80,9 @@ type cluster struct {
 func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, chatter io.Writer) (*cluster, error) {
 	c := &cluster{seed: s.Seed, death: how, layout: s.Cluster, chatter: chatter, tcp: meshtest.NewNetwork()}
 	c.tcp.SetDelay(time.Duration(1+s.Seed%8) * 500 * time.Microsecond)
+	if s.Uses(scenario.Upgrade) {
+		c.newcomers = next.Build
+	}
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
 		sites[i] = site(i)

@@ -18,8 +18,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"prearm/api/topology"
+	"prearm/internal/core/format"
 	"prearm/internal/node"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sim/next"
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
@@ -32,6 +34,7 @@ type machine struct {
 	name     string
 	identity nodedir.Identity
 	random   *rand.Rand
+	build    format.Build // nil until it is upgraded
 
 	disk   *vfs.MemFS
 	booted boot
@@ -86,7 +89,7 @@ func (m *machine) Start() (err error) {
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: nodedir.DataPath(folder, m.name),
 		World: node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
-		Log:   m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
+		Build: m.build, Log: m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
 	})
 	if err != nil {
 		return err
@@ -139,6 +142,25 @@ func (m *machine) Kill() {
 		l.die(l.death)
 	}
 	m.disk, m.life = l.left, nil
+}
+
+func (m *machine) Upgrade() error {
+	m.stop()
+	m.build = next.Build
+	return nil
+}
+
+// stop ends the process cleanly. As with a real one, it is woken first.
+func (m *machine) stop() {
+	l := m.life
+	if l == nil {
+		return
+	}
+	m.Resume()
+	l.node.Close()
+	l.die(crash)
+	m.disk = l.left
+	m.life = nil
 }
 
 func (l *life) burn(op errorfs.Op) error {

@@ -101,6 +101,7 @@ func admit(i int, newcomer api.JoinRequest) chore {
 		if err != nil {
 			return err
 		}
+		m.build = o.newcomers
 		o.joined = append(o.joined, m)
 		return m.Start()
 	}
@@ -376,7 +377,9 @@ func movingFaults(seed uint64, nodes int) (*scenario.Scenario, time.Duration) {
 		if f.Do == scenario.Wipe || f.Do == scenario.Rollback {
 			f.Do, f.Age = scenario.Kill, 0
 		}
-		first = min(first, f.At)
+		if f.Do != scenario.Upgrade {
+			first = min(first, f.At)
+		}
 	}
 	return s, first
 }

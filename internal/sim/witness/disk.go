@@ -10,6 +10,7 @@ import (
 
 	"prearm/internal/node"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/next"
 	"prearm/protocol/checkin"
 )
 
@@ -18,7 +19,7 @@ import (
 func RecordDisk(folder history.Folder, n int, fs vfs.FS, data string) error {
 	var held []history.ReportID
 	bytes := map[checkin.DeviceID]int{}
-	err := node.Inspect(fs, data, func(device checkin.DeviceID, number checkin.ReportNumber, archived int) {
+	err := node.Inspect(fs, data, next.Build, func(device checkin.DeviceID, number checkin.ReportNumber, archived int) {
 		held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
 		bytes[device] += archived
 	})

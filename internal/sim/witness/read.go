@@ -12,6 +12,7 @@ import (
 
 	"prearm/internal/node/shardserver"
 	"prearm/internal/sim/history"
+	"prearm/internal/sim/next"
 	"prearm/protocol/checkin"
 )
 
@@ -77,6 +78,6 @@ func reportsIn(frame []byte, visit func(checkin.DeviceID, checkin.ReportNumber))
 	defer func() { _ = recover() }()
 	var entry raft.Log
 	if new(wal.BinaryCodec).Decode(frame, &entry) == nil && entry.Type == raft.LogCommand {
-		_ = shardserver.ReportsIn(entry.Data, visit)
+		_ = shardserver.ReportsIn(next.Build, entry.Data, visit)
 	}
 }

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"prearm/api"
+)
+
+func commitUpgradeCommand() *cobra.Command {
+	return byAuthority(&cobra.Command{
+		Use:   "commit-upgrade",
+		Short: "Commit the cluster to the newest format that its nodes have, for good",
+		Long: `Commit the cluster to the newest format that its nodes have, for good.
+
+Until this, upgraded nodes store and say just what the old version did, so any of
+them can be taken back. After it, the old version refuses to run in this cluster,
+and the only way back is a backup from before. Every node must be running the new
+version. Nothing restarts, and no device loses its plan.`,
+	}, func(s session, _ []string) error {
+		cluster, err := s.Cluster(s.ctx)
+		if err != nil {
+			return err
+		}
+		// The cluster refuses this, and names the node, unless all have it.
+		upgrade := api.Upgrade{Format: cluster.Format}
+		for _, n := range cluster.Nodes {
+			upgrade.Format = max(upgrade.Format, n.NewestFormat)
+		}
+		if err := s.CommitUpgrade(s.ctx, upgrade.Format); err != nil {
+			return err
+		}
+		return s.show(upgrade, func(t table) {
+			if upgrade.Format == cluster.Format {
+				t.line("The cluster is in format %d already, and no node has a newer one.", upgrade.Format)
+			} else {
+				t.line("The cluster is now in format %d. Older versions can no longer run in it.", upgrade.Format)
+			}
+		})
+	})
+}

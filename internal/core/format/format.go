@@ -1,0 +1,92 @@
+// Package format numbers all that a cluster's nodes store and say to each other.
+//
+// A build has every format up to its newest, but writes the one that its cluster has
+// committed to. So until the operator commits an upgrade, a new build stores and says
+// just what the old one did, and can be taken back. CONTRIBUTING.md says how to add a format.
+package format
+
+import (
+	"fmt"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/wire"
+)
+
+// A Number names a format. It is the first byte of a shard's every entry and snapshot.
+type Number uint8
+
+// First is the format of the first release.
+const First Number = 1
+
+// A Format is the part of a build that differs from one number to the next.
+type Format struct {
+	Number Number
+
+	AppendEntry func(*shard.Entry, []byte) []byte
+	DecodeEntry func([]byte) (shard.Entry, error)
+	Snapshot    func(*shard.Shard) []byte
+	Restore     func([]byte) (*shard.Shard, error)
+
+	// Protocols are the later versions of the check-in that its gateways serve.
+	Protocols checkin.Protocols
+}
+
+// A Build is the formats that a program has, oldest first.
+type Build []Format
+
+// Shipped is this program's build.
+var Shipped = Build{{
+	Number:      First,
+	AppendEntry: (*shard.Entry).Append, DecodeEntry: shard.DecodeEntry,
+	Snapshot: (*shard.Shard).Snapshot, Restore: shard.Restore,
+}}
+
+// Oldest returns the format that a shard, or an empty data folder, begins in.
+func (b Build) Oldest() *Format { return &b[0] }
+
+// Newest returns the format that a cluster of this build can be upgraded to.
+func (b Build) Newest() *Format { return &b[len(b)-1] }
+
+// Find returns the format with a number, or an error that tells the operator what to do.
+func (b Build) Find(n Number) (*Format, error) {
+	for i := range b {
+		if b[i].Number == n {
+			return &b[i], nil
+		}
+	}
+	return nil, fmt.Errorf("it has format %d, and this program's newest is %d: install the version that the cluster has committed to",
+		n, b.Newest().Number)
+}
+
+// Check returns Find's error alone.
+func (b Build) Check(n Number) error {
+	_, err := b.Find(n)
+	return err
+}
+
+// Of returns the format that a shard's entry or snapshot is in.
+func (b Build) Of(encoded []byte) (*Format, error) {
+	if len(encoded) == 0 {
+		return nil, wire.ErrMalformed
+	}
+	return b.Find(Number(encoded[0]))
+}
+
+// Restore returns the shard that a snapshot was taken of, and the format that it had come to.
+func (b Build) Restore(snapshot []byte) (*shard.Shard, *Format, error) {
+	f, err := b.Of(snapshot)
+	if err != nil {
+		return nil, nil, fmt.Errorf("shard snapshot: %w", err)
+	}
+	state, err := f.Restore(snapshot)
+	return state, f, err
+}
+
+// Later returns the newer of two formats.
+func Later(a, b *Format) *Format {
+	if b.Number > a.Number {
+		return b
+	}
+	return a
+}

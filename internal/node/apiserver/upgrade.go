@@ -1,0 +1,49 @@
+package apiserver
+
+import (
+	"context"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/format"
+)
+
+func (s *Server) upgradeRoutes() {
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/format", id: "commit-upgrade", summary: "Commit the cluster to a newer format, for good"},
+		s.commitUpgrade)
+}
+
+// commitUpgrade asks every node first. One that gets an older program between its
+// answer and the commit stops by itself, as it would at any later time.
+func (s *Server) commitUpgrade(ctx context.Context, in *body[api.Upgrade]) (*struct{}, error) {
+	to := in.Body.Format
+	cluster := s.cluster(ctx)
+	if to > cluster.Format {
+		for _, n := range cluster.Nodes {
+			if !n.Reachable {
+				return nil, conflict("node %q does not answer, so its program is unknown: start it, or replace it if it is gone", n.Name)
+			}
+			if n.NewestFormat < to {
+				return nil, conflict("the program on node %q has no format %d, and its newest is %d: upgrade every node first", n.Name, to, n.NewestFormat)
+			}
+		}
+	}
+	return nil, s.do(ctx, fleet.Command{Upgrade: format.Number(to)})
+}
+
+func (w *warnings) upgrade(c *api.Cluster) {
+	upgraded := 0
+	for _, n := range c.Nodes {
+		if n.NewestFormat > c.Format {
+			upgraded++
+		}
+	}
+	switch {
+	case upgraded == len(c.Nodes):
+		w.add("upgrade_uncommitted", api.Notice, "", "Run prearm cluster commit-upgrade once you trust the new version. Until then you can go back to the old one.",
+			"Every node could run format %d, and the cluster is still in format %d.", c.CommonFormat(), c.Format)
+	case upgraded > 0:
+		w.add("upgrade_unfinished", api.Notice, "", "Upgrade the other nodes, or take these back, one at a time.",
+			"%d of the %d nodes could run a newer format than the cluster's, which is %d.", upgraded, len(c.Nodes), c.Format)
+	}
+}
