@@ -666,10 +666,25 @@
 - **Symptom.** With every node's clock 0.9 s fast, the fleet's power was scored 0.9 s late, far outside the band that is paid. Nothing warned.
   `TestClockSchedules/37` shifted it by 3 s, after a restart with three wrong clocks.
 - **Cause.** A step of under a second is not held back, and a date inside one event was believed, even where the report's length ruled it out.
-- **Fix.** A date that the dip's shape rules out is moved to the nearest likely crossing. **An error of up to about 0.4 s still fits the shape, and still shifts the score.**
-  Mending that takes a finer comparison of cluster time with the meter's.
+- **Fix.** A date that the dip's shape rules out is moved to the nearest likely crossing. An error of up to 0.4 s still fits the shape, so
+  [a live meter measures it](cluster-time.md#clocks-that-differ-by-less-than-the-timeline-sees).
 - **Missed because** chaos moves clocks by 3 s or more, and the series was judged only with liars, and to a second.
 - **Kept out by** `virtual.TestClocksThatAreSlightlyWrongShiftNoScore`.
+
+## Power was scored before any home gave it
+
+- **Symptom.** `storm-kill` at a tenth of its size broke `energy`: the series rose before the homes did.
+- **Cause.** A home that had heard the time only over slow round trips dated its crossing up to 0.5 s early, and a date that fitted the dip's margin was believed.
+- **Fix.** No sensor sees a dip before it begins, so such a date is moved later, by at most its doubt.
+- **Missed because** placing was tested for the event that it chose, and for the time only where the doubt was seconds.
+- **Kept out by** `settlement.TestADateIsNotPutBeforeItsDipIfItsDoubtAllows`.
+
+## Armed time stayed where a wrong clock had put it
+
+- **Symptom.** With no live meter, a cluster that started a day out and was then set showed its armed time on the wrong day for good.
+- **Cause and fix.** The fleet group kept a copy that nothing corrected. Now [shards keep it by era](settlement.md#availability).
+- **Missed because** the test of wrong clocks had a live meter, which showed the error at once.
+- **Kept out by** `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet` and `shard.TestAvailabilityIsInItsTrueHalfHourOnceTheClockIsRight`.
 
 ## Reports that could be placed were not
 

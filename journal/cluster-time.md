@@ -57,7 +57,7 @@ We first meant to believe the latest era. That fails when an error begins during
 | a report | it names the era of the reply that dated it |
 | enrolment and revocation | by the era of their log entry; in doubt, the longer membership |
 | a change of contract | the fleet group has a timeline too |
-| armed time | it is noted in lengths, and put into half hours once the meter agrees, or has been silent for an era's first 15 s, or has disagreed for an hour |
+| armed time | each shard keeps it by era, and [corrects it when it is read](settlement.md#availability) |
 | when a shard may first lend | by the ledger's clock, which is no wall clock |
 
 A timeline only grows at its end, and each part names its log entry, so a revision's cut fixes the corrections too.
@@ -67,9 +67,16 @@ A timeline only grows at its end, and each part names its log entry, so a revisi
 ## What stays wrong
 
 - While cluster time is wrong, blocks begin and end by it, and the audit log is dated by it. Neither is changed afterwards.
-- If nodes and meter are wrong alike, nothing can tell until one is put right. Armed time then stays in the half hours that they showed, as it does with no meter at all.
+- If nodes and meter are wrong alike, nothing can tell until one is put right. Where nothing shows which of two times was right, armed time goes by the later to be shown.
+- If all nodes restart with wrong clocks and no meter is live, the step looks like an outage, and armed time stays in the half hours that they showed.
 - With no live meter, a step that never comes back leaves both times as candidates until the next outage. That costs only reports which fit an event under each.
 - A wall clock that creeps, and never steps, is one era. The alarm fires at 2 s, and reports are placed up to 10 s.
+
+## Clocks that differ by less than the timeline sees
+
+A difference of under 2 s counts as agreement, and one of under 0.4 s fits a dip's shape too. But 0.35 s is enough to move the fleet's power out of the band that is paid.
+So a live meter times each post, and passes on the least difference between the two clocks that a round trip has proved. Each event keeps that figure, and reports are moved by it to be scored.
+An imported recording has no such figure: its clock is corrected only as far as the dip's shape shows.
 
 The same pings bound each peer's monotonic clock from below (`Mesh.Heard`), which is what lets a new leader carry leases
 over from the old one. That uses no wall clock.

@@ -52,7 +52,7 @@ could make it matter. A property test imports a trace in shuffled and repeated p
 
 A snapshot with 30 noisy events of four minutes was 218 kB with every 20 Hz sample, and 95 kB with five a second plus those that move an event's
 bounds. We chose the second, and thin as samples come in: thinning later would change a series after it had been exported. Ten years
-of 300 events, each with three revisions, and every half hour's availability, make a snapshot of 8.2 MB in 0.6 s. The samples take about 7 MB of memory a year.
+of 300 events, each with three revisions, made a snapshot of 8.2 MB in 0.6 s, when it also held every half hour's availability. The samples take about 7 MB of memory a year.
 
 [Taking it in](meter.md) has how the work is bounded, and how a wrong recording is replaced.
 
@@ -88,8 +88,15 @@ a gap; the property test showed that thinning makes such gaps. Two wild samples 
 
 The first plan was for the fleet group's leader to sample the floors. That cannot keep "never more than the floor was": a dip
 between two samples is missed, and while the fleet group is away, armed time is lost. Instead each shard integrates its own floor,
-entry by entry. Between entries the floor can only fall, so what is left of it at the next entry held all along. The leader copies
-those sums into the books, and may be away for an hour and a half without loss.
+entry by entry. Between entries the floor can only fall, so what is left of it at the next entry held all along.
+
+At first the fleet group's leader copied those sums into the books. But a copy cannot be corrected: time that a wrong clock had
+put in the wrong half hour stayed there, and time that waited for the meter's word was dropped at an outage. Now the sums stay
+in the shard, one for each era and half hour, and are corrected when they are read, as reports are. By their encoding that adds about
+0.4 MB a year to a shard's snapshot. The price is that reading availability needs every shard.
+
+A corrected sum can lie in two half hours. Sharing it by length would overstate one of them, so each gets the least that the
+sum's lowest and highest floors allow. With a steady floor that loses nothing.
 
 ## The score
 

@@ -1,12 +1,10 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"prearm/internal/core/settlement"
-	"prearm/protocol/unit"
 )
 
 // Books are what the fleet is paid by.
@@ -22,14 +20,6 @@ type Books struct {
 	// NamesInDoubt says that a device may be enrolled whose name is not among them.
 	NamesInDoubt bool `json:",omitempty"`
 	Sales        Sales
-	HalfHours    []HalfHour // in order of time
-}
-
-// A HalfHour is what was surely armed in one settlement period. Both figures
-// are lower bounds, so of two accounts of it the higher stands.
-type HalfHour struct {
-	From         unit.UTC
-	Mean, Lowest unit.Watts
 }
 
 // event returns an event, or the reason that there is none.
@@ -126,19 +116,4 @@ func (b *Books) reopen(id settlement.EventID) (string, *Refusal) {
 	b.keepTrace(*event) // the meter's posts can change it again
 	event.Closed = false
 	return fmt.Sprintf("reopened the statement of event %d", id), nil
-}
-
-func (b *Books) account(halfHours []HalfHour) {
-	for _, h := range halfHours {
-		i, found := b.findHalfHour(h.From)
-		if !found {
-			b.HalfHours = slices.Insert(b.HalfHours, i, h)
-		}
-		kept := &b.HalfHours[i]
-		kept.Mean, kept.Lowest = max(kept.Mean, h.Mean), max(kept.Lowest, h.Lowest)
-	}
-}
-
-func (b *Books) findHalfHour(from unit.UTC) (int, bool) {
-	return slices.BinarySearchFunc(b.HalfHours, from, func(h HalfHour, t unit.UTC) int { return cmp.Compare(h.From, t) })
 }

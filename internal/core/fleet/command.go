@@ -56,7 +56,6 @@ type Command struct {
 	Exclude   *Exclude             `json:",omitempty"`
 	Close     *Close               `json:",omitempty"`
 	Reopen    settlement.EventID   `json:",omitempty"`
-	Account   []HalfHour           `json:",omitempty"`
 	// Retain sets the retention period, and Expire puts it into effect.
 	Retain *time.Duration `json:",omitempty"`
 	Expire *Expire        `json:",omitempty"`

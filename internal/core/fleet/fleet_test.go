@@ -284,17 +284,6 @@ func TestTheLifeOfAStatement(t *testing.T) {
 	revisions(3)
 }
 
-func TestAnAccountNeverLowersAHalfHour(t *testing.T) {
-	g := founded(t)
-	later := zero.Add(time.Hour)
-	g.must(Command{Account: []HalfHour{{later, 9, 0}, {zero, 7, 5}}})
-	g.must(Command{Account: []HalfHour{{zero, 3, 6}}})
-	want := []Period{{HalfHour{zero, 7, 6}, 1101}, {HalfHour{From: zero.Add(shard.Period)}, 1101}, {HalfHour{later, 9, 0}, 1101}}
-	if got := g.Periods(settlement.Span{From: zero, To: later}); !slices.Equal(got, want) {
-		t.Errorf("periods = %v, want %v", got, want)
-	}
-}
-
 func TestYearsOfBooksStaySmall(t *testing.T) {
 	const eventsAYear, bytesAYear = 300, 2 << 20
 	events := 30
@@ -303,12 +292,7 @@ func TestYearsOfBooksStaySmall(t *testing.T) {
 	}
 	g := founded(t)
 	for event := settlement.EventID(1); int(event) <= events; event++ {
-		var periods []HalfHour
-		for range 365 * 48 / eventsAYear {
-			g.now = g.now.Add(shard.Period)
-			periods = append(periods, HalfHour{shard.PeriodOf(g.now), 180e6 + rand.N[unit.Watts](3e6), 178e6 + rand.N[unit.Watts](3e6)})
-		}
-		g.must(Command{Account: periods})
+		g.now = g.now.Add(365 * 24 * time.Hour / eventsAYear)
 		g.must(Command{Measure: noisyDip(g.now, 4*time.Minute)})
 		for late := range 3 {
 			g.must(Command{Revise: g.cut(event, slices.Repeat([]int{20_000 + int(event) + late}, 11)...)})
@@ -338,7 +322,6 @@ func FuzzApply(f *testing.F) {
 		{Measure: settlement.Trace{{At: zero + 1000, Frequency: 49_000}}},
 		{Revise: g.cut(1, 2, -1, 1)},
 		{Close: &Close{1, 1}},
-		{Account: []HalfHour{{zero, 1, 1}}},
 	} {
 		f.Add(g.entry(c), g.entry(Command{Close: &Close{1, 1}}))
 	}

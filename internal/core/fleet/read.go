@@ -78,22 +78,18 @@ func (b *Books) Surroundings(s settlement.Span) settlement.Surroundings {
 // Frequency returns the meter's recent samples after t.
 func (b *Books) Frequency(t unit.UTC) settlement.Trace { return b.Meter.Latest(t) }
 
-// A Period is a half hour, beside the contract at its start.
+// A Period is a half hour, and the contract at its start.
 type Period struct {
-	HalfHour
+	From  unit.UTC
 	Share unit.Watts
 }
 
-// Periods returns every half hour that meets a span, accounted for or not.
+// Periods returns every half hour that meets a span.
 func (b *Books) Periods(span settlement.Span) []Period {
 	var periods []Period
 	sales := b.Sales.history()
 	for from := shard.PeriodOf(span.From); from <= span.To; from = from.Add(shard.Period) {
-		period := Period{HalfHour{From: from}, sales.at(from).Share}
-		if i, found := b.findHalfHour(from); found {
-			period.HalfHour = b.HalfHours[i]
-		}
-		periods = append(periods, period)
+		periods = append(periods, Period{From: from, Share: sales.at(from).Share})
 	}
 	return periods
 }

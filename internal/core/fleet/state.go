@@ -137,8 +137,6 @@ func (s *State) do(c *Command) (string, *Refusal) {
 		return s.expire(c.Expire)
 	case c.Bar != nil:
 		return s.bar(*c.Bar)
-	case c.Account != nil:
-		s.account(c.Account)
 	case c.Reclaim != nil:
 		s.addNames(c.Reclaim)
 	case c.Reclaimed == s.Config.Epoch:

@@ -1,22 +1,35 @@
 package shard
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
-// Period is the time over which armed capacity is paid for.
-const Period = 30 * time.Minute
+// A shard integrates its floor entry by entry, which catches the dips that any
+// sampling from outside would miss. It keeps the sums under the time that the cluster
+// showed, and corrects that when they are read, as it does for reports (promise 10).
+
+const (
+	// Period is the time over which armed capacity is paid for.
+	Period = 30 * time.Minute
+
+	// maxArmedSpans bounds the record, to 30 years of half hours. The oldest go first.
+	maxArmedSpans = 1 << 19
+	// maxArmedGap bounds the time that one entry accounts for. No lease is longer.
+	maxArmedGap = 4 * Period
+)
 
 // PeriodOf returns the start of the period that holds t.
 func PeriodOf(t unit.UTC) unit.UTC { return t - t%unit.UTC(Period.Milliseconds()) }
 
-// PeriodFloor is how the floor stood in one period, so far. Keeping it here, entry by
-// entry, catches the dips that any sampling from outside would miss.
+// A PeriodFloor is what is known of a shard's floor in one period.
 type PeriodFloor struct {
 	From unit.UTC
 	// Covered is how much of the period is accounted for.
@@ -27,100 +40,100 @@ type PeriodFloor struct {
 }
 
 // Whole reports whether all of the period is accounted for, so that Lowest holds throughout.
-func (s PeriodFloor) Whole() bool { return s.Covered >= Period-unit.StepTolerance }
+func (p PeriodFloor) Whole() bool { return p.Covered >= Period-unit.StepTolerance }
 
-// Availability holds the periods that were last added to, the latest begun first.
-type Availability [4]PeriodFloor
-
-// record accounts for a time in which the floor was at least the given one.
-func (s *Availability) record(from, to unit.UTC, floor unit.Watts) {
-	from = max(from, to.Add(-Period*time.Duration(len(s))))
-	for from < to {
-		start := PeriodOf(from)
-		i := slices.IndexFunc(s[:], func(p PeriodFloor) bool { return p.From == start })
-		if i < 0 {
-			i = 0
-			copy(s[1:], s[:])
-			s[0] = PeriodFloor{From: start, Lowest: floor}
-		}
-		end := min(to, start.Add(Period))
-		length := min(end.Sub(from), Period-s[i].Covered) // time that steps back is not paid for twice
-		s[i].Covered += length
-		s[i].WattMillis += int64(floor) * length.Milliseconds()
-		s[i].Lowest = min(s[i].Lowest, floor)
-		from = end
-	}
+// An armedSpan is the floor in one era and one period, by that era's time.
+type armedSpan struct {
+	era        checkin.Era
+	from, to   unit.UTC
+	wattMillis int64
+	// lowest and highest bound the floor.
+	lowest, highest unit.Watts
 }
 
-// Append appends the encoded periods to b.
-func (s *Availability) Append(b []byte) []byte {
-	for _, p := range s {
-		b = wire.Uint(wire.Uint(wire.Millis(wire.Uint(b, p.From), p.Covered), p.WattMillis), p.Lowest)
-	}
-	return b
-}
-
-// Read replaces s with what Append wrote.
-func (s *Availability) Read(r *wire.Reader) {
-	for i := range s {
-		s[i] = PeriodFloor{From: unit.UTC(r.Uint()), Covered: r.Millis(), WattMillis: int64(r.Uint()), Lowest: unit.Watts(r.Uint())}
-	}
-}
-
-const (
-	// While the time is in doubt, the floor is noted in stretches of
-	// stretchInterval, for as long as maxUndated of them: an hour.
-	stretchInterval = 5 * time.Second
-	maxUndated      = 720
-)
-
-// A stretch is a length of time, and the least that the floor was in it.
-type stretch struct {
-	length time.Duration
-	floor  unit.Watts
-}
-
-// availability puts armed time into periods, once it is sure which they are.
-type availability struct {
-	Availability
-	// undated are the stretches up to the latest entry that are in no period yet.
-	undated []stretch
-}
+// availability is every armedSpan, in the order of the log.
+type availability []armedSpan
 
 // note accounts for the time since the last entry. Between entries the floor
 // can only fall, so it was at least what is left of it now.
-func (a *availability) note(t *timeline.Timeline, since timeline.Gap, floor unit.Watts) {
-	if !since.Measured {
-		a.undated = a.undated[:0] // nothing can date them now
-	}
-	if last := len(a.undated) - 1; last >= 0 && t.InDoubt() && a.undated[last].length < stretchInterval {
-		a.undated[last] = stretch{a.undated[last].length + since.Length, min(a.undated[last].floor, floor)}
-	} else {
-		a.undated = append(a.undated, stretch{since.Length, floor})
-	}
-	due := len(a.undated)
-	if t.InDoubt() {
-		due -= maxUndated // after so long, it is taken to be the meter that is wrong
-	}
-	if due <= 0 {
+func (a *availability) note(t *timeline.Timeline, since time.Duration, floor unit.Watts) {
+	if floor == 0 {
 		return
 	}
-	from := t.Now
-	for _, s := range a.undated {
-		from = from.Add(-s.length)
+	for from := t.Now.Add(-min(since, maxArmedGap)); from < t.Now; {
+		to := min(t.Now, PeriodOf(from).Add(Period))
+		span := a.spanAt(t.Era(), from, floor)
+		if span.to < from {
+			span.lowest = 0 // nothing was armed in between
+		}
+		span.to = to
+		span.wattMillis += int64(floor) * to.Sub(from).Milliseconds()
+		span.lowest = min(span.lowest, floor)
+		span.highest = max(span.highest, floor)
+		from = to
 	}
-	for _, s := range a.undated[:due] {
-		a.record(from, from.Add(s.length), s.floor)
-		from = from.Add(s.length)
-	}
-	a.undated = slices.Delete(a.undated, 0, due)
 }
 
-func (a *availability) append(b []byte) []byte {
-	return wire.List(a.Append(b), a.undated, func(b []byte, s stretch) []byte { return wire.Uint(wire.Uint(b, s.length), s.floor) })
+// spanAt returns the last span if it is of the same era and period, or else begins one.
+func (a *availability) spanAt(era checkin.Era, from unit.UTC, floor unit.Watts) *armedSpan {
+	spans := *a
+	if n := len(spans); n == 0 || spans[n-1].era != era || PeriodOf(spans[n-1].from) != PeriodOf(from) {
+		spans = append(spans, armedSpan{era: era, from: from, to: from, lowest: floor})
+		spans = spans[max(len(spans)-maxArmedSpans, 0):]
+		*a = spans
+	}
+	return &spans[len(spans)-1]
+}
+
+// Availability returns the floor in each period that meets the true times from
+// and to, in order. Periods in which nothing was armed are left out.
+func (s *Shard) Availability(from, to unit.UTC) []PeriodFloor {
+	return s.availability.periods(s.timeline.Corrections(), from, to)
+}
+
+func (a availability) periods(corrections timeline.Corrections, from, to unit.UTC) []PeriodFloor {
+	periods := make(map[unit.UTC]PeriodFloor)
+	for _, span := range a {
+		correction := corrections.Of(span.era)
+		begins, ends := correction.Best(span.from), correction.Best(span.to)
+		// A span that has been moved may lie in two periods. Each gets what surely fell in it.
+		for start := max(PeriodOf(begins), PeriodOf(from)); start < ends && start <= to; start = start.Add(Period) {
+			period, found := periods[start]
+			if !found {
+				period = PeriodFloor{From: start, Lowest: span.lowest}
+			}
+			length := min(ends, start.Add(Period)).Sub(max(begins, start))
+			length = min(length, Period-period.Covered) // time that stepped back unnoticed is not paid for twice
+			period.Covered += length
+			period.WattMillis += span.leastIntegral(length)
+			period.Lowest = min(period.Lowest, span.lowest)
+			periods[start] = period
+		}
+	}
+	return slices.SortedFunc(maps.Values(periods), func(a, b PeriodFloor) int { return cmp.Compare(a.From, b.From) })
+}
+
+// leastIntegral returns the least that the floor's integral can be over any part of
+// the span that is this long. For the whole span it is exact.
+func (s armedSpan) leastIntegral(part time.Duration) int64 {
+	rest := s.to.Sub(s.from) - part
+	return max(int64(s.lowest)*part.Milliseconds(), s.wattMillis-int64(s.highest)*rest.Milliseconds())
+}
+
+func (a availability) append(b []byte) []byte {
+	return wire.List(b, a, func(b []byte, s armedSpan) []byte {
+		b = wire.Millis(wire.Uint(wire.Uint(b, s.era), s.from), s.to.Sub(s.from))
+		return wire.Uint(wire.Uint(wire.Uint(b, s.wattMillis), s.lowest), s.highest)
+	})
 }
 
 func (a *availability) read(r *wire.Reader) {
-	a.Read(r)
-	a.undated = wire.ReadList(r, func(r *wire.Reader) stretch { return stretch{time.Duration(r.Uint()), unit.Watts(r.Uint())} })
+	*a = wire.ReadList(r, func(r *wire.Reader) armedSpan {
+		s := armedSpan{era: checkin.Era(r.Uint()), from: unit.UTC(r.Uint())}
+		s.to = s.from.Add(r.Millis())
+		s.wattMillis = int64(r.Uint())
+		s.lowest = unit.Watts(r.Uint())
+		s.highest = unit.Watts(r.Uint())
+		return s
+	})
 }

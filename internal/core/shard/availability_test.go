@@ -1,42 +1,112 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
 )
 
-func TestStandingIsTheFloorSecondBySecond(t *testing.T) {
+// An armedRun feeds an availability by a cluster's clock, beside a meter that is silent or right.
+type armedRun struct {
+	availability
+	timeline timeline.Timeline
+	truth    unit.UTC
+	ahead    time.Duration // of cluster time
+	metered  bool
+}
+
+func (r *armedRun) pass(d time.Duration, floor unit.Watts) {
+	r.truth = r.truth.Add(d)
+	reading := timeline.Reading{Time: r.truth.Add(r.ahead), Least: d, Most: d}
+	if r.metered {
+		reading.Meter = r.truth
+	}
+	elapsed := r.timeline.Advance(reading)
+	r.note(&r.timeline, elapsed, floor)
+}
+
+func (r *armedRun) all() []PeriodFloor {
+	return r.periods(r.timeline.Corrections(), 0, unit.LastUTC)
+}
+
+func TestAvailabilityIsTheFloorSecondBySecond(t *testing.T) {
 	const lease = 10 * time.Minute
 	rapid.Check(t, func(t *rapid.T) {
-		var got Availability
-		want := map[unit.UTC]PeriodFloor{}
-		now := unit.UTC(1_800_000_000_000).Add(17 * time.Minute)
-		got.record(now.Add(-4*Period), now, 0)
-		want[PeriodOf(now)] = PeriodFloor{From: PeriodOf(now)}
-
+		r := armedRun{truth: unit.UTC(1_800_000_000_000).Add(17 * time.Minute)}
+		r.pass(0, 0)
+		seconds := map[unit.UTC][]unit.Watts{} // the floor in each, by period
 		for range 40 {
 			gap := time.Duration(rapid.SampledFrom([]int{1, 60, 420, 600, 601, 9000}).Draw(t, "seconds")) * time.Second
 			floor := unit.Watts(rapid.IntRange(0, 1e9).Draw(t, "floor"))
 			if gap > lease {
 				floor = 0 // no plan lasts so long
 			}
-			got.record(now, now.Add(gap), floor)
-			for end := now.Add(gap); now < end; now += 1000 {
-				p, ok := want[PeriodOf(now)]
-				if !ok {
-					p = PeriodFloor{From: PeriodOf(now), Lowest: floor}
-				}
-				want[p.From] = PeriodFloor{From: p.From, WattMillis: p.WattMillis + 1000*int64(floor), Lowest: min(p.Lowest, floor)}
+			for at := r.truth; at < r.truth.Add(gap); at += 1000 {
+				seconds[PeriodOf(at)] = append(seconds[PeriodOf(at)], floor)
 			}
-			for i, p := range got {
-				if from := PeriodOf(now - 1).Add(-Period * time.Duration(i)); p.From != from || p.WattMillis != want[from].WattMillis || p.Lowest != want[from].Lowest {
-					t.Fatalf("period %d is %+v, want %+v", i, p, want[from])
-				}
+			r.pass(gap, floor)
+		}
+		got := map[unit.UTC]PeriodFloor{}
+		for _, p := range r.all() {
+			got[p.From] = p
+		}
+		for from, floors := range seconds {
+			var integral int64
+			for _, floor := range floors {
+				integral += 1000 * int64(floor)
+			}
+			p := got[from]
+			wholeAndArmed := len(floors) == 1800 && slices.Min(floors) > 0
+			if p.WattMillis != integral || wholeAndArmed && !p.Whole() || p.Covered == Period && p.Lowest != slices.Min(floors) {
+				t.Fatalf("the period is %+v, want an integral of %d and a lowest floor of %d", p, integral, slices.Min(floors))
 			}
 		}
 	})
+}
+
+func TestAvailabilityIsInItsTrueHalfHourOnceTheClockIsRight(t *testing.T) {
+	const start = unit.UTC(1_800_000_000_000) // of a period
+	for _, wrong := range []time.Duration{-24 * time.Hour, -time.Hour, -10 * time.Minute, 10 * time.Minute, 24 * time.Hour} {
+		r := armedRun{truth: start, metered: true}
+		r.pass(0, 0)
+		var want []PeriodFloor
+		for period := range 5 {
+			// The meter is silent, and the clock wrong, for the third and fourth.
+			r.metered = period < 2 || period == 4
+			r.ahead = 0
+			if !r.metered {
+				r.ahead = wrong
+			}
+			want = append(want, PeriodFloor{From: r.truth, Covered: Period, WattMillis: 1000 * Period.Milliseconds(), Lowest: 1000})
+			for range 30 {
+				r.pass(time.Minute, 1000)
+			}
+		}
+		if got := r.all(); !slices.Equal(got, want) {
+			t.Errorf("with a clock %v ahead the periods are %+v, want %+v", wrong, got, want)
+		}
+	}
+}
+
+func TestArmedTimeThatIsMovedAcrossTwoHalfHoursOverstatesNeither(t *testing.T) {
+	const start = unit.UTC(1_800_000_000_000) // of a period
+	// The wrong clock puts the last 15 minutes of one half hour and the first 15 of the next together.
+	r := armedRun{truth: start.Add(15 * time.Minute), ahead: -15 * time.Minute}
+	r.pass(0, 0)
+	r.pass(15*time.Minute, 100)
+	r.pass(15*time.Minute, 1000)
+	r.ahead = 0
+	r.metered = true
+	r.pass(0, 0)
+
+	quarter := (15 * time.Minute).Milliseconds()
+	got := r.all()
+	if len(got) != 2 || got[0].From != start || got[0].WattMillis != 100*quarter || got[1].WattMillis > 1000*quarter || got[1].WattMillis < 100*quarter {
+		t.Errorf("the periods are %+v, want 100 W for a quarter of an hour, and then 100 to 1000 W", got)
+	}
 }

@@ -77,10 +77,10 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 		return Outcome{Err: ErrDeposed}
 	}
 	s.index = index
-	gap := s.advance(e)
+	elapsed := s.advance(e)
 	s.noteCalm(e.Calm)
 	s.applyAssignment(e.Assignment)
-	s.availability.note(&s.timeline, gap, s.ledger.Floor.Total)
+	s.availability.note(&s.timeline, elapsed, s.ledger.Floor.Total)
 	if len(e.Neighbours) > 0 && !s.learning() {
 		s.trade(e.Neighbours)
 	}
@@ -103,11 +103,11 @@ const maxAgeStep = 30 * 24 * time.Hour
 // advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast
 // hand misses the time for which the whole cluster was down, and only cluster
 // time knows that. A wrong clock can thus make the shard too old, but never too young.
-func (s *Shard) advance(e *Entry) timeline.Gap {
+func (s *Shard) advance(e *Entry) time.Duration {
 	before, lastEntry, age := s.ledger.Now, s.timeline.Now, s.age
 	s.ledger.Advance(e.Stamp)
 	step := s.ledger.Now.Fast.Sub(before.Fast)
-	gap := s.timeline.Advance(timeline.Reading{
+	elapsed := s.timeline.Advance(timeline.Reading{
 		Index: s.index, Time: e.Time, Meter: e.Meter,
 		Least: s.ledger.Now.Slow.Sub(before.Slow), Most: step,
 	})
@@ -118,7 +118,7 @@ func (s *Shard) advance(e *Entry) timeline.Gap {
 	if s.age/acquitInterval != age/acquitInterval {
 		s.acquit()
 	}
-	return gap
+	return elapsed
 }
 
 // Assignment returns the assignment that the shard keeps to.
@@ -195,6 +195,6 @@ func (s *Shard) Summary() Summary {
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
 		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
 		Fading: l.Fading, HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
-		Reports: s.reports, Standing: s.availability.Availability,
+		Reports: s.reports,
 	}
 }

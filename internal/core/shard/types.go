@@ -141,8 +141,6 @@ type Summary struct {
 	Present int
 	// Silent says that hardly any of them has been heard for most of a check-in period.
 	Silent bool
-
-	Standing Availability
 }
 
 // A Loan is the running account of budget between two shards. Its totals only

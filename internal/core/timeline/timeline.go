@@ -24,8 +24,6 @@ const (
 
 	// maxFailover is the longest change of leader across which a step can be measured.
 	maxFailover = 3 * time.Second
-	// meterWait is how long a live meter may take to be heard after an outage.
-	meterWait = 15 * time.Second
 	// maxEras bounds a timeline: four steps or outages a day for ten years.
 	maxEras = 1 << 14
 	// maxSightings bounds the wrong times of the meter that one era keeps.
@@ -69,30 +67,25 @@ type Reading struct {
 	Least, Most time.Duration
 }
 
-// A Gap is the true time between two entries.
-type Gap struct {
-	Length time.Duration
-	// Measured says that Length is known from monotonic clocks, and is no guess.
-	Measured bool
-}
-
-// Advance takes in the next entry, and returns the gap since the one before.
-func (t *Timeline) Advance(r Reading) Gap {
+// Advance takes in the next entry, and returns the true time since the one before.
+// Across an outage that is a guess: what the clocks say, up to r.Most.
+func (t *Timeline) Advance(r Reading) time.Duration {
 	told := r.Time.Sub(t.Now)
-	gap := Gap{Length: r.Most.Truncate(time.Millisecond), Measured: len(t.eras) > 0 && r.Most-r.Least <= maxFailover}
-	if gap.Measured && r.Least-unit.StepTolerance <= told && told <= r.Most+unit.StepTolerance {
-		gap.Length = max(told, 0)
+	elapsed := r.Most.Truncate(time.Millisecond)
+	measured := len(t.eras) > 0 && r.Most-r.Least <= maxFailover
+	if measured && r.Least-unit.StepTolerance <= told && told <= r.Most+unit.StepTolerance {
+		elapsed = max(told, 0)
 		t.Now = max(t.Now, r.Time)
 	} else {
-		t.begin(era{index: r.Index, start: r.Time, previousEnd: t.Now, step: told - gap.Length, measured: gap.Measured})
+		t.begin(era{index: r.Index, start: r.Time, previousEnd: t.Now, step: told - elapsed, measured: measured})
 	}
-	if !gap.Measured {
-		gap.Length = min(max(told, 0), gap.Length)
+	if !measured {
+		elapsed = min(max(told, 0), elapsed)
 	}
 	if r.Meter != 0 {
 		t.eras[len(t.eras)-1].sight(r.Index, r.Meter.Sub(r.Time))
 	}
-	return gap
+	return elapsed
 }
 
 func (t *Timeline) begin(e era) {
@@ -130,16 +123,6 @@ func (t *Timeline) EraOf(index uint64) checkin.Era {
 
 func (t *Timeline) begunBy(index uint64) int {
 	return sort.Search(len(t.eras), func(i int) bool { return t.eras[i].index > index })
-}
-
-// InDoubt reports whether the meter has never confirmed this era's time, and
-// has either shown another or has yet to have its say.
-func (t *Timeline) InDoubt() bool {
-	if len(t.eras) == 0 {
-		return false
-	}
-	e := &t.eras[len(t.eras)-1]
-	return !e.confirmed() && (len(e.sightings) > 0 || t.Now.Sub(e.start) < meterWait)
 }
 
 // AsOf returns a copy of the eras as they stood after a log entry. Its Now is zero.

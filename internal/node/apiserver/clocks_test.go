@@ -116,3 +116,30 @@ func TestAReportByAClockThatNothingConfirmsIsNeverMissing(t *testing.T) {
 		})
 	}
 }
+
+// With no live meter, nothing says that the clocks are wrong until they are set.
+func TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet(t *testing.T) {
+	for _, wrong := range []time.Duration{day, -day} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.restartWithClocksMoved(wrong)
+				homes := w.armedFleet()
+				w.live(homes, time.Minute)
+				w.clock.Jump(-wrong)
+				w.live(homes, 20*time.Second)
+
+				var today, otherDays unit.Watts
+				for _, h := range must(w.Availability(w.ctx, time.Now().Add(-2*day), time.Now().Add(2*day))) {
+					if time.Since(h.From).Abs() < time.Hour {
+						today += h.Mean
+					} else {
+						otherDays += h.Mean
+					}
+				}
+				if least := 2 * share * 80 / 1800; today < least || otherDays > 0 {
+					w.Errorf("the means add up to %d W today and %d W on other days, want %d W and none", today, otherDays, least)
+				}
+			})
+		})
+	}
+}

@@ -154,14 +154,3 @@ func (p Period) span(now unit.UTC, usual time.Duration) (settlement.Span, error)
 	}
 	return span, nil
 }
-
-func (s *Server) availability(ctx context.Context, in *Period) (*body[[]api.HalfHour], error) {
-	span, err := in.span(s.now(), day)
-	if err != nil {
-		return nil, err
-	}
-	periods, err := s.cfg.Fleet.Periods(ctx, span)
-	return reply(each(periods, func(p fleet.Period) api.HalfHour {
-		return api.HalfHour{From: p.From.Time(), Share: p.Share, Mean: p.Mean, Lowest: p.Lowest}
-	}), err)
-}

@@ -3,8 +3,6 @@ package fleetserver
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,13 +11,12 @@ import (
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
-	"prearm/protocol/unit"
 )
 
 const (
-	governEvery  = 200 * time.Millisecond
-	accountEvery = 15 * time.Second
-	shardTimeout = time.Second
+	governEvery        = 200 * time.Millisecond
+	noteClocksInterval = 15 * time.Second
+	shardTimeout       = time.Second
 )
 
 func (s *Server) whileLeading(ctx context.Context, every time.Duration, step func(context.Context) error) {
@@ -88,34 +85,12 @@ func (s *Server) eachShard(ctx context.Context, config *fleet.Config, visit func
 	_ = group.Wait() // none fails
 }
 
-// account adds up how the shards' floors have stood. An old summary is as true
-// of the past as a new one, and only covers less of it.
-func (s *Server) account(ctx context.Context) error {
-	config := s.committed()
-	if config == nil {
+// noteClocks commits a command that does nothing but carry the leader's clocks, so
+// that the fleet group's timeline sees a step even when no operator or meter is active.
+func (s *Server) noteClocks(context.Context) error {
+	if s.committed() == nil {
 		return nil
 	}
-	summaries := make([]shard.Summary, len(config.Topology.Shards()))
-	s.eachShard(ctx, config, func(i int, summary *shard.Summary, _ error) { summaries[i] = *summary })
-	_, err := s.propose(fleet.Command{Account: halfHours(summaries)})
+	_, err := s.propose(fleet.Command{})
 	return err
-}
-
-func halfHours(summaries []shard.Summary) []fleet.HalfHour {
-	sums := make(map[unit.UTC]fleet.HalfHour)
-	for _, summary := range summaries {
-		for _, stood := range summary.Standing {
-			if stood.WattMillis == 0 {
-				continue
-			}
-			sum := sums[stood.From]
-			sum.From = stood.From
-			sum.Mean += unit.Watts(stood.WattMillis / shard.Period.Milliseconds())
-			if stood.Whole() {
-				sum.Lowest += stood.Lowest
-			}
-			sums[stood.From] = sum
-		}
-	}
-	return slices.Collect(maps.Values(sums))
 }

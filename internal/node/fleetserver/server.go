@@ -1,6 +1,6 @@
 // Package fleetserver is the shell round the fleet group. It takes commands and
 // questions to the group's leader from any node, and where it leads, it moves
-// the contract along and writes down what was armed.
+// the contract along.
 package fleetserver
 
 import (
@@ -67,7 +67,7 @@ func New(cfg Config) *Server {
 	cfg.Host.HandleLeader(commandMethod, s.handleCommand)
 	s.handleQuestions()
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
-	s.done.Go(func() { s.whileLeading(ctx, accountEvery, s.account) })
+	s.done.Go(func() { s.whileLeading(ctx, noteClocksInterval, s.noteClocks) })
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.commitNotes) })
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.reclaimNames) })
 	return s

@@ -13,6 +13,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -118,6 +119,11 @@ func (k *Server) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.
 	return suspectsCall.ask(ctx, k, id, min(limit, MaxPage))
 }
 
+// Availability is [shard.Shard.Availability].
+func (k *Server) Availability(ctx context.Context, id shard.ID, from, to unit.UTC) ([]shard.PeriodFloor, error) {
+	return availabilityCall.ask(ctx, k, id, [2]unit.UTC{from, to})
+}
+
 // Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
 func (k *Server) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
 	return deviceCall.ask(ctx, k, id.Shard(), id)
@@ -211,6 +217,12 @@ var (
 		method: "shard/suspects",
 		answer: func(s *shard.Shard, limit int, _ *result) ([]shard.Device, error) { return s.Suspects(limit), nil },
 	}
+	availabilityCall = call[[2]unit.UTC, []shard.PeriodFloor]{
+		method: "shard/availability",
+		answer: func(s *shard.Shard, span [2]unit.UTC, _ *result) ([]shard.PeriodFloor, error) {
+			return s.Availability(span[0], span[1]), nil
+		},
+	}
 	deviceCall = call[checkin.DeviceID, shard.Device]{
 		method: "shard/device",
 		answer: func(s *shard.Shard, id checkin.DeviceID, _ *result) (shard.Device, error) { return s.Device(id) },
@@ -236,19 +248,20 @@ func (k *Server) fromFleetLeader(serve func(context.Context, *proposer, []byte) 
 
 func (k *Server) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *proposer, []byte) ([]byte, error){
-		methodCheckIn:       serveCheckIn,
-		methodExtract:       serveExtract,
-		methodExpiring:      serveExpiring,
-		methodPublicKeys:    servePublicKeys,
-		summaryCall.method:  summaryCall.serve,
-		enrollCall.method:   k.fromFleetLeader(enrollCall.serve),
-		vetCall.method:      vetCall.serve,
-		revokeCall.method:   k.fromFleetLeader(revokeCall.serve),
-		suspendCall.method:  k.fromFleetLeader(suspendCall.serve),
-		disownCall.method:   k.fromFleetLeader(disownCall.serve),
-		suspectsCall.method: suspectsCall.serve,
-		deviceCall.method:   deviceCall.serve,
-		membersCall.method:  membersCall.serve,
+		methodCheckIn:           serveCheckIn,
+		methodExtract:           serveExtract,
+		methodExpiring:          serveExpiring,
+		methodPublicKeys:        servePublicKeys,
+		summaryCall.method:      summaryCall.serve,
+		enrollCall.method:       k.fromFleetLeader(enrollCall.serve),
+		vetCall.method:          vetCall.serve,
+		revokeCall.method:       k.fromFleetLeader(revokeCall.serve),
+		suspendCall.method:      k.fromFleetLeader(suspendCall.serve),
+		disownCall.method:       k.fromFleetLeader(disownCall.serve),
+		suspectsCall.method:     suspectsCall.serve,
+		availabilityCall.method: availabilityCall.serve,
+		deviceCall.method:       deviceCall.serve,
+		membersCall.method:      membersCall.serve,
 	} {
 		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
 			s := k.proposer(shard.ID(id))

@@ -1,0 +1,52 @@
+package apiserver
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"prearm/api"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// availability adds up every shard's floor. It fails if one cannot be heard,
+// since a sum without it would look like a shortfall.
+func (s *Server) availability(ctx context.Context, in *Period) (*body[[]api.HalfHour], error) {
+	span, err := in.span(s.now(), day)
+	if err != nil {
+		return nil, err
+	}
+	var periods []fleet.Period
+	ids := s.cfg.FleetConfig().Topology.Shards()
+	floors := make([][]shard.PeriodFloor, len(ids))
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.Go(func() (err error) {
+		periods, err = s.cfg.Fleet.Periods(ctx, span)
+		return err
+	})
+	for i, id := range ids {
+		reading.Go(func() (err error) {
+			floors[i], err = s.cfg.Shards.Availability(ctx, id, span.From, span.To)
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
+
+	mean := make(map[unit.UTC]unit.Watts)
+	lowest := make(map[unit.UTC]unit.Watts)
+	for _, own := range floors {
+		for _, floor := range own {
+			mean[floor.From] += unit.Watts(floor.WattMillis / shard.Period.Milliseconds())
+			if floor.Whole() {
+				lowest[floor.From] += floor.Lowest
+			}
+		}
+	}
+	return reply(each(periods, func(p fleet.Period) api.HalfHour {
+		return api.HalfHour{From: p.From.Time(), Share: p.Share, Mean: mean[p.From], Lowest: lowest[p.From]}
+	}), nil)
+}
