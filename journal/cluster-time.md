@@ -47,6 +47,8 @@ failover of under 3 s, is measured; an outage is not. Among eras joined by measu
 every time that either showed is a candidate, if it puts the era after the one before and before the one after. If none does, any offset that would is a candidate.
 An event that the meter recorded live, and that nobody has replaced, is in the meter's time; otherwise the reports' lengths and order must choose.
 
+An era keeps eight wrong times of the meter. A ninth ends it, with a step of zero, once it is an hour old.
+
 The first version had neither of those two rules. Schedules with twin dips and clocks wrong by just the time between them (`TestClockSchedules`) then misplaced reports in 2 seeds of 60. The second version
 let an era's neighbours overrule its own confirmed time, and in 2 of 161 a neighbour with both clocks wrong did. Now only eras in which cluster and meter agreed bound others, and a confirmed time is never dropped.
 

@@ -28,6 +28,9 @@ const (
 	maxEras = 1 << 14
 	// maxSightings bounds the wrong times of the meter that one era keeps.
 	maxSightings = 8
+	// minCrowdedEra is how long an era must have run before it is ended to make room
+	// for more sightings. So a meter needs two years to use up maxEras.
+	minCrowdedEra = time.Hour
 )
 
 // A Timeline is a shard's eras. It only grows at its end, and every part says
@@ -83,7 +86,7 @@ func (t *Timeline) Advance(r Reading) time.Duration {
 		elapsed = min(max(told, 0), elapsed)
 	}
 	if r.Meter != 0 {
-		t.eras[len(t.eras)-1].sight(r.Index, r.Meter.Sub(r.Time))
+		t.sight(r.Index, r.Meter.Sub(r.Time))
 	}
 	return elapsed
 }
@@ -97,13 +100,20 @@ func (t *Timeline) begin(e era) {
 	t.Now = e.start
 }
 
-func (e *era) sight(index uint64, skew time.Duration) {
+// sight notes how far the meter is ahead, unless the present era has seen that
+// already. If the era has no room, a new one begins with a step of zero.
+func (t *Timeline) sight(index uint64, skew time.Duration) {
 	if agree(skew, 0) {
 		skew = 0
 	}
+	e := &t.eras[len(t.eras)-1]
 	seen := slices.ContainsFunc(e.sightings, func(s sighting) bool { return s.skew == skew || skew != 0 && agree(s.skew, skew) })
-	if !seen && (skew == 0 || len(e.sightings) < maxSightings) {
+	switch {
+	case seen:
+	case skew == 0 || len(e.sightings) < maxSightings:
 		e.sightings = append(e.sightings, sighting{index, skew})
+	case t.Now.Sub(e.start) >= minCrowdedEra:
+		t.begin(era{index: index, start: t.Now, previousEnd: t.Now, measured: true, sightings: []sighting{{index, skew}}})
 	}
 }
 

@@ -153,3 +153,24 @@ func TestAFlappingClockCannotGrowATimeline(t *testing.T) {
 		t.Errorf("%d eras are kept, up to number %d", len(timeline.eras), timeline.Era())
 	}
 }
+
+// An era can last for months, in which a meter with no battery for its clock restarts many times.
+func TestAMeterThatHasOftenBeenWrongIsStillHeeded(t *testing.T) {
+	r := newRun()
+	for i := range time.Duration(2 * maxSightings) {
+		r.play(0, -day-i*time.Minute)
+	}
+	for range 60 {
+		r.play(0, 0)
+	}
+	told := r.play(0, time.Hour)
+
+	c := r.Correction(told.Era)
+	byMeter := told.Time.Add(time.Hour)
+	if !c.MayLie(told.Time, byMeter.Add(-time.Second), byMeter.Add(time.Second)) || !c.Sure() || c.Best(told.Time) != told.Time {
+		t.Errorf("the correction is %+v, want the cluster's time believed, and the meter's an hour later possible", c)
+	}
+	if r.Era() > 2 {
+		t.Errorf("the meter began %d eras in 77 minutes", r.Era()-1)
+	}
+}
