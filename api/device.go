@@ -155,7 +155,7 @@ type Activation struct {
 	Device   checkin.DeviceID     `json:"device"`
 	Number   checkin.ReportNumber `json:"number"`
 	Event    uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
-	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,late" doc:"Why it is in no statement: several events fit it, or none. A late one came after its statement was closed."`
+	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,late" doc:"Why it is in no statement: several events fit it, or none. A late one was saved, or could be placed, only after its statement was closed."`
 	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
 	Curve    Curve                `json:"curve"`
 	Crossing time.Time            `json:"crossing,omitzero"`

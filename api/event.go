@@ -126,9 +126,10 @@ type Series struct {
 
 // Strays are saved activations that are in no statement.
 type Strays struct {
-	Activations []Activation      `json:"activations"`
-	Total       int               `json:"total" doc:"More than are listed, if the limit was reached."`
-	Lacking     []checkin.ShardID `json:"lacking_shards"`
+	Activations    []Activation      `json:"activations"`
+	Total          int               `json:"total" doc:"More than are listed, if the limit was reached."`
+	Lacking        []checkin.ShardID `json:"lacking_shards"`
+	ExportedBefore time.Time         `json:"exported_before,omitzero" required:"false" doc:"Given if the period begins before this time. The reports that were deleted up to then are in exports, and not in this list."`
 }
 
 // A HalfHour is the availability of one settlement period.

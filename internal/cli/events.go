@@ -204,6 +204,9 @@ func straysCommand() *cobra.Command {
 			if len(strays.Lacking) > 0 {
 				t.line("INCOMPLETE: shards %v could not be heard", strays.Lacking)
 			}
+			if !strays.ExportedBefore.IsZero() {
+				t.line("INCOMPLETE: reports from before %s have been exported and deleted", when(strays.ExportedBefore))
+			}
 		})
 	})
 }

@@ -70,6 +70,19 @@ func (b *Books) Latest(limit int) []Case {
 	return cases
 }
 
+// Closed returns the final revision, less its exclusions, of each closed event that meets a span.
+func (b *Books) Closed(s settlement.Span) (final []settlement.Revision) {
+	for _, e := range b.Meter.EventsMeeting(s) {
+		if e.Closed {
+			revisions := b.Statements[e.ID]
+			last := revisions[len(revisions)-1]
+			last.Excluded = nil
+			final = append(final, last)
+		}
+	}
+	return final
+}
+
 // Surroundings returns the events among which the reports of a span are placed.
 func (b *Books) Surroundings(s settlement.Span) settlement.Surroundings {
 	return b.Meter.Surroundings(s)

@@ -69,6 +69,9 @@ func (m *Meter) Add(samples Trace) {
 	}
 }
 
+// EventsMeeting returns the events that meet a span, in order of time.
+func (m *Meter) EventsMeeting(s Span) []Event { return meeting(m.Events, s) }
+
 // NoteLive records that the events numbered after lastID came from a meter that
 // is posting live, and whose clock shows now. Those of its backlog are left out.
 func (m *Meter) NoteLive(lastID EventID, now unit.UTC, ahead time.Duration) {

@@ -143,3 +143,27 @@ func TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet(t *testing.T) {
 		})
 	}
 }
+
+// The statement was closed while the clocks were a minute fast, so it could not place the report.
+func TestAReportThatIsPlacedOnlyAfterClosingIsAStray(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(time.Minute)
+		h := w.armedFleet()[0]
+		crossing := w.dip()
+		report := h.report(1, crossing.Add(time.Minute))
+		report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+		w.checkIn(h, report)
+		if s := must(w.Settle(w.ctx, 1)); s.Activations != 0 {
+			w.Fatalf("the totals are %+v", s.Totals)
+		}
+		must(w.CloseStatement(w.ctx, 1, 1))
+
+		w.clock.Jump(-time.Minute)
+		time.Sleep(10 * time.Second)
+		w.checkIn(h)
+		strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations
+		if len(strays) != 1 || strays[0].Event != 1 || strays[0].Stray != "late" {
+			w.Errorf("the report is in no statement, and the strays are %+v", strays)
+		}
+	})
+}

@@ -57,6 +57,7 @@ type Fleet interface {
 	Events(ctx context.Context, limit int) ([]fleet.Case, error)
 	Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error)
 	Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error)
+	Closed(ctx context.Context, span settlement.Span) ([]settlement.Revision, error)
 	Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error)
 	Exports(ctx context.Context) ([]fleet.Export, error)
 	Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"prearm/api"
-	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -40,6 +39,10 @@ func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[api.Strays]
 		if !r.heard || s.findStrays(ctx, r.Shard, span, events, note) != nil {
 			strays.Lacking = append(strays.Lacking, r.Shard)
 		}
+	}
+	// This is read last, since reports may have expired while the shards were being read.
+	if before := s.cfg.FleetConfig().Retention.Before; span.From < before {
+		strays.ExportedBefore = before.Time()
 	}
 	return reply(strays, ctx.Err())
 }
@@ -82,12 +85,12 @@ func (s *Server) eventsAround(ctx context.Context, span settlement.Span) (knownE
 	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
 	defer cancel()
 	events := knownEvents{closed: map[settlement.EventID]*settlement.Revision{}}
-	cases, err := s.cfg.Fleet.Events(ctx, 0)
+	closed, err := s.cfg.Fleet.Closed(ctx, settlement.ReportsFor(span))
 	if err != nil {
 		return events, err
 	}
-	for _, c := range slices.DeleteFunc(cases, func(c fleet.Case) bool { return !c.Event.Closed }) {
-		events.closed[c.Event.ID] = &c.Revisions[len(c.Revisions)-1]
+	for i := range closed {
+		events.closed[closed[i].Event.ID] = &closed[i]
 	}
 	events.around, err = s.cfg.Fleet.Surroundings(ctx, span)
 	return events, err
@@ -102,17 +105,54 @@ func activationsIn(span settlement.Span, only checkin.DeviceID) shard.Query {
 // eachActivation visits an extract's activations in a span. One with no date
 // counts as of the latest that it can have been.
 func (events knownEvents) eachActivation(x *shard.Extract, span settlement.Span, visit func(api.Activation)) {
-	placer, reports := settlement.NewPlacer(events.around, x), settlement.ByDevice(x)
+	placer := settlement.NewPlacer(events.around, x)
+	reports := settlement.ByDevice(x)
+	closed := closedStatements{revisions: events.closed, extract: x, placers: map[settlement.EventID]*settlement.Placer{}}
 	for _, device := range slices.Sorted(maps.Keys(reports)) {
 		for _, p := range placer.Place(reports[device]) {
-			if span.Holds(p.Crossing) {
-				visit(events.activationOf(&p))
+			if !span.Holds(p.Crossing) {
+				continue
 			}
+			a := activationOf(&p)
+			switch {
+			case p.Ambiguous():
+				a.Stray = "several_events"
+			case p.Event == 0:
+				a.Stray = "no_event"
+			case closed.leftOut(&p, reports[device]):
+				a.Stray = "late"
+			}
+			visit(a)
 		}
 	}
 }
 
-func (events knownEvents) activationOf(p *settlement.Placement) api.Activation {
+// closedStatements places one shard's reports as each closed statement did.
+type closedStatements struct {
+	revisions map[settlement.EventID]*settlement.Revision
+	extract   *shard.Extract
+	placers   map[settlement.EventID]*settlement.Placer
+}
+
+// leftOut reports whether the statement of a report's event was closed without it:
+// it was saved later, or it could be placed only by what was learnt later.
+// own are all its device's reports.
+func (c closedStatements) leftOut(p *settlement.Placement, own []*shard.Filed) bool {
+	final := c.revisions[p.Event]
+	if final == nil {
+		return false
+	}
+	cut, _ := final.Cut(p.Device.Shard())
+	if c.placers[p.Event] == nil {
+		c.placers[p.Event] = settlement.NewPlacer(final.Around, &shard.Extract{Timeline: c.extract.Timeline.AsOf(cut.Through)})
+	}
+	saved := slices.DeleteFunc(slices.Clone(own), func(f *shard.Filed) bool { return f.Index > cut.Through })
+	return !slices.ContainsFunc(c.placers[p.Event].Place(saved), func(then settlement.Placement) bool {
+		return then.Filed == p.Filed && then.Event == p.Event
+	})
+}
+
+func activationOf(p *settlement.Placement) api.Activation {
 	r := &p.Report
 	a := api.Activation{
 		Device: p.Device, Number: r.Number, Event: uint64(p.Event), Version: r.Version, Curve: api.CurveOf(r.Curve),
@@ -120,16 +160,6 @@ func (events knownEvents) activationOf(p *settlement.Placement) api.Activation {
 	}
 	if p.Event != 0 || r.Crossing != 0 {
 		a.Crossing = p.Crossing.Time()
-	}
-	switch final := events.closed[p.Event]; {
-	case p.Ambiguous():
-		a.Stray = "several_events"
-	case p.Event == 0:
-		a.Stray = "no_event"
-	case final != nil:
-		if cut, _ := final.Cut(p.Device.Shard()); p.Index > cut.Through {
-			a.Stray = "late"
-		}
 	}
 	return a
 }

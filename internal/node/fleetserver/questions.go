@@ -30,6 +30,7 @@ var (
 	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
 	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
 	aroundQuestion    = question[settlement.Span, settlement.Surroundings]{"fleet.surroundings", sure((*fleet.Books).Surroundings)}
+	closedQuestion    = question[settlement.Span, []settlement.Revision]{"fleet.closed", sure((*fleet.Books).Closed)}
 	expiringQuestion  = question[unit.UTC, fleet.Expiring]{"fleet.expiring", sure((*fleet.Books).Expiring)}
 	exportsQuestion   = question[struct{}, []fleet.Export]{"fleet.exports", sure(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
 	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
@@ -44,6 +45,7 @@ func (s *Server) handleQuestions() {
 	eventsQuestion.handle(s)
 	periodsQuestion.handle(s)
 	aroundQuestion.handle(s)
+	closedQuestion.handle(s)
 	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
 	frequencyQuestion.handle(s)
 	takenQuestion.handle(s)
@@ -112,6 +114,11 @@ func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKe
 // Surroundings returns the events among which the reports of a span are placed.
 func (s *Server) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
 	return aroundQuestion.ask(ctx, s, span)
+}
+
+// Closed is [fleet.Books.Closed].
+func (s *Server) Closed(ctx context.Context, span settlement.Span) ([]settlement.Revision, error) {
+	return closedQuestion.ask(ctx, s, span)
 }
 
 // Expiring is [fleet.Books.Expiring].
