@@ -686,6 +686,28 @@
 - **Missed because** the test of wrong clocks had a live meter, which showed the error at once.
 - **Kept out by** `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet` and `shard.TestAvailabilityIsInItsTrueHalfHourOnceTheClockIsRight`.
 
+## Four more ways for a saved report to be called missing
+
+- **Found by** reading the path from the archive to a record, and asking at each bound what lies beyond it.
+- **Missed because** each bound had a test that it holds, and none of what the statement then says. And the simulator's meter keeps what it reads while it is cut off.
+
+| symptom | fix | kept out by |
+|---|---|---|
+| The meter came back two minutes into a dip, and every record was `missing` | [Reports from the hole are read](placement.md#what-it-cannot-know), and kept from retention | `apiserver.TestAReportFromBeforeTheMeterCameBackIsNotMissing` |
+| An export deleted a report that a wrong clock had dated a week early, before its event was settled | Expiry and queries use the same ranges of the index | `apiserver.TestAnExportKeepsWhatALaterStatementWillRead` |
+| After the meter had shown eight wrong times in one era, a ninth was not noted, so its events read no reports | The era ends, and the next has room | `timeline.TestAMeterThatHasOftenBeenWrongIsStillHeeded` |
+| A reader keeps about 2,000 brief reports of a device, and the event's may be among the rest | The record says `unplaced` | `settlement.TestADeviceWhoseReportsWereNotAllReadIsNotMissing` |
+
+The first three tests failed before.
+
+## A report was in no statement, and no stray either
+
+- **Symptom.** A statement was closed while the clocks were a minute fast. Once they were set, its unplaced report was no longer listed among the strays. And a list of strays said nothing of what retention had deleted.
+- **Cause.** A report counted as settled if it could be placed now, and had been saved before the cut.
+- **Fix.** It is placed again by what the closed revision knew. The list says `exported_before`.
+- **Missed because** no test changed a clock after closing.
+- **Kept out by** `apiserver.TestAReportThatIsPlacedOnlyAfterClosingIsAStray`, which failed before.
+
 ## Reports that could be placed were not
 
 - **Symptom.** A checkpoint of 7 s with no date was taken to fit a dip of 2 s too. And a report 82 mHz too deep was taken to fit a dip with a flat bottom.

@@ -52,6 +52,7 @@ Reading fewer of a device's reports only drops constraints, so it can leave a re
 
 **A dip in a hole of the trace.** Every hole that is long enough to hide it is one more option for a poorly dated report, so it stays unplaced until the missing trace is imported.
 Holes count from the meter's first sample on, and a gap of under 30 s is not one.
+An event that is already running when a hole ends may have begun anywhere in it, so a report from the hole's last hour makes the record unplaced.
 
 **A clock that nothing confirms.** If all nodes restart wrong while the meter is silent, the step looks like an outage. An era with no two confirmed neighbours is only taken to lie within a day of each neighbour.
 A report that fits no event by its date, but has the shape of one in that range, makes the record unplaced. It is never placed by that, which would pay for a false trip. The price, for a cluster

@@ -17,7 +17,7 @@ before it acts on a new expiry. A block at or below the synced mark is never wri
 
 Deleting the log's start up to some entry is simplest, but one report dated a year ahead would hold everything up, or else change a later
 statement. So a block goes only if it was exported and **no query from the horizon on would read it.** The shard works that out from the
-ranges of the index in which a later event's reports can lie, wrong clocks included. Each revision also notes the first minute that it read, and that is kept
+ranges of the index in which a later event's reports can lie, wrong clocks included. So where no meter has confirmed an era, its reports stay a day longer. Each revision also notes the first minute that it read, and that is kept
 for every later one that is closed, since the clocks may have been in more doubt then than now. A report that comes
 after the export stays until the next. A block that also holds a later report waits for that one.
 

@@ -75,8 +75,14 @@ func (b *Books) Expiring(before unit.UTC) Expiring {
 	since, events := b.exportedBefore(), b.Meter.Events
 	events = events[sort.Search(len(events), func(i int) bool { return events[i].Reports().From >= since }):]
 	x := Expiring{Since: since, Before: max(before, since)}
+	holes := b.Meter.Holes()
 	for i, e := range events {
-		if e.Reports().From >= x.Before {
+		from := e.Reports().From
+		if !e.Closed {
+			// A closed revision has noted what it read, and an open event has yet to.
+			from = max(holes.Reports(e).From, since)
+		}
+		if from >= x.Before {
 			break
 		}
 		if !e.Closed {
@@ -84,7 +90,7 @@ func (b *Books) Expiring(before unit.UTC) Expiring {
 		}
 		x.Full = e.Closed && i == eventsPerExport
 		if x.Open != 0 || x.Full {
-			x.Before = e.Reports().From
+			x.Before = from
 			break
 		}
 	}

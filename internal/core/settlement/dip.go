@@ -44,8 +44,7 @@ type Surroundings struct {
 	Dips []Dip `json:",omitempty"` // in order of time
 	// Horizon holds the times at which no event has been left out.
 	Horizon Span
-	// Holes are where the meter was silent, from its first sample on.
-	Holes []Span `json:",omitempty"`
+	Holes   Holes `json:",omitempty"`
 }
 
 // Surroundings returns the events that meet a span, and their neighbours.
@@ -55,14 +54,7 @@ func (m *Meter) Surroundings(s Span) Surroundings {
 	first = max(first-neighbourEvents, 0)
 	end = min(end+neighbourEvents, first+maxEvents, len(events))
 
-	around := Surroundings{Horizon: Span{0, endOfTime}}
-	for i, known := range m.Known {
-		hole := Span{known.To, endOfTime}
-		if i+1 < len(m.Known) {
-			hole.To = m.Known[i+1].From - 1
-		}
-		around.Holes = append(around.Holes, hole)
-	}
+	around := Surroundings{Horizon: Span{0, endOfTime}, Holes: m.Holes()}
 	if first > 0 {
 		around.Horizon.From = events[first-1].End
 	}

@@ -424,12 +424,13 @@ func (p *Placer) mayBeIn(placement *Placement, e Event) bool {
 		return slices.ContainsFunc(placement.options, func(o option) bool { return o.event == e.ID })
 	}
 	r := &placement.Report
+	stay := p.around.Holes.widestStay(e)
 	if r.Crossing == 0 {
 		from, to := r.Dating.NotBefore, r.Dating.NotAfter
 		widest := Span{from.Time.Add(p.corrections.Of(from.Era).Widest().Least), to.Time.Add(p.corrections.Of(to.Era).Widest().Most)}
-		return widest.Hull(p.bounds(r)).meets(e.stay().widened(dateMargin + timeMargin))
+		return widest.Hull(p.bounds(r)).meets(stay.widened(dateMargin + timeMargin))
 	}
-	near := e.stay().widened(nearby + r.Dating.Doubt)
+	near := stay.widened(nearby + r.Dating.Doubt)
 	correction := p.corrections.Of(r.Dating.Era)
 	if correction.MayLie(r.Crossing, near.From, near.To) {
 		return true

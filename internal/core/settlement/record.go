@@ -57,6 +57,8 @@ func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reac
 	records = make([]Record, 0, len(x.Members))
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
+		// A report that was not read may be this event's.
+		record.Unplaced = x.Allowance.Exceeded(record.ID)
 		for _, p := range placer.Place(reports[record.ID]) {
 			switch {
 			case p.Event == e.ID:

@@ -267,3 +267,19 @@ func FuzzReport(f *testing.F) {
 		}
 	})
 }
+
+func TestADeviceWhoseReportsWereNotAllReadIsNotMissing(t *testing.T) {
+	var reports []checkin.Report
+	for number := range checkin.ReportNumber(3000) {
+		reports = append(reports, step(number+1, 7, 3000, 1000, 0))
+	}
+	var x extract
+	x.device("flapping", append(reports, step(3001, 7, 3000, 21, 0))...)
+	x.device("silent")
+	x.Allowance = shard.Allowance{}
+	x.Reports = x.Allowance.Take(x.Reports)
+
+	if records := fold(x.Extract); records[0].Status() != Unplaced || records[1].Status() != Missing {
+		t.Errorf("the flapping home is %v and the silent one %v, want unplaced and missing", records[0].Status(), records[1].Status())
+	}
+}

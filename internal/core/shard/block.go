@@ -115,6 +115,15 @@ func datedMinutes(t *timeline.Timeline, q Query) (ranges [][2]int64) {
 	return ranges
 }
 
+// firstDatedMinute returns the earliest minute in which a date that q asks for can have been told.
+func firstDatedMinute(t *timeline.Timeline, q Query) int64 {
+	first := Minute(q.From)
+	for _, r := range datedMinutes(t, q) {
+		first = min(first, r[0])
+	}
+	return first
+}
+
 // firstVagueMinute returns a minute before any in which a report that q asks for was saved.
 func firstVagueMinute(t *timeline.Timeline, q Query) int64 {
 	least := t.LeastSince(q.From)
@@ -124,11 +133,7 @@ func firstVagueMinute(t *timeline.Timeline, q Query) int64 {
 
 // FirstMinute returns the earliest minute, dated or vague, that was read to answer q.
 func (x *Extract) FirstMinute(q Query) int64 {
-	first := firstVagueMinute(&x.Timeline, q)
-	for _, r := range datedMinutes(&x.Timeline, q) {
-		first = min(first, r[0])
-	}
-	return first
+	return min(firstDatedMinute(&x.Timeline, q), firstVagueMinute(&x.Timeline, q))
 }
 
 // Add adds those of a block's reports that the query asks for, or returns [ErrPageFull].

@@ -17,11 +17,10 @@ func (e Expiry) Minutes() [][2]int64 {
 	return [][2]int64{{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}}
 }
 
-// Expiry returns the one that keeps every report that could be placed in an event
-// from the given time on, whatever the clocks did.
+// Expiry returns the one that keeps every report that a query from the given time
+// on would read, whatever the clocks did.
 func (s *Shard) Expiry(before unit.UTC, through uint64) Expiry {
 	t := s.timeline.AsOf(through)
-	e := Expiry{Through: through, Dated: Minute(before), Vague: VagueMinutes + Minute(t.LeastSince(before))}
-	t.Told(before, distantFuture, maxCarry, func(from, _ unit.UTC) { e.Dated = min(e.Dated, Minute(from)) })
-	return e
+	later := Query{From: before, To: distantFuture}
+	return Expiry{Through: through, Dated: firstDatedMinute(&t, later), Vague: VagueMinutes + firstVagueMinute(&t, later)}
 }

@@ -45,10 +45,13 @@ func (a Allowance) Take(reports []Filed) []Filed {
 	kept := reports[:0]
 	for _, f := range reports {
 		a[f.Device] += reportWeight + len(f.Report.Power)
-		if a[f.Device] <= allowance {
+		if !a.Exceeded(f.Device) {
 			kept = append(kept, f)
 		}
 	}
 	clear(reports[len(kept):])
 	return kept
 }
+
+// Exceeded reports whether Take has let go of some of a device's reports.
+func (a Allowance) Exceeded(id checkin.DeviceID) bool { return a[id] > allowance }

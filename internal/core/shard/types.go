@@ -186,4 +186,6 @@ type Extract struct {
 	Reports  []Filed  // in order of saving
 	// More, unless zero, says that this is one page, and is the After of the next.
 	More uint64
+	// Allowance, if the reader has used one, says whose reports are not all here. It is not encoded.
+	Allowance Allowance
 }

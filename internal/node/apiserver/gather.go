@@ -58,6 +58,7 @@ func (s *Server) extract(ctx context.Context, id shard.ID, q shard.Query) (shard
 			whole.Reports = append(whole.Reports, page.Reports...)
 		}
 		if page.More == 0 {
+			whole.Allowance = allowance
 			return whole, nil
 		}
 		q.After, q.Through, q.NoMembers = page.More, page.Through, true
@@ -104,13 +105,14 @@ func (s *Server) gather(ctx context.Context, r *settlement.Revision, cuts []sett
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	reports := r.Around.Holes.Reports(e)
 	var coming []chan portion
 	for len(cuts) > 0 || len(coming) > 0 {
 		for ; len(cuts) > 0 && (len(coming) == 0 || len(coming) < readAhead && !s.stormy()); cuts = cuts[1:] {
 			cut, arrival := cuts[0], make(chan portion, 1)
 			coming = append(coming, arrival)
 			fetching.Go(func() {
-				q := shard.Query{From: e.Reports().From, To: e.Reports().To, Through: cut.Through}
+				q := shard.Query{From: reports.From, To: reports.To, Through: cut.Through}
 				x, err := s.extract(ctx, cut.Shard, q)
 				records, reach := settlement.Fold(e, r.Around, x)
 				r.Limit(records)

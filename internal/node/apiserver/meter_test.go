@@ -75,3 +75,30 @@ func TestPostsAfterAReopeningLeaveTheClosedRevisionAsItWas(t *testing.T) {
 		}
 	})
 }
+
+// The meter lost its power before a long dip, and came back two minutes into it.
+func TestAReportFromBeforeTheMeterCameBackIsNotMissing(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.ok(w.PostMeter(w.ctx, recording(time.Now().Add(-3*time.Second), 50, 50, 50)))
+		crossing := time.Now().Add(time.Second)
+		time.Sleep(140 * time.Second)
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(2*time.Minute), 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		for _, h := range homes[1:] {
+			report := h.report(1, crossing)
+			report.Duration = 124 * time.Second
+			w.checkIn(h, report)
+		}
+
+		must(w.authority.SetRetention(w.ctx, time.Minute))
+		if next := must(w.NextExport(w.ctx)); next.Open != 1 || !next.Plan.Before.Before(crossing) {
+			w.Errorf("while the event is open, the next export is %+v", next)
+		}
+		if s := must(w.Settle(w.ctx, 1)); s.Missing != 1 || s.Unplaced != len(homes)-1 {
+			w.Errorf("one home did not report, and the totals are %+v", s.Totals)
+		}
+		if n := strings.Count(w.export(w.Client, 1, client.RecordsCSV), "unplaced"); n != len(homes)-1 {
+			w.Errorf("the export has %d unplaced records", n)
+		}
+	})
+}

@@ -31,6 +31,16 @@ func (w *world) settledDip(homes []*home, event uint64) time.Time {
 	return crossing
 }
 
+// confirmClocks posts as a live meter for a few seconds. Until a meter has confirmed
+// the clocks since their last outage, retention keeps reports a day longer.
+func (w *world) confirmClocks() {
+	for range 4 {
+		w.ok(w.PostMeter(w.ctx, recording(time.Now(), 50)))
+		time.Sleep(time.Second)
+	}
+	must(w.Capacity(w.ctx)) // which has each shard commit an entry, with the meter's time
+}
+
 func (w *world) file(event uint64, file client.File) (string, error) {
 	var b strings.Builder
 	err := w.Export(w.ctx, event, 1, file, &b)
@@ -128,6 +138,7 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 			w.start(id)
 		}
 		w.awaitHealth()
+		w.confirmClocks()
 		for i, file := range files {
 			if must(w.file(2, file)) != recent[i] {
 				w.Errorf("%s of the later statement has changed", file)
@@ -138,6 +149,9 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 			w.Errorf("the expired statement's totals are %+v", statement)
 		}
 		w.refused(w.authority.ReopenStatement(w.ctx, 1), 409, "can no longer change")
+		if strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})); strays.Total != 1 || !strays.ExportedBefore.Equal(receipt.Plan.Before) {
+			w.Errorf("the strays are %+v, want the late report, and word of the export", strays)
+		}
 
 		must(w.authority.SetRetention(w.ctx, 150*time.Second))
 		if export, _ = w.exportNext(); exportedReports(export) != 1 {
@@ -146,18 +160,24 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 	})
 }
 
+// dipReportedAWeekBehind has one home report a dip while every node's clock is a
+// week behind, and no meter is live. It returns the true crossing.
+func (w *world) dipReportedAWeekBehind(h *home) time.Time {
+	w.restartWithClocksMoved(-7 * day)
+	crossing := time.Now().Add(2 * time.Second)
+	time.Sleep(14 * time.Second)
+	report := h.report(1, crossing.Add(-7*day))
+	report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+	w.checkIn(h, report)
+	w.restartWithClocksMoved(7 * day)
+	return crossing
+}
+
 // The dip was reported by a clock a week behind, so its statement rests on a
 // report that seems to be past the period.
 func TestAnExportKeepsWhatALaterClosedStatementRead(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		homes := w.armedFleet()
-		w.restartWithClocksMoved(-7 * day)
-		crossing := time.Now().Add(2 * time.Second)
-		time.Sleep(14 * time.Second)
-		report := homes[0].report(1, crossing.Add(-7*day))
-		report.Dating.Era = w.exchange(homes[0], checkin.Request{}).Era
-		w.checkIn(homes[0], report)
-		w.restartWithClocksMoved(7 * day)
+		crossing := w.dipReportedAWeekBehind(w.armedFleet()[0])
 		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
 		if s := must(w.Settle(w.ctx, 1)); s.Unplaced != 1 {
 			w.Fatalf("the totals are %+v", s.Totals)
@@ -208,6 +228,7 @@ func TestAnExportSurvivesARestartAndARestore(t *testing.T) {
 		w.connect()
 		defer w.web.CloseIdleConnections()
 		w.awaitHealth()
+		w.confirmClocks()
 
 		w.refused(w.Export(w.ctx, 1, 1, client.RecordsCSV, io.Discard), 410, "prearm retention show")
 		if must(w.file(2, client.RecordsCSV)) != later {
@@ -218,6 +239,22 @@ func TestAnExportSurvivesARestartAndARestore(t *testing.T) {
 		kept := must(fs.ReadFile(export, "event-2-revision-1-records.csv"))
 		if exports := must(w.authority.ConfirmExport(w.ctx, receipt)).Exports; len(exports) != 2 || string(kept) != later || exportedReports(export) != len(homes)-1 {
 			w.Errorf("the exports are %+v, and the second has %d reports", exports, exportedReports(export))
+		}
+	})
+}
+
+// The dip was reported by a clock a week behind, and the meter's recording comes only after an export.
+func TestAnExportKeepsWhatALaterStatementWillRead(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		crossing := w.dipReportedAWeekBehind(w.armedFleet()[0])
+		must(w.authority.SetRetention(w.ctx, 3*time.Minute))
+		_, receipt := w.exportNext()
+		must(w.authority.ConfirmExport(w.ctx, receipt))
+		time.Sleep(35 * time.Second)
+
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+		if s := must(w.Settle(w.ctx, 1)); s.Unplaced != 1 {
+			w.Errorf("one report was saved, and the totals are %+v", s.Totals)
 		}
 	})
 }
