@@ -143,7 +143,7 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	x.sequence++
 	*q = checkin.Request{
 		Number:     d.number(),
-		AckOnly:    x.confirm && !news && d.leased(now),
+		AckOnly:    x.confirm && !news && d.leaseSlack(now) > d.retry.roundTrip,
 		Frozen:     d.activated,
 		Unanswered: d.activated && !d.activation.answered,
 		Offer:      offer,
@@ -239,7 +239,8 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	case (x.rearming || unsaved) && !overQuota, refused, a.Next == 0:
 		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
 	case d.leased(now):
-		x.next = now.Add(min(next, max(d.expires.Sub(now)/2, minResend)))
+		renewIn := min(d.expires.Sub(now)/2, d.leaseSlack(now))
+		x.next = now.Add(min(next, max(renewIn, minResend)))
 	default:
 		x.next = now.Add(next)
 	}

@@ -142,3 +142,13 @@ func (d *Device) requestLife() time.Duration {
 	life := min(max(lease/4, 2*d.retry.roundTrip), lease/2)
 	return min(life, plan.RequestLife)
 }
+
+// leaseSlack is how long a renewal can be put off: what is left of the lease, less
+// twice the last round trip. Neither a wait nor an acknowledgement may take longer,
+// which matters only on a line whose round trip is over a fifth of the lease.
+func (d *Device) leaseSlack(now unit.Instant) time.Duration {
+	if !d.leased(now) {
+		return 0
+	}
+	return d.expires.Sub(now) - 2*d.retry.roundTrip
+}

@@ -69,3 +69,30 @@ func TestASlowLineGetsTimeForItsReplies(t *testing.T) {
 		}
 	}
 }
+
+// A lease of 12 s lasts for little more than two round trips of this line.
+func TestASlowLineKeepsAShortLease(t *testing.T) {
+	for _, confirm := range []bool{false, true} {
+		r := newRig(1)
+		r.boot()
+		r.run(time.Second, plan.Nominal)
+		for trip := range 60 {
+			for !r.exchange.open {
+				r.run(SamplePeriod, plan.Nominal)
+			}
+			roundTrip := []time.Duration{3000, 4500, 5000, 3500, 4000}[trip%5] * time.Millisecond
+			r.run(roundTrip, plan.Nominal)
+			// The first trips teach the device its line.
+			if trip >= 3 && !r.leased(r.now) {
+				t.Fatalf("with confirm %v, the lease ran out in round trip %d", confirm, trip)
+			}
+			reply := checkin.Reply{Recorded: r.request.Version}
+			if !r.request.AckOnly {
+				reply.Plan = usualPlan(r.request.Version + 1)
+				reply.Plan.Lease = 12 * time.Second
+				reply.Confirm = confirm
+			}
+			r.answer(reply)
+		}
+	}
+}
