@@ -24,7 +24,7 @@
 - **Found by** reading raft-wal, and confirmed by cutting the power before each write in turn.
 - **Cause.** raft-wal seals a full segment with its last append and lists the next one afterwards. Its recovery does not finish that step.
 - **Fix.** At start, a sealed last segment is copied into one with room.
-- **Test.** `multiraft.TestTheLogSurvivesAPowerCutAtEveryWrite`.
+- **Test.** `raftstore.TestTheLogSurvivesAPowerCutAtEveryWrite`.
 
 ## A healed group could wait 3.8 s for a leader
 
@@ -869,3 +869,23 @@ The first three tests failed before.
 - **Fix.** Reports, records and sums count millijoules. The API and the files still say joules, to three decimals.
 - **Missed because** the errors of rounding cancel in any event of more than a few hundred joules.
 - **Kept out by** `device.TestATinyResponseIsReportedToTheMillijoule`, and the seed.
+
+## A leader stepped aside for being the first to see two nodes die
+
+- **Symptom.** A proposal failed with "this node does not lead the group", after an election that could find no better leader.
+- **Found by** `TestACensusHearsOfEntriesThatAreNotSyncedYet`, once, in CI.
+- **Cause.** A leader that reaches a bare majority with a slow disk in it gives way to a node that reaches more. It compared its own count, which was new, with the others',
+  which still included the dead nodes: by one probe if their connections closed, and by half a second if they fell silent.
+- **Fix.** The leader counts every node that answered it in the last 0.5 s. The others count only nodes that answered in the last 0.2 s, and have been up for 1.2 s.
+  Our first fix waited for the difference to last 1.2 s. That slowed the true case by as much, and `TestAnAilingNodeCostsLittleMoreThanADeadOne` failed.
+- **Missed because** in virtual time all five nodes probe at the same instant, so the counts nearly always changed together. The rule had no test of its own.
+- **Kept out by** `multiraft.TestALeaderThatIsFirstToMissTwoNodesStays` and `TestALeaderThatIsLastToSeeANodeReturnStays`, which fail without the fix. The test after them shows that the rule still acts when it should.
+
+## A home on a slow line spent its lease on acknowledgements
+
+- **Symptom.** One home ended a run with no plan, though its replies arrived.
+- **Found by** `TestSeatsMoveThroughFaults/shrink-17`: round trips of 3 to 5 s, and a lease of 12 s.
+- **Cause.** One round trip brought the plan and a second acknowledged it. The device then waited for half of what was left, so the third ended after the lease.
+- **Fix.** The device keeps twice its last round trip in hand. It waits no longer than that allows, and when an `ack_only` would not fit it sends a renewal, which acknowledges the plan too.
+- **Missed because** the earlier fix for slow lines was tested on the life of one request, and not on keeping a lease.
+- **Kept out by** `device.TestASlowLineKeepsAShortLease`, which failed before.

@@ -53,7 +53,7 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 | change | what it does |
 |---|---|
 | [Abridged entries](../internal/core/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
-| [Padding](../internal/cluster/multiraft/padding.go) | A write ends on a page, so the next does not write that page again |
+| [Padding](../internal/cluster/raftstore/padding.go) | A write ends on a page, so the next does not write that page again |
 | [A slow beat](../internal/node/shardserver/interval.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
 

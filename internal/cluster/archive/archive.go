@@ -83,7 +83,8 @@ func (a *Archive) verify() error {
 	}
 	for ok := it.First(); ok && err == nil; {
 		s := a.Shelf(topology.GroupID(binary.BigEndian.Uint16(it.Key())))
-		err, ok = s.verify(a.db), it.SeekGE(s.key(kindSynced+1))
+		err = s.verify(a.db)
+		ok = it.SeekGE(s.key(kindSynced + 1))
 	}
 	if err := errors.Join(err, it.Close()); err != nil {
 		return a.explain(err)
@@ -167,7 +168,8 @@ func (a *Archive) failure() error {
 }
 
 func (a *Archive) fail(err error) error {
-	if err = a.explain(err); a.broken.CompareAndSwap(nil, &err) {
+	err = a.explain(err)
+	if a.broken.CompareAndSwap(nil, &err) {
 		close(a.broke)
 		go a.fatal(err)
 	}

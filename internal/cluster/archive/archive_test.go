@@ -73,7 +73,8 @@ func TestScanAgreesWithAPlainSearch(t *testing.T) {
 	}
 	count := 0
 	check(t, a.Shelf(2).Blocks(10, math.MaxUint64, func(b Block) error {
-		if count++; !slices.Equal(b.Minutes, minutes[b.Index]) {
+		count++
+		if !slices.Equal(b.Minutes, minutes[b.Index]) {
 			t.Errorf("block %d has minutes %v, not %v", b.Index, b.Minutes, minutes[b.Index])
 		}
 		return nil

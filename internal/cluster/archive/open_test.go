@@ -34,7 +34,8 @@ func TestOpeningOnAFullDiskFailsAndLosesNothing(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 
-	if a, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "archive", func(error) {}); err != nil {
+	a, err = Open(disk.CrashClone(vfs.CrashCloneCfg{}), "archive", func(error) {})
+	if err != nil {
 		t.Fatal(err)
 	}
 	defer a.Close()

@@ -27,7 +27,7 @@ func (s *Shelf) Prune(ctx context.Context, minutes [][2]int64, through uint64) (
 	for chunk := range slices.Chunk(indexes, pruneBatch) {
 		n, err := s.remove(chunk, minutes)
 		removed += n
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return removed, err
 		}
 	}

@@ -75,7 +75,7 @@ func (s *Shelf) lockMark() (unlock func()) {
 	return func() { <-lock }
 }
 
-// Sync makes every block put so far durable, and records the caller's word
+// Sync makes every block put so far durable, and records the caller's promise
 // that none is missing up to the given index.
 func (s *Shelf) Sync(through uint64) error {
 	defer s.lockMark()()

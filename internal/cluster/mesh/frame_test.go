@@ -17,7 +17,8 @@ func FuzzFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			if total += len(m.body); total+d.held > len(stream) || d.held < 0 {
+			total += len(m.body)
+			if total+d.held > len(stream) || d.held < 0 {
 				t.Fatalf("%d bytes gave %d, with %d held", len(stream), total, d.held)
 			}
 			c := conn{long: []message{m}}

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/hashicorp/raft"
+
+	"prearm/internal/sys/depth"
 )
 
 // These attack the leader's running ahead of its own disk.
@@ -37,7 +38,7 @@ func (c *cluster) copiesOf(index uint64, entry string) (copies int) {
 // The disks are read at the very moment of the answer, so a missing sync needs
 // no later fault to show. No disk forgets here, and no log is cut.
 func TestWhatIsCalledSavedIsOnThreeDisksAlready(t *testing.T) {
-	for seed := range long(6, 600) {
+	for seed := range depth.Choose(3, 24, 600) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inCluster(t, limits{logBytes: 1 << 30, logEntries: 1 << 30, trailing: 4, segment: 4 << 10}, func(c *cluster) {
@@ -50,7 +51,8 @@ func TestWhatIsCalledSavedIsOnThreeDisksAlready(t *testing.T) {
 					copies := c.copiesOf(index, entry)
 					judging.Lock()
 					defer judging.Unlock()
-					if judged++; copies < 3 {
+					judged++
+					if copies < 3 {
 						t.Errorf("%q was called saved on %d disks", entry, copies)
 					}
 				}
@@ -143,18 +145,4 @@ func TestACensusHearsOfEntriesThatAreNotSyncedYet(t *testing.T) {
 		c.slowDown(0, leader)
 		c.recover()
 	})
-}
-
-// A snapshot beyond the end of the log on disk would be taken for a leader's,
-// and the log thrown away from under the entries that are still to be written.
-func TestASnapshotWaitsForTheLog(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	s := mustOpen(t, disk)
-	check(t, s.log.StoreLog(&raft.Log{Index: 1, Term: 1}))
-	s.log.runAhead([]*raft.Log{{Index: 2, Term: 1}, {Index: 3, Term: 1}})
-	check(t, s.saveSnapshot(position{1, 2}, []byte("state")))
-	if !s.log.has(1) || !s.log.has(3) {
-		t.Errorf("the log on disk runs from %d to %d", s.log.first, s.log.end.index)
-	}
-	check(t, s.close())
 }

@@ -9,12 +9,13 @@ import (
 	"io"
 
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/raftstore"
 	"prearm/protocol/wire"
 )
 
 // A group's backup is a series of frames, each a length, a body and a checksum.
 // The first holds the group, a position and the snapshot there. The rest are
-// pieces of history, and the one that reaches that position is the last.
+// chunks of history, and the one that reaches that position is the last.
 const (
 	methodBackupState   = "backup.state"
 	methodBackupHistory = "backup.history"
@@ -36,12 +37,12 @@ func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
 	if err := writeFrame(w, head); err != nil {
 		return err
 	}
-	for after := uint64(0); after < at.index; {
-		frame, err := h.AskLeader(ctx, id, methodBackupHistory, wire.Uint(wire.Uint(nil, after), at.index))
+	for after := uint64(0); after < at.Index; {
+		frame, err := h.AskLeader(ctx, id, methodBackupHistory, wire.Uint(wire.Uint(nil, after), at.Index))
 		if err != nil {
 			return err
 		}
-		p, err := decodeNextPiece(frame, after)
+		p, err := decodeNextChunk(frame, after)
 		if err != nil {
 			return err
 		}
@@ -54,18 +55,18 @@ func (h *Host) Backup(ctx context.Context, id GroupID, w io.Writer) error {
 }
 
 func (h *Host) serveBackupState(_ context.Context, id GroupID, _ []byte) ([]byte, error) {
-	g := h.Replica(id)
-	if g == nil || !g.enter() {
+	rep := h.Replica(id)
+	if rep == nil || !rep.enter() {
 		return nil, ErrNotLeader
 	}
-	defer g.work.Done()
-	if _, err := g.Propose(nil).Wait(); err != nil {
+	defer rep.work.Done()
+	if _, err := rep.Propose(nil).Wait(); err != nil {
 		return nil, err
 	}
-	if err := g.raft.Load().Snapshot().Error(); err != nil {
+	if err := rep.raft.Load().Snapshot().Error(); err != nil {
 		return nil, ErrNotLeader // it raced with another snapshot, or is stopping
 	}
-	at, state, err := g.store.loadSnapshot()
+	at, state, err := rep.store.LoadSnapshot()
 	return encodeHead(id, at, state), err
 }
 
@@ -75,22 +76,22 @@ func (h *Host) serveBackupHistory(_ context.Context, id GroupID, req []byte) ([]
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	g := h.Replica(id)
-	if g == nil {
+	rep := h.Replica(id)
+	if rep == nil {
 		return nil, ErrNotLeader
 	}
-	if held, err := g.historyHeld(); err != nil || held < through {
+	if held, err := rep.historyHeld(); err != nil || held < through {
 		return nil, ErrNotLeader // a deposed one
 	}
-	p, err := g.readHistory(after, through)
+	p, err := rep.readHistory(after, through)
 	return p.append(nil), err
 }
 
-// Restore seeds an empty seat from a group's backup, and reads no further than
+// Restore seeds an empty replica from a group's backup, and reads no further than
 // its end. If amend is not nil it may change the snapshot, and must do so alike
 // for all five seats. The seat stays empty unless the whole backup is sound.
 func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, amend func(snapshot []byte) ([]byte, error)) error {
-	return s.fill(id, shelf, func(st *store) error {
+	return s.folder(id).Fill(shelf, func(st *raftstore.Store) error {
 		head, err := readFrame(backup)
 		if err != nil {
 			return err
@@ -103,20 +104,21 @@ func (s Storage) Restore(id GroupID, shelf *archive.Shelf, backup io.Reader, ame
 			return fmt.Errorf("the backup is of %v, not of %v", group, id)
 		}
 		if amend != nil {
-			if state, err = amend(state); err != nil {
+			state, err = amend(state)
+			if err != nil {
 				return err
 			}
 		}
-		if err := st.restoreHistory(backup, at.index); err != nil {
+		if err := restoreHistory(st, backup, at.Index); err != nil {
 			return err
 		}
-		return st.saveSnapshot(at, state)
+		return st.SaveSnapshot(at, state)
 	})
 }
 
-func (s *store) restoreHistory(backup io.Reader, through uint64) error {
-	if s.shelf != nil {
-		if err := s.shelf.Cut(0); err != nil { // what a failed attempt left
+func restoreHistory(s *raftstore.Store, backup io.Reader, through uint64) error {
+	if s.Shelf != nil {
+		if err := s.Shelf.Cut(0); err != nil { // what a failed attempt left
 			return err
 		}
 	}
@@ -125,10 +127,10 @@ func (s *store) restoreHistory(backup io.Reader, through uint64) error {
 		if err != nil {
 			return err
 		}
-		p, err := decodeNextPiece(frame, after)
+		p, err := decodeNextChunk(frame, after)
 		switch {
-		case err == nil && s.shelf != nil:
-			err = s.shelve(p)
+		case err == nil && s.Shelf != nil:
+			err = s.SaveHistory(p.blocks, p.through)
 		case err == nil && len(p.blocks) > 0:
 			err = errors.New("the backup holds history for a group that keeps none")
 		}
@@ -141,18 +143,18 @@ func (s *store) restoreHistory(backup io.Reader, through uint64) error {
 }
 
 func encodeHead(id GroupID, at position, state []byte) []byte {
-	return wire.Bytes(at.append(wire.Uint(nil, id)), state)
+	return wire.Bytes(at.Append(wire.Uint(nil, id)), state)
 }
 
 func decodeHead(frame []byte) (id GroupID, at position, state []byte, err error) {
 	r := wire.NewReader(frame)
-	id, at, state = readGroup(&r), readPosition(&r), r.Bytes()
+	id, at, state = readGroup(&r), raftstore.ReadPosition(&r), r.Bytes()
 	return id, at, state, r.End()
 }
 
-func decodeNextPiece(frame []byte, after uint64) (piece, error) {
+func decodeNextChunk(frame []byte, after uint64) (historyChunk, error) {
 	r := wire.NewReader(frame)
-	p := readPiece(&r)
+	p := readChunk(&r)
 	if r.End() != nil || p.after != after || p.through <= after {
 		return p, fmt.Errorf("the backup has a gap in its history after entry %d", after)
 	}
@@ -161,7 +163,7 @@ func decodeNextPiece(frame []byte, after uint64) (piece, error) {
 
 func writeFrame(w io.Writer, body []byte) error {
 	frame := binary.BigEndian.AppendUint32(make([]byte, 0, len(body)+8), uint32(len(body)))
-	_, err := w.Write(withChecksum(append(frame, body...)))
+	_, err := w.Write(raftstore.WithChecksum(append(frame, body...)))
 	return err
 }
 
@@ -176,7 +178,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	b, err := verify(frame.Bytes())
+	b, err := raftstore.Verify(frame.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %w; use another copy", err)
 	}

@@ -79,11 +79,11 @@ func (c *bench) start(i int, l net.Listener, seed bool) {
 	check(c, err)
 	h := NewHost(Config{Mesh: m, Storage: Storage{vfs.Default, dir}, Clock: clock.System{}, Fatal: fatal, Topology: func() topology.Topology { return c.layout }})
 	h.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
-		g := h.Replica(id)
-		if g == nil {
+		rep := h.Replica(id)
+		if rep == nil {
 			return nil, ErrNotLeader
 		}
-		_, err := g.Propose(entry).Wait()
+		_, err := rep.Propose(entry).Wait()
 		return nil, err
 	})
 	m.SetPeers(c.layout.Nodes)
@@ -221,7 +221,7 @@ func BenchmarkStormWhileRefilling(b *testing.B) {
 	c.stops[4]()
 	c.replace(4)
 	began := time.Now()
-	time.Sleep(quietStart + 3*probeInterval)
+	time.Sleep(quietStartDelay + 3*probeInterval)
 	c.offer(30_000, 200, time.Second)
 	c.awaitAll()
 	b.ReportMetric(time.Since(began).Seconds(), "s-to-refill")

@@ -7,153 +7,155 @@ import (
 	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 )
 
-// A voteTally is this seat's bid to lead in one term. An old vote may be from a
-// seat that has since lost its disk, and taken a census which missed the later
-// voters' new term. So votes count only together, within voteLife. A slow disk
-// takes longer than that to save one, but a vote that is saved can be given
-// again at once, so each voter is asked until a majority's are fresh.
+// A voteTally counts this replica's votes in one term. A voter may lose its disk after
+// voting, and then take a census that misses the new term. So a majority counts only if
+// all of its votes were asked for within voteTimeout. A slow disk takes longer than that
+// to save a vote, but can then repeat it at once, so each voter is asked again and again.
 type voteTally struct {
 	term uint64
-	ctx  context.Context // ends when it is won, or another begins
+	ctx  context.Context // ends when the election is won, or another begins
 	end  context.CancelFunc
 
 	mu      sync.Mutex
-	asked   map[int]unit.Instant // for each seat's newest vote
+	asked   map[int]unit.Instant // when each seat's newest vote was asked for
 	refused [topology.Voters]bool
 	won     bool
 }
 
 // count takes a vote that was asked for at the given time.
-func (c *voteTally) count(seat int, asked, now unit.Instant) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.asked[seat] = asked
+func (t *voteTally) count(seat int, asked, now unit.Instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.asked[seat] = asked
 	votes := 1 // its own
-	for _, began := range c.asked {
-		if now.Sub(began) <= voteLife {
+	for _, began := range t.asked {
+		if now.Sub(began) <= voteTimeout {
 			votes++
 		}
 	}
-	if votes > tolerated {
-		c.won = true
-		c.end()
+	if votes > maxFaults {
+		t.won = true
+		t.end()
 	}
 }
 
-func (c *voteTally) refuse(seat int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.refused[seat] = true
+func (t *voteTally) refuse(seat int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.refused[seat] = true
 }
 
-// wonWith reports whether the campaign is won, and a seat voted for it.
-func (c *voteTally) wonWith(seat int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, voted := c.asked[seat]
-	return c.won && voted
+// wonWith reports whether the election is won, and the given seat voted for us.
+func (t *voteTally) wonWith(seat int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, voted := t.asked[seat]
+	return t.won && voted
 }
 
-// campaignFor returns nil if a later one has begun.
-func (t *transport) campaignFor(term uint64) *voteTally {
-	t.campaignMu.Lock()
-	defer t.campaignMu.Unlock()
-	if t.campaign == nil || term > t.campaign.term {
-		if t.campaign != nil {
-			t.campaign.end()
+// tallyFor returns a term's tally, or nil if a later campaign has begun.
+func (e *elector) tallyFor(term uint64) *voteTally {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.tally == nil || term > e.tally.term {
+		if e.tally != nil {
+			e.tally.end()
 		}
-		t.campaign = &voteTally{term: term, asked: map[int]unit.Instant{}}
-		t.campaign.ctx, t.campaign.end = context.WithCancel(t.ctx)
+		e.tally = &voteTally{term: term, asked: map[int]unit.Instant{}}
+		e.tally.ctx, e.tally.end = context.WithCancel(e.rep.ctx)
 	}
-	if term < t.campaign.term {
+	if term < e.tally.term {
 		return nil
 	}
-	return t.campaign
+	return e.tally
 }
 
-// lostToRival reports whether the roll shows that a rival has spoilt this seat's
-// campaign for a term above the given one: by deposing it once it had won, or by
-// splitting the vote so that neither side is a majority.
-func (t *transport) lostToRival(r roll, above uint64) bool {
-	t.campaignMu.Lock()
-	c := t.campaign
-	t.campaignMu.Unlock()
-	if c == nil || c.term <= above {
+// lostToRival reports whether the survey shows that a rival has spoilt our campaign
+// for a term above the given one: by deposing us once we had won, or by splitting the
+// vote so that neither side is a majority.
+func (e *elector) lostToRival(s survey, above uint64) bool {
+	e.mu.Lock()
+	t := e.tally
+	e.mu.Unlock()
+	if t == nil || t.term <= above {
 		return false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.term < r.voteBarrier().term {
-		return c.won
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.term < s.voteBarrier().term {
+		return t.won
 	}
 	var against, others int
-	for seat, a := range r.answers {
-		if c.refused[seat] {
+	for seat, a := range s.answers {
+		if t.refused[seat] {
 			against++
 		} else if a != nil {
 			others++
 		}
 	}
-	return against <= tolerated && others <= tolerated
+	return against <= maxFaults && others <= maxFaults
 }
 
-// RequestVote shows the library no vote until the campaign is won.
-func (t *transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
-	c, seat := t.campaignFor(req.Term), seatOf(id)
-	if c == nil {
+// RequestVote implements [raft.Transport]. It shows the library no vote until the tally says that the election is won.
+func (e *elector) RequestVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestVoteRequest, resp *raft.RequestVoteResponse) error {
+	seat := raftstore.SeatOf(id)
+	tally := e.tallyFor(req.Term)
+	if tally == nil {
 		return errNoVote
 	}
-	q := voteRequest{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, canvassed: req.LeadershipTransfer}
-	for again := true; again; again = clock.Sleep(c.ctx, probeInterval) && t.campaigning(req.Term) {
-		asked := t.host.Clock.Now()
-		v, err := t.requestVote(c.ctx, seat, q)
+	q := voteRequest{term: req.Term, last: position{Term: req.LastLogTerm, Index: req.LastLogIndex}, leaderLost: req.LeadershipTransfer}
+	for again := true; again; again = clock.Sleep(tally.ctx, probeInterval) && e.campaigning(req.Term) {
+		asked := e.rep.host.Clock.Now()
+		vote, err := e.requestVote(tally.ctx, seat, q)
 		if err != nil {
 			continue
 		}
-		if !v.yes {
-			c.refuse(seat)
-			*resp = raft.RequestVoteResponse{Term: v.term}
+		if !vote.ok {
+			tally.refuse(seat)
+			*resp = raft.RequestVoteResponse{Term: vote.term}
 			return nil
 		}
-		c.count(seat, asked, t.host.Clock.Now())
+		tally.count(seat, asked, e.rep.host.Clock.Now())
 	}
-	if !c.wonWith(seat) {
+	if !tally.wonWith(seat) {
 		return errNoVote
 	}
 	*resp = raft.RequestVoteResponse{Term: req.Term, Granted: true}
 	return nil
 }
 
-func (t *transport) campaigning(term uint64) bool {
-	node := t.raft.Load()
+func (e *elector) campaigning(term uint64) bool {
+	node := e.rep.raft.Load()
 	return node != nil && node.State() == raft.Candidate && node.CurrentTerm() == term
 }
 
-// RequestPreVote holds back the library's own elections for as long as one of
-// ours may take: its timers know nothing of the disks.
-func (t *transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
-	if t.host.Clock.Now().Sub(unit.Instant(t.orphaned.Load())) < 2*t.electionTime() {
+// RequestPreVote implements [raft.WithPreVote]. Only the library's own elections ask for pre-votes.
+// Its timers know nothing of the disks, so it is held back for twice the time that one of ours may take.
+func (e *elector) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, req *raft.RequestPreVoteRequest, resp *raft.RequestPreVoteResponse) error {
+	if e.rep.host.Clock.Now().Sub(unit.Instant(e.leaderLostAt.Load())) < 2*e.rep.electionTime() {
 		return errNoVote
 	}
-	v, err := t.requestVote(t.ctx, seatOf(id), voteRequest{term: req.Term, last: position{req.LastLogTerm, req.LastLogIndex}, trial: true})
-	*resp = raft.RequestPreVoteResponse{Term: v.term, Granted: v.yes}
+	q := voteRequest{term: req.Term, last: position{Term: req.LastLogTerm, Index: req.LastLogIndex}, preVote: true}
+	vote, err := e.requestVote(e.rep.ctx, raftstore.SeatOf(id), q)
+	*resp = raft.RequestPreVoteResponse{Term: vote.term, Granted: vote.ok}
 	return err
 }
 
 // requestVote gives no error but errNoVote: the library reads an error's text, and
 // takes certain words in it for a granted pre-vote.
-func (t *transport) requestVote(ctx context.Context, seat int, q voteRequest) (verdict, error) {
-	if t.raft.Load() == nil || !t.voteBarrier.Load().allow(q) {
-		return verdict{}, errNoVote
+func (e *elector) requestVote(ctx context.Context, seat int, q voteRequest) (raftReply, error) {
+	if e.rep.raft.Load() == nil || !e.barrier.Load().allow(q) {
+		return raftReply{}, errNoVote
 	}
-	q.loss = t.store.loss.Load()
-	v, err := t.ask(ctx, seat, methodVote, q.append)
+	q.loss = e.rep.store.Loss()
+	vote, err := e.rep.ask(ctx, seat, methodVote, q.append)
 	if err != nil {
-		return verdict{}, errNoVote
+		return raftReply{}, errNoVote
 	}
-	return v, nil
+	return vote, nil
 }

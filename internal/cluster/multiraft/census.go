@@ -1,86 +1,120 @@
 package multiraft
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 )
 
-// Raft assumes that a disk remembers. A seat cannot tell whether its own does,
-// so at every start it keeps quiet until all that it once said has expired,
-// asks the others how far the group has got, and from then on votes as though
-// it had been there. journal/census.md has the argument.
+// Raft assumes that a disk never forgets, but a replica cannot tell whether its own
+// has been wiped or rolled back. So at every start it takes a census. It stays silent
+// for 1.1 s, until any vote that it gave before has expired, and asks its peers for their
+// term and last entry. From then on it votes only in later terms, for logs at least that
+// new. So it cannot help to elect a leader that lacks committed entries (promise 6).
+// journal/census.md has the argument.
 
-// tolerated is how many of the five disks may be old, empty or unheard.
-const tolerated = 2
+// maxFaults is how many of the five disks may be old, empty or unheard. A majority is one more.
+const maxFaults = 2
 
-// voteBarrier are what a census found: the highest term, and the best log.
+// A voteBarrier is what a census found: the highest term, and the most up-to-date log.
 type voteBarrier struct {
 	term uint64
 	last position
 }
 
-// allow applies to this seat's own bids as much as to those of others.
-func (f *voteBarrier) allow(q voteRequest) bool {
-	// It may have voted in any term up to f.term, and acknowledged any entry up to f.last.
-	return q.term > f.term && !q.last.before(f.last)
+// allow reports whether the replica may vote as asked, for itself or for another. Before it
+// started, it may have voted in any term up to b.term, and acknowledged any entry up to b.last.
+func (b *voteBarrier) allow(q voteRequest) bool {
+	return q.term > b.term && !q.last.Before(b.last)
 }
 
-// A roll is the answers to one round of questions, by seat, the asker's included.
-type roll struct {
-	self    int
-	answers [topology.Voters]*peerStatus // nil where there is none
-}
-
-func (r roll) voteBarrier() (f voteBarrier) {
-	for _, a := range r.answers {
-		if a != nil {
-			f = voteBarrier{max(f.term, a.term, a.last.term), later(f.last, a.last)}
+// census returns once the replica may take part, or nil if it is closed first.
+func (e *elector) census() *voteBarrier {
+	e.waiting.Store(&waitReason{reason: "it has just started, and is letting its old votes expire"})
+	for e.quiet() {
+		if !clock.Sleep(e.rep.ctx, quietStartDelay-e.rep.host.Clock.Now().Sub(e.startedAt)) {
+			return nil
 		}
 	}
-	return f
+	for {
+		if barrier := e.censusRound(); barrier != nil {
+			return barrier
+		}
+		if !clock.Sleep(e.rep.ctx, censusRetryDelay) {
+			return nil
+		}
+	}
 }
 
-// warm reports whether the roll includes a current leader, who holds all that
-// is committed. It is current if no other of three admitted seats knows better.
-func (r roll) warm() bool {
-	var admitted int
-	var highest, led uint64
-	for seat, a := range r.answers {
-		if a == nil || !a.admitted || seat == r.self {
+// quiet reports whether a vote from before this start could still be counted.
+func (e *elector) quiet() bool { return e.rep.host.Clock.Now().Sub(e.startedAt) < quietStartDelay }
+
+// censusRound surveys the peers once, and returns nil if their answers are not enough.
+func (e *elector) censusRound() *voteBarrier {
+	decision := e.decision()
+	began := e.rep.host.Clock.Now()
+	s := e.surveyPeers(censusTimeout, survey.hasCurrentLeader)
+	// In a longer round, more than two disks could each be damaged in turn.
+	if e.rep.host.Clock.Now().Sub(began) > voteTimeout {
+		return nil
+	}
+	if !s.hasCurrentLeader() {
+		if w := s.missingDisks(decision); w != nil {
+			e.waiting.Store(w)
+			return nil
+		}
+		if s.missingDisks(Decision{Stopped: decision.Stopped}) != nil { // it goes on only because a loss is accepted
+			e.rep.store.NoteLoss(s.numberLoss(decision))
+		}
+	}
+	e.waiting.Store(nil)
+	barrier := s.voteBarrier()
+	return &barrier
+}
+
+func (s survey) voteBarrier() (b voteBarrier) {
+	for _, a := range s.answers {
+		if a != nil {
+			b.term = max(b.term, a.term, a.last.Term)
+			b.last = raftstore.Later(b.last, a.last)
+		}
+	}
+	return b
+}
+
+// hasCurrentLeader reports whether a current leader answered, whose log holds all that is
+// committed. It is current if three peers past their census answered, and none has a higher term.
+func (s survey) hasCurrentLeader() bool {
+	var peers int
+	var highestTerm, leaderTerm uint64
+	for seat, a := range s.answers {
+		if a == nil || !a.passedCensus || seat == s.self {
 			continue
 		}
-		admitted++
-		highest = max(highest, a.term)
+		peers++
+		highestTerm = max(highestTerm, a.term)
 		if a.leading {
-			led = max(led, a.term)
+			leaderTerm = max(leaderTerm, a.term)
 		}
 	}
-	return admitted > tolerated && led > 0 && led == highest
+	return peers > maxFaults && leaderTerm > 0 && leaderTerm == highestTerm
 }
 
-// A wait is why a seat cannot go on, and which nodes would help.
-type wait struct {
-	reason string
-	nodes  []NodeID
-}
-
-// cold returns nil if the roll has every disk, so that of the three that held
-// any committed entry at least one that remembers has answered.
-func (r roll) cold(d Decision) *wait {
-	seats := r.answers[r.self].seats
+// missingDisks is the rule when there is no leader. It returns nil only if every disk has
+// answered or is excused. Then, of the three that held any committed entry, at least one still does.
+func (s survey) missingDisks(d Decision) *waitReason {
+	seats := s.answers[s.self].seats
 	var silent, empty []NodeID
 	excused := 0
-	for seat, a := range r.answers {
+	for seat, a := range s.answers {
 		switch node := seats[seat]; {
-		case a != nil && a.last.index == 0:
+		case a != nil && a.last.Index == 0:
 			empty = append(empty, node)
 		case a != nil:
-		case slices.Contains(d.Stopped, node), r.vacant(seat):
+		case slices.Contains(d.Stopped, node), s.vacant(seat):
 			excused++
 		default:
 			silent = append(silent, node)
@@ -88,12 +122,12 @@ func (r roll) cold(d Decision) *wait {
 	}
 	switch {
 	case len(silent) > 0:
-		return &wait{"no leader vouches for this disk, and a node that has not answered may hold the only copy " +
+		return &waitReason{"no leader vouches for this disk, and a node that has not answered may hold the only copy " +
 			"of something saved; start it, or declare it stopped", slices.DeleteFunc(silent, nobody)}
-	case r.voteBarrier().last.index == 0:
-		return &wait{"every disk is empty; bring back the data folders, or restore a backup", empty}
-	case len(empty)+excused > tolerated && !d.AcceptLoss:
-		return &wait{fmt.Sprintf("%d of the five disks are empty or given up, so something saved may be lost; "+
+	case s.voteBarrier().last.Index == 0:
+		return &waitReason{"every disk is empty; bring back the data folders, or restore a backup", empty}
+	case len(empty)+excused > maxFaults && !d.AcceptLoss:
+		return &waitReason{fmt.Sprintf("%d of the five disks are empty or given up, so something saved may be lost; "+
 			"bring one back, restore a backup, or accept the loss", len(empty)+excused), empty}
 	}
 	return nil
@@ -101,121 +135,23 @@ func (r roll) cold(d Decision) *wait {
 
 func nobody(node NodeID) bool { return node == topology.Nobody }
 
-// vacant reports whether all who answered have fenced off the seat's last holder.
-func (r roll) vacant(seat int) bool {
-	return !slices.ContainsFunc(r.answers[:], func(a *peerStatus) bool { return a != nil && !nobody(a.seats[seat]) })
+// vacant reports whether all who answered know the seat to be empty, and so refuse its last holder's messages.
+func (s survey) vacant(seat int) bool {
+	return !slices.ContainsFunc(s.answers[:], func(a *peerStatus) bool { return a != nil && !nobody(a.seats[seat]) })
 }
 
-func (g *Replica) quiet() bool { return g.host.Clock.Now().Sub(g.opened) < quietStart }
-
-// census returns once the seat may take part, or nil if it is closed first.
-func (g *Replica) census() *voteBarrier {
-	g.setWait(&wait{reason: "it has just started, and is letting its old votes expire"})
-	for g.quiet() {
-		if !clock.Sleep(g.ctx, quietStart-g.host.Clock.Now().Sub(g.opened)) {
-			return nil
-		}
-	}
-	for {
-		if f := g.count(); f != nil {
-			return f
-		}
-		if !clock.Sleep(g.ctx, probeInterval/2) {
-			return nil
-		}
-	}
-}
-
-// count takes one round of the census, and returns nil if it settles nothing.
-func (g *Replica) count() *voteBarrier {
-	decision, began := g.decision(), g.host.Clock.Now()
-	r := g.callRoll(voteLife/2, roll.warm)
-	// In a longer round, more than two disks could each be damaged in turn.
-	if g.host.Clock.Now().Sub(began) > voteLife {
-		return nil
-	}
-	if !r.warm() {
-		if w := r.cold(decision); w != nil {
-			g.setWait(w)
-			return nil
-		}
-		if r.cold(Decision{Stopped: decision.Stopped}) != nil {
-			g.store.noteLoss(r.numberLoss(decision))
-		}
-	}
-	g.setWait(nil)
-	f := r.voteBarrier()
-	return &f
-}
-
-// callRoll asks the other seats for their standing, until all have answered or
-// failed, or the answers are enough.
-func (g *Replica) callRoll(timeout time.Duration, enough func(roll) bool) roll {
-	ctx, cancel := context.WithTimeout(g.ctx, timeout)
-	defer cancel()
-	own := g.peerStatus()
-	r := roll{self: g.seat}
-	r.answers[g.seat] = &own
-	type answer struct {
-		seat     int
-		standing *peerStatus
-	}
-	answers, asked := make(chan answer, topology.Voters), 0
-	for seat, node := range own.seats {
-		if seat == g.seat || !g.host.reaches(node) {
-			continue
-		}
-		asked++
-		g.work.Go(func() { answers <- answer{seat, g.askPeerStatus(ctx, seat)} })
-	}
-	for ; asked > 0 && !enough(r); asked-- {
-		a := <-answers
-		r.answers[a.seat] = a.standing
-	}
-	g.store.noteLoss(r.loss())
-	return r
-}
-
-func (g *Replica) askPeerStatus(ctx context.Context, seat int) *peerStatus {
-	reply, err := g.call(ctx, seat, methodPeerStatus, func(b []byte) []byte { return b })
-	if err != nil {
-		return nil
-	}
-	s, err := decodePeerStatus(reply)
-	if err != nil {
-		return nil
-	}
-	return &s
-}
-
-func (g *Replica) peerStatus() peerStatus {
-	// The reign is read on both sides of the log, so that a leader's answer
-	// is of one term.
-	reign := g.reign.Load()
-	s := peerStatus{last: g.store.last(), term: g.store.votes.hardState().term, seats: g.seats(), loss: g.store.loss.Load()}
-	s.leading = reign != nil && reign == g.reign.Load() && reign.term == s.term && !g.slow()
-	s.resigned = g.replaceable()
-	s.adrift, s.veteran = g.needsLeader(), g.veteran()
-	s.fit = s.last.index > 0 && !g.slow() && g.halted.Load() == nil
-	if g.raft.Load() != nil {
-		s.admitted = true
-		s.fit = s.fit && !s.last.before(g.voteBarrier.Load().last)
-	}
-	return s
-}
-
-// Decide gives an operator's decision to this node's seats that are waiting. It
+// Decide gives an operator's decision to this node's replicas that are waiting. It
 // is forgotten once they catch up, and at a restart.
 func (h *Host) Decide(d Decision) {
-	for _, g := range h.open() {
-		if !g.caughtUp() {
-			g.decided.Store(&d)
+	for _, rep := range h.openReplicas() {
+		if !rep.caughtUp() {
+			rep.elector.decided.Store(&d)
 		}
 	}
 }
 
-func (g *Replica) decision() Decision {
-	if d := g.decided.Load(); d != nil {
+func (e *elector) decision() Decision {
+	if d := e.decided.Load(); d != nil {
 		return *d
 	}
 	return Decision{}

@@ -109,7 +109,7 @@ func TestAnOldDiskDoesNotServeADeposedLeader(t *testing.T) {
 // to save a report which the new one would erase. Two rules stop this: a vote
 // that comes soon finds the node still quiet, and a late one is not counted.
 func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
-	for name, delay := range map[string]time.Duration{"soon": voteLife / 2, "late": quietStart + 3*probeInterval} {
+	for name, delay := range map[string]time.Duration{"soon": voteTimeout / 2, "late": quietStartDelay + 3*probeInterval} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				leader, f := c.settle()
@@ -122,8 +122,8 @@ func TestAVoteDoesNotOutliveTheDiskThatCastIt(t *testing.T) {
 					}
 					return apart(m)
 				})
-				g := c.node(candidate).Replica(group)
-				_, err := g.deliver(c.t.Context(), &raft.TimeoutNowRequest{RPCHeader: header(g.seat)}, nil)
+				rep := c.node(candidate).Replica(group)
+				_, err := rep.deliver(c.t.Context(), &raft.TimeoutNowRequest{RPCHeader: header(rep.seat)}, nil)
 				c.must(err)
 				time.Sleep(5 * time.Millisecond)
 
@@ -149,9 +149,9 @@ func TestNoSecondVoteInATermThatTheCensusSaw(t *testing.T) {
 		c.wipe(f[0])
 		c.start(f[0])
 		c.settle()
-		g := c.node(f[1]).Replica(group)
-		q := voteRequest{term: g.store.votes.hardState().term, last: g.store.last(), canvassed: true}
-		if v, err := g.ask(c.t.Context(), int(f[0]-1), methodVote, q.append); err == nil && v.yes {
+		rep := c.node(f[1]).Replica(group)
+		q := voteRequest{term: rep.store.Votes.HardState().Term, last: rep.store.Last(), leaderLost: true}
+		if v, err := rep.ask(c.t.Context(), int(f[0]-1), methodVote, q.append); err == nil && v.ok {
 			t.Error("it voted in a term in which it had voted before")
 		}
 	})
@@ -163,7 +163,7 @@ func TestACensusThatSpansASuspendIsThrownAway(t *testing.T) {
 		c.wipe(f[0])
 		c.net.hold(func(m message) bool { return m.method == methodPeerStatus && m.reply })
 		c.start(f[0])
-		time.Sleep(quietStart + probeInterval)
+		time.Sleep(quietStartDelay + probeInterval)
 		c.node(f[0]).clock.slept.Add(int64(time.Minute))
 		c.net.hold(func(m message) bool { return m.method == methodPeerStatus && !m.reply })
 		time.Sleep(time.Second)
@@ -179,7 +179,7 @@ func TestTheClusterComesBackFromAPowerCut(t *testing.T) {
 		c.mustSave(1, 60)
 		c.kill(everyone...)
 		c.start(everyone...)
-		if !c.save(1, quietStart+3*probeInterval) {
+		if !c.save(1, quietStartDelay+3*probeInterval) {
 			t.Errorf("it was slow to come back:%s", c)
 		}
 		c.recover()
@@ -233,9 +233,9 @@ func TestADeadMachineIsWaitedForUntilDeclaredStopped(t *testing.T) {
 	})
 }
 
-// The leader's last entry reaches nobody, sets the others' floors in a cold
+// The leader's last entry reaches nobody, sets the others' barriers in a cold
 // start, and is then lost with its disk.
-func TestAFloorThatNobodyReachesIsTakenAgain(t *testing.T) {
+func TestABarrierThatNoLogPassesIsSetAgain(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
 		c.net.split(leader)
@@ -244,7 +244,7 @@ func TestAFloorThatNobodyReachesIsTakenAgain(t *testing.T) {
 		c.kill(everyone...)
 		c.net.hold(func(m message) bool { return m.method == methodVote })
 		c.start(everyone...)
-		time.Sleep(quietStart + 3*probeInterval)
+		time.Sleep(quietStartDelay + 3*probeInterval)
 		c.wipe(leader)
 		c.kill(f[0]) // and with it the vote in flight
 		c.recover()

@@ -9,12 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"prearm/internal/sys/depth"
 )
 
 // A seed fixes the faults but not the order of goroutines, so a failure may
 // need -count to show again.
 func TestRandomFaultsLoseNothing(t *testing.T) {
-	for seed := range long(24, 2000) {
+	for seed := range depth.Choose(8, 48, 2000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sabotage(t, seed, func(*saboteur) {})
 		})
@@ -23,7 +25,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 
 // Slow disks let leaders die with entries sent but not synced.
 func TestRandomFaultsOnSlowDisksLoseNothing(t *testing.T) {
-	for seed := range long(8, 1000) {
+	for seed := range depth.Choose(4, 24, 1000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sabotage(t, seed, func(s *saboteur) {
 				s.slowDown(time.Duration(s.IntN(100))*time.Millisecond, everyone...)

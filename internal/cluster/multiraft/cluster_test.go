@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +30,7 @@ const group GroupID = 1
 var (
 	everyone = []NodeID{1, 2, 3, 4, 5}
 	// tiny makes a few dozen entries enough to fill segments and cut logs.
-	tiny = limits{logBytes: 1 << 20, logEntries: 12, trailing: 4, segment: 1 << 10, piece: 128, page: 64, compareInterval: time.Second}
+	tiny = limits{logBytes: 1 << 20, logEntries: 12, trailing: 4, segment: 1 << 10, chunk: 128, page: 64, compareInterval: time.Second}
 	// roomy takes no snapshots within a test.
 	roomy = limitsFor(defaultSnapshotEvery)
 )
@@ -39,13 +39,6 @@ func among(id NodeID, ids ...NodeID) bool { return slices.Contains(ids, id) }
 
 func except(ids ...NodeID) []NodeID {
 	return slices.DeleteFunc(slices.Clone(everyone), func(id NodeID) bool { return among(id, ids...) })
-}
-
-func long(short, full int) int {
-	if os.Getenv("PREARM_LONG") != "" {
-		return full
-	}
-	return short
 }
 
 // A cluster is one group on five nodes, and a sixth with no seat, in virtual
@@ -151,7 +144,8 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 		return nil
 	}))
 	fatal := func(err error) { p.fatal <- err }
-	if p.archive, err = archive.Open(fs, "history", fatal); err != nil {
+	p.archive, err = archive.Open(fs, "history", fatal)
+	if err != nil {
 		return err
 	}
 	p.Host = newHost(Config{
@@ -165,11 +159,11 @@ func (c *cluster) launch(id NodeID, layout func() topology.Topology) (err error)
 		},
 	}, c.limits)
 	p.HandleLeader("save", func(_ context.Context, id GroupID, entry []byte) ([]byte, error) {
-		g := p.Replica(id)
-		if g == nil { // it was closed since the host looked
+		rep := p.Replica(id)
+		if rep == nil { // it was closed since the host looked
 			return nil, ErrNotLeader
 		}
-		index, err := g.Propose(entry).Wait()
+		index, err := rep.Propose(entry).Wait()
 		if err != nil {
 			return nil, err
 		}
@@ -272,7 +266,7 @@ type chain struct {
 }
 
 func (m *chain) Apply(index, _ uint64, entry []byte) (Applied, error) {
-	m.digest = m.digest*1099511628211 + index + uint64(checksum(entry))
+	m.digest = m.digest*1099511628211 + index + uint64(crc32.ChecksumIEEE(entry))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if first, ok := m.digests[index]; !ok && m.port.alive.Err() == nil {
@@ -287,7 +281,7 @@ func (m *chain) Apply(index, _ uint64, entry []byte) (Applied, error) {
 func (m *chain) NoteLoss(number uint64) { m.loss.Store(number) }
 
 // Snapshot differs from node to node, as two versions of a compressor would make it.
-func (m *chain) Snapshot() []byte { return wire.Uint(m.Uncompressed(), m.process.Mesh.Self()) }
+func (m *chain) Snapshot() []byte { return wire.Uint(m.Uncompressed(), m.Mesh.Self()) }
 
 func (m *chain) Uncompressed() []byte { return wire.Fixed(nil, m.digest) }
 

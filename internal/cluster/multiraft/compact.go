@@ -10,23 +10,23 @@ import (
 // higher one would write less, and start more slowly: journal/calm.md.
 const replayRatio = 6
 
-// growth is how much log a restart would have to replay.
-type growth struct {
+// logGrowth is how much log a restart would have to replay.
+type logGrowth struct {
 	bytes, entries atomic.Uint64
 	work, snapshot atomic.Uint64 // the entries' Applied.Work, and the size of the snapshot before them
 	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
-	seen uint64 // bytes, when compact last looked
+	seen uint64 // bytes, when due was last called
 }
 
-func (g *growth) add(size int) {
+func (g *logGrowth) add(size int) {
 	g.bytes.Add(uint64(size))
 	g.recent.Add(uint64(size))
 	g.entries.Add(1)
 }
 
-func (g *growth) reset(snapshot []byte) {
+func (g *logGrowth) reset(snapshot []byte) {
 	g.snapshot.Store(uint64(len(snapshot)))
 	g.work.Store(0)
 	g.bytes.Store(0)
@@ -36,8 +36,8 @@ func (g *growth) reset(snapshot []byte) {
 
 // due reports whether to take a snapshot now. In a storm it would only add to
 // the wait, so it is put off until the log is four times the limit. Cutting the
-// log holds up a seat for two syncs, so each has a limit of its own.
-func (g *growth) due(l limits, seat int) bool {
+// log holds up a replica for two syncs, so each has a limit of its own.
+func (g *logGrowth) due(l limits, seat int) bool {
 	bytes := g.bytes.Load()
 	storm := bytes > g.seen+l.logBytes/64
 	g.seen = bytes
@@ -49,16 +49,16 @@ func (g *growth) due(l limits, seat int) bool {
 	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
 }
 
-// compact takes the node's snapshots, one at a time.
-func (h *Host) compact() {
-	for clock.Sleep(h.ctx, 5*probeInterval) {
+// runSnapshots takes the node's snapshots, one at a time.
+func (h *Host) runSnapshots() {
+	for clock.Sleep(h.ctx, snapshotCheckInterval) {
 		taken := false
-		for _, g := range h.open() {
-			if g.growth.due(h.limits, g.seat) && !taken && g.halted.Load() == nil && g.enter() {
+		for _, rep := range h.openReplicas() {
+			if rep.growth.due(h.limits, rep.seat) && !taken && rep.halted.Load() == nil && rep.enter() {
 				// A failure of the disk has stopped the node. Any other can wait.
-				_ = g.raft.Load().Snapshot().Error()
+				_ = rep.raft.Load().Snapshot().Error()
 				taken = true
-				g.work.Done()
+				rep.work.Done()
 			}
 		}
 	}

@@ -126,14 +126,14 @@ func TestASeatIsNotEmptiedWhileItHoldsAThirdCopy(t *testing.T) {
 func TestNoStateIsHashedInAStorm(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
-		g, entry := c.node(leader).Replica(group), slices.Repeat([]byte("report"), 50_000)
+		rep, entry := c.node(leader).Replica(group), slices.Repeat([]byte("report"), 50_000)
 		time.Sleep(roomy.compareInterval - 5*time.Second)
 		for range 30 {
-			_, err := g.Propose(entry).Wait()
+			_, err := rep.Propose(entry).Wait()
 			c.must(err)
 			time.Sleep(500 * time.Millisecond)
 		}
-		if index := g.comparison.checkpoint.Load(); index != 0 {
+		if index := rep.comparison.checkpoint.Load(); index != 0 {
 			t.Fatalf("entry %d is a checkpoint", index)
 		}
 		time.Sleep(calmWait + 2*time.Second)

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -15,9 +14,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
+)
+
+// The files of a replica's folder, besides the log's segments.
+const (
+	snapshotFile = "snapshot"
+	votesFile    = "votes"
+	segmentsFile = "segments"
 )
 
 // onSync has a node's disk run f at each sync of a file with part in its path.
@@ -53,10 +58,10 @@ func says(t *testing.T, err error, words ...string) {
 func (c *cluster) corrupt(id NodeID, suffix, text string) {
 	c.t.Helper()
 	f := Storage{c.disks[id], "raft"}.folder(group)
-	names, err := f.fs.List(f.dir)
+	names, err := f.FS.List(f.Dir)
 	c.must(err)
 	for _, name := range names {
-		file, err := f.fs.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified)
+		file, err := f.FS.OpenReadWrite(f.FS.PathJoin(f.Dir, name), vfs.WriteCategoryUnspecified)
 		c.must(err)
 		defer file.Close()
 		b, err := io.ReadAll(file)
@@ -113,8 +118,8 @@ func TestAStalledLeaderStepsAsideAndThenStops(t *testing.T) {
 			t.Errorf("a commit waited for it:%s", c)
 		}
 		// The library alone would let it lead for as long as heartbeats flow.
-		c.await("another to lead", (slowAfter+4)*probeInterval, func() bool { return among(c.status(f[0]).Leader, f...) })
-		c.stops(leader, stuckAfter*probeInterval, "has not answered")
+		c.await("another to lead", (slowWriteTicks+4)*probeInterval, func() bool { return among(c.status(f[0]).Leader, f...) })
+		c.stops(leader, stuckWriteTicks*probeInterval, "has not answered")
 	})
 }
 
@@ -134,8 +139,8 @@ func TestALostLogIsAnOldDisk(t *testing.T) {
 		c.mustSave(1, 9)
 		c.kill(everyone...)
 		f := Storage{c.disks[2], "raft"}.folder(group)
-		names, _ := f.fs.List(f.dir)
-		c.must(f.fs.Remove(f.path(slices.Min(names)))) // the only segment
+		names, _ := f.FS.List(f.Dir)
+		c.must(f.FS.Remove(f.FS.PathJoin(f.Dir, slices.Min(names)))) // the only segment
 		c.recover()
 	})
 }
@@ -176,65 +181,6 @@ func TestADamagedFolderIsRefusedWithTheRemedy(t *testing.T) {
 	}
 }
 
-// The power fails before each write in turn, while segments fill and are cut.
-func TestTheLogSurvivesAPowerCutAtEveryWrite(t *testing.T) {
-	entry := func(index uint64) *raft.Log {
-		return &raft.Log{Index: index, Term: 1, Data: fmt.Appendf(nil, "%300d", index)}
-	}
-	for stopAt := int64(1); ; stopAt++ {
-		disk := vfs.NewCrashableMem()
-		var writes atomic.Int64
-		var acked, owed atomic.Uint64
-		var left atomic.Pointer[vfs.MemFS]
-		fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == stopAt {
-				owed.Store(acked.Load())
-				left.Store(disk.CrashClone(vfs.CrashCloneCfg{}))
-			}
-			return nil
-		}))
-		s := mustOpen(t, fs)
-		for index := uint64(1); index <= 12; index++ {
-			check(t, s.log.StoreLog(entry(index)))
-			acked.Store(index)
-			if index == 7 {
-				check(t, s.saveSnapshot(position{1, 5}, []byte("state")))
-				check(t, s.log.DeleteRange(1, 4))
-			}
-		}
-		check(t, s.close())
-		if left.Load() == nil {
-			return
-		}
-
-		s = mustOpen(t, left.Load())
-		last := s.last().index
-		if last < owed.Load() || s.lost > 0 {
-			t.Fatalf("after write %d the log ends at %d, but %d was synced", stopAt, last, owed.Load())
-		}
-		check(t, s.log.StoreLog(entry(last+1)))
-		check(t, s.close())
-		next := s.snapshot.index + 1
-		check(t, Storage{left.Load(), "raft"}.Entries(group, func(index uint64, data []byte) error {
-			if index != next || !bytes.Equal(data, entry(index).Data) {
-				t.Errorf("after write %d, entry %d is wrong", stopAt, next)
-			}
-			next++
-			return nil
-		}))
-		if next != last+2 {
-			t.Fatalf("after write %d the log ends at %d, not %d", stopAt, next-1, last+1)
-		}
-	}
-}
-
-func mustOpen(t *testing.T, fs vfs.FS) *store {
-	t.Helper()
-	s, err := openStore(Storage{fs, "raft"}.folder(group), nil, unguarded{}, tiny)
-	check(t, err)
-	return s
-}
-
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -247,7 +193,7 @@ func check(t testing.TB, err error) {
 func TestASlowSnapshotStopsNoNode(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, f := c.settle()
-		const delay = (stuckAfter - 10) * probeInterval
+		const delay = (stuckWriteTicks - 10) * probeInterval
 		var slowSyncs atomic.Int32
 		c.onSync(f[0], "", func() error {
 			if bytes.Contains(debug.Stack(), []byte("durable.Replace")) && slowSyncs.Add(1) <= 2 {
@@ -274,7 +220,7 @@ func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
 	smallSegments.segment = tiny.segment
 	inCluster(t, smallSegments, func(c *cluster) {
 		leader, f := c.settle()
-		const delay = (stuckAfter - 10) * probeInterval
+		const delay = (stuckWriteTicks - 10) * probeInterval
 		// raft-wal changes segments under a mutex, which would stop virtual time.
 		// So those syncs take their time in the write that would wait for them.
 		var owed, slowSyncs atomic.Int64

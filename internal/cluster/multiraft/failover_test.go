@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 )
 
 // The times are virtual: a message takes 0.5 to 10 ms, and the disk none.
@@ -31,7 +32,7 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				c.net.jitter.Store(int64(10 * time.Millisecond))
 				var took []time.Duration
-				for range long(8, 200) {
+				for range depth.Choose(8, 40, 200) {
 					leader, followers := c.settle()
 					stop := c.load(10)
 					time.Sleep(rand.N(time.Second))
@@ -40,7 +41,7 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 					c.save(followers[0], time.Minute)
 					took = append(took, time.Since(began))
 					stop()
-					c.kill(leader) // so that the nodes' beats fall out of step
+					c.kill(leader) // so that the nodes' probes fall out of step
 					time.Sleep(rand.N(probeInterval))
 					c.recover()
 				}
@@ -69,7 +70,7 @@ func TestASplitVoteIsNotWaitedOut(t *testing.T) {
 	})
 }
 
-func TestAWinnerThatALateRivalDeposesStandsAgainAtOnce(t *testing.T) {
+func TestAWinnerThatALateRivalDeposesCampaignsAgainAtOnce(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
 		term := c.status(leader).Term
@@ -98,8 +99,8 @@ func (c *cluster) first(ids []NodeID, wanted func(Status) bool) {
 
 func (c *cluster) mustLeadAgain(via NodeID, leastTerm uint64, began time.Time) {
 	c.mustSave(via, 1)
-	if took, term := time.Since(began), c.status(via).Term; term < leastTerm || took >= patience {
-		c.t.Errorf("a commit after %v in term %d; want one within %v, in term %d or later:%s", took, term, patience, leastTerm, c)
+	if took, term := time.Since(began), c.status(via).Term; term < leastTerm || took >= yieldDelay {
+		c.t.Errorf("a commit after %v in term %d; want one within %v, in term %d or later:%s", took, term, yieldDelay, leastTerm, c)
 	}
 }
 
@@ -130,7 +131,8 @@ func TestASurvivorLeadsAfterAMajorityRestarts(t *testing.T) {
 			leader, f := c.settle()
 			c.kill(leader, f[0], f[1])
 			c.recover()
-			if leader, _ = c.settle(); !among(leader, f[2:]...) {
+			leader, _ = c.settle()
+			if !among(leader, f[2:]...) {
 				t.Fatalf("a node that has restarted leads:%s", c)
 			}
 		}
@@ -145,7 +147,7 @@ func TestALongAbsenceDoesNotSlowTheReturn(t *testing.T) {
 			c.mustSave(leader, 3)
 			time.Sleep(30*time.Second + rand.N(10*time.Second))
 			c.start(f[0])
-			c.await("it to catch up", quietStart+5*probeInterval, func() bool { return c.status(f[0]).CaughtUp })
+			c.await("it to catch up", quietStartDelay+5*probeInterval, func() bool { return c.status(f[0]).CaughtUp })
 		}
 	})
 }
@@ -181,16 +183,16 @@ func TestProposalsAreBoundedAndNeverHang(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
 		c.net.split(leader)
-		g := c.node(leader).Replica(group)
+		rep := c.node(leader).Replica(group)
 		var waiting []Future
 		for range maxPending {
-			waiting = append(waiting, g.Propose([]byte("x")))
+			waiting = append(waiting, rep.Propose([]byte("x")))
 		}
-		if _, err := g.Propose([]byte("x")).Wait(); !errors.Is(err, ErrBusy) || g.Status().Refused != 1 {
-			t.Errorf("one too many gave %v, and %d were counted", err, g.Status().Refused)
+		if _, err := rep.Propose([]byte("x")).Wait(); !errors.Is(err, ErrBusy) || rep.Status().Refused != 1 {
+			t.Errorf("one too many gave %v, and %d were counted", err, rep.Status().Refused)
 		}
 		c.node(leader).Close(group)
-		for _, f := range append(waiting, g.Propose(nil)) {
+		for _, f := range append(waiting, rep.Propose(nil)) {
 			if _, err := f.Wait(); !errors.Is(err, ErrNotLeader) {
 				t.Fatalf("got %v, want %v", err, ErrNotLeader)
 			}
@@ -266,7 +268,7 @@ func TestAGroupLongWithoutAMajoritySoonResumes(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		c.net.jitter.Store(int64(10 * time.Millisecond))
 		var took []time.Duration
-		for range long(8, 200) {
+		for range depth.Choose(8, 40, 200) {
 			c.settle()
 			c.net.hold(func(message) bool { return true })
 			time.Sleep(7*time.Second + rand.N(3*time.Second))

@@ -6,12 +6,12 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// A seat whose machine fails on an entry, or takes too long over it, halts. It
-// applies nothing more and stands for no election, but it still copies the log
-// and votes, so a seat that can apply the entry will lead. If none can, the
+// A replica whose machine fails on an entry, or takes too long over it, halts. It
+// applies nothing more and never campaigns, but it still copies the log
+// and votes, so a replica that can apply the entry will lead. If none can, the
 // group waits for a mended program or for a skip. The node's other groups go on.
 
-// A Halt says which entry a seat cannot apply, and why.
+// A Halt says which entry a replica cannot apply, and why.
 type Halt struct {
 	Index uint64 `json:"index"`
 	Cause string `json:"cause"`
@@ -23,68 +23,68 @@ func (h Halt) Remedy(group GroupID) string {
 		"that can apply the entry, or leave it out with: prearm cluster skip %v %d", group, h.Index)
 }
 
-func (g *Replica) halt(index uint64, cause error) *Halt {
+func (rep *Replica) halt(index uint64, cause error) *Halt {
 	h := &Halt{Index: index, Cause: cause.Error()}
-	g.halted.Store(h)
-	g.log.Error("cannot apply a log entry; this seat has halted, and the node's other groups go on",
-		"index", index, "cause", h.Cause, "remedy", h.Remedy(g.id))
-	g.resign(index)
+	rep.halted.Store(h)
+	rep.log.Error("cannot apply a log entry; this seat has halted, and the node's other groups go on",
+		"index", index, "cause", h.Cause, "remedy", h.Remedy(rep.id))
+	rep.resign(index)
 	return h
 }
 
 // resign ends a leader's service for the rest of its term, and says so in the
 // log. That record is the proof that a skip needs: see checkUnconfirmed.
-func (g *Replica) resign(index uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	r := g.reign.Load()
-	if r == nil || r.resignedAt.Load() != 0 {
+func (rep *Replica) resign(index uint64) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	lead := rep.leadership.Load()
+	if lead == nil || lead.resignedAt.Load() != 0 {
 		return
 	}
-	r.resignedAt.Store(index)
-	g.failPending()
-	g.work.Go(func() {
+	lead.resignedAt.Store(index)
+	rep.failPending()
+	rep.work.Go(func() {
 		// A successor could overwrite the record, so none is invited until it is committed.
-		_, _ = g.proposeRecord(r, record{resignation, index}).Wait()
-		r.replaceable.Store(true)
-		g.host.announce()
+		_, _ = rep.proposeRecord(lead, record{resignation, index}).Wait()
+		lead.replaceable.Store(true)
+		rep.host.announce()
 	})
 }
 
-// replaceable reports whether the seat leads, has resigned, and waits for a successor.
-func (g *Replica) replaceable() bool {
-	r := g.reign.Load()
-	return r != nil && r.replaceable.Load()
+// replaceable reports whether the replica leads, has resigned, and waits for a successor.
+func (rep *Replica) replaceable() bool {
+	lead := rep.leadership.Load()
+	return lead != nil && lead.replaceable.Load()
 }
 
 // resumeAfter ends a halt if the entry turns out to have been merely slow.
-func (g *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan attempt) {
-	var late attempt
+func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResult) {
+	var late applyResult
 	select {
 	case late = <-done:
-	case <-g.ctx.Done():
+	case <-rep.ctx.Done():
 		return
 	}
-	if g.hold(g.ctx, g.applying) != nil {
+	if rep.acquire(rep.ctx, rep.applying) != nil {
 		return
 	}
-	defer func() { <-g.applying }()
-	if !g.halted.CompareAndSwap(h, nil) {
+	defer func() { <-rep.applying }()
+	if !rep.halted.CompareAndSwap(h, nil) {
 		return // that machine has been replaced
 	}
-	g.log.Warn("a slow log entry has finished", "index", entry.Index)
-	g.conclude(entry, late)
-	g.replay(entry.Index + 1)
+	rep.log.Warn("a slow log entry has finished", "index", entry.Index)
+	rep.finishApply(entry, late)
+	rep.replay(entry.Index + 1)
 }
 
-// replay applies the committed entries from an index on. The caller holds g.applying.
-func (g *Replica) replay(from uint64) {
-	for index := from; index <= g.delivered && g.halted.Load() == nil && g.ctx.Err() == nil; index++ {
+// replay applies the committed entries from an index on. The caller holds rep.applying.
+func (rep *Replica) replay(from uint64) {
+	for index := from; index <= rep.delivered && rep.halted.Load() == nil && rep.ctx.Err() == nil; index++ {
 		entry := new(raft.Log)
-		if err := g.store.log.GetLog(index, entry); err != nil {
-			g.halt(index, err)
+		if err := rep.store.Log.GetLog(index, entry); err != nil {
+			rep.halt(index, err)
 		} else if entry.Type == raft.LogCommand {
-			g.step(entry)
+			rep.applyEntry(entry)
 		}
 	}
 }

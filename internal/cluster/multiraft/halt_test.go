@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"prearm/internal/cluster/archive"
+	"prearm/internal/sys/depth"
 )
 
 const poison = "poison"
@@ -135,10 +136,10 @@ func TestAMendedNodeSkipsWhatTheOthersDid(t *testing.T) {
 				mended, others := followers[0], except(followers[0])
 				c.kill(mended)
 				c.plant(hangs, others...)
-				g := c.node(leader).Replica(group)
-				g.Propose([]byte(poison))
+				rep := c.node(leader).Replica(group)
+				rep.Propose([]byte(poison))
 				for range backlog {
-					g.Propose([]byte("queued behind it"))
+					rep.Propose([]byte("queued behind it"))
 				}
 				c.must(c.skip(c.awaitHalt(others...).Index))
 				c.mustSave(leader, 3)
@@ -199,11 +200,11 @@ func TestALeaderThatAloneCannotApplyAnEntryIsReplaced(t *testing.T) {
 func TestASlowEntryCostsOnlyTime(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, _ := c.settle()
-		c.plant(func(*cluster) { time.Sleep(2 * stuckAfter * probeInterval) }, everyone...)
+		c.plant(func(*cluster) { time.Sleep(2 * stuckWriteTicks * probeInterval) }, everyone...)
 		defer c.load(4)()
 		_ = c.poison(leader)
 		c.awaitHalt(everyone...)
-		time.Sleep(2 * stuckAfter * probeInterval)
+		time.Sleep(2 * stuckWriteTicks * probeInterval)
 		c.mustSave(leader, 3)
 		for _, id := range everyone {
 			c.await("every seat to go on", time.Second, func() bool { return c.status(id).CaughtUp })
@@ -227,7 +228,7 @@ func TestAMachineCannotForgeARecord(t *testing.T) {
 func TestNoSkipLosesAConfirmedEntryUnderRandomFaults(t *testing.T) {
 	var skips atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
-		for seed := range long(10, 600) {
+		for seed := range depth.Choose(6, 24, 600) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				inCluster(t, tiny, func(c *cluster) {

@@ -14,7 +14,7 @@ func (m message) appended() (ok, heartbeat bool) {
 		return false, false
 	}
 	r := wire.NewReader(m.body)
-	return true, isHeartbeat(readEntries(&r, readEnvelope(&r).from))
+	return true, isHeartbeat(readEntries(&r, readAddress(&r).from))
 }
 
 func TestHeartbeatsGoOnlyToAFollowerThatTakesNoAppends(t *testing.T) {
@@ -47,6 +47,6 @@ func TestSkippedHeartbeatsKeepNoLeaderInOffice(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, _ := c.settle()
 		c.net.split(leader)
-		c.await("it to resign", freshFor+raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
+		c.await("it to resign", heartbeatSkipInterval+raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
 	})
 }

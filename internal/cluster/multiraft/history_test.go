@@ -18,15 +18,15 @@ func TestAWipedNodeGetsAllTheHistory(t *testing.T) {
 		c.mustSave(1, 200)
 		leader, f := c.settle()
 		c.wipe(f[0])
-		var pieces, total atomic.Int64
+		var chunks, total atomic.Int64
 		c.net.hold(func(m message) bool {
 			if m.method != methodHistory || m.reply {
 				return false
 			}
-			if total.Add(1); len(m.body) > 2*tiny.piece {
-				t.Errorf("a piece of history has %d bytes", len(m.body))
+			if total.Add(1); len(m.body) > 2*tiny.chunk {
+				t.Errorf("a chunk of history has %d bytes", len(m.body))
 			}
-			return pieces.Add(1) > 20
+			return chunks.Add(1) > 20
 		})
 		c.start(f[0])
 		c.mustSave(leader, 100)
@@ -67,14 +67,14 @@ func TestALongOverruledLogIsMended(t *testing.T) {
 func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		deposed, f := c.settle()
-		g := c.node(deposed).Replica(group)
-		agreed := g.store.last()
+		rep := c.node(deposed).Replica(group)
+		agreed := rep.store.Last()
 		c.net.split(deposed)
-		g.Propose([]byte("never saved"))
+		rep.Propose([]byte("never saved"))
 		c.mustSave(f[0], 3)
 		leader := c.node(c.status(f[0]).Leader).Replica(group)
-		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.index, PrevLogTerm: agreed.term, LeaderCommitIndex: leader.Status().Applied}
-		body := appendEntries(envelope{group, leader.seat, g.seat}.append(nil), req)
+		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.Index, PrevLogTerm: agreed.Term, LeaderCommitIndex: leader.Status().Applied}
+		body := appendEntries(address{group, leader.seat, rep.seat}.append(nil), req)
 		_, err := c.node(deposed).port.handlers[methodAppend](c.t.Context(), leader.host.self, body)
 		c.must(err)
 		c.recover()
@@ -126,8 +126,8 @@ func TestADroppedSeatStartsAfresh(t *testing.T) {
 		c.must(p.Drop(group))
 		c.must(p.Drop(group))
 		c.must(p.archive.Shelf(group).Cut(0))
-		g, err := c.open(p)
-		if c.must(err); g.Status().Last != 0 {
+		rep, err := c.open(p)
+		if c.must(err); rep.Status().Last != 0 {
 			t.Errorf("it kept its log:%s", c)
 		}
 		c.recover()

@@ -7,37 +7,34 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"prearm/internal/cluster/archive"
-	"prearm/internal/sys/durable"
-	"prearm/internal/sys/vfsdisk"
 )
 
 var errClosed = errors.New("the node is stopping")
 
-// A Host holds one node's seats.
+// A Host holds one node's replicas.
 type Host struct {
 	Config
 	self   NodeID
 	limits limits
 
-	ctx      context.Context
-	stop     context.CancelFunc
-	work     sync.WaitGroup
-	beats    atomic.Uint64
-	disk     gauge
-	fatal    sync.Once
-	shelving chan struct{} // held to take in a piece of history, by one seat at a time
+	ctx           context.Context
+	stop          context.CancelFunc
+	work          sync.WaitGroup
+	ticks         atomic.Uint64
+	disk          diskGauge
+	fatal         sync.Once
+	savingHistory chan struct{} // held to take in a chunk of history, by one replica at a time
 
-	mu     sync.Mutex
-	groups map[GroupID]*Replica
-	peers  map[NodeID]*peer
-	routes map[GroupID]*route
-	// divergences outlive the seats that were refilled.
+	mu       sync.Mutex
+	replicas map[GroupID]*Replica
+	peers    map[NodeID]*peer
+	routes   map[GroupID]*route
+	// divergences outlive the replicas that were refilled.
 	divergences map[GroupID]Divergence
 }
 
@@ -52,12 +49,12 @@ func newHost(cfg Config, l limits) *Host {
 		cfg.Intercept = func(_ GroupID, entry []byte) []byte { return entry }
 	}
 	h := &Host{
-		Config: cfg, self: cfg.Mesh.Self(), limits: l, shelving: make(chan struct{}, 1),
-		groups: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
+		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
+		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
 	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
-	h.Mesh.Handle(methodBeat, h.serveBeat)
-	h.Mesh.OnReset(h.nudge)
+	h.Mesh.Handle(methodProbe, h.serveProbe)
+	h.Mesh.OnReset(h.probeNow)
 	h.serve(methodAppend, (*Replica).serveAppend)
 	h.serve(methodVote, (*Replica).serveVote)
 	h.serve(methodInstall, (*Replica).serveInstall)
@@ -66,8 +63,8 @@ func newHost(cfg Config, l limits) *Host {
 	h.serve(methodHash, (*Replica).serveHash)
 	h.HandleLeader(methodBackupState, h.serveBackupState)
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
-	h.work.Go(h.pulse)
-	h.work.Go(h.compact)
+	h.work.Go(h.runTicker)
+	h.work.Go(h.runSnapshots)
 	h.work.Go(h.proposeCheckpoints)
 	return h
 }
@@ -85,28 +82,28 @@ func (h *Host) Open(id GroupID, newMachine func() Machine, shelf *archive.Shelf)
 	if h.Replica(id) != nil {
 		return nil, fmt.Errorf("%v is open already", id)
 	}
-	g, err := openReplica(h, id, seat, newMachine, shelf)
+	rep, err := openReplica(h, id, seat, newMachine, shelf)
 	if err != nil {
 		return nil, err
 	}
 	h.mu.Lock()
 	stopping := h.ctx.Err() != nil
 	if !stopping {
-		h.groups[id] = g
+		h.replicas[id] = rep
 	}
 	h.mu.Unlock()
 	if stopping {
-		g.close()
+		rep.close()
 		return nil, errClosed
 	}
-	return g, nil
+	return rep, nil
 }
 
-// Replica returns this node's seat in a group, or nil.
+// Replica returns this node's replica in a group, or nil.
 func (h *Host) Replica(id GroupID) *Replica {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.groups[id]
+	return h.replicas[id]
 }
 
 func (h *Host) divergence(id GroupID) Divergence {
@@ -115,53 +112,44 @@ func (h *Host) divergence(id GroupID) Divergence {
 	return h.divergences[id]
 }
 
-func (h *Host) open() []*Replica {
+func (h *Host) openReplicas() []*Replica {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.Collect(maps.Values(h.groups))
+	return slices.Collect(maps.Values(h.replicas))
 }
 
-// Status describes this node's seats, in the order of their groups.
+// Status describes this node's replicas, in the order of their groups.
 func (h *Host) Status() (all []Status) {
-	for _, g := range h.open() {
-		all = append(all, g.Status())
+	for _, rep := range h.openReplicas() {
+		all = append(all, rep.Status())
 	}
 	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Group, b.Group) })
 	return all
 }
 
-// Close gives up a seat, if it is open. Its machine is not called afterwards.
+// Close stops a replica, if it is open. Its machine is not called afterwards.
 func (h *Host) Close(id GroupID) {
 	h.mu.Lock()
-	g := h.groups[id]
-	delete(h.groups, id)
+	rep := h.replicas[id]
+	delete(h.replicas, id)
 	h.mu.Unlock()
-	if g != nil {
-		g.close()
+	if rep != nil {
+		rep.close()
 	}
 }
 
-// Drop closes a seat that has moved away and deletes its files. The caller
+// Drop closes a replica whose seat has moved away, and deletes its files. The caller
 // empties its shelf afterwards, never before.
 func (h *Host) Drop(id GroupID) error {
 	h.Close(id)
-	f := h.Storage.folder(id)
-	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	// In one step, because half a folder would not open.
-	dropped := f.dir + ".dropped"
-	if err := errors.Join(f.fs.RemoveAll(dropped), f.fs.Rename(f.dir, dropped)); err != nil {
-		return err
-	}
-	return errors.Join(durable.SyncDir(vfsdisk.Of(f.fs), f.fs.PathDir(f.dir)), f.fs.RemoveAll(dropped))
+	return h.Storage.folder(id).Remove()
 }
 
-// Shutdown closes every seat and stops the host.
+// Shutdown closes every replica and stops the host.
 func (h *Host) Shutdown() {
 	h.stop()
-	for _, g := range h.open() {
-		h.Close(g.id)
+	for _, rep := range h.openReplicas() {
+		h.Close(rep.id)
 	}
 	h.work.Wait()
 }

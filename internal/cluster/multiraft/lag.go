@@ -6,22 +6,22 @@ import (
 	"time"
 )
 
-// Slow is a relative word. If every disk takes a second to sync, replacing a
-// leader mends nothing, and elections must be given longer. So nodes tell each
-// other in their beats how long their writes take.
+// A disk counts as slow only in relation to the others. If every disk takes a second
+// to sync, replacing a leader mends nothing, and elections must be given longer.
+// So nodes tell each other in their probes how long their writes take.
 
-// A gauge knows how long a node's disk takes over the writes that hold up a group.
-type gauge struct {
+// A diskGauge knows how long a node's disk takes over the writes that hold up a group.
+type diskGauge struct {
 	latest  atomic.Int64 // the time that the last one took
 	stalled atomic.Int64 // the age of the oldest that has not returned
 }
 
 // lag is how long a write may be expected to take now.
-func (d *gauge) lag() time.Duration { return time.Duration(max(d.latest.Load(), d.stalled.Load())) }
+func (d *diskGauge) lag() time.Duration { return time.Duration(max(d.latest.Load(), d.stalled.Load())) }
 
-// majorityLag is that of the slowest disk that the group cannot do without.
-func (g *Replica) majorityLag() time.Duration {
-	h, seats := g.host, g.seats()
+// majorityLag is the lag of the third fastest disk within reach, which every commit waits for.
+func (rep *Replica) majorityLag() time.Duration {
+	h, seats := rep.host, rep.seats()
 	lags := []time.Duration{h.disk.lag()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -31,44 +31,61 @@ func (g *Replica) majorityLag() time.Duration {
 		}
 	}
 	slices.Sort(lags)
-	return lags[min(tolerated, len(lags)-1)]
+	return lags[min(maxFaults, len(lags)-1)]
 }
 
-// cornered reports whether the seat reaches a bare majority, and so must wait for
-// a slow disk among them, while another seat reaches more nodes and might not have to.
-func (g *Replica) cornered() bool {
-	if g.majorityLag() < probeInterval {
-		return false
-	}
-	h, seats := g.host, g.seats()
+// outreached reports whether the replica reaches a bare majority, and so must wait for
+// the slowest disk among them, while another replica reaches more nodes. Nodes do not
+// learn of a death or a return at the same moment, so the benefit of the doubt goes to
+// this one: it counts all that answered in the last 0.5 s, and the others only their steady peers.
+func (rep *Replica) outreached() bool {
+	h, seats := rep.host, rep.seats()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others, widest := 0, 0
-	for _, node := range seats {
-		if p := h.peers[node]; p != nil && p.up {
-			others++
-			widest = max(widest, p.reach)
+	now := h.ticks.Load()
+	var own, ownSeats, widest int
+	for node, p := range h.peers {
+		if !p.answeredWithin(lostPeerTicks, now) {
+			continue
+		}
+		own++
+		if !seats.Has(node) {
+			continue
+		}
+		ownSeats++
+		if p.steady(now) {
+			widest = max(widest, p.steadyReach)
 		}
 	}
-	return others == tolerated && widest > h.reach()
+	return ownSeats == maxFaults && widest > own
 }
 
 // electionTime is how long the disks may hold up one election: the candidate
 // saves two terms and its vote, and then each voter a term and a vote.
-func (g *Replica) electionTime() time.Duration { return 6 * min(g.majorityLag(), longestLag) }
+func (rep *Replica) electionTime() time.Duration { return 6 * min(rep.majorityLag(), maxElectionLag) }
 
-// checkDisk runs at every beat.
+// checkDisk decides, at every tick, which replicas should not lead because of a slow disk.
 func (h *Host) checkDisk() {
 	var stalled time.Duration
-	groups := h.open()
-	for _, g := range groups {
-		stalled = max(stalled, g.checkWrites())
+	replicas := h.openReplicas()
+	for _, rep := range replicas {
+		stalled = max(stalled, rep.checkWrites())
 	}
 	h.disk.stalled.Store(int64(stalled))
-	for _, g := range groups {
-		slow := stalled >= slowAfter*probeInterval && stalled > slowRatio*g.majorityLag() || g.cornered()
-		if g.writes.slow.Swap(slow) != slow && slow {
-			g.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
-		}
+	for _, rep := range replicas {
+		rep.updateSlow(stalled)
+	}
+}
+
+// updateSlow marks the replica slow if its own disk has stalled while the majority's
+// have not, or if it must wait for a slow disk that another leader could do without.
+func (rep *Replica) updateSlow(stalled time.Duration) {
+	lag := rep.majorityLag()
+	ownDiskSlow := stalled >= slowWriteTicks*probeInterval && stalled > slowRatio*lag
+	badlyPlaced := lag >= probeInterval && rep.outreached()
+	slow := ownDiskSlow || badlyPlaced
+	wasSlow := rep.writes.slow.Swap(slow)
+	if slow && !wasSlow {
+		rep.log.Warn("a slow disk holds this seat up, which will not lead until that changes")
 	}
 }

@@ -23,7 +23,7 @@ type route struct {
 	replaced context.CancelFunc
 }
 
-// route needs the host's lock.
+// route returns a group's route, and creates it if need be. The caller holds h.mu.
 func (h *Host) route(id GroupID) *route {
 	if h.routes[id] == nil {
 		r := &route{}
@@ -34,7 +34,7 @@ func (h *Host) route(id GroupID) *route {
 }
 
 // reroute follows, for each group, the claim with the highest term among the
-// nodes within reach, and wakes the seats that have none. It needs the host's lock.
+// nodes within reach, and wakes the replicas that have none. The caller holds h.mu.
 func (h *Host) reroute() {
 	layout, best := h.Topology(), make(map[GroupID]route, len(h.routes))
 	consider := func(node NodeID, led claims) {
@@ -60,9 +60,9 @@ func (h *Host) reroute() {
 	for id, r := range h.routes {
 		r.live = best[id].term > 0
 	}
-	for id, g := range h.groups {
+	for id, rep := range h.replicas {
 		if best[id].term == 0 {
-			signal(g.wake)
+			signal(rep.elector.leaderLost)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (h *Host) Leader(id GroupID) (NodeID, bool) {
 	return topology.Nobody, false
 }
 
-// Quorate reports whether a group's leader and a majority of its seats are
+// Quorate reports whether a group's leader and a majority of its replicas are
 // within reach, so that an answer will come, if slowly.
 func (h *Host) Quorate(id GroupID) bool {
 	reached := 0
@@ -91,7 +91,7 @@ func (h *Host) Quorate(id GroupID) bool {
 			reached++
 		}
 	}
-	return reached > tolerated && h.currentRoute(id).live
+	return reached > maxFaults && h.currentRoute(id).live
 }
 
 // The first byte of a leader's reply.
@@ -123,8 +123,8 @@ func (h *Host) HandleLeader(method string, handler func(ctx context.Context, id 
 		if err := r.End(); err != nil {
 			return nil, err
 		}
-		g := h.Replica(id)
-		if g == nil || !g.awaitLeading(ctx) {
+		rep := h.Replica(id)
+		if rep == nil || !rep.awaitLeading(ctx) {
 			return []byte{replyNotLeader}, nil
 		}
 		switch reply, err := handler(context.WithValue(ctx, askerKey{}, from), id, body); {

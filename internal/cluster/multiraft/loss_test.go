@@ -30,7 +30,7 @@ func TestAMachineHearsOfALossBeforeAnyNewEntry(t *testing.T) {
 func TestALossIsRememberedUntilItIsInTheLog(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		c.settle()
-		c.must(c.node(1).Replica(group).store.folder.replace(lossFile, []byte{7})) // and then every node lost power
+		c.node(1).Replica(group).store.NoteLoss(7) // and then every node lost power
 		c.kill(everyone...)
 		c.recover()
 		for _, id := range everyone {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"prearm/internal/cluster/raftstore"
 )
 
 // A Machine is a group's replicated state. Its methods are called one at a time,
@@ -16,7 +18,7 @@ import (
 // away, perhaps while it is still running.
 type Machine interface {
 	// Apply takes a committed entry, which it may keep but must not change.
-	// Indexes rise, with gaps. An error or a panic halts this seat, and no other.
+	// Indexes rise, with gaps. An error or a panic halts this replica, and no other.
 	Apply(index, term uint64, entry []byte) (Applied, error)
 	// NoteLoss says that the group has gone on without entries that may have been
 	// committed. A later loss has a higher number, and each is told many times.
@@ -53,27 +55,27 @@ type Applied struct {
 	Result any
 }
 
-// Read calls f with the seat's machine, between two entries. It fails with
-// [ErrNotLeader] while the seat is halted, since that machine cannot be trusted.
-func Read[M Machine](ctx context.Context, g *Replica, f func(M)) error {
-	if err := g.hold(ctx, g.applying); err != nil {
+// Read calls f with the replica's machine, between two entries. It fails with
+// [ErrNotLeader] while the replica is halted, since that machine cannot be trusted.
+func Read[M Machine](ctx context.Context, rep *Replica, f func(M)) error {
+	if err := rep.acquire(ctx, rep.applying); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeader, err)
 	}
-	defer func() { <-g.applying }()
-	if g.halted.Load() != nil {
+	defer func() { <-rep.applying }()
+	if rep.halted.Load() != nil {
 		return ErrNotLeader
 	}
-	return g.protect(func() error {
-		f(g.machine.(M))
+	return rep.protect(func() error {
+		f(rep.machine.(M))
 		return nil
 	})
 }
 
 // protect turns a panic of the machine's into an error, so that it ends no other group.
-func (g *Replica) protect(f func() error) (err error) {
+func (rep *Replica) protect(f func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			g.log.Error("the state machine panicked", "panic", cause, "stack", string(debug.Stack()))
+			rep.log.Error("the state machine panicked", "panic", cause, "stack", string(debug.Stack()))
 			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
@@ -84,72 +86,72 @@ func (g *Replica) protect(f func() error) (err error) {
 type applier struct{ *Replica }
 
 // Apply never keeps the library waiting for more than applyTimeout, and the
-// disk: a halted seat goes on copying the log and voting.
-func (g applier) Apply(entry *raft.Log) any {
-	if g.hold(g.ctx, g.applying) != nil {
+// disk: a halted replica goes on copying the log and voting.
+func (rep applier) Apply(entry *raft.Log) any {
+	if rep.acquire(rep.ctx, rep.applying) != nil {
 		return nil
 	}
-	defer func() { <-g.applying }()
-	if g.ctx.Err() != nil {
+	defer func() { <-rep.applying }()
+	if rep.ctx.Err() != nil {
 		return nil
 	}
-	g.delivered = entry.Index
-	g.growth.add(len(entry.Data))
-	r, _ := recordIn(entry) // step halts at one that is unreadable
+	rep.delivered = entry.Index
+	rep.growth.add(len(entry.Data))
+	r, _ := recordIn(entry) // applyRecord halts at one that is unreadable
 	if r.kind == skip {
-		g.carryOutSkip(span{r.number, entry.Index})
+		rep.carryOutSkip(span{r.number, entry.Index})
 	} else {
-		g.step(entry)
+		rep.applyEntry(entry)
 	}
 	if r.kind != 0 {
-		g.answer(entry, nil) // also on a halted seat
+		rep.answer(entry, nil) // also on a halted replica
 	}
 	return nil
 }
 
-// step applies one entry, unless the seat is halted. The caller holds g.applying.
-func (g *Replica) step(entry *raft.Log) {
+// applyEntry applies one entry, unless the replica is halted. The caller holds rep.applying.
+func (rep *Replica) applyEntry(entry *raft.Log) {
 	switch {
-	case g.halted.Load() != nil:
+	case rep.halted.Load() != nil:
 	case !isMachineEntry(entry):
-		g.conclude(entry, attempt{err: g.applyRecord(entry)})
-	case g.isSkipped(entry.Index):
-		g.conclude(entry, attempt{})
-	case g.skipAhead.Load() == entry.Index:
-		g.halted.Store(&Halt{Index: entry.Index, Cause: "the operator has asked to skip it"})
-		g.resign(entry.Index)
+		rep.finishApply(entry, applyResult{err: rep.applyRecord(entry)})
+	case rep.isSkipped(entry.Index):
+		rep.finishApply(entry, applyResult{})
+	case rep.skipAhead.Load() == entry.Index:
+		rep.halted.Store(&Halt{Index: entry.Index, Cause: "the operator has asked to skip it"})
+		rep.resign(entry.Index)
 	default:
-		g.applyInTime(entry)
+		rep.applyInTime(entry)
 	}
 }
 
-func (g *Replica) applyRecord(entry *raft.Log) error {
+func (rep *Replica) applyRecord(entry *raft.Log) error {
 	r, err := recordIn(entry)
 	switch {
-	case r.kind == opening && r.number != 0:
-		return g.protect(func() error {
-			g.machine.NoteLoss(r.number)
+	case r.kind == termStart && r.number != 0:
+		return rep.protect(func() error {
+			rep.machine.NoteLoss(r.number)
 			return nil
 		})
 	case r.kind == checkpoint:
-		g.beginComparison(span{r.number, entry.Index})
+		rep.beginComparison(span{r.number, entry.Index})
 	}
 	return err
 }
 
-// An attempt is what came of giving an entry to the machine.
-type attempt struct {
+// An applyResult is what came of giving an entry to the machine.
+type applyResult struct {
 	Applied
 	err error
 }
 
 // applyInTime runs the machine on a goroutine of its own, which it can abandon.
-func (g *Replica) applyInTime(entry *raft.Log) {
-	machine, done := g.machine, make(chan attempt, 1)
+func (rep *Replica) applyInTime(entry *raft.Log) {
+	machine, done := rep.machine, make(chan applyResult, 1)
 	go func() {
-		var a attempt
-		a.err = g.protect(func() (err error) {
-			a.Applied, err = machine.Apply(entry.Index, entry.Term, g.host.Intercept(g.id, entry.Data))
+		var a applyResult
+		a.err = rep.protect(func() (err error) {
+			a.Applied, err = machine.Apply(entry.Index, entry.Term, rep.host.Intercept(rep.id, entry.Data))
 			return err
 		})
 		done <- a
@@ -160,37 +162,37 @@ func (g *Replica) applyInTime(entry *raft.Log) {
 	for range applyTimeout / probeInterval {
 		select {
 		case a := <-done:
-			g.conclude(entry, a)
+			rep.finishApply(entry, a)
 			return
 		case <-ticker.C:
 		}
 	}
-	h := g.halt(entry.Index, fmt.Errorf("applying it has not finished in %v", applyTimeout))
-	g.work.Go(func() { g.resumeAfter(h, entry, done) })
+	h := rep.halt(entry.Index, fmt.Errorf("applying it has not finished in %v", applyTimeout))
+	rep.work.Go(func() { rep.resumeAfter(h, entry, done) })
 }
 
-// conclude does what an attempt leaves to be done, or halts the seat if it failed.
-func (g *Replica) conclude(entry *raft.Log, a attempt) {
+// finishApply does what an attempt leaves to be done, or halts the replica if it failed.
+func (rep *Replica) finishApply(entry *raft.Log, a applyResult) {
 	if a.err != nil {
-		g.halt(entry.Index, a.err)
+		rep.halt(entry.Index, a.err)
 		return
 	}
-	if g.publish(entry.Index, a.Applied) != nil {
-		return // the disk has failed, and the seat is silent
+	if rep.publish(entry.Index, a.Applied) != nil {
+		return // the disk has failed, and the replica is silent
 	}
-	g.growth.work.Add(uint64(a.Work))
-	g.advance(position{entry.Term, entry.Index})
-	g.answer(entry, a.Result)
+	rep.growth.work.Add(uint64(a.Work))
+	rep.advance(position{Term: entry.Term, Index: entry.Index})
+	rep.answer(entry, a.Result)
 }
 
-func (g *Replica) publish(index uint64, a Applied) error {
+func (rep *Replica) publish(index uint64, a Applied) error {
 	if len(a.Block) == 0 && a.Publish == nil {
 		return nil
 	}
-	// It is urgent, but its time says nothing of how long a sync takes.
-	return g.watch(fmt.Sprint("saving the effects of entry ", index), true, oneSync, func() error {
+	// Commits wait for this write. But it has no sync, so the disk's gauge is not told how long it took.
+	return rep.watch(fmt.Sprint("saving the effects of entry ", index), true, raftstore.OneSync, func() error {
 		if len(a.Block) > 0 {
-			if err := g.store.shelf.Put(index, a.Block, a.Minutes); err != nil {
+			if err := rep.store.Shelf.Put(index, a.Block, a.Minutes); err != nil {
 				return err
 			}
 		}
@@ -201,85 +203,85 @@ func (g *Replica) publish(index uint64, a Applied) error {
 	})
 }
 
-func (g *Replica) advance(to position) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.applied = to
-	if !to.before(g.voteBarrier.Load().last) {
-		g.decided.Store(nil)
+func (rep *Replica) advance(to position) {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	rep.applied = to
+	if !to.Before(rep.elector.barrier.Load().last) {
+		rep.elector.decided.Store(nil)
 	}
-	if r := g.reign.Load(); r != nil && r.term == to.term && !r.isReady() {
-		close(r.ready)
+	if lead := rep.leadership.Load(); lead != nil && lead.term == to.Term && !lead.isReady() {
+		close(lead.ready)
 	}
 }
 
 // answer gives a result to the entry's proposer, if that is waiting here.
-func (g *Replica) answer(entry *raft.Log, result any) {
+func (rep *Replica) answer(entry *raft.Log, result any) {
 	if len(entry.Extensions) == 0 {
 		return
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
 	ticket := binary.BigEndian.Uint64(entry.Extensions)
-	if p := g.pending[ticket]; p != nil {
-		delete(g.pending, ticket)
+	if p := rep.pending[ticket]; p != nil {
+		delete(rep.pending, ticket)
 		p.finish(result, nil)
 	}
 }
 
-func (g applier) Snapshot() (raft.FSMSnapshot, error) {
+func (rep applier) Snapshot() (raft.FSMSnapshot, error) {
 	var state []byte
-	err := Read(g.ctx, g.Replica, func(m Machine) { state = m.Snapshot() })
-	// A silenced seat skips entries, so its state is not what the index says.
-	if g.ctx.Err() != nil {
-		return nil, context.Cause(g.ctx)
+	err := Read(rep.ctx, rep.Replica, func(m Machine) { state = m.Snapshot() })
+	// A silenced replica skips entries, so its state is not what the index says.
+	if rep.ctx.Err() != nil {
+		return nil, context.Cause(rep.ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	g.growth.reset(state)
-	return image(state), nil
+	rep.growth.reset(state)
+	return snapshotBytes(state), nil
 }
 
-func (g applier) Restore(source io.ReadCloser) error {
-	if err := g.hold(g.ctx, g.applying); err != nil {
+func (rep applier) Restore(source io.ReadCloser) error {
+	if err := rep.acquire(rep.ctx, rep.applying); err != nil {
 		return err
 	}
-	defer func() { <-g.applying }()
+	defer func() { <-rep.applying }()
 	state, err := io.ReadAll(source)
 	if err != nil {
 		return err
 	}
-	at := g.store.snapshotted()
-	g.delivered = at.index
-	g.growth.reset(state)
-	return g.replaceMachine(at, state)
+	at := rep.store.SnapshotPosition()
+	rep.delivered = at.Index
+	rep.growth.reset(state)
+	return rep.replaceMachine(at, state)
 }
 
 // replaceMachine starts a new machine from a snapshot, or from nothing if its
-// position is zero. The caller holds g.applying.
-func (g *Replica) replaceMachine(at position, snapshot []byte) error {
-	machine := g.newMachine()
-	if at.index > 0 {
-		if err := g.protect(func() error { return machine.Restore(snapshot) }); err != nil {
-			g.fail(fmt.Errorf("restoring the snapshot: %w", err))
+// position is zero. The caller holds rep.applying.
+func (rep *Replica) replaceMachine(at position, snapshot []byte) error {
+	machine := rep.newMachine()
+	if at.Index > 0 {
+		if err := rep.protect(func() error { return machine.Restore(snapshot) }); err != nil {
+			rep.fail(fmt.Errorf("restoring the snapshot: %w", err))
 			return err
 		}
 	}
-	g.machine = machine
-	if !g.comparison.outvoted.Load() { // or else its history may be wrong too
-		g.halted.Store(nil)
+	rep.machine = machine
+	if !rep.comparison.outvoted.Load() { // or else its history may be wrong too
+		rep.halted.Store(nil)
 	}
-	g.advance(at)
+	rep.advance(at)
 	return nil
 }
 
-// An image is a machine's state on its way to the disk.
-type image []byte
+// snapshotBytes is a machine's state on its way to the disk.
+type snapshotBytes []byte
 
-func (image) Release() {}
+func (snapshotBytes) Release() {}
 
-func (i image) Persist(sink raft.SnapshotSink) error {
-	_, err := sink.Write(i)
+func (b snapshotBytes) Persist(sink raft.SnapshotSink) error {
+	_, err := sink.Write(b)
 	return err
 }

@@ -1,20 +1,24 @@
-// Package multiraft holds one node's seats in the cluster's Raft groups.
+// Package multiraft runs one node's replicas of the cluster's Raft groups. A group
+// has five fixed places, called seats. A [Replica] holds one, and a [Host] holds a
+// node's replicas. What they keep on disk is package raftstore's.
 //
-// The consensus is hashicorp/raft's. This package adds what the library leaves
-// to its user: a census at every start, so that an old or empty disk does no
-// harm (census.go); history that is kept apart from snapshots (history.go);
-// quick elections when a node is lost (election.go, campaign.go); commits and
-// timers that suit slow disks (ahead.go, lag.go); a way to reach any group's
-// leader from any node (leader.go); and guards against a machine that fails
-// (halt.go, skip.go) or comes to differ from the others (compare.go).
+// The consensus is hashicorp/raft's. This package adds what the library leaves to its user:
+//
+//   - a census at every start, so that an old or empty disk does no harm (census.go);
+//   - quick elections when a node is lost (probe.go, election.go, campaign.go);
+//   - commits and timers that suit slow disks (ahead.go, lag.go);
+//   - a way to reach any group's leader from any node (leader.go);
+//   - history that is kept apart from snapshots (history.go);
+//   - guards against a state machine that fails (halt.go, skip.go), or that comes
+//     to differ from the others (compare.go).
+//
+// The library's bugs are dealt with in workarounds.go, and all timing is in timing.go.
 package multiraft
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api/topology"
 	"prearm/internal/sys/clock"
@@ -27,7 +31,7 @@ type (
 	NodeID  = topology.NodeID
 )
 
-// ErrNotLeader says that this seat does not lead, or stopped leading before an
+// ErrNotLeader says that this replica does not lead, or stopped leading before an
 // entry was applied. Such an entry may still be committed by the next leader.
 var ErrNotLeader = errors.New("this node does not lead the group")
 
@@ -40,13 +44,7 @@ type Mesh interface {
 	OnReset(f func(NodeID))
 }
 
-// Storage is the folder that holds a node's logs, votes and snapshots.
-type Storage struct {
-	FS  vfs.FS
-	Dir string
-}
-
-// Config is a Host's world.
+// Config is what a Host needs.
 type Config struct {
 	Mesh    Mesh
 	Storage Storage
@@ -55,13 +53,13 @@ type Config struct {
 	Topology func() topology.Topology
 	Log      *slog.Logger
 	// Fatal is called once, on a goroutine of its own, if the disk fails,
-	// stalls or is found corrupt. By then the seat has fallen silent.
+	// stalls or is found corrupt. By then the replica has fallen silent.
 	Fatal func(error)
-	// Refill is called for a seat whose state was outvoted. It must have the seat
+	// Refill is called for a replica whose state was outvoted. It must have the replica
 	// dropped and opened again, empty, and must return if the node stops.
 	Refill func(GroupID)
-	// Pruned, unless nil, returns the index up to which a group's seats may delete
-	// blocks, each in its own time. Those are left out when seats are compared.
+	// Pruned, unless nil, returns the index up to which a group's replicas may delete
+	// blocks, each in its own time. Those are left out when replicas are compared.
 	Pruned func(GroupID) uint64
 	// Intercept, unless nil, is given each entry as part of applying it, and returns
 	// what the machine is to get. Tests use it to plant a panic, a hang or a difference.
@@ -72,10 +70,10 @@ type Config struct {
 	SnapshotEvery uint64
 }
 
-// A Phase is what a seat is doing.
+// A Phase is what a replica is doing.
 type Phase string
 
-// A seat starts in Census, and takes no part in its group until that is over.
+// A replica starts in Census, and takes no part in its group until that is over.
 const (
 	Census    Phase = "census"
 	Follower  Phase = "follower"
@@ -85,7 +83,7 @@ const (
 	Stopped   Phase = "stopped"
 )
 
-// Status describes one seat.
+// Status describes one replica.
 type Status struct {
 	Group GroupID `json:"group"`
 	Seat  int     `json:"seat"`
@@ -97,7 +95,7 @@ type Status struct {
 	Applied  uint64 `json:"applied"`  // the last index given to the machine
 	Snapshot uint64 `json:"snapshot"` // the index of the snapshot on disk
 	Refused  uint64 `json:"refused"`  // proposals turned away with ErrBusy
-	// CaughtUp says that the seat has a leader, and holds all that was
+	// CaughtUp says that the replica has a leader, and holds all that was
 	// committed before it started, history included.
 	CaughtUp bool `json:"caught_up"`
 	// Waiting says, for an operator, why it has not caught up, and WaitingFor
@@ -105,19 +103,19 @@ type Status struct {
 	Waiting    string   `json:"waiting,omitempty"`
 	WaitingFor []NodeID `json:"waiting_for,omitempty"`
 
-	// Halt is the entry that the seat cannot apply, if any.
+	// Halt is the entry that the replica cannot apply, if any.
 	Halt *Halt `json:"halt,omitempty"`
 	// Skipped is the entry that it last left out, since it started.
 	Skipped uint64 `json:"skipped,omitempty"`
-	// Agreed is the last checkpoint at which a majority had this seat's state.
+	// Agreed is the last checkpoint at which a majority had this replica's state.
 	// Disputed, unless zero, is a later one at which no state had a majority.
 	Agreed     uint64     `json:"agreed"`
 	Disputed   uint64     `json:"disputed,omitempty"`
 	Divergence Divergence `json:"divergence,omitzero"`
 }
 
-// A Decision is an operator's word to seats that wait. No timer may stand in
-// for it: a node that is only paused can wake and count old acknowledgements.
+// A Decision is an operator's instruction to replicas that wait. No timer may
+// replace it: a node that is only paused can wake and count old acknowledgements.
 type Decision struct {
 	// Stopped nodes are not running, and are not waited for. Nothing saved is
 	// lost while stopped nodes and old or empty disks number two at most.

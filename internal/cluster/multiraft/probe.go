@@ -12,31 +12,54 @@ import (
 
 // Ten times a second each node asks every other which groups it leads. The
 // answers, or their absence, serve all groups at once: they find leaders for
-// AskLeader and start elections. A beat is a round trip, so a link that works
+// AskLeader and start elections. A probe is a round trip, so a link that works
 // one way only counts as down.
-const methodBeat = "replica.beat"
+const methodProbe = "replica.probe"
 
 // claims gives the term of each group that a node says it leads.
 type claims map[GroupID]uint64
 
-// Vitals are a node's answer to a beat.
-type vitals struct {
+// A probeReply is a node's answer to a probe.
+type probeReply struct {
 	claims claims
 	lag    time.Duration // of its disk
-	reach  int           // how many other nodes answer its own beats
+	reach  int           // how many other nodes answer its own probes
+	// steadyReach is how many of those are steady.
+	steadyReach int
 }
 
 // A peer is another node. The host's lock guards all but its channel.
 type peer struct {
-	stop  context.CancelFunc
-	nudge chan struct{}
+	stop     context.CancelFunc
+	probeDue chan struct{}
 
-	up    bool
-	heard uint64 // the beat of its last answer
-	vitals
-	untold bool // our own claims have changed, and it should ask for them now
+	up, everUp bool
+	upSince    uint64 // the tick at which it came up
+	answeredAt uint64 // the tick of its last answer
+	probeReply
+	hasNews bool // our own claims have changed, and it should ask for them now
 }
 
+// answeredWithin reports whether the peer's last answer is less than so many ticks old, whatever has happened since.
+func (p *peer) answeredWithin(ticks, now uint64) bool { return p.everUp && now-p.answeredAt < ticks }
+
+// note records whether a probe was answered.
+func (p *peer) note(answered bool, now uint64) {
+	if answered {
+		if !p.up {
+			p.upSince = now
+		}
+		p.everUp = true
+		p.answeredAt = now
+	}
+	p.up = answered
+}
+
+func (p *peer) steady(now uint64) bool {
+	return p.up && now-p.upSince >= steadyPeerTicks && p.answeredWithin(recentAnswerTicks, now)
+}
+
+// signal wakes whoever waits on c, unless a signal is pending already.
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
@@ -44,23 +67,23 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (h *Host) pulse() {
+func (h *Host) runTicker() {
 	ticker := clock.InStep(h.ctx, h.Clock, probeInterval)
 	defer ticker.Stop()
 	for {
 		h.checkDisk()
-		h.sound()
+		h.probePeers()
 		select {
 		case <-ticker.C:
-			h.beats.Add(1)
+			h.ticks.Add(1)
 		case <-h.ctx.Done():
 			return
 		}
 	}
 }
 
-// sound sends a beat to each member, and gives up on those long silent.
-func (h *Host) sound() {
+// probePeers has each member probed, and counts as down those that have not answered for lostPeerTicks.
+func (h *Host) probePeers() {
 	members := make(map[NodeID]bool)
 	for _, node := range h.Topology().Members() {
 		members[node.ID] = node.ID != h.self
@@ -70,9 +93,9 @@ func (h *Host) sound() {
 	for id, other := range members {
 		if other && h.peers[id] == nil {
 			ctx, stop := context.WithCancel(h.ctx)
-			p := &peer{stop: stop, nudge: make(chan struct{}, 1)}
+			p := &peer{stop: stop, probeDue: make(chan struct{}, 1)}
 			h.peers[id] = p
-			h.work.Go(func() { h.follow(ctx, id, p) })
+			h.work.Go(func() { h.runProbes(ctx, id, p) })
 		}
 	}
 	for id, p := range h.peers {
@@ -80,31 +103,30 @@ func (h *Host) sound() {
 			p.stop()
 			delete(h.peers, id)
 		}
-		p.up = p.up && h.beats.Load()-p.heard < lostAfter
-		signal(p.nudge)
+		p.up = p.up && h.ticks.Load()-p.answeredAt < lostPeerTicks
+		signal(p.probeDue)
 	}
 	h.reroute()
 }
 
-func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
+func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 	for {
 		select {
-		case <-p.nudge:
+		case <-p.probeDue:
 		case <-ctx.Done():
 			return
 		}
 		h.mu.Lock()
-		news := p.untold
-		p.untold = false
+		news := p.hasNews
+		p.hasNews = false
 		h.mu.Unlock()
 
-		answer, err := h.askVitals(ctx, id, news)
+		answer, err := h.probe(ctx, id, news)
 
 		h.mu.Lock()
 		changed := p.up != (err == nil) || !maps.Equal(p.claims, answer.claims)
-		p.up = err == nil
-		p.heard = h.beats.Load()
-		p.vitals = answer
+		p.note(err == nil, h.ticks.Load())
+		p.probeReply = answer
 		if changed {
 			h.reroute()
 		}
@@ -112,15 +134,17 @@ func (h *Host) follow(ctx context.Context, id NodeID, p *peer) {
 	}
 }
 
-func (h *Host) askVitals(ctx context.Context, id NodeID, news bool) (vitals, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*lostAfter*probeInterval)
+func (h *Host) probe(ctx context.Context, id NodeID, news bool) (probeReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	reply, err := h.Mesh.Call(ctx, id, methodBeat, wire.Flags(nil, news))
+	reply, err := h.Mesh.Call(ctx, id, methodProbe, wire.Flags(nil, news))
 	if err != nil {
-		return vitals{}, err
+		return probeReply{}, err
 	}
 	r := wire.NewReader(reply)
-	answer := vitals{claims: claims{}, lag: time.Duration(r.Uint()), reach: int(r.UpTo(math.MaxUint16))}
+	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint())}
+	answer.reach = int(r.UpTo(math.MaxUint16))
+	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	for r.More() {
 		group := readGroup(&r)
 		answer.claims[group] = r.Uint()
@@ -128,29 +152,29 @@ func (h *Host) askVitals(ctx context.Context, id NodeID, news bool) (vitals, err
 	return answer, r.End()
 }
 
-func (h *Host) serveBeat(_ context.Context, from NodeID, req []byte) (reply []byte, err error) {
+func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []byte, err error) {
 	var news bool
 	r := wire.NewReader(req)
 	r.Flags(&news)
 	if news {
-		h.nudge(from)
+		h.probeNow(from)
 	}
 	reply = wire.Uint(nil, uint64(h.disk.lag()))
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	reply = wire.Uint(reply, h.reach())
+	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
 	for group, term := range h.ownClaims() {
 		reply = wire.Uint(wire.Uint(reply, group), term)
 	}
 	return reply, r.End()
 }
 
-// nudge sends a node its next beat now.
-func (h *Host) nudge(id NodeID) {
+// probeNow sends a node its next probe now.
+func (h *Host) probeNow(id NodeID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if p := h.peers[id]; p != nil {
-		signal(p.nudge)
+		signal(p.probeDue)
 	}
 }
 
@@ -159,19 +183,19 @@ func (h *Host) announce() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, p := range h.peers {
-		p.untold = true
-		signal(p.nudge)
+		p.hasNews = true
+		signal(p.probeDue)
 	}
 	h.reroute()
 }
 
-// ownClaims leaves out a group whose disk is slow or whose leader has resigned, so
-// that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
+// ownClaims returns the groups that this node leads. It leaves out one whose disk is slow or whose
+// leader has resigned, so that the others replace it. The library would let it lead for ever (hashicorp/raft#503).
 func (h *Host) ownClaims() claims {
 	led := claims{}
-	for id, g := range h.groups {
-		if r := g.reign.Load(); r != nil && !g.slow() && !r.replaceable.Load() {
-			led[id] = r.term
+	for id, rep := range h.replicas {
+		if lead := rep.leadership.Load(); lead != nil && !rep.slow() && !lead.replaceable.Load() {
+			led[id] = lead.term
 		}
 	}
 	return led
@@ -184,10 +208,21 @@ func (h *Host) reaches(id NodeID) bool {
 	return p != nil && p.up
 }
 
-// reach counts the other nodes that answer this one's beats. It needs the host's lock.
+// reach counts the other nodes that answer this one's probes. The caller holds h.mu.
 func (h *Host) reach() (nodes int) {
 	for _, p := range h.peers {
 		if p.up {
+			nodes++
+		}
+	}
+	return nodes
+}
+
+// steadyReach counts this node's steady peers. The caller holds h.mu.
+func (h *Host) steadyReach() (nodes int) {
+	now := h.ticks.Load()
+	for _, p := range h.peers {
+		if p.steady(now) {
 			nodes++
 		}
 	}

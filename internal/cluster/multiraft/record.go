@@ -20,13 +20,13 @@ type record struct {
 type recordKind uint8
 
 const (
-	// An opening is a leader's first entry. Its number is the newest accepted loss, or zero: see loss.go.
-	opening recordKind = 1 + iota
+	// A termStart is a leader's first entry. Its number is the newest accepted loss, or zero: see loss.go.
+	termStart recordKind = 1 + iota
 	// A resignation says that the leader of its term confirmed no entry from the numbered one on: see halt.go.
 	resignation
 	// A skip leaves out the machine's entries from the numbered one up to itself: see skip.go.
 	skip
-	// A checkpoint has every seat hash its state, and its history after the numbered entry: see compare.go.
+	// A checkpoint has every replica hash its state, and its history after the numbered entry: see compare.go.
 	checkpoint
 )
 

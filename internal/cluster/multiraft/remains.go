@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/hashicorp/raft"
 
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/raftstore"
 )
 
 // Remains are what the disk of a stopped node holds of one group. They are for
@@ -30,21 +30,19 @@ type Remains struct {
 // Remains reads a group's snapshot and log. It returns nil if there is neither.
 func (s Storage) Remains(id GroupID, shelf *archive.Shelf) (*Remains, error) {
 	f := s.folder(id)
-	if _, err := f.fs.Stat(f.dir); errors.Is(err, os.ErrNotExist) {
+	if !f.Exists() {
 		return nil, nil
 	}
-	st, err := openStore(f, shelf, unguarded{}, limitsFor(defaultSnapshotEvery))
+	st, err := raftstore.Open(f, shelf, raftstore.Unguarded{}, limitsFor(defaultSnapshotEvery).storeOptions())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.dir, err)
+		return nil, fmt.Errorf("%s: %w", f.Dir, err)
 	}
-	r := &Remains{id: id, shelf: shelf, end: st.last()}
-	r.snapshotAt, r.snapshot, err = st.readSnapshot()
-	for index := r.snapshotAt.index + 1; err == nil && st.log.has(index); index++ {
-		entry := new(raft.Log)
-		err = st.log.read(index, entry)
-		r.entries = append(r.entries, entry)
+	r := &Remains{id: id, shelf: shelf, end: st.Last()}
+	r.snapshotAt, r.snapshot, err = st.ReadSnapshot()
+	if err == nil {
+		r.entries, err = st.Entries()
 	}
-	if err := errors.Join(err, st.close()); err != nil || r.end.index == 0 {
+	if err := errors.Join(err, st.Close()); err != nil || r.end.Index == 0 {
 		return nil, err
 	}
 	return r, nil
@@ -52,17 +50,17 @@ func (s Storage) Remains(id GroupID, shelf *archive.Shelf) (*Remains, error) {
 
 // Newer reports whether r is further on than other, which may be nil. If so, by
 // Raft's rule for elections, it holds every committed entry that other does.
-func (r *Remains) Newer(other *Remains) bool { return other == nil || other.end.before(r.end) }
+func (r *Remains) Newer(other *Remains) bool { return other == nil || other.end.Before(r.end) }
 
 // DropFrom forgets the entries from an index on.
 func (r *Remains) DropFrom(index uint64) error {
-	if index <= max(r.snapshotAt.index, 1) || index > r.end.index {
-		return fmt.Errorf("only entries %d to %d can be dropped, not %d", max(r.snapshotAt.index, 1)+1, r.end.index, index)
+	if index <= max(r.snapshotAt.Index, 1) || index > r.end.Index {
+		return fmt.Errorf("only entries %d to %d can be dropped, not %d", max(r.snapshotAt.Index, 1)+1, r.end.Index, index)
 	}
-	r.entries = r.entries[:index-r.snapshotAt.index-1]
+	r.entries = r.entries[:index-r.snapshotAt.Index-1]
 	r.end = r.snapshotAt
 	if n := len(r.entries); n > 0 {
-		r.end = position{r.entries[n-1].Term, r.entries[n-1].Index}
+		r.end = position{Term: r.entries[n-1].Term, Index: r.entries[n-1].Index}
 	}
 	return nil
 }
@@ -70,7 +68,7 @@ func (r *Remains) DropFrom(index uint64) error {
 // Replay brings a new machine to the end of the log, and returns its snapshot.
 // Nobody is left to say how much of the log was committed, so all of it is kept.
 func (r *Remains) Replay(m Machine) ([]byte, error) {
-	if r.snapshotAt.index > 0 {
+	if r.snapshotAt.Index > 0 {
 		if err := m.Restore(r.snapshot); err != nil {
 			return nil, err
 		}
@@ -97,7 +95,7 @@ func (r *Remains) replayEntry(m Machine, entry *raft.Log, skipped []span) (err e
 		}
 	}()
 	found, err := recordIn(entry)
-	if found.kind == opening && found.number != 0 {
+	if found.kind == termStart && found.number != 0 {
 		m.NoteLoss(found.number)
 	}
 	if !isMachineEntry(entry) || slices.ContainsFunc(skipped, func(s span) bool { return s.covers(entry.Index) }) {
@@ -118,8 +116,8 @@ func (r *Remains) Backup(w io.Writer) error {
 	if err := writeFrame(w, encodeHead(r.id, r.end, r.state)); err != nil {
 		return err
 	}
-	for after := uint64(0); after < r.snapshotAt.index; {
-		p, err := readHistory(r.shelf, after, r.snapshotAt.index, limitsFor(defaultSnapshotEvery).piece)
+	for after := uint64(0); after < r.snapshotAt.Index; {
+		p, err := readHistory(r.shelf, after, r.snapshotAt.Index, limitsFor(defaultSnapshotEvery).chunk)
 		if err != nil {
 			return err
 		}
@@ -131,5 +129,5 @@ func (r *Remains) Backup(w io.Writer) error {
 	if r.end == r.snapshotAt {
 		return nil
 	}
-	return writeFrame(w, piece{after: r.snapshotAt.index, through: r.end.index, blocks: r.blocks}.append(nil))
+	return writeFrame(w, historyChunk{after: r.snapshotAt.Index, through: r.end.Index, blocks: r.blocks}.append(nil))
 }

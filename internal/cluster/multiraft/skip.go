@@ -8,8 +8,8 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// A skip is the way out for a group whose seats cannot apply an entry. It is a
-// record in the group's own log, so it needs no other group, and every seat
+// A skip is the way out for a group whose replicas cannot apply an entry. It is a
+// record in the group's own log, so it needs no other group, and every replica
 // meets it, however late. It leaves out the entry and those queued behind it,
 // none of which was confirmed: their proposers were told to try again.
 
@@ -21,47 +21,47 @@ func (s span) covers(index uint64) bool { return s.from <= index && index < s.to
 // Skip has a halted group leave out the entry at an index, if this node holds its
 // leader. Any error but [ErrNotLeader] is a [Refusal], which says why it must not.
 func (h *Host) Skip(id GroupID, index uint64) error {
-	g := h.Replica(id)
-	if g == nil || !g.enter() {
+	rep := h.Replica(id)
+	if rep == nil || !rep.enter() {
 		return ErrNotLeader
 	}
-	defer g.work.Done()
-	err := g.proposeSkip(index)
+	defer rep.work.Done()
+	err := rep.proposeSkip(index)
 	if err != nil && !errors.Is(err, ErrNotLeader) {
 		return Refusal(err.Error())
 	}
 	return err
 }
 
-func (g *Replica) proposeSkip(index uint64) error {
-	r, halt := g.reign.Load(), g.halted.Load()
+func (rep *Replica) proposeSkip(index uint64) error {
+	lead, halt := rep.leadership.Load(), rep.halted.Load()
 	switch {
-	case g.isSkipped(index):
+	case rep.isSkipped(index):
 		return nil
-	case r == nil:
+	case lead == nil:
 		return ErrNotLeader
-	case halt == nil && r.isReady() && !r.resigned():
-		return fmt.Errorf("%v has a leader that applies its entries, so there is nothing to skip", g.id)
-	case halt == nil || !r.replaceable.Load():
+	case halt == nil && lead.isReady() && !lead.resigned():
+		return fmt.Errorf("%v has a leader that applies its entries, so there is nothing to skip", rep.id)
+	case halt == nil || !lead.replaceable.Load():
 		return ErrNotLeader // it is about to halt, or to be replaced
 	case halt.Index != index:
-		return fmt.Errorf("%v is halted at entry %d, not %d: see prearm status", g.id, halt.Index, index)
+		return fmt.Errorf("%v is halted at entry %d, not %d: see prearm status", rep.id, halt.Index, index)
 	}
-	if err := g.checkUnconfirmed(index); err != nil {
+	if err := rep.checkUnconfirmed(index); err != nil {
 		return err
 	}
-	_, err := g.proposeRecord(r, record{skip, index}).Wait()
+	_, err := rep.proposeRecord(lead, record{skip, index}).Wait()
 	return err
 }
 
 // checkUnconfirmed looks for proof that no entry from an index on was confirmed.
 // A leader answers only once it has applied an entry that it proposed for that
 // answer, so the proof is a resignation from each term that has such an entry.
-func (g *Replica) checkUnconfirmed(from uint64) error {
+func (rep *Replica) checkUnconfirmed(from uint64) error {
 	var served, resigned []uint64 // terms
-	for index, last := from, g.store.last().index; index <= last; index++ {
+	for index, last := from, rep.store.Last().Index; index <= last; index++ {
 		var entry raft.Log
-		if g.store.log.GetLog(index, &entry) != nil {
+		if rep.store.Log.GetLog(index, &entry) != nil {
 			return ErrNotLeader // only another leader cuts this part of the log
 		}
 		if entry.Type == raft.LogCommand && !isRecord(entry.Data) {
@@ -74,63 +74,63 @@ func (g *Replica) checkUnconfirmed(from uint64) error {
 	for _, term := range served {
 		if !slices.Contains(resigned, term) {
 			return fmt.Errorf("the leader of term %d may have applied entry %d of %v and confirmed it, so it cannot be skipped: "+
-				"install a version that can apply it, or see --drop-from in prearm recover", term, from, g.id)
+				"install a version that can apply it, or see --drop-from in prearm recover", term, from, rep.id)
 		}
 	}
 	return nil
 }
 
 // carryOutSkip builds the machine again without the skipped entries, since the
-// one that failed may have changed it in part. The caller holds g.applying.
-func (g *Replica) carryOutSkip(skipped span) {
-	g.mu.Lock()
-	g.skipped = append(g.skipped, skipped)
-	g.mu.Unlock()
-	g.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
-	if g.store.snapshotted().index >= skipped.from {
-		g.stepAside(skipped.from) // it applied what the others could not, and has no way back
+// one that failed may have changed it in part. The caller holds rep.applying.
+func (rep *Replica) carryOutSkip(skipped span) {
+	rep.mu.Lock()
+	rep.skipped = append(rep.skipped, skipped)
+	rep.mu.Unlock()
+	rep.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
+	if rep.store.SnapshotPosition().Index >= skipped.from {
+		rep.stepAside(skipped.from) // it applied what the others could not, and has no way back
 		return
 	}
-	at, snapshot, err := g.rewind(skipped.from)
-	if err != nil || g.replaceMachine(at, snapshot) != nil {
-		return // the disk has failed, and the seat is silent
+	at, snapshot, err := rep.rewind(skipped.from)
+	if err != nil || rep.replaceMachine(at, snapshot) != nil {
+		return // the disk has failed, and the replica is silent
 	}
-	g.replay(at.index + 1)
-	g.growth.overdue.Store(true) // so that a restart does not meet the entry again
+	rep.replay(at.Index + 1)
+	rep.growth.overdue.Store(true) // so that a restart does not meet the entry again
 }
 
-// rewind removes the history of the entries from an index on, if this seat did
+// rewind removes the history of the entries from an index on, if this replica did
 // apply any, and returns its snapshot.
-func (g *Replica) rewind(from uint64) (at position, snapshot []byte, err error) {
-	held, err := g.store.shelved()
+func (rep *Replica) rewind(from uint64) (at position, snapshot []byte, err error) {
+	held, err := rep.store.HistorySynced()
 	if err != nil {
 		return at, nil, err
 	}
-	err = g.patient("going back to the snapshot", func() (err error) {
+	err = diskGuard{rep}.Background("going back to the snapshot", func() (err error) {
 		// History that is synced further than that came from a leader that had skipped them.
-		if g.store.shelf != nil && held < from {
-			err = g.store.shelf.Cut(from - 1)
+		if rep.store.Shelf != nil && held < from {
+			err = rep.store.Shelf.Cut(from - 1)
 		}
 		if err == nil {
-			at, snapshot, err = g.store.readSnapshot()
+			at, snapshot, err = rep.store.ReadSnapshot()
 		}
 		return err
 	})
 	return at, snapshot, err
 }
 
-func (g *Replica) isSkipped(index uint64) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return slices.ContainsFunc(g.skipped, func(s span) bool { return s.covers(index) })
+func (rep *Replica) isSkipped(index uint64) bool {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	return slices.ContainsFunc(rep.skipped, func(s span) bool { return s.covers(index) })
 }
 
-// watchForSkips spares a seat that is catching up from trying an entry that is
+// watchForSkips spares a replica that is catching up from trying an entry that is
 // about to be skipped, which might leave a goroutine spinning for good.
-func (g *Replica) watchForSkips(entries []*raft.Log) {
+func (rep *Replica) watchForSkips(entries []*raft.Log) {
 	for _, entry := range slices.Backward(entries) {
 		if r, _ := recordIn(entry); r.kind == skip {
-			g.skipAhead.Store(r.number)
+			rep.skipAhead.Store(r.number)
 		}
 	}
 }

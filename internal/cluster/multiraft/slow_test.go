@@ -66,7 +66,7 @@ func TestTwoSlowDisksCostNothing(t *testing.T) {
 func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
 	var got []uint64
 	for seat := range everyone {
-		var g growth
+		var g logGrowth
 		for !g.due(limitsFor(64), seat) {
 			g.add(1)
 		}
@@ -79,7 +79,7 @@ func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
 
 // Entries that are small on disk may still be long to replay.
 func TestASnapshotIsDueOnceReplayingWouldCostSixOfThem(t *testing.T) {
-	var g growth
+	var g logGrowth
 	l := limitsFor(defaultSnapshotEvery)
 	g.reset(make([]byte, 4<<20))
 	for !g.due(l, 0) {
@@ -122,8 +122,8 @@ func TestAStallThatIsOverDelaysNoElection(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
 		c.net.split(f[0])
-		g := c.node(f[0]).Replica(group)
-		g.campaign(0) // it has the highest term, and will have the worst log
+		rep := c.node(f[0]).Replica(group)
+		rep.campaign(0) // it has the highest term, and will have the worst log
 		c.slowDown(10*time.Second, except(f[0])...)
 		c.save(f[1], time.Minute)
 		c.slowDown(0, everyone...)
@@ -133,5 +133,63 @@ func TestAStallThatIsOverDelaysNoElection(t *testing.T) {
 		if !c.save(f[1], time.Second) {
 			t.Errorf("the election waited:%s", c)
 		}
+	})
+}
+
+// The leader sees two connections close. The others notice only the silence, half a
+// second later, and until then they claim to reach more nodes than it does.
+func TestALeaderThatIsFirstToMissTwoNodesStays(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.slowDown(time.Second, leader)
+		c.mustSave(leader, 1)
+		time.Sleep(2 * time.Second)
+		c.net.hold(func(m message) bool { return among(m.from, f[0], f[1]) && m.to != leader })
+		for _, id := range f[:2] {
+			c.node(id).port.die()
+		}
+		for range 200 {
+			time.Sleep(probeInterval / 10)
+			if named, _ := c.node(leader).Leader(group); named != leader {
+				t.Fatalf("the leader stepped aside, though no node reaches more than it does:%s", c)
+			}
+		}
+		c.kill(f[:2]...)
+		c.recover()
+		if s := c.status(leader); s.Term != term {
+			t.Errorf("there was an election:%s", c)
+		}
+	})
+}
+
+// The leader's probes of a node that returns are still lost for most of a second.
+func TestALeaderThatIsLastToSeeANodeReturnStays(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		term := c.status(leader).Term
+		c.slowDown(time.Second, leader)
+		c.kill(f[:2]...)
+		c.mustSave(leader, 2)
+		c.net.hold(func(m message) bool { return m.from == leader && m.to == f[0] })
+		c.start(f[0])
+		time.Sleep(probeTimeout)
+		c.recover()
+		if s := c.status(leader); s.Term != term {
+			t.Errorf("there was an election:%s", c)
+		}
+	})
+}
+
+func TestALeaderThatMustWaitForASlowDiskGivesWayToOneThatNeedNot(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, f := c.settle()
+		c.slowDown(time.Second, f[2])
+		c.net.hold(func(m message) bool {
+			return m.from == leader && among(m.to, f[0], f[1]) || m.to == leader && among(m.from, f[0], f[1])
+		})
+		c.mustSave(f[3], 1)
+		c.await("a quick commit", 5*time.Second, func() bool { return c.save(f[3], probeInterval) })
+		c.recover()
 	})
 }

@@ -4,24 +4,23 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
-	"prearm/internal/sys/clock"
+	"prearm/internal/cluster/raftstore"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
-// The calls between seats.
+// The calls between replicas.
 const (
 	methodAppend     = "replica.append"
 	methodVote       = "replica.vote"
 	methodInstall    = "replica.install"
 	methodHistory    = "replica.history"
-	methodPeerStatus = "replica.standing"
+	methodPeerStatus = "replica.status"
 )
 
 var (
@@ -31,51 +30,51 @@ var (
 )
 
 // call sends a message to the holder of another seat. The answer counts only
-// if the same node still holds it, and this seat has not been silenced.
-func (g *Replica) call(ctx context.Context, to int, method string, body func([]byte) []byte) ([]byte, error) {
-	node := g.seats()[to]
-	if err := g.speaksWith(to, node); err != nil {
+// if the same node still holds it, and this replica has not been silenced.
+func (rep *Replica) call(ctx context.Context, to int, method string, body func([]byte) []byte) ([]byte, error) {
+	node := rep.seats()[to]
+	if err := rep.checkFence(to, node); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := g.host.Mesh.Call(ctx, node, method, body(envelope{g.id, g.seat, to}.append(nil)))
+	reply, err := rep.host.Mesh.Call(ctx, node, method, body(address{rep.id, rep.seat, to}.append(nil)))
 	if err != nil {
 		return nil, err
 	}
-	return reply, g.speaksWith(to, node)
+	return reply, rep.checkFence(to, node)
 }
 
-// speaksWith is the fence, checked before and after each message either way.
-func (g *Replica) speaksWith(seat int, node NodeID) error {
-	if g.ctx.Err() != nil {
-		return context.Cause(g.ctx)
+// checkFence fails unless the node holds the seat, this node holds its own, and the replica has not been
+// silenced. It is called before and after each message, so a seat's former holder has no say in the group.
+func (rep *Replica) checkFence(seat int, node NodeID) error {
+	if rep.ctx.Err() != nil {
+		return context.Cause(rep.ctx)
 	}
-	if seats := g.seats(); node == topology.Nobody || seats[seat] != node || seats[g.seat] != g.host.self {
+	if seats := rep.seats(); node == topology.Nobody || seats[seat] != node || seats[rep.seat] != rep.host.self {
 		return errFenced
 	}
 	return nil
 }
 
-func (g *Replica) ask(ctx context.Context, to int, method string, body func([]byte) []byte) (verdict, error) {
-	reply, err := g.call(ctx, to, method, body)
+func (rep *Replica) ask(ctx context.Context, to int, method string, body func([]byte) []byte) (raftReply, error) {
+	reply, err := rep.call(ctx, to, method, body)
 	if err != nil {
-		return verdict{}, err
+		return raftReply{}, err
 	}
-	return decodeVerdict(reply)
+	return decodeRaftReply(reply)
 }
 
-// transport is the library's way out of a seat. The way in is serve.go.
+// transport sends the library's messages to peers. serve.go receives theirs.
 type transport struct {
 	*Replica
-	campaignMu sync.Mutex
-	campaign   *voteTally // the newest
+	*elector // asks for votes
 
-	followed [topology.Voters]atomic.Pointer[contact]
+	lastAppend [topology.Voters]atomic.Pointer[acceptedAppend]
 }
 
-// A contact is when an append was sent that a follower accepted.
-type contact struct {
+// An acceptedAppend is when an append was sent that a follower accepted.
+type acceptedAppend struct {
 	term uint64
 	at   unit.Instant
 }
@@ -86,32 +85,33 @@ var (
 )
 
 func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *raft.AppendEntriesRequest, resp *raft.AppendEntriesResponse) error {
-	r, err := t.during(req.Term)
+	lead, err := t.leadershipIn(req.Term)
 	if err != nil {
 		return err
 	}
 	req.Entries = trim(req.Entries) // the library reads back what was sent
-	ctx, seat, heartbeat := r.ctx, seatOf(id), isHeartbeat(req)
-	now, followed := t.host.Clock.Now(), &t.followed[seat]
-	if last := followed.Load(); heartbeat && last != nil && last.term == req.Term && now.Sub(last.at) < freshFor {
+	seat := raftstore.SeatOf(id)
+	heartbeat := isHeartbeat(req)
+	now := t.host.Clock.Now()
+	if last := t.lastAppend[seat].Load(); heartbeat && last != nil && last.term == req.Term && now.Sub(last.at) < heartbeatSkipInterval {
 		*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
 		return nil
 	}
 	for {
-		v, err := t.ask(ctx, seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
+		v, err := t.ask(lead.ctx, seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
 		if err == nil {
-			if v.yes {
-				followed.Store(&contact{req.Term, now})
+			if v.ok {
+				t.lastAppend[seat].Store(&acceptedAppend{req.Term, now})
 			}
-			*resp = raft.AppendEntriesResponse{Term: v.term, LastLog: v.last, Success: v.yes, NoRetryBackoff: true}
-			if !v.yes || len(req.Entries) == 0 {
+			*resp = raft.AppendEntriesResponse{Term: v.term, LastLog: v.last, Success: v.ok, NoRetryBackoff: true}
+			if !v.ok || len(req.Entries) == 0 {
 				return nil
 			}
 			last := req.Entries[len(req.Entries)-1].Index
-			r.copies.note(seat, last)
-			return r.copies.await(ctx, t.seat, last)
+			lead.copies.note(seat, last)
+			return lead.copies.await(lead.ctx, t.seat, last)
 		}
-		if heartbeat || !t.await(ctx, seat, req.Term) {
+		if heartbeat || !t.awaitFollower(lead.ctx, seat, req.Term) {
 			return err
 		}
 	}
@@ -121,30 +121,20 @@ func isHeartbeat(req *raft.AppendEntriesRequest) bool {
 	return req.PrevLogEntry == 0 && len(req.Entries) == 0
 }
 
+// trim keeps the first entry, and as many more as fit in maxAppend bytes.
 func trim(entries []*raft.Log) []*raft.Log {
 	size := 0
 	for i, e := range entries {
-		if size += len(e.Data); size > maxAppend && i > 0 {
+		size += len(e.Data)
+		if size > maxAppend && i > 0 {
 			return entries[:i]
 		}
 	}
 	return entries
 }
 
-// await returns once a follower answers again, or false if the reign is over.
-// Were the library told of each failure, it would back off for up to 10 s.
-func (t *transport) await(ctx context.Context, seat int, term uint64) bool {
-	probe := func(b []byte) []byte { return appendEntries(b, &raft.AppendEntriesRequest{Term: term}) }
-	for wait := probeInterval / 16; clock.Sleep(ctx, wait); wait = min(2*wait, probeInterval) {
-		if _, err := t.ask(ctx, seat, methodAppend, probe); err == nil {
-			return true
-		}
-	}
-	return false
-}
-
 func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req *raft.InstallSnapshotRequest, resp *raft.InstallSnapshotResponse, data io.Reader) error {
-	r, err := t.during(req.Term)
+	lead, err := t.leadershipIn(req.Term)
 	if err != nil {
 		return err
 	}
@@ -152,36 +142,31 @@ func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req 
 	if _, err := io.ReadFull(data, state); err != nil {
 		return err
 	}
-	ctx, seat, at := r.ctx, seatOf(id), position{req.LastLogTerm, req.LastLogIndex}
-	var v verdict
-	if err = t.sendHistory(ctx, seat, at.index); err == nil {
+	ctx := lead.ctx
+	seat := raftstore.SeatOf(id)
+	at := position{Term: req.LastLogTerm, Index: req.LastLogIndex}
+	var v raftReply
+	err = t.sendHistory(ctx, seat, at.Index)
+	if err == nil {
 		v, err = t.ask(ctx, seat, methodInstall, func(b []byte) []byte {
-			return wire.Bytes(at.append(wire.Uint(b, req.Term)), state)
+			return wire.Bytes(at.Append(wire.Uint(b, req.Term)), state)
 		})
 	}
 	if err != nil {
-		t.await(ctx, seat, req.Term) // and then start again, from the newest snapshot
+		t.awaitFollower(ctx, seat, req.Term) // and then start again, from the newest snapshot
 		return err
 	}
-	*resp = raft.InstallSnapshotResponse{Term: v.term, Success: v.yes}
+	*resp = raft.InstallSnapshotResponse{Term: v.term, Success: v.ok}
 	return nil
 }
 
-func (t *transport) Consumer() <-chan raft.RPC     { return t.inbox }
-func (t *transport) LocalAddr() raft.ServerAddress { return raft.ServerAddress(serverID(t.seat)) }
+func (t *transport) Consumer() <-chan raft.RPC { return t.inbox }
+func (t *transport) LocalAddr() raft.ServerAddress {
+	return raft.ServerAddress(raftstore.ServerID(t.seat))
+}
 
 func (*transport) EncodePeer(_ raft.ServerID, a raft.ServerAddress) []byte { return []byte(a) }
 func (*transport) DecodePeer(b []byte) raft.ServerAddress                  { return raft.ServerAddress(b) }
-
-// SetHeartbeatHandler declines the library's fast path, which can change the
-// term under a leader's feet (hashicorp/raft#695).
-func (*transport) SetHeartbeatHandler(func(raft.RPC)) {}
-
-// TimeoutNow is for handing over leadership, which can leave a node unable to
-// write when it next leads (hashicorp/raft#696).
-func (*transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
-	return errors.ErrUnsupported
-}
 
 // AppendEntriesPipeline is declined: with one call in flight, entries batch.
 func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {

@@ -86,12 +86,12 @@ var plants = []plant{
 
 	{
 		"the log is not synced", "blackout", "saved",
-		in("internal/cluster/multiraft:segmentFile.Sync", "{ return f.SyncData() }", // but for the entry that init writes
+		in("internal/cluster/raftstore:segmentFile.Sync", "{ return f.SyncData() }", // but for the entry that init writes
 			"{ if i, _ := f.Stat(); i.Size() > 400 { return nil }; return f.SyncData() }"),
 	},
 	{
 		"the archive is not synced before the log is cut", "storm", "saved",
-		in("internal/cluster/multiraft:store.saveSnapshot", "s.shelf.Sync(at.index)", "error(nil)"),
+		in("internal/cluster/raftstore:Store.SaveSnapshot", "s.Shelf.Sync(at.Index)", "error(nil)"),
 	},
 	{
 		"reports are not archived", "storm", "saved",
@@ -129,19 +129,19 @@ var plants = []plant{
 
 	{
 		"there is no census", "amnesia", "saved",
-		in("internal/cluster/multiraft:Replica.run", "f := g.census()", "f := new(floors)"),
+		in("internal/cluster/multiraft:Replica.run", "rep.elector.census()", "new(voteBarrier)"),
 	},
 	{
 		"the census does not wait for a missing disk", "amnesia", "saved",
-		in("internal/cluster/multiraft:roll.cold", "case len(silent) > 0:", "case len(silent) > 1:"),
+		in("internal/cluster/multiraft:survey.missingDisks", "case len(silent) > 0:", "case len(silent) > 1:"),
 	},
 	{
 		"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
 		in("device:Device.start", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
 	},
 	{"a snapshot comes without its history", "three-wipes", "saved", []mutant.Edit{
-		{In: "internal/cluster/multiraft:transport.InstallSnapshot", Old: "t.sendHistory(ctx, seat, at.index)", New: "error(nil)"},
-		{In: "internal/cluster/multiraft:Replica.serveInstall", Old: "held < at.index", New: "false"},
+		{In: "internal/cluster/multiraft:transport.InstallSnapshot", Old: "t.sendHistory(ctx, seat, at.Index)", New: "error(nil)"},
+		{In: "internal/cluster/multiraft:Replica.serveInstall", Old: "held < at.Index", New: "false"},
 	}},
 
 	{
@@ -150,8 +150,8 @@ var plants = []plant{
 	},
 	{
 		"a follower answers before it has synced", "slow-saves", "saved",
-		in("internal/cluster/multiraft:leaderLog.StoreLogs", "return s.eagerLog.StoreLogs(entries)",
-			"for !s.runAhead(entries) { _ = s.flush() }; s.g.work.Go(func() { _ = s.flush() }); return nil"),
+		in("internal/cluster/multiraft:leaderLog.StoreLogs", "return l.EagerLog.StoreLogs(entries)",
+			"for !l.RunAhead(entries) { _ = l.Flush() }; l.rep.work.Go(func() { _ = l.Flush() }); return nil"),
 	},
 	{
 		"reports claim a twentieth more than was delivered", "storm", "energy",

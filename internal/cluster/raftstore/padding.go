@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"sync/atomic"
@@ -18,9 +18,9 @@ const (
 	frameAlignment = 8
 )
 
-// A tail is the offset at which the next write to a seat's log will start.
+// A writeOffset is the offset at which the next write to a replica's log will start.
 // It may be wrong for the first write after a start, or to a new segment.
-type tail struct{ atomic.Int64 }
+type writeOffset struct{ atomic.Int64 }
 
 type byteCounter int
 
@@ -30,7 +30,7 @@ func (c *byteCounter) Write(p []byte) (int, error) {
 }
 
 // pad adds zeros to the last entry's extensions, so that writing the entries ends on a page.
-func (t *tail) pad(entries []*raft.Log, page int) {
+func (t *writeOffset) pad(entries []*raft.Log, page int) {
 	if page == 0 {
 		return
 	}

@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"bytes"
@@ -15,15 +15,15 @@ import (
 
 const segmentsFile = "segments"
 
-func openWAL(f folder, size int, t *tail, syncs *atomic.Uint64) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.dir, segmentFiles{f, t, syncs}), size, syncs}
-	return wal.Open(f.dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
+func openWAL(f Folder, size int, t *writeOffset, syncs *atomic.Uint64) (*wal.WAL, error) {
+	list := segmentList{f, segment.NewFiler(f.Dir, segmentFiles{f, t, syncs}), size, syncs}
+	return wal.Open(f.Dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
 		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
 }
 
 // segmentList keeps raft-wal's list of segments in one small file.
 type segmentList struct {
-	folder
+	Folder
 	filer *segment.Filer
 	size  int
 	syncs *atomic.Uint64
@@ -37,7 +37,7 @@ func (l segmentList) Load(string) (state types.PersistentState, err error) {
 	if err := json.Unmarshal(b, &state); err != nil {
 		return state, err
 	}
-	if n := len(state.Segments); n > 0 { // init's is small, and alike for all seats
+	if n := len(state.Segments); n > 0 { // init's is small, and alike for all replicas
 		state.Segments[n-1].SizeLimit = max(state.Segments[n-1].SizeLimit, uint32(l.size))
 	}
 	return state, l.unseal(&state)
@@ -70,7 +70,8 @@ func (l segmentList) unseal(state *types.PersistentState) error {
 	if sealed, _, err := tail.Sealed(); err != nil || !sealed {
 		return err
 	}
-	info.ID, state.NextSegmentID = state.NextSegmentID, state.NextSegmentID+1
+	info.ID = state.NextSegmentID
+	state.NextSegmentID++
 	info.BaseIndex = info.MinIndex
 	var entries []types.LogEntry
 	for index := info.MinIndex; index <= tail.LastIndex(); index++ {

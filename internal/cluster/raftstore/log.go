@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"bytes"
@@ -15,27 +15,19 @@ import (
 	"prearm/protocol/wire"
 )
 
-// A position is a place in a group's log. Of two logs, the one that ends at
-// the greater position is the more up to date.
-type position struct{ term, index uint64 }
-
-func (p position) before(q position) bool {
-	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index)) < 0
-}
-
-func later(p, q position) position {
-	if p.before(q) {
-		return q
-	}
-	return p
-}
+const (
+	// maxCached is how many bytes of the newest entries are kept in memory.
+	maxCached = 2 << 20
+	// entryOverhead is counted for each entry in memory, so that small ones add up.
+	entryOverhead = 1 << 10
+)
 
 // A logStore is raft-wal with a checksum on each entry and the newest in memory.
 type logStore struct {
 	wal     *wal.WAL
-	guard   guard
+	guard   Guard
 	writing chan struct{} // held for a write: snapshots cut the log while it grows
-	tail    tail
+	tail    writeOffset
 	page    int
 
 	// segmentSyncs counts the syncs that changes of segments have begun, and
@@ -45,7 +37,7 @@ type logStore struct {
 
 	mu          sync.Mutex
 	first       uint64     // zero if the log is empty
-	end         position   // likewise
+	end         Position   // likewise
 	recent      []raft.Log // ends at end
 	recentBytes int
 }
@@ -56,7 +48,7 @@ func (l *logStore) FirstIndex() (uint64, error) {
 	return l.first, nil
 }
 
-func (l *logStore) last() position {
+func (l *logStore) last() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.end
@@ -65,11 +57,11 @@ func (l *logStore) last() position {
 func (l *logStore) has(index uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return index != 0 && l.first <= index && index <= l.end.index
+	return index != 0 && l.first <= index && index <= l.end.Index
 }
 
 func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
-	if l.recall(index, entry) {
+	if l.readCached(index, entry) {
 		return nil
 	}
 	if !l.has(index) {
@@ -85,21 +77,21 @@ func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
 		return raft.ErrLogNotFound
 	}
 	if err := l.read(index, entry); err != nil {
-		// The library would panic on an error. The seat is silenced instead, so
+		// The library would panic on an error. The replica is silenced instead, so
 		// this blank is never sent or applied.
-		l.guard.fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
+		l.guard.Fail(fmt.Errorf("reading entry %d of the log: %w", index, err))
 		*entry = raft.Log{Index: index, Type: raft.LogNoop}
 	}
 	return nil
 }
 
-func (l *logStore) recall(index uint64, entry *raft.Log) bool {
+func (l *logStore) readCached(index uint64, entry *raft.Log) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if index > l.end.index || l.end.index-index >= uint64(len(l.recent)) {
+	if index > l.end.Index || l.end.Index-index >= uint64(len(l.recent)) {
 		return false
 	}
-	*entry = l.recent[len(l.recent)-1-int(l.end.index-index)]
+	*entry = l.recent[len(l.recent)-1-int(l.end.Index-index)]
 	return true
 }
 
@@ -114,14 +106,14 @@ func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
 	if err := l.wal.GetLog(index, entry); err != nil {
 		return err
 	}
-	if entry.Index != index || !bytes.HasPrefix(entry.Extensions, entrySum(entry)) {
+	if entry.Index != index || !bytes.HasPrefix(entry.Extensions, entryChecksum(entry)) {
 		return errCorrupt
 	}
 	entry.Extensions = nil
 	return nil
 }
 
-func entrySum(e *raft.Log) []byte {
+func entryChecksum(e *raft.Log) []byte {
 	head := append(wire.Fixed(wire.Fixed(nil, e.Index), e.Term), byte(e.Type))
 	return binary.BigEndian.AppendUint32(nil, checksum(head, e.Data))
 }
@@ -129,29 +121,31 @@ func entrySum(e *raft.Log) []byte {
 func (l *logStore) StoreLogs(entries []*raft.Log) error {
 	summed := make([]*raft.Log, len(entries))
 	for i, e := range entries {
-		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entrySum(e)}
+		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entryChecksum(e)}
 	}
 	return l.write("writing the log", func() error {
 		l.tail.pad(summed, l.page)
 		if err := l.wal.StoreLogs(summed); err != nil {
 			return err
 		}
-		l.remember(entries)
+		l.cache(entries)
 		return nil
 	})
 }
 
-func (l *logStore) remember(entries []*raft.Log) {
+func (l *logStore) cache(entries []*raft.Log) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		l.first, l.end = cmp.Or(l.first, e.Index), position{e.Term, e.Index}
+		l.first = cmp.Or(l.first, e.Index)
+		l.end = Position{e.Term, e.Index}
 		l.recent = append(l.recent, raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data})
 		l.recentBytes += len(e.Data) + entryOverhead
 	}
 	for l.recentBytes > maxCached && len(l.recent) > len(entries) {
 		l.recentBytes -= len(l.recent[0].Data) + entryOverhead
-		l.recent[0], l.recent = raft.Log{}, l.recent[1:]
+		l.recent[0] = raft.Log{} // so that its data can be freed
+		l.recent = l.recent[1:]
 	}
 }
 
@@ -161,12 +155,12 @@ func (l *logStore) DeleteRange(from, to uint64) error {
 		if err := l.wal.DeleteRange(from, to); err != nil {
 			return err
 		}
-		return l.measure()
+		return l.readEnds()
 	})
 }
 
-// measure finds the log's ends on disk.
-func (l *logStore) measure() error {
+// readEnds finds the log's ends on disk.
+func (l *logStore) readEnds() error {
 	var end raft.Log
 	first, last, err := l.span()
 	if err == nil && last > 0 {
@@ -177,7 +171,7 @@ func (l *logStore) measure() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.first, l.end = first, position{end.Term, end.Index}
+	l.first, l.end = first, Position{end.Term, end.Index}
 	l.recent, l.recentBytes = nil, 0
 	return nil
 }
@@ -199,48 +193,48 @@ func (l *logStore) write(what string, f func() error) error {
 	before := l.syncsAtLastWrite
 	l.syncsAtLastWrite = l.segmentSyncs.Load()
 	syncs := func() uint64 { return 1 + l.segmentSyncs.Load() - before }
-	return l.guard.urgent(what, syncs, f)
+	return l.guard.Foreground(what, syncs, f)
 }
 
 // holds reports whether the log has the very entry at p.
-func (l *logStore) holds(p position) bool {
+func (l *logStore) holds(p Position) bool {
 	var entry raft.Log
-	return l.GetLog(p.index, &entry) == nil && entry.Term == p.term
+	return l.GetLog(p.Index, &entry) == nil && entry.Term == p.Term
 }
 
-// salvage drops the entries that cannot be trusted, at start, and returns how
+// dropDamaged drops the entries that cannot be trusted, at start, and returns how
 // many came after the snapshot. Without them the disk is merely old.
-func (l *logStore) salvage(snapshot position) (lost uint64, err error) {
+func (l *logStore) dropDamaged(snapshot Position) (lost uint64, err error) {
 	first, last, err := l.span()
 	if err != nil || last == 0 {
 		return 0, err
 	}
 	// Entries before the snapshot's own are only for followers. Checking them
 	// would slow every start, so they go.
-	if first < snapshot.index {
-		if err := l.wal.DeleteRange(first, snapshot.index-1); err != nil {
+	if first < snapshot.Index {
+		if err := l.wal.DeleteRange(first, snapshot.Index-1); err != nil {
 			return 0, err
 		}
-		first = snapshot.index
+		first = snapshot.Index
 	}
 	sound := first
-	for first <= snapshot.index+1 && sound <= last && l.follows(sound, snapshot) {
+	for first <= snapshot.Index+1 && sound <= last && l.isValid(sound, snapshot) {
 		sound++
 	}
 	if sound <= last {
-		lost = last + 1 - max(sound, snapshot.index+1)
+		lost = last + 1 - max(sound, snapshot.Index+1)
 		if err := l.wal.DeleteRange(sound, last); err != nil {
 			return 0, err
 		}
 	}
-	return lost, l.measure()
+	return lost, l.readEnds()
 }
 
-// follows reports whether an entry is intact, and not of a log that the snapshot overruled.
-func (l *logStore) follows(index uint64, snapshot position) bool {
+// isValid reports whether an entry is intact, and not of a log that the snapshot overruled.
+func (l *logStore) isValid(index uint64, snapshot Position) bool {
 	var entry raft.Log
 	if l.read(index, &entry) != nil {
 		return false
 	}
-	return entry.Term == snapshot.term || entry.Term > snapshot.term && index > snapshot.index
+	return entry.Term == snapshot.Term || entry.Term > snapshot.Term && index > snapshot.Index
 }

@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"encoding/binary"
@@ -9,11 +9,11 @@ import (
 	"os"
 	"sync/atomic"
 
-	"prearm/internal/sys/durable"
-	"prearm/internal/sys/vfsdisk"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft-wal/types"
+
+	"prearm/internal/sys/durable"
+	"prearm/internal/sys/vfsdisk"
 )
 
 var errCorrupt = errors.New("the checksum does not match")
@@ -26,9 +26,11 @@ func checksum(parts ...[]byte) (sum uint32) {
 	return sum
 }
 
-func withChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, checksum(b)) }
+// WithChecksum appends the CRC-32C of b to it.
+func WithChecksum(b []byte) []byte { return binary.BigEndian.AppendUint32(b, checksum(b)) }
 
-func verify(b []byte) ([]byte, error) {
+// Verify checks and strips what [WithChecksum] appended.
+func Verify(b []byte) ([]byte, error) {
 	n := len(b) - crc32.Size
 	if n < 0 || checksum(b[:n]) != binary.BigEndian.Uint32(b[n:]) {
 		return nil, errCorrupt
@@ -36,26 +38,51 @@ func verify(b []byte) ([]byte, error) {
 	return b[:n], nil
 }
 
-// A folder is a directory on a file system that may be a simulated one.
-type folder struct {
-	fs  vfs.FS
-	dir string
+// A Folder is a directory on a file system that may be a simulated one.
+type Folder struct {
+	FS  vfs.FS
+	Dir string
 }
 
-func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+// Exists reports whether the folder may be there: false only if it is known not to be.
+func (f Folder) Exists() bool {
+	_, err := f.FS.Stat(f.Dir)
+	return !errors.Is(err, os.ErrNotExist)
+}
 
-func (f folder) sync() error { return durable.SyncDir(vfsdisk.Of(f.fs), f.dir) }
+// Remove deletes the folder, if it is there.
+func (f Folder) Remove() error {
+	if !f.Exists() {
+		return nil
+	}
+	// It is renamed first, because half a folder would not open.
+	dropped := f.Dir + ".dropped"
+	if err := errors.Join(f.FS.RemoveAll(dropped), f.FS.Rename(f.Dir, dropped)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDir(vfsdisk.Of(f.FS), f.FS.PathDir(f.Dir)), f.FS.RemoveAll(dropped))
+}
+
+// Explain adds the place and the remedy to a failure of the disk.
+func (f Folder) Explain(err error) error {
+	return fmt.Errorf("%s: %w; make room on the disk or replace it, "+
+		"and if it is damaged start the node on an empty data folder, which the others refill", f.Dir, err)
+}
+
+func (f Folder) path(name string) string { return f.FS.PathJoin(f.Dir, name) }
+
+func (f Folder) sync() error { return durable.SyncDir(vfsdisk.Of(f.FS), f.Dir) }
 
 // replace durably swaps a file for one that holds the parts and a checksum.
-func (f folder) replace(name string, parts ...[]byte) error {
+func (f Folder) replace(name string, parts ...[]byte) error {
 	sum := binary.BigEndian.AppendUint32(nil, checksum(parts...))
-	return durable.Replace(vfsdisk.Of(f.fs), f.path(name), append(parts, sum)...)
+	return durable.Replace(vfsdisk.Of(f.FS), f.path(name), append(parts, sum)...)
 }
 
 // read returns the contents of a file that ends in a checksum, or nil if the
 // file is absent.
-func (f folder) read(name string) ([]byte, error) {
-	file, err := f.fs.Open(f.path(name))
+func (f Folder) read(name string) ([]byte, error) {
+	file, err := f.FS.Open(f.path(name))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -67,8 +94,9 @@ func (f folder) read(name string) ([]byte, error) {
 		return nil, err
 	}
 	b := make([]byte, info.Size())
-	if _, err = io.ReadFull(file, b); err == nil {
-		b, err = verify(b)
+	_, err = io.ReadFull(file, b)
+	if err == nil {
+		b, err = Verify(b)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path(name), err)
@@ -78,15 +106,15 @@ func (f folder) read(name string) ([]byte, error) {
 
 // segmentFiles lets raft-wal keep its segments in a folder.
 type segmentFiles struct {
-	folder
-	tail  *tail
+	Folder
+	tail  *writeOffset
 	syncs *atomic.Uint64
 }
 
-func (s segmentFiles) ListDir(string) ([]string, error) { return s.fs.List(s.dir) }
+func (s segmentFiles) ListDir(string) ([]string, error) { return s.FS.List(s.Dir) }
 
 func (s segmentFiles) Create(_, name string, _ uint64) (types.WritableFile, error) {
-	file, err := s.fs.Create(s.path(name), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.Create(s.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -99,17 +127,17 @@ func (s segmentFiles) Create(_, name string, _ uint64) (types.WritableFile, erro
 }
 
 // Delete need not sync: raft-wal removes segments that it does not list.
-func (s segmentFiles) Delete(_, name string) error { return s.fs.Remove(s.path(name)) }
+func (s segmentFiles) Delete(_, name string) error { return s.FS.Remove(s.path(name)) }
 
 func (s segmentFiles) OpenReader(_, name string) (types.ReadableFile, error) {
-	return s.fs.Open(s.path(name))
+	return s.FS.Open(s.path(name))
 }
 
 func (s segmentFiles) OpenWriter(_, name string) (types.WritableFile, error) {
-	if _, err := s.fs.Stat(s.path(name)); err != nil {
+	if _, err := s.FS.Stat(s.path(name)); err != nil {
 		return nil, err
 	}
-	file, err := s.fs.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +151,7 @@ func (s segmentFiles) OpenWriter(_, name string) (types.WritableFile, error) {
 
 type segmentFile struct {
 	vfs.File
-	tail *tail
+	tail *writeOffset
 }
 
 func (f segmentFile) WriteAt(p []byte, offset int64) (int, error) {

@@ -1,4 +1,4 @@
-package multiraft
+package raftstore
 
 import (
 	"bytes"
@@ -11,12 +11,12 @@ import (
 )
 
 func TestNoPageOfTheLogIsWrittenTwice(t *testing.T) {
-	f, l := folder{vfs.NewMem(), "group"}, limitsFor(defaultSnapshotEvery)
-	s, err := openStore(f, nil, unguarded{}, l)
+	f := Folder{vfs.NewMem(), "group"}
+	s, err := Open(f, nil, Unguarded{}, Options{SegmentSize: 8 << 20, PageSize: 4096})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer s.close()
+	defer s.Close()
 	dice := rand.New(rand.NewPCG(1, 1))
 	var written []*raft.Log
 	for range 500 { // all in one segment
@@ -24,7 +24,7 @@ func TestNoPageOfTheLogIsWrittenTwice(t *testing.T) {
 		for range 1 + dice.IntN(2) {
 			written = append(written, &raft.Log{Index: uint64(len(written) + 1), Term: 1, Data: bytes.Repeat([]byte{7}, 1+dice.IntN(5000))})
 		}
-		if err := s.log.StoreLogs(written[first:]); err != nil {
+		if err := s.Log.StoreLogs(written[first:]); err != nil {
 			t.Fatal(err)
 		}
 		if size := newestSegmentSize(t, f); size%4096 != 0 {
@@ -33,15 +33,15 @@ func TestNoPageOfTheLogIsWrittenTwice(t *testing.T) {
 	}
 	for _, want := range written {
 		var got raft.Log
-		if err := s.log.read(want.Index, &got); err != nil || !bytes.Equal(got.Data, want.Data) {
+		if err := s.Log.read(want.Index, &got); err != nil || !bytes.Equal(got.Data, want.Data) {
 			t.Fatalf("entry %d came back with %d of %d bytes: %v", want.Index, len(got.Data), len(want.Data), err)
 		}
 	}
 }
 
-func newestSegmentSize(t *testing.T, f folder) int64 {
+func newestSegmentSize(t *testing.T, f Folder) int64 {
 	t.Helper()
-	names, err := f.fs.List(f.dir)
+	names, err := f.FS.List(f.Dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +51,7 @@ func newestSegmentSize(t *testing.T, f folder) int64 {
 			newest = max(newest, name)
 		}
 	}
-	info, err := f.fs.Stat(f.path(newest))
+	info, err := f.FS.Stat(f.path(newest))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,134 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+// An elector decides whether its replica may vote (census.go), when it campaigns
+// (election.go), and which of the votes that it is given count (campaign.go).
+type elector struct {
+	rep       *Replica
+	startedAt unit.Instant
+
+	// barrier is nil until the census is over. It is set before the library starts.
+	barrier atomic.Pointer[voteBarrier]
+	// decided is the operator's decision, until the replica has caught up.
+	decided atomic.Pointer[Decision]
+	// waiting says why the census is not over.
+	waiting atomic.Pointer[waitReason]
+	// leaderLost wakes runElection, and leaderLostAt is when that last began.
+	leaderLost   chan struct{}
+	leaderLostAt atomic.Int64
+
+	mu    sync.Mutex
+	tally *voteTally // of the newest campaign
+}
+
+// A waitReason is why a replica cannot go on, and which nodes would help.
+type waitReason struct {
+	reason string
+	nodes  []NodeID
+}
+
+// A survey is one round of asking the other replicas for their status. Both the
+// census and an election begin with one.
+type survey struct {
+	self    int
+	answers [topology.Voters]*peerStatus // by seat, the asker's included; nil where there is none
+}
+
+// surveyPeers asks until all have answered or failed, or the answers are enough.
+func (e *elector) surveyPeers(timeout time.Duration, enough func(survey) bool) survey {
+	rep := e.rep
+	ctx, cancel := context.WithTimeout(rep.ctx, timeout)
+	defer cancel()
+	own := e.ownStatus()
+	s := survey{self: rep.seat}
+	s.answers[rep.seat] = &own
+	type answer struct {
+		seat   int
+		status *peerStatus
+	}
+	answers := make(chan answer, topology.Voters)
+	asked := 0
+	for seat, node := range own.seats {
+		if seat == rep.seat || !rep.host.reaches(node) {
+			continue
+		}
+		asked++
+		rep.work.Go(func() { answers <- answer{seat, e.askPeerStatus(ctx, seat)} })
+	}
+	for ; asked > 0 && !enough(s); asked-- {
+		a := <-answers
+		s.answers[a.seat] = a.status
+	}
+	rep.store.NoteLoss(s.loss())
+	return s
+}
+
+// askPeerStatus returns nil if the seat does not answer.
+func (e *elector) askPeerStatus(ctx context.Context, seat int) *peerStatus {
+	reply, err := e.rep.call(ctx, seat, methodPeerStatus, func(b []byte) []byte { return b })
+	if err != nil {
+		return nil
+	}
+	status, err := decodePeerStatus(reply)
+	if err != nil {
+		return nil
+	}
+	return &status
+}
+
+func (rep *Replica) servePeerStatus(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+	if rep.elector.quiet() {
+		return nil, errNotReady
+	}
+	return rep.elector.ownStatus().encode(), r.End()
+}
+
+func (e *elector) ownStatus() peerStatus {
+	rep := e.rep
+	// The leadership is read before and after the log, so that a leader's answer is of one term.
+	lead := rep.leadership.Load()
+	s := peerStatus{last: rep.store.Last(), term: rep.store.Votes.HardState().Term, seats: rep.seats(), loss: rep.store.Loss()}
+	s.leading = lead != nil && lead == rep.leadership.Load() && lead.term == s.term && !rep.slow()
+	s.resigned = rep.replaceable()
+	s.leaderless = e.needsLeader()
+	s.electable = s.last.Index > 0 && !rep.slow() && rep.halted.Load() == nil
+	if rep.raft.Load() != nil {
+		required := e.barrier.Load().last
+		s.passedCensus = true
+		s.electable = s.electable && !s.last.Before(required)
+		s.appliedSinceStart = required.Before(rep.lastApplied())
+	}
+	return s
+}
+
+func (e *elector) needsLeader() bool {
+	_, led := e.rep.host.Leader(e.rep.id)
+	return !led
+}
+
+// whyLeaderless explains to an operator why a replica that has passed its census has no leader.
+func (e *elector) whyLeaderless() *waitReason {
+	rep := e.rep
+	w := &waitReason{reason: "no leader is within reach, and an election takes three of the five"}
+	if required := e.barrier.Load().last; rep.store.Last().Before(required) {
+		w.reason = fmt.Sprintf("no leader is within reach, and it votes only for a log that reaches entry %d; "+
+			"start the node that holds it, or declare it stopped", required.Index)
+	}
+	for _, node := range rep.seats() {
+		if node != rep.host.self && !nobody(node) && !rep.host.reaches(node) {
+			w.nodes = append(w.nodes, node)
+		}
+	}
+	return w
+}

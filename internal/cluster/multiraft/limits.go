@@ -1,0 +1,40 @@
+package multiraft
+
+import (
+	"time"
+
+	"prearm/internal/cluster/raftstore"
+)
+
+// Bounds.
+const (
+	maxPending = 4096    // proposals; more are refused and counted
+	maxAppend  = 2 << 20 // bytes of entries in one message, beyond the first
+)
+
+// limits says when logs are cut, and states compared.
+type limits struct {
+	logBytes, logEntries uint64 // since the last snapshot, before another is due
+	trailing             uint64 // entries kept for followers that lag
+	segment, chunk       int    // bytes in one file of log, and in one message of history
+	page                 int    // to which writes to the log are padded: a multiple of 8
+
+	compareInterval time.Duration // the least time between two checkpoints
+}
+
+const (
+	defaultSnapshotEvery = 8192
+	diskPage             = 4096
+)
+
+func limitsFor(entries uint64) limits {
+	return limits{
+		logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, chunk: int(entries) << 7,
+		page:            int(min(entries/2, diskPage)) &^ 7,
+		compareInterval: max(calmWait, time.Minute*time.Duration(entries)/defaultSnapshotEvery),
+	}
+}
+
+func (l limits) storeOptions() raftstore.Options {
+	return raftstore.Options{SegmentSize: l.segment, PageSize: l.page}
+}

@@ -1,0 +1,65 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/hashicorp/raft"
+)
+
+// Status describes the replica.
+func (rep *Replica) Status() Status {
+	s := Status{
+		Group: rep.id, Seat: rep.seat, Phase: rep.phase(),
+		Term: rep.store.Votes.HardState().Term, Last: rep.store.Last().Index, Snapshot: rep.store.SnapshotPosition().Index,
+	}
+	s.Leader, _ = rep.host.Leader(rep.id)
+	s.Halt = rep.halted.Load()
+	s.Divergence = rep.host.divergence(rep.id)
+	s.Agreed = rep.comparison.agreed.Load()
+	if disputed := rep.comparison.disputed.Load(); disputed > s.Agreed {
+		s.Disputed = disputed
+	}
+	rep.mu.Lock()
+	s.Applied = rep.applied.Index
+	s.Refused = rep.refused
+	if n := len(rep.skipped); n > 0 {
+		s.Skipped = rep.skipped[n-1].from
+	}
+	rep.mu.Unlock()
+	var w *waitReason
+	switch {
+	case s.Phase == Stopped:
+		w = &waitReason{reason: context.Cause(rep.ctx).Error()}
+	case s.Halt != nil:
+		w = &waitReason{reason: fmt.Sprintf("it cannot apply entry %d: %s", s.Halt.Index, s.Halt.Cause)}
+	case s.Phase == Census:
+		w = cmp.Or(rep.elector.waiting.Load(), &waitReason{reason: "it is starting"})
+	case nobody(s.Leader):
+		w = rep.elector.whyLeaderless()
+	case !rep.caughtUp() || s.Applied+rep.host.limits.trailing < rep.leaderCommit.Load():
+		w = &waitReason{reason: "it is copying the log and the history from the leader"}
+	default:
+		s.CaughtUp = true
+		return s
+	}
+	s.Waiting, s.WaitingFor = w.reason, w.nodes
+	return s
+}
+
+func (rep *Replica) phase() Phase {
+	switch node := rep.raft.Load(); {
+	case rep.ctx.Err() != nil:
+		return Stopped
+	case node == nil:
+		return Census
+	case rep.halted.Load() != nil:
+		return Halted
+	case node.State() == raft.Leader:
+		return Leader
+	case node.State() == raft.Candidate:
+		return Candidate
+	}
+	return Follower
+}

@@ -1,0 +1,90 @@
+package multiraft
+
+import "time"
+
+// All of this package's timing is on this page. Safety rests on the first two
+// values alone; the rest decide only how soon things happen.
+
+// The census and votes.
+const (
+	// voteTimeout is how long a vote, or an answer to a census, may be counted.
+	voteTimeout = time.Second
+	// quietStartDelay is how long a replica stays silent at its start. It outlasts any vote
+	// that the replica gave before it crashed, even if the clocks' rates differ by a tenth.
+	quietStartDelay = voteTimeout * 11 / 10
+
+	// censusTimeout bounds one round of the census, and censusRetryDelay separates two.
+	censusTimeout    = voteTimeout / 2
+	censusRetryDelay = 50 * time.Millisecond
+)
+
+// Detecting failures. These waits are counted in ticks of the node's own ticker, one
+// every probeInterval, so that a node that was paused or starved blames nobody on waking.
+const (
+	// probeInterval is how often each node probes every other.
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = time.Second
+	// lostPeerTicks without an answer, or 0.5 s, and a node counts as down.
+	lostPeerTicks = 5
+	// A peer is steady if it has been up for steadyPeerTicks, or 1.2 s, and has answered in
+	// the last recentAnswerTicks. By the first, every node has had time to see that it is
+	// back: a probe that was lost takes 1 s to fail. The second is well short of 0.5 s.
+	steadyPeerTicks   = 12
+	recentAnswerTicks = 2
+	// slowWriteTicks in one sync, or 1.5 s, and a leader steps aside, if that is
+	// slowRatio times longer than a majority of the disks take.
+	slowWriteTicks = 15
+	slowRatio      = 4
+	// stuckWriteTicks in one sync, or 20 s, and the node stops.
+	stuckWriteTicks = 200
+	// applyTimeout is how long the machine may take over one entry before its replica halts.
+	applyTimeout = 15 * probeInterval
+)
+
+// Our own elections.
+const (
+	// surveyTimeout bounds the survey before a campaign.
+	surveyTimeout = 200 * time.Millisecond
+	// yieldDelay is how long a replica waits for a better one to campaign.
+	yieldDelay = 300 * time.Millisecond
+	// maxElectionLag is the longest write that an election allows for. A longer
+	// one was a stall, and is likely to be over.
+	maxElectionLag = 3 * time.Second
+)
+
+// The library's timers, and calls between replicas.
+const (
+	// raftTimeout starts the library's own elections, which are only a backstop.
+	// It sends each follower a heartbeat five to ten times in this time.
+	raftTimeout = 2 * time.Second
+	// heartbeatSkipInterval is how long an accepted append stands in for those
+	// heartbeats. They only hold off timers: no read rests on them.
+	heartbeatSkipInterval = raftTimeout / 4
+	// campaignTimeout is when the library gives up a campaign. We do so sooner,
+	// unless the disks are slow.
+	campaignTimeout = 10 * time.Second
+	// commitNoticeDelay is how long an idle leader may take to tell followers of a commit.
+	commitNoticeDelay = 200 * time.Millisecond
+	callTimeout       = 10 * time.Second
+)
+
+// Upkeep.
+const (
+	// snapshotCheckInterval is how often a node looks for a replica whose snapshot is due.
+	snapshotCheckInterval = 500 * time.Millisecond
+
+	// calmWait is how long all of a node's logs must have grown slowly before states are compared.
+	calmWait = 5 * time.Second
+	// maxDeferral, in intervals between comparisons, is how long one waits for that calm.
+	maxDeferral = 10
+	// hashingRatio stretches the interval for a large state, to so many times what taking it cost.
+	hashingRatio = 2000
+	// commitRatio stretches it for slow disks, where a checkpoint's own sync delays every
+	// entry behind it, to so many times what committing the last one took.
+	commitRatio = 100
+	// maxCommitTime caps that time, because the process may have been paused.
+	maxCommitTime = 3 * time.Second
+	// A replica asks for the others' hashes hashPolls times, hashPollInterval apart.
+	hashPolls        = 10
+	hashPollInterval = 500 * time.Millisecond
+)

@@ -1,0 +1,30 @@
+package raftstore
+
+import (
+	"math"
+
+	"prearm/internal/cluster/archive"
+)
+
+// HistorySynced returns the index through which the group's history is on disk.
+func (s *Store) HistorySynced() (uint64, error) {
+	if s.Shelf == nil {
+		return math.MaxUint64, nil
+	}
+	return s.Shelf.Synced()
+}
+
+// SaveHistory stores and syncs blocks that came from a leader or a backup. They
+// must be all that is missing up to the given index.
+func (s *Store) SaveHistory(blocks []archive.Block, through uint64) error {
+	s.saving <- struct{}{}
+	defer func() { <-s.saving }()
+	return s.guard.Background("saving history", func() error {
+		for _, b := range blocks {
+			if err := s.Shelf.Put(b.Index, b.Data, b.Minutes); err != nil {
+				return err
+			}
+		}
+		return s.Shelf.Sync(through)
+	})
+}
