@@ -155,7 +155,7 @@ type Activation struct {
 	Device   checkin.DeviceID     `json:"device"`
 	Number   checkin.ReportNumber `json:"number"`
 	Event    uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
-	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,late" doc:"Why it is in no statement: several events fit it, or none. A late one was saved, or could be placed, only after its statement was closed."`
+	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,merged,late" doc:"Why it is in no statement: several events fit it, or none, or it sums several activations. A late one was saved, or could be placed, only after its statement was closed."`
 	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
 	Curve    Curve                `json:"curve"`
 	Crossing time.Time            `json:"crossing,omitzero"`
@@ -163,6 +163,7 @@ type Activation struct {
 	ToFull   Seconds              `json:"to_full_s"`
 	Duration Seconds              `json:"duration_s"`
 	Energy   float64              `json:"energy_j"`
+	Merged   uint32               `json:"merged,omitempty" doc:"How many activations it sums, if its device had no room to keep them apart."`
 }
 
 const deviceLocation = "body.devices[%d]"

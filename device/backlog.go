@@ -9,22 +9,25 @@ import (
 )
 
 const (
-	// MaxBacklog bounds the unsaved reports: over three years of events. Beyond
-	// it, the shortest of those with the least energy makes way and is counted.
-	// So a flapping sensor pushes out only its own false trips.
+	// MaxBacklog bounds the unsaved reports: over three years of events. Beyond it, the
+	// shortest of those with the least energy are merged into one. So a flapping sensor
+	// costs only its own false trips their detail, and no energy goes unreported.
 	MaxBacklog = 1024
 	// detailedReports is how many of the newest keep the shape of their power.
 	// The rest keep its mean, which brings a full backlog to about 70 kB.
 	detailedReports = 32
+	// mayHaveBeenSent is how many of the oldest the cluster may hold already. It would
+	// take a merged one for a copy, or count its energy twice, so they stay as they are.
+	mayHaveBeenSent = maxReceipts + checkin.MaxReports
 )
 
-// Backlog returns how many reports are not yet saved, and how many were ever dropped.
-func (d *Device) Backlog() (unsaved int, dropped uint64) { return len(d.disk.Reports), d.disk.Dropped }
+// Backlog returns how many reports are not yet saved.
+func (d *Device) Backlog() int { return len(d.disk.Reports) }
 
-// makeRoom readies the backlog for one more report.
+// makeRoom readies the backlog for an activation's checkpoints, and then its report.
 func (k *disk) makeRoom() {
-	if len(k.Reports) >= MaxBacklog {
-		k.dropLeast()
+	for len(k.Reports) >= MaxBacklog {
+		k.mergeLeast()
 	}
 	if n := len(k.Reports); n >= detailedReports {
 		level(&k.Reports[n-detailedReports])
@@ -47,15 +50,48 @@ func level(r *checkin.Report) {
 	r.Power = []checkin.Breakpoint{{After: start, Watts: min(mean, peak)}}
 }
 
-func (k *disk) dropLeast() {
-	least := 0
-	for i := range k.Reports {
-		r, lowest := &k.Reports[i], &k.Reports[least]
-		if cmp.Or(cmp.Compare(r.Energy, lowest.Energy), cmp.Compare(r.Duration, lowest.Duration)) < 0 {
+// mergeLeast makes one report of the two that have the least to lose by it.
+func (k *disk) mergeLeast() {
+	least := k.leastBut(-1)
+	next := k.leastBut(least)
+	earlier, later := min(least, next), max(least, next)
+	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool {
+		return w.number == k.Reports[earlier].Number || w.number == k.Reports[later].Number
+	})
+	k.Reports[earlier] = merge(&k.Reports[earlier], &k.Reports[later])
+	k.Reports = slices.Delete(k.Reports, later, later+1)
+	k.changes++
+}
+
+// leastBut returns the place of the report that has the least to lose by merging, leaving
+// one place out. That is one that is merged already, or else the shortest of those with the least energy.
+func (k *disk) leastBut(skipped int) int {
+	least := -1
+	for i := mayHaveBeenSent; i < len(k.Reports); i++ {
+		if i != skipped && (least < 0 || compareWorth(&k.Reports[i], &k.Reports[least]) < 0) {
 			least = i
 		}
 	}
-	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool { return w.number == k.Reports[least].Number })
-	k.Reports = slices.Delete(k.Reports, least, least+1)
-	k.Dropped++
+	return least
+}
+
+func compareWorth(a, b *checkin.Report) int {
+	return cmp.Or(cmp.Compare(b.Merged, a.Merged), cmp.Compare(a.Energy, b.Energy), cmp.Compare(a.Duration, b.Duration))
+}
+
+// merge returns a report that stands for two, under the identity of the earlier. It
+// says what they all came after. The shard takes the time of saving for what they came before.
+func merge(earlier, later *checkin.Report) checkin.Report {
+	notBefore := earlier.Dating.NotBefore
+	if earlier.Crossing != 0 {
+		notBefore = checkin.Moment{Era: earlier.Dating.Era, Time: max(earlier.Crossing.Add(-earlier.Dating.Doubt), 0)}
+	}
+	return checkin.Report{
+		Nonce:    earlier.Nonce,
+		Number:   earlier.Number,
+		Dating:   checkin.Dating{NotBefore: notBefore},
+		Duration: min(earlier.Duration+later.Duration, maxDuration),
+		Energy:   earlier.Energy + later.Energy,
+		Merged:   max(earlier.Merged, 1) + max(later.Merged, 1),
+	}
 }

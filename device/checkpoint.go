@@ -39,7 +39,7 @@ func (c *Checkpoints) Written(now unit.Instant) { c.last = now }
 // report takes the same number, and is synced over this one before it is sent.
 func (d *Device) Checkpoint(now unit.Instant) State {
 	state := d.disk.State
-	if !d.activated || len(state.Reports) >= MaxBacklog {
+	if !d.activated {
 		return state
 	}
 	state.Filed++

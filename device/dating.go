@@ -66,8 +66,10 @@ func (k *disk) crossed(number checkin.ReportNumber) (unit.Instant, bool) {
 	return 0, false
 }
 
-// unbounded reports whether nothing says yet how late a report can have been.
-func unbounded(r *checkin.Report) bool { return r.Crossing == 0 && r.Dating.NotAfter.Time == 0 }
+// unbounded reports whether nothing says yet how late a report can have been. The shard bounds a merged one.
+func unbounded(r *checkin.Report) bool {
+	return r.Crossing == 0 && r.Dating.NotAfter.Time == 0 && r.Merged == 0
+}
 
 // sendable returns the reports before the first that waits for a fix.
 func (k *disk) sendable() []checkin.Report {

@@ -49,49 +49,6 @@ func TestALongDroopResponseFitsOneReport(t *testing.T) {
 	}
 }
 
-// With no share, every report has the same energy.
-func TestAFlappingSensorPushesOutNoRealDip(t *testing.T) {
-	r := armedRig(1, plan.Curve{})
-	r.run(4*time.Second, 49_600)
-	r.run(2*time.Second, plan.Nominal)
-	real := r.stored().Reports[0]
-	for range MaxBacklog {
-		r.run(300*time.Millisecond, 49_790)
-		r.run(2*time.Second, plan.Nominal)
-	}
-	if _, dropped := r.Backlog(); dropped != 1 || r.stored().Reports[0].ID() != real.ID() {
-		t.Errorf("%d were dropped, and the oldest is %+v", dropped, r.stored().Reports[0])
-	}
-}
-
-func TestAFullBacklogDropsTheLeastAndDrains(t *testing.T) {
-	r := armedRig(1, plan.Curve{})
-	r.run(3*time.Minute, plan.Nominal)
-	for n := 1; n <= MaxBacklog+2; n++ {
-		if n == 7 || n == 30 {
-			r.swing(time.Second)
-		} else {
-			r.swing(time.Duration(3+n%2*200) * time.Second)
-		}
-	}
-	if unsaved, dropped := r.Backlog(); unsaved != MaxBacklog || dropped != 2 {
-		t.Fatalf("%d unsaved and %d dropped, want %d and 2", unsaved, dropped, MaxBacklog)
-	}
-	// The rig decodes every request, which refuses one that is too large.
-	var saved checkin.ReportNumber
-	for began := r.now; len(r.request.Reports) > 0 && r.request.Reports[0].Number > saved && r.now == began; {
-		for _, report := range r.request.Reports {
-			if saved = report.Number; saved == 7 || saved == 30 {
-				t.Errorf("report %d was kept, though it had the least energy", saved)
-			}
-		}
-		r.answer(checkin.Reply{Saved: saved})
-	}
-	if unsaved, _ := r.Backlog(); unsaved != 0 || saved != MaxBacklog+2 {
-		t.Errorf("%d are unsaved after report %d, want the backlog to drain without a pause", unsaved, saved)
-	}
-}
-
 func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
 	r := newRig(1)
 	r.config.Fallback = plan.Curve{Watts: 300, Level: 16}

@@ -198,7 +198,7 @@ func (w *witness) mustRecover() {
 		w.receive(&a)
 	}
 	filed := w.stored().Filed
-	if unsaved, _ := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(w.reported) != int(filed) || w.now >= w.boot.expires {
+	if unsaved := w.Backlog(); w.Rearming() || w.Setpoint() > 0 || unsaved > 0 || len(w.reported) != int(filed) || w.now >= w.boot.expires {
 		w.t.Fatalf("a minute later: rearming %v, %d W, %d unsaved, %d of %d reported", w.Rearming(), w.Setpoint(), unsaved, len(w.reported), filed)
 	}
 }

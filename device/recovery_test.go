@@ -107,9 +107,9 @@ func (h *served) expect(reports int) {
 	for _, r := range h.stored {
 		distinct[r.ID()] = true
 	}
-	unsaved, dropped := h.Backlog()
-	if len(h.stored) != reports || len(distinct) != reports || unsaved > 0 || dropped > 0 {
-		h.t.Errorf("%d reports are stored and %d differ, want %d; %d are unsaved and %d dropped", len(h.stored), len(distinct), reports, unsaved, dropped)
+	unsaved := h.Backlog()
+	if len(h.stored) != reports || len(distinct) != reports || unsaved > 0 {
+		h.t.Errorf("%d reports are stored and %d differ, want %d; %d are unsaved", len(h.stored), len(distinct), reports, unsaved)
 	}
 	if armed := h.shard.Summary().Floor[plan.Deepest]; armed == 0 || h.Rearming() {
 		h.t.Errorf("%d W are armed, and rearming is %v", armed, h.Rearming())

@@ -17,6 +17,9 @@ const (
 	minOutlineTolerance = 0.5 // watts
 )
 
+// maxDuration stops short of the most that a report can say, in case a meter sticks low.
+const maxDuration = 30 * 24 * time.Hour
+
 // An activation gathers what its report will say.
 type activation struct {
 	crossed  unit.Instant
@@ -37,9 +40,8 @@ type activation struct {
 
 func (a *activation) use(version plan.Version, curve plan.Curve) { a.version, a.curve = version, curve }
 
-// age stops short of the most that a report can say, in case a meter sticks low.
 func (a *activation) age(now unit.Instant) time.Duration {
-	return min(now.Sub(a.crossed), 30*24*time.Hour)
+	return min(now.Sub(a.crossed), maxDuration)
 }
 
 // measure records what the equipment delivers while asked for setpoint.

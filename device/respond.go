@@ -94,6 +94,7 @@ func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
 
 // activate opens an activation.
 func (d *Device) activate(now unit.Instant) {
+	d.disk.makeRoom()
 	d.activated, d.due = true, now
 	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
 	d.activation.use(d.terms(now))

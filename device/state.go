@@ -18,7 +18,6 @@ type State struct {
 	Sustain time.Duration // of that plan; it may lengthen the fallback
 
 	Filed   checkin.ReportNumber // the number of the newest report
-	Dropped uint64               // reports lost to a full backlog
 	Reports []checkin.Report     // not yet saved, oldest first
 
 	// Receipts are the newest reports that were said to be saved, oldest first.
@@ -67,7 +66,6 @@ func (d *Device) Synced(now unit.Instant, mark Mark) {
 // file closes the activation into a report.
 func (d *Device) file(now unit.Instant) {
 	k := &d.disk
-	k.makeRoom()
 	k.Filed++
 	k.Reports = append(k.Reports, d.dated(now, k.Filed))
 	d.noteFiled(now, k.Filed)
@@ -88,13 +86,13 @@ func (k *disk) forget(saved checkin.ReportNumber) bool {
 	return n > 0
 }
 
-const stateFormat = 2
+const stateFormat = 3
 
 // Append appends the encoded state to b. A checksum is the shell's business.
 func (s *State) Append(b []byte) []byte {
 	b = wire.Uint(append(b, stateFormat), s.Boot)
 	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)
-	b = wire.Uint(wire.Uint(b, s.Filed), s.Dropped)
+	b = wire.Uint(b, s.Filed)
 	b = s.Passed.Append(b)
 	b = appendReports(b, s.Reports)
 	b = appendReports(b, s.Receipts)
@@ -125,7 +123,7 @@ func (s *State) Decode(b []byte) error {
 		r.Fail()
 	}
 	*s = State{Boot: uint32(r.UpTo(math.MaxUint32)), Version: plan.Version(r.Uint()), Sustain: r.Millis()}
-	s.Filed, s.Dropped = checkin.ReportNumber(r.Uint()), r.Uint()
+	s.Filed = checkin.ReportNumber(r.Uint())
 	s.Passed = checkin.ReadMoment(&r)
 	s.Reports = readReports(&r, MaxBacklog+maxReceipts)
 	s.Receipts = readReports(&r, maxReceipts)

@@ -45,7 +45,7 @@ news sooner, but would be paid for in five logs for ever.
 
 **Reports.** The last breakpoint slides forward while one line stays within 2% of every point since the corner before. A step
 takes three or four. Past 64, the corner with the least energy goes: ten minutes of a swinging line still enclose
-the right energy to 2%. A full backlog (1,024 reports; [all but 32 give up their detail](old-disks.md)) drops the one with the least energy, which is usually one with no share.
+the right energy to 2%. A full backlog (1,024 reports; [all but 32 give up their detail](old-disks.md)) merges those with the least energy, which usually had no share.
 
 ## When the sustain time ends
 

@@ -49,4 +49,9 @@ versions in between, and the device is granted numbers that it once held. They a
 
 The backlog was 64 reports, ten weeks of events. Almost all of a report's bytes are its power, and settlement pays by energy. So older
 reports keep one point, a step with the same energy, and all of their dating. The flash ring doubled to 512 kB, since a value may take a
-quarter of it. Bounded storage must drop something in the end: that is now after 1,024 reports, and it is counted.
+quarter of it. 
+Three years of events fill it, or 20 minutes of a flapping sensor. The 1,025th report used to push out the one with the least energy, and only the home's own page counted that.
+An activation that began with the backlog full also had no checkpoints. Now room is made at the crossing, by **merging**: the least report is added to one that
+holds a count, the sums of time and energy, and a time that they all came after. The cluster saves it, lists it as a stray, and says `unplaced` wherever it may lie.
+We do not add a false trip to its neighbour, which would be smaller still: that would spoil the length by which a real report is placed.
+The oldest 50 or so are never merged, since the cluster may have them already.

@@ -46,7 +46,6 @@ type Status struct {
 	Heard   time.Time `json:"cluster_heard,omitzero"`
 	HTTPS   bool      `json:"over_https"`
 	Unsaved int       `json:"reports_unsaved"`
-	Dropped uint64    `json:"reports_dropped"`
 }
 
 func (a *agent) mode(now unit.Instant) (mode Mode, curve plan.Curve, ends unit.Instant) {
@@ -75,7 +74,7 @@ func (a *agent) status(now unit.Instant) Status {
 		Offer: a.device.Offer(now), Draw: a.seen.Draw, Limits: a.limits, Notes: a.notes(),
 		Heard: a.heard, HTTPS: a.courier.blocked,
 	}
-	s.Unsaved, s.Dropped = a.device.Backlog()
+	s.Unsaved = a.device.Backlog()
 	if ends != 0 {
 		s.Until = a.clock.Wall().Add(ends.Sub(now))
 	}

@@ -159,6 +159,10 @@ type Report struct {
 	// Power is the delivery against the baseline, as points in order of time
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint
+	// Merged, unless zero, says that this stands for so many activations, which the
+	// device had no room to keep apart. Duration and Energy are their sums, and the
+	// dating bounds them all. It belongs to no one event.
+	Merged uint32
 }
 
 // ID returns the report's identity.

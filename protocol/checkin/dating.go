@@ -43,7 +43,7 @@ type Dating struct {
 func (p *Report) appendDating(b []byte) []byte {
 	d := &p.Dating
 	b = wire.Uint(b, p.Crossing)
-	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost)
+	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0)
 	if p.Crossing != 0 {
 		b = wire.Uint(b, d.Era)
 		b = wire.Uint(b, (d.Doubt+DoubtStep-1)/DoubtStep)
@@ -53,13 +53,16 @@ func (p *Report) appendDating(b []byte) []byte {
 	if d.Gap > 0 {
 		b = wire.Millis(b, max(d.Gap, time.Millisecond))
 	}
+	if p.Merged > 0 {
+		b = wire.Uint(b, p.Merged)
+	}
 	return wire.Uint(b, p.Depth)
 }
 
 func (p *Report) readDating(r *wire.Reader) {
 	p.Crossing = unit.UTC(r.UpTo(maxUTC))
-	var hasGap bool
-	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost)
+	var hasGap, merged bool
+	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged)
 	d := &p.Dating
 	*d = Dating{}
 	if p.Crossing != 0 {
@@ -71,6 +74,10 @@ func (p *Report) readDating(r *wire.Reader) {
 	}
 	if hasGap {
 		d.Gap = r.Millis()
+	}
+	p.Merged = 0
+	if merged {
+		p.Merged = uint32(r.UpTo(math.MaxUint32))
 	}
 	p.Depth = unit.Millihertz(r.UpTo(math.MaxUint16))
 }

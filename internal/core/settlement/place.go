@@ -133,6 +133,9 @@ func (p *Placer) listOptions(placements []Placement) {
 	var nextLatest unit.UTC
 	for i := range slices.Backward(placements) {
 		this := &placements[i]
+		if this.Report.Merged > 0 {
+			continue // it is of several activations, so no one event fits it
+		}
 		if this.Report.Crossing != 0 {
 			this.options = p.options(&this.Report)
 			continue

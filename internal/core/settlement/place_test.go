@@ -117,6 +117,9 @@ func TestPlacing(t *testing.T) {
 		"too deep for a flat dip": {
 			[]checkin.Report{changed(twin.between(110, 150), func(r *checkin.Report) { r.Depth += 80 })}, []int{none},
 		},
+		"a sum of false trips that looks like a dip": {
+			[]checkin.Report{changed(long.between(1, 400), func(r *checkin.Report) { r.Merged = 20 }), deep.between(1, 400)}, []int{none, 5},
+		},
 		"a boot in mid-dip": {
 			[]checkin.Report{changed(long.between(205, 215), func(r *checkin.Report) { r.Duration, r.LateStart = 11*time.Second, true })}, []int{4},
 		},
@@ -205,6 +208,20 @@ func TestAReportIsNotPlacedIfItMayLieInAHole(t *testing.T) {
 		}
 		if again := place(around.Within(placer.Reach), c.report)[0]; again.Event != p.Event {
 			t.Errorf("%+v is in event %d, and by what a revision keeps in %d", c.report.Dating, p.Event, again.Event)
+		}
+	}
+}
+
+func TestAMergedReportMayBeInAnyEventWithinItsBounds(t *testing.T) {
+	dip := square{100, 4, 49.6}
+	around := surroundingsOf(dip)
+	event := metered(corners(0, 50, 99.95, 50, 100.05, 49.6, 103.95, 49.6, 104.05, 50, 150, 50).sampled(Tick)).Events[0]
+	for from, want := range map[float64]bool{1: true, 120: false} {
+		merged := changed(dip.between(from, 400), func(r *checkin.Report) { r.Merged = 2 })
+		placer := NewPlacer(around, new(shard.Extract))
+		p := placer.Place([]*shard.Filed{{Report: merged}})[0]
+		if p.Event != 0 || placer.mayBeIn(&p, event) != want {
+			t.Errorf("merged since %v s, it is in event %d, and may be in the one at 100 s: %v", from, p.Event, !want)
 		}
 	}
 }

@@ -115,6 +115,8 @@ func (events knownEvents) eachActivation(x *shard.Extract, span settlement.Span,
 			}
 			a := activationOf(&p)
 			switch {
+			case a.Merged > 0:
+				a.Stray = "merged"
 			case p.Ambiguous():
 				a.Stray = "several_events"
 			case p.Event == 0:
@@ -157,6 +159,7 @@ func activationOf(p *settlement.Placement) api.Activation {
 	a := api.Activation{
 		Device: p.Device, Number: r.Number, Event: uint64(p.Event), Version: r.Version, Curve: api.CurveOf(r.Curve),
 		Baseline: r.Baseline, ToFull: api.InSeconds(r.ToFull), Duration: api.InSeconds(r.Duration), Energy: r.Energy.Joules(),
+		Merged: r.Merged,
 	}
 	if p.Event != 0 || r.Crossing != 0 {
 		a.Crossing = p.Crossing.Time()

@@ -203,6 +203,7 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
 	r.PowerLost = r.EarlyEnd != r.LateStart
+	r.Merged = pick[uint32](l, 0, 0, 0, math.MaxUint32)
 }
 
 // fillDisks files the most bytes that a request can carry, in reports that are
