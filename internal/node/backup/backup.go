@@ -32,7 +32,7 @@ const (
 
 // backupFormat numbers the layout of the file and its seal. The contents are in the
 // cluster's format, which the manifest gives.
-const backupFormat = 2
+const backupFormat = 3
 
 // A Seal is what can be known of a backup without the authority.
 type Seal struct {
