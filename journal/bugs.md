@@ -889,3 +889,10 @@ The first three tests failed before.
 - **Fix.** The device keeps twice its last round trip in hand. It waits no longer than that allows, and when an `ack_only` would not fit it sends a renewal, which acknowledges the plan too.
 - **Missed because** the earlier fix for slow lines was tested on the life of one request, and not on keeping a lease.
 - **Kept out by** `device.TestASlowLineKeepsAShortLease`, which failed before.
+
+## A stopping node said that nothing was armed
+
+- **Found by** `scenarios/small/upgrade.yaml`, the first scenario to stop nodes cleanly: the least reported power was 0%, with no lease lapsed.
+- **Cause.** Stopping cancels the reads under way. A reading of capacity took that for shards that had not answered, and replied 200 with 0 W and every shard unknown.
+- **Fix.** A read that was cancelled answers 503, so the client asks the next node.
+- **Kept out by** `virtual.TestAStoppingNodeDoesNotSayThatNothingIsArmed`.

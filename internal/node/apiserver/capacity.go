@@ -92,7 +92,7 @@ func (s *Server) stream(h huma.Context) {
 			return
 		}
 		c, err := s.tick(h.Context())
-		if err != nil {
+		if err != nil || h.Context().Err() != nil {
 			return
 		}
 		text, _ := json.Marshal(c)                                 // it holds nothing that JSON cannot

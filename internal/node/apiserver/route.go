@@ -61,6 +61,8 @@ func reply[T any](value T, err error) (*body[T], error) {
 	return &body[T]{value}, nil
 }
 
+var errStopping = errors.New("this node is stopping")
+
 // serve adds a route. There is no other way to, so none lacks a role.
 func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, error)) {
 	method, path, _ := strings.Cut(r.pattern, " ")
@@ -78,6 +80,9 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 	}
 	huma.Register(s.api, op, func(ctx context.Context, in *I) (*O, error) {
 		out, err := handler(ctx, in)
+		if method == http.MethodGet && errors.Is(ctx.Err(), context.Canceled) {
+			err = errStopping // the read was cut short, and would say that nothing is armed
+		}
 		if err != nil {
 			return nil, problem(err)
 		}

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"prearm/internal/core/format"
+	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/next"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 var (
@@ -36,6 +38,31 @@ func TestEachNodeIsUpgradedInTurnThroughAStorm(t *testing.T) {
 		on(destroy, 0), on(start, 0), spread(5*time.Second, allFive...),
 		on(kill, 1, 2), unreadableAsShipped(1), on(start, 1, 2), spread(5*time.Second, allFive...),
 	).demandNoLapse(t)
+}
+
+// A read waits for a shard's next entry, so the node stops in the middle of it.
+func TestAStoppingNodeDoesNotSayThatNothingIsArmed(t *testing.T) {
+	t.Parallel()
+	s := parsed(t, `{name: stop, duration: 4s, regions: [{name: north, devices: 20, mw: 0.01}]}`)
+	askWhileStopping := func(o *operator) error {
+		stopped := make(chan struct{})
+		time.AfterFunc(20*time.Millisecond, func() {
+			o.machines[0].stop()
+			close(stopped)
+		})
+		o.client.Prefer(0)
+		c, err := o.client.Capacity(o.ctx)
+		<-stopped
+		if err == nil && c.Fleet.Armed == 0 {
+			return fmt.Errorf("node %d answered, with %d W armed", c.Node, c.Fleet.Armed)
+		}
+		return err
+	}
+	nextBeat := func(*operator) error {
+		time.Sleep(shard.UntilCommit(unit.FromTime(time.Now()), shard.CalmCommitInterval) + 30*time.Millisecond)
+		return nil
+	}
+	play(t, s, crash, at(time.Second), nextBeat, askWhileStopping, on(start, 0)).demandRecovery(t)
 }
 
 // Both dips' reports are saved by new builds, and must be read by old ones.
