@@ -124,6 +124,16 @@ func TestNoGatewayKeepsADeviceToItself(t *testing.T) {
 	}
 }
 
+func TestAThiefsResendDoesNotSlowTheSearchForAnotherGateway(t *testing.T) {
+	r := confinedRig()
+	r.Device.config.Envelope.Silence = 4 * time.Second
+	r.answered(r.now, 0, days49)
+	gateway, wait := r.route(r.now.Add(4*time.Second), true)
+	if gateway == 0 || wait != time.Second {
+		t.Errorf("it asks gateway %d, and waits %v for the reply", gateway, wait)
+	}
+}
+
 func TestAnOldStateCannotWidenANewEnvelope(t *testing.T) {
 	r := confinedRig()
 	d := Boot(r.config, State{Sustain: days49}, 0)

@@ -92,7 +92,9 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 		r.detour = d.intn(max(gateways-1, 1))
 		switch {
 		case r.leaving:
-			return (r.home + 1 + r.detour) % gateways, max(r.first, firstResend)
+			// The gateway that is being left named r.first. A thief's would name the
+			// longest, so that each lost packet kept the device with it for 7 s more.
+			return (r.home + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), firstResend)
 		case routine: // nothing hangs on a renewal, and in calm a gateway takes its time
 			return r.home, max(r.first, firstResend)
 		default:

@@ -12,7 +12,7 @@ We went through each field of a reply, and asked what its worst value would leav
 | a tiny lease | every request is given up before its reply can come | a request lives 1.25 s at least |
 | `next`, `resend` | 49 days of silence | the envelope's silence; 7 s |
 | version | the last one, so that no grant is ever newer | see below |
-| `saved` | the report is dropped | the last eight are remembered, and sent again after a theft |
+| `saved` | the report is dropped | the last 42 are kept on flash, and sent again after a theft |
 | `gateways` | only the thief's | five different signed nodes |
 | good answers, for ever | the home never hears the true cluster | see below |
 
@@ -28,5 +28,12 @@ The first try at this went through all the other gateways before going back. Wit
 request numbers, so two sends went by before it thought to send its nonce. Each value was within its bound; we had not added them up. The word of a theft now resets both, and 32 runs of 32 pass.
 The drill also fails without the move to another gateway, without the discarding of the secrets, and (200 records missing) without the remembered reports.
 
-**Left as it is.** The remembered reports are not on disk, where they would be written again with each renewal. A thief's plan is not dropped at the word of a theft:
+On real nodes, with 1,000 homes and 1% loss, the last home came back 12.9 to 18.4 s after the last step (six runs; the limit is 24 s). The thief's `resend` also timed the try at
+another gateway, so one lost packet cost 7 s. That wait is now at most a quarter of the silence: 10.9 to 16.7 s (five runs).
+
+**Receipts.** At first the remembered reports were only in memory, as we thought that writing them with each renewal would wear the flash. But a write costs a 4,096-byte page however little
+it holds, so 42 reports fit for nothing, if the older ones keep only their mean power. The theft's number is stored in the same write that makes them unsaved again, so no loss of power can
+come between the two. The drill now reboots half of the homes before they hear of the theft.
+
+**Left as it is.** A thief's plan is not dropped at the word of a theft:
 the device cannot tell it from a true one, which the cluster is counting on.

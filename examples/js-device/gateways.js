@@ -120,7 +120,8 @@ class Gateways {
     const first = this.#sends === 0;
     const limit = Math.min(this.#resend * (4 / 3) ** this.#sends, Math.max(4 * this.#resend, OUTAGE_INTERVAL), MAX_RESEND_WAIT);
     const wait = first ? limit : limit * (0.75 + Math.random() / 4);
-    return plain || (first && this.#straying) ? Math.max(wait, MIN_RENEWAL_WAIT) : wait;
+    if (first && this.#straying) return Math.max(Math.min(wait, this.#silence / 4), MIN_RENEWAL_WAIT);
+    return plain ? Math.max(wait, MIN_RENEWAL_WAIT) : wait;
   }
 }
 
