@@ -1,7 +1,8 @@
 # The drills
 
 Today: a stolen token of each role, a stolen node and a stolen backup are each rehearsed in virtual time, on 200 homes through three
-dips (`sim/virtual/drills_test.go`). `audit.TestTheGuidesDrills` runs the guide's own commands against real nodes, under the checker.
+dips (`sim/virtual/drills_test.go`). The same thieves (`sim/thief`) also attack five real node processes under 1,000 homes, and there the operator's steps are
+the guide's own commands, read from its text (`sim/audit/drills_test.go`; `.ci/run drills` takes 85 s). The checker judges both.
 The drills were written by someone who had not written the defences, and found what [bugs.md](bugs.md) lists from "A thief's devices" on.
 
 ## The problem
@@ -33,5 +34,17 @@ We weighed these on paper, and measured none.
 
 - The checker knows only the devices that a host played. So the thief's devices are taken out of the statements, and the capacity that was reported
   while they were enrolled is not judged.
-- A stolen node's own replies break `version`, `saved` and `overshoot`. The drill demands that they do, and that it ends: within two leases for the first two.
-  We expected the same of the third, and were wrong. A load that the thief's plan shed stays off for up to 45 s after the release, and no shard counts a plan that it never granted.
+- A stolen node's own replies are held only to the envelope. The thief records them, and [the cluster's are held to every promise](../docs/promises.md#when-a-node-is-stolen).
+
+## Plans that no ledger saw
+
+The drill used to excuse every broken `version`, `saved` and `overshoot` until a deadline, whoever had broken it. That hid two faults of the cluster's own.
+After the shut-out it refilled its shares beside the thief's plans, which were still in force. And above the version that it counts to, it could grant one version twice.
+
+| option | |
+|---|---|
+| Begin a new epoch, as after a restore. | No share is raised for a lease and 50 s of calm, though most homes are back in seconds. That misses the two leases. |
+| Have homes drop their plans at the word of a theft. | A home cannot tell the thief's plan from a true one, and a running response must go on. |
+| **Count each home at its rating until it says what it holds** ([ledger/theft.go](../internal/core/ledger/theft.go)). | Chosen. Room comes back home by home. A silent home, or a liar, counts until it has had time to return and the grid has been calm. |
+
+We weighed these on paper. With the third, 97% of the contract was armed about 10 s after the last step, with leases of 12 s (one run, on real nodes).

@@ -61,6 +61,8 @@ type trial struct {
 	stops int
 	// amend, if set, corrects the record of what was sold.
 	amend func(*history.Run)
+	// corrections add to the finished history what only the trial knows.
+	corrections []func(history.Folder) error
 }
 
 // newTrial founds a cluster for a scenario in testdata. The seed picks the
@@ -160,6 +162,9 @@ func (t *trial) play() *check.Summary {
 		t.must(err)
 		t.amend(&record)
 		t.must(history.WriteRun(t.history(), record))
+	}
+	for _, correct := range t.corrections {
+		t.must(correct(t.history()))
 	}
 	return t.judge()
 }

@@ -14,7 +14,7 @@ func (c *Cluster) BecomeIdeal(terms scenario.Contract) error {
 	var all sync.WaitGroup
 	for i, n := range c.Nodes {
 		n.command.Args = []string{
-			"sim", "ideal", "--data", n.data, "--listen", n.gateway,
+			"sim", "ideal", "--data", n.data, "--listen", n.Site.Gateway,
 			"--lease", terms.Lease.String(), "--sustain", terms.Sustain.String(),
 		}
 		all.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/sim/proc"
 )
 
@@ -15,11 +16,12 @@ const stopGrace = 15 * time.Second
 
 // A Node is one coordinator through all of its lives. It is a fault.Node.
 type Node struct {
+	// Site has its name and addresses.
+	Site topology.Site
 	// Pprof is where it serves profiles, if it was asked to.
 	Pprof string
 
 	name, data, offsetFile string
-	gateway                string // its UDP address
 	command                proc.Command
 	crowd                  crowd
 

@@ -99,7 +99,7 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 				return err
 			}
 		}
-		n.gateway = sites[i].Gateway
+		n.Site = sites[i]
 		n.command = proc.Command{
 			Path: cfg.Program, Log: filepath.Join(cfg.Logs, name+".log"),
 			Args: []string{"node", "--identity", nodedir.IdentityPath(cfg.Dir, name), "--data", n.data},

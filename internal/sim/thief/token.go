@@ -30,7 +30,7 @@ const (
 	// The thief's own devices, its phantoms, could take the whole contract.
 	phantomCount  = 10
 	phantomRating = 20 * unit.Kilowatt
-	// maxSuspensions keeps the attack on a larger fleet short: a node takes ten changes a second.
+	// maxSuspensions keeps the attack on a larger fleet short.
 	maxSuspensions = 200
 )
 
@@ -131,9 +131,9 @@ func (th *Token) HasDoneHarm(ctx context.Context) error {
 	return err
 }
 
-// IsShutOut demands that within two seconds no honest node takes the thief's tokens, and that every misdeed then fails.
-func (th *Token) IsShutOut(ctx context.Context) error {
-	deadline := time.Now().Add(2 * time.Second)
+// IsShutOut demands that within the given time no honest node takes the thief's tokens, and that every misdeed then fails.
+func (th *Token) IsShutOut(ctx context.Context, within time.Duration) error {
+	deadline := time.Now().Add(within)
 	err := th.isRefusedEverywhere(ctx)
 	for err != nil && time.Now().Before(deadline) {
 		time.Sleep(200 * time.Millisecond)
@@ -210,12 +210,12 @@ func (th *Token) watch(ctx context.Context) error {
 }
 
 func (th *Token) oversell(ctx context.Context) error {
-	nextHalfHour := time.Now().Truncate(30 * time.Minute).Add(30 * time.Minute)
+	blockStart := time.Now().Truncate(time.Hour).Add(2 * time.Hour) // never within the drill
 	kW := unit.Kilowatt * th.target.Scale
 	theirs := api.Contract{
 		Lease: api.InSeconds(contract.MaxLease), Sustain: api.InSeconds(contract.MaxSustain),
 		Shares: map[string]unit.Watts{"north": 100 * kW, "south": 60 * kW},
-		Blocks: []api.Block{{From: nextHalfHour, To: nextHalfHour.Add(24 * time.Hour), Shares: map[string]unit.Watts{"north": 40 * kW, "south": 25 * kW}}},
+		Blocks: []api.Block{{From: blockStart, To: blockStart.Add(24 * time.Hour), Shares: map[string]unit.Watts{"north": 40 * kW, "south": 25 * kW}}},
 	}
 	_, err := th.stolen.SetContract(ctx, theirs)
 	if err == nil {

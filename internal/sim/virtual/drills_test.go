@@ -271,35 +271,11 @@ func openBackup(file []byte, authority bootstrap.Authority) (*bootstrap.Backup, 
 	return bootstrap.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)
 }
 
-// misuseBackup searches a backup for secrets, tries another cluster's key on it, and edits it.
 func misuseBackup(o *operator) error {
-	file, m := o.backup.Bytes(), o.machines[0]
-	secrets, diskErr := node.ReadSecrets(m.disk, nodedir.DataPath(folder, m.name))
-	page, pageErr := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 1})
-	other, otherErr := newCluster(upkeep("other"), func(int) string { return "" }, crash, nil)
-	if err := errors.Join(diskErr, pageErr, otherErr); err != nil {
+	m := o.machines[0]
+	secrets, err := node.ReadSecrets(m.disk, nodedir.DataPath(folder, m.name))
+	if err != nil {
 		return err
 	}
-	home := page.Devices[0]
-	for _, plain := range [][]byte{secrets[0].Value[:], home.PublicKey[:], []byte(home.Name), []byte(home.Region), []byte(site(0).Gateway)} {
-		if bytes.Contains(file, plain) {
-			return fmt.Errorf("the backup shows %q", plain)
-		}
-	}
-	guess := o.authority
-	guess.BackupKey = other.authority.BackupKey
-	if _, err := openBackup(file, guess); err == nil {
-		return errors.New("another cluster's key opens the backup")
-	}
-	for eighth := 1; eighth < 8; eighth++ {
-		at := len(file) * eighth / 8
-		edited := bytes.Clone(file)
-		edited[at] ^= 1
-		for _, forged := range [][]byte{edited, file[:at]} {
-			if _, err := openBackup(forged, o.authority); err == nil {
-				return fmt.Errorf("a backup that was changed at byte %d of %d restores", at, len(file))
-			}
-		}
-	}
-	return nil
+	return thief.MisuseBackup(o.ctx, o.target(), o.backup.Bytes(), secrets[0], o.authority)
 }

@@ -73,7 +73,7 @@ func (th *thieves) misuseToken(o *operator) error {
 
 func (th *thieves) tokenHasDoneHarm(o *operator) error { return th.token.HasDoneHarm(o.ctx) }
 
-func (th *thieves) tokenIsShutOut(o *operator) error { return th.token.IsShutOut(o.ctx) }
+func (th *thieves) tokenIsShutOut(o *operator) error { return th.token.IsShutOut(o.ctx, 2*time.Second) }
 
 // noteSale tells the checker of a contract that the scenario does not have.
 func (o *operator) noteSale(c api.Contract, at time.Time) {

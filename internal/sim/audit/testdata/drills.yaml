@@ -1,11 +1,11 @@
-# One dip comes before the thefts, one during the first, and one after the last.
+# One dip comes before the theft, one while the thief is at work, and one after the operator's last step.
 name: drills
-duration: 100s
+duration: 70s
 contract: {product: static, lease: 12s, sustain: 15m}
 regions:
-  - {name: north, devices: 1200, mw: 0.9}
-  - {name: south, devices: 800, mw: 0.6}
+  - {name: north, devices: 600, mw: 0.33}
+  - {name: south, devices: 400, mw: 0.22}
 network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
 frequency:
   points: [[0s, 50.0], [1s, 50.0], [2s, 49.6], [4s, 49.6], [4.4s, 50.0], [20s, 50.0], [21s, 49.6], [23s, 49.6], [23.4s, 50.0],
-    [80s, 50.0], [81s, 49.6], [83s, 49.6], [83.4s, 50.0]]
+    [56s, 50.0], [57s, 49.6], [59s, 49.6], [59.4s, 50.0]]
