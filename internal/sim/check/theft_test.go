@@ -1,0 +1,50 @@
+package check
+
+import (
+	"prearm/internal/sim/history"
+	"prearm/protocol/plan"
+)
+
+// forgeFreshGrants says that a thief sent the homes' replies to their reports, and was shut out at the given time.
+func (s *story) forgeFreshGrants(homes []*home, shutOut float64) {
+	s.run.Theft = &history.Theft{ShutOut: at(shutOut)}
+	for _, h := range homes {
+		s.run.Theft.Replies = append(s.run.Theft.Replies, history.ForgedReply{Device: uint64(h.ID), Request: 3, Version: 20})
+	}
+}
+
+// overGrant gives ten homes twice their share, which brings the plans to 110% of the contract.
+func (s *story) overGrant() (homes []*home) {
+	homes = s.homes[90:]
+	for _, h := range homes {
+		h.rearm(plan.Curve{Watts: 2000})
+	}
+	return homes
+}
+
+var thefts = []doctoring{
+	{"a thief grants too much", "", "", func(s *story, _ *home) { s.forgeFreshGrants(s.overGrant(), 30) }},
+	{"the cluster grants too much while there is a thief", "overshoot", "the plans in force", func(s *story, _ *home) {
+		s.forgeFreshGrants(s.overGrant()[:1], 30)
+	}},
+	{"the cluster raises a share before it knows of the thief", "", "", func(s *story, h *home) {
+		s.forgeFreshGrants(s.overGrant(), 30)
+		h.rearm(plan.Curve{Watts: 1100})
+	}},
+	{"the cluster raises a share beside a known thief's plans", "overshoot", "raised the share", func(s *story, h *home) {
+		s.forgeFreshGrants(s.overGrant(), 19)
+		h.rearm(plan.Curve{Watts: 1100})
+	}},
+	{"a thief says that a report is saved too soon", "", "", func(s *story, _ *home) {
+		s.forgeFreshGrants(s.homes, 30)
+		s.lateSyncs[0] = 0.3
+	}},
+	{"the cluster says so while there is a thief", "saved", "", func(s *story, _ *home) {
+		s.forgeFreshGrants(s.homes[1:], 30)
+		s.lateSyncs[0] = 0.3
+	}},
+	{"a thief's grant arrives twice", "", "", func(s *story, h *home) {
+		s.run.Theft = &history.Theft{ShutOut: at(30), Replies: []history.ForgedReply{{Device: uint64(h.ID), Request: 1, Version: 10}}}
+		h.facts["copy"] = got(-4.85, granting(1, 10, kilowatt, 120))
+	}},
+}
