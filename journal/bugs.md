@@ -258,7 +258,15 @@
 - **Symptom.** After 60,000 harmless requests the log began at entry 10,002.
 - **Cause.** It was a ring, to keep snapshots small, and no test asked who could turn it.
 - **Fix.** [It is a chain in the group's history.](access.md#the-audit-log)
-- **Kept out by** `fleet.TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot` and `apiserver.TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages`.
+- **Kept out by** `apiserver.TestAFloodOfChangesDoesNotPushOutAThiefsFirst`, which on the old code finds that the log begins at entry 54; `fleet.TestNoFloodPushesAnEntryOutOfTheAuditLogOrSwellsTheSnapshot` and `apiserver.TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages`.
+
+## After a theft, the cluster broke promises of its own
+
+- **Symptom.** It raised shares beside the thief's plans, and granted a home the same version twice. A home that rebooted lost the reports that the thief had swallowed.
+- **Cause.** No ledger counted a plan that it had not granted. Above the limit to which a shard counts, an `ack_only` request made it forget the last version sent. Receipts were only in memory.
+- **Fix.** [Doubts](drills.md#plans-that-no-ledger-saw), a stored last version, and [receipts on flash](envelope.md).
+- **Missed because** the drill excused those three tallies until a deadline, whoever had broken them.
+- **Kept out by** `shard.TestAfterATheft…`, `shard.TestNoVersionIsGrantedTwiceAfterATheft` and `device.TestReportsThatAThiefSaidWereSavedAreSentAgain`.
 
 ## Strangers could hold on
 

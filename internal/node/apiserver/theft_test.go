@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/depth"
 )
 
 const day = 24 * time.Hour
@@ -325,6 +327,33 @@ func TestTheAuditLogTellsARepeatedEnrolmentFromANewOne(t *testing.T) {
 		want := []string{"enrolled 2 devices", "fetched again the credentials of 2 devices", "enrolled 1 devices and fetched again the credentials of 2"}
 		if !slices.Equal(log, want) {
 			w.Errorf("the audit log is %q, want %q", log, want)
+		}
+	})
+}
+
+// The log was once a ring of 50,000 entries, which a thief could turn until its own were gone.
+func TestAFloodOfChangesDoesNotPushOutAThiefsFirst(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	const flooders, changesEach = 50, 1001
+	inWorld(t, 5, func(w *world) {
+		thief := w.with(must(w.CreateToken(w.ctx, "thief", "operate")).Secret)
+		time.Sleep(time.Second) // for every node to learn the token
+		loot := applicants("coast", 1)
+		must(thief.Enroll(w.ctx, loot, nil))
+		before := must(w.Audit(w.ctx, 0))
+
+		var flood sync.WaitGroup
+		for range flooders {
+			flood.Go(func() {
+				for range changesEach {
+					must(w.authority.Enroll(w.ctx, loot, nil)) // a token would be slowed, and take over an hour
+				}
+			})
+		}
+		flood.Wait()
+		after := must(w.Audit(w.ctx, 0))
+		if len(after) < len(before)+flooders*changesEach || !slices.Equal(after[:len(before)], before) {
+			w.Errorf("the log has %d entries, and begins with %+v", len(after), after[0])
 		}
 	})
 }
