@@ -62,7 +62,8 @@ func inBatches(ctx context.Context, devices []api.Applicant, progress func(int),
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if done += len(batch); progress != nil {
+			done += len(batch)
+			if progress != nil {
 				progress(done)
 			}
 			return nil

@@ -141,7 +141,8 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 	}
 	spec := bootstrap.Spec{Nodes: backup.Sites()}
 	if f.nodes != "" {
-		if spec, err = bootstrap.LoadSpec(f.nodes); err != nil {
+		spec, err = bootstrap.LoadSpec(f.nodes)
+		if err != nil {
 			return err
 		}
 	}

@@ -39,12 +39,12 @@ type secretKeeper struct {
 	held []seal.Secret // oldest first
 	// seen is the fleet config that held was last brought in line with.
 	seen *fleet.Config
-	// newest is the last secret that the fleet config names, and since when this node has known that.
+	// newest is the fingerprint of the fleet config's last secret, and since is when this node first saw it.
 	newest []byte
 	since  unit.Instant
 }
 
-// ReadSecrets returns those in a data folder, oldest first.
+// ReadSecrets returns the secrets in a data folder, oldest first.
 func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
 	err = nodedir.ReadJSON(disk, disk.PathJoin(data, nodedir.SecretsFile), &secrets)
 	return secrets, err
@@ -142,7 +142,7 @@ func named(names []fleet.SecretName, candidates []seal.Secret) []seal.Secret {
 	return secrets
 }
 
-// fetch returns what peers hold. A lying peer gains nothing, since the fleet config has the fingerprints.
+// fetch returns what peers hold. They need not be trusted: keep checks each against its fingerprint.
 func (k *secretKeeper) fetch() (offered []seal.Secret) {
 	for _, reply := range k.ask(k.ctx, k.reachable(), methodSecrets, nil) {
 		var secrets []seal.Secret

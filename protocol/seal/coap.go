@@ -47,10 +47,12 @@ func ParseAck(packet []byte) (Exchange, []byte, error) {
 }
 
 func appendCoAP(b []byte, x Exchange, m message.Message) []byte {
-	m.MessageID, m.Token = int32(x.MessageID), x.Token[:x.TokenSize]
+	m.MessageID = int32(x.MessageID)
+	m.Token = x.Token[:x.TokenSize]
 	size := must(coder.DefaultCoder.Size(m))
 	b = slices.Grow(b, size)
-	return b[:len(b)+must(coder.DefaultCoder.Encode(m, b[len(b):len(b)+size]))]
+	written := must(coder.DefaultCoder.Encode(m, b[len(b):len(b)+size]))
+	return b[:len(b)+written]
 }
 
 func parseCoAP(packet []byte, kind message.Type, code codes.Code, wantPath string) (Exchange, []byte, error) {

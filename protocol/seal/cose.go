@@ -20,10 +20,10 @@ var (
 	ErrForged    = errors.New("the seal does not match the device's key")
 )
 
-// A Key is ready for use. Making one costs as much as sealing a message does.
+// A Key is an AES-256-GCM key with its schedule expanded. Expanding costs about as much as sealing a message.
 type Key struct{ gcm cipher.AEAD }
 
-// Expand makes a key ready.
+// Expand returns the Key for a traffic key's bytes.
 func Expand(key [32]byte) Key { return Key{must(cipher.NewGCM(must(aes.NewCipher(key[:]))))} }
 
 // An IV is a message's nonce. A reply's is random. A request's is a RequestID and
@@ -42,7 +42,7 @@ func NewIV(node uint16) (iv IV) {
 	return iv
 }
 
-// AskedFirst reports whether a request's first attempt went to the given node, as far as one byte can say.
+// AskedFirst reports whether a request's first attempt went to the given node. Only the low byte of its number is compared.
 func (iv IV) AskedFirst(node uint16) bool { return iv[0] == byte(node) }
 
 // Request returns the part of a request's IV that its attempts share.
@@ -60,9 +60,8 @@ func (iv IV) Next() IV {
 	return iv
 }
 
-// ResendSize is the least size of a sealed request after its first attempt. A
-// gateway repeats no reply that is longer than the request that draws it, and no
-// reply is longer than this.
+// ResendSize is the size in bytes to which a resent request is padded. No reply is
+// longer, so a gateway can answer any resend and still never amplify a replay.
 const ResendSize = 160
 
 // The fixed parts of a message, in CBOR.
@@ -87,7 +86,7 @@ type encrypt0 struct {
 	Ciphertext []byte
 }
 
-// An Envelope is a sealed message that has been parsed but not yet believed.
+// An Envelope is a sealed message that has been parsed but not yet authenticated.
 type Envelope struct {
 	Sender     Sender // zero in a reply
 	IV         IV
@@ -112,7 +111,7 @@ func AppendReply(b []byte, key Key, to RequestID, body []byte) []byte {
 	return appendSealed(append(b, replyHead...), key, iv, body, to[:])
 }
 
-// ParseRequest finds out who claims to have sent a request.
+// ParseRequest reads a sealed request's header. Its sender is only a claim until [Envelope.Open] succeeds.
 func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, requestHead, kidSize) }
 
 // Open appends the body of a request to b.
@@ -129,24 +128,25 @@ func OpenReply(b []byte, key Key, to RequestID, sealed []byte) ([]byte, error) {
 
 func appendSealed(b []byte, key Key, iv IV, body, external []byte) []byte {
 	b = append(append(b, ivHead...), iv[:]...)
-	nonce := b[len(b)-len(iv):] // which keeps iv off the heap
+	nonce := b[len(b)-len(iv):] // slicing iv itself would move it to the heap
 	b = appendLength(b, len(body)+tagSize)
-	b, aad := lend(b, len(body)+tagSize, external)
+	b, aad := growWithAAD(b, len(body)+tagSize, external)
 	return key.gcm.Seal(b, nonce, body, aad)
 }
 
 func (e *Envelope) open(b []byte, key Key, external []byte) ([]byte, error) {
-	b, aad := lend(b, len(e.ciphertext), external)
-	b, err := key.gcm.Open(b, append(aad[len(aad):], e.IV[:]...), e.ciphertext, aad)
+	b, aad := growWithAAD(b, len(e.ciphertext), external)
+	nonce := append(aad[len(aad):], e.IV[:]...) // a copy in the same spare capacity keeps e off the heap
+	b, err := key.gcm.Open(b, nonce, e.ciphertext, aad)
 	if err != nil {
 		return nil, ErrForged
 	}
 	return b, nil
 }
 
-// lend makes room for n more bytes in b and, to spare an allocation, writes the
-// associated data beyond them: ["Encrypt0", protected, external].
-func lend(b []byte, n int, external []byte) (grown, aad []byte) {
+// growWithAAD makes room for n more bytes in b, and returns the associated data,
+// ["Encrypt0", protected, external]. That is written in b's spare capacity, to save an allocation.
+func growWithAAD(b []byte, n int, external []byte) (grown, aad []byte) {
 	b = slices.Grow(b, n+64)
 	aad = append(b[len(b)+n:len(b)+n], "\x83\x68Encrypt0\x43"+algA256GCM...)
 	return b, append(appendLength(aad, len(external)), external...)
@@ -165,11 +165,12 @@ func appendLength(b []byte, n int) []byte {
 }
 
 func parse(sealed []byte, head string, kidSize int) (Envelope, error) {
-	m, ok := cutPlain(sealed, head, kidSize)
+	m, ok := parseCanonical(sealed, head, kidSize)
 	if !ok {
-		if m, ok = decode(sealed); !ok || len(m.Header.KID) != kidSize {
-			return Envelope{}, ErrMalformed
-		}
+		m, ok = decode(sealed)
+	}
+	if !ok || len(m.Header.KID) != kidSize {
+		return Envelope{}, ErrMalformed
 	}
 	e := Envelope{IV: IV(m.Header.IV), ciphertext: m.Ciphertext}
 	if kidSize > 0 {
@@ -178,8 +179,8 @@ func parse(sealed []byte, head string, kidSize int) (Envelope, error) {
 	return e, nil
 }
 
-// cutPlain takes apart a message laid out as ours are, in the shortest CBOR.
-func cutPlain(sealed []byte, head string, kidSize int) (m encrypt0, ok bool) {
+// parseCanonical is the fast path. It reads only the shortest CBOR encoding, which is what this package writes.
+func parseCanonical(sealed []byte, head string, kidSize int) (m encrypt0, ok bool) {
 	r := wire.NewReader(sealed)
 	ok = string(r.Take(len(head))) == head
 	m.Header.KID = r.Take(kidSize)
@@ -209,7 +210,7 @@ func readLength(r *wire.Reader) (n int) {
 	return n
 }
 
-// decode takes apart a message in any other valid layout.
+// decode is the slow path. It reads any valid CBOR encoding of the message.
 func decode(sealed []byte) (m encrypt0, ok bool) {
 	_, err := cbor.UnmarshalFirst(bytes.TrimPrefix(sealed, []byte(tagEncrypt0)), &m)
 	return m, err == nil && string(m.Protected) == algA256GCM && len(m.Header.IV) == len(IV{})

@@ -19,7 +19,7 @@ type Secret struct {
 	Value [32]byte      `json:"value"`
 }
 
-// Fingerprint names a secret without giving it away.
+// Fingerprint identifies a secret in the fleet config. It is a 16-byte HMAC, and reveals nothing of the secret.
 func (s Secret) Fingerprint() []byte {
 	mac := hmac.New(sha256.New, s.Value[:])
 	mac.Write([]byte("prearm fingerprint"))

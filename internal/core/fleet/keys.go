@@ -23,17 +23,18 @@ const (
 	// lostSecretTimeout is how long a leader asks its peers for the newest secret
 	// before it makes another.
 	lostSecretTimeout = 2 * time.Second
-	// maxSecrets bounds the secrets that are good at once. The oldest makes way.
+	// maxSecrets bounds the secrets that are good at once; the oldest is dropped. So even if
+	// restarts keep resetting the RetirementDelay, no secret outlives four rotations.
 	maxSecrets = 4
 )
 
 // Keys is the public side of what protects the devices' traffic. The secrets
 // themselves pass from node to node, and are in no log, snapshot or backup.
 type Keys struct {
-	// Authority signs the Directory, of which homes believe nothing else.
+	// Authority is the public key that signs the Directory. Homes trust no other list of nodes.
 	Authority checkin.PublicKey
 	Directory []byte
-	// LastTheft is the Directory's.
+	// LastTheft is a copy of the Directory's, so that reading it needs no check of a signature.
 	LastTheft uint64 `json:",omitempty"`
 
 	// Secrets are those that are good now, oldest first. Nodes destroy any other.
@@ -42,7 +43,7 @@ type Keys struct {
 	Epoch checkin.Epoch
 	// Wanted says that the leader is to make a new secret.
 	Wanted bool
-	// Revision rises with every change to these.
+	// Revision rises with every change to the Keys.
 	Revision uint64
 }
 
@@ -68,8 +69,8 @@ type Rotate struct {
 	Fingerprint []byte
 }
 
-// RotationDue reports whether the leader is to make a secret. It has known of
-// the newest for the given time, on its monotonic clock, and may not hold it.
+// RotationDue reports whether the leader is to make a secret. known is how long
+// it has known of the newest, on its monotonic clock, and held says whether it has its value.
 // A wrong calendar can only bring a rotation forward, which does no harm.
 func (k *Keys) RotationDue(now unit.UTC, known time.Duration, held bool) bool {
 	if k.Wanted || len(k.Secrets) == 0 {
@@ -83,7 +84,7 @@ func (k *Keys) RotationDue(now unit.UTC, known time.Duration, held bool) bool {
 }
 
 // RetirementDue reports whether the older secrets are to be destroyed. Doing that
-// early would send homes into a handshake, so the calendar has no say in it.
+// early would send homes into a handshake, so only the monotonic clock counts.
 func (k *Keys) RetirementDue(known time.Duration) bool {
 	return len(k.Secrets) > 1 && known >= RetirementDelay
 }

@@ -66,8 +66,8 @@ const (
 	maxTokens = 256
 )
 
-// A Token is a credential for the API. Its secret is random and long, so a
-// plain hash hides it.
+// A Token is a credential for the API. Only the SHA-256 of its secret is kept. The
+// secret is random and long, so it needs no salt or slow hash.
 //
 // Expiry is judged afresh at each use, and deletes nothing. So a clock that
 // jumps ahead refuses tokens only until it is put right.
@@ -94,12 +94,12 @@ func CheckTokenName(name string) error {
 	return nil
 }
 
-// NewToken returns the token that the given secret presents. It lasts for TokenLife.
+// NewToken returns a token with the given secret. It lasts for TokenLife.
 func NewToken(name string, role Role, secret string, now unit.UTC) Token {
 	return Token{Name: name, Role: role, Hash: HashSecret(secret), Created: now, Expires: now.Add(TokenLife)}
 }
 
-// HashSecret returns the Hash of the token that a secret presents.
+// HashSecret returns what a Token keeps of its secret.
 func HashSecret(secret string) []byte {
 	hash := sha256.Sum256([]byte(secret))
 	return hash[:]

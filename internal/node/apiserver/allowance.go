@@ -24,7 +24,7 @@ const (
 	tokenRosterLimit = 2 * topology.ShardSize
 )
 
-// An allowance is kept for each role, so that a thief cannot use up that of the role that would revoke it.
+// allowances has a rate limit for each role, so that a flood from a stolen token cannot delay the administrator who revokes it.
 type allowances map[fleet.Role]*rate.Limiter
 
 func newAllowances() allowances {

@@ -204,7 +204,8 @@ func readMember(members *zip.Reader, name string, use func(io.Reader) error) err
 		return err
 	}
 	defer member.Close()
-	if err = use(member); err == nil {
+	err = use(member)
+	if err == nil {
 		_, err = io.Copy(io.Discard, member)
 	}
 	if err != nil {

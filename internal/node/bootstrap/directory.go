@@ -51,7 +51,8 @@ func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 	before := new(directory.Directory)
 	if c.Keys.Directory != nil {
 		var err error
-		if before, err = directory.Open(keys.Authority, c.Keys.Directory); err != nil {
+		before, err = directory.Open(keys.Authority, c.Keys.Directory)
+		if err != nil {
 			return keys, errors.New("the authority is another fleet's, and no home would believe it: use the authority.json of this cluster")
 		}
 	}

@@ -142,7 +142,8 @@ func (f founding) writeNode(n topology.Node, seed seeder) error {
 	if err != nil {
 		return err
 	}
-	if err = seed(data, f.config.Topology.Held(n.ID)); err == nil {
+	err = seed(data, f.config.Topology.Held(n.ID))
+	if err == nil {
 		err = data.SaveFleetConfig(f.config)
 	}
 	return errors.Join(err, data.Close())

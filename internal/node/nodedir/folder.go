@@ -90,7 +90,8 @@ func Open(disk vfs.FS, dir string, self Owner, build format.Build) (*Folder, err
 
 // Lock shuts other processes out of the folder until it is closed.
 func (f *Folder) Lock() (err error) {
-	if f.lock, err = f.Disk.Lock(f.Path(lockFile)); err != nil {
+	f.lock, err = f.Disk.Lock(f.Path(lockFile))
+	if err != nil {
 		return fmt.Errorf("the data folder %s is in use or cannot be written (%w); stop the node that has it, or give another", f.Dir, err)
 	}
 	return nil
