@@ -43,7 +43,7 @@ After the shut-out it refilled its shares beside the thief's plans, which were s
 
 | option | |
 |---|---|
-| Begin a new epoch, as after a restore. | No share is raised for a lease and 50 s of calm, though most homes are back in seconds. That misses the two leases. |
+| Begin a new epoch, as after a restore. | No share is raised for a lease and 50 s of calm, though most homes are back in seconds. With short leases that misses the limit of two. |
 | Have homes drop their plans at the word of a theft. | A home cannot tell the thief's plan from a true one, and a running response must go on. |
 | **Count each home at its rating until it says what it holds** ([ledger/theft.go](../internal/core/ledger/theft.go)). | Chosen. Room comes back home by home. A silent home, or a liar, counts until it has had time to return and the grid has been calm. |
 
