@@ -402,7 +402,7 @@
   And a shard's reports came in one message, so enough of them kept an event from being settled at all.
 - **Fix.** [A record is held to its rating](settlement.md#one-home), shards are read in pages, and the operator can leave a device out.
 - **Missed because** the fuzz test sent one report, and asked only that the other records stayed the same.
-- **Kept out by** `apiserver.TestADeviceCanBeLeftOutOfAStatementAndPutBack`, which failed with those figures, and `TestAFloodedShardIsReadInPagesAndLittleOfItKept`.
+- **Kept out by** `apiserver.TestADeviceCanBeLeftOutOfAStatementAndPutBack`, which failed with those figures, and `settler.TestAFloodedShardIsReadInPagesAndLittleOfItKept`.
 
 ## An operator's input was dropped without a word
 
@@ -410,7 +410,7 @@
   ignored; so were a second YAML document and an unknown query parameter, and `?dry-run=true` enrolled for real.
 - **Fix.** The contract is edited against the fleet config's version, [names are claimed](settlement.md#names) in the fleet group, and the rest are errors.
 - **Missed because** each was meant, and the CLI's test relied on two of them. Nobody had asked what an operator would expect.
-- **Kept out by** the three tests of `api/input_test.go`, which all failed before, and `cli.TestAnOperatorsDay`.
+- **Kept out by** the three tests of `apiserver/input_test.go`, which all failed before, and `cli.TestAnOperatorsDay`.
 
 ## A charger was paid for a car that had left
 

@@ -175,10 +175,10 @@ func (x *exporter) write(ctx context.Context, w io.Writer) error {
 
 func (x *exporter) statementFiles(ctx context.Context, c *fleet.Case, r *settlement.Revision) []exportFile {
 	return []exportFile{
-		{fileName(r, "records.csv"), func(w io.Writer) error { return x.writeRecords(ctx, r, settlement.NewCSV(w)) }},
-		{fileName(r, "records.parquet"), func(w io.Writer) error { return x.writeRecords(ctx, r, settlement.NewParquet(w)) }},
+		{fileName(r, "records.csv"), func(w io.Writer) error { return x.settler.WriteRecords(ctx, r, settlement.NewCSV(w)) }},
+		{fileName(r, "records.parquet"), func(w io.Writer) error { return x.settler.WriteRecords(ctx, r, settlement.NewParquet(w)) }},
 		{fileName(r, "series.csv"), func(w io.Writer) error {
-			chart, err := x.replayChart(ctx, r, c.TraceOf(r))
+			chart, err := x.settler.Chart(ctx, r, c.TraceOf(r))
 			if err != nil {
 				return err
 			}
@@ -194,7 +194,7 @@ func (x *exporter) writeReports(ctx context.Context, cut api.ShardCut, w io.Writ
 		q.Needed = &first
 	}
 	for {
-		brief, cancel := x.giveWay(ctx)
+		brief, cancel := x.settler.GiveWay(ctx)
 		page, err := x.cfg.Shards.Expiring(brief, cut.Shard, q)
 		cancel()
 		if err != nil {

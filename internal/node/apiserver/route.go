@@ -13,6 +13,7 @@ import (
 
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/settler"
 	"prearm/protocol/unit"
 )
 
@@ -148,6 +149,9 @@ func problem(err error) huma.StatusError {
 			fleet.Invalid: http.StatusUnprocessableEntity, fleet.Unknown: http.StatusNotFound, fleet.Conflict: http.StatusConflict,
 			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden, fleet.TooLarge: http.StatusRequestEntityTooLarge,
 		}[refusal.Ground], refusal.Reason)
+	}
+	if errors.Is(err, settler.ErrExpired) {
+		return huma.Error410Gone(err.Error())
 	}
 	if errors.Is(err, shard.ErrNotEnrolled) {
 		return huma.Error404NotFound(err.Error() + ": check its id, or look it up by name")

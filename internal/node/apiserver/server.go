@@ -25,6 +25,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
+	"prearm/internal/node/settler"
 	"prearm/internal/node/shardserver"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
@@ -103,6 +104,7 @@ type Server struct {
 	mux      *http.ServeMux
 	api      huma.API
 	registry *prometheus.Registry
+	settler  *settler.Settler
 
 	// Heavy work is bounded, so that operators cannot slow a storm.
 	exports, lookups, enrolments, streams *gate
@@ -111,7 +113,7 @@ type Server struct {
 	unauthorized atomic.Uint64 // requests refused for their token
 
 	ticks  memo[int64, api.Capacity]
-	charts memo[chartKey, drawn]
+	charts memo[chartKey, settler.Charted]
 }
 
 // New returns a server with all of its routes.
@@ -124,6 +126,7 @@ func New(cfg Config) *Server {
 		enrolments: newGate("enrolments", 8, 2048),
 		streams:    newGate("streams", 256, 0),
 	}
+	s.settler = &settler.Settler{Shards: cfg.Shards, Fleet: cfg.Fleet, FleetConfig: cfg.FleetConfig, Now: s.now}
 	s.api = humago.New(s.mux, humaConfig())
 	s.capacityRoutes()
 	s.clusterRoutes()

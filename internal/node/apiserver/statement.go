@@ -16,6 +16,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/settler"
 	"prearm/protocol/unit"
 )
 
@@ -96,10 +97,11 @@ func (s *Server) settle(ctx context.Context, in *EventPath) (*body[api.Statement
 		}
 		brief, cancel := context.WithTimeout(ctx, usualTimeout)
 		defer cancel()
-		if err := s.do(brief, fleet.Command{Revise: &draft.revision}); err != nil {
+		if err := s.do(brief, fleet.Command{Revise: &draft.Revision}); err != nil {
 			return nil, err
 		}
-		if c, err = s.caseOf(ctx, in.Event); err != nil {
+		c, err = s.caseOf(ctx, in.Event)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -135,8 +137,8 @@ func (s *Server) revision(ctx context.Context, in *RevisionPath) (fleet.Case, se
 	}
 	switch {
 	case number == 0:
-		d, err := s.drawn(ctx, &c, settlement.Revision{})
-		return c, d.revision, err
+		d, err := s.charted(ctx, &c, settlement.Revision{})
+		return c, d.Revision, err
 	case number > len(c.Revisions):
 		return c, settlement.Revision{}, huma.Error404NotFound(fmt.Sprintf("event %d has %d revisions: make one with prearm settle", in.Event, len(c.Revisions)))
 	}
@@ -151,12 +153,12 @@ func (s *Server) statement(ctx context.Context, in *RevisionPath) (*body[api.Sta
 	return reply(s.statementOf(&c, r), nil)
 }
 
-func (s *Server) chart(ctx context.Context, in *RevisionPath) (drawn, error) {
+func (s *Server) chart(ctx context.Context, in *RevisionPath) (settler.Charted, error) {
 	c, r, err := s.revision(ctx, in)
 	if err != nil {
-		return drawn{}, err
+		return settler.Charted{}, err
 	}
-	return s.drawn(ctx, &c, r)
+	return s.charted(ctx, &c, r)
 }
 
 // plotPoints is more than a screen is wide.
@@ -167,10 +169,10 @@ func (s *Server) series(ctx context.Context, in *RevisionPath) (*body[api.Series
 	if err != nil {
 		return nil, err
 	}
-	c := d.chart
+	c := d.Chart
 	stride := (len(c.Response) + plotPoints - 1) / plotPoints
 	return reply(api.Series{
-		Revision: d.revision.Number, From: c.From.Time(), Step: api.InSeconds(settlement.Tick * time.Duration(stride)),
+		Revision: d.Revision.Number, From: c.From.Time(), Step: api.InSeconds(settlement.Tick * time.Duration(stride)),
 		Hz: each(every(stride, c.Frequency), unit.Millihertz.Hz), Response: every(stride, c.Response),
 		Owed: every(stride, c.Owed), Lower: every(stride, c.Lower), Upper: every(stride, c.Upper),
 	}, nil)
@@ -188,7 +190,7 @@ func (s *Server) exportSeries(ctx context.Context, in *RevisionPath) (*huma.Stre
 	if err != nil {
 		return nil, err
 	}
-	return s.download(&d.revision, "series.csv", csvMedia, d.chart.WriteCSV), nil
+	return s.download(&d.Revision, "series.csv", csvMedia, d.Chart.WriteCSV), nil
 }
 
 func (s *Server) exportRecords(format, media string, newTable func(io.Writer) settlement.Table) func(context.Context, *RevisionPath) (*huma.StreamResponse, error) {
@@ -202,20 +204,9 @@ func (s *Server) exportRecords(format, media string, newTable func(io.Writer) se
 				return err
 			}
 			defer s.exports.leave()
-			return s.writeRecords(ctx, &r, newTable(w))
+			return s.settler.WriteRecords(ctx, &r, newTable(w))
 		}), nil
 	}
-}
-
-func (s *Server) writeRecords(ctx context.Context, r *settlement.Revision, table settlement.Table) error {
-	err := s.replay(ctx, r, func(p portion) error {
-		region, _ := s.cfg.FleetConfig().Topology.RegionOf(p.cut.Shard)
-		return table.Write(settlement.Rows(r, region.Name, p.records))
-	})
-	if err != nil {
-		return err
-	}
-	return table.Close()
 }
 
 func fileName(r *settlement.Revision, name string) string {

@@ -53,9 +53,9 @@ func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Sp
 	stretch := span.To.Sub(span.From)
 	for from := span.From; from <= span.To; {
 		part := settlement.Span{From: from, To: min(from.Add(max(stretch, day)), span.To)}
-		read := s.extract
+		read := s.settler.Extract
 		if stretch > day {
-			read = s.extractPage
+			read = s.settler.ExtractPage
 		}
 		x, err := read(ctx, id, activationsIn(part, 0))
 		if err != nil {

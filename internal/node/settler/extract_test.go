@@ -1,4 +1,4 @@
-package apiserver
+package settler
 
 import (
 	"context"
@@ -47,8 +47,8 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (sh
 
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	flooded := &floodedShard{blocks: 100}
-	s := &Server{cfg: Config{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}}
-	x, err := s.extract(t.Context(), 1, shard.Query{From: floodTime, To: floodTime})
+	s := &Settler{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}
+	x, err := s.Extract(t.Context(), 1, shard.Query{From: floodTime, To: floodTime})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,56 @@
+package apiserver
+
+import (
+	"context"
+	"time"
+
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/settler"
+)
+
+// The latest chart is cached, so that open consoles do not each read every report.
+const (
+	keepDraft = 5 * time.Second
+	keepChart = 10 * time.Minute
+)
+
+type chartKey struct {
+	event    settlement.EventID
+	revision int
+	trace    uint32
+}
+
+// charted returns a revision with its chart or, for revision zero, a recent draft.
+func (s *Server) charted(ctx context.Context, c *fleet.Case, r settlement.Revision) (settler.Charted, error) {
+	trace := c.TraceOf(&r)
+	key := chartKey{event: c.Event.ID}
+	keep := keepDraft
+	if r.Number != 0 {
+		key = chartKey{c.Event.ID, r.Number, trace.Sum()}
+		keep = keepChart
+	}
+	return s.charts.get(ctx, key, keep, func(ctx context.Context) (settler.Charted, error) {
+		if err := s.exports.enter(ctx); err != nil {
+			return settler.Charted{}, err
+		}
+		defer s.exports.leave()
+		if r.Number == 0 {
+			return s.draft(ctx, c)
+		}
+		chart, err := s.settler.Chart(ctx, &r, trace)
+		return settler.Charted{Revision: r, Chart: chart}, err
+	})
+}
+
+// draft settles an event as things stand, without the shards that cannot be heard.
+func (s *Server) draft(ctx context.Context, c *fleet.Case) (settler.Charted, error) {
+	var silent []shard.ID
+	for _, r := range s.read(ctx, s.cfg.FleetConfig().Topology, longSummaryTimeout) {
+		if !r.heard {
+			silent = append(silent, r.Shard)
+		}
+	}
+	return s.settler.Draft(ctx, c, silent)
+}
