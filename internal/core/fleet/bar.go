@@ -10,8 +10,8 @@ import (
 // maxBarred bounds the fleet config. Barring is for the few devices that have met a bug.
 const maxBarred = 1000
 
-// A Bar keeps a device's check-ins out of its shard's log, or with Lift, lets them in again.
-// It is in the fleet config because it is needed just when that shard is halted.
+// A Bar keeps a device's check-ins out of its shard's log or, with Lift, lets them in again.
+// It is kept in the fleet config, since it is needed when that shard is halted and can commit nothing.
 type Bar struct {
 	Device checkin.DeviceID
 	Lift   bool

@@ -7,11 +7,11 @@ import (
 	"prearm/internal/core/settlement"
 )
 
-// Books are what the fleet is paid by.
+// Books are the records that the fleet is paid by: the meter's trace, the statements and the contract's history.
 type Books struct {
 	Meter      settlement.Meter
 	Statements map[settlement.EventID][]settlement.Revision
-	// OldTraces are those that revisions were made from, and that have since been replaced.
+	// OldTraces are the traces that revisions were made from, and that have since been replaced.
 	OldTraces map[settlement.EventID][]settlement.Trace
 	// Exclusions are those that each event's next revision must have.
 	Exclusions map[settlement.EventID]settlement.Exclusions
@@ -52,10 +52,14 @@ func (b *Books) revise(r settlement.Revision, byToken bool) (string, *Refusal) {
 	}
 	revisions := b.Statements[event.ID]
 	if len(revisions) > 0 {
+		last := &revisions[len(revisions)-1]
+		unchanged := r.Same(last) && !last.Closed
 		// Two nodes may settle at once, and the slower must not undo the faster.
-		if last := &revisions[len(revisions)-1]; r.Same(last) && !last.Closed || last.Covers(&r) && last.Made > r.Made && slices.Equal(r.Excluded, last.Excluded) {
+		overtaken := last.Covers(&r) && last.Made > r.Made && slices.Equal(r.Excluded, last.Excluded)
+		if unchanged || overtaken {
 			return "", nil
-		} else if !r.Covers(last) {
+		}
+		if !r.Covers(last) {
 			return "", refuse(Conflict, "revision %d of event %d holds reports that this one would not: settle again when every shard can be heard", last.Number, event.ID)
 		}
 	}

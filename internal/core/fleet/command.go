@@ -13,7 +13,7 @@ import (
 )
 
 // A Command is one entry of the fleet group's log, in JSON. It does one of the
-// things below, or with none, only proves that its proposer leads.
+// things below. With none set, it only proves that its proposer leads, and records the clocks.
 type Command struct {
 	// ID is random. A command that is delivered twice has its effect once.
 	ID     uint64   `json:",omitempty"`
@@ -71,8 +71,8 @@ type Command struct {
 	Note string `json:",omitempty"`
 }
 
-// Needs returns the least role that may give the command. Whatever is not listed
-// here needs the authority, so a new kind of command is closed to tokens until it is.
+// Needs returns the least role that may give the command. A field that is not listed
+// here needs the authority, so tokens cannot use a new kind of command by default.
 func (c *Command) Needs() Role {
 	allowed := Command{ID: c.ID, Time: c.Time, Clocks: c.Clocks, Actor: c.Actor, Bearer: c.Bearer, Measure: c.Measure, MeterAhead: c.MeterAhead}
 	if reflect.DeepEqual(*c, allowed) {

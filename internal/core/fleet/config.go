@@ -16,8 +16,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A Config is all that a node needs in order to work. Each keeps the newest
-// that it has seen, so none of it needs a quorum. It is never changed in place.
+// A Config is the fleet config: all that a node needs in order to work. Each node keeps
+// the newest that it has seen, so reading it needs no quorum. It is never changed in place.
 type Config struct {
 	Name string
 	// Format is what the cluster has committed to. Every node writes and speaks it, whatever its build.

@@ -21,7 +21,8 @@ func (s *State) found(c *Config) string {
 	return fmt.Sprintf("restored cluster %q from a backup, as epoch %d", c.Name, c.Epoch)
 }
 
-// adopt takes a fleet config from outside the log, which may be newer than the books.
+// adopt takes a fleet config from outside the log, as after a restore. It may be newer
+// than the books, so they get its sale and its last export.
 func (s *State) adopt(c *Config) {
 	s.Config = c
 	s.sell(c.Rollout)

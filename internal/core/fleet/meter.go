@@ -29,7 +29,7 @@ type Replace struct {
 	Reopen bool
 }
 
-// measure is audited only when it adds an event: a live meter posts all day.
+// measure adds samples to the trace. It is audited only when it adds an event, since a live meter posts all day.
 func (b *Books) measure(c *Command) (string, *Refusal) {
 	samples := c.Measure
 	if refusal := b.roomFor(samples, 1); refusal != nil {
@@ -77,7 +77,9 @@ func (b *Books) replace(r *Replace) (string, *Refusal) {
 	if refusal := b.checkReplace(r); refusal != nil {
 		return "", refusal
 	}
-	near, lastID, events := b.Meter.Near(r.Span), b.Meter.LastID, len(b.Meter.Events)
+	near := b.Meter.Near(r.Span)
+	lastID := b.Meter.LastID
+	events := len(b.Meter.Events)
 	var reopened []settlement.EventID
 	for i := range near {
 		b.keepTrace(near[i])

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// MinRetention is only a guard against a slip of the unit: whatever the period,
-	// nothing goes until its statement is closed and it has been exported.
+	// MinRetention only guards against a mistyped unit. Whatever the period, no report
+	// is deleted until its statement is closed and it has been exported.
 	MinRetention = time.Minute
 	// eventsPerExport bounds one export, to about 600 MB for 240,000 devices.
 	eventsPerExport = 16
@@ -24,7 +24,7 @@ const (
 type Retention struct {
 	// Period is how long the operator wants them kept. It deletes nothing by itself.
 	Period time.Duration `json:",omitempty"`
-	// Before is the time up to which they have been exported, and Shards what that lets go.
+	// Before is the time up to which reports have been exported, and Shards says which blocks may be deleted.
 	Before unit.UTC                  `json:",omitempty"`
 	Shards map[shard.ID]shard.Expiry `json:",omitempty"`
 	// SHA256 is that of the last export.
@@ -49,14 +49,14 @@ type Expire struct {
 	Revisions int
 }
 
-// Expiring is as much of a period as one export can hold.
+// Expiring is what the next export holds: the reports from Since to Before, and their closed statements.
 type Expiring struct {
 	Since, Before unit.UTC
 	// Open, unless zero, is the event that ended it early because its statement is not closed.
 	Open settlement.EventID
 	// Full says that it ended early because it has as many events as fit.
 	Full bool
-	// Cases have only their revisions that were closed, and that it makes expire.
+	// Cases hold only the closed revisions that expire with this export.
 	Cases []Case
 	// Needed is the first minute of each shard that a later closed revision was made from.
 	Needed map[shard.ID]int64
@@ -135,7 +135,7 @@ func (b *Books) exportedBefore() unit.UTC {
 	return b.Exports[len(b.Exports)-1].Before
 }
 
-// refuseExpired keeps an event whose reports may be gone as it was exported.
+// refuseExpired refuses any change to an event whose reports may have been deleted.
 func (b *Books) refuseExpired(e *settlement.Event) *Refusal {
 	if before := b.exportedBefore(); e.Reports().From < before {
 		return refuse(Conflict, "the reports from before %v have been exported and deleted, so event %d can no longer change: see prearm retention show", before, e.ID)

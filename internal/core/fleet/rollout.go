@@ -29,7 +29,10 @@ type Rollout struct {
 
 func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	r.Revision++
-	r.Since, r.Due, r.Ordered, r.Shrinking = now, due, r.Ordered.Within(due), true
+	r.Since = now
+	r.Due = due
+	r.Ordered = r.Ordered.Within(due)
+	r.Shrinking = true
 	return r
 }
 
@@ -37,7 +40,8 @@ func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 func (r Rollout) relearn(now unit.UTC) Rollout {
 	r.Revision++
 	r.Since = now
-	r.Shrinking, r.Relearning = true, true
+	r.Shrinking = true
+	r.Relearning = true
 	return r
 }
 
@@ -48,7 +52,8 @@ func (r Rollout) finish() Rollout {
 	r.Relearning = false
 	r.Shrinking = false
 	r.Ordered = r.Due
-	r.Limit, r.CoverLimit = r.Due.Shares, r.Due.Covers
+	r.Limit = r.Due.Shares
+	r.CoverLimit = r.Due.Covers
 	return r
 }
 

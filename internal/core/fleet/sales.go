@@ -13,7 +13,7 @@ import (
 
 // Clocks are what the leader's other clocks showed at a command's Time.
 type Clocks struct {
-	// Process names the monotonic clock, and At is its reading.
+	// Process identifies the leader's monotonic clock, and At is its reading.
 	Process uint64
 	At      unit.Instant
 	// Meter is the reference meter's time, or zero if it is silent.
@@ -57,7 +57,7 @@ func (b *Books) sell(r Rollout) {
 // A salesHistory holds sales in order of their true times.
 type salesHistory []settlement.Sale
 
-// history corrects each sale's time. None can have come after a later one.
+// history corrects each sale's time, and keeps the sales in the order of the log.
 func (s *Sales) history() salesHistory {
 	corrections := s.Timeline.Corrections()
 	history := make(salesHistory, len(s.Made))

@@ -12,8 +12,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// remembered is how many commands' outcomes are kept, to answer a repeat.
-const remembered = 2048
+// maxOutcomes is how many commands' outcomes are kept, to answer a repeated command.
+const maxOutcomes = 2048
 
 // State is the fleet group's state. The zero State has no fleet config yet.
 type State struct {
@@ -67,10 +67,11 @@ func (s *State) Apply(entry []byte) *Refusal {
 	if action != "" {
 		s.LastAudit = s.LastAudit.Next(s.Time, c.Actor, action)
 	}
-	// The rest, such as a live meter's samples, are harmless to repeat.
+	// Only outcomes that were audited or refused are kept. Other commands, such as a
+	// live meter's samples, are harmless to repeat.
 	if c.ID != 0 && (action != "" || refusal != nil) {
 		s.Outcomes = append(s.Outcomes, Outcome{c.ID, refusal})
-		s.Outcomes = s.Outcomes[max(len(s.Outcomes)-remembered, 0):]
+		s.Outcomes = s.Outcomes[max(len(s.Outcomes)-maxOutcomes, 0):]
 	}
 	return refusal
 }
@@ -88,7 +89,7 @@ func (s *State) doIfAuthorized(c *Command) (string, *Refusal) {
 	return s.do(c)
 }
 
-// do returns what to tell the audit log, if anything.
+// do carries out a command, and returns its line for the audit log, if it has one.
 func (s *State) do(c *Command) (string, *Refusal) {
 	switch {
 	case c.Found != nil:

@@ -2,8 +2,8 @@ package fleet
 
 import "prearm/internal/core/settlement"
 
-// Statements are kept for good, in every snapshot, so what tokens may add to them
-// is bounded. Weight counts items, such as cuts and exclusions, of at most 250 bytes.
+// Statements are never deleted, and are in every snapshot, so what tokens may add to them is
+// bounded. A revision's weight counts its items, such as cuts and exclusions, each of at most 250 bytes.
 const (
 	revisionWeight = 10
 	// maxEventWeight bounds the answer to a question about one event, to about 12 MB.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// How far a sound device's view of a dip can lie from the reference meter's.
+	// These margins are how far a working device's readings of a dip can differ from the reference meter's.
 	levelMargin unit.Millihertz = 25
 	depthMargin unit.Millihertz = 40 // and a quarter of the depth, for a sharp nadir
 	timeMargin                  = 400 * time.Millisecond
@@ -77,7 +77,7 @@ func (s Surroundings) meeting(span Span) []Dip {
 	return s.Dips[from:to]
 }
 
-// Within returns all that placing needs if it looks no further than reach.
+// Within returns the part of s that placing needs if it looks no further than reach.
 func (s Surroundings) Within(reach Span) Surroundings {
 	return Surroundings{Dips: slices.Clone(s.meeting(reach)), Horizon: s.Horizon, Holes: slices.Clone(spansMeeting(s.Holes, reach))}
 }
@@ -148,8 +148,8 @@ func (tr Trace) below(level unit.Millihertz) (spans []Span) {
 	return spans
 }
 
-// restsAt reports whether three samples in a row lie at a nadir. It is then not
-// so sharp that a device could have read much lower between two of them.
+// restsAt reports whether three samples in a row are within 10 mHz of a nadir. The dip
+// is then too flat for a device to have read much lower between two samples.
 func (tr Trace) restsAt(nadir unit.Millihertz) bool {
 	const flatness unit.Millihertz = 10
 	inARow := 0

@@ -7,14 +7,14 @@ import (
 	"prearm/protocol/unit"
 )
 
-// mergeGap is the least time between two stays that are not one.
+// mergeGap is the least time between two stays. Closer ones are merged.
 const mergeGap = 5 * time.Second
 
 // An EventID numbers events, from 1, in the order that they became known.
 type EventID uint64
 
-// An Event is a stay below plan.Release that touches plan.Trigger. Wild samples
-// play no part in it.
+// An Event is a stay that reaches plan.Trigger (49.8 Hz). A stay is a time for which
+// frequency is below plan.Release (49.85 Hz), once spikes are filtered out.
 type Event struct {
 	ID                   EventID
 	Start, Crossing, End unit.UTC
@@ -49,7 +49,8 @@ func stays(run Trace) []Event {
 			}
 		}
 		stay := &found[len(found)-1]
-		stay.Nadir, stay.End = min(stay.Nadir, s.Frequency), s.At
+		stay.Nadir = min(stay.Nadir, s.Frequency)
+		stay.End = s.At
 		if stay.Crossing == 0 && s.Frequency <= plan.Trigger {
 			stay.Crossing = run.passing(i, plan.Trigger)
 		}

@@ -157,8 +157,8 @@ func (t parquetTable) Write(rows []Row) error {
 
 func (t parquetTable) Close() error { return t.out.Close() }
 
-// WriteCSV writes the chart in the columns of Great Britain's operator, for
-// whom export is positive and the response is p_mw less baseline_mw.
+// WriteCSV writes the chart in the columns that Great Britain's system operator uses.
+// Export is positive, and the response is p_mw less baseline_mw.
 func (c *Chart) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{"t", "f_hz", "baseline_mw", "p_mw", "availability"}) // a failure shows in Error

@@ -14,8 +14,8 @@ import (
 const (
 	// releaseDelay is the longest from an event's end until an honest device's release.
 	releaseDelay = plan.ReleaseDwell + time.Second
-	// A noisy sensor is sure of the release only at clearOfRelease, and its filter
-	// takes filterDelay. That counts when frequency recovers by under 12 mHz a second.
+	// A noisy sensor may not release until frequency reaches clearOfRelease, and its filter
+	// adds filterDelay. That exceeds releaseDelay if frequency recovers by under 12 mHz a second.
 	clearOfRelease = plan.Release + 10
 	filterDelay    = 200 * time.Millisecond
 )

@@ -9,32 +9,32 @@ import (
 	"prearm/protocol/unit"
 )
 
-// What a Meter keeps. All else is calm, and is forgotten.
+// These limits say which samples a Meter keeps. It forgets the rest, in which frequency was normal.
 const (
 	// Recent is how much of the newest trace is kept, for live display.
 	Recent = 10 * time.Minute
-	// margin is kept round each event, and beside each hole in case an event
-	// turns up in it. It is also as far as a sample can affect a stay.
+	// margin (40 s) is how much trace is kept round each event, and beside each hole in case
+	// an event turns up in it. No sample affects a stay from further away.
 	margin = MaxGap + 2*mergeGap
 	// maxKnown bounds the holes whose margins are kept; the oldest go first.
 	maxKnown = 256
-	// maxReplaced bounds the replaced stretches that are guarded; the oldest go first.
+	// maxReplaced bounds Meter.Replaced; the oldest go first.
 	maxReplaced = 4096
 
-	// One sample is kept per grain, and any that moves an event's bounds.
+	// grain is the spacing of kept samples. Any that moves an event's bounds is kept too.
 	grain = 200 * time.Millisecond
-	// A long stay's tail is kept more coarsely.
+	// After a stay has lasted for coarseAfter, the spacing is coarseGrain.
 	coarseAfter = 30 * time.Minute
 	coarseGrain = 10 * time.Second
 
 	// maxLiveDelay is how soon after its crossing an event must be posted to count as live.
 	maxLiveDelay = time.Minute
 
-	// maxDisagreement is more than two sound meters differ by, even in a fall.
+	// maxDisagreement is more than two working meters differ by, even while frequency is falling.
 	maxDisagreement unit.Millihertz = 100
 
-	// Only a broken meter stays low for a day, or for so many kept samples. The
-	// stay is ended there with a hole, which bounds the work of reviewing it.
+	// A stay is ended with a hole after longestStay or maxStaySamples, which bounds the
+	// work of reviewing it. Only a broken meter stays low for so long.
 	longestStay    = 24 * time.Hour
 	maxStaySamples = 200_000
 )
@@ -102,7 +102,7 @@ func (m *Meter) Replace(s Span, samples Trace) {
 	m.review(append(m.know(posted), s), samples)
 }
 
-// Work returns how many kept samples Add would review, and changes nothing.
+// Work returns how many kept samples Add would review for these samples. It changes nothing.
 func (m *Meter) Work(samples Trace) (reviewed int) {
 	trial := *m
 	trial.Known = slices.Clone(m.Known)
@@ -116,7 +116,7 @@ func (m *Meter) Work(samples Trace) (reviewed int) {
 // is known of its time. Mixing two such recordings would make dozens of false events.
 func (m *Meter) Contradiction(samples Trace) (Sample, bool) {
 	for _, s := range samples.tamed() {
-		// What is known and was not kept was above plan.Trigger.
+		// Where samples were posted and not kept, frequency was above plan.Trigger.
 		least, most := plan.Trigger, s.Frequency
 		if around := m.Trace.Around(s.span()); len(around) > 0 {
 			first, last := around[0].Frequency, around[len(around)-1].Frequency
@@ -148,15 +148,15 @@ func (m *Meter) Latest(t unit.UTC) Trace {
 	return m.Trace[m.Trace.search(max(t+1, m.Trace.span().To.Add(-Recent))):]
 }
 
-// frozen reports whether a closed statement rests on the trace at t.
+// frozen reports whether a closed statement depends on the trace at t.
 func (m *Meter) frozen(t unit.UTC) bool {
 	return slices.ContainsFunc(m.Near(Span{t, t}), func(e Event) bool {
 		return e.Closed && (e.Shown().Holds(t) || m.Trace.Around(e.Shown()).span().Holds(t))
 	})
 }
 
-// know notes that some stretches have been posted. It returns those, and the
-// ones that are no longer worth keeping as a result.
+// know adds posted spans to m.Known. It returns the spans to review: the posted
+// ones, and those whose samples need no longer be kept as a result.
 func (m *Meter) know(posted []Span) (touched []Span) {
 	touched = slices.Clone(posted)
 	wasRecent := m.recent()
@@ -180,7 +180,8 @@ func (m *Meter) recent() Span {
 	return Span{newest.Add(-Recent), newest}
 }
 
-// open returns the times next to which samples may still come.
+// open returns the spans whose samples are kept because more may still come beside
+// them: the recent trace, and the margins of each hole.
 func (m *Meter) open() []Span {
 	open := []Span{m.recent()}
 	for _, known := range m.Known {
@@ -189,9 +190,11 @@ func (m *Meter) open() []Span {
 	return union(open, 0)
 }
 
-// review works out afresh the stays near the touched spans, and what to keep there.
+// review merges samples into the trace, finds the stays near the touched spans again,
+// and thins the trace there.
 func (m *Meter) review(touched []Span, samples Trace) {
-	spans, open := m.wholeStays(touched), m.open()
+	spans := m.wholeStays(touched)
+	open := m.open()
 	traces := make([]Trace, len(spans))
 	var found []Event
 	for i, s := range spans {
@@ -224,8 +227,8 @@ func (m *Meter) review(touched []Span, samples Trace) {
 	m.Trace = splice(m.Trace, spans, kept, Sample.span)
 }
 
-// withContext returns the trace that is read to review a span: a margin that
-// may be thinned, and another in which its samples have their neighbours.
+// withContext returns the span that is read to review s: one margin that may be
+// thinned, and another that gives that margin's samples their neighbours.
 func withContext(s Span) Span { return s.widened(2 * margin) }
 
 // wholeStays widens the touched spans to take in every stay that they can
@@ -246,8 +249,7 @@ func (m *Meter) wholeStays(touched []Span) []Span {
 }
 
 // replaceEvents puts found in place of the open events that meet the spans. An
-// event keeps its id as it grows, and of two that turn out to be one, the lower
-// id lives on.
+// event keeps its id as it grows. Two events that merge keep the lower id.
 func (m *Meter) replaceEvents(spans []Span, found []Event) {
 	var events []Event
 	taken := make(map[EventID]bool)
@@ -291,7 +293,9 @@ func (m *Meter) appendThinned(kept, run Trace, s Span, open []Span) Trace {
 		for len(stays) > 1 && stays[1].Start.Sub(sample.At) <= sample.At.Sub(stays[0].End) {
 			stays = stays[1:] // the next one is nearer
 		}
-		wanted, nadir, step := anyHolds(open, sample.At), false, grain
+		wanted := anyHolds(open, sample.At)
+		nadir := false
+		step := grain
 		if len(stays) > 0 {
 			stay := &stays[0]
 			wanted = wanted || stay.stay().widened(margin).Holds(sample.At)
@@ -302,7 +306,7 @@ func (m *Meter) appendThinned(kept, run Trace, s Span, open []Span) Trace {
 				}
 			}
 		}
-		if !s.Holds(sample.At) || wanted && (nadir || run.telling(i, step)) || m.frozen(sample.At) {
+		if !s.Holds(sample.At) || wanted && (nadir || run.needed(i, step)) || m.frozen(sample.At) {
 			kept = append(kept, sample)
 		}
 	}
@@ -333,8 +337,9 @@ func (tr Trace) withLongStaysEnded() Trace {
 	return slices.DeleteFunc(tr, func(s Sample) bool { return anyHolds(holes, s.At) })
 }
 
-// telling reports whether sample i says something that its neighbours do not.
-func (tr Trace) telling(i int, grain time.Duration) bool {
+// needed reports whether thinning must keep sample i: it is the first of its grain, or
+// lies beside a leap, a gap, or a crossing of plan.Release or plan.Trigger.
+func (tr Trace) needed(i int, grain time.Duration) bool {
 	if i == 0 || i == len(tr)-1 || tr.leap(i) != 0 || tr.leap(i+1) != 0 {
 		return true
 	}
@@ -343,7 +348,7 @@ func (tr Trace) telling(i int, grain time.Duration) bool {
 	return before.At/ms != s.At/ms || after.At-s.At > 2*ms || before.band() != s.band() || s.band() != after.band()
 }
 
-// band counts the levels that a sample has passed.
+// band counts how many of plan.Release and plan.Trigger a sample is under.
 func (s Sample) band() int {
 	switch {
 	case s.Frequency <= plan.Trigger:

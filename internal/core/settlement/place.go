@@ -20,8 +20,8 @@ import (
 const (
 	// dateMargin is how far a date may miss its event, beyond its own doubt.
 	dateMargin = 500 * time.Millisecond
-	// Tolerance is how far it may miss if nothing fits better, and it is of a
-	// whole dip whose length and depth fit. That allows for a meter whose clock is a few seconds out.
+	// Tolerance is how far a date may miss if nothing fits better, and the report covers a
+	// whole dip whose length and depth fit. It allows for a meter whose clock is a few seconds out.
 	Tolerance = 10 * time.Second
 	// nearby is how close to an event a dated report that fits none must be to make
 	// the device's record there Unplaced.
@@ -37,10 +37,10 @@ type Placement struct {
 	// nor an event, it is the latest that it can have been.
 	Crossing unit.UTC
 
-	// options are the ways in which it may have happened.
+	// options are the dips that the report may be of.
 	options []option
-	// run numbers the reports whose distances in time are known; this one came
-	// sinceRun after the run's first, give or take runDoubt.
+	// A run is consecutive reports whose distances in time are known. This report is in
+	// the given run, and began sinceRun after its first report, give or take runDoubt.
 	run                int
 	sinceRun, runDoubt time.Duration
 }
@@ -110,7 +110,7 @@ func (p *Placer) Place(reports []*shard.Filed) []Placement {
 	p.listOptions(placements)
 	alone := slices.Clone(placements)
 	if suspects := narrowAll(placements); len(suspects) > 0 {
-		// They fit no event after all, and what they ruled out for others is possible again.
+		// Drop the suspects' options, and narrow the other reports again without them.
 		placements = alone
 		for _, i := range suspects {
 			placements[i].options = nil
@@ -152,8 +152,8 @@ func (p *Placer) listOptions(placements []Placement) {
 }
 
 // narrowAll lets each of one device's reports rule out options of its neighbours.
-// It returns the places of those that were found by their length and depth, and
-// that a known distance contradicts. A faulty sensor can make one dip look like another.
+// It returns the indexes of the suspects: vague reports whose options a known
+// distance contradicts. A faulty sensor can make one dip look like another.
 func narrowAll(placements []Placement) (suspects []int) {
 	var chain []int // those that fit any event
 	for i := range placements {
@@ -209,9 +209,8 @@ func (p *Placer) options(r *checkin.Report) []option {
 
 // sharpenedDate returns when a report most likely began, within the one event that
 // its date allows. A date from a slow round trip can be seconds out, which would
-// shift its power in the event's series, so the dip's shape is believed before it.
-// A good date stands unless the shape rules it out: a clock can be a little wrong
-// unnoticed, and a correction can be of a step that was itself the correction.
+// shift its power in the event's series, so the dip's shape takes precedence.
+// A good date is kept unless the shape rules it out, as when a clock is slightly wrong.
 func (p *Placer) sharpenedDate(r *checkin.Report, only option) unit.UTC {
 	var fitting []option
 	if r.Dating.Doubt <= dateMargin {
@@ -256,7 +255,7 @@ func (p *Placer) bounds(r *checkin.Report) Span {
 	return Span{p.corrections.Of(from.Era).Earliest(from.Time), p.corrections.Of(to.Era).Latest(to.Time)}
 }
 
-// look returns the dips of the events that meet a span.
+// look returns the dips of the events that meet a span, and adds the span to p.Reach.
 func (p *Placer) look(when Span) []Dip {
 	p.Reach = p.Reach.Hull(when)
 	return p.around.meeting(when)
@@ -306,8 +305,7 @@ func (d Dip) onMetersClock(r *checkin.Report, date unit.UTC) unit.UTC {
 	return date.Add(d.MeterAhead)
 }
 
-// inside moves a time that lies outside a span of crossings to the nearest likely one.
-// The span's ends are its margins, and no likely time at all.
+// inside clamps t to a span of crossings, less the timeMargin that was added to each of its ends.
 func (s Span) inside(t unit.UTC) unit.UTC {
 	margin := min(timeMargin, s.To.Sub(s.From)/2)
 	return min(max(t, s.From.Add(margin)), s.To.Add(-margin))
@@ -374,9 +372,9 @@ func distance(first, second *Placement) (least, most time.Duration) {
 	return gap - doubt, gap + doubt
 }
 
-// narrow keeps what lies from least to most after some option of another
-// report. If nothing does, one of the two is not what it seems: it then keeps
-// everything, and returns false.
+// narrow keeps the options that lie from least to most after some option of another
+// report. If none does, the two reports contradict each other: it then keeps
+// every option, and returns false.
 func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
 	allowed := make([]Span, len(other.options))
 	for i, o := range other.options {
@@ -396,6 +394,7 @@ func (p *Placement) narrow(other *Placement, least, most time.Duration) bool {
 	return len(kept) > 0
 }
 
+// decide sets a placement's Event, if all its options are in one, and its Crossing.
 func (p *Placer) decide(placement *Placement) {
 	options := placement.options
 	if len(options) > 0 && options[0].event != 0 && !slices.ContainsFunc(options, func(o option) bool { return o.event != options[0].event }) {
@@ -408,8 +407,8 @@ func (p *Placer) decide(placement *Placement) {
 	}
 }
 
-// keepAfter gives a report its date back, if the dip's shape has moved it onto
-// the device's report before. A dip gives a device only one activation.
+// keepAfter moves a report back to its own date, if fitting it to a dip has made it
+// overlap the device's previous report. A dip gives a device only one activation.
 func (p *Placement) keepAfter(before *Placement) {
 	if p.Event == 0 || p.Event != before.Event {
 		return

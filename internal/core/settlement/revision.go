@@ -19,8 +19,8 @@ type Sale struct {
 // SameTerms reports whether two sales ask for the same, whenever they were made.
 func (s Sale) SameTerms(other Sale) bool { return s.Product == other.Product && s.Share == other.Share }
 
-// A Revision is one version of an event's statement. It holds no records: it
-// is a cut through the shards' logs, from which any node derives the same ones.
+// A Revision is one version of an event's statement. It holds no records, but an
+// index in each shard's log. Any node derives the same records from the reports up to there.
 type Revision struct {
 	Number int // from 1; zero for a draft
 	Made   unit.UTC
@@ -43,12 +43,13 @@ type Revision struct {
 	Peak           unit.Watts
 }
 
-// A Cut is a place in one shard's log, and the totals up to there.
+// A Cut is an index in one shard's log, and the totals of the reports up to it.
 type Cut struct {
 	Shard   shard.ID
 	Through uint64
 	Totals  Totals
-	// FirstMinute is the earliest of the shard's index that was read. Retention keeps it for a closed revision.
+	// FirstMinute is the earliest minute that was read from the archive's index.
+	// Retention keeps everything from it on for as long as a closed revision needs it.
 	FirstMinute int64 `json:",omitempty"`
 }
 
@@ -60,15 +61,15 @@ func (r *Revision) Cut(id shard.ID) (Cut, bool) {
 	return Cut{}, false
 }
 
-// Same reports whether two revisions say the same. Logs grow with every
-// check-in, so it is the figures that tell, and not the places.
+// Same reports whether two revisions have the same inputs and figures. It ignores
+// the log indexes, which rise with every check-in.
 func (r *Revision) Same(other *Revision) bool {
 	return r.Event == other.Event && r.Trace == other.Trace && r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
 		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }
 
-// Covers reports whether r cuts every shard of an earlier revision, and none sooner.
+// Covers reports whether r has read every shard that an earlier revision did, at least as far.
 func (r *Revision) Covers(earlier *Revision) bool {
 	return !slices.ContainsFunc(earlier.Cuts, func(old Cut) bool {
 		cut, ok := r.Cut(old.Shard)

@@ -13,13 +13,16 @@ import (
 const (
 	leastLag = int(200 * time.Millisecond / Tick)
 	mostLag  = int(550 * time.Millisecond / Tick)
-	// forgiven is how long an error must last to count.
-	forgiven = int(200 * time.Millisecond / Tick)
+	// errorTicks is how long an error must last to count.
+	errorTicks = int(200 * time.Millisecond / Tick)
 
-	slowRampPercent = 10 // a tick: twice the contract a second
+	// The slowest and the fastest ramp allowed, in percent of the contract for each tick.
+	slowRampPercent = 10
 	fastRampPercent = 20
 
-	fullPayError, noPayError = 0.03, 0.07
+	// Pay falls in a straight line between these two errors.
+	fullPayError = 0.03
+	noPayError   = 0.07
 )
 
 // A Score is the worst error in an event, as a part of the contract.
@@ -58,7 +61,8 @@ func (c *Chart) band(least, fastPercent int) (lowers, uppers []unit.Watts) {
 		lagged := c.Owed[max(i-mostLag, 0) : max(i-least, 0)+1]
 		lower = min(max(slices.Min(lagged), lower-fast), lower+slow)
 		upper = min(max(slices.Max(lagged), upper-slow), upper+fast)
-		lowers, uppers = append(lowers, lower), append(uppers, upper)
+		lowers = append(lowers, lower)
+		uppers = append(uppers, upper)
 	}
 	return lowers, uppers
 }
@@ -73,7 +77,8 @@ func owed(frequency []unit.Millihertz, sale Sale) []unit.Watts {
 	var calm time.Duration
 	for i, f := range frequency {
 		owed[i] = curve.At(f)
-		if calm += Tick; f <= plan.Release {
+		calm += Tick
+		if f <= plan.Release {
 			calm = 0
 		}
 		if curve.Shape == plan.Step && i > 0 && calm < plan.ReleaseDwell {
@@ -104,8 +109,8 @@ func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
 		}
 	}
 	var worst unit.Watts
-	for i := forgiven; i <= len(outside); i++ {
-		worst = max(worst, slices.Min(outside[i-forgiven:i]))
+	for i := errorTicks; i <= len(outside); i++ {
+		worst = max(worst, slices.Min(outside[i-errorTicks:i]))
 	}
 	if c.Sale.Share == 0 {
 		return 0

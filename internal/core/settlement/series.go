@@ -19,8 +19,8 @@ const (
 
 // A Series sums the fleet's reported power at each Tick of an event.
 //
-// A straight line costs the same to add whatever its length, because only its
-// ends are noted. Sums are integers, so the order of adding does not matter.
+// Adding a straight line costs the same whatever its length, because only the changes
+// of value and slope at its ends are stored. Sums are integers, so their order does not matter.
 type Series struct {
 	From unit.UTC
 	// Baseline is what the reporting devices drew before they responded.

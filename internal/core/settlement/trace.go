@@ -69,7 +69,7 @@ func (tr Trace) At(t unit.UTC) unit.Millihertz {
 	return a.Frequency + unit.Millihertz(int64(b.Frequency-a.Frequency)*int64(t-a.At)/int64(b.At-a.At))
 }
 
-// Around returns the samples that decide the frequency during s.
+// Around returns the samples in s, and the one on each side from which its ends are interpolated.
 func (tr Trace) Around(s Span) Trace {
 	from, to := tr.within(s)
 	if tr.joined(from) && tr[from].At > s.From {
@@ -86,7 +86,8 @@ func (tr Trace) runs() []Trace {
 	var runs []Trace
 	for first, i := 0, 1; i <= len(tr); i++ {
 		if !tr.joined(i) {
-			runs, first = append(runs, tr[first:i]), i
+			runs = append(runs, tr[first:i])
+			first = i
 		}
 	}
 	return runs
@@ -101,17 +102,19 @@ func (tr Trace) spans() []Span {
 	return spans
 }
 
-// merged returns the samples of both. Where both have a time, tr's sample stands.
+// merged returns the samples of both traces. Where both have one at the same time, tr's is kept.
 func (tr Trace) merged(more Trace) Trace {
 	all := make(Trace, 0, len(tr)+len(more))
 	for len(tr) > 0 && len(more) > 0 {
 		switch {
 		case more[0].At < tr[0].At:
-			all, more = append(all, more[0]), more[1:]
+			all = append(all, more[0])
+			more = more[1:]
 		case more[0].At == tr[0].At:
 			more = more[1:]
 		default:
-			all, tr = append(all, tr[0]), tr[1:]
+			all = append(all, tr[0])
+			tr = tr[1:]
 		}
 	}
 	return slices.Concat(all, tr, more)
@@ -150,7 +153,8 @@ func (tr *Trace) UnmarshalText(text []byte) error {
 		if s.At <= last.At || s.At > LastTime || s.Frequency < 0 || s.Frequency > highest {
 			r.Fail()
 		}
-		*tr, last = append(*tr, s), s
+		*tr = append(*tr, s)
+		last = s
 	}
 	return r.End()
 }

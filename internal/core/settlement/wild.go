@@ -6,15 +6,15 @@ import (
 	"prearm/protocol/plan"
 )
 
-// Devices take a median, so a spike of two samples at 20 Hz trips none, and it
-// makes no event either. These limits go by time and not by counting samples,
-// so that a trace gives the same answer once it is thinned.
+// This file filters spikes out of a trace. Devices take a median of their readings, so a
+// spike of two samples at 20 Hz trips none of them, and it must make no event either.
+// The limits are times, not counts of samples, so that thinning a trace does not change the result.
 const (
-	// leastLeap is more than a grid falls and recovers by between two samples
-	// that are at most near apart. Of a slower trace every sample is believed.
-	leastLeap = plan.Release - plan.Trigger
-	near      = 125 * time.Millisecond
-	// longestSpike is from a spike's first sample to its last.
+	// A leap is a change of at least leastLeap (50 mHz) between samples at most maxLeapTime
+	// apart, which no grid can make. A slower trace has no leaps, so nothing is filtered from it.
+	leastLeap   = plan.Release - plan.Trigger
+	maxLeapTime = 125 * time.Millisecond
+	// longestSpike is the longest time from a spike's first sample to its last.
 	longestSpike = 75 * time.Millisecond
 )
 
@@ -31,9 +31,9 @@ func (tr Trace) tamed() Trace {
 	return tame
 }
 
-// spike returns how many samples from i on are wild: frequency leaps down to
-// them, and at once back up. At either end of the trace one leap is enough to
-// doubt them until more comes, so no event is opened only to be withdrawn.
+// spike returns the length in samples of the spike that begins at i, or zero. A spike
+// is a leap down and a leap back up. At either end of the trace one leap is enough,
+// until more samples come, so that no event is opened only to be withdrawn.
 func (tr Trace) spike(i int) int {
 	fell := tr.leap(i) < 0
 	if !fell && i > 0 {
@@ -50,7 +50,7 @@ func (tr Trace) spike(i int) int {
 // leap returns -1 if frequency leaps down to sample i, +1 if up, and else 0.
 func (tr Trace) leap(i int) int {
 	switch {
-	case i == 0 || i == len(tr) || tr[i].At.Sub(tr[i-1].At) > near:
+	case i == 0 || i == len(tr) || tr[i].At.Sub(tr[i-1].At) > maxLeapTime:
 	case tr[i-1].Frequency-tr[i].Frequency >= leastLeap:
 		return -1
 	case tr[i].Frequency-tr[i-1].Frequency >= leastLeap:

@@ -7,12 +7,11 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Nodes that all restart with a wrong clock, while the meter is silent, leave no
-// trace of it but a gap that could as well have been an outage. All that is then
-// known is that the era followed the one before, and came before the next.
+// If all nodes restart with a wrong clock while the meter is silent, the jump looks
+// like an outage. All that is then known of the era is its place in the order of eras.
 
-// beside returns, for each neighbour across an outage, the offsets that put a
-// chain within maxRange of it. It goes as far as the first that the meter confirmed.
+// beside returns, for each neighbour across an outage, the offsets that put a chain
+// within maxRange of it. In each direction it stops at the first neighbour that the meter confirmed.
 func (t *Timeline) beside(c chain) (ranges []Range) {
 	var between time.Duration
 	for i := c.first - 1; i >= 0 && !t.eras[i+1].measured && len(ranges) < maxOutages; {

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// maxSteps is how many measured steps, each way, an era's error is traced across.
+	// maxSteps is how many measured steps, before an era and after it, are followed to find its error.
 	maxSteps = 8
-	// maxOutages is how many outages, each way, are crossed in search of a time that the meter confirmed.
+	// maxOutages is how many outages, before an era and after it, are crossed to find an era that the meter confirmed.
 	maxOutages = 4
-	// maxRange is the longest that the outages round an era can be, and still give it a Range.
+	// maxRange is the widest Range. An era with longer outages round it gets none.
 	maxRange = 24 * time.Hour
 )
 
@@ -23,7 +23,7 @@ type Correction struct {
 	// several only if the clocks disagreed, and nothing shows which was right.
 	// They are in the order that the clocks showed them.
 	Likely []time.Duration
-	// ByMeter holds the times that the meter showed, if it never agreed with the cluster.
+	// ByMeter holds the likely offsets that only the meter showed, and the cluster never did.
 	ByMeter []time.Duration
 	// Possible holds the likely offsets, and every other that any clock has suggested.
 	Possible []time.Duration
@@ -33,8 +33,8 @@ type Correction struct {
 	// cluster, or if the era is Contradicted: the time that was believed lies outside it.
 	Range        *Range
 	Contradicted bool
-	// Beside holds the offsets that put the era next to a neighbour, if its time
-	// is in doubt and it has no Range. They are grounds for doubt, but not for belief.
+	// Beside holds the offsets that put the era within maxRange of a neighbour, if its time is
+	// in doubt and it has no Range. They can make a record unplaced, but never place a report.
 	Beside []Range
 }
 
@@ -48,10 +48,10 @@ func (r Range) excludes(offset time.Duration) bool {
 // puts reports whether one of the offsets puts t between from and to.
 func (r Range) puts(t, from, to unit.UTC) bool { return from <= t.Add(r.Most) && t.Add(r.Least) <= to }
 
-// Sure reports whether there is no cause to doubt the one likely offset.
+// Sure reports whether there is one likely offset, and no Range of others.
 func (c Correction) Sure() bool { return len(c.Likely) == 1 && c.Range == nil }
 
-// Best corrects a time of the era by the last clock that is likely to be right.
+// Best corrects a time of the era by the last of the likely offsets.
 func (c Correction) Best(t unit.UTC) unit.UTC { return t.Add(c.Likely[len(c.Likely)-1]) }
 
 // Earliest returns the earliest that a time of the era is likely to have been.
@@ -125,8 +125,9 @@ func (t *Timeline) Correction(era checkin.Era) Correction {
 	return t.correction(int(era - t.forgotten - 1))
 }
 
-// correction believes a time on which the cluster and the meter have agreed. If
-// there is none, it believes those that the eras before and after leave room for.
+// correction works out the correction of the era at an index. It prefers an offset on
+// which the cluster and the meter have agreed. If there is none, it takes those
+// that put the era after the previous one and before the next.
 func (t *Timeline) correction(own int) Correction {
 	chain := t.chainOf(own)
 	room := t.roomFor(chain)
@@ -141,7 +142,7 @@ func (t *Timeline) correction(own int) Correction {
 			c.Likely = []time.Duration{room.Least + (room.Most-room.Least)/2}
 		}
 	case len(fitting) == 0 && slices.Max(c.Likely) < room.Least:
-		// It would have begun before the last one ended, and nothing says which is wrong.
+		// The era would have begun before the previous one ended, and either could be the wrong one.
 		c.Likely = distinct(slices.Concat(c.Likely, slices.DeleteFunc(chain.offsets(), room.excludes)))
 	case len(fitting) > 0 && !agreed:
 		c.Likely = fitting
@@ -156,11 +157,11 @@ func (t *Timeline) correction(own int) Correction {
 
 func (r Range) bounded() bool { return r.Least <= r.Most && r.Most <= r.Least+maxRange }
 
-// A chain is an era, and those that measured steps join to it. It states their
-// times as offsets from that era's.
+// A chain is an era, and the eras that are joined to it by measured steps. Their
+// clocks are given as offsets from that era's clock.
 type chain struct {
 	first, last int
-	// cluster has each era's time, and meter every time that the meter showed.
+	// cluster holds each era's offset, and meter the offset of each sighting.
 	cluster, meter []time.Duration
 }
 
@@ -186,15 +187,16 @@ func (t *Timeline) chainOf(own int) chain {
 	return c
 }
 
-// offsets returns every time that any clock showed.
+// offsets returns the offset of every clock in the chain: the cluster's and the meter's.
 func (c chain) offsets() []time.Duration { return distinct(slices.Concat(c.cluster, c.meter)) }
 
-// agreed returns the cluster's times that the meter showed too, in whichever era.
+// agreed returns the cluster's offsets that the meter showed too, in any era of the chain.
 func (c chain) agreed() []time.Duration {
 	return slices.DeleteFunc(slices.Clone(c.cluster), func(offset time.Duration) bool { return !anyAgrees(c.meter, offset) })
 }
 
-// believed returns the times on which the cluster and the meter agreed, or all if there is none.
+// believed returns the offsets on which the cluster and the meter agreed, or all offsets if
+// they never did. confirmed says that they agreed in the chain's own era.
 func (c chain) believed(confirmed bool) []time.Duration {
 	agreed := c.agreed()
 	if len(c.meter) == 0 {
@@ -208,7 +210,7 @@ func (c chain) believed(confirmed bool) []time.Duration {
 	case confirmed && agree(agreed[n-1], 0):
 		return uncorrected.Likely
 	default:
-		return distinct(agreed[n-1:]) // the time came back, so what lay between was the error
+		return distinct(agreed[n-1:]) // the clock returned to its first offset, so those in between were errors
 	}
 }
 
@@ -241,8 +243,8 @@ func anyAgrees(offsets []time.Duration, offset time.Duration) bool {
 	return slices.ContainsFunc(offsets, func(o time.Duration) bool { return agree(o, offset) })
 }
 
-// distinct keeps the first of any offsets that are less than a step apart, and
-// takes one that is less than a step for none.
+// distinct drops each offset that is within unit.StepTolerance (1 s) of an earlier one,
+// and rounds those within it of zero to zero.
 func distinct(offsets []time.Duration) (kept []time.Duration) {
 	for _, o := range offsets {
 		if o.Abs() <= unit.StepTolerance {
@@ -255,9 +257,9 @@ func distinct(offsets []time.Duration) (kept []time.Duration) {
 	return kept
 }
 
-// Told calls visit with each stretch of time that may have been told when the
-// true time was between from and to. An era counts for as long as reach before
-// its start and after its end, since devices carry its time further.
+// Told calls visit with each range of timestamps that the cluster may have given
+// out while the true time was between from and to. Each era is widened by reach
+// at both ends, since a device dates reports from a timestamp long after it got it.
 func (t *Timeline) Told(from, to unit.UTC, reach time.Duration, visit func(from, to unit.UTC)) {
 	visit(from, to)
 	for i, e := range t.eras {
@@ -270,7 +272,7 @@ func (t *Timeline) Told(from, to unit.UTC, reach time.Duration, visit func(from,
 	}
 }
 
-// LeastSince returns a time below any that has been told since the true time was from.
+// LeastSince returns a lower bound on the timestamps given out since the true time was from.
 func (t *Timeline) LeastSince(from unit.UTC) unit.UTC {
 	least := from
 	for i, e := range t.eras {

@@ -1,10 +1,11 @@
-// Package timeline is a group's record of what its time has done, from which a
-// time that it told can be corrected afterwards (promise 10).
+// Package timeline records how a Raft group's clock has jumped, so that a
+// timestamp that it gave out can be corrected afterwards (promise 10).
 //
-// Cluster time follows wall clocks, which can be wrong. The timeline cuts it
-// into eras, within which it kept pace with the leaders' monotonic clocks and so
-// had one error throughout. Two things reveal that error: the measured step
-// from one era to the next, and the time that the reference meter showed.
+// Cluster time follows wall clocks, which can be wrong. A timeline cuts it into
+// eras. Within an era it kept pace with the leaders' monotonic clocks, so its
+// error was constant. Two things reveal that error: the measured step from one
+// era to the next, and the time that the reference meter showed. An era that
+// begins with an outage has no measured step.
 package timeline
 
 import (
@@ -26,41 +27,42 @@ const (
 	maxFailover = 3 * time.Second
 	// maxEras bounds a timeline: four steps or outages a day for ten years.
 	maxEras = 1 << 14
-	// maxSightings bounds the wrong times of the meter that one era keeps.
+	// maxSightings is how many different wrong times of the meter one era records.
 	maxSightings = 8
 	// minCrowdedEra is how long an era must have run before it is ended to make room
 	// for more sightings. So a meter needs two years to use up maxEras.
 	minCrowdedEra = time.Hour
 )
 
-// A Timeline is a shard's eras. It only grows at its end, and every part says
-// which log entry added it, so any replica can tell what was known at any entry.
+// A Timeline is a group's eras. It is append-only, and each part holds the index of
+// the log entry that added it, so any replica can tell what was known at any entry.
 type Timeline struct {
 	// Now is the time of the latest entry. Within an era it never goes back.
 	Now unit.UTC
 
-	forgotten checkin.Era // how many eras have made way for newer ones
+	forgotten checkin.Era // how many of the oldest eras were dropped, beyond maxEras
 	eras      []era
 }
 
 type era struct {
 	index uint64 // of its first entry
 	start unit.UTC
-	// previousEnd is the last time of the era before.
+	// previousEnd is the last timestamp of the previous era.
 	previousEnd unit.UTC
-	// step is how far time leapt from the era before, if that was measured.
+	// step is how far the clock jumped from the previous era. It is valid only if measured is set.
 	step     time.Duration
 	measured bool
 	// sightings are the distinct differences from the meter's time.
 	sightings []sighting
 }
 
+// A sighting is one comparison of the meter's clock with the cluster's.
 type sighting struct {
 	index uint64
 	skew  time.Duration // how far the meter was ahead; zero if it agreed
 }
 
-// A Reading is what one log entry says of time.
+// A Reading is the clocks' readings in one log entry.
 type Reading struct {
 	Index uint64
 	Time  unit.UTC
@@ -119,6 +121,7 @@ func (t *Timeline) sight(index uint64, skew time.Duration) {
 
 func agree(a, b time.Duration) bool { return (a - b).Abs() <= unit.MeterTolerance }
 
+// confirmed reports whether the meter ever agreed with the era's time, to within 2 s.
 func (e *era) confirmed() bool {
 	return slices.ContainsFunc(e.sightings, func(s sighting) bool { return s.skew == 0 })
 }
@@ -131,6 +134,7 @@ func (t *Timeline) EraOf(index uint64) checkin.Era {
 	return t.forgotten + checkin.Era(t.begunBy(index))
 }
 
+// begunBy counts the kept eras that began at or before a log entry.
 func (t *Timeline) begunBy(index uint64) int {
 	return sort.Search(len(t.eras), func(i int) bool { return t.eras[i].index > index })
 }
