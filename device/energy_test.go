@@ -194,6 +194,34 @@ func TestABatteryOnAStepResumesThoughItsDrawStaysTheSame(t *testing.T) {
 	}
 }
 
+// As above, but the next dip comes before the battery is read again.
+func TestAResponseWaitsBrieflyForItsBaseline(t *testing.T) {
+	for _, shellReads := range []bool{true, false} {
+		r := armedLoad(0)
+		r.natural = Equipment{Draw: 0, Least: -3000, Lasting: -3000}
+		r.observe()
+		r.run(3*time.Second, 49_600)
+		r.natural.Draw = -3000
+		for r.Setpoint() > 0 {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		r.run(200*time.Millisecond, plan.Nominal)
+		for !r.Activated() {
+			r.run(SamplePeriod, 49_600)
+		}
+		if !r.WantsReading() || r.Answered() {
+			t.Fatalf("it wants a reading: %v, and has responded: %v", r.WantsReading(), r.Answered())
+		}
+		if shellReads {
+			r.observe()
+		}
+		r.run(maxBaselineWait, 49_600)
+		if !r.Answered() || shellReads && r.Baseline() != -3000 {
+			t.Errorf("with a reading (%v) it has responded: %v, against %d W", shellReads, r.Answered(), r.Baseline())
+		}
+	}
+}
+
 func TestALoadThatResumesInTheNextDipIsReportedAsAStep(t *testing.T) {
 	r := armedLoad(0)
 	r.run(3*time.Second, 49_600)

@@ -29,8 +29,8 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 	return d.setpoint
 }
 
-// Observe takes the state of the equipment. Call it every second or so, and
-// as soon as the draw has followed a new setpoint: reports are made from it.
+// Observe takes the state of the equipment. Call it every second or so, as soon as the
+// draw has followed a new setpoint, and when [Device.WantsReading]: reports are made from it.
 func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
@@ -76,7 +76,7 @@ func (d *Device) act(now unit.Instant) {
 	if d.activated && d.resumption.readSince() {
 		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
 	}
-	if d.activated && !d.activation.answered {
+	if d.activated && !d.activation.answered && !d.awaitsBaseline(now) {
 		d.start(now)
 	}
 	if d.responding {

@@ -88,6 +88,24 @@ func (d *Device) awaitBattery(now unit.Instant) {
 		d.activation.turn(now, 0)
 	}
 	d.resumption.done = true
+	d.due = now // it wants a reading
+}
+
+// maxBaselineWait is how long after a crossing a response may wait for a reading of its baseline.
+const maxBaselineWait = 300 * time.Millisecond
+
+// WantsReading reports whether the shell should read the equipment at once. A battery
+// has resumed with no change in its draw, so the last reading may be the response's own
+// or what the home now wants. Only a new one tells which is the baseline (promise 10).
+func (d *Device) WantsReading() bool {
+	r := &d.resumption
+	wasCommanded := r.commands[1] > 0
+	return d.activated && wasCommanded && r.done && !r.readSince()
+}
+
+// awaitsBaseline reports whether a response that is due must wait for that reading.
+func (d *Device) awaitsBaseline(now unit.Instant) bool {
+	return d.WantsReading() && d.activation.age(now) < maxBaselineWait
 }
 
 func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

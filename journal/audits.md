@@ -4,11 +4,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**A battery is settled for too much** in `TestHarshSchedules` with seed 7300053: 20,044 J for 14,524. It failed three of the eleven runs that finished, and each time
-by 5,520 J, whatever the share. The device's own report of its second response is wrong: that lasts 4 s, and begins 0.3 s after the hand-back from the first.
-So its baseline seems to be 1,380 W out, which is close to its share. Our guess is that the home's own draw fell by that much, so that the hand-back did not show, and the old
-baseline was kept. That is the price which bd7c47d's entry in [the bugs](bugs.md) names. The event's sum stayed within 2%.
-
 **`contained` blames liars for faults that the history lacks.** Harsh schedules cut single links, and slow ones slow the disks, but at 382f8c6 neither wrote that among
 the run's faults. If the reported capacity then sags in a region that has liars, the checker sees no other cause. In harsh 7200022, which failed five times of six,
 the shard granted nothing for two seconds and held two elections, and the sag lasted a second. Harsh 7300091, slow 7300055 and slow 7300064 broke the same case, and were not traced.
@@ -26,7 +21,7 @@ Too little was reported each time, so promise 2 held. Writing such faults into t
 | 790caad | 5100100 | The first trials with liars, wrong clocks and zones. All three failed, because the audit still looked for a revocation under a token's name, not the authority's. |
 | a229329 | 7100000 | Slow 7100055 broke promise 5: [a lender refilled the room that it had kept](bugs.md#a-lender-refilled-the-room-that-it-had-kept-for-a-stuck-home). Forgetful 7100007 settled 4 J for 12, and passed twice after bd7c47d. |
 | 27f322c | 7200000 | Harsh 7200022, above. |
-| 382f8c6 | 7300000 | The other four above. |
+| 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
 
 Each of the last three played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the last of them also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.

@@ -821,7 +821,7 @@ The first three tests failed before.
 - **Cause.** It was a moment slower than it had been timed, and the next command came just as its hand-back was overdue. So it never resumed, but its report held 0 W until the next reading of its draw.
   In 63 a reading at exactly the lag also became the baseline.
 - **Fix.** After a command the report goes on from the last reading. A reading counts as one since the resumption only half a sample after the lag.
-  The price: if a battery's draw does not move at its hand-back, a response that begins before its next reading, within a second, keeps the old baseline.
+  The price: if a battery's draw does not move at its hand-back, a response that begins before its next reading, within a second, keeps the old baseline. [That is mended now](#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show).
 - **Missed because** it needs a lag within a few milliseconds of a whole number of samples, and a command at that very sample.
 - **Kept out by** `device.TestAHandBackThatIsCalledOffCostsNoEnergy`, which failed before.
 
@@ -904,3 +904,12 @@ The first three tests failed before.
 - **Cause.** Stopping cancels the reads under way. A reading of capacity took that for shards that had not answered, and replied 200 with 0 W and every shard unknown.
 - **Fix.** A read that was cancelled answers 503, so the client asks the next node.
 - **Kept out by** `virtual.TestAStoppingNodeDoesNotSayThatNothingIsArmed`.
+
+## A battery kept a stale baseline after a hand-back that did not show
+
+- **Symptom.** Harsh seed 7300053: a battery was settled for 20,044 J of 14,524. Its second response began 0.3 s after the hand-back from its first.
+- **Cause.** The seed did not fail again in eight runs, so this is from a test built on the same story. The battery was at its inverter's limit, and meanwhile the household
+  came to want all of that. So the hand-back changed nothing, the device could not tell that its last reading was the home's own, and it reported the old response again.
+- **Fix.** In that state the device asks its shell for a reading, and a new response waits up to 0.2 s for it. The agent reads every 50 ms after a command anyway.
+- **Missed because** it needs a kettle in one response, and the next dip within a second of that home's hand-back: about one home in 4,000 of a fleet built to show it.
+- **Kept out by** `host.TestADipJustAfterAHandBackIsReportedAsDelivered`, which failed before, and `device.TestAResponseWaitsBrieflyForItsBaseline`.

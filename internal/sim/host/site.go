@@ -130,7 +130,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 		return
 	}
 	l.noteActivation(s)
-	if s.wake <= l.now {
+	if s.wake <= l.now || s.device.WantsReading() {
 		l.command(s) // first, so that the home takes the baseline that the device saw
 		l.advance(s)
 	}
