@@ -94,7 +94,7 @@ func (n *Node) spreadFleetConfig() {
 		incarnation uint64
 	}
 	delivered := make(map[mesh.NodeID]delivery)
-	ticker := time.NewTicker(mesh.PingEvery)
+	ticker := time.NewTicker(mesh.PingInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -102,7 +102,8 @@ func (c *conn) take(spare []byte) (frames []byte, more bool) {
 	frames, c.buffer = c.buffer, spare
 	for range len(c.long) {
 		m := c.long[0]
-		c.long[0], c.long = message{}, c.long[1:]
+		c.long[0] = message{} // so that its body can be freed
+		c.long = c.long[1:]
 		if len(m.body) <= maxPart {
 			frames = appendFrame(frames, m)
 		} else {

@@ -7,18 +7,18 @@ import "time"
 const protocolName = "prearm-mesh/1"
 
 const (
-	// PingEvery is the time between two pings of one peer.
-	PingEvery = 200 * time.Millisecond
+	// PingInterval is the time between two pings of one peer.
+	PingInterval = 200 * time.Millisecond
 
 	// Silence is counted in pings and not by the clock, so that a node which
 	// was itself paused does not wake to find every peer dead.
-	silentAfter = 5  // calls to the peer fail
-	hangUpAfter = 10 // its connection is closed: TCP may have backed off for minutes
+	unreachablePings = 5  // after 1 s, calls to the peer fail
+	hangUpPings      = 10 // after 2 s, its connection is closed: TCP may have backed off for minutes
 
-	dialWithin      = time.Second
-	handshakeWithin = 3 * time.Second
-	minRedial       = 20 * time.Millisecond
-	maxRedial       = 320 * time.Millisecond
+	dialTimeout      = time.Second
+	handshakeTimeout = 3 * time.Second
+	minRedialDelay   = 20 * time.Millisecond
+	maxRedialDelay   = 320 * time.Millisecond
 
 	// MaxBody bounds a request or a reply.
 	MaxBody = 256 << 20

@@ -76,7 +76,8 @@ func (d *decoder) frame() (message, error) {
 		return message{}, err
 	}
 	m := message{kind: kind(header[0]), call: binary.BigEndian.Uint64(header[1:])}
-	method, size := d.scratch[headerSize:][:header[9]], int(binary.BigEndian.Uint32(header[10:]))
+	method := d.scratch[headerSize:][:header[9]]
+	size := int(binary.BigEndian.Uint32(header[10:]))
 	front := d.partial[m.call]
 	if m.kind >= kinds || size > maxPart || len(front)+size > MaxBody || d.held > maxPartial ||
 		m.kind == kindPart && size != maxPart {
@@ -90,7 +91,8 @@ func (d *decoder) frame() (message, error) {
 	if cap(front)-len(front) < size {
 		front = slices.Grow(front, max(size, len(front))) // doubles, where append would add a quarter
 	}
-	m.method, m.body = string(method), front[:len(front)+size]
+	m.method = string(method)
+	m.body = front[:len(front)+size]
 	_, err := io.ReadFull(d.from, m.body[len(front):])
 	return m, err
 }

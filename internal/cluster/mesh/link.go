@@ -19,7 +19,7 @@ type link struct {
 	peer        NodeID
 	addr        string
 	stop        context.CancelFunc
-	kick        chan struct{} // cuts the wait before the next dial short
+	redialNow   chan struct{} // cuts the wait before the next dial short
 	unreachable error
 
 	mu       sync.Mutex
@@ -38,40 +38,42 @@ func (m *Mesh) newLink(peer NodeID, addr string) *link {
 	ctx, stop := context.WithCancel(m.ctx)
 	l := &link{
 		mesh: m, peer: peer, addr: addr, stop: stop,
-		kick:        make(chan struct{}, 1),
+		redialNow:   make(chan struct{}, 1),
 		unreachable: fmt.Errorf("node %d: %w", peer, ErrUnreachable),
 		waiting:     make(map[uint64]chan result),
 	}
-	m.running.Go(func() { l.keep(ctx) })
+	m.running.Go(func() { l.stayConnected(ctx) })
 	return l
 }
 
-func (l *link) keep(ctx context.Context) {
-	wait := minRedial
-	var said error // the last reason logged since the peer answered
+// stayConnected dials again whenever the connection ends, with a back-off from 20 to 320 ms.
+func (l *link) stayConnected(ctx context.Context) {
+	wait := minRedialDelay
+	var logged error // the last reason logged since the peer answered
 	for {
 		answered, err := l.connect(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if answered {
-			wait, said = minRedial, nil
+			wait = minRedialDelay
+			logged = nil
 			if !errors.Is(err, errSilent) {
 				l.mesh.reset(l.peer)
 			}
 		}
-		news := said == nil || errors.Is(err, errOtherFormat) && !errors.Is(said, errOtherFormat)
-		if news && (answered || wait == maxRedial) {
+		news := logged == nil || errors.Is(err, errOtherFormat) && !errors.Is(logged, errOtherFormat)
+		if news && (answered || wait == maxRedialDelay) {
 			l.mesh.log.Warn("cannot reach a peer", "peer", l.peer, "addr", l.addr, "why", err)
-			said = err
+			logged = err
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.kick:
+		case <-l.redialNow:
 		case <-time.After(wait):
 		}
-		wait = min(2*wait, maxRedial)
+		wait = min(2*wait, maxRedialDelay)
 	}
 }
 
@@ -96,7 +98,7 @@ func (l *link) connect(ctx context.Context) (answered bool, err error) {
 }
 
 func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
-	dialling, cancel := context.WithTimeout(ctx, dialWithin)
+	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := l.mesh.dial(dialling, l.addr)
 	if err != nil {
@@ -116,7 +118,7 @@ func (l *link) dial(ctx context.Context) (*tls.Conn, error) {
 
 // handshake closes c if it fails.
 func handshake(ctx context.Context, c *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeWithin)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := c.HandshakeContext(ctx)
 	if err != nil {
@@ -132,7 +134,7 @@ func (l *link) setConn(c *conn) {
 	l.conn = c
 }
 
-// failCalls needs l.mu.
+// failCalls fails the calls in flight, and new ones until a ping is answered. The caller holds l.mu.
 func (l *link) failCalls() {
 	l.up = false
 	for call, done := range l.waiting {
@@ -181,9 +183,9 @@ func (l *link) tick(ping message) {
 		return
 	}
 	switch missed := l.conn.missed.Add(1); {
-	case missed > hangUpAfter:
+	case missed > hangUpPings:
 		l.conn.hangUp(errSilent)
-	case missed > silentAfter:
+	case missed > unreachablePings:
 		l.failCalls()
 	}
 	l.conn.send(ping)

@@ -81,7 +81,7 @@ type Mesh struct {
 	handlers map[string]Handler
 	onReset  []func(NodeID)
 	links    map[NodeID]*link
-	visitors map[*visitor]struct{}
+	inbounds map[*inbound]struct{}
 	banned   map[NodeID]bool
 }
 
@@ -102,7 +102,7 @@ func New(c Config) (*Mesh, error) {
 		jobs:     make(chan func()),
 		handlers: make(map[string]Handler),
 		links:    make(map[NodeID]*link),
-		visitors: make(map[*visitor]struct{}),
+		inbounds: make(map[*inbound]struct{}),
 		banned:   make(map[NodeID]bool),
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
@@ -113,7 +113,7 @@ func New(c Config) (*Mesh, error) {
 func (m *Mesh) Start() {
 	m.running.Go(func() { m.accept(m.listener) })
 	m.running.Go(func() {
-		ticker := clock.InStep(m.ctx, m.clock, PingEvery)
+		ticker := clock.InStep(m.ctx, m.clock, PingInterval)
 		defer ticker.Stop()
 		for {
 			m.tick()
@@ -144,9 +144,9 @@ func (m *Mesh) tick() {
 	for _, l := range m.links {
 		l.tick(ping)
 	}
-	for v := range m.visitors {
-		if v.missed.Add(1) > 2*hangUpAfter {
-			v.hangUp(errSilent)
+	for in := range m.inbounds {
+		if in.missed.Add(1) > 2*hangUpPings {
+			in.hangUp(errSilent)
 		}
 	}
 }
@@ -171,9 +171,9 @@ func (m *Mesh) SetPeers(nodes []topology.Node) {
 			m.links[n.ID] = m.newLink(n.ID, n.Mesh)
 		}
 	}
-	for v := range m.visitors {
-		if m.banned[v.peer] {
-			v.hangUp(errRemoved)
+	for in := range m.inbounds {
+		if m.banned[in.peer] {
+			in.hangUp(errRemoved)
 		}
 	}
 }

@@ -326,7 +326,7 @@ func TestHeardIsNeverAheadOfThePeersClock(t *testing.T) {
 			time.Sleep(17 * time.Millisecond)
 			heard, ok := c.Mesh(1).Heard(2)
 			reading := heard.Reading
-			if lag := c.Clock(2).Now().Sub(reading); !ok || lag < 0 || lag > mesh.PingEvery+30*time.Millisecond {
+			if lag := c.Clock(2).Now().Sub(reading); !ok || lag < 0 || lag > mesh.PingInterval+30*time.Millisecond {
 				t.Fatalf("the reading lags by %v", lag)
 			}
 		}

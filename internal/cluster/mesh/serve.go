@@ -12,8 +12,8 @@ import (
 
 var errRemoved = errors.New("it has been removed")
 
-// A visitor is a peer's connection to this node.
-type visitor struct {
+// An inbound is a peer's connection to this node.
+type inbound struct {
 	*conn
 	mesh *Mesh
 	peer NodeID
@@ -30,7 +30,7 @@ func (m *Mesh) accept(listener net.Listener) {
 			return
 		} else if err != nil { // out of descriptors, most likely
 			m.log.Warn("cannot accept a connection", "why", err)
-			time.Sleep(maxRedial)
+			time.Sleep(maxRedialDelay)
 			continue
 		}
 		select {
@@ -41,7 +41,7 @@ func (m *Mesh) accept(listener net.Listener) {
 			continue
 		}
 		m.running.Go(func() {
-			v, err := m.identify(tls.Server(raw, m.tls))
+			in, err := m.identify(tls.Server(raw, m.tls))
 			<-handshakes
 			if err != nil {
 				m.refused.Add(1)
@@ -49,14 +49,14 @@ func (m *Mesh) accept(listener net.Listener) {
 				_ = raw.Close()
 				return
 			}
-			v.serve()
+			in.serve()
 		})
 	}
 }
 
 // identify admits any node of this cluster that is not known to have been
 // removed. One that this node has not heard of is newer than its fleet config.
-func (m *Mesh) identify(c *tls.Conn) (*visitor, error) {
+func (m *Mesh) identify(c *tls.Conn) (*inbound, error) {
 	if err := handshake(m.ctx, c); err != nil {
 		return nil, err
 	}
@@ -67,56 +67,56 @@ func (m *Mesh) identify(c *tls.Conn) (*visitor, error) {
 	if cluster != m.cluster || peer == m.self {
 		return nil, fmt.Errorf("it is node %d of cluster %s", peer, cluster)
 	}
-	v := &visitor{conn: newConn(m.ctx, c), mesh: m, peer: peer, calls: make(map[uint64]context.CancelFunc)}
-	if !m.admit(v) {
-		defer v.hangUp(errRemoved)
-		// Read its ping first: closing on unread bytes resets, and may lose the word.
-		_ = c.SetDeadline(time.Now().Add(handshakeWithin))
-		_, _ = v.next()
+	in := &inbound{conn: newConn(m.ctx, c), mesh: m, peer: peer, calls: make(map[uint64]context.CancelFunc)}
+	if !m.admit(in) {
+		defer in.hangUp(errRemoved)
+		// Read its ping first: closing on unread bytes resets, and may lose our answer.
+		_ = c.SetDeadline(time.Now().Add(handshakeTimeout))
+		_, _ = in.next()
 		_, _ = c.Write(appendFrame(nil, message{kind: kindRemoved}))
 		return nil, errRemoved
 	}
-	return v, nil
+	return in, nil
 }
 
-func (m *Mesh) admit(v *visitor) bool {
+func (m *Mesh) admit(in *inbound) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.banned[v.peer] {
+	if m.banned[in.peer] {
 		return false
 	}
-	m.visitors[v] = struct{}{}
-	if l := m.links[v.peer]; l != nil && !l.reachable() {
+	m.inbounds[in] = struct{}{}
+	if l := m.links[in.peer]; l != nil && !l.reachable() {
 		select {
-		case l.kick <- struct{}{}:
+		case l.redialNow <- struct{}{}:
 		default:
 		}
 	}
 	return true
 }
 
-func (v *visitor) serve() {
-	err := v.run(v.receive)
-	v.mesh.log.Debug("a peer's connection ended", "peer", v.peer, "why", err)
-	v.mesh.mu.Lock()
-	defer v.mesh.mu.Unlock()
-	delete(v.mesh.visitors, v)
+func (in *inbound) serve() {
+	err := in.run(in.receive)
+	in.mesh.log.Debug("a peer's connection ended", "peer", in.peer, "why", err)
+	in.mesh.mu.Lock()
+	defer in.mesh.mu.Unlock()
+	delete(in.mesh.inbounds, in)
 }
 
-func (v *visitor) receive(m message) error {
-	if err := v.ctx.Err(); err != nil {
+func (in *inbound) receive(m message) error {
+	if err := in.ctx.Err(); err != nil {
 		return err // a removed node's frames may still be in the TLS buffer
 	}
 	switch m.kind {
 	case kindPing:
-		v.send(v.mesh.ping())
-		return v.mesh.hear(v.peer, m.body)
+		in.send(in.mesh.ping())
+		return in.mesh.hear(in.peer, m.body)
 	case kindRequest:
-		v.begin(m)
+		in.begin(m)
 	case kindCancel:
-		v.callsMu.Lock()
-		defer v.callsMu.Unlock()
-		if cancel, ok := v.calls[m.call]; ok {
+		in.callsMu.Lock()
+		defer in.callsMu.Unlock()
+		if cancel, ok := in.calls[m.call]; ok {
 			cancel()
 		}
 	default:
@@ -125,37 +125,37 @@ func (v *visitor) receive(m message) error {
 	return nil
 }
 
-func (v *visitor) begin(request message) {
-	v.callsMu.Lock()
-	defer v.callsMu.Unlock()
-	if len(v.calls) >= maxCalls {
-		v.mesh.busy.Add(1)
-		v.answer(request.call, nil, ErrBusy)
+func (in *inbound) begin(request message) {
+	in.callsMu.Lock()
+	defer in.callsMu.Unlock()
+	if len(in.calls) >= maxCalls {
+		in.mesh.busy.Add(1)
+		in.answer(request.call, nil, ErrBusy)
 		return
 	}
-	ctx, cancel := context.WithCancel(v.ctx)
-	v.calls[request.call] = cancel
-	v.mesh.work(func() {
+	ctx, cancel := context.WithCancel(in.ctx)
+	in.calls[request.call] = cancel
+	in.mesh.work(func() {
 		defer cancel()
-		reply, err := v.mesh.dispatch(ctx, v.peer, request.method, request.body)
-		v.callsMu.Lock()
-		delete(v.calls, request.call)
-		v.callsMu.Unlock()
+		reply, err := in.mesh.dispatch(ctx, in.peer, request.method, request.body)
+		in.callsMu.Lock()
+		delete(in.calls, request.call)
+		in.callsMu.Unlock()
 		if ctx.Err() == nil {
-			v.answer(request.call, reply, err)
+			in.answer(request.call, reply, err)
 		}
 	})
 }
 
-func (v *visitor) answer(call uint64, reply []byte, err error) {
+func (in *inbound) answer(call uint64, reply []byte, err error) {
 	if err == nil {
 		err = checkSize(reply)
 	}
 	if err != nil {
-		v.send(message{kind: kindFailure, call: call, body: []byte(err.Error())})
+		in.send(message{kind: kindFailure, call: call, body: []byte(err.Error())})
 		return
 	}
-	v.send(message{kind: kindReply, call: call, body: reply})
+	in.send(message{kind: kindReply, call: call, body: reply})
 }
 
 // work runs job on a goroutine of its own: one whose stack has already grown,

@@ -8,7 +8,7 @@ import (
 	"errors"
 )
 
-// A Signature is one node's word for a message.
+// A Signature proves that one node signed a message.
 type Signature struct {
 	// Certificate is the node's, in DER.
 	Certificate []byte `json:"certificate"`

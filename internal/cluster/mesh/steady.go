@@ -6,7 +6,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// holdoverTimeout is how long a step of a wall clock is doubted with no word
+// holdoverTimeout is how long a step of a wall clock is doubted with no post
 // from the meter. After that it is taken to have been a correction.
 const holdoverTimeout = time.Hour
 
@@ -14,11 +14,13 @@ const holdoverTimeout = time.Hour
 type meterClock struct {
 	offset time.Duration // zero if it has not been seen
 	seen   unit.Instant
-	// direct says that the meter posted to this node. Hearsay is not passed on.
+	// direct says that the meter posted to this node. What it heard from a peer is not passed on.
 	direct bool
 }
 
-func (c meterClock) live(now unit.Instant) bool { return c.offset != 0 && now.Sub(c.seen) < staleAfter }
+func (c meterClock) live(now unit.Instant) bool {
+	return c.offset != 0 && now.Sub(c.seen) < stampTimeout
+}
 
 func (c meterClock) agrees(now unit.Instant, offset time.Duration) bool {
 	return c.live(now) && (c.offset-offset).Abs() <= unit.MeterTolerance

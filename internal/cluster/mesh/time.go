@@ -39,7 +39,7 @@ const (
 	// A median of three clocks is the least that can outvote a wrong one.
 	minClocks = 3
 	// A clock that has not been heard for this long has no vote.
-	staleAfter = 5 * time.Second
+	stampTimeout = 5 * time.Second
 )
 
 // A timekeeper works out cluster time: the median of the nodes' steadied wall
@@ -82,14 +82,14 @@ func (t *timekeeper) hear(from NodeID, s stamp, now unit.Instant) {
 	if meter := s.meter.shifted(made.Sub(s.reading)); meter.live(now) && (!t.meter.live(now) || meter.seen > t.meter.seen) {
 		t.meter = meter
 	}
-	t.elect(now)
+	t.takeMedian(now)
 }
 
-// elect moves cluster time to the median of the votes, if there are enough.
-func (t *timekeeper) elect(now unit.Instant) {
+// takeMedian moves cluster time to the median of the votes, if there are enough.
+func (t *timekeeper) takeMedian(now unit.Instant) {
 	offsets := make([]time.Duration, 0, 16)
 	for _, a := range t.heard {
-		if now.Sub(a.made) < staleAfter {
+		if now.Sub(a.made) < stampTimeout {
 			offsets = append(offsets, time.Duration(a.vote-int64(a.made)))
 		}
 	}
@@ -162,14 +162,14 @@ func (m *Mesh) Incarnation() uint64 { return m.incarnation }
 // ClockID names this node's monotonic clock, which outlives the process until the machine reboots.
 func (m *Mesh) ClockID() uint64 { return m.clockID }
 
-// A Sighting is the newest word from a node.
+// A Sighting is what the newest ping from a node said.
 type Sighting struct {
 	Incarnation, ClockID uint64
 	// Reading is of its monotonic clock, which has surely passed it by now.
 	Reading unit.Instant
 }
 
-// Heard returns the newest word from a node, if there has been any.
+// Heard returns what the newest ping from a node said, if there has been one.
 func (m *Mesh) Heard(node NodeID) (Sighting, bool) {
 	if node == m.self {
 		return Sighting{m.incarnation, m.clockID, m.clock.Now()}, true
