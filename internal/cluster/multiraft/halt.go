@@ -37,8 +37,23 @@ func (rep *Replica) halt(index uint64, cause error) *Halt {
 func (rep *Replica) resign(index uint64) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
+	rep.resignLocked(index)
+}
+
+// resignIfHalted is for a replica that has just been elected. It looks and resigns under
+// one lock. Otherwise a slow entry could finish in between and later ones be
+// confirmed, and the resignation would then deny them.
+func (rep *Replica) resignIfHalted() {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	if h := rep.halted.Load(); h != nil {
+		rep.resignLocked(h.Index)
+	}
+}
+
+func (rep *Replica) resignLocked(index uint64) {
 	lead := rep.leadership.Load()
-	if lead == nil || lead.resignedAt.Load() != 0 {
+	if lead == nil || lead.resigned() {
 		return
 	}
 	lead.resignedAt.Store(index)

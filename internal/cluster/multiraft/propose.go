@@ -53,9 +53,7 @@ func (rep *Replica) becomeLeader(term uint64) {
 		defer rep.work.Done()
 		rep.log.Info("elected leader", "term", term)
 		rep.proposeRecord(lead, record{termStart, rep.store.Loss()})
-		if h := rep.halted.Load(); h != nil {
-			rep.resign(h.Index)
-		}
+		rep.resignIfHalted()
 	}()
 }
 

@@ -70,7 +70,7 @@ var safeguards = []safeguard{
 	without("the proof that a skipped entry was not confirmed", "TestAConfirmedEntry",
 		here("Replica.checkUnconfirmed", "!slices.Contains(resigned, term)", "term == 0")),
 	without("the resignation before a successor", "TestAnEntryThatNobody",
-		here("Replica.resign", "_, _ = rep.proposeRecord(lead, record{resignation, index}).Wait()", "")),
+		here("Replica.resignLocked", "_, _ = rep.proposeRecord(lead, record{resignation, index}).Wait()", "")),
 	without("taking back a skipped entry's history", "TestAMendedNode", here("Replica.rewind", "held < from", "held < 0*from")),
 	without("hashing the history", "TestAHistoryThatDiffers", here("Replica.hash", "rep.store.Shelf == nil", "true")),
 	without("a majority of hashes", "TestWithNoMajority", here("Replica.compare", "<= maxFaults", "< maxFaults")),
