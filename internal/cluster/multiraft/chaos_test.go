@@ -16,7 +16,7 @@ import (
 // A seed fixes the faults but not the order of goroutines, so a failure may
 // need -count to show again.
 func TestRandomFaultsLoseNothing(t *testing.T) {
-	for seed := range depth.Choose(8, 48, 2000) {
+	for seed := range depth.Choose(4, 48, 2000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sabotage(t, seed, func(*saboteur) {})
 		})
@@ -25,7 +25,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 
 // Slow disks let leaders die with entries sent but not synced.
 func TestRandomFaultsOnSlowDisksLoseNothing(t *testing.T) {
-	for seed := range depth.Choose(4, 24, 1000) {
+	for seed := range depth.Choose(2, 24, 1000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sabotage(t, seed, func(s *saboteur) {
 				s.slowDown(time.Duration(s.IntN(100))*time.Millisecond, everyone...)

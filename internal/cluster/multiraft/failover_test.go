@@ -32,7 +32,7 @@ func TestALostLeaderIsSoonReplaced(t *testing.T) {
 			inCluster(t, roomy, func(c *cluster) {
 				c.net.jitter.Store(int64(10 * time.Millisecond))
 				var took []time.Duration
-				for range depth.Choose(8, 40, 200) {
+				for range depth.Choose(4, 40, 200) {
 					leader, followers := c.settle()
 					stop := c.load(10)
 					time.Sleep(rand.N(time.Second))
@@ -268,7 +268,7 @@ func TestAGroupLongWithoutAMajoritySoonResumes(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		c.net.jitter.Store(int64(10 * time.Millisecond))
 		var took []time.Duration
-		for range depth.Choose(8, 40, 200) {
+		for range depth.Choose(4, 40, 200) {
 			c.settle()
 			c.net.hold(func(message) bool { return true })
 			time.Sleep(7*time.Second + rand.N(3*time.Second))

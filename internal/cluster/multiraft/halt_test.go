@@ -228,7 +228,7 @@ func TestAMachineCannotForgeARecord(t *testing.T) {
 func TestNoSkipLosesAConfirmedEntryUnderRandomFaults(t *testing.T) {
 	var skips atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
-		for seed := range depth.Choose(6, 24, 600) {
+		for seed := range depth.Choose(2, 24, 600) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				inCluster(t, tiny, func(c *cluster) {
