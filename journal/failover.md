@@ -18,14 +18,14 @@ of a second, which is likeliest in a storm. We looked at lowering the timeout on
 leader's lease, which cannot be changed while it runs.
 
 **What we do.** Failure is a matter of nodes, not groups. Ten times a second each node asks every other which groups it leads. A node is
-lost when it hangs up or misses five beats. The beats are counted on the asker's own ticker, so a node that was paused blames nobody when it wakes, and
+lost when it hangs up or misses five probes. The probes are counted on the asker's own ticker, so a node that was paused blames nobody when it wakes, and
 each is a round trip, so a one-way cut looks like any other. The answers also tell every node where each leader is, and a request
 to a silent leader is abandoned the moment that another is known.
 
-A seat with no leader canvasses the others. If three have lost the leader, the one with the best log stands at once; ties go to a seat that has not just restarted, and then by an
-order that differs from group to group, which spreads the leaders. To stand, a seat hands its own Raft the message that means "call an
+A replica with no leader surveys the others. If three have lost the leader, the one with the best log campaigns at once; ties go to one that has not just restarted, and then by an
+order that differs from group to group, which spreads the leaders. To campaign, a replica hands its own Raft the message that means "call an
 election now". That is the receiving half of a leadership transfer, but the library's bug (raft#696) is in the sending half, which
-never runs. The canvass does the work of a pre-vote, so a returning or half-deaf node disturbs nobody. The library's own pre-vote and
+never runs. The survey does the work of a pre-vote, so a returning or half-deaf node disturbs nobody. The library's own pre-vote and
 timers stay on as a backstop, and safety rests on none of this.
 
 **Measured.** From the fault to the next commit, through another node, under load. Virtual time, 200 faults each, messages taking 0.5 to 10 ms, disks none:
