@@ -124,9 +124,12 @@ func TestASeatIsNotEmptiedWhileItHoldsAThirdCopy(t *testing.T) {
 }
 
 func TestNoStateIsHashedInAStorm(t *testing.T) {
-	inCluster(t, roomy, func(c *cluster) {
+	small := roomy
+	small.logBytes /= 10 // what counts as a storm shrinks with it
+	inCluster(t, small, func(c *cluster) {
 		leader, _ := c.settle()
-		rep, entry := c.node(leader).Replica(group), slices.Repeat([]byte("report"), 50_000)
+		rep := c.node(leader).Replica(group)
+		entry := slices.Repeat([]byte("report"), 5000)
 		time.Sleep(roomy.compareInterval - 5*time.Second)
 		for range 30 {
 			_, err := rep.Propose(entry).Wait()

@@ -73,6 +73,7 @@ var safeguards = []safeguard{
 		here("Replica.resignLocked", "_, _ = rep.proposeRecord(lead, record{resignation, index}).Wait()", "")),
 	without("taking back a skipped entry's history", "TestAMendedNode", here("Replica.rewind", "held < from", "held < 0*from")),
 	without("hashing the history", "TestAHistoryThatDiffers", here("Replica.hash", "rep.store.Shelf == nil", "true")),
+	without("waiting for calm to hash", "TestNoStateIsHashed", here("Replica.checkpointDue", "calm >= calmWait", "true")),
 	without("a majority of hashes", "TestWithNoMajority", here("Replica.compare", "<= maxFaults", "< maxFaults")),
 	without("three copies before a refill", "TestASeatIsNotEmptied", here("Replica.isCopied", "> maxFaults", "> 0")),
 	without("telling a loss to the survivors", "TestAMachineHearsOfALoss", here("elector.surveyPeers", "rep.store.NoteLoss(s.loss())", "")),
