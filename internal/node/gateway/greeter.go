@@ -25,10 +25,13 @@ const (
 	helloTimeout = 2 * time.Second
 	// welcomeBatch is how many are made between rests: about 5 ms of work.
 	welcomeBatch = 32
-	// A core rests this many times as long as it has worked on welcomes, which
-	// leaves check-ins half of it in calm, and seven eighths in a storm.
-	calmRest  = 1
-	stormRest = 7
+	// A core rests this many times as long as it has worked on welcomes. That leaves
+	// check-ins half of it, or seven eighths while they are queueing.
+	usualRest    = 1
+	queueingRest = 7
+	// queueingWait is the wait at which a storm's check-ins count as queueing. With no
+	// queue, one waits for a beat of 40 ms and a commit.
+	queueingWait = 150 * time.Millisecond
 
 	// Answers that anyone can draw, such as notices, cost only a packet each. At most a
 	// batch of them goes out in each paceInterval, which is 25,600 a second.
@@ -166,12 +169,25 @@ func (d *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	d.counts.addAll(&outcomes)
 	d.cfg.Conn.Send(packets)
 
-	rest := calmRest * now.Sub(began)
-	if d.inStorm(now) {
-		rest = stormRest * now.Sub(began)
+	rest := usualRest * now.Sub(began)
+	if d.checkInsQueue(now) {
+		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()
 	clock.Sleep(d.ctx, min(rest, helloTimeout/10)) // more than that was a pause, and not work
+}
+
+// checkInsQueue reports whether a storm's check-ins are waiting for this node. In a storm
+// of devices with dead keys they are not, since each must first get its welcome.
+func (d *Gateway) checkInsQueue(now unit.Instant) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, b := range d.batchers {
+		if b.longestWait(now) > queueingWait {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKey, now unit.Instant) ([]byte, Outcome) {
