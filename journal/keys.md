@@ -21,6 +21,9 @@ the old ones. With either, one datagram a home took 103 kW of armed power to 0, 
 Tickets could expire one by one, and could hold keys that were agreed and not derived. Neither is worth nearly doubling a renewal of 70 bytes. Most of the gain
 is from using one key both ways, which is safe because the IVs are random and the associated data differ. We had expected a cache to save most of what is left; cold, it saves 18%, and the garbage.
 
+The goal was at most 10% more CPU for a check-in. We played one storm of 60,000 devices on five one-core nodes, with the commit that brought these keys (b27633a) and its parent in turn.
+All the nodes together used 83, 82 and 84 µs a device before, and 83, 80 and 80 after. In calm they used 0.36 to 0.39 cores before, and 0.35 to 0.41 after. The daily handshake adds 164 µs to a day's 4,320 check-ins.
+
 ## The handshake
 
 | | a gateway's µs | |
@@ -35,9 +38,20 @@ and the handshake for theft. One mechanism is enough: a day's handshakes cost th
 - **It is never in a storm's path.** A gateway asks for it only in its reply to a plain renewal, in calm. Old keys stay good for 12 hours, so a region that is cut off
   during a rotation needs none when it returns. Devices and nodes keep their keys on disk, so neither a power cut nor a restart of every node costs any.
 - **Silence does not start one,** or the end of every outage would be a storm of them. A gateway says so when it cannot open a request, in 12 bytes.
-- **It has half of each core in calm, and an eighth in a storm,** by resting for as long as it has worked, so nobody tells it the machine's speed.
+- **It has half of each core, or an eighth while a storm's check-ins are queueing,** by resting for as long as it has worked, so nobody tells it the machine's speed.
   240,000 new devices on five one-core nodes, on the home network, covered the contract within 21 s of being enrolled, and all held a plan within 41 s (one run).
-  By the same figures a fleet that all returns with reports and dead keys takes 64 s; that was not measured.
+
+### The whole fleet at once
+
+`experiments/keys/dead-keys` cuts off all 240,000 homes through a dip, discards the secrets meanwhile, and lets them back at the release. These are single runs
+on five one-core nodes and the home network, on a machine that had other work. In both, every promise was kept, no lease lapsed and the reserve stayed over 101%.
+
+| handshakes get only an eighth of a core | wait: p50, s | p99 | most |
+|---|---|---|---|
+| whenever reports are arriving | 28.3 | 51.6 | 57.6 |
+| **while check-ins wait for more than 150 ms** | **12.1** | **20.0** | **26.6** |
+
+We had taken "a report has come lately" to mean that the node was busy. But here each report must first get its welcome, so the nodes rested with nothing else to do.
 
 ## Where the secret lives
 
