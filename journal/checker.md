@@ -130,8 +130,8 @@ as the system's, from the same sentences, and is coarser on purpose (1.5 s of le
 - An old disk may name its old version again, if the power fails before a newer one is written.
 - A reply that only refuses an old disk's request tells no time.
 
-One disagreement is open, and seed 113 fails for it. After two jumps of every clock, one inside the other, a report that is rightly
-`unplaced` also makes the record say so in events that began after it was saved. They should say `missing`, or hold another report.
+Seed 113 found a third bug: after two jumps of every clock, one inside the other, a report that was rightly `unplaced` also made
+the record say so in events that began after it was saved. That is mended, and the seed is kept.
 
 **"Saved", when it is said.** We wanted the time of each sync from outside the process.
 

@@ -35,6 +35,24 @@ Honest devices pay one addition and one branch for each reading. `BenchmarkReadi
 
 Seed 6026 is open. In one run of ten a battery was settled for 8,253 J and had delivered 6,842, on a droop line. It was not traced.
 
+## Do the tests notice?
+
+Some of the review's bugs got tests that use what the fix added, and so cannot be run on the old code. For those we put each bug back by hand, in a line or two. Every test below then failed.
+
+| the bug that was put back | test |
+|---|---|
+| a group keeps the highest time that it has seen | `shard.TestEnrolmentAndRevocationAreDatedTruly`, `fleet.TestASaleMadeByAWrongClockIsDatedTruly` |
+| no report's date is corrected for a step of the clocks | `virtual.TestReportsArePlacedWhateverTheClocksDo` |
+| an undated report fits no event | `settlement.TestPlacing` |
+| a date that is carried for a month gains no doubt | `device.TestAMonthOfflineLeavesAnHonestDate` |
+| every number up to the highest counts as saved | `device.TestAnOldOrBlankDiskRecoversByItself`, `TestTheTrueDeviceOutlivesAForgedRequest` |
+| a device drops its 65th report | `device.TestYearsOffLineCostDetailButNoReport` |
+| a stuck sensor is never refuted | `shard.TestNoHomeHoldsUpAChangeOfContract` |
+| a plan that was never granted is believed | `shard.TestOnlyWhatWasGrantedIsBelieved` |
+| a report is not cut to the rating | `shard.TestAReportIsCutToTheRating` |
+| there is no quota | `shard.TestReportsBeyondTheBoundsAreNotYetSaved` |
+| a restore waits out the longest lease that there has been | `shard.TestARestoreDoesNotWaitOutALeaseOfLongAgo` |
+
 ## Wrong guesses
 
 - The meddler's first run passed, and tested nothing. Virtual time begins in 2000, the API takes no earlier date, and so every old recording was

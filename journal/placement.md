@@ -58,3 +58,6 @@ An event that is already running when a hole ends may have begun anywhere in it,
 A report that fits no event by its date, but has the shape of one in that range, makes the record unplaced. It is never placed by that, which would pay for a false trip. The price, for a cluster
 with no live meter, is that settling reads a day more of reports. We did not leave the range open: one clock set to 2100 would have made every later statement read the whole archive.
 So a record can still say `missing` if the true outages on both sides of such an era exceed a day.
+
+**A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's. If it is over 30 s out, its event's records say `missing`,
+and the reports are listed among the strays until the recording is replaced.
