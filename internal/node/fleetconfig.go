@@ -11,12 +11,15 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/node/nodedir"
 )
 
-const methodFleetConfig = "node.config"
+// offerMethod carries a fleet config undecoded. Peers' offers are compared as bytes, and one
+// in a later format must get as far as adopt, which says why the node cannot go on.
+var offerMethod = rpc.JSON[json.RawMessage, struct{}]("node.config")
 
 // FleetConfig returns the newest fleet config on this node's disk: nil, if the node has
 // lost its disk and has yet to hear from a peer.
@@ -73,16 +76,16 @@ func (n *Node) dialPeers() {
 	n.mesh.SetPeers(nodes)
 }
 
-func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer []byte) ([]byte, error) {
+func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer json.RawMessage) (heard struct{}, _ error) {
 	if !n.witnesses.confirm(from, offer, n.fleetConfig.Load()) {
-		return nil, nil
+		return heard, nil
 	}
 	c := new(fleet.Config)
 	if err := json.Unmarshal(offer, c); err != nil {
-		return nil, err
+		return heard, err
 	}
 	n.adopt(c)
-	return nil, nil
+	return heard, nil
 }
 
 // spreadFleetConfig offers each fleet config once to each process of each peer: one that
@@ -114,7 +117,8 @@ func (n *Node) spreadFleetConfig() {
 			}
 		}
 		if len(due) > 0 {
-			for peer := range n.ask(n.ctx, slices.Collect(maps.Keys(due)), methodFleetConfig, c) {
+			offer, _ := json.Marshal(c) // it came from JSON
+			for peer := range askEach(n.ctx, n.mesh, slices.Collect(maps.Keys(due)), offerMethod, offer) {
 				delivered[peer] = due[peer]
 			}
 		}

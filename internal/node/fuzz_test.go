@@ -66,7 +66,7 @@ func FuzzPeer(f *testing.F) {
 			seats := caughtUp(nodes...)
 			ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
 			defer cancel()
-			for _, method := range []string{methodFleetConfig, methodSurvey, methodSecrets, "shard/news", "replica.probe", "leader.shard/summary", "leader." + methodRelay} {
+			for _, method := range []string{offerMethod.Name, surveyMethod.Name, secretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader." + methodRelay} {
 				_, _ = nodes[0].mesh.Call(ctx, 2, method, message)
 			}
 			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {

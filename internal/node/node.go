@@ -262,9 +262,9 @@ func (n *Node) assemble(socket udp.Conn) {
 		Protocols: n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
 	})
 	n.onClose(n.gateway.Close)
-	n.mesh.Handle(methodFleetConfig, n.hearFleetConfig)
-	n.mesh.Handle(methodSecrets, n.giveSecrets)
-	n.mesh.Handle(methodSurvey, n.answerSurvey)
+	mesh.Handle(n.mesh, offerMethod, n.hearFleetConfig)
+	mesh.Handle(n.mesh, secretsMethod, n.giveSecrets)
+	mesh.Handle(n.mesh, surveyMethod, n.answerSurvey)
 }
 
 func (n *Node) onClose(f func()) { n.closers = append(n.closers, f) }

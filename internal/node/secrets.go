@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
@@ -23,8 +23,9 @@ import (
 	"prearm/protocol/unit"
 )
 
+var secretsMethod = rpc.JSON[struct{}, []seal.Secret]("node.secrets")
+
 const (
-	methodSecrets = "node.secrets"
 	// secretsInterval is how often a node asks again for a secret that it lacks.
 	secretsInterval = 100 * time.Millisecond
 	rotationTimeout = 5 * time.Second
@@ -144,11 +145,8 @@ func named(names []fleet.SecretName, candidates []seal.Secret) []seal.Secret {
 
 // fetch returns what peers hold. They need not be trusted: keep checks each against its fingerprint.
 func (k *secretKeeper) fetch() (offered []seal.Secret) {
-	for _, reply := range k.ask(k.ctx, k.reachable(), methodSecrets, nil) {
-		var secrets []seal.Secret
-		if json.Unmarshal(reply, &secrets) == nil {
-			offered = append(offered, secrets...)
-		}
+	for _, secrets := range askEach(k.ctx, k.mesh, k.reachable(), secretsMethod, struct{}{}) {
+		offered = append(offered, secrets...)
 	}
 	return offered
 }
@@ -156,13 +154,13 @@ func (k *secretKeeper) fetch() (offered []seal.Secret) {
 // giveSecrets answers only a node that is a member, and that the authority has
 // signed for. This node holds only secrets that its fleet config names, so it knows
 // of every removal that came before any of them.
-func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ []byte) ([]byte, error) {
+func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ struct{}) ([]seal.Secret, error) {
 	keys := n.gatewayKeys.Load()
 	peer, known := n.topology().Node(from)
 	if !known || peer.State == topology.Removed || keys.Directory == nil || keys.Directory.Node(uint16(from)) == nil {
 		return nil, errors.New("secrets are only for the nodes of the directory")
 	}
-	return json.Marshal(keys.Secrets)
+	return keys.Secrets, nil
 }
 
 // lead makes a secret or retires the old ones, if either is due. A secret that

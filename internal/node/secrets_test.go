@@ -133,7 +133,7 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		nodes := b.start("/first", "a b c d e")
 		thief := b.impostor("f")
 		given := func() bool {
-			reply, _ := thief.Call(b.Context(), topology.NodeID(1), methodSecrets, nil)
+			reply, _ := thief.Call(b.Context(), topology.NodeID(1), secretsMethod.Name, nil)
 			return bytes.Contains(reply, []byte("epoch"))
 		}
 		if !given() {

@@ -2,23 +2,21 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/sys/version"
 )
 
-const (
-	methodSurvey = "node.survey"
+var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 
-	// askWithin is how long one slow node may hold up a question to all.
-	askWithin = time.Second
-)
+// askWithin is how long one slow node may hold up a question to all.
+const askWithin = time.Second
 
 // A status is what one node says of itself.
 type status struct {
@@ -37,28 +35,24 @@ func (n *Node) reachable() []mesh.NodeID {
 	return ids
 }
 
-// ask sends a request, as JSON, to several nodes, and returns the replies that came.
-func (n *Node) ask(ctx context.Context, nodes []mesh.NodeID, method string, request any) map[mesh.NodeID][]byte {
-	text, err := json.Marshal(request)
-	if err != nil {
-		panic(err) // every request is plain data
-	}
+// askEach puts a question to several nodes at once, and returns the answers that came.
+func askEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, method rpc.Method[Q, A], question Q) map[mesh.NodeID]A {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	replies := make(map[mesh.NodeID][]byte)
+	answers := make(map[mesh.NodeID]A)
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, id := range nodes {
 		calls.Go(func() {
-			if reply, err := n.mesh.Call(ctx, id, method, text); err == nil {
+			if answer, err := method.Call(ctx, m.Peer(id), question); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				replies[id] = reply
+				answers[id] = answer
 			}
 		})
 	}
 	calls.Wait()
-	return replies
+	return answers
 }
 
 func (n *Node) survey(ctx context.Context) map[mesh.NodeID]apiserver.NodeStatus {
@@ -71,20 +65,13 @@ func (n *Node) survey(ctx context.Context) map[mesh.NodeID]apiserver.NodeStatus 
 
 // statuses returns the status of every node within reach, this one too.
 func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
-	statuses := make(map[mesh.NodeID]status)
-	for id, reply := range n.ask(ctx, n.reachable(), methodSurvey, nil) {
-		var r status
-		if json.Unmarshal(reply, &r) == nil {
-			statuses[id] = r
-		}
-	}
-	return statuses
+	return askEach(ctx, n.mesh, n.reachable(), surveyMethod, struct{}{})
 }
 
-func (n *Node) answerSurvey(context.Context, mesh.NodeID, []byte) ([]byte, error) {
+func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
-	return json.Marshal(status{own, seated})
+	return status{own, seated}, nil
 }
 
 // Decide gives the authority's decision to this node's seats. No node passes a

@@ -76,7 +76,7 @@ func (b bench) marshal(v any) []byte {
 // offer sends a fleet config to each node, three times in case repeats were counted.
 func (b bench) offer(from *mesh.Mesh, c *fleet.Config, nodes ...*Node) {
 	for _, n := range slices.Repeat(nodes, 3) {
-		_, err := from.Call(b.Context(), n.self.ID, methodFleetConfig, b.marshal(c))
+		_, err := from.Call(b.Context(), n.self.ID, offerMethod.Name, b.marshal(c))
 		b.must(err)
 	}
 	time.Sleep(time.Second)

@@ -1,13 +1,12 @@
 package fleetserver
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"math"
 
 	"prearm/api"
-	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 )
 
@@ -15,7 +14,7 @@ import (
 // to new seats and into backups as a shard's reports are. Where a shard indexes
 // its blocks by minute, these are indexed by the entry's number.
 
-const auditMethod = "fleet.audit"
+var auditMethod = rpc.JSON[AuditQuery, []fleet.AuditEntry]("fleet.audit")
 
 // An AuditQuery asks for one page of the audit log.
 type AuditQuery struct {
@@ -27,16 +26,10 @@ type AuditQuery struct {
 
 // Audit returns a page of the audit log, oldest first.
 func (s *Server) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
-	var entries []fleet.AuditEntry
-	err := s.ask(ctx, auditMethod, q, &entries)
-	return entries, err
+	return auditMethod.Call(ctx, s.askLeader, q)
 }
 
-func (s *Server) handleAudit(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
-	var q AuditQuery
-	if err := json.Unmarshal(req, &q); err != nil {
-		return nil, err
-	}
+func (s *Server) readAudit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
 	if err := s.confirmLeading(); err != nil {
 		return nil, err
 	}
@@ -48,13 +41,12 @@ func (s *Server) handleAudit(ctx context.Context, _ multiraft.GroupID, req []byt
 	if q.Newest != 0 && q.Newest < last-after {
 		after = last - q.Newest
 	}
-	var blocks []json.RawMessage
+	var entries []fleet.AuditEntry
 	err := s.cfg.Shelf.Scan(int64(after+1), int64(min(last, after+api.AuditPage)), math.MaxUint64, func(_ uint64, block []byte) error {
-		blocks = append(blocks, bytes.Clone(block))
-		return nil
+		var entry fleet.AuditEntry
+		err := json.Unmarshal(block, &entry)
+		entries = append(entries, entry)
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(blocks)
+	return entries, err
 }

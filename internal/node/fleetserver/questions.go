@@ -3,11 +3,11 @@ package fleetserver
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/unit"
@@ -46,29 +46,29 @@ func (s *Server) handleQuestions() {
 	periodsQuestion.handle(s)
 	aroundQuestion.handle(s)
 	closedQuestion.handle(s)
-	s.cfg.Host.HandleLeader(auditMethod, s.handleAudit)
+	handle(s, auditMethod, s.readAudit)
 	frequencyQuestion.handle(s)
 	takenQuestion.handle(s)
 	expiringQuestion.handle(s)
 	exportsQuestion.handle(s)
 }
 
+func (q question[Q, A]) typed() rpc.Method[Q, answer[A]] { return rpc.JSON[Q, answer[A]](q.method) }
+
 func (q question[Q, A]) handle(s *Server) {
-	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
-		var asked Q
-		if err := json.Unmarshal(req, &asked); err != nil {
-			return nil, err
-		}
+	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, request []byte) (reply []byte, err error) {
 		if err := s.confirmLeading(); err != nil {
 			return nil, err
 		}
-		var reply []byte
-		err := multiraft.ErrNotLeader // until the cluster has been founded
+		// An answer may point into the state, so it is encoded before the read ends.
 		unread := s.read(ctx, func(state *fleet.State) {
-			if state.Config != nil {
+			reply, err = q.typed().Serve(request, func(asked Q) (answer[A], error) {
+				if state.Config == nil {
+					return answer[A]{}, multiraft.ErrNotLeader // until the cluster has been founded
+				}
 				value, refusal := q.read(&state.Books, asked)
-				reply, err = json.Marshal(answer[A]{value, refusal})
-			}
+				return answer[A]{value, refusal}, nil
+			})
 		})
 		return reply, cmp.Or(unread, err)
 	})
@@ -88,8 +88,7 @@ func (s *Server) confirmLeading() error {
 }
 
 func (q question[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) {
-	var a answer[A]
-	err := s.ask(ctx, q.method, asked, &a)
+	a, err := q.typed().Call(ctx, s.askLeader, asked)
 	if a.Refusal != nil {
 		err = a.Refusal
 	}

@@ -4,7 +4,6 @@
 package fleetserver
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
@@ -64,7 +64,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{cfg: cfg, stop: stop}
-	cfg.Host.HandleLeader(commandMethod, s.handleCommand)
+	handle(s, commandMethod, s.commitForwarded)
 	s.handleQuestions()
 	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
 	s.done.Go(func() { s.whileLeading(ctx, noteClocksInterval, s.noteClocks) })
@@ -92,9 +92,9 @@ func (s *Server) Close() {
 	s.done.Wait()
 }
 
-const (
-	commandMethod = "fleet.command"
+var commandMethod = rpc.JSON[forwarded, outcome]("fleet.command")
 
+const (
 	// fleetConfigWait bounds the wait for a committed change to reach this node's
 	// own fleet config. A node that has just been removed waits in vain.
 	fleetConfigWait         = time.Second
@@ -119,7 +119,7 @@ func (s *Server) Do(ctx context.Context, actor string, c fleet.Command) error {
 	if c.Secret == "" {
 		out, err = s.commit(c)
 	} else {
-		err = s.ask(ctx, commandMethod, forwarded{c, c.Secret}, &out)
+		out, err = commandMethod.Call(ctx, s.askLeader, forwarded{c, c.Secret})
 	}
 	if err != nil {
 		return err
@@ -152,33 +152,28 @@ func (s *Server) Leader() topology.NodeID {
 	return leader
 }
 
-func (s *Server) ask(ctx context.Context, method string, question, answer any) error {
-	req, err := json.Marshal(question)
+// askLeader is the [rpc.Callee] of every call to the fleet group.
+func (s *Server) askLeader(ctx context.Context, method string, request []byte) ([]byte, error) {
+	reply, err := s.cfg.Host.AskLeader(ctx, topology.Fleet, method, request)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("the fleet group did not answer: %w", err)
 	}
-	reply, err := s.cfg.Host.AskLeader(ctx, topology.Fleet, method, req)
-	if err != nil {
-		return fmt.Errorf("the fleet group did not answer: %w", err)
-	}
-	return json.Unmarshal(reply, answer)
+	return reply, nil
 }
 
-func (s *Server) handleCommand(ctx context.Context, _ multiraft.GroupID, req []byte) ([]byte, error) {
-	var f forwarded
-	if err := fleet.DecodeStrictly(bytes.NewReader(req), &f); err != nil {
-		return nil, err
-	}
+func handle[Q, A any](s *Server, m rpc.Method[Q, A], respond func(context.Context, Q) (A, error)) {
+	s.cfg.Host.HandleLeader(m.Name, func(ctx context.Context, _ multiraft.GroupID, request []byte) ([]byte, error) {
+		return m.Serve(request, func(question Q) (A, error) { return respond(ctx, question) })
+	})
+}
+
+func (s *Server) commitForwarded(ctx context.Context, f forwarded) (outcome, error) {
 	if f.Command.Claim != nil && multiraft.Asker(ctx) != s.Leader() {
 		// Names are claimed for good, and only the leader's API bounds how many.
-		return nil, errors.New("only the fleet group's leader may claim names")
+		return outcome{}, errors.New("only the fleet group's leader may claim names")
 	}
 	f.Command.Bearer = fleet.HashSecret(f.Secret)
-	out, err := s.commit(f.Command)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(out)
+	return s.commit(f.Command)
 }
 
 // commit proposes a command once the cluster has been founded, and its epoch has begun.

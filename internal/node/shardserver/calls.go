@@ -10,6 +10,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -250,7 +251,7 @@ func (k *Server) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *proposer, []byte) ([]byte, error){
 		methodCheckIn:           serveCheckIn,
 		methodExtract:           serveExtract,
-		methodExpiring:          serveExpiring,
+		expiringMethod.Name:     serveExpiring,
 		methodPublicKeys:        servePublicKeys,
 		summaryCall.method:      summaryCall.serve,
 		enrollCall.method:       k.fromFleetLeader(enrollCall.serve),
@@ -295,15 +296,17 @@ type refusal struct {
 func (r refusal) Error() string { return r.text }
 func (r refusal) Unwrap() error { return r.kind }
 
+// leaderOf reaches whichever node leads a shard.
+func (k *Server) leaderOf(id shard.ID) rpc.Callee {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		return k.cfg.Host.AskLeader(ctx, topology.GroupID(id), method, request)
+	}
+}
+
+func (c call[Q, A]) typed() rpc.Method[Q, response[A]] { return rpc.CBOR[Q, response[A]](c.method) }
+
 func (c call[Q, A]) ask(ctx context.Context, k *Server, id shard.ID, question Q) (A, error) {
-	var r response[A]
-	body, err := cbor.Marshal(question)
-	if err == nil {
-		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), c.method, body)
-	}
-	if err == nil {
-		err = cbor.Unmarshal(body, &r)
-	}
+	r, err := c.typed().Call(ctx, k.leaderOf(id), question)
 	switch {
 	case err != nil:
 		err = fmt.Errorf("shard %d: %w", id, err)
@@ -316,24 +319,20 @@ func (c call[Q, A]) ask(ctx context.Context, k *Server, id shard.ID, question Q)
 }
 
 func (c call[Q, A]) serve(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
-	var question Q
-	if err := cbor.Unmarshal(request, &question); err != nil {
-		return nil, err
-	}
-	var j job
-	if c.submit != nil {
-		c.submit(&j, question)
-	}
-	if err := s.do(ctx, &j); err != nil {
-		return nil, err
-	}
-	var r response[A]
-	var refused error
-	if err := s.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) }); err != nil {
-		return nil, err
-	}
-	if refused != nil {
-		r.Refusal, r.NotEnrolled = refused.Error(), errors.Is(refused, shard.ErrNotEnrolled)
-	}
-	return cbor.Marshal(r)
+	return c.typed().Serve(request, func(question Q) (r response[A], err error) {
+		var j job
+		if c.submit != nil {
+			c.submit(&j, question)
+		}
+		if err := s.do(ctx, &j); err != nil {
+			return r, err
+		}
+		var refused error
+		err = s.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) })
+		if refused != nil {
+			r.Refusal = refused.Error()
+			r.NotEnrolled = errors.Is(refused, shard.ErrNotEnrolled)
+		}
+		return r, err
+	})
 }

@@ -7,17 +7,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"prearm/api/topology"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
+var newsMethod = rpc.CBOR[struct{}, []answer]("shard/news")
+
 const (
-	methodNews = "shard/news"
 	// newsEvery is how often a node asks every other for news of the shards that it leads.
 	newsEvery = 500 * time.Millisecond
 	// handOverInterval takes its place while any shard is handing over. That shard
@@ -164,9 +164,8 @@ func (k *Server) askForNews(peer topology.NodeID) {
 	ctx, cancel := context.WithTimeout(k.ctx, newsLife)
 	defer cancel()
 	asked := k.cfg.Clock.Now()
-	body, err := k.cfg.Mesh.Call(ctx, peer, methodNews, nil)
-	var answers []answer
-	if err != nil || cbor.Unmarshal(body, &answers) != nil {
+	answers, err := newsMethod.Call(ctx, k.cfg.Mesh.Peer(peer), struct{}{})
+	if err != nil {
 		return // it is asked again soon
 	}
 	for _, a := range answers {
@@ -175,7 +174,7 @@ func (k *Server) askForNews(peer topology.NodeID) {
 	}
 }
 
-func (k *Server) tellNews(context.Context, topology.NodeID, []byte) ([]byte, error) {
+func (k *Server) tellNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
 	var led []answer
 	for _, s := range k.held() {
 		if _, leading := s.group.Leading(); !leading {
@@ -185,5 +184,5 @@ func (k *Server) tellNews(context.Context, topology.NodeID, []byte) ([]byte, err
 			led = append(led, answer{Summary: b.Summary, Age: k.cfg.Clock.Now().Sub(b.stamped)})
 		}
 	}
-	return cbor.Marshal(led)
+	return led, nil
 }

@@ -7,18 +7,16 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 )
 
-const (
-	methodExpiring = "shard/expiring"
+var expiringMethod = rpc.CBOR[ExpiringQuery, Expiring]("shard/expiring")
 
+const (
 	// pruneInterval is how often a node deletes what has expired.
 	pruneInterval = 15 * time.Second
 )
@@ -44,32 +42,25 @@ type Expiring struct {
 }
 
 // Expiring returns a page of blocks that are to be exported before they are deleted.
-func (k *Server) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (page Expiring, err error) {
-	body, err := cbor.Marshal(q)
-	if err == nil {
-		body, err = k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExpiring, body)
-	}
-	if err == nil {
-		err = cbor.Unmarshal(body, &page)
-	}
-	return page, err
+func (k *Server) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (Expiring, error) {
+	return expiringMethod.Call(ctx, k.leaderOf(id), q)
 }
 
 func serveExpiring(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
-	var q ExpiringQuery
-	if err := cbor.Unmarshal(request, &q); err != nil {
-		return nil, err
-	}
+	return expiringMethod.Serve(request, func(q ExpiringQuery) (Expiring, error) { return s.expiring(ctx, q) })
+}
+
+func (s *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, error) {
 	var barrier job
 	if err := s.do(ctx, &barrier); err != nil {
-		return nil, err
+		return Expiring{}, err
 	}
 	if applied := barrier.result.summary.Index; q.Through > applied {
-		return nil, fmt.Errorf("the log ends at entry %d, not %d: plan the export again", applied, q.Through)
+		return Expiring{}, fmt.Errorf("the log ends at entry %d, not %d: plan the export again", applied, q.Through)
 	}
 	var answer Expiring
 	if err := s.read(ctx, func(state *shard.Shard) { answer.Expiry = state.Expiry(q.Before, q.Through) }); err != nil {
-		return nil, err
+		return Expiring{}, err
 	}
 	if q.Needed != nil {
 		answer.Expiry.Dated = min(answer.Expiry.Dated, *q.Needed)
@@ -92,10 +83,10 @@ func serveExpiring(ctx context.Context, s *proposer, request []byte) ([]byte, er
 		return nil
 	})
 	if err != nil && !errors.Is(err, shard.ErrPageFull) {
-		return nil, err
+		return Expiring{}, err
 	}
 	answer.More = page.More
-	return cbor.Marshal(answer)
+	return answer, nil
 }
 
 // prune deletes expired blocks from each seat's shelf. It goes by the fleet config, so

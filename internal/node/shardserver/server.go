@@ -65,7 +65,7 @@ func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.handleCalls()
-	cfg.Mesh.Handle(methodNews, k.tellNews)
+	mesh.Handle(cfg.Mesh, newsMethod, k.tellNews)
 	k.tasks.Go(k.gatherNews)
 	if cfg.Expiry != nil {
 		k.tasks.Go(k.prune)
