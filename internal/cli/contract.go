@@ -132,6 +132,7 @@ const exampleContract = `product: static          # or droop
 lease: 2m
 sustain: 15m
 shares_mw: {north: 72, coast: 3}
+cover_percent: {north: 40}  # optional: how much a region may take on for others; 25 at first
 blocks:                  # optional: periods with other shares, or the other product
   - {from: 2030-01-01T23:00:00Z, to: 2030-01-02T03:00:00Z, shares_mw: {north: 50}}
 `

@@ -171,7 +171,7 @@ func (o operator) writesDevices(name, text string) {
 func (o operator) changesTheContract() {
 	o.writes("contract.yaml", exampleContract)
 	o.types("contract set contract.yaml --wait", command.ExitOK, "every shard has been ordered")
-	shown := o.types("contract show", command.ExitOK, "north: 50")
+	shown := o.types("contract show", command.ExitOK, "north: 50", "cover_percent: coast: 25 north: 40")
 	o.writes("contract.yaml", shown)
 	o.types("contract set contract.yaml", command.ExitOK)
 	if again := o.types("contract show", command.ExitOK); again != shown {
@@ -185,8 +185,10 @@ func (o operator) changesTheContract() {
 	o.types("contract set contract.yaml", command.ExitFailed, "would be ignored")
 	o.writes("contract.yaml", exampleContract+"check_in: 100s\n")
 	o.types("contract set contract.yaml", command.ExitFailed, "use 30s or less")
+	o.writes("contract.yaml", strings.Replace(exampleContract, "north: 40", "north: 1001", 1))
+	o.types("contract set contract.yaml", command.ExitFailed, "use 0 to 1000")
 	o.writes("contract.yaml", exampleContract+"leese: 1m\n")
-	o.types("contract set contract.yaml", command.ExitFailed, `[7:1] unknown field "leese"`)
+	o.types("contract set contract.yaml", command.ExitFailed, `[8:1] unknown field "leese"`)
 	o.writes("contract.yaml", "{lease: 2m, sustain: 15m, shares_mw: {north: 72, coast: 3}}")
 	o.types("contract set contract.yaml", command.ExitFailed, "needs product, lease and sustain")
 }
