@@ -161,13 +161,14 @@ func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
 
 func (f *fleet) cutRecovery(i int) *CutRecovery {
 	c, found := f.cuts[i], f.findings.cuts[i]
-	r := &CutRecovery{PlanMS: spread(found.plan), SavedMS: spread(found.saved)}
+	r := &CutRecovery{PlanMS: spread(found.plan), SavedMS: spread(found.saved), FleetReportedMin: 1}
 	for _, call := range f.answers(c.span) {
 		if call.to < c.to && call.regions[c.region].Armed > 0 {
 			r.ZeroMS = millis(call.from - c.from)
 		}
 		if call.to < c.to && !slices.ContainsFunc(call.regions, isPartial) {
 			r.CoverableEnd = f.coverable(call)
+			r.FleetReportedMin = min(r.FleetReportedMin, f.reported(call))
 		}
 	}
 	dips := f.trace.activations(0)
@@ -180,6 +181,16 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 }
 
 func isPartial(said history.Capacity) bool { return said.Partial }
+
+// reported returns the part of the contract that one answer said was armed.
+func (f *fleet) reported(c call) float64 {
+	due, _ := f.contractsAt(c.from)
+	var watts float64
+	for _, said := range c.regions {
+		watts += float64(said.Armed)
+	}
+	return part(watts, due.total)
+}
 
 // coverable returns the part of the contract that the connected regions' offers
 // and covers allowed, by one answer.

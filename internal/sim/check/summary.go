@@ -204,6 +204,8 @@ type CutRecovery struct {
 	// and FleetEnd what it could just before the healing, as parts of the contract.
 	FleetMin float64 `json:"fleet_min"`
 	FleetEnd float64 `json:"fleet_end"`
+	// FleetReportedMin is the least part that a complete answer reported during the cut, or 1 if that is less.
+	FleetReportedMin float64 `json:"fleet_reported_min"`
 	// CoverableEnd is the part that the other regions' offers and covers then allowed.
 	CoverableEnd float64 `json:"coverable_end"`
 }
