@@ -79,3 +79,26 @@ func (c Contract) Cover(region string) int {
 	}
 	return DefaultCover
 }
+
+// restartTime is how long all nodes may be away, for a restart, with no lease ending.
+const restartTime = 30 * time.Second
+
+// LongestInterval returns the longest time between two check-ins in calm.
+func (t Terms) LongestInterval() time.Duration { return t.CheckIn * 5 / 4 }
+
+// Staggered reports whether half of a region's devices get a lease that is one check-in
+// period shorter. Should the region be cut off, its leases then end over two periods
+// instead of one, and others have twice the time to take its share over.
+//
+// That is needed only where they may take over more than a fifth of the contract,
+// which the default cover never allows. And the shorter lease must still outlast a restart.
+func (c Contract) Staggered(region string) bool {
+	var coverable unit.Watts
+	for other, share := range c.Shares {
+		if other != region {
+			coverable += share.Percent(c.Cover(other))
+		}
+	}
+	leastLeft := c.Terms.Lease - 2*c.Terms.LongestInterval()
+	return leastLeft >= restartTime && min(coverable, c.Shares[region]) > c.Total()/5
+}

@@ -54,10 +54,14 @@ type Grant struct {
 type state uint8
 
 const (
-	absent state = iota // counts for nothing
-	leased              // may hold a valid plan
-	silent              // its lease is over, but a response may have outlived it
+	absent  state = iota // counts for nothing
+	leased               // may hold a valid plan
+	silent               // its lease is over, but a response may have outlived it
+	retired              // has left the ceiling on word of calm, which a faulty sensor could belie
 )
+
+// inCeiling reports whether the account's plans are counted as perhaps in force.
+func (a *Account) inCeiling() bool { return a.state == leased || a.state == silent }
 
 // Sure reports whether the device surely holds a valid plan.
 func (a *Account) Sure() bool { return a.sureUntil != 0 }
@@ -80,9 +84,14 @@ func (a *Account) Floor() plan.Curve {
 
 // Ceiling returns the most that the device might respond with.
 func (a *Account) Ceiling() plan.Curve {
-	if a.state == absent {
+	if !a.inCeiling() {
 		return plan.Curve{}
 	}
+	return a.envelope()
+}
+
+// envelope returns a curve that covers both of its plans and its response.
+func (a *Account) envelope() plan.Curve {
 	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
 }
 

@@ -14,7 +14,7 @@ import (
 // the request claimed a plan that was never granted.
 func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	holding := l.believedHolding(a, q.Holding)
-	if a.state == absent && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
+	if !a.inCeiling() && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
 		// Its sensor stuck while it was silent, and its room has gone to another.
 		// The response is counted again, so that nothing more is raised, but is not renewed.
 		holding = q.Holding
@@ -64,7 +64,7 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 // counts reports whether the ceiling still counts a grant, and with the given
 // curve. A late request may name a plan whose room has since gone to another.
 func (l *Ledger) counts(a *Account, g *Grant, c plan.Curve) bool {
-	return a.state != absent && c == g.Curve && g.ends != 0 && !l.Over(g.ends)
+	return a.inCeiling() && c == g.Curve && g.ends != 0 && !l.Over(g.ends)
 }
 
 // believedHolding returns what to count for a response that is said to be running.
@@ -73,7 +73,7 @@ func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
 	switch {
 	case claimed.Watts == 0, l.Learning(), l.counts(a, &a.Held, claimed), l.counts(a, &a.Sent, claimed):
 		return claimed
-	case a.state == absent:
+	case !a.inCeiling():
 		return plan.Curve{}
 	default:
 		return a.Holding

@@ -79,5 +79,5 @@ func (l *Ledger) retire(a *Account) {
 		a.keepResponseOnly()
 		return
 	}
-	a.state = absent
+	a.state = retired
 }

@@ -71,7 +71,7 @@ func (a *Account) read(r *wire.Reader) {
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
 	a.doubt = int32(r.UpTo(uint64(checkin.MaxWatts)))
-	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(silent))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
+	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(retired))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())
 	a.respondingSince = unit.Instant(r.Int())

@@ -95,8 +95,12 @@ func (l *Ledger) Over(t unit.Instant) bool {
 	return t <= l.quiet || l.outlasted(t)
 }
 
-func (l *Ledger) outlasted(t unit.Instant) bool {
-	return l.Now.Slow >= t.Add(longestOf(l.longest.sustain+plan.RestoreWindow))
+// outlasted is [Ledger.Over] by the passing of time alone, with no word of calm.
+func (l *Ledger) outlasted(t unit.Instant) bool { return l.Now.Slow >= l.responsesEnd(t) }
+
+// responsesEnd returns when a response that started at t must have ended.
+func (l *Ledger) responsesEnd(t unit.Instant) unit.Instant {
+	return t.Add(longestOf(l.longest.sustain + plan.RestoreWindow))
 }
 
 // A Decider chooses a device's next plan, or none. It sees the device's account
@@ -212,7 +216,16 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	if l.doubtExpired(a) {
 		return true
 	}
-	return a.state == leased && a.expires < l.Now.Slow || a.state == silent && l.ended(a)
+	switch a.state {
+	case leased:
+		return a.expires < l.Now.Slow
+	case silent:
+		return l.ended(a)
+	case retired:
+		return l.outlasted(a.expires)
+	default:
+		return false
+	}
 }
 
 func (l *Ledger) expire(a *Account, horizon unit.Instant) {
@@ -228,6 +241,9 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.state == silent && l.ended(a) {
 		l.retire(a)
 	}
+	if a.state == retired && l.outlasted(a.expires) {
+		a.state = absent
+	}
 	if l.doubtExpired(a) {
 		a.doubt = 0
 	}
@@ -238,8 +254,12 @@ func (l *Ledger) schedule(a *Account) {
 	if a.Sure() {
 		l.dueFast = min(l.dueFast, a.sureUntil)
 	}
-	if a.state != absent {
+	switch a.state {
+	case leased, silent:
 		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepEvery)))
+	case retired:
+		l.dueSlow = min(l.dueSlow, max(l.responsesEnd(a.expires), l.Now.Slow.Add(sweepEvery)))
+	case absent:
 	}
 	if a.doubt > 0 {
 		l.dueSlow = min(l.dueSlow, max(l.doubts.until, l.Now.Slow.Add(sweepEvery)))

@@ -23,6 +23,9 @@ type Totals struct {
 	Exposed unit.Watts
 	// Fading is their part of the ceiling, which will be free once their leases end.
 	Fading unit.Watts
+	// Retired is what has left the ceiling on word of calm, in the last sustain time.
+	// A home among these whose own sensor read a dip is still responding.
+	Retired unit.Watts
 	// Stranded is what the running responses of present devices add to their plans. No cut frees it.
 	Stranded unit.Watts
 	// Doubted is what may be in force beyond the ceiling, after a node was stolen.
@@ -52,6 +55,9 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	if !a.Sure() {
 		t.Exposed += sign * a.Fallback
 		t.Fading += sign * ceiling.Watts
+	}
+	if a.state == retired {
+		t.Retired += sign * a.envelope().Watts
 	}
 	if a.state != leased {
 		return

@@ -18,9 +18,8 @@ const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
 	high = 103 // over this, nothing is raised by choice
-	// liftedPermille takes the place of low and Aim in a budget that is Lifted. The rest of
-	// the ceiling is left for silent homes whose sensors have stuck, which no ledger can see.
-	liftedPermille = 1045
+	// liftedPermille takes the place of low and Aim in a budget that is Lifted.
+	liftedPermille = 1049
 )
 
 const (
@@ -45,13 +44,15 @@ type Budget struct {
 	// Lifted asks for plans nearly up to the ceiling, because much of the fleet's
 	// ceiling is held by plans that a new dip could not count on.
 	Lifted bool
-	// Unseen is what lifting must leave free under the ceiling.
+	// Unseen is room under the ceiling that is kept for responses which the ledger cannot see.
 	Unseen unit.Watts
-	// Lent says that others are using part of the shard's share. They may fill their ceilings,
-	// so no raise at all may go into Unseen.
-	Lent bool
 	// Stranded is room that responses hold in a ceiling that must shrink. The plans make way for it.
 	Stranded unit.Watts
+}
+
+// ceiling returns the most that a raise may bring the plans in force to (promise 5).
+func (b Budget) ceiling() unit.Watts {
+	return max(0, b.Limit.Percent(contract.CeilingPercent)-b.Unseen)
 }
 
 // mark returns one of the three percentages above, in watts.
@@ -67,7 +68,7 @@ func (b Budget) mark(percent int) unit.Watts {
 	if !b.Lifted {
 		return usual
 	}
-	lifted := b.Target.Percent(contract.CeilingPercent) - b.Unseen
+	lifted := b.ceiling()
 	if percent != high {
 		lifted = min(lifted, b.Target*liftedPermille/1000)
 	}
@@ -209,9 +210,5 @@ func Suits(c plan.Curve, switched bool, product contract.Product) bool {
 }
 
 func (d *decision) room(form plan.Curve) unit.Watts {
-	ceiling := d.Limit.Percent(contract.CeilingPercent)
-	if d.Lent {
-		ceiling = max(0, ceiling-d.Unseen)
-	}
-	return d.others.Room(d.a, form, d.Product, ceiling)
+	return d.others.Room(d.a, form, d.Product, d.ceiling())
 }

@@ -27,9 +27,9 @@ const (
 	// maxSurplus bounds the objections that a poll did not need, and leaves to the next.
 	// Without them, chance would leave one of a small shard's polls in 70 to the liars.
 	maxSurplus = 2 * minQuorum
-	// noticeDelay is how long a third of the devices may take to see a dip, and so
-	// to vote against calm. A reading takes 0.15 s, and the silent homes need one too before they respond.
-	noticeDelay = 200 * time.Millisecond
+	// noticeDelay is how much later than a silent home a third of the voters may see a dip.
+	// It is the whole second of promise 1, and covers the dip's time to cross the grid.
+	noticeDelay = time.Second
 	// minSilenceTimeout outlasts a slow commit, however short the check-in period.
 	minSilenceTimeout = 3 * time.Second
 )

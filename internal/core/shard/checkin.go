@@ -257,11 +257,15 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	if s.request.Version == checkin.MaxVersion {
 		return plan.Plan{}, false // it could not acknowledge another
 	}
-	curve, recall := a.Holding, false
-	if !s.request.Answered() {
-		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
-	} else if !s.renewable(c, a) {
+	var curve plan.Curve
+	var recall bool
+	switch {
+	case s.request.Answered() && !s.renewable(c, a):
 		return plan.Plan{}, false // it would take no other curve
+	case s.request.Answered():
+		curve = a.Holding
+	case !c.suspended:
+		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
 	}
 	if s.request.Frozen && !s.request.Answered() && s.request.Left == 0 && curve.Watts == 0 && a.Fallback > 0 {
 		return plan.Plan{}, recall // in mid-event its fallback is worth more than no share
@@ -269,7 +273,7 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	version := c.nextVersion(s.request.Version)
 	// Each device holds on a little longer than the contract asks, so that if a
 	// dip outlasts them all, load comes back in a ramp, as after a release.
-	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.Terms.Lease, Sustain: s.assignment.Terms.Sustain + id.Stagger()}
+	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.lease(id, curve), Sustain: s.assignment.Terms.Sustain + id.Stagger()}
 	if curve.Watts > 0 {
 		p.Restore = others.RestoreSlot(a, uint32(id))
 	}
@@ -334,7 +338,8 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap waits for the next device with power to spare, and a small shard has few.
 		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
-		if s.loans.scarce {
+		if s.loans.fleetFading {
+			// A hand-over takes up spare power about as fast as it checks in at the usual pace.
 			period = min(period, max(2*recallAfter, s.assignment.Terms.CheckIn/3))
 		}
 	}

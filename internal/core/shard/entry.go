@@ -161,7 +161,7 @@ func appendAssignment(b []byte, o Assignment) []byte {
 		return b
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
-	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold)
+	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold, o.Staggered)
 	b = wire.Millis(wire.Uint(b, o.LastTheft), o.ReturnTimeout)
 	t := o.Terms
 	b = wire.Uint(wire.Uint(b, t.Product), t.Fallback)
@@ -175,7 +175,7 @@ func readAssignment(r *wire.Reader) (o Assignment) {
 	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
 	o.Cover = int(r.UpTo(contract.MaxCover))
 	o.Loss = r.Uint()
-	r.Flags(&o.Hold)
+	r.Flags(&o.Hold, &o.Staggered)
 	o.LastTheft = r.Uint()
 	o.ReturnTimeout = r.Millis()
 	t := &o.Terms
@@ -200,13 +200,13 @@ func readApplicant(r *wire.Reader) Applicant {
 
 func appendNeighbour(b []byte, n Neighbour) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, n.Shard), n.Epoch), n.Appetite)
-	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending, n.Silent)
+	b = wire.Flags(wire.Uint(wire.Uint(b, n.Share), n.Fading), n.Lending)
 	return wire.List(b, n.Loans, appendLoan)
 }
 
 func readNeighbour(r *wire.Reader) Neighbour {
 	n := Neighbour{Shard: ID(r.Uint()), Epoch: r.Uint(), Appetite: unit.Watts(r.Uint()), Share: unit.Watts(r.Uint()), Fading: unit.Watts(r.Uint())}
-	r.Flags(&n.Lending, &n.Silent)
+	r.Flags(&n.Lending)
 	n.Loans = wire.ReadList(r, readLoan)
 	return n
 }

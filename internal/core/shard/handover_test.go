@@ -179,3 +179,106 @@ func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
 		w.until("its response ending", static.Lease+time.Minute, func() bool { return ceiling() == 0 })
 	}
 }
+
+func TestAStaggeredRegionsLeasesEndAtHalfThePace(t *testing.T) {
+	w := newWorld(t, 1, static, 4000)
+	r := w.regions[0]
+	w.reorder(r, func(a *shard.Assignment) { a.Staggered = true })
+	w.run(time.Minute)
+	// An even spread over two check-in periods would end 500 in each window.
+	const window, most = 5 * time.Second, 600
+	ending := map[time.Duration]int{}
+	for _, h := range r.homes {
+		left := h.expires - w.now
+		ending[left/window]++
+		if least := static.Lease - static.CheckIn*5/2 - time.Second; left < least {
+			t.Fatalf("%s has %v of its lease left, want %v or more", h.Name, left, least)
+		}
+	}
+	for i, n := range ending {
+		if n > most {
+			t.Errorf("%d of 4,000 leases end in the %v from %v", n, window, i*window)
+		}
+	}
+}
+
+// A dip begins among the silent homes as their leases end. It takes 0.9 s to reach the others.
+func TestADipMayTakeASecondToReachTheVoters(t *testing.T) {
+	w := newWorld(t, 1, static, 6000)
+	w.run(30 * time.Second)
+	r := w.regions[0]
+	silent := r.homes[:2000]
+	for _, h := range silent {
+		h.dark = true
+	}
+	w.run(static.Lease - 10*time.Second)
+	responding := slices.DeleteFunc(slices.Clone(silent), func(h *home) bool { return h.curve(w.now).Watts == 0 })
+	w.run(900 * time.Millisecond)
+	w.quiet = false
+	w.run(15 * time.Second)
+	for _, h := range responding {
+		if d, _ := r.Device(h.ID); d.Ceiling < h.plan.Curve.Watts {
+			t.Fatalf("%s responds with %d W, and is counted for %d W", h.Name, h.plan.Curve.Watts, d.Ceiling)
+		}
+	}
+	if len(responding) == 0 {
+		t.Error("no silent home had a valid plan when the dip began")
+	}
+}
+
+// The sensors of some homes fail after their region is cut off, so they respond and nobody
+// hears of it. They are the last to come back. Promise 5 must hold even if every shard fills its ceiling.
+func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
+	terms := static
+	terms.Lease, terms.CheckIn, terms.Sustain = 30*time.Second, 5*time.Second, 2*time.Minute
+	w := newWorld(t, 1, terms, 1200, 2800)
+	north, south := w.regions[0], w.regions[1]
+	w.reorder(south, func(a *shard.Assignment) { a.Cover = 100 })
+	w.run(30 * time.Second)
+	north.cut = true
+
+	var falseResponses unit.Watts
+	fail := func(watts unit.Watts) (failed []*home) {
+		for _, h := range north.homes {
+			if share := h.plan.Curve.Watts; h.Kind == checkin.EVCharger && !h.dark && share > 0 && share <= watts {
+				h.dark = true
+				watts -= share
+				falseResponses += share
+				failed = append(failed, h)
+			}
+		}
+		return failed
+	}
+	lastBack := fail(2 * 7000)
+	firstBack := fail(north.assignment.Share.Percent(2))
+	if len(lastBack) != 2 || len(firstBack) != 2 {
+		t.Fatalf("%d and %d chargers failed, want 2 and 2", len(lastBack), len(firstBack))
+	}
+	w.run(terms.Lease + time.Second)
+
+	limit := (north.assignment.Share + south.assignment.Share).Percent(contract.CeilingPercent)
+	watch := func() {
+		own := north.Summary()
+		southsMost := (south.assignment.Share + own.Lent).Percent(contract.CeilingPercent)
+		if most := own.Ceiling[plan.Deepest] + southsMost + falseResponses; most > limit {
+			t.Fatalf("%d W could be in force, of which %d W are false responses; the limit is %d W", most, falseResponses, limit)
+		}
+	}
+	w.run(30*time.Second, watch)
+	if reserve := w.reserve(); reserve < 99 {
+		t.Errorf("the room that is kept leaves a reserve of %.1f%%", reserve)
+	}
+
+	for _, h := range firstBack {
+		h.dark = false
+		falseResponses -= h.plan.Curve.Watts
+	}
+	north.cut = false
+	w.run(15*time.Second, watch)
+
+	north.cut = true
+	w.run(terms.Lease + terms.Sustain + plan.RestoreWindow + 5*time.Second)
+	if lent := north.Summary().Lent; lent != north.assignment.Share {
+		t.Errorf("no response can still be running, but only %d W of %d are lent", lent, north.assignment.Share)
+	}
+}

@@ -21,6 +21,9 @@ const (
 	transitPercent = 3
 	// leastTransit lets the largest home through, however small the contract.
 	leastTransit = 12 * unit.Kilowatt
+	// unseenHomes and unseenPercent size the room for false responses in silent homes.
+	unseenHomes   = 2
+	unseenPercent = 2
 )
 
 // A Neighbour is another shard's committed word. It may be any age: loans need
@@ -29,15 +32,15 @@ type Neighbour struct {
 	Shard    ID
 	Epoch    uint64
 	Appetite unit.Watts
-	// Share, Fading and Silent are as in its summary. Lending says that it has budget on loan.
-	Share, Fading   unit.Watts
-	Lending, Silent bool
-	Loans           []Loan // those with the shard that is being told
+	// Share and Fading are as in its summary. Lending says that it has budget on loan.
+	Share, Fading unit.Watts
+	Lending       bool
+	Loans         []Loan // those with the shard that is being told
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, Appetite: m.Appetite, Share: m.Assignment.Share, Fading: m.Fading, Lending: m.Lent > 0, Silent: m.Silent}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, Appetite: m.Appetite, Share: m.Assignment.Share, Fading: m.Fading, Lending: m.Lent > 0}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -53,10 +56,8 @@ type loans struct {
 	accounts []Loan
 	// shortSince is when, on the slow hand, the present gap opened; zero if none.
 	shortSince unit.Instant
-	// fleetFading says that fadingPercent of the whole contract is overdue.
+	// fleetFading says that fadingPercent of the whole contract is overdue or silent.
 	fleetFading bool
-	// scarce says that covering it would take most of the shard's spare power.
-	scarce bool
 	// recalling says that the shard could fill budget that is still on loan.
 	recalling bool
 }
@@ -105,7 +106,6 @@ func (s *Shard) trade(neighbours []Neighbour) {
 	}
 	fleet := s.survey(neighbours)
 	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
-	s.loans.scarce = s.loans.fleetFading && s.scarce(fleet)
 	s.giveBack(usable)
 	s.recallFillable(neighbours, fleet)
 	s.lendUnfillable(neighbours)
@@ -114,18 +114,14 @@ func (s *Shard) trade(neighbours []Neighbour) {
 // A survey sums this shard and its neighbours.
 type survey struct {
 	shares, fading unit.Watts
-	silentShares   unit.Watts
 	lendersShares  unit.Watts // counting this shard as a lender
 }
 
 func (s *Shard) survey(neighbours []Neighbour) survey {
-	sum := survey{shares: s.assignment.Share, fading: s.ledger.Fading, lendersShares: s.assignment.Share}
+	sum := survey{shares: s.assignment.Share, fading: s.leaving(), lendersShares: s.assignment.Share}
 	for _, n := range neighbours {
 		sum.shares += n.Share
 		sum.fading += n.Fading
-		if n.Silent {
-			sum.silentShares += n.Share
-		}
 		if n.Lending {
 			sum.lendersShares += n.Share
 		}
@@ -133,13 +129,13 @@ func (s *Shard) survey(neighbours []Neighbour) survey {
 	return sum
 }
 
-// scarce reports whether the shard's part of what is being handed over is over two thirds of
-// its spare power. Devices that come at their usual pace would then take it up too slowly.
-func (s *Shard) scarce(fleet survey) bool {
-	share := s.assignment.Share
-	moving := max(fleet.fading, fleet.silentShares)
-	part := portion(moving, share, max(share, fleet.shares-moving))
-	return 3*min(part, share.Percent(s.assignment.Cover)) > 2*(s.ledger.Fillable-share)
+// leaving returns the part of the ceiling whose leases are expected to end. In a silent
+// shard that is all of it, so the others get ready long before the first lease ends.
+func (s *Shard) leaving() unit.Watts {
+	if s.silent() {
+		return s.ledger.Ceiling.Total
+	}
+	return s.ledger.Fading
 }
 
 // fading reports whether so many leases are about to end that the shard is handing over.
@@ -201,18 +197,17 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	}
 }
 
-// unseen is what a shard that has silent homes neither lends, nor lifts its plans into, nor refills while it lends.
-// The sensor of one may have stuck before its lease ended, and nobody would know.
+// unseen is the room that a shard neither lends nor refills, because a silent home's sensor
+// may have failed and started a response before its lease ended (promise 5). No shard can
+// tell which, so it allows for unseenHomes of the largest and unseenPercent of them all.
 func (s *Shard) unseen() unit.Watts {
-	if s.silent() || s.ledger.Present < s.enrolled() {
-		return s.roster.largest
-	}
-	return 0
+	retired := s.ledger.Retired
+	return min(retired, unseenHomes*s.roster.largest+retired.Percent(unseenPercent))
 }
 
 // mayLend rules out the gap that only seems so while the first devices arrive.
 func (s *Shard) mayLend() bool {
-	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.Terms.Lease - s.assignment.Terms.CheckIn*5/4 - lendAfter)
+	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.leastLeaseLeft() - lendAfter)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 

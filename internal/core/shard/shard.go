@@ -157,7 +157,10 @@ func (s *Shard) budget() planner.Budget {
 	// A lender or a new contract that waits for the ceiling to shrink comes first.
 	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
 	b.Unseen = s.unseen()
-	b.Lent = own < s.assignment.Share
+	if own == s.assignment.Share {
+		// A shard that lends nothing keeps back only its slack. Two dark homes would leave a small one short.
+		b.Unseen = min(b.Unseen, own.Percent(unseenPercent))
+	}
 	if s.learning() {
 		b.Limit = 0
 	} else if s.needs() > b.Limit && s.fewHolding() {
@@ -194,7 +197,7 @@ func (s *Shard) Summary() Summary {
 		Leased:   l.Sure, Armed: l.Armed, Pending: l.Pending, Responding: l.Frozen,
 		Suspects: len(s.suspects), NamedSuspects: s.namedSuspects(), Suspended: s.suspended,
 		Calm: s.ownCalm(), Present: l.Present, Silent: s.silent(),
-		Fading: l.Fading, HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
+		Fading: s.leaving(), HandingOver: s.fading() && s.loans.fleetFading || s.loans.recalling,
 		Reports: s.reports,
 	}
 }

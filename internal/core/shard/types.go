@@ -48,6 +48,8 @@ type Assignment struct {
 	Share unit.Watts
 	// Cover is the percentage of that which it may take on for others.
 	Cover int
+	// Staggered gives half of the devices a shorter lease: see [contract.Contract.Staggered].
+	Staggered bool
 	// Devices is how many the shard expects; it sizes each one's fallback.
 	Devices int
 }
@@ -119,7 +121,7 @@ type Summary struct {
 	Loans          []Loan
 	// Appetite is how much more the shard could cover for others.
 	Appetite unit.Watts
-	// Fading is the part of the ceiling whose devices are overdue.
+	// Fading is the part of the ceiling whose devices are overdue, or all of it in a silent shard.
 	Fading unit.Watts
 	// HandingOver says that budget is leaving the shard or coming back, so news of it must travel fast.
 	HandingOver bool

@@ -20,7 +20,7 @@ const (
 	shareBackWithin = 30 * time.Second
 )
 
-// northCut cuts the north off at 10 s, so that its leases end from about 105 s to 130 s.
+// northCut cuts the north off at 10 s, so that its leases end from about 80 s to 130 s.
 func northCut(t *testing.T) *scenario.Scenario {
 	s := shipped(t, "handover-quarter")
 	s.Name, s.Contract.Cover = t.Name(), 100
@@ -108,7 +108,7 @@ func TestHandOver(t *testing.T) {
 			return s
 		},
 	}
-	for _, name := range []string{"handover", "handover-quarter", "handover-scarce", "handover-two", "handover-in-event", "handover-long"} {
+	for _, name := range []string{"handover", "handover-quarter", "handover-scarce", "handover-two", "handover-in-event", "handover-long", "handover-droop"} {
 		cases[name] = func(t *testing.T) *scenario.Scenario { return shipped(t, name) }
 	}
 	for name, build := range cases {
@@ -130,7 +130,7 @@ func TestADipAtAnySecondOfAHandOver(t *testing.T) {
 	if depth.Audit() {
 		step = 1
 	}
-	for second := 104; second <= 134; second += step {
+	for second := 80; second <= 134; second += step {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
 			t.Parallel()
 			s := withDip(northCut(t), time.Duration(second)*time.Second)

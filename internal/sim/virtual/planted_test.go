@@ -108,11 +108,11 @@ var plants = []plant{
 
 	{
 		"shares are raised without room", "still-off", "overshoot",
-		in("internal/core/planner:decision.room", "d.Limit.Percent(contract.CeilingPercent)", "d.Limit.Percent(1000)"),
+		in("internal/core/planner:decision.room", "d.ceiling()", "d.Limit.Percent(1000)"),
 	},
 	{
 		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
-		in("internal/core/ledger:Account.Ceiling", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+		in("internal/core/ledger:Account.envelope", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
@@ -166,7 +166,7 @@ var plants = []plant{
 		in("internal/core/settlement:Dip.crossingOf", "return begins.overlap(ends.shifted(-r.Duration))", "return begins"),
 	},
 	{"a device takes any lease that it is given", "storm", "envelope", []mutant.Edit{
-		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.Terms.Lease,", New: "Lease: 24 * time.Hour,"},
+		{In: "internal/core/shard:Shard.grant", Old: "Lease: s.assignment.lease(id, curve),", New: "Lease: 24 * time.Hour,"},
 		{In: "device:Device.allows", Old: "e.Allows(grant, d.config.Rating) && ", New: ""},
 	}},
 
