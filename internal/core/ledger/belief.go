@@ -45,9 +45,9 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	if a.Held.at == 0 {
 		a.sureUntil = 0
 	} else {
-		// The request was made after the plan was sent, and that is all we know
-		// of when: it may have been any time on its way (promise 2).
-		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.Left, a.Held.Lease))))
+		// The request may have been any time on its way, so it is dated from when its
+		// plan was sent: the device had held that for q.HeldFor (promise 2).
+		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease))))
 	}
 	a.Sent = a.Held
 	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen

@@ -282,3 +282,15 @@ func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
 		t.Errorf("no response can still be running, but only %d W of %d are lent", lent, north.assignment.Share)
 	}
 }
+
+// A renewal acknowledges the plan that was granted one interval before it, and the cut comes up to one interval later.
+func TestASilentHomeIsReportedUntilItsAcknowledgedPlanEnds(t *testing.T) {
+	w := newWorld(t, 1, static, 1000)
+	w.run(time.Minute)
+	r := w.regions[0]
+	r.cut = true
+	w.run(static.Lease - 2*static.LongestInterval() - time.Second)
+	if floor := r.floor(); floor < 100 {
+		t.Errorf("every acknowledged plan is still valid, but %.1f%% is reported", floor)
+	}
+}

@@ -49,7 +49,7 @@ var plants = []plant{
 	},
 	{
 		"the floor counts from when an acknowledgement arrives", "slow-word", "capacity",
-		in("internal/core/ledger:Ledger.hear", "a.Held.at.Add(shortest(min(q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.Left, a.Held.Lease)))"),
+		in("internal/core/ledger:Ledger.hear", "a.Held.at.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease)))"),
 	},
 	{
 		"a failover takes no time", "lost-majority", "capacity",
