@@ -30,6 +30,8 @@ const (
 	leastOffer unit.Watts = 200
 	// rota is the time in which every switched load has had its turn.
 	rota = 10 * time.Minute
+	// largeLoss, a percentage of the budget, is a loss that takes a second or two to make up.
+	largeLoss = 2
 )
 
 // A Budget is what a shard is to arm.
@@ -84,6 +86,9 @@ func (b Budget) repaying() bool { return b.Limit > b.Target }
 func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now unit.UTC) (c plan.Curve, recall bool) {
 	d := decision{a: a, others: others, Budget: b, lot: lot, now: now}
 	d.keep = a.Held.Curve.WithWatts(min(a.Held.Curve.Watts, a.Offer))
+	if d.waitsItsTurn() {
+		return a.Held.Curve, true
+	}
 	c = d.fit(d.spare(d.want()))
 	// Twice the gap is asked back, and no more, or a recall would be a storm.
 	gap := b.Target - others.Planned.Total - c.Watts
@@ -97,6 +102,23 @@ type decision struct {
 	lot    uint32
 	now    unit.UTC
 	keep   plan.Curve // what the device holds, cut to what it now offers
+}
+
+// waitsItsTurn reports whether a home that has withdrawn a large share keeps its plan for one
+// more check-in, because another gap is still being filled. Most homes withdraw a whole lease
+// before they must stop, and two that left a small shard at once would take it under 97%.
+func (d *decision) waitsItsTurn() bool {
+	held := d.a.Held.Curve
+	switch {
+	case held.Watts-d.keep.Watts <= d.Target.Percent(largeLoss), d.a.Recalled:
+		return false
+	case d.a.Frozen, d.others.Holding > 0:
+		return false // in an event or just after, a home that withdraws has stopped
+	case d.Limit == 0, !Suits(held, d.a.Switched, d.Product):
+		return false
+	default:
+		return d.others.Floor.Total+held.Watts < d.Target
+	}
 }
 
 // want returns the share that the device would get if the ledger let it.

@@ -270,3 +270,27 @@ func TestARestoredShardRelearnsItsPlans(t *testing.T) {
 	}
 	w.until("learning", 3*time.Minute, func() bool { return !r.Summary().Learning && r.floor() >= 100 })
 }
+
+// Two chargers that will be full in two minutes withdraw their offers in the same entry.
+// Both could still deliver, and together they are a sixth of the region's share.
+func TestLargeSharesLeaveASmallRegionOneAtATime(t *testing.T) {
+	for _, terms := range []contract.Terms{static, droop()} {
+		w := newWorld(t, 3, terms, 120)
+		w.run(30 * time.Second)
+		r := w.regions[0]
+		leaving := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.plan.Curve.Watts != 7000 })[:2]
+		for _, h := range leaving {
+			h.offer = 0
+			h.next = w.now
+		}
+		least := r.assignment.Share.Percent(97) - 7000
+		w.run(3*time.Second, func() {
+			if armed := w.inForce(r, plan.Full); armed < least {
+				t.Fatalf("%v: %d W are armed, want %d or more", terms.Product, armed, least)
+			}
+		})
+		if kept := leaving[0].plan.Curve.Watts + leaving[1].plan.Curve.Watts; kept > 0 {
+			t.Errorf("%v: 3 s later they still hold %d W", terms.Product, kept)
+		}
+	}
+}
