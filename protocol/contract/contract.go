@@ -99,6 +99,6 @@ func (c Contract) Staggered(region string) bool {
 			coverable += share.Percent(c.Cover(other))
 		}
 	}
-	leastLeft := c.Terms.Lease - 2*c.Terms.LongestInterval()
+	leastLeft := c.Lease - 2*c.LongestInterval()
 	return leastLeft >= restartTime && min(coverable, c.Shares[region]) > c.Total()/5
 }
