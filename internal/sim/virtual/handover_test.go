@@ -98,6 +98,11 @@ func TestHandOver(t *testing.T) {
 			s.Faults[0].At = 13 * time.Second
 			return s
 		},
+		"faulty-sensors": func(t *testing.T) *scenario.Scenario {
+			s := northCut(t)
+			s.Fleet.Stuck.Share = 0.05
+			return s
+		},
 		"lender-killed":   func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "north", 120*time.Second) },
 		"borrower-killed": func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "central", 120*time.Second) },
 		"borrower-cut-too": func(t *testing.T) *scenario.Scenario {
