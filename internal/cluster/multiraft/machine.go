@@ -85,9 +85,10 @@ func (rep *Replica) protect(f func() error) (err error) {
 // applier is the library's view of the machine.
 type applier struct{ *Replica }
 
-// Apply never keeps the library waiting for more than applyTimeout, and the
-// disk: a halted replica goes on copying the log and voting.
+// Apply never keeps the library waiting for more than applyTimeout, the disk, and
+// the leaders' replay at a start: a halted replica goes on copying the log and voting.
 func (rep applier) Apply(entry *raft.Log) any {
+	rep.yieldToLeaders()
 	if rep.acquire(rep.ctx, rep.applying) != nil {
 		return nil
 	}

@@ -70,6 +70,8 @@ const (
 
 // Upkeep.
 const (
+	// replayPollInterval is how often a follower looks whether its node's leaders have replayed their logs.
+	replayPollInterval = 50 * time.Millisecond
 	// snapshotCheckInterval is how often a node looks for a replica whose snapshot is due.
 	snapshotCheckInterval = 500 * time.Millisecond
 
