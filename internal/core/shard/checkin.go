@@ -99,11 +99,11 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 		arrivals = append(arrivals, arrival{id: id, body: body})
 	}
 	for i := range arrivals {
-		s.fetched += s.roster.positions.touch(arrivals[i].id)
+		s.fetched += s.roster.positions.Prefetch(arrivals[i].id)
 	}
 	for i := range arrivals {
 		a := &arrivals[i]
-		a.position, a.enrolled = s.roster.positions.find(a.id)
+		a.position, a.enrolled = s.roster.positions.Find(a.id)
 	}
 	for i := range arrivals {
 		if a := &arrivals[i]; a.enrolled {

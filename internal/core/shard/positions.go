@@ -2,11 +2,11 @@ package shard
 
 import "prearm/protocol/checkin"
 
-// positions finds a device's place in the roster. It is a hash table with linear
+// Positions finds a device's place in a list. It is a hash table with linear
 // probing, because a Go map cannot be told to fetch a key's memory ahead of time:
 // each lookup in one waited for two cache misses in turn (journal/cost-behind-the-gateway.md).
-// Members are never removed. The zero value is empty.
-type positions struct {
+// Devices are never removed. The zero value is empty.
+type Positions struct {
 	slots []slot // a power of two, and at most half in use
 	used  int
 }
@@ -21,12 +21,12 @@ type slot struct {
 const goldenRatio = 0x9e3779b97f4a7c15
 
 // home returns where the search for a device starts.
-func (p *positions) home(id checkin.DeviceID) int {
+func (p *Positions) home(id checkin.DeviceID) int {
 	return int(uint64(id)*goldenRatio>>32) & (len(p.slots) - 1)
 }
 
 // search returns the device's slot, or else the free one that it would take.
-func (p *positions) search(id checkin.DeviceID) *slot {
+func (p *Positions) search(id checkin.DeviceID) *slot {
 	i := p.home(id)
 	for p.slots[i].next != 0 && p.slots[i].id != id {
 		i = (i + 1) & (len(p.slots) - 1)
@@ -34,8 +34,8 @@ func (p *positions) search(id checkin.DeviceID) *slot {
 	return &p.slots[i]
 }
 
-// find returns a device's position, and whether it has one.
-func (p *positions) find(id checkin.DeviceID) (position int, ok bool) {
+// Find returns a device's position, and whether it has one.
+func (p *Positions) Find(id checkin.DeviceID) (position int, ok bool) {
 	if p.used == 0 {
 		return 0, false
 	}
@@ -43,16 +43,17 @@ func (p *positions) find(id checkin.DeviceID) (position int, ok bool) {
 	return max(next-1, 0), next != 0
 }
 
-// touch reads the memory that find will need. The result means nothing.
-func (p *positions) touch(id checkin.DeviceID) uint64 {
+// Prefetch reads the memory that Find will need. The result means nothing, but
+// the caller must store it, or the compiler drops the read.
+func (p *Positions) Prefetch(id checkin.DeviceID) uint64 {
 	if p.used == 0 {
 		return 0
 	}
 	return uint64(p.slots[p.home(id)].id)
 }
 
-// add notes a device's position.
-func (p *positions) add(id checkin.DeviceID, position int) {
+// Add notes a device's position.
+func (p *Positions) Add(id checkin.DeviceID, position int) {
 	p.used++
 	if 2*p.used > len(p.slots) {
 		old := p.slots
@@ -65,3 +66,6 @@ func (p *positions) add(id checkin.DeviceID, position int) {
 	}
 	*p.search(id) = slot{id: id, next: position + 1}
 }
+
+// Len returns how many devices have a position.
+func (p *Positions) Len() int { return p.used }

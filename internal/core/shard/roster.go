@@ -23,7 +23,7 @@ var (
 
 type roster struct {
 	members   []Member
-	positions positions
+	positions Positions
 	revoked   int
 	fallbacks unit.Watts
 	// pool is the fallback allowance that switched loads have not yet used.
@@ -45,7 +45,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 	}
 	members := make([]Member, len(applicants))
 	for n, a := range applicants {
-		i, known := r.positions.find(a.ID)
+		i, known := r.positions.Find(a.ID)
 		if !known {
 			m := Member{Applicant: a, Fallback: s.fallback(a), Enrolled: s.timeline.Now, Index: s.index}
 			i = s.ledger.Open(a.Kind, m.Fallback.Watts)
@@ -61,7 +61,7 @@ func (s *Shard) enroll(applicants []Applicant) ([]Member, error) {
 func (s *Shard) enrolled() int { return len(s.roster.members) - s.roster.revoked }
 
 func (r *roster) add(m Member) {
-	r.positions.add(m.ID, len(r.members))
+	r.positions.Add(m.ID, len(r.members))
 	r.members = append(r.members, m)
 	r.largest = max(r.largest, m.Rating)
 	if m.Revoked == 0 {
@@ -82,7 +82,7 @@ func (s *Shard) Vet(applicants []Applicant) error {
 // Newcomers returns how many of the applicants are not yet members.
 func (s *Shard) Newcomers(applicants []Applicant) (n int) {
 	for _, a := range applicants {
-		if _, known := s.roster.positions.find(a.ID); !known {
+		if _, known := s.roster.positions.Find(a.ID); !known {
 			n++
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Shard) vet(applicants []Applicant) error {
 	fresh := make(map[checkin.DeviceID]Applicant, len(applicants))
 	for _, a := range applicants {
 		old, known := fresh[a.ID]
-		if i, ok := s.roster.positions.find(a.ID); ok {
+		if i, ok := s.roster.positions.Find(a.ID); ok {
 			if s.roster.members[i].Revoked != 0 {
 				return fmt.Errorf("%q was revoked; enrol it under a new name, with a new key", a.Name)
 			}
@@ -137,7 +137,7 @@ func (s *Shard) fallback(a Applicant) plan.Curve {
 }
 
 func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
-	i, ok := s.roster.positions.find(id)
+	i, ok := s.roster.positions.Find(id)
 	if !ok {
 		return ErrNotEnrolled
 	}
@@ -158,7 +158,7 @@ func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
 
 // Device returns what is known of one member.
 func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
-	i, ok := s.roster.positions.find(id)
+	i, ok := s.roster.positions.Find(id)
 	if !ok {
 		return Device{}, ErrNotEnrolled
 	}
@@ -168,7 +168,7 @@ func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
 // PublicKey returns the key that a device was enrolled with, or zero if it is
 // unknown or revoked.
 func (s *Shard) PublicKey(id checkin.DeviceID) checkin.PublicKey {
-	i, ok := s.roster.positions.find(id)
+	i, ok := s.roster.positions.Find(id)
 	if !ok || s.roster.members[i].Revoked != 0 {
 		return checkin.PublicKey{}
 	}
@@ -199,7 +199,7 @@ func (s *Shard) device(i int) Device {
 func (s *Shard) members(q Query) (members []Member) {
 	all := s.roster.members
 	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
-	switch i, ok := s.roster.positions.find(q.Device); {
+	switch i, ok := s.roster.positions.Find(q.Device); {
 	case q.NoMembers:
 	case q.Device == 0:
 		members = slices.Clone(all)

@@ -114,7 +114,7 @@ func (s *Shard) applySuspension(order Suspension) error {
 		}
 		return nil
 	}
-	position, ok := s.roster.positions.find(order.Device)
+	position, ok := s.roster.positions.Find(order.Device)
 	if !ok || s.contacts[position].rating == 0 {
 		return ErrNotEnrolled
 	}

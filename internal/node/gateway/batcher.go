@@ -207,15 +207,16 @@ func (l *batcher) match(requests []request, answers shard.Answers, now unit.Inst
 	l.d.mu.Lock()
 	defer l.d.mu.Unlock()
 	for i := range requests {
-		l.d.cache.at(requests[i].position).land(&requests[i])
+		l.d.cache.prefetch(requests[i].position)
 	}
 	for i := range requests {
 		c := &requests[i]
+		v := l.d.cache.at(c.position)
+		v.land(c)
 		a := answer{to: c, outcome: Unheard}
 		if len(answers) > 0 {
 			var verdict shard.Verdict
 			verdict, a.body, answers = answers.Next()
-			v := l.d.cache.at(c.position)
 			a.outcome = v.learn(c, verdict, a.body, now)
 			a.first = verdict == shard.Accepted
 			if verdict == shard.Stale && c.hasNonce {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
@@ -19,13 +20,18 @@ const blockSize = 256
 // unknown is the position of a device that has not been here.
 const unknown = -1
 
-// deviceCache are the devices that have come with a true key.
+// A deviceCache holds the devices that have come with a true key.
 type deviceCache struct {
-	positions map[checkin.DeviceID]int32
+	// positions is keyed by id XOR salt, so that whoever steals a node's secret
+	// cannot make up ids that collide in it.
+	positions shard.Positions
+	salt      checkin.DeviceID
 	// blocks never move, so a crowd of newcomers costs no copying.
 	blocks []*[blockSize]cachedDevice
-	// secrets are what the cache' keys were derived from.
+	// secrets are what the keys were derived from.
 	secrets []seal.Secret
+
+	prefetched uint64 // keeps the compiler from dropping the reads
 }
 
 // useSecrets forgets every key if the secrets have changed: one may have been destroyed.
@@ -41,10 +47,32 @@ func (vs *deviceCache) at(position int32) *cachedDevice {
 }
 
 func (vs *deviceCache) find(id checkin.DeviceID) int32 {
-	if position, ok := vs.positions[id]; ok {
-		return position
+	if position, ok := vs.positions.Find(id ^ vs.salt); ok {
+		return int32(position)
 	}
 	return unknown
+}
+
+// locate sets the arrivals' positions, and brings their entries into the processor's
+// cache. Each step is taken for all of them, so that their waits for memory overlap.
+func (vs *deviceCache) locate(arrivals []arrival) {
+	for i := range arrivals {
+		vs.prefetched += vs.positions.Prefetch(arrivals[i].sender.Device ^ vs.salt)
+	}
+	for i := range arrivals {
+		arrivals[i].position = vs.find(arrivals[i].sender.Device)
+	}
+	for i := range arrivals {
+		if position := arrivals[i].position; position != unknown {
+			vs.prefetch(position)
+		}
+	}
+}
+
+// prefetch brings an entry into the processor's cache. It reads one field from each cache line.
+func (vs *deviceCache) prefetch(position int32) {
+	v := vs.at(position)
+	vs.prefetched += uint64(v.epoch) + uint64(v.answered) + uint64(v.reply.data[len(v.reply.data)/2])
 }
 
 // key returns the key that is kept for a request, or none.
@@ -64,8 +92,8 @@ func (vs *deviceCache) enter(c *request) *cachedDevice {
 		c.position = vs.find(c.sender.Device) // an earlier copy may have added it
 	}
 	if c.position == unknown {
-		c.position = int32(len(vs.positions))
-		vs.positions[c.sender.Device] = c.position
+		c.position = int32(vs.positions.Len())
+		vs.positions.Add(c.sender.Device^vs.salt, int(c.position))
 		if c.position%blockSize == 0 {
 			vs.blocks = append(vs.blocks, new([blockSize]cachedDevice))
 		}
@@ -78,7 +106,7 @@ func (vs *deviceCache) enter(c *request) *cachedDevice {
 
 // forgetKeys drops the keys of devices that have had no request forwarded since the given time.
 func (vs *deviceCache) forgetKeys(since unit.Instant) {
-	for i := range int32(len(vs.positions)) {
+	for i := range int32(vs.positions.Len()) {
 		if v := vs.at(i); v.credit < since {
 			v.key = seal.Key{}
 		}

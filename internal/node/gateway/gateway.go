@@ -13,6 +13,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -111,7 +112,7 @@ func Open(cfg Config) *Gateway {
 		cfg:       cfg,
 		cores:     min(cores, runtime.NumCPU()),
 		inbox:     make(chan *delivery, inboxBatches),
-		cache:     deviceCache{positions: map[checkin.DeviceID]int32{}},
+		cache:     deviceCache{salt: checkin.DeviceID(rand.Uint64())},
 		batchers:  map[shard.ID]*batcher{},
 		welcoming: make(chan struct{}, cores),
 		paced:     make(chan udp.Packet, maxPaced),

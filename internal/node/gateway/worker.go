@@ -157,10 +157,7 @@ func (c *worker) lookUp(arrivals []arrival) {
 	c.d.mu.Lock()
 	defer c.d.mu.Unlock()
 	c.d.cache.useSecrets(c.keys.Secrets)
-	for i := range arrivals {
-		a := &arrivals[i]
-		a.position = c.d.cache.find(a.sender.Device)
-	}
+	c.d.cache.locate(arrivals)
 	for i := range arrivals {
 		a := &arrivals[i]
 		switch {

@@ -1,0 +1,97 @@
+package gateway_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/internal/node/gateway"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/seal"
+	"prearm/protocol/unit"
+)
+
+// A crowd is a gateway's socket and its shards, neither of which costs much.
+type crowd struct {
+	gateway.Shards // nil: nobody says hello
+
+	in       chan []udp.Packet
+	answered chan int
+}
+
+func (c crowd) Receive(batch []udp.Packet, _ time.Duration) (int, error) {
+	packets, open := <-c.in
+	if !open {
+		return 0, net.ErrClosed
+	}
+	return copy(batch, packets), nil
+}
+
+func (c crowd) Send(batch []udp.Packet) { c.answered <- len(batch) }
+func (crowd) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
+func (c crowd) Close() error            { close(c.in); return nil }
+
+func (crowd) Time() unit.UTC                { return unit.FromTime(time.Now()) }
+func (crowd) CommitInterval() time.Duration { return 2 * time.Millisecond }
+
+func (crowd) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (answers shard.Answers, _ error) {
+	var q checkin.Request
+	for _, body := range b.Bodies {
+		if err := q.Decode(body); err != nil {
+			return nil, err
+		}
+		answers = answers.Append(shard.Accepted, &checkin.Reply{Number: q.Number, Plan: plan.Plan{Version: 2, Lease: time.Minute}})
+	}
+	return answers, nil
+}
+
+// hastyClock runs fast enough that no device meets its rate limit.
+type hastyClock struct{ clock.Runtime }
+
+func (c hastyClock) Now() unit.Instant { return 10 * c.Runtime.Now() }
+
+// BenchmarkCrowd is one request and its reply, among as many devices as a node
+// serves at full size. Their keys do not fit in the processor's caches. Run it with -cpu 1.
+func BenchmarkCrowd(b *testing.B) {
+	const devices, perRead = 48_000, 128
+	c := crowd{in: make(chan []udp.Packet, devices), answered: make(chan int, devices)}
+	keys := &gateway.Keys{Secrets: []seal.Secret{cluster.Secret}}
+	g := gateway.Open(gateway.Config{
+		Conn: c, Shards: c, Clock: hastyClock{clock.NewRuntime()},
+		Topology: func() topology.Topology { return topology.Topology{} },
+		Peers:    func() []topology.NodeID { return nil },
+		Keys:     func() *gateway.Keys { return keys },
+	})
+	defer g.Close()
+
+	ids := make([]checkin.DeviceID, devices)
+	for i := range ids {
+		ids[i] = checkin.DeviceID(uint64(1+i%10)<<48 | rand.Uint64()>>16)
+	}
+	rounds := 1 + (b.N+devices-1)/devices
+	for round := range rounds {
+		b.StopTimer()
+		packets := make([]udp.Packet, devices)
+		for i, place := range rand.Perm(devices) {
+			r := sealed(ids[place], checkin.Request{Number: checkin.NewNumber(1, uint32(1+round)), Offer: 1000})
+			packets[i] = udp.Packet{Data: seal.AppendPost(nil, seal.Exchange{}, r.sealed), Addr: there}
+		}
+		if round > 0 { // the first fills the gateway's cache
+			b.StartTimer()
+		}
+		for i := 0; i < devices; i += perRead {
+			c.in <- packets[i : i+perRead]
+		}
+		for left := devices; left > 0; {
+			left -= <-c.answered
+		}
+	}
+}
