@@ -158,7 +158,8 @@ func (n *Node) WipeDisk() error {
 	return os.Mkdir(n.data, 0o700)
 }
 
-// Usage returns what the node has used in all its lives.
+// Usage returns what the node has used in all its lives. Its writes leave out the
+// sync logs, which only the simulator asks for.
 func (n *Node) Usage() proc.Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -166,5 +167,18 @@ func (n *Node) Usage() proc.Usage {
 	for _, p := range n.lives {
 		total = total.Plus(p.Usage())
 	}
+	// On a file system in memory no write counts, so there is nothing to take off.
+	total.Written = max(0, total.Written-sizeOfFiles(n.SyncLogs()))
 	return total
+}
+
+// sizeOfFiles returns the bytes in the files of a folder, or zero if there is no such folder.
+func sizeOfFiles(dir string) (size int64) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
