@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,6 +86,9 @@ func (c *conn) write() {
 			return
 		case <-c.wake:
 		}
+		// Shards commit together, so other goroutines are about to send too. Letting
+		// them run first puts their frames in the same write.
+		runtime.Gosched()
 		for more := true; more; {
 			frames, more = c.take(frames[:0])
 			if _, err := c.tls.Write(frames); err != nil {
