@@ -23,6 +23,7 @@ import (
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/command"
+	"prearm/internal/sys/threads"
 )
 
 type nodeFlags struct {
@@ -64,6 +65,12 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	return command.MustGive(cmd, "identity", "data")
 }
 
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		threads.RelaxTimers()
+	}
+}
+
 func (f nodeFlags) run(cmd *cobra.Command) error {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
@@ -99,6 +106,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
+	go threads.FollowLoad(ctx, n.Stormy)
 	select {
 	case <-ctx.Done():
 		n.Close()
@@ -154,8 +162,10 @@ func followOffset(ctx context.Context, path string) *offsetClock {
 	}
 	read()
 	go func() {
-		for ctx.Err() == nil {
-			time.Sleep(100 * time.Millisecond)
+		// In step with the node's beats, it costs no wake-up of its own.
+		ticker := clock.InStep(ctx, c.System, 100*time.Millisecond)
+		defer ticker.Stop()
+		for ; ctx.Err() == nil; <-ticker.C {
 			read()
 		}
 	}()

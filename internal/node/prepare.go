@@ -22,4 +22,7 @@ func prepareForStorms(ctx context.Context, expected func() bool, collect func())
 	}
 }
 
+// Stormy reports whether a storm is under way, or a dip says that one may come.
+func (n *Node) Stormy() bool { return n.shardServer.InDip() || n.gateway.InStorm() }
+
 func (n *Node) expectsStorm() bool { return n.shardServer.InDip() && !n.gateway.InStorm() }
