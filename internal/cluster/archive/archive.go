@@ -32,7 +32,7 @@ type Archive struct {
 	broken atomic.Pointer[error]
 	broke  chan struct{} // closed once broken is set
 
-	markLocks sync.Map // by group; see Shelf.lockMark
+	shelves sync.Map // group to *Shelf
 
 	mu     sync.Mutex
 	closed bool
@@ -75,7 +75,7 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 	return a, nil
 }
 
-// verify counts the blocks of every shelf, which reads only their keys.
+// verify loads the mark of every shelf and counts its blocks, which reads only their keys.
 func (a *Archive) verify() error {
 	it, err := a.db.NewIter(nil)
 	if err != nil {
@@ -120,7 +120,10 @@ func (a *Archive) open(options *pebble.Options) (*pebble.DB, error) {
 }
 
 // Shelf returns one group's history.
-func (a *Archive) Shelf(group topology.GroupID) *Shelf { return &Shelf{a, group} }
+func (a *Archive) Shelf(group topology.GroupID) *Shelf {
+	s, _ := a.shelves.LoadOrStore(group, &Shelf{archive: a, group: group, markLock: make(chan struct{}, 1)})
+	return s.(*Shelf)
+}
 
 // Close waits for calls in progress, and closes the archive.
 func (a *Archive) Close() error {

@@ -172,3 +172,16 @@ func TestAVisitorsErrorIsNotTheDisks(t *testing.T) {
 		t.Errorf("after Close, got %v", err)
 	}
 }
+
+func TestPutSkipsOnlyWhatTheStoredMarkCovers(t *testing.T) {
+	disk := vfs.NewMem()
+	a, _ := open(t, disk, "history")
+	put := func(index uint64) error { return a.Shelf(1).Put(index, block(index), []int64{7}) }
+	check(t, errors.Join(put(1), a.Shelf(1).Sync(5), put(2), a.Close()))
+
+	a, _ = open(t, disk, "history")
+	check(t, errors.Join(put(3), a.Shelf(1).Cut(3), put(3), put(4)))
+	if got := scan(t, a.Shelf(1), 7, 7, 9); !slices.Equal(got, []uint64{1, 4}) {
+		t.Errorf("got blocks %v, want 1 and 4", got)
+	}
+}

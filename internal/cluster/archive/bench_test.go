@@ -65,3 +65,16 @@ func proc(file, counter string) (n float64) {
 	}
 	return n
 }
+
+// BenchmarkPut stores the small blocks of a storm's tail, on nine shelves in turn.
+func BenchmarkPut(b *testing.B) {
+	const shelves = 9
+	a, _ := open(b, vfs.NewMem(), "archive")
+	for id := range topology.GroupID(shelves) {
+		check(b, a.Shelf(id).Sync(1))
+	}
+	data := make([]byte, 2000)
+	for i := uint64(0); b.Loop(); i++ {
+		check(b, a.Shelf(topology.GroupID(i%shelves)).Put(2+i/shelves, data, []int64{1000}))
+	}
+}

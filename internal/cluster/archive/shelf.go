@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,6 +25,11 @@ const (
 type Shelf struct {
 	archive *Archive
 	group   topology.GroupID
+
+	// markLock lets one caller at a time change the mark. It is a channel because it is held across a sync.
+	markLock chan struct{}
+	// through is a copy of the stored mark's. Reading that would cost a Put more than its write does.
+	through atomic.Uint64
 }
 
 // A Block is what one log entry added to the history.
@@ -38,8 +44,8 @@ type Block struct {
 func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 	return s.archive.use(func(db *pebble.DB) error {
 		// A block that was synced is here already, or has been pruned and must stay so.
-		if m, err := s.mark(db); err != nil || index <= m.through {
-			return err
+		if index <= s.through.Load() {
+			return nil
 		}
 		head := wire.Uint(nil, len(minutes))
 		for _, minute := range minutes {
@@ -67,12 +73,9 @@ type mark struct{ through, blocks uint64 }
 
 func (m mark) encode() []byte { return wire.Fixed(wire.Fixed(nil, m.through), m.blocks) }
 
-// lockMark lets one caller at a time change the mark. It is a channel because it is held across a sync.
 func (s *Shelf) lockMark() (unlock func()) {
-	stored, _ := s.archive.markLocks.LoadOrStore(s.group, make(chan struct{}, 1))
-	lock := stored.(chan struct{})
-	lock <- struct{}{}
-	return func() { <-lock }
+	s.markLock <- struct{}{}
+	return func() { <-s.markLock }
 }
 
 // Sync makes every block put so far durable, and records the caller's promise
@@ -88,6 +91,7 @@ func (s *Shelf) Sync(through uint64) error {
 		if err != nil {
 			return err
 		}
+		s.through.Store(through) // if the write fails, the archive is broken for good
 		return db.Set(s.key(kindSynced), mark{through, before.blocks + more}.encode(), pebble.Sync)
 	})
 }
@@ -134,6 +138,7 @@ func (s *Shelf) verify(db *pebble.DB) error {
 	if err != nil {
 		return err
 	}
+	s.through.Store(m.through)
 	held, err := s.count(db, 0, m.through)
 	if err == nil && held != m.blocks {
 		err = fmt.Errorf("%v has %d of the %d blocks that were synced", s.group, held, m.blocks)
@@ -233,6 +238,7 @@ func (s *Shelf) Cut(after uint64) error {
 		if err != nil {
 			return err
 		}
+		s.through.Store(left.through)
 		batch := db.NewBatch()
 		defer batch.Close()
 		minutes, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindMinute), UpperBound: s.key(kindMinute + 1)})
