@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -75,8 +76,16 @@ func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 		must(authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder))
 		keys := must(w.Keys(w.ctx))
 		listed := must(directory.Open(keys.Authority, keys.Directory))
-		if listed.At(stolen.Gateway) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial || len(keys.Secrets) != 1 || keys.Secrets[0].Epoch == 1 {
-			w.Errorf("the directory is %+v, and the secrets %v", listed.Nodes, keys.Secrets)
+		if listed.At(stolen.Gateway) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial {
+			w.Errorf("the directory is %+v", listed.Nodes)
+		}
+		// The old secret goes with the directory. The fleet group's leader then makes the next.
+		if slices.ContainsFunc(keys.Secrets, func(s api.Secret) bool { return s.Epoch == 1 }) {
+			w.Errorf("the secrets are %v", keys.Secrets)
+		}
+		time.Sleep(200 * time.Millisecond)
+		if secrets := must(w.Keys(w.ctx)).Secrets; len(secrets) != 1 || secrets[0].Epoch == 1 {
+			w.Errorf("the secrets have become %v", secrets)
 		}
 	})
 }
