@@ -913,3 +913,12 @@ The first three tests failed before.
 - **Fix.** In that state the device asks its shell for a reading, and a new response waits up to 0.2 s for it. The agent reads every 50 ms after a command anyway.
 - **Missed because** it needs a kettle in one response, and the next dip within a second of that home's hand-back: about one home in 4,000 of a fleet built to show it.
 - **Kept out by** `host.TestADipJustAfterAHandBackIsReportedAsDelivered`, which failed before, and `device.TestAResponseWaitsBrieflyForItsBaseline`.
+
+## Three replicas waited for ever to be refilled after a skip
+
+- **Symptom.** Two replicas served the group, and three stayed halted. Nothing was lost, since those still copied the log.
+- **Found by** `TestNoSkipLosesAConfirmedEntryUnderRandomFaults`, in one seed of 600.
+- **Cause.** Three had applied the entry and taken a snapshot just before it was skipped, so each had to be emptied. Each waited for three others to have applied the whole log.
+- **Fix.** Such replicas are emptied in the order of their seats, and each counts the synced logs of those after it as copies.
+- **Missed because** the rule was written for hashes, where at most two can be outvoted.
+- **Kept out by** `multiraft.TestThreeReplicasThatAppliedASkippedEntryAreRefilled`, which failed before.

@@ -30,6 +30,7 @@ which grows for years stays cheap. A checkpoint that begins just before a storm 
 **A refill must not be the third lost disk.** An entry may be on the outvoted seat and just two others. So the seat is emptied only when three
 others have applied all that it holds. We first silenced it while it waited. With two nodes down, the test for that deadlocked: the two came
 back, and their census waited for the silent seat, which waited for them. Now it halts, and goes on voting, until the last moment.
+The one exception is for [replicas that applied a skipped entry](bugs.md#three-replicas-waited-for-ever-to-be-refilled-after-a-skip), of which there can be more than two.
 
 **What it found.** Every test in virtual time compares every 5 s, and fails on any difference. So far there has been none but those that we planted.
 

@@ -38,6 +38,8 @@ type comparison struct {
 	// disputed is the newest at which hashes differed and none had a majority.
 	agreed, disputed atomic.Uint64
 	outvoted         atomic.Bool
+	// appliedSkipped says that it stepped aside only for having applied entries that were then skipped.
+	appliedSkipped atomic.Bool
 
 	mu     sync.Mutex
 	hashes []stateHash
@@ -195,9 +197,9 @@ func (rep *Replica) countHashes(own stateHash) map[uint64]int {
 
 // A hashAnswer is another replica's hash at a checkpoint, and how far it has got.
 type hashAnswer struct {
-	known   bool
-	sum     uint64
-	applied position
+	known bool
+	sum   uint64
+	held  position // see heldFor
 }
 
 func (rep *Replica) askHashes(index uint64) (answers []hashAnswer) {
@@ -207,7 +209,7 @@ func (rep *Replica) askHashes(index uint64) (answers []hashAnswer) {
 		}
 		reply, err := rep.call(rep.ctx, seat, methodHash, func(b []byte) []byte { return wire.Uint(b, index) })
 		r := wire.NewReader(reply)
-		a := hashAnswer{sum: r.Uint(), applied: raftstore.ReadPosition(&r)}
+		a := hashAnswer{sum: r.Uint(), held: raftstore.ReadPosition(&r)}
 		r.Flags(&a.known)
 		if err == nil && r.End() == nil {
 			answers = append(answers, a)
@@ -216,16 +218,27 @@ func (rep *Replica) askHashes(index uint64) (answers []hashAnswer) {
 	return answers
 }
 
-func (rep *Replica) serveHash(_ context.Context, _ int, r *wire.Reader) ([]byte, error) {
+func (rep *Replica) serveHash(_ context.Context, from int, r *wire.Reader) ([]byte, error) {
 	index := r.Uint()
 	c := &rep.comparison
-	a := hashAnswer{applied: rep.lastApplied()}
+	a := hashAnswer{held: rep.heldFor(from)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(c.hashes, func(h stateHash) bool { return h.index == index }); i >= 0 {
 		a.known, a.sum = true, c.hashes[i].sum
 	}
-	return wire.Flags(a.applied.Append(wire.Uint(nil, a.sum)), a.known), r.End()
+	return wire.Flags(a.held.Append(wire.Uint(nil, a.sum)), a.known), r.End()
+}
+
+// heldFor returns how far this replica counts as a copy, for a seat that waits to be emptied:
+// usually as far as it has applied. But three or four may have applied a skipped entry, and
+// each would wait for the others for ever. Their logs are sound, so they are emptied in the
+// order of their seats, and each counts the synced logs of those after it.
+func (rep *Replica) heldFor(seat int) position {
+	if rep.comparison.appliedSkipped.Load() && seat < rep.seat {
+		return rep.store.LastSynced()
+	}
+	return rep.lastApplied()
 }
 
 // stepAside halts a replica whose state is wrong, and has it refilled. Its log is
@@ -252,10 +265,10 @@ func (rep *Replica) stepAside(index uint64) {
 	})
 }
 
-// isCopied waits a moment, and reports whether three other replicas have applied the log up to a position.
+// isCopied waits a moment, and reports whether three other replicas hold the log up to a position.
 func (rep *Replica) isCopied(last position) bool {
 	clock.Sleep(rep.ctx, hashPollInterval)
-	ahead := slices.DeleteFunc(rep.askHashes(0), func(a hashAnswer) bool { return a.applied.Before(last) })
+	ahead := slices.DeleteFunc(rep.askHashes(0), func(a hashAnswer) bool { return a.held.Before(last) })
 	return len(ahead) > maxFaults
 }
 

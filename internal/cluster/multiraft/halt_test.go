@@ -152,6 +152,41 @@ func TestAMendedNodeSkipsWhatTheOthersDid(t *testing.T) {
 	}
 }
 
+// Three replicas finish the entry late and take snapshots, just before it is skipped.
+// All three must be refilled, though only two others can apply the log.
+func TestThreeReplicasThatAppliedASkippedEntryAreRefilled(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.misled.Store(true)
+		c.mustSave(1, 5)
+		leader, f := c.settle()
+		late, finish := f[:3], make(chan struct{})
+		c.bug.Store(new(func(id NodeID, entry []byte) []byte {
+			switch {
+			case string(entry) != poison:
+			case among(id, late...):
+				<-finish
+			default:
+				panics(c)
+			}
+			return entry
+		}))
+		c.net.hold(func(m message) bool { return m.method == methodPeerStatus }) // so that none of the three campaigns
+		c.node(leader).Replica(group).Propose([]byte(poison))
+		halt := c.awaitHalt(everyone...)
+		close(finish)
+		for _, id := range late {
+			c.node(id).Replica(group).growth.overdue.Store(true)
+			c.await("a snapshot", 5*time.Second, func() bool { return c.status(id).Snapshot >= halt.Index })
+		}
+		c.must(c.skip(halt.Index))
+		c.awaitHalt(late...)
+		c.recover()
+		if ids := c.poisoned(); len(ids) > 0 || len(c.refilled()) != len(late) {
+			t.Errorf("nodes %v hold the poison, and %v were refilled", ids, c.refilled())
+		}
+	})
+}
+
 func TestAConfirmedEntryIsNeverSkipped(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, followers := c.settle()

@@ -64,6 +64,25 @@ func TestALongOverruledLogIsMended(t *testing.T) {
 	})
 }
 
+// The library would look for the previous entry in the log, which no longer has it.
+func TestAnAppendThatFollowsASnapshottedEntryIsAccepted(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		leaderID, f := c.settle()
+		leader, rep := c.node(leaderID).Replica(group), c.node(f[0]).Replica(group)
+		previous := leader.store.Last()
+		c.mustSave(leaderID, 40)
+		c.await("the follower's log to be cut", 10*time.Second, func() bool {
+			return rep.store.Log.GetLog(previous.Index, new(raft.Log)) != nil
+		})
+		req := &raft.AppendEntriesRequest{Term: previous.Term, PrevLogEntry: previous.Index, PrevLogTerm: previous.Term}
+		answer, err := leader.ask(c.t.Context(), rep.seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
+		if err != nil || !answer.ok {
+			t.Errorf("the answer is %+v, %v", answer, err)
+		}
+		c.recover()
+	})
+}
+
 func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		deposed, f := c.settle()

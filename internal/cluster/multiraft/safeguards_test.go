@@ -28,7 +28,7 @@ func without(name, test string, edits ...mutant.Edit) safeguard { return safegua
 
 var safeguards = []safeguard{
 	without("the census", "TestAWipedWitnessWaits", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
-	without("the census, under random faults", "TestRandomFaults", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
+	without("the census, under random faults", "TestRandomFaultsLoseNothing/^..?$", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
 	without("the barrier's log", "TestAWipedWitnessVotes", here("voteBarrier.allow", " && !q.last.Before(b.last)", "")),
 	without("the barrier's term for votes", "TestNoSecondVote", here("voteBarrier.allow", "q.term > b.term && ", "")),
 	without("the barrier's term for appends", "TestAnOldDiskDoesNotServe", here("Replica.startRaft", "rep.store.Votes.SetTerm(barrier.term)", "")),
@@ -47,7 +47,7 @@ var safeguards = []safeguard{
 	without("the checksum on entries", "TestACorruptEntry", inStore("logStore.read", "!bytes.HasPrefix(entry.Extensions, ", "bytes.Equal(nil, ")),
 	without("the repair of a full segment", "TestTheLogSurvives", inStore("segmentList.Load", "l.unseal(&state)", "nil")),
 	without("the limit on a commit", "TestAFollowerCommitsOnly", here("limitCommitIndex", "min(", "max(")),
-	without("skipping what a snapshot covers", "TestALongOverruledLog", here("Replica.serveAppend", "rep.skipSnapshotted(req)", "")),
+	without("skipping what a snapshot covers", "TestAnAppendThatFollows", here("Replica.serveAppend", "rep.skipSnapshotted(req)", "")),
 	without("the count of synced copies", "TestALeadersUnsynced", here("syncedCopies.await", "sorted[maxFaults] >= index {\nc.mu", "sorted[maxFaults+1] >= index {\nc.mu")),
 	without("the count of synced copies, under random faults", "TestWhatIsCalledSaved/^.$", here("syncedCopies.await", "sorted[maxFaults] >= index {\nc.mu", "sorted[maxFaults+1] >= index {\nc.mu")),
 	without("the leader's sync before its copy counts", "TestWhatIsCalledSaved/^.$",
@@ -76,6 +76,7 @@ var safeguards = []safeguard{
 	without("waiting for calm to hash", "TestNoStateIsHashed", here("Replica.checkpointDue", "calm >= calmWait", "true")),
 	without("a majority of hashes", "TestWithNoMajority", here("Replica.compare", "<= maxFaults", "< maxFaults")),
 	without("three copies before a refill", "TestASeatIsNotEmptied", here("Replica.isCopied", "> maxFaults", "> 0")),
+	without("refilling in the order of seats", "TestThreeReplicasThat", here("Replica.heldFor", "seat < rep.seat", "false")),
 	without("telling a loss to the survivors", "TestAMachineHearsOfALoss", here("elector.surveyPeers", "rep.store.NoteLoss(s.loss())", "")),
 	without("the survey before a campaign", "TestAReturningNode",
 		here("survey.shouldCampaign", "backers > maxFaults", "backers > 0"), here("survey.shouldCampaign", "if better && ", "if false && better && ")),

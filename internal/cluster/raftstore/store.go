@@ -92,6 +92,9 @@ func (s *Store) Close() error { return errors.Join(s.Log.wal.Close(), s.Votes.fi
 // Last returns the end of all that the store holds, synced or not. It is zero if the store is empty.
 func (s *Store) Last() Position { return Later(s.Log.last(), s.SnapshotPosition()) }
 
+// LastSynced is Last without the entries that a leader has yet to sync.
+func (s *Store) LastSynced() Position { return Later(s.Log.logStore.last(), s.SnapshotPosition()) }
+
 // SnapshotPosition returns the last entry that the snapshot on disk covers, or zero.
 func (s *Store) SnapshotPosition() Position {
 	s.mu.Lock()
