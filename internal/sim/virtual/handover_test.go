@@ -139,6 +139,10 @@ func TestADipAtAnySecondOfAHandOver(t *testing.T) {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
 			t.Parallel()
 			s := withDip(northCut(t), time.Duration(second)*time.Second)
+			if second < 104 {
+				// Leases end and loads return together, so the ceiling empties twice as fast, as with a short lease.
+				s = s.Scaled(3)
+			}
 			s.Faults[0].For, s.Duration = nil, time.Duration(second+65)*time.Second
 			o := play(t, s, crash)
 			o.demand(t, o.Kept(), "broken: %v", o.Broken())
