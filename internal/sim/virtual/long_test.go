@@ -3,7 +3,6 @@ package virtual
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -68,7 +67,7 @@ func recorded(t *testing.T, file string, from, seconds int) *scenario.Scenario {
 	return s
 }
 
-// largeFleet is enough devices for the rate of their return to be judged with no allowance.
+// largeFleet is enough devices to put dozens in each restore slot of a shard.
 const largeFleet = 48_000
 
 // returning watches all of a large fleet's load come back.
@@ -88,11 +87,7 @@ func (o outcome) demandWhole(t *testing.T) {
 	o.demand(t, o.LapsedDevices == 0, "%d connected devices lapsed", o.LapsedDevices)
 	o.demand(t, o.MissingRecords == 0, "%d records are missing", o.MissingRecords)
 	o.demand(t, o.FalseTrips == 0, "%d devices tripped for nothing", o.FalseTrips)
-	// One device in twelve comes back in the busiest ten seconds, and in a small
-	// fleet chance alone moves that number. Those runs only catch a gross error;
-	// the limit itself is for the large ones.
-	chance := 3 * (math.Sqrt(12/float64(o.Devices)) - math.Sqrt(12.0/largeFleet))
-	o.demand(t, o.RestoreRateMax <= 0.025*(1+max(chance, 0)), "load came back at %v of the contract a second", o.RestoreRateMax)
+	o.demand(t, o.RestoreRateMax <= 0.025, "load came back at %v of the contract a second", o.RestoreRateMax)
 }
 
 func leaderKilled(t *testing.T) {
