@@ -42,7 +42,8 @@ slow filter would shorten the number that we are judged by.
 - Seed 217671: power cut one activation short, and then another before its first checkpoint. The checker remembered only the second, and
   wanted the first's report in the second's event. It now keeps them all, and goes by the report's date only to choose among them.
 - The owner's limits were first judged on power delivered within 1 s. A car takes up to 3 s to resume, which no device can help.
-  They are now judged on the setpoint within 1 s, which was not checked before, and on delivery within 5 s.
+  They were then judged on the setpoint within 1 s, and on delivery within 5 s. But a device sees every limit coming except an opt-out,
+  so delivery is back at 1 s. Only an opt-out at a charger has the car's 3 s more.
 
 ## Virtual time
 
@@ -69,7 +70,7 @@ are where we expect the bugs.
   play the links are mended at the end, and half a lease later none may be without a plan. For a while only that play was made, which a fleet
   that needed good links to recover would have passed.
 - The restore rate of 4,800 devices came to 2.62% a second, against 2.5%. Some 400 devices come back in the busiest 10 s, so chance
-  moves the figure by 5% of itself. A run of 48,000 devices is held to 2.5% exactly (it gives 2.36%), and smaller ones get three times that chance.
+  moves the figure by 5% of itself. Small runs were allowed three times that chance. Now that [shards deal out the delays](restoring.md), every run is held to 2.5% again.
 - We first called more than two sheddings in one activation chatter. The device is designed for three (see [droop](droop.md)), and
   the hovering traces reach three, so that is the limit.
 

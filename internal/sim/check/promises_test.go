@@ -282,6 +282,13 @@ var doctorings = []doctoring{
 		h.facts["a"] = limited(14, history.Departure)
 		h.facts["b"] = fact{14.5, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
 	}},
+	{"lets go in time, but the equipment is 2 s late", "owner", "delivered 1000 W", func(_ *story, h *home) { resumesLate(h, history.OptOut, 16) }},
+	{"a car takes that long after an opt-out", "", "", func(_ *story, h *home) { h.Kind = checkin.EVCharger; resumesLate(h, history.OptOut, 17.9) }},
+	{"or longer", "owner", "delivered 1000 W", func(_ *story, h *home) { h.Kind = checkin.EVCharger; resumesLate(h, history.OptOut, 18.1) }},
+	{"or misses a departure that could be seen coming", "owner", "departure", func(_ *story, h *home) {
+		h.Kind = checkin.EVCharger
+		resumesLate(h, history.Departure, 16)
+	}},
 	{"is never handed back", "owner", "handed back", func(_ *story, h *home) { delete(h.facts, "restored") }},
 	{"outlasts the sustain time", "owner", "handed back", func(s *story, h *home) { s.run.Sustain = 3 * time.Second; h.move("restored", 62) }},
 	{"never sees the release", "owner", "still activated", func(s *story, h *home) {
@@ -337,4 +344,11 @@ func TestTheCheckerSharesNoLogic(t *testing.T) {
 			}
 		}
 	}
+}
+
+// resumesLate has a limit bind at 14 s. The device lets go at once, and the equipment resumes at a time.
+func resumesLate(h *home, limit history.Limits, resumes float64) {
+	h.facts["limited"] = limited(14, limit)
+	h.facts["lets go"] = fact{14.1, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
+	h.move("restored", resumes)
 }

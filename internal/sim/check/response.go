@@ -325,7 +325,7 @@ func (d *device) checkOwner() {
 			bound = m.from
 			promise.Checked++
 		}
-		if !broken && (m.asked > 0 && m.to > bound+actWithin || m.delivered > 0 && m.to > bound+resumeWithin) {
+		if !broken && (m.asked > 0 && m.to > bound+actWithin || m.delivered > 0 && m.to > bound+d.resumeWithin(m.limits)) {
 			broken = true
 			d.breaks(promise, max(m.from, bound+actWithin), "asked for %d W and delivered %d W, though %s had forbidden it since %s",
 				m.asked, m.delivered, limitName(m.limits), seconds(bound))
@@ -335,6 +335,15 @@ func (d *device) checkOwner() {
 		promise.Checked++
 		d.checkHandBack(i, a)
 	}
+}
+
+// resumeWithin returns how soon after some limits bind the home must deliver nothing.
+// A device can see every limit coming but an opt-out, and a car cannot be made to charge at once.
+func (d *device) resumeWithin(limits history.Limits) time.Duration {
+	if limits == history.OptOut && d.life.Charger {
+		return actWithin + carResumeDelay
+	}
+	return actWithin
 }
 
 func (d *device) checkHandBack(i int, a activation) {

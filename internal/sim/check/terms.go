@@ -15,13 +15,13 @@ const (
 	fullHz    = 49.5
 	deepest   = 30 // the last level of a curve; they are 10 mHz apart
 
-	actWithin     = time.Second
-	releaseDwell  = time.Second
-	restoreWithin = 45 * time.Second
-	resumeWithin  = 5 * time.Second        // once handed back, a car takes seconds to agree to charge
-	syncWithin    = 250 * time.Millisecond // for a device to get a report onto its own disk
-	eventGap      = 5 * time.Second
-	afterCut      = 30 * time.Second
+	actWithin      = time.Second
+	releaseDwell   = time.Second
+	restoreWithin  = 45 * time.Second
+	carResumeDelay = 3 * time.Second        // once handed back, a car takes up to this long to agree to charge
+	syncWithin     = 250 * time.Millisecond // for a device to get a report onto its own disk
+	eventGap       = 5 * time.Second
+	afterCut       = 30 * time.Second
 
 	readingInterval       = 50 * time.Millisecond
 	minCheckpointInterval = 200 * time.Millisecond

@@ -43,7 +43,7 @@ func read(data []byte, visit func(*Life)) error {
 
 func TestALaneIsReadByDevice(t *testing.T) {
 	want := []Life{
-		{ID: 1 << 63, Region: 3, Switched: true, Rating: 7000, Fallback: Curve{Watts: 5, Line: true}, DriftPPM: -80, From: 10, Until: 100, Records: []Record{
+		{ID: 1 << 63, Region: 3, Switched: true, Charger: true, Rating: 7000, Fallback: Curve{Watts: 5, Line: true}, DriftPPM: -80, From: 10, Until: 100, Records: []Record{
 			{At: 20, Kind: Sent, Request: 1 << 32, Version: 7},
 			{At: 20, Kind: Reported, Report: 2, Version: 6, Crossing: 99, Energy: -5},
 			{At: 30, Kind: Got, Request: 1 << 32, Version: 8, Curve: Curve{Watts: 900, Level: 30}, Lease: time.Minute, Recorded: 7, Report: 2},

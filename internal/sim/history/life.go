@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -16,6 +17,7 @@ type Life struct {
 	ID       uint64
 	Region   int
 	Switched bool // a water heater or a charger, and not a battery
+	Charger  bool
 	Rating   unit.Watts
 	Fallback Curve
 	Envelope Envelope
@@ -111,7 +113,9 @@ func (l *Life) unpack(packed []byte) {
 		r.At = at
 		switch r.Kind {
 		case Introduced:
-			l.From, l.ID, l.Region, l.Switched = at, f.uint(), int(f.next()), f.next() != 0
+			l.From, l.ID, l.Region = at, f.uint(), int(f.next())
+			kind := checkin.Kind(f.next())
+			l.Switched, l.Charger = kind.Switched(), kind == checkin.EVCharger
 			l.Rating, l.Fallback, l.DriftPPM, l.Chatty = unit.Watts(f.next()), unpackCurve(f.next()), int(f.next()), f.next() != 0
 			continue
 		case closed, Ended, Off, On, Responds, Stops: // have no fields
