@@ -187,4 +187,7 @@ reply. A sensor that failed late in a run removed its home's earlier, unfinished
 
 Sweeps then showed two more mistakes of ours: an undated report of a part of a dip can lie anywhere in its event, and a faulty sensor's activation can run on through a later one.
 
+Two more came from 290 new schedules. In forgetful 8100013 the checker bounded a report by a time that its home had heard afterwards, and then lost with its power.
+In 8100086 it blamed a liar for the second in which every home, back with an old disk, said that it had no plan.
+
 **Still loose.** A home that lost power may be a second out in the series. Liars are allowed their ratings in every sum, since promise 8 allows them that.

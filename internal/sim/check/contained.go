@@ -129,7 +129,9 @@ func (f *fleet) checkHonestPlans(i int) {
 func (f *fleet) disturbed(region int) []span {
 	spans := f.excused(region)
 	for _, fault := range f.Faults {
-		if s := f.lasting(fault); len(fault.Nodes) > 0 {
+		// A home that comes back with an old disk has lost its plan, and says so.
+		oldDisks := fault.Do == "rollback_devices" && (fault.Region == "" || fault.Region == f.Regions[region].Name)
+		if s := f.lasting(fault); len(fault.Nodes) > 0 || oldDisks {
 			spans = append(spans, span{s.from, s.to + afterCut})
 		}
 	}

@@ -223,6 +223,16 @@ var liars = []doctoring{
 	{"it is reported at its rating", "", "", func(s *story, h *home) { lie(s, h); s.answer(5, 5.1, 101_000) }},
 	{"or a watt more", "capacity contained", "liars are rated at 2000 W", func(s *story, h *home) { lie(s, h); s.answer(5, 5.1, 101_001) }},
 	{"it hides others from the report", "contained", "90000 W were reported", func(s *story, h *home) { lie(s, h); s.answer(5, 5.1, 90_000) }},
+	{"or homes that come back with old disks do", "", "", func(s *story, h *home) {
+		lie(s, h)
+		s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(3), Until: at(4)}}
+		s.answer(5, 5.1, 90_000)
+	}},
+	{"but not half a minute later", "contained", "90000 W were reported", func(s *story, h *home) {
+		lie(s, h)
+		s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(3), Until: at(4)}}
+		s.answer(35, 35.1, 90_000)
+	}},
 	{"it takes the others' plans", "contained", "planned for 49500 W", func(s *story, h *home) {
 		lie(s, h)
 		raise(s, 100, plan.Curve{Watts: 500})

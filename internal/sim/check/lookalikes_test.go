@@ -79,6 +79,20 @@ func hearsThenLosesPower(s *story, h *home, off float64) {
 	h.facts["hears"] = got(30.1, checkin.Reply{Number: 3, Recorded: 10})
 }
 
+// hearsAfterwards has a home answer the first of two like dips without hearing the time. It hears
+// it at 40.1 s, between them, and loses power at a time. Its report is unplaced.
+func hearsAfterwards(s *story, h *home, off float64) {
+	secondDip(s, 8)
+	undated(s, h, 75)
+	h.facts["on between"] = fact{39, (*history.Lane).On}
+	h.facts["asks"] = sent(40, 3, 10)
+	h.facts["hears"] = got(40.1, checkin.Reply{Number: 3, Recorded: 10})
+	h.facts["off between"] = fact{off, (*history.Lane).Off}
+	h.facts["report"] = h.reports(75.5, 4, 10, checkin.Report{Number: 1, Energy: measured})
+	h.facts["saved"] = got(75.6, checkin.Reply{Number: 4, Recorded: 10, Saved: 1})
+	unplace(s, 0, 1)
+}
+
 // undatedInSecond has a home miss the first dip, and answer the second in a boot that
 // hears no time. It reports in a later boot, and both of its records say unplaced.
 func undatedInSecond(s *story, h *home, off, on float64) {
@@ -103,6 +117,13 @@ var lookalikes = []doctoring{
 
 	{"the time that a home heard goes with its power", "", "", func(s *story, h *home) { hearsThenLosesPower(s, h, 30.3) }},
 	{"or was on its disk", "settlement energy", couldBePlaced, func(s *story, h *home) { hearsThenLosesPower(s, h, 30.4) }},
+
+	{"the time heard after a report goes with the power", "", "", func(s *story, h *home) { hearsAfterwards(s, h, 40.3) }},
+	{"or with an old disk", "", "", func(s *story, h *home) {
+		hearsAfterwards(s, h, 40.4)
+		h.facts["old disk"] = fact{50, func(l *history.Lane, now history.Time, i int) { l.RolledBack(now, i, at(30), 10, 1) }}
+	}},
+	{"or is kept", "settlement energy", couldBePlaced, func(s *story, h *home) { hearsAfterwards(s, h, 40.4) }},
 
 	{"of two reports with one number, one is settled and one listed", "", "", func(s *story, h *home) { numberedTwice(s, h, 1) }},
 	{"or both are listed", "settlement", "is also listed", func(s *story, h *home) { numberedTwice(s, h, 2) }},

@@ -176,7 +176,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 		remembered := t.at >= a.booted || !t.unsynced && !d.forgot(t.at+syncWithin)
 		if t.at <= a.from && remembered {
 			r.between.from = t.asked
-		} else if t.at >= a.to {
+		} else if t.at >= a.to && !d.lostBefore(t, r.said) {
 			r.between.to = min(r.between.to, t.at)
 		}
 		// A time heard later dates the report only if it gets onto the disk, and stays there.
@@ -192,6 +192,12 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	}
 	c.level = d.levelShown(a)
 	return c
+}
+
+// lostBefore reports whether a time that the device heard had gone, with its power or its disk, by a later moment.
+func (d *device) lostBefore(t telling, moment time.Duration) bool {
+	rolledBack := slices.ContainsFunc(d.rollbacks, func(r span) bool { return r.has(t.at+syncWithin) && r.to <= moment })
+	return t.at < moment && (t.unsynced || rolledBack)
 }
 
 // sawCalmBefore reports whether a device had surely read a release's worth of calm
