@@ -190,4 +190,7 @@ Sweeps then showed two more mistakes of ours: an undated report of a part of a d
 Two more came from 290 new schedules. In forgetful 8100013 the checker bounded a report by a time that its home had heard afterwards, and then lost with its power.
 In 8100086 it blamed a liar for the second in which every home, back with an old disk, said that it had no plan.
 
-**Still loose.** A home that lost power may be a second out in the series. Liars are allowed their ratings in every sum, since promise 8 allows them that.
+**Two allowances have gone** from the series: 0.1% of the contract, which hid reports that were dated before their dip, and a whole second for a home that had lost power.
+Without them 440 schedules and 14 runs of real processes kept the series in bounds, and all but one would have with 100 ms less.
+
+**Still loose.** Liars are allowed their ratings in every sum, since promise 8 allows them that.

@@ -38,12 +38,8 @@ func (d *device) addScoreBounds() {
 		}
 		settled = settled.then(a.recorded, 0)
 	}
-	doubt := d.scoreDoubt
-	if d.booted > 0 {
-		doubt = actWithin // its report may be dated by the dip's shape alone
-	}
-	d.addExtreme(d.totals.scoredLeast, settled, doubt, slices.Min)
-	d.addExtreme(d.totals.scoredMost, delivered, doubt, slices.Max)
+	d.addExtreme(d.totals.scoredLeast, settled, d.scoreDoubt, slices.Min)
+	d.addExtreme(d.totals.scoredMost, delivered, d.scoreDoubt, slices.Max)
 }
 
 // addAnywhere allows for an undated report of a part of a dip, which nothing can
@@ -120,17 +116,14 @@ func (f *fleet) scoreFault(event history.Event, liars float64) string {
 	if first > stated.from || end < min(stated.to, f.Duration-actWithin) {
 		return fmt.Sprintf("the event at %s is scored only from %s to %s", seconds(stated.from), seconds(first), seconds(end))
 	}
-	// A report has few points, so it smooths the watts that noise asks of a line.
-	due, _ := f.contractsAt(stated.from)
-	ripple := due.total / 1000
 	for i, watts := range series.Watts {
 		at := first + time.Duration(i)*series.Step
 		if !stated.has(at) || at+actWithin >= f.Duration {
 			continue
 		}
 		tick := f.totals.tick(at)
-		least := float64(f.totals.scoredLeast[tick])*(1-energyWithin) - ripple
-		most := float64(f.totals.scoredMost[tick])*(1+energyWithin) + ripple + liars
+		least := float64(f.totals.scoredLeast[tick]) * (1 - energyWithin)
+		most := float64(f.totals.scoredMost[tick])*(1+energyWithin) + liars
 		if float64(watts) < least || float64(watts) > most {
 			return fmt.Sprintf("at %s the fleet is scored on %d W, but its honest homes and its liars' ratings allow %.0f to %.0f W",
 				seconds(at), watts, least, most)
