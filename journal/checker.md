@@ -187,8 +187,9 @@ reply. A sensor that failed late in a run removed its home's earlier, unfinished
 
 Sweeps then showed two more mistakes of ours: an undated report of a part of a dip can lie anywhere in its event, and a faulty sensor's activation can run on through a later one.
 
-Two more came from 290 new schedules. In forgetful 8100013 the checker bounded a report by a time that its home had heard afterwards, and then lost with its power.
+Three more came from 440 new schedules. In forgetful 8100013 the checker bounded a report by a time that its home had heard afterwards, and then lost with its power.
 In 8100086 it blamed a liar for the second in which every home, back with an old disk, said that it had no plan.
+In forgetful 8100189 a sensor stuck at the very moment of a command, which the checker then judged by the stuck reading.
 
 **Two allowances have gone** from the series: 0.1% of the contract, which hid reports that were dated before their dip, and a whole second for a home that had lost power.
 Without them 440 schedules and 14 runs of real processes kept the series in bounds, and all but one would have with 100 ms less.

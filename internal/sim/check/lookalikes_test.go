@@ -1,6 +1,9 @@
 package check
 
 import (
+	"testing"
+	"time"
+
 	"prearm/internal/sim/history"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -145,4 +148,13 @@ var lookalikes = []doctoring{
 		h.facts["off between"] = fact{40, (*history.Lane).Off}
 		h.facts["on between"] = fact{41, (*history.Lane).On}
 	}},
+}
+
+// A command that is given as the sensor fails comes from the last sound reading.
+func TestTheExtremesIncludeTheValueBeforeAStepAtTheEnd(t *testing.T) {
+	falling := trace{{Hz: 50}, {At: 2 * time.Second, Hz: 49.5}}
+	read := falling.readBy(history.Sensor{Stuck: true, Millihertz: 50_000}, time.Second)
+	if low, _ := read.extremes(0, time.Second); low != 49.75 {
+		t.Errorf("the lowest reading was %v Hz", low)
+	}
 }

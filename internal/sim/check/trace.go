@@ -51,7 +51,7 @@ func (f trace) at(t time.Duration) float64 {
 func (f trace) extremes(from, to time.Duration) (low, high float64) {
 	a, b := f.at(from), f.at(to)
 	low, high = min(a, b), max(a, b)
-	for i := f.after(from); i < len(f) && f[i].At < to; i++ {
+	for i := f.after(from); i < len(f) && f[i].At <= to; i++ {
 		low, high = min(low, f[i].Hz), max(high, f[i].Hz)
 	}
 	return low, high
