@@ -35,6 +35,21 @@ Honest devices pay one addition and one branch for each reading. `BenchmarkReadi
 
 Seed 6026 is open. In one run of ten a battery was settled for 8,253 J and had delivered 6,842, on a droop line. It was not traced.
 
+## At full size
+
+`hostile.yaml` was played beside a copy with no liars. Every run kept every promise, and every storm finished.
+
+| run | the honest homes' least reserve: fleet, worst region | p99 wait in each storm | the simulator's lag | nodes' CPU |
+|---|---|---|---|---|
+| 240,000 devices, liars, at d940a76 | 100.6%, 99.9% | 8.3 s, 8.4 s | 0.36 s | 561 s |
+| the same, no liars | 100.6%, 99.7% | 18.3 s, 6.8 s | 0.78 s | 340 s |
+| 240,000 devices, liars, at 5b99219 | 100.7%, 99.7% | 11.9 s, 8.8 s | 0.57 s | 633 s |
+| 24,000 in virtual time, liars, at 5b99219 | 100.3%, 99.3% | 2.64 s, 2.47 s | | |
+| the same, no liars | 100.6%, 99.4% | 2.61 s, 2.35 s | | |
+
+**That liars add under 10% to the wait is not shown at full size.** Nodes and simulator shared twelve cores with other work, and the first pair differs by -55% and +24%.
+In virtual time they add 1% and 5%, but there CPU is free, and the real nodes used 65% more of it over the run with liars. That needs a quiet machine.
+
 ## Do the tests notice?
 
 Some of the review's bugs got tests that use what the fix added, and so cannot be run on the old code. For those we put each bug back by hand, in a line or two. Every test below then failed.
