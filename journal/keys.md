@@ -38,7 +38,7 @@ and the handshake for theft. One mechanism is enough: a day's handshakes cost th
 - **It is never in a storm's path.** A gateway asks for it only in its reply to a plain renewal, in calm. Old keys stay good for 12 hours, so a region that is cut off
   during a rotation needs none when it returns. Devices and nodes keep their keys on disk, so neither a power cut nor a restart of every node costs any.
 - **Silence does not start one,** or the end of every outage would be a storm of them. A gateway says so when it cannot open a request, in 12 bytes.
-- **It has half of each core, or an eighth while a storm's check-ins are queueing,** by resting for as long as it has worked, so nobody tells it the machine's speed.
+- **It has half of each core, or an eighth in a storm,** by resting for as long as it has worked, so nobody tells it the machine's speed.
   240,000 new devices on five one-core nodes, on the home network, covered the contract within 21 s of being enrolled, and all held a plan within 41 s (one run).
 
 ### The whole fleet at once
@@ -52,6 +52,9 @@ on five one-core nodes and the home network, on a machine that had other work. I
 | **while check-ins wait for more than 150 ms** | **12.1** | **20.0** | **26.6** |
 
 We had taken "a report has come lately" to mean that the node was busy. But here each report must first get its welcome, so the nodes rested with nothing else to do.
+
+The second rule is used only for five minutes after a discard, which a stranger cannot cause. With it always on, a storm under a flood of hellos had a p99 of 5.6 s against 1.7 s
+(120,000 devices; one run each, of builds that differed in other ways too). So a fleet that returns long after a discard, or to a restored cluster, gets the first row.
 
 ## Where the secret lives
 

@@ -29,6 +29,8 @@ const (
 	// secretsInterval is how often a node asks again for a secret that it lacks.
 	secretsInterval = 100 * time.Millisecond
 	rotationTimeout = 5 * time.Second
+	// recoveryTime is how long after a discard the fleet is taken to be fetching new keys.
+	recoveryTime = 5 * time.Minute
 )
 
 // A secretKeeper keeps this node's secrets equal to those that the fleet config names:
@@ -43,6 +45,8 @@ type secretKeeper struct {
 	// newest is the fingerprint of the fleet config's last secret, and since is when this node first saw it.
 	newest []byte
 	since  unit.Instant
+	// recoveringUntil is recoveryTime after all of the held secrets were last discarded.
+	recoveringUntil unit.Instant
 }
 
 // ReadSecrets returns the secrets in a data folder, oldest first.
@@ -118,6 +122,9 @@ func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
 	if err != nil {
 		return err
 	}
+	if len(k.held) > 0 && len(named) == 0 {
+		k.recoveringUntil = k.cfg.World.Clock.Now().Add(recoveryTime)
+	}
 	k.held = named
 	k.seen = c
 	if n := len(c.Keys.Secrets); n > 0 && !bytes.Equal(c.Keys.Secrets[n-1].Fingerprint, k.newest) {
@@ -125,7 +132,7 @@ func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
 		k.since = k.cfg.World.Clock.Now()
 	}
 	signer := handshake.Signer{Node: uint16(k.self.ID), Key: k.cfg.Identity.SigningKey.Private()}
-	k.gatewayKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer})
+	k.gatewayKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer, RecoveringUntil: k.recoveringUntil})
 	return nil
 }
 

@@ -26,7 +26,8 @@ const (
 	// welcomeBatch is how many are made between rests: about 5 ms of work.
 	welcomeBatch = 32
 	// A core rests this many times as long as it has worked on welcomes. That leaves
-	// check-ins half of it, or seven eighths while they are queueing.
+	// check-ins half of it, or seven eighths in a storm. Just after a discard, every check-in
+	// needs a welcome first, so then a storm gets the seven eighths only while it is queueing.
 	usualRest    = 1
 	queueingRest = 7
 	// queueingWait is the wait at which a storm's check-ins count as queueing. With no
@@ -45,6 +46,8 @@ type Keys struct {
 	Secrets   []seal.Secret // oldest first
 	Directory *directory.Directory
 	Signer    handshake.Signer
+	// RecoveringUntil is a few minutes after the secrets were last discarded, or zero.
+	RecoveringUntil unit.Instant
 }
 
 func (k *Keys) newest() seal.Secret { return k.Secrets[len(k.Secrets)-1] }
@@ -170,7 +173,7 @@ func (d *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	d.cfg.Conn.Send(packets)
 
 	rest := usualRest * now.Sub(began)
-	if d.checkInsQueue(now) {
+	if d.inStorm(now) && (now >= keys.RecoveringUntil || d.checkInsQueue(now)) {
 		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()
