@@ -231,7 +231,7 @@ func TestADipMayTakeASecondToReachTheVoters(t *testing.T) {
 func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
 	terms := static
 	terms.Lease, terms.CheckIn, terms.Sustain = 30*time.Second, 5*time.Second, 2*time.Minute
-	w := newWorld(t, 1, terms, 1200, 2800)
+	w := newWorld(t, 1, terms, 2000, 4000)
 	north, south := w.regions[0], w.regions[1]
 	w.reorder(south, func(a *shard.Assignment) { a.Cover = 100 })
 	w.run(30 * time.Second)
@@ -249,8 +249,8 @@ func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
 		}
 		return failed
 	}
-	lastBack := fail(2 * 7000)
-	firstBack := fail(north.assignment.Share.Percent(2))
+	lastBack := fail(north.assignment.Share.Percent(1))
+	firstBack := fail(north.assignment.Share.Percent(1))
 	if len(lastBack) != 2 || len(firstBack) != 2 {
 		t.Fatalf("%d and %d chargers failed, want 2 and 2", len(lastBack), len(firstBack))
 	}

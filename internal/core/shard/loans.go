@@ -199,10 +199,10 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 
 // unseen is the room that a shard neither lends nor refills, because a silent home's sensor
 // may have failed and started a response before its lease ended (promise 5). No shard can
-// tell which, so it allows for unseenHomes of the largest and unseenPercent of them all.
+// tell which, so it allows for unseenPercent of their power, and at least unseenHomes of the largest.
 func (s *Shard) unseen() unit.Watts {
 	retired := s.ledger.Retired
-	return min(retired, unseenHomes*s.roster.largest+retired.Percent(unseenPercent))
+	return min(retired, max(unseenHomes*s.roster.largest, retired.Percent(unseenPercent)))
 }
 
 // mayLend rules out the gap that only seems so while the first devices arrive.

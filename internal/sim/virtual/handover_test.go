@@ -100,7 +100,7 @@ func TestHandOver(t *testing.T) {
 		},
 		"faulty-sensors": func(t *testing.T) *scenario.Scenario {
 			s := northCut(t)
-			s.Fleet.Stuck.Share = 0.05
+			s.Fleet.Stuck.Share = 0.02 // as many as a lender keeps room for
 			return s
 		},
 		"lender-killed":   func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "north", 120*time.Second) },
