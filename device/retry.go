@@ -19,6 +19,14 @@ const (
 	firstResend = time.Second
 	minResend   = 100 * time.Millisecond
 
+	// In a storm the wait begins to grow steadyResends later. And the wait before an
+	// extra turn of the home gateway is a quarter of the first, but at least quickResend.
+	steadyResends = 3
+	quickResend   = 300 * time.Millisecond
+	// stormJitter is the most by which a wait in a storm is cut short at random. It spares
+	// a long outage as many resends as the steady ones add.
+	stormJitter = 250 * time.Millisecond
+
 	// maxBackoff leaves time for two tries in the 15 s after a long cut.
 	maxBackoff = 7 * time.Second
 	// A wait grows to mostSlowing times the first, or to outageInterval if that is
@@ -125,14 +133,32 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	if turn > 0 {
 		gateway = (r.home + 1 + (r.detour+turn)%(gateways-1)) % gateways
 	}
+	limit := d.resendLimit(try)
+	jitter := limit / 4
+	if d.exchange.rearming {
+		jitter = min(jitter, stormJitter)
+	}
+	return gateway, limit - jitter + d.upTo(jitter)
+}
+
+// resendLimit returns the longest wait after the given resend, counted from 1.
+func (d *Device) resendLimit(try int) time.Duration {
+	first := d.retry.first
+	slowings := try
+	if d.exchange.rearming {
+		if try == 1 || try == 3 {
+			// Another gateway answers at once, or leaves the request to the home gateway, which is next.
+			return max(first/4, min(first, quickResend))
+		}
+		slowings -= steadyResends
+	}
 	// Each wait is a third longer. Losses come in bursts of seconds, and a device
 	// that has backed off is slow to see the end of one.
-	limit := r.first
-	for range min(try, 10) {
+	limit := first
+	for range min(slowings, 10) {
 		limit += limit / 3
 	}
-	limit = min(limit, maxBackoff, max(mostSlowing*r.first, outageInterval), max(d.plan.Lease/8, r.first))
-	return gateway, limit*3/4 + d.upTo(limit/4)
+	return min(limit, maxBackoff, max(mostSlowing*first, outageInterval), max(d.plan.Lease/8, first))
 }
 
 // requestLife is how long one request is resent. A lease counts from the first

@@ -10,11 +10,11 @@ import (
 )
 
 // sendsAfterARelease returns when and where a device sends, in a minute with no reply.
-func sendsAfterARelease(seed uint64) (times []time.Duration, gateways []int) {
+func sendsAfterARelease(seed uint64, resend time.Duration) (times []time.Duration, gateways []int) {
 	r := newRig(seed)
 	r.boot()
 	r.run(time.Second, plan.Nominal)
-	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: 300 * time.Millisecond})
+	r.tell(0, checkin.Reply{Plan: usualPlan(1), Next: time.Minute, Resend: resend})
 	r.run(2*time.Second, 49_700)
 	began := r.now
 	r.sent = func(_ Send, gateway int) {
@@ -29,7 +29,7 @@ func sendsAfterARelease(seed uint64) (times []time.Duration, gateways []int) {
 
 func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	for seed := range uint64(20) {
-		_, gateways := sendsAfterARelease(seed)
+		_, gateways := sendsAfterARelease(seed, 300*time.Millisecond)
 		home := []int{gateways[0], gateways[2], gateways[4], gateways[7]}
 		others := []int{gateways[1], gateways[3], gateways[5], gateways[6]}
 		slices.Sort(others)
@@ -39,9 +39,21 @@ func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	}
 }
 
+func TestInAStormTheHomeGatewayIsAskedAgainSoonAfterAnother(t *testing.T) {
+	const resend = 2400 * time.Millisecond
+	for seed := range uint64(20) {
+		times, _ := sendsAfterARelease(seed, resend)
+		for i, limit := range []time.Duration{resend, resend / 4, resend, resend / 4} {
+			if gap := times[i+1] - times[i]; gap < limit*3/4 || gap > limit+SamplePeriod {
+				t.Errorf("resend %d came after %v, want up to %v", i+1, gap, limit)
+			}
+		}
+	}
+}
+
 func TestAnOutageDrawsFewResendsAndItsEndIsSoonSeen(t *testing.T) {
 	for seed := range uint64(20) {
-		times, _ := sendsAfterARelease(seed)
+		times, _ := sendsAfterARelease(seed, 300*time.Millisecond)
 		if len(times) > 48 {
 			t.Errorf("%d sends in a minute", len(times))
 		}

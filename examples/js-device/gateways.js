@@ -10,6 +10,9 @@ const MIN_RESEND_WAIT = 100;
 const MAX_RESEND_WAIT = 7000;
 const OUTAGE_INTERVAL = 1600;
 const MIN_RENEWAL_WAIT = 1000;
+const STEADY_RESENDS = 3;
+const QUICK_RESEND_WAIT = 300;
+const STORM_JITTER = 250;
 
 function fromRandomStart(list) {
   const start = list.length > 0 ? randomInt(list.length) : 0;
@@ -92,7 +95,7 @@ class Gateways {
   // next returns where to send now, and how long to wait before the send after that.
   next({ plain, rearming }) {
     const gateway = this.#sends === 0 ? this.#firstGateway(plain) : this.#resendGateway(rearming);
-    const wait = this.#wait(plain);
+    const wait = this.#wait(plain, rearming);
     this.#sends++;
     return { gateway, wait };
   }
@@ -116,10 +119,18 @@ class Gateways {
     return fromRandomStart(choice.filter((gateway) => gateway !== this.#home));
   }
 
-  #wait(plain) {
+  #limit(rearming) {
+    const homeIsNext = rearming && (this.#sends === 1 || this.#sends === 3);
+    if (homeIsNext) return Math.max(this.#resend / 4, Math.min(this.#resend, QUICK_RESEND_WAIT));
+    const slowings = rearming ? Math.max(this.#sends - STEADY_RESENDS, 0) : this.#sends;
+    return Math.min(this.#resend * (4 / 3) ** slowings, Math.max(4 * this.#resend, OUTAGE_INTERVAL), MAX_RESEND_WAIT);
+  }
+
+  #wait(plain, rearming) {
     const first = this.#sends === 0;
-    const limit = Math.min(this.#resend * (4 / 3) ** this.#sends, Math.max(4 * this.#resend, OUTAGE_INTERVAL), MAX_RESEND_WAIT);
-    const wait = first ? limit : limit * (0.75 + Math.random() / 4);
+    const limit = this.#limit(rearming);
+    const jitter = rearming ? Math.min(limit / 4, STORM_JITTER) : limit / 4;
+    const wait = first ? limit : limit - Math.random() * jitter;
     if (first && this.#straying) return Math.max(Math.min(wait, this.#silence / 4), MIN_RENEWAL_WAIT);
     return plain ? Math.max(wait, MIN_RENEWAL_WAIT) : wait;
   }
