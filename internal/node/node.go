@@ -27,6 +27,7 @@ import (
 	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/cpu"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
 )
@@ -44,6 +45,8 @@ type World struct {
 	HeedTunnel func(conn udp.Conn, public string) udp.Conn
 	// CollectGarbage, unless nil, is called when a storm may come.
 	CollectGarbage func()
+	// SpareCores is as in [gateway.Config].
+	SpareCores func() float64
 }
 
 // RealWorld is this machine.
@@ -51,7 +54,7 @@ func RealWorld() World {
 	return World{
 		Clock: clock.System{}, Boot: clock.Boot(), FS: vfs.Default,
 		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, HeedTunnel: udp.HeedTunnel,
-		CollectGarbage: runtime.GC,
+		CollectGarbage: runtime.GC, SpareCores: new(cpu.Meter).SpareCores,
 	}
 }
 
@@ -259,7 +262,8 @@ func (n *Node) assemble(socket udp.Conn) {
 	n.onClose(n.fleetServer.Close)
 	n.gateway = gateway.Open(gateway.Config{
 		Conn: socket, Keys: n.gatewayKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.shardServer, Clock: n.cfg.World.Clock,
-		Protocols: n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
+		SpareCores: n.cfg.World.SpareCores,
+		Protocols:  n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
 	})
 	n.onClose(n.gateway.Close)
 	mesh.Handle(n.mesh, offerMethod, n.hearFleetConfig)

@@ -64,6 +64,8 @@ type Config struct {
 	Peers  func() []topology.NodeID
 	Shards Shards
 	Clock  clock.Clock
+	// SpareCores, unless nil, returns how many cores other programs have lately left to this one.
+	SpareCores func() float64
 	// Protocols are the later versions that this gateway serves. If there are any, CommonProtocol
 	// returns the newest that every gateway serves, to which homes are invited.
 	Protocols      checkin.Protocols
@@ -78,6 +80,8 @@ type Gateway struct {
 	inbox  chan *delivery
 	// answering holds a token for each core that sends a batcher's replies.
 	answering chan struct{}
+	// replying counts the batchers that hold such a token, or wait for one.
+	replying atomic.Int32
 	// stormUntil is that of the batcher that saw a report last.
 	stormUntil atomic.Int64
 

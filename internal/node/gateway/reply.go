@@ -45,7 +45,7 @@ type answer struct {
 	to      *request
 	body    []byte
 	outcome Outcome       // once it is sent
-	waited  time.Duration // at this gateway
+	took    time.Duration // since the request was forwarded
 	// first is set if the shard had not seen the request before.
 	first bool
 }
@@ -77,9 +77,9 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		if len(r.d.cfg.Protocols) > 0 {
 			r.commonProtocol = r.d.cfg.CommonProtocol()
 		}
-		r.node = storm.Node{Devices: devicesPerNode(r.layout), Cores: r.d.cores, Tunnelled: udp.Tunnelled(r.d.cfg.Conn)}
+		r.node = r.d.describe(r.layout)
 	}
-	reply.Resend = r.node.ResendDelay(a.waited)
+	reply.Resend = r.node.ResendDelay(a.took)
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	if to.askGateways {
@@ -110,6 +110,15 @@ func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 		return false
 	}
 	return r.d.invitesHellos(to.sender.Device.Shard(), now)
+}
+
+// describe returns what the storm policy needs to know of this node.
+func (d *Gateway) describe(t topology.Topology) storm.Node {
+	node := storm.Node{Devices: devicesPerNode(t), Cores: float64(d.cores), Tunnelled: udp.Tunnelled(d.cfg.Conn)}
+	if d.cfg.SpareCores != nil {
+		node.Cores = min(node.Cores, d.cfg.SpareCores())
+	}
+	return node
 }
 
 func devicesPerNode(t topology.Topology) int {

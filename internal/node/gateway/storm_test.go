@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/storm"
 	"prearm/internal/node/gateway"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 func report(number checkin.Number) checkin.Request {
@@ -106,5 +107,43 @@ func TestABatcherIsBounded(t *testing.T) {
 		if held := devices - p.Stats()[gateway.Overflow]; held < 2*topology.ShardSize || held > 2*topology.ShardSize+2*storm.MaxBatch {
 			t.Errorf("the batcher holds %d requests", held)
 		}
+	})
+}
+
+// crowd sends a report from each of so many strangers, whom the shard refuses.
+func (p *porch) crowd(devices int) {
+	for i := range checkin.DeviceID(devices) {
+		p.send(sealed(home^(i+1), report(1)), there)
+	}
+}
+
+func TestALateRequestOvertakesABacklog(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		const commit, backlog = time.Second, 4 * storm.MaxBatch
+		p.commit.Store(int64(commit))
+		p.crowd(backlog)
+		time.Sleep(commit / 2)
+		if took := p.took(report(1)); took > 2*commit {
+			t.Errorf("it waited for %v, which is longer than the batch in flight and its own", took)
+		}
+		time.Sleep(5 * commit)
+		p.counted(gateway.Refused, backlog)
+	})
+}
+
+func TestARequestThatWaitsOutItsLifeIsDroppedAndItsResendServed(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		p.commit.Store(int64(plan.RequestLife + time.Second))
+		p.crowd(1)
+		time.Sleep(time.Second / 2)
+		p.commit.Store(0)
+		r := sealed(home, report(1))
+		p.send(r, there)
+		time.Sleep(plan.RequestLife + time.Second)
+		p.expect(r, 0)
+		p.counted(gateway.Unheard, 1)
+
+		p.send(r.again(), there)
+		p.expect(r, 1)
 	})
 }

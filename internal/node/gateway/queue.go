@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/unit"
+)
+
+// maxPages bounds a queue. Copies are merged, so this holds two requests from
+// every device of a shard; what comes beyond it is dropped.
+const maxPages = 2*topology.ShardSize/batchSize + 1
+
+// A page is as many requests as are answered at a time. Pages are used again,
+// since fresh memory costs a storm more than the requests in it.
+type page struct {
+	requests []request
+	bodies   shard.Batch
+	begun    unit.Instant
+}
+
+var pages = sync.Pool{New: func() any { return &page{requests: make([]request, 0, batchSize)} }}
+
+func (p *page) release() {
+	clear(p.requests)
+	p.requests = p.requests[:0]
+	p.bodies = p.bodies[:0]
+	pages.Put(p)
+}
+
+// A queue holds requests for one shard.
+type queue struct {
+	pages []*page // oldest first; all but the last are full
+	// urgent is set if a storm waits for any of the requests.
+	urgent bool
+	// heldSince is when the oldest request came, or when the queue became urgent if that was later.
+	heldSince unit.Instant
+}
+
+func (q *queue) empty() bool { return len(q.pages) == 0 }
+
+// add appends a request, and reports whether there was room.
+func (q *queue) add(r *request, body []byte, now unit.Instant) bool {
+	if q.empty() {
+		q.heldSince = now
+	}
+	if q.empty() || len(q.pages[len(q.pages)-1].requests) == batchSize {
+		if len(q.pages) == maxPages {
+			return false
+		}
+		fresh := pages.Get().(*page)
+		fresh.begun = now
+		q.pages = append(q.pages, fresh)
+	}
+	last := q.pages[len(q.pages)-1]
+	last.requests = append(last.requests, *r)
+	last.bodies = last.bodies.Append(r.sender.Device, body)
+	return true
+}
+
+// take removes the pages from one index up to another, and returns them as a queue of their own.
+func (q *queue) take(from, to int) queue {
+	taken := queue{pages: slices.Clone(q.pages[from:to]), urgent: q.urgent}
+	taken.heldSince = max(q.heldSince, taken.pages[0].begun)
+
+	q.pages = slices.Delete(q.pages, from, to)
+	if q.empty() {
+		q.urgent = false
+	} else {
+		q.heldSince = max(q.heldSince, q.pages[0].begun)
+	}
+	return taken
+}
+
+// urgentWait returns how long a storm has waited for the queue, or zero if none does.
+func (q *queue) urgentWait(now unit.Instant) time.Duration {
+	if !q.urgent {
+		return 0
+	}
+	return now.Sub(q.heldSince)
+}
