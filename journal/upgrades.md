@@ -28,6 +28,22 @@ A request is translated at the gateway, so shards and their logs know one layout
 first-release homes ignore it. A home does not keep its version on disk, and goes back to the first when nobody answers, since the
 cluster may have been restored from before its upgrade.
 
+## At full size
+
+[`upgrade.yaml`](../scenarios/upgrade.yaml) upgrades five nodes in turn through a storm of 240,000 devices, commits, and plays a second storm. We ran it twice,
+and once without its faults. All three shared 12 cores with another simulation, so the waits show only that the machine was overloaded.
+
+| | lapsed devices | least reserve | missing records | promises | p99 wait of each storm | the simulator's lag |
+|---|---|---|---|---|---|---|
+| first | 0 | 102.2% | 0 | all kept | 14.7 s, 10.4 s | 0.3 s |
+| second | 0 | 101.9% | 0 | **energy broken**, in 1 record of 480,000 | 17.9 s, 19.5 s | 1.1 s |
+| no upgrade | 0 | | 0 | all kept | 15.5 s | 0.4 s |
+
+That record was settled for 15,653 J, and the home delivered 7,485 J. It was in the second dip, when no fault stood. The checker already allows
+for the simulator's lag. The history was not kept, so the cause is **not known**. Pausing a host of 30,000 devices for 1.1 s at a time, in two runs, did not bring it back.
+
+In virtual time we played the 168 drawn schedules that have an upgrade among the first seeds of four families, and none failed.
+
 ## Testing it with no second release
 
 | | |

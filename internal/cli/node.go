@@ -66,7 +66,7 @@ fails, or it is removed from the cluster, the node says so and exits with status
 }
 
 func init() {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
+	if len(os.Args) > 1 && os.Args[1] == "node" || len(os.Args) > 2 && os.Args[1] == "sim" && os.Args[2] == "next-node" {
 		threads.RelaxTimers()
 	}
 }
