@@ -143,7 +143,8 @@ type HalfHour struct {
 // Period returns what the recording replaces.
 func (r Recording) Period() (from, to time.Time) {
 	if n := len(r.Samples); n > 0 {
-		from, to = r.Samples[0].Time, r.Samples[n-1].Time
+		from = r.Samples[0].Time
+		to = r.Samples[n-1].Time
 	}
 	return cmp.Or(r.From, from), cmp.Or(r.To, to)
 }

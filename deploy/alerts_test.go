@@ -130,7 +130,8 @@ func TestEveryAlertIsTriedAndHasARemedy(t *testing.T) {
 		tried = append(tried, strings.Fields(trouble.firing)...)
 	}
 	alerts := names(`alert: Prearm(\w+)`, read(t, "prometheus/alerts.yml"))
-	if tried = slices.Compact(slices.Sorted(slices.Values(tried))); !slices.Equal(alerts, tried) {
+	tried = slices.Compact(slices.Sorted(slices.Values(tried)))
+	if !slices.Equal(alerts, tried) {
 		t.Errorf("the alerts are %v, and those tried are %v", alerts, tried)
 	}
 	if explained := names(`(?m)^### Prearm(\w+)`, read(t, "../docs/operating.md")); !slices.Equal(alerts, explained) {

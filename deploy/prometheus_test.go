@@ -147,7 +147,8 @@ func (p prometheus) awaitAlerts(t *testing.T, want ...string) {
 		for _, labels := range found {
 			firing = append(firing, strings.TrimPrefix(labels["alertname"], "Prearm"))
 		}
-		if slices.Sort(firing); err == nil && !slices.Equal(firing, want) {
+		slices.Sort(firing)
+		if err == nil && !slices.Equal(firing, want) {
 			err = fmt.Errorf("%v are firing, not %v", firing, want)
 		}
 		return err

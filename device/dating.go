@@ -24,7 +24,8 @@ const earlierBoot = never
 func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Report {
 	a, c := &d.activation, &d.calendar
 	report := a.report(now)
-	report.Nonce, report.Number = d.nonce, number
+	report.Nonce = d.nonce
+	report.Number = number
 	if c.best.known() {
 		setDate(&report, c.best.carriedTo(a.crossed))
 	} else {
@@ -96,7 +97,8 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 		r := &waiting[i]
 		crossed, waits := k.crossed(r.Number)
 		if !waits && unbounded(r) {
-			crossed, waits = earlierBoot, true
+			crossed = earlierBoot
+			waits = true
 			k.waiting = append(k.waiting, waitingReport{r.Number, crossed})
 		}
 		if waits && crossed != earlierBoot {

@@ -56,7 +56,8 @@ func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
 	r.run(time.Second, plan.Nominal)
 	r.run(300*time.Millisecond, 49_750)
 	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Lease: 2 * time.Minute, Sustain: time.Hour}})
-	if r.run(time.Second, 49_600); r.Setpoint() != 300 {
+	r.run(time.Second, 49_600)
+	if r.Setpoint() != 300 {
 		t.Errorf("below its step it gives %d W, not its fallback's 300", r.Setpoint())
 	}
 }
@@ -181,7 +182,8 @@ func TestCalendarKeepsItsBestFix(t *testing.T) {
 		{"but it is once the clock has had time to drift", 4e6, 4e6 + 2000, 4e6 + 6500, 5500},
 		{"and so is one that shows cluster time to have stepped", 4e6 + 3000, 4e6 + 9000, 4e6 + 96_000, 90_000},
 	} {
-		if c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said}); c.best.carriedTo(0).Time != step.zero {
+		c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said})
+		if c.best.carriedTo(0).Time != step.zero {
 			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.carriedTo(0).Time, step.zero)
 		}
 	}

@@ -37,9 +37,12 @@ type exchange struct {
 // release starts the wait. The open request is given up, because its grant
 // would not be fresh.
 func (x *exchange) release(now unit.Instant) {
-	x.open, x.next = false, now
-	x.confirm, x.pressing = false, true
-	x.rearming, x.fresh = true, 0
+	x.open = false
+	x.next = now
+	x.confirm = false
+	x.pressing = true
+	x.rearming = true
+	x.fresh = 0
 }
 
 // A Send is what Tick asks the shell to send.
@@ -70,7 +73,8 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
 		d.compose(now, q, now >= news)
 		q.AskGateways = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
-		send, news = SendNew, never
+		send = SendNew
+		news = never
 	case now >= x.next:
 		send = SendAgain
 	}
@@ -163,9 +167,13 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	if n := len(q.Reports); n > 0 {
 		x.carried = q.Reports[n-1].Number
 	}
-	x.open, x.opened = true, now
-	x.committed, x.offer, x.holding = q.Answered(), q.Offer, q.Holding
-	x.confirm, x.pressing = false, false
+	x.open = true
+	x.opened = now
+	x.committed = q.Answered()
+	x.offer = q.Offer
+	x.holding = q.Holding
+	x.confirm = false
+	x.pressing = false
 }
 
 // vouchForCalm says how long the grid has been calm, and as of when. The cluster
@@ -210,14 +218,16 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	if !x.open || a.Number != d.number() {
 		return false
 	}
-	x.open, d.due = false, now
+	x.open = false
+	d.due = now
 	d.retry.roundTrip = now.Sub(x.opened)
 	d.answered(now, gateway, a.Resend)
 	if a.Restart != 0 {
 		d.restartNumbers(now, a.Restart)
 		return true
 	}
-	x.accepted, x.restarted = true, false
+	x.accepted = true
+	x.restarted = false
 	d.skipReportsTo(a.LastReport)
 
 	saved := d.disk.forget(min(a.Saved, x.carried))
@@ -260,12 +270,14 @@ func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	d.plan = grant
 	d.taken = now
 	d.expires = x.opened.Add(grant.Lease - plan.Drift(grant.Lease))
-	d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain
+	d.disk.Version = grant.Version
+	d.disk.Sustain = grant.Sustain
 	d.disk.changes++
 
 	x.confirm = a.Confirm
 	if x.rearming && x.fresh == 0 {
-		x.fresh, x.confirm = grant.Version, true
+		x.fresh = grant.Version
+		x.confirm = true
 	}
 	return true
 }

@@ -70,7 +70,8 @@ func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleA
 // expire notes that the readings have stopped, if they have.
 func (m *meter) expire(now unit.Instant) {
 	if now >= m.staleAt {
-		m.doubted, m.staleAt = m.staleAt.Add(-StaleAfter), never
+		m.doubted = m.staleAt.Add(-StaleAfter)
+		m.staleAt = never
 	}
 }
 

@@ -32,7 +32,8 @@ func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
 	}
 	x.sequence = 0
-	x.pressing, x.restarted = true, true
+	x.pressing = true
+	x.restarted = true
 }
 
 // skipReportsTo numbers later activations after the last report that the cluster

@@ -76,7 +76,8 @@ func (w *witness) owner() {
 }
 
 func (w *witness) mishap() {
-	if w.diskDead = oneOf(w, "disk dead", false, false, true); oneOf(w, "reboot", false, true) {
+	w.diskDead = oneOf(w, "disk dead", false, false, true)
+	if oneOf(w, "reboot", false, true) {
 		w.boot = boot{}
 		w.rig.boot()
 	}
@@ -192,7 +193,8 @@ func (w *witness) mustRecover() {
 	for range time.Minute / (200 * time.Millisecond) {
 		w.run(200*time.Millisecond, plan.Nominal)
 		a := checkin.Reply{Number: w.newest, Recorded: w.request.Version, Saved: w.lastReport(), Time: epoch, Next: 20 * time.Second}
-		if w.granted++; !w.request.AckOnly {
+		w.granted++
+		if !w.request.AckOnly {
 			a.Plan = plan.Plan{Version: w.granted, Lease: 2 * time.Minute, Sustain: time.Hour}
 		}
 		w.receive(&a)

@@ -38,7 +38,10 @@ type activation struct {
 	power  outline
 }
 
-func (a *activation) use(version plan.Version, curve plan.Curve) { a.version, a.curve = version, curve }
+func (a *activation) use(version plan.Version, curve plan.Curve) {
+	a.version = version
+	a.curve = curve
+}
 
 func (a *activation) age(now unit.Instant) time.Duration {
 	return min(now.Sub(a.crossed), maxDuration)
@@ -129,7 +132,8 @@ func (o *outline) dropLeastCorner() {
 		a, b, c := o.points[i-1], o.points[i], o.points[i+1]
 		area := math.Abs(float64(b.After-a.After)*float64(c.Watts-a.Watts) - float64(c.After-a.After)*float64(b.Watts-a.Watts))
 		if area < least {
-			at, least = i, area
+			at = i
+			least = area
 		}
 	}
 	o.points = slices.Delete(o.points, at, at+1)

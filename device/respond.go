@@ -95,7 +95,8 @@ func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
 // activate opens an activation.
 func (d *Device) activate(now unit.Instant) {
 	d.disk.makeRoom()
-	d.activated, d.due = true, now
+	d.activated = true
+	d.due = now
 	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
 	d.activation.use(d.terms(now))
 	d.activation.baseline = d.baseline
@@ -109,7 +110,8 @@ func (d *Device) start(now unit.Instant) {
 	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() {
 		return
 	}
-	d.responding, d.due = true, now
+	d.responding = true
+	d.due = now
 	d.response = response{
 		version:      version,
 		curve:        curve,
@@ -119,7 +121,8 @@ func (d *Device) start(now unit.Instant) {
 	}
 	d.activation.use(version, curve)
 	d.activation.baseline = d.baseline
-	d.activation.answered, d.activation.owedFrom = true, now.Add(-filterDelay)
+	d.activation.answered = true
+	d.activation.owedFrom = now.Add(-filterDelay)
 }
 
 // sustain returns how long a response under a version may run. No plan cuts the
@@ -163,7 +166,8 @@ func (d *Device) release(now unit.Instant) {
 	d.file(now)
 	d.exchange.release(now)
 	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
-	d.activated, d.due = false, now
+	d.activated = false
+	d.due = now
 
 	if r := &d.response; d.responding && !r.released {
 		r.released = true
@@ -176,7 +180,8 @@ func (d *Device) release(now unit.Instant) {
 
 func (d *Device) handBack(now unit.Instant) {
 	d.set(now, 0)
-	d.responding, d.due = false, now
+	d.responding = false
+	d.due = now
 }
 
 func (d *Device) set(now unit.Instant, w unit.Watts) {
@@ -188,7 +193,8 @@ func (d *Device) set(now unit.Instant, w unit.Watts) {
 		d.activation.turn(now, delivered)
 	}
 	d.resumption.command(now, w, !d.disturbed(now) || d.resumption.done)
-	d.setpoint, d.due = w, now
+	d.setpoint = w
+	d.due = now
 	d.settled = now.Add(settleTime)
 	if d.activated && d.delivered(now) != delivered {
 		d.activation.turn(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed

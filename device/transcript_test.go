@@ -62,7 +62,8 @@ func (s *story) play(t *testing.T, words []string) {
 	case "equipment":
 		a := parseArgs(words[1:])
 		for key, field := range map[string]*unit.Watts{"draw": &s.natural.Draw, "least": &s.natural.Least, "lasting": &s.natural.Lasting} {
-			if *field = unit.Watts(a.number(key, int(*field))); a[key] == "off" {
+			*field = unit.Watts(a.number(key, int(*field)))
+			if a[key] == "off" {
 				*field = OffLimits
 			}
 		}

@@ -55,7 +55,8 @@ func (c *Client) EventsDuring(ctx context.Context, from, to time.Time) ([]api.Ev
 // needs the authority.
 func (c *Client) ReplaceMeter(ctx context.Context, r api.Recording) (api.Replacement, error) {
 	from, to := r.Period()
-	from, to = from.Add(-traceReach), to.Add(traceReach)
+	from = from.Add(-traceReach)
+	to = to.Add(traceReach)
 	before, err := c.EventsDuring(ctx, from, to)
 	if err != nil {
 		return api.Replacement{}, err

@@ -67,7 +67,8 @@ func (t *terminal) start(dir string, names ...string) {
 		t.must(cmd.Start())
 		t.nodes[name] = cmd
 		t.Cleanup(func() {
-			if _ = cmd.Wait(); t.Failed() {
+			_ = cmd.Wait()
+			if t.Failed() {
 				t.Logf("%s:\n%s", name, cmd.Stderr)
 			}
 		})
@@ -78,7 +79,8 @@ func (t *terminal) start(dir string, names ...string) {
 func (t *terminal) ends(name string, status int, words string) {
 	t.Helper()
 	cmd := t.nodes[name]
-	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != status || !strings.Contains(fmt.Sprint(cmd.Stderr), words) {
+	_ = cmd.Wait()
+	if cmd.ProcessState.ExitCode() != status || !strings.Contains(fmt.Sprint(cmd.Stderr), words) {
 		t.Fatalf("%s: want status %d and %q, got %v", name, status, words, cmd.ProcessState)
 	}
 }

@@ -97,7 +97,8 @@ func (a *actuator) follow(ctx context.Context, c command) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	if a.sent = c; c.hold {
+	a.sent = c
+	if c.hold {
 		a.failure = a.equipment.Hold(ctx, c.draw, revertAfter)
 	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertAfter {
 		a.failure = nil // the timer has done it

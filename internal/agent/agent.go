@@ -187,7 +187,8 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 		wanted = command{hold: true, draw: a.device.Baseline() - w}
 	}
 	if wanted != a.wanted || a.repeat {
-		a.wanted, a.repeat = wanted, false
+		a.wanted = wanted
+		a.repeat = false
 		replace(a.commands, wanted)
 	}
 	if send == device.SendNew {
@@ -212,7 +213,8 @@ func (a *agent) onlyRenews() bool {
 }
 
 func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
-	if a.sensorFault = err; err == nil {
+	a.sensorFault = err
+	if err == nil {
 		copy(a.readings[:], a.readings[1:])
 		a.readings[filterReadings] = now
 		a.device.Sample(now, f)
@@ -224,7 +226,8 @@ func (a *agent) observe(now unit.Instant, o observation) {
 		a.answered = now
 	} else {
 		// The limits go by the last state known, but only what is read counts as delivered.
-		o.State, o.refusal = a.seen.State, a.seen.refusal
+		o.State = a.seen.State
+		o.refusal = a.seen.refusal
 		o.Draw = a.device.Baseline()
 	}
 	a.seen = o
@@ -280,17 +283,20 @@ func (a *agent) keepWriting(ctx context.Context) {
 	for w := (write{}); ; {
 		select {
 		case next, open := <-a.writes:
-			if w = next; !open {
+			w = next
+			if !open {
 				return
 			}
 		case <-again:
 		}
 		mark, err := w.mark, a.save(w.state)
-		if again = nil; err != nil {
+		again = nil
+		if err != nil {
 			again = time.After(rewriteAfter)
 		}
 		a.post(ctx, func(now unit.Instant) {
-			if a.diskFault = err; err == nil {
+			a.diskFault = err
+			if err == nil {
 				a.device.Synced(now, mark)
 			}
 		})

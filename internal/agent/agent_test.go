@@ -259,7 +259,8 @@ func TestHTTPS(t *testing.T) {
 		h.set(func(f *facts) { f.noUDP = false })
 		h.pass(lease)
 		posts := h.now().posts
-		if h.pass(lease); h.now().posts != posts || h.status().HTTPS {
+		h.pass(lease)
+		if h.now().posts != posts || h.status().HTTPS {
 			t.Error("still on HTTPS")
 		}
 	})

@@ -151,7 +151,9 @@ func (c *courier) keepSaving(ctx context.Context) {
 }
 
 func (c *courier) answered(d delivery) {
-	c.unanswered, c.blocked, c.worked = 0, d.https, !d.https
+	c.unanswered = 0
+	c.blocked = d.https
+	c.worked = !d.https
 	c.drop()
 }
 

@@ -110,7 +110,8 @@ func newField(t *testing.T, homes []*home) *field {
 }
 
 func (f *field) must(err error) {
-	if f.t.Helper(); err != nil {
+	f.t.Helper()
+	if err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -153,7 +154,8 @@ func (f *field) showLogs() {
 
 func (f *field) inverter(h *home) (url string) {
 	peer, url := emulator.Inverter(f.t)
-	if f.inverters = append(f.inverters, peer); h != nil {
+	f.inverters = append(f.inverters, peer)
+	if h != nil {
 		h.load = peer.Load
 	}
 	return url
@@ -192,7 +194,8 @@ func (h *home) install(credential api.Credential) {
 	text, err := json.Marshal(credential)
 	h.must(err)
 	h.write(h.name()+".json", string(text))
-	if h.credential, h.page = credential, h.address(); h.is(javaScript) {
+	h.credential, h.page = credential, h.address()
+	if h.is(javaScript) {
 		return
 	}
 

@@ -76,7 +76,8 @@ func TestFieldOneDipInTwelveHomes(t *testing.T) {
 	crossed := f.setFrequency(49.4)
 	each(func(h *home) {
 		took := h.awaitResponse().Sub(crossed)
-		if t.Logf("%s: %d W after %v", h.name(), h.owed, took.Round(time.Millisecond)); took > time.Second {
+		t.Logf("%s: %d W after %v", h.name(), h.owed, took.Round(time.Millisecond))
+		if took > time.Second {
 			t.Errorf("%s is late", h.name())
 		}
 	})
@@ -132,7 +133,8 @@ func (f *field) each(homes []*home, do func(*home), fates ...fate) {
 			all.Go(func() { do(h) })
 		}
 	}
-	if all.Wait(); f.t.Failed() {
+	all.Wait()
+	if f.t.Failed() {
 		f.t.FailNow()
 	}
 }
@@ -153,7 +155,8 @@ func (f *field) settle(devices int) map[string]map[string]string {
 	f.must(f.client.Export(ctx, statement.Event, statement.Revision, client.RecordsCSV, &file))
 	f.t.Logf("settled:\n%s", &file)
 	rows, err := csv.NewReader(&file).ReadAll()
-	if f.must(err); len(rows) != 1+devices {
+	f.must(err)
+	if len(rows) != 1+devices {
 		f.t.Fatalf("%d records for %d devices", len(rows)-1, devices)
 	}
 	records := map[string]map[string]string{}

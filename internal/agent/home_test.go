@@ -234,7 +234,8 @@ func (h *home) Hold(_ context.Context, draw unit.Watts, revert time.Duration) er
 
 func (h *home) Release(context.Context) error {
 	return h.act(func(f *facts) bool {
-		if f.commands++; !f.mute {
+		f.commands++
+		if !f.mute {
 			f.until = time.Time{}
 		}
 		return !f.mute
@@ -285,7 +286,8 @@ func (h *home) carrier(https bool) carrier {
 			}
 			return !blocked
 		})
-		if h.pass(20 * time.Millisecond); err == nil {
+		h.pass(20 * time.Millisecond)
+		if err == nil {
 			if accept([]byte("noise")) {
 				h.t.Error("noise was taken for a reply")
 			}

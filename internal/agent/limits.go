@@ -87,7 +87,8 @@ func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string)
 		e.Least = 0
 	}
 	if lasting {
-		e.Lasting, why = 0, ""
+		e.Lasting = 0
+		why = ""
 	}
 	if max(o.baseline, s.Draw) <= 0 {
 		why = "the load is not drawing power"

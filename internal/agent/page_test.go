@@ -43,7 +43,8 @@ func TestThePage(t *testing.T) {
 		h.grid(dip, time.Second)
 		h.wantPage("POST", "/opt-out", `"mode":"opted_out"`)
 		h.pass(100 * ms)
-		if h.wantDelivering(0, "once opted out"); h.now().last.Offer != 0 {
+		h.wantDelivering(0, "once opted out")
+		if h.now().last.Offer != 0 {
 			t.Error("the cluster was not told")
 		}
 		h.kill()

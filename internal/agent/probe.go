@@ -144,7 +144,8 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 	var failure error
 	start, changes := time.Now(), 0
 	driver.Watch(ctx, sensor.Frequency, func(f unit.Millihertz, err error) {
-		if failure = err; err == nil {
+		failure = err
+		if err == nil {
 			if n := len(readings); n > 0 && readings[n-1].f != f {
 				changes++
 			}

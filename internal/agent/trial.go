@@ -37,7 +37,8 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 		return err
 	}
 	room, why := limits.room(state, outlook{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
-	t.baseline, t.Asked = state.Draw, min(state.Draw-room.Least, enrolled.Rating)
+	t.baseline = state.Draw
+	t.Asked = min(state.Draw-room.Least, enrolled.Rating)
 	switch {
 	case state.Held:
 		return fmt.Errorf("%w: stop it, and probe again", errForeign)
@@ -108,7 +109,8 @@ func (t *trial) abandon(ctx context.Context) error {
 			return err
 		}
 		if after := time.Since(renewed); t.baseline-state.Draw < t.Asked/2 {
-			if t.Reverted = api.InSeconds(after.Round(time.Millisecond)); after < trialRevert-trialRenewal/2 {
+			t.Reverted = api.InSeconds(after.Round(time.Millisecond))
+			if after < trialRevert-trialRenewal/2 {
 				t.refuse("a new command does not restart the revert timer, so a response would be cut short")
 			}
 			return nil

@@ -68,7 +68,8 @@ func meterEraseCommand() *cobra.Command {
 		Use:   "erase --from TIME --to TIME --reason TEXT",
 		Short: "Forget a wrong period of the trace, of which there is no true recording",
 	}, func(s session, _ []string) error {
-		recording.From, recording.To = from.Time, to.Time
+		recording.From = from.Time
+		recording.To = to.Time
 		if from.IsZero() || to.IsZero() {
 			return errors.New("give the period, with --from and --to")
 		}
@@ -135,7 +136,8 @@ func parseSample(cells []string, start time.Time) (sample api.Sample, err error)
 func readSamples(path string, start time.Time) ([]api.Sample, error) {
 	columns, hint := []string{"t", "hz"}, "; or for a column of seconds, give --start"
 	if !start.IsZero() {
-		columns[0], hint = "seconds", ""
+		columns[0] = "seconds"
+		hint = ""
 	}
 	var samples []api.Sample
 	sheet, err := readSheet(path, columns, func(cells []string) error {

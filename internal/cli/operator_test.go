@@ -298,7 +298,8 @@ func FuzzSheet(f *testing.F) {
 			}
 			return err
 		})
-		if devices.blameDevices(api.CheckApplicants(applicants, []string{"north"}), 0); len(applicants) != len(devices.lines) {
+		devices.blameDevices(api.CheckApplicants(applicants, []string{"north"}), 0)
+		if len(applicants) != len(devices.lines) {
 			t.Fatalf("%d devices on %d lines", len(applicants), len(devices.lines))
 		}
 		_ = samples.read(strings.NewReader(text), []string{"seconds", "hz"}, func(cells []string) error {

@@ -35,7 +35,8 @@ func readSheet(path string, columns []string, take func(cells []string) error) (
 
 func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) error) error {
 	reader := csv.NewReader(r)
-	reader.ReuseRecord, reader.TrimLeadingSpace = true, true
+	reader.ReuseRecord = true
+	reader.TrimLeadingSpace = true
 	header, _ := reader.Read() // a header that cannot be read names no column
 	places := make([]int, len(columns))
 	if len(header) > 0 {

@@ -112,7 +112,8 @@ func (f *simRunFlags) scenario(cmd *cobra.Command, args []string) (s *scenario.S
 		return nil, err
 	}
 	if drawn {
-		s, f.recovery = chaos.Draw(s, f.chaos), true
+		s = chaos.Draw(s, f.chaos)
+		f.recovery = true
 	}
 	return f.apply(cmd, s)
 }

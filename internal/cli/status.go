@@ -103,7 +103,8 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 			if seat.Node != n.ID {
 				continue
 			}
-			if seats++; seat.State == api.SeatLeading || seat.State == api.SeatFollowing {
+			seats++
+			if seat.State == api.SeatLeading || seat.State == api.SeatFollowing {
 				caughtUp++
 			}
 		}

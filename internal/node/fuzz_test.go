@@ -75,7 +75,8 @@ func FuzzPeer(f *testing.F) {
 			for _, method := range []string{"backup.history", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
 				_, _ = nodes[0].host.AskLeader(ctx, 0, method, message)
 			}
-			if time.Sleep(time.Second); caughtUp(nodes...) != seats {
+			time.Sleep(time.Second)
+			if caughtUp(nodes...) != seats {
 				b.Error("a seat has stopped")
 			}
 		})

@@ -162,7 +162,8 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			synctest.Wait()
 			before := b.disk.String()
 			_, err := b.try(nodedir.IdentityPath("/first", mistake.node), mistake.data)
-			if says(b.T, err, mistake.want); b.disk.String() != before {
+			says(b.T, err, mistake.want)
+			if b.disk.String() != before {
 				b.Errorf("%q changed the disk", mistake.want)
 			}
 		}
@@ -183,7 +184,8 @@ func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 		}})
 		b.must(err)
 		defer n.Close()
-		if slices.Sort(bound); !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
+		slices.Sort(bound)
+		if !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
 			b.Errorf("it listens on %v", bound)
 		}
 	})

@@ -111,7 +111,8 @@ func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 		leader := b.leader(nodes)
 		b.must(leader.fleetServer.Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
 		time.Sleep(time.Second)
-		if b.demandFleetConfig(leader.FleetConfig(), nodes...); len(leader.FleetConfig().Tokens) != 2 {
+		b.demandFleetConfig(leader.FleetConfig(), nodes...)
+		if len(leader.FleetConfig().Tokens) != 2 {
 			b.Error("a true change no longer spreads")
 		}
 	})

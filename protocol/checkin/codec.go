@@ -145,7 +145,8 @@ func (p *Report) Read(r *wire.Reader) {
 
 // AppendPlan appends p to b. No plan takes one byte.
 func AppendPlan(b []byte, p plan.Plan) []byte {
-	if b = wire.Uint(b, p.Version); p.Version == 0 {
+	b = wire.Uint(b, p.Version)
+	if p.Version == 0 {
 		return b
 	}
 	b = wire.Millis(wire.Millis(AppendCurve(b, p.Curve), p.Lease), p.Sustain)

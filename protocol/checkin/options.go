@@ -78,7 +78,8 @@ func (q *Request) appendOptions(b []byte) []byte {
 
 func (q *Request) readOptions(r *wire.Reader) {
 	q.Nonce = 0
-	q.Calm, q.HeldFor = 0, 0
+	q.Calm = 0
+	q.HeldFor = 0
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {

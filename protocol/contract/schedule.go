@@ -71,7 +71,8 @@ func (s Schedule) CheckFallbacks(region string, enrolled unit.Watts, toCome floa
 	least, most := s.Standing.Shares[region], s.Standing.Shares[region]
 	for _, block := range s.Blocks {
 		if share, ok := block.Shares[region]; ok {
-			least, most = min(least, share), max(most, share)
+			least = min(least, share)
+			most = max(most, share)
 		}
 	}
 	fallbacks := enrolled + unit.Watts(toCome*float64(most.Percent(s.Standing.Fallback)))

@@ -113,7 +113,8 @@ func TestAStolenNodeIsNotBelievedAgain(t *testing.T) {
 		t.Error("the stolen node was believed")
 	}
 	parsed, _ := handshake.ParseHello(client.Send(nil, 0))
-	if client.Receive(parsed.AppendPiece(nil, stolen.Directory), 0, nil); client.Kept().Directory.Serial != 2 {
+	client.Receive(parsed.AppendPiece(nil, stolen.Directory), 0, nil)
+	if client.Kept().Directory.Serial != 2 {
 		t.Error("it went back to the old directory")
 	}
 	if !getsIn(client, gateway) {
@@ -142,7 +143,8 @@ func TestAWelcomeCannotBeReplayed(t *testing.T) {
 	c.Secret.Epoch++
 	copy(welcome[1:], hello[9:25]) // the new nonce
 	client.Receive(welcome, 0, nil)
-	if client.Receive(gateway(hello), 0, nil); client.Kept().Key.Epoch != c.Secret.Epoch {
+	client.Receive(gateway(hello), 0, nil)
+	if client.Kept().Key.Epoch != c.Secret.Epoch {
 		t.Error("the old welcome, with the new nonce written in, took the true one's place")
 	}
 }

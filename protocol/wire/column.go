@@ -82,7 +82,8 @@ func bestOrder(numbers []uint64) (best int) {
 			size += count * (order + 1 + 2*max(length-order, 0))
 		}
 		if size < least {
-			least, best = size, order
+			least = size
+			best = order
 		}
 	}
 	return best

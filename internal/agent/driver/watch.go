@@ -29,11 +29,13 @@ func Watch(ctx context.Context, read func(context.Context) (unit.Millihertz, err
 			return
 		case err != nil:
 		case f != last:
-			last, since = f, time.Now()
+			last = f
+			since = time.Now()
 		case time.Since(since) > stuckAfter:
 			err = fmt.Errorf("the sensor has said %v for over %v: it is stuck", f, stuckAfter)
 		}
-		if each(f, err); err != nil {
+		each(f, err)
+		if err != nil {
 			clock.Sleep(ctx, retryAfter)
 		}
 	}

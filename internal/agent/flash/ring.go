@@ -96,7 +96,8 @@ func load(f file) (*Ring, []byte, error) {
 	var newest []byte
 	for at := 0; at < ringSize; at += pageSize {
 		if sequence, value, ok := decode(all[at:]); ok && sequence > r.sequence {
-			r.sequence, newest = sequence, value
+			r.sequence = sequence
+			newest = value
 			r.good = extent{at, at + recordSize(value)}
 		}
 	}

@@ -30,7 +30,8 @@ func (c *card) WriteAt(b []byte, at int64) (int, error) {
 		c.writes[(int(at)+i)/pageSize]++
 	}
 	tear := c.tear
-	if c.tear = nil; tear == nil {
+	c.tear = nil
+	if tear == nil {
 		return copy(c.bytes[at:], b), nil
 	}
 	const sector = 512

@@ -38,7 +38,8 @@ func (b *backlog) add(reading sample) {
 	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmGap || reading.at < b.window[n-1].at) {
 		b.window = b.window[:0]
 	}
-	if b.window = append(b.window, reading); len(b.window) < 5 {
+	b.window = append(b.window, reading)
+	if len(b.window) < 5 {
 		return
 	}
 	var values [5]unit.Millihertz
@@ -67,7 +68,8 @@ func (b *backlog) keep(s sample) {
 	if len(b.samples) == mostSamples {
 		b.shrink()
 	}
-	b.samples, b.last = append(b.samples, s), s
+	b.samples = append(b.samples, s)
+	b.last = s
 }
 
 // shrink gives up the calm between dips, and if that is not enough, the oldest dips.
@@ -102,7 +104,8 @@ func encode(samples []sample) []byte {
 		if len(b)+longest > flash.MaxValue {
 			break
 		}
-		b, last = wire.Int(wire.Uint(b, s.at-last.at), s.f-last.f), s
+		b = wire.Int(wire.Uint(b, s.at-last.at), s.f-last.f)
+		last = s
 	}
 	return b
 }

@@ -56,7 +56,8 @@ func (m *Meter) Run(ctx context.Context) error {
 	workers.Go(func() { repeat(ctx, m.post, m.fault("cluster")) })
 	sensor := m.fault("sensor")
 	driver.Watch(ctx, m.Read, func(f unit.Millihertz, err error) {
-		if sensor(err); err == nil {
+		sensor(err)
+		if err == nil {
 			m.with(func(b *backlog) { b.add(sample{unit.FromTime(time.Now()), f}) })
 		}
 	})
@@ -131,8 +132,12 @@ func (m *Meter) fault(part string) func(error) {
 			return
 		}
 		var waiting, dropped int
-		m.with(func(b *backlog) { waiting, dropped = len(b.samples), b.dropped })
-		if failing = !failing; failing {
+		m.with(func(b *backlog) {
+			waiting = len(b.samples)
+			dropped = b.dropped
+		})
+		failing = !failing
+		if failing {
 			m.Log.Warn(part+" is failing", "error", err, "samples_waiting", waiting)
 		} else {
 			m.Log.Info(part+" is back", "samples_dropped", dropped)

@@ -103,7 +103,8 @@ func (c *conn) write() {
 func (c *conn) take(spare []byte) (frames []byte, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	frames, c.buffer = c.buffer, spare
+	frames = c.buffer
+	c.buffer = spare
 	for range len(c.long) {
 		m := c.long[0]
 		c.long[0] = message{} // so that its body can be freed

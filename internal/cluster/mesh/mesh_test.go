@@ -355,11 +355,13 @@ func TestClusterTimeIgnoresOneWrongClock(t *testing.T) {
 			keepsTime(t, c, "alone")
 			c.Kill(3)
 			m := c.Start(3)
-			if keepsTime(t, c, "started alone"); m.Time() != 0 {
+			keepsTime(t, c, "started alone")
+			if m.Time() != 0 {
 				t.Errorf("a node that has heard nobody says %v", m.Time())
 			}
 			c.Net.Heal()
-			if keepsTime(t, c, "together again"); m.Time() == 0 {
+			keepsTime(t, c, "together again")
+			if m.Time() == 0 {
 				t.Error("the time is still unknown")
 			}
 		})

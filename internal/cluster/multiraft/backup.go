@@ -148,7 +148,9 @@ func encodeHead(id GroupID, at position, state []byte) []byte {
 
 func decodeHead(frame []byte) (id GroupID, at position, state []byte, err error) {
 	r := wire.NewReader(frame)
-	id, at, state = readGroup(&r), raftstore.ReadPosition(&r), r.Bytes()
+	id = readGroup(&r)
+	at = raftstore.ReadPosition(&r)
+	state = r.Bytes()
 	return id, at, state, r.End()
 }
 

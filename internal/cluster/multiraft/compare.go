@@ -225,7 +225,8 @@ func (rep *Replica) serveHash(_ context.Context, from int, r *wire.Reader) ([]by
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(c.hashes, func(h stateHash) bool { return h.index == index }); i >= 0 {
-		a.known, a.sum = true, c.hashes[i].sum
+		a.known = true
+		a.sum = c.hashes[i].sum
 	}
 	return wire.Flags(a.held.Append(wire.Uint(nil, a.sum)), a.known), r.End()
 }

@@ -23,7 +23,8 @@ func TestAWipedNodeGetsAllTheHistory(t *testing.T) {
 			if m.method != methodHistory || m.reply {
 				return false
 			}
-			if total.Add(1); len(m.body) > 2*tiny.chunk {
+			total.Add(1)
+			if len(m.body) > 2*tiny.chunk {
 				t.Errorf("a chunk of history has %d bytes", len(m.body))
 			}
 			return chunks.Add(1) > 20
@@ -126,7 +127,8 @@ func TestABackupRestoresAllThatWasSaved(t *testing.T) {
 		}
 		for _, id := range everyone {
 			r := bytes.NewReader(append(bytes.Clone(backup.Bytes()), "next"...))
-			if c.must(c.restore(id, r)); r.Len() != len("next") {
+			c.must(c.restore(id, r))
+			if r.Len() != len("next") {
 				t.Errorf("%d bytes were left for the next group", r.Len())
 			}
 			c.disks[id] = c.image(id) // the power fails at once
@@ -146,7 +148,8 @@ func TestADroppedSeatStartsAfresh(t *testing.T) {
 		c.must(p.Drop(group))
 		c.must(p.archive.Shelf(group).Cut(0))
 		rep, err := c.open(p)
-		if c.must(err); rep.Status().Last != 0 {
+		c.must(err)
+		if rep.Status().Last != 0 {
 			t.Errorf("it kept its log:%s", c)
 		}
 		c.recover()

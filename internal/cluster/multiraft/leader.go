@@ -53,7 +53,8 @@ func (h *Host) reroute() {
 	for id, b := range best {
 		if r := h.route(id); r.node != b.node || r.term != b.term {
 			r.replaced()
-			r.node, r.term = b.node, b.term
+			r.node = b.node
+			r.term = b.term
 			r.ctx, r.replaced = context.WithCancel(h.ctx)
 		}
 	}

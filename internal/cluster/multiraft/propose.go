@@ -115,7 +115,8 @@ type proposal struct {
 }
 
 func (p *proposal) finish(result any, err error) {
-	p.result, p.err = result, err
+	p.result = result
+	p.err = err
 	close(p.done)
 }
 

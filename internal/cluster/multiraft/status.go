@@ -44,7 +44,8 @@ func (rep *Replica) Status() Status {
 		s.CaughtUp = true
 		return s
 	}
-	s.Waiting, s.WaitingFor = w.reason, w.nodes
+	s.Waiting = w.reason
+	s.WaitingFor = w.nodes
 	return s
 }
 

@@ -73,7 +73,8 @@ func (rep *Replica) skipSnapshotted(req *raft.AppendEntriesRequest) {
 		}
 		return
 	}
-	req.PrevLogEntry, req.PrevLogTerm = 0, 0
+	req.PrevLogEntry = 0
+	req.PrevLogTerm = 0
 	req.Entries = req.Entries[min(covered, uint64(len(req.Entries))):]
 }
 

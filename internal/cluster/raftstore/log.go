@@ -171,8 +171,10 @@ func (l *logStore) readEnds() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.first, l.end = first, Position{end.Term, end.Index}
-	l.recent, l.recentBytes = nil, 0
+	l.first = first
+	l.end = Position{end.Term, end.Index}
+	l.recent = nil
+	l.recentBytes = 0
 	return nil
 }
 
@@ -181,7 +183,8 @@ func (l *logStore) span() (first, last uint64, err error) {
 	first, errFirst := l.wal.FirstIndex()
 	last, errLast := l.wal.LastIndex()
 	if first == 0 || last < first {
-		first, last = 0, 0
+		first = 0
+		last = 0
 	}
 	return first, last, errors.Join(errFirst, errLast)
 }

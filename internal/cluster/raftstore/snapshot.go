@@ -24,7 +24,8 @@ func (s *Store) ReadSnapshot() (at Position, state []byte, err error) {
 		return Position{}, nil, err
 	}
 	r := wire.NewReader(b)
-	at, state = ReadPosition(&r), r.Bytes()
+	at = ReadPosition(&r)
+	state = r.Bytes()
 	return at, state, r.End()
 }
 

@@ -144,7 +144,8 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 				if !shrunk(0) || !shrunk(1) || !shrunk(2) {
 					revision-- // an old word, delivered late
 				}
-				if g.must(Command{Advance: &Advance{Shrunk: revision}}); !g.Config.Rollout.Shrinking {
+				g.must(Command{Advance: &Advance{Shrunk: revision}})
+				if !g.Config.Rollout.Shrinking {
 					whole = g.Config.Rollout.Due
 				}
 			},
@@ -214,14 +215,16 @@ func TestOnlyALaterEpochRefounds(t *testing.T) {
 	g := founded(t)
 	original := g.Config
 	g.must(Command{Rekey: &Rekey{}})
-	if g.must(Command{Found: original}); !g.Config.Keys.Wanted || original.Keys.Wanted {
+	g.must(Command{Found: original})
+	if !g.Config.Keys.Wanted || original.Keys.Wanted {
 		t.Fatal("the founding fleet config came back, or was changed in place")
 	}
 	restored := original.Restored(original.Topology)
 	if !restored.Newer(g.Config) || g.Config.Newer(restored) {
 		t.Error("a restored fleet config must beat any of the epoch before")
 	}
-	if g.must(Command{Found: restored}); g.Config.Epoch != 2 {
+	g.must(Command{Found: restored})
+	if g.Config.Epoch != 2 {
 		t.Errorf("epoch = %d, want 2", g.Config.Epoch)
 	}
 }

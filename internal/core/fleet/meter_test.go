@@ -121,7 +121,8 @@ func TestFullBooksRefuseTheMeterUntilTheyAreMended(t *testing.T) {
 		t.Fatalf("with %d events, a post got %v", len(g.Meter.Events), refusal)
 	}
 	g.must(Command{Replace: &Replace{Span: settlement.Span{From: zero, To: next[0].At}}})
-	if g.post(next); len(g.Meter.Events) != 0 || len(g.Meter.Trace) != len(next) {
+	g.post(next)
+	if len(g.Meter.Events) != 0 || len(g.Meter.Trace) != len(next) {
 		t.Errorf("%d events and %d samples are left", len(g.Meter.Events), len(g.Meter.Trace))
 	}
 }

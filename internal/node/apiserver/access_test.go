@@ -81,7 +81,8 @@ func TestAStreamEndsWithItsToken(t *testing.T) {
 			if age := time.Since(c.Time); age > time.Second {
 				w.Errorf("a reading came %v old", age)
 			}
-			if times = append(times, c.Time); len(times) == 4 {
+			times = append(times, c.Time)
+			if len(times) == 4 {
 				w.ok(w.RevokeToken(w.ctx, "wall"))
 			} else if len(times) > 10 {
 				w.Fatal("the stream outlives its token")
@@ -126,7 +127,8 @@ func TestTheClientMovesOnFromASilentNode(t *testing.T) {
 			w.Errorf("node %d answered, with %+v", c.Node, c)
 		}
 		began := time.Now()
-		if must(w.Whoami(w.ctx)); time.Since(began) > time.Second {
+		must(w.Whoami(w.ctx))
+		if time.Since(began) > time.Second {
 			w.Error("the client went back to the silent node")
 		}
 	})

@@ -86,13 +86,16 @@ func describeGroup(t topology.Topology, id topology.GroupID, statuses map[topolo
 		held := statuses[holder].Seats
 		if i := slices.IndexFunc(held, func(s multiraft.Status) bool { return s.Group == id }); i >= 0 {
 			status := held[i]
-			seat.State, seat.Applied, seat.Waiting = seatState(status), status.Applied, status.Waiting
+			seat.State = seatState(status)
+			seat.Applied = status.Applied
+			seat.Waiting = status.Waiting
 			seat.WaitingFor = each(status.WaitingFor, func(n topology.NodeID) int { return int(n) })
 			slices.Sort(seat.WaitingFor)
 			describeState(&seat, status)
 			// A deposed leader may not know it yet.
 			if status.Phase == multiraft.Leader && status.Term >= term {
-				g.Leader, term = new(int(holder)), status.Term
+				g.Leader = new(int(holder))
+				term = status.Term
 			}
 		}
 		g.Seats = append(g.Seats, seat)

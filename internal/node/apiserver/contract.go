@@ -106,7 +106,8 @@ func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, sched
 			if !r.known {
 				return fmt.Errorf("this node has never heard shard %d, and so cannot check its fallbacks", r.Shard)
 			}
-			fallbacks, toCome = fallbacks+r.Fallbacks, toCome-r.Enrolled
+			fallbacks = fallbacks + r.Fallbacks
+			toCome = toCome - r.Enrolled
 		}
 		if err := schedule.CheckFallbacks(region.Name, fallbacks, float64(max(toCome, 0))/float64(region.Devices)); err != nil {
 			return invalid("%v", err)

@@ -62,7 +62,8 @@ func (m *memo[K, V]) get(ctx context.Context, key K, keep time.Duration, compute
 	shared := w != nil && m.key == key && (w.expires.IsZero() || w.err == nil && time.Now().Before(w.expires))
 	if !shared {
 		w = &work[V]{done: make(chan struct{})}
-		m.key, m.latest = key, w
+		m.key = key
+		m.latest = w
 	}
 	m.mu.Unlock()
 

@@ -42,7 +42,8 @@ func TestSettingAContractKeepsWhatItDoesNotMention(t *testing.T) {
 		_, err := w.SetContract(w.ctx, moved)
 		w.refused(err, 409, "prearm contract cancel")
 		must(w.CancelBlock(w.ctx, c.Blocks[0].From))
-		if c = must(w.SetContract(w.ctx, moved)).Contract; len(c.Blocks) != 5 || !c.Blocks[0].From.Equal(moved.Blocks[0].From) {
+		c = must(w.SetContract(w.ctx, moved)).Contract
+		if len(c.Blocks) != 5 || !c.Blocks[0].From.Equal(moved.Blocks[0].From) {
 			w.Errorf("after moving a block the contract is %+v", c)
 		}
 	})

@@ -191,7 +191,8 @@ func TestEnrolmentIsRepeatableAndAllOrNothing(t *testing.T) {
 			for _, d := range page.Devices {
 				names[d.Name] = true
 			}
-			if filter.After = page.Next; page.Next == "" {
+			filter.After = page.Next
+			if page.Next == "" {
 				break
 			}
 		}

@@ -154,7 +154,8 @@ func TestOldReportsAreDeletedEverywhereButOnlyAfterAVerifiedExport(t *testing.T)
 		}
 
 		must(w.authority.SetRetention(w.ctx, 150*time.Second))
-		if export, _ = w.exportNext(); exportedReports(export) != 1 {
+		export, _ = w.exportNext()
+		if exportedReports(export) != 1 {
 			w.Errorf("the next export has %d reports, want only the late one", exportedReports(export))
 		}
 	})

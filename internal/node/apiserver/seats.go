@@ -42,7 +42,8 @@ func (s *Server) skip(ctx context.Context, in *body[api.Skip]) (*struct{}, error
 
 // describeState adds what a seat has found by applying and comparing.
 func describeState(seat *api.Seat, status multiraft.Status) {
-	seat.Agreed, seat.Disputed = status.Agreed, status.Disputed
+	seat.Agreed = status.Agreed
+	seat.Disputed = status.Disputed
 	if status.Halt != nil {
 		seat.Halt = new(api.Halt(*status.Halt))
 	}
@@ -61,7 +62,8 @@ func (w *warnings) states(c *api.Cluster, g api.Group) {
 	var halted []string
 	var agreed, disputed uint64
 	for _, seat := range g.Seats {
-		agreed, disputed = max(agreed, seat.Agreed), max(disputed, seat.Disputed)
+		agreed = max(agreed, seat.Agreed)
+		disputed = max(disputed, seat.Disputed)
 		if seat.Halt != nil {
 			halted = append(halted, name(seat))
 			if halt == nil || seat.Halt.Index > halt.Index {

@@ -157,7 +157,10 @@ func humaConfig() huma.Config {
 	// A misspelt dry_run must not enrol a fleet.
 	config.RejectUnknownQueryParameters = true
 	// The library's own routes would need no token, and its docs page loads from elsewhere.
-	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
+	config.OpenAPIPath = ""
+	config.DocsPath = ""
+	config.SchemasPath = ""
+	config.CreateHooks = nil
 	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	return config
 }

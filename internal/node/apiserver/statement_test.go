@@ -90,7 +90,8 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 		for _, a := range must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations {
 			strays = append(strays, fmt.Sprint(a.Stray, " ", a.Device))
 		}
-		if slices.Sort(strays); !slices.Equal(strays, []string{"late " + later.ID.String(), "no_event " + lost.ID.String(), "no_event " + lost.ID.String()}) {
+		slices.Sort(strays)
+		if !slices.Equal(strays, []string{"late " + later.ID.String(), "no_event " + lost.ID.String(), "no_event " + lost.ID.String()}) {
 			w.Errorf("strays = %q", strays)
 		}
 		if own := must(w.Activations(w.ctx, late.ID)); len(own) != 1 || own[0].Event != 1 || own[0].Stray != "" {

@@ -70,7 +70,8 @@ func (s *Server) setSuspended(ctx context.Context, id checkin.DeviceID, suspend 
 	}
 	verb, action := "resumed", shard.Resume
 	if suspend {
-		verb, action = "suspended", shard.Suspend
+		verb = "suspended"
+		action = shard.Suspend
 	}
 	note := fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)
 	if len(d.Breaches) > 0 {

@@ -45,7 +45,8 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 	if c.Change != nil {
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
 		if c.Time.Sub(c.Change.Since) > 2*lease {
-			severity, remedy = api.Degraded, "Bring back those shards or their devices, or wait for their responses to end. No share grows until then."
+			severity = api.Degraded
+			remedy = "Bring back those shards or their devices, or wait for their responses to end. No share grows until then."
 		}
 		w.add("contract_changing", severity, "", remedy, "The contract is changing, and waits for shards %v.", c.Change.Waiting)
 	}

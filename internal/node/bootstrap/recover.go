@@ -128,7 +128,8 @@ func (r *Recovery) readFolder(f *nodedir.Folder, name string, history *archive.A
 		}
 		group.Copies++
 		if remains.Newer(group.remains) {
-			group.Node, group.remains = name, remains
+			group.Node = name
+			group.remains = remains
 		}
 	}
 	return nil

@@ -44,7 +44,8 @@ func (s *Server) govern(ctx context.Context) error {
 	case loss != nil:
 		c.Loss = loss
 	case config == nil || s.unfounded():
-		if c.Found = s.cfg.FleetConfig(); c.Found == nil {
+		c.Found = s.cfg.FleetConfig()
+		if c.Found == nil {
 			return nil
 		}
 	case config.Overdue(s.cfg.Mesh.Time()):

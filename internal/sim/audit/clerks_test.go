@@ -86,13 +86,15 @@ func (t *trial) employ(clerks ...clerk) {
 		t.meanwhile = append(t.meanwhile, func(ctx context.Context) {
 			d := &desk{trial: t, ctx: ctx, dice: t.dice(uint64(1 + i)), name: c.name, record: record}
 			for t.until(0); ctx.Err() == nil && t.now() < t.Duration-20*time.Second; time.Sleep(100 * time.Millisecond) {
-				if tried++; c.step(d) {
+				tried++
+				if c.step(d) {
 					confirmed++
 				}
 			}
 		})
 		t.afterwards = append(t.afterwards, func() {
-			if t.Logf("%s: %d of %d steps confirmed", c.name, confirmed, tried); confirmed == 0 {
+			t.Logf("%s: %d of %d steps confirmed", c.name, confirmed, tried)
+			if confirmed == 0 {
 				t.Errorf("%s got nothing done", c.name)
 			}
 			var nodes sync.WaitGroup
@@ -120,7 +122,8 @@ func audited(ctx context.Context, node *client.Client, words []string) error {
 			break
 		}
 		for _, e := range entries {
-			if after++; e.Number != after {
+			after++
+			if e.Number != after {
 				return fmt.Errorf("audit entry %d is numbered %d", after, e.Number)
 			}
 			fmt.Fprintln(&log, e.Actor, e.Action)
@@ -213,7 +216,8 @@ func (t *trial) doorman() clerk {
 				return err
 			}
 			_, err = holder.At(cluster.Node - 1).Whoami(ctx)
-			if holder.Close(); want && err != nil || !want && status(err) != http.StatusUnauthorized {
+			holder.Close()
+			if want && err != nil || !want && status(err) != http.StatusUnauthorized {
 				return fmt.Errorf("%s, which is valid: %v, got: %w", token.Name, want, err)
 			}
 		}

@@ -65,7 +65,8 @@ func TestABadDisk(t *testing.T) {
 func (t *trial) lastWords(n int, cause string) {
 	log := t.read(t.path("logs"), rig.NodeName(n)+".log")
 	last, _, _ := strings.Cut(string(log[bytes.LastIndex(log, []byte("\nprearm: "))+1:]), "\n")
-	if t.Log(last); !strings.Contains(last, cause) || !strings.Contains(last, t.cluster.Nodes[n].Data()) || !strings.Contains(last, "empty") {
+	t.Log(last)
+	if !strings.Contains(last, cause) || !strings.Contains(last, t.cluster.Nodes[n].Data()) || !strings.Contains(last, "empty") {
 		t.Errorf("want %q, the folder and a remedy", cause)
 	}
 }

@@ -63,7 +63,8 @@ func TestAKilledLeaderLapsesNobody(test *testing.T) {
 		t.Errorf("%d devices lapsed, and the regions were %+v", s.LapsedDevices, s.Regions)
 	}
 	for _, r := range s.Recoveries {
-		if t.Logf("97%% was reported %.0f ms after the kill at %.1f s", r.ReportedMS, r.AtS); r.ReportedMS > 2000 {
+		t.Logf("97%% was reported %.0f ms after the kill at %.1f s", r.ReportedMS, r.AtS)
+		if r.ReportedMS > 2000 {
 			t.Error("that is over 2 s")
 		}
 	}
@@ -85,7 +86,8 @@ func (t *trial) judgeEnergy() {
 			if active {
 				delivered += float64(watts) * r.At.Sub(last.At).Seconds()
 			}
-			switch last = r; r.Kind {
+			last = r
+			switch r.Kind {
 			case history.Began, history.Ended:
 				active = r.Kind == history.Began
 			case history.Power:
@@ -101,7 +103,8 @@ func (t *trial) judgeEnergy() {
 		}
 		truth, told = truth+delivered, told+reported
 	})
-	if t.Logf("%.0f J were reported, and %.0f J delivered", told, truth); !(math.Abs(told/truth-1) < 0.01) {
+	t.Logf("%.0f J were reported, and %.0f J delivered", told, truth)
+	if !(math.Abs(told/truth-1) < 0.01) {
 		t.Error("they differ by over 1%")
 	}
 }

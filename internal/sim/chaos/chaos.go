@@ -50,7 +50,9 @@ func Small(seed uint64) *scenario.Scenario {
 // until the fleet has had time to recover in full.
 func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	s := *base
-	s.Name, s.Seed, s.Faults = fmt.Sprintf("%s-chaos-%d", base.Name, seed), seed, nil
+	s.Name = fmt.Sprintf("%s-chaos-%d", base.Name, seed)
+	s.Seed = seed
+	s.Faults = nil
 	d := &drawing{Scenario: &s, rng: rand.New(rand.NewPCG(seed, 2))}
 	d.homes()
 	d.zones()
@@ -122,7 +124,9 @@ func (d *drawing) network() {
 		Duplicate: pick(d.rng, 0.005, 0.05),
 	}
 	if d.oneIn(3) { // the field network
-		d.Network.Loss, d.Network.Sticky, d.Network.Burst = 0.01, 0.8, 2*time.Second
+		d.Network.Loss = 0.01
+		d.Network.Sticky = 0.8
+		d.Network.Burst = 2 * time.Second
 		d.Network.Rebind = pick(d.rng, 30*time.Second, 10*time.Minute)
 	}
 }
@@ -170,7 +174,8 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 		f.Node, f.OneWay = d.nodes(), d.oneIn(2)
 	case scenario.Wipe, scenario.Rollback:
 		var ok bool
-		if f.Node, ok = d.disks(); !ok {
+		f.Node, ok = d.disks()
+		if !ok {
 			f.Do, f.Node = scenario.Kill, d.nodes()
 		} else if do == scenario.Rollback {
 			f.Age = d.between(100*time.Millisecond, min(f.At, 30*time.Second)+100*time.Millisecond)
@@ -192,7 +197,8 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
 		f.Age = d.between(100*time.Millisecond, pick(d.rng, 3*time.Second, f.At+100*time.Millisecond, time.Minute))
 	case scenario.CutRegion:
-		f.Region, calm = d.region(), repayment
+		f.Region = d.region()
+		calm = repayment
 	case scenario.RebootDevices:
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
 	case scenario.Upgrade: // drawn apart

@@ -72,7 +72,8 @@ func (d *device) addPlanned() {
 		tick, could := d.totals.tick(m.from-d.host.Offset), m.able*int32(count(m.on && m.limits == 0))
 		region.planned.add(tick, int64(m.planned-planned))
 		region.able.add(tick, int64(could-able))
-		planned, able = m.planned, could
+		planned = m.planned
+		able = could
 	}
 }
 

@@ -27,7 +27,8 @@ func (w *world) takeContracts() error {
 		}
 		c := contract{from: change.At, droop: change.Droop}
 		for _, share := range change.Shares {
-			c.shares, c.total = append(c.shares, float64(share)), c.total+float64(share)
+			c.shares = append(c.shares, float64(share))
+			c.total = c.total + float64(share)
 		}
 		w.contracts = append(w.contracts, c)
 	}

@@ -46,7 +46,8 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	settled := row.Energy.Joules()
 	if d.capped(event, row) {
 		// The rest was delivered after the event.
-		least, most = min(least, settled), min(most, settled)
+		least = min(least, settled)
+		most = min(most, settled)
 	}
 	if settled < least-doubt || settled > most+doubt {
 		d.breaks(promise, d.stated(d.books.Events[event]).from, "is settled for %.0f J, but delivered %.0f J, give or take %.0f", settled, most, doubt)

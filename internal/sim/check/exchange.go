@@ -123,7 +123,9 @@ func (d *device) holds(r *history.Record) {
 		d.now.planned = g.curve.Watts
 		d.now.planVersion = g.version
 		g.held = span{at, forever}
-		d.held, d.now.leased, d.now.plan = *g, at < g.expiry, history.Curve{}
+		d.held = *g
+		d.now.leased = at < g.expiry
+		d.now.plan = history.Curve{}
 		if d.now.leased {
 			d.now.plan = g.curve
 		}

@@ -38,7 +38,8 @@ func (f *fleet) summarise() *Summary {
 	for i, region := range f.Regions {
 		s.Devices += region.Devices
 		r, kept := f.measureRegion(i)
-		s.Regions, whole = append(s.Regions, r), whole && kept
+		s.Regions = append(s.Regions, r)
+		whole = whole && kept
 	}
 	s.Changes = f.changes(f.checkOvershoot(s))
 	f.measureFleet(s)
@@ -139,7 +140,8 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 	for tick := range f.totals.ticks {
 		p.take(tick)
 		c, old := f.contractsAt(f.totals.time(tick))
-		if fitting[tick] = p.keepTo(c); !fitting[tick] {
+		fitting[tick] = p.keepTo(c)
+		if !fitting[tick] {
 			c = old
 		}
 		for who, watts := range p.watts {
@@ -151,7 +153,8 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 						seconds(f.totals.time(tick)), p.names[who], watts[j], thresholdHz(p.first+j), p.limit(who, c, p.first+j))
 				})
 			}
-			if over[who] = j >= 0; who < len(f.Regions) {
+			over[who] = j >= 0
+			if who < len(f.Regions) {
 				s.Regions[who].InForceMax = max(s.Regions[who].InForceMax, part(watts[len(watts)-1], c.shares[who]))
 			} else {
 				s.InForceMax = max(s.InForceMax, part(watts[len(watts)-1], c.total))
@@ -193,7 +196,8 @@ func (p *plans) take(tick int) {
 		var watts float64
 		for j, step := range p.totals.regions[i].inForce {
 			watts += float64(step[tick])
-			p.watts[i][j], all[j] = watts, all[j]+watts
+			p.watts[i][j] = watts
+			all[j] = all[j] + watts
 		}
 	}
 }
@@ -264,7 +268,8 @@ func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 			r.LiarsRating = part(liars, share)
 		}
 		if !anyHas(excused, t) {
-			r.DeliverableMin, kept = min(r.DeliverableMin, r.DeliverableEnd), kept && watts >= enough*share-rating
+			r.DeliverableMin = min(r.DeliverableMin, r.DeliverableEnd)
+			kept = kept && watts >= enough*share-rating
 		}
 	}
 	if math.IsInf(r.DeliverableMin, 1) {

@@ -94,7 +94,8 @@ func (f *fleet) lastReported(t time.Duration) float64 {
 		}
 		watts, partial := 0.0, false
 		for _, said := range call.regions {
-			watts, partial = watts+float64(said.Armed), partial || said.Partial
+			watts = watts + float64(said.Armed)
+			partial = partial || said.Partial
 		}
 		if !partial {
 			return watts
@@ -149,7 +150,8 @@ func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
 				good = false
 			}
 		}
-		if back = min(back, call.to); !good {
+		back = min(back, call.to)
+		if !good {
 			back = forever
 		}
 	}
@@ -173,7 +175,8 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 	}
 	dips := f.trace.activations(0)
 	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickEvery {
-		if r.FleetEnd = f.deliverable(t); t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
+		r.FleetEnd = f.deliverable(t)
+		if t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
 			r.FleetMin = r.FleetEnd
 		}
 	}
@@ -226,7 +229,8 @@ func (f *fleet) series() Series {
 			}
 		}
 		s.Fleet.add(all)
-		s.Hz, s.Waiting = append(s.Hz, round(f.trace.at(t))), append(s.Waiting, float64(f.totals.waiting[tick]))
+		s.Hz = append(s.Hz, round(f.trace.at(t)))
+		s.Waiting = append(s.Waiting, float64(f.totals.waiting[tick]))
 	}
 	return s
 }

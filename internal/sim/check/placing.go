@@ -51,7 +51,8 @@ func (w *world) findDips() {
 		for i, event := range w.books.Events {
 			if stated := w.stated(event); stated.meets(storm) {
 				part := whole
-				part.span, part.event = stated, i
+				part.span = stated
+				part.event = i
 				w.dipsInOrder = append(w.dipsInOrder, part)
 			}
 		}
@@ -148,7 +149,8 @@ func (d *device) keepOrder(step int) []int {
 	dips, bounds := d.dipsInOrder, make([]int, len(d.clues))
 	i, from := 0, 0
 	if step < 0 {
-		i, from = len(d.clues)-1, len(dips)-1
+		i = len(d.clues) - 1
+		from = len(dips) - 1
 	}
 	var neighbour time.Duration // the length of the last report that was put at from
 	for ; 0 <= i && i < len(d.clues); i += step {
@@ -157,7 +159,9 @@ func (d *device) keepOrder(step int) []int {
 		for j := from; 0 <= j && j < len(dips); j += step {
 			crowded := j == from && !c.timed && c.length+neighbour > dips[j].longest+lengthDoubt
 			if !crowded && c.fit(&dips[j], d.margin) {
-				bounds[i], from, neighbour = j, j, c.length
+				bounds[i] = j
+				from = j
+				neighbour = c.length
 				break
 			}
 		}

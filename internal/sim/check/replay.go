@@ -202,7 +202,8 @@ func (d *device) advance(t time.Duration) {
 			now.from = now.to
 		}
 		if now.leased && d.held.expiry <= now.from {
-			now.leased, now.plan = false, history.Curve{}
+			now.leased = false
+			now.plan = history.Curve{}
 			if now.active && !now.started {
 				now.settled = now.from // only now does its fallback come to be owed
 			}
@@ -255,7 +256,8 @@ func (d *device) apply(r *history.Record) {
 	case history.On:
 		d.now.on = true
 		d.bootVersion = d.held.version
-		d.now.settled, d.booted = d.now.from, d.now.from
+		d.now.settled = d.now.from
+		d.booted = d.now.from
 	}
 }
 

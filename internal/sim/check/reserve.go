@@ -70,6 +70,7 @@ func (d *device) addFreshPower() {
 		tick := d.totals.tick(m.from - d.host.Offset)
 		region.freshAtTrigger.add(tick, int64(shallow-atTrigger))
 		region.freshAtFull.add(tick, int64(deep-atFull))
-		atTrigger, atFull = shallow, deep
+		atTrigger = shallow
+		atFull = deep
 	}
 }

@@ -25,16 +25,21 @@ func (d *device) began(r *history.Record) {
 		d.activations = append(d.activations, activation{
 			span: span{now.from, forever}, version: r.Version, curve: r.Curve, responded: forever, recorded: forever, booted: d.booted, powerLost: forever,
 		})
-		now.active, now.started, now.activation = true, false, len(d.activations)-1
+		now.active = true
+		now.started = false
+		now.activation = len(d.activations) - 1
 		d.countActivation(r)
 	}
 	d.activations[now.activation].answer = r.Curve
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
-		now.carried, now.carriedFallback = now.follows, now.fallback
+		now.carried = now.follows
+		now.carriedFallback = now.fallback
 		now.carriedVersion = now.version
 	}
-	now.follows, now.owes = r.Curve, r.Curve
-	now.version, now.fallback = r.Version, r.Version == 0
+	now.follows = r.Curve
+	now.owes = r.Curve
+	now.version = r.Version
+	now.fallback = r.Version == 0
 	// Where the threshold is the trigger itself the response starts now, though
 	// its setpoint may round to nothing, or be less than an earlier one's.
 	now.started = now.started || r.Curve.Level == 0 && r.Curve.Watts > 0
@@ -164,7 +169,8 @@ func (d *device) ended() {
 		return
 	}
 	a := &d.activations[now.activation]
-	a.to, a.recorded = now.from, now.from
+	a.to = now.from
+	a.recorded = now.from
 	a.report = cmp.Or(a.filed, neverFiled)
 	now.active = false
 	// A filter delays what the device sees, so only the middle of the dwell is sure.
@@ -192,7 +198,8 @@ func (d *device) power(r *history.Record) {
 	if r.Asked > now.asked {
 		d.responds()
 	}
-	now.asked, now.delivered = r.Asked, r.Watts
+	now.asked = r.Asked
+	now.delivered = r.Watts
 	d.restored()
 }
 
@@ -229,9 +236,11 @@ func (d *device) checkActs() {
 		for _, m := range d.during(span{dip.crossed, dip.to}) {
 			// What it could not deliver at some point, it need not take up again.
 			if m.activation != from || !m.active {
-				able, from = m.able, m.activation
+				able = m.able
+				from = m.activation
 			}
-			if able = min(able, m.able); m.limits != 0 {
+			able = min(able, m.able)
+			if m.limits != 0 {
 				able = 0
 			}
 			owing := span{max(m.from, dip.from, m.settled+actWithin), min(m.to, dip.to)}
@@ -318,7 +327,8 @@ func (d *device) checkOwner() {
 	bound, broken := forever, false
 	for _, m := range d.moments {
 		if m.limits == 0 {
-			bound, broken = forever, false
+			bound = forever
+			broken = false
 			continue
 		}
 		if bound == forever {
@@ -349,7 +359,8 @@ func (d *device) resumeWithin(limits history.Limits) time.Duration {
 func (d *device) checkHandBack(i int, a activation) {
 	released := a.to
 	if s := d.storm(a.from); s >= 0 && d.storms[s].has(a.from) {
-		if released = d.storms[s].to; min(a.to, d.until) > released+actWithin {
+		released = d.storms[s].to
+		if min(a.to, d.until) > released+actWithin {
 			d.breaks(&d.findings.Owner, released+actWithin, "was still activated a second after the release")
 			return
 		}
@@ -360,7 +371,8 @@ func (d *device) checkHandBack(i int, a activation) {
 			return
 		}
 		if m.asked != 0 && !started {
-			ends, started = min(ends, m.from+d.Sustain), true
+			ends = min(ends, m.from+d.Sustain)
+			started = true
 		}
 		if due := ends + restoreWithin + actWithin; m.asked != 0 && m.to > due {
 			d.breaks(&d.findings.Owner, max(m.from, due), "had not been handed back, though its response ended at %s", seconds(ends))

@@ -75,14 +75,20 @@ func newTotals(w *world) *totals {
 	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickEvery), regions: make([]regionTotals, len(w.Regions))}
 	t.ticks = t.tick(w.Duration)
 	t.waiting = make(sum, t.ticks)
-	t.scoredLeast, t.scoredMost = make(sum, t.ticks), make(sum, t.ticks)
+	t.scoredLeast = make(sum, t.ticks)
+	t.scoredMost = make(sum, t.ticks)
 	_, levels := w.judgedLevels()
 	for i := range t.regions {
 		r := &t.regions[i]
-		r.atTrigger, r.atFull = make(sum, t.ticks), make(sum, t.ticks)
-		r.freshAtTrigger, r.freshAtFull = make(sum, t.ticks), make(sum, t.ticks)
-		r.planned, r.able = make(sum, t.ticks), make(sum, t.ticks)
-		r.delivered, r.shed, r.acknowledged = make(sum, t.ticks), make(sum, t.ticks), make(sum, len(w.calls))
+		r.atTrigger = make(sum, t.ticks)
+		r.atFull = make(sum, t.ticks)
+		r.freshAtTrigger = make(sum, t.ticks)
+		r.freshAtFull = make(sum, t.ticks)
+		r.planned = make(sum, t.ticks)
+		r.able = make(sum, t.ticks)
+		r.delivered = make(sum, t.ticks)
+		r.shed = make(sum, t.ticks)
+		r.acknowledged = make(sum, len(w.calls))
 		r.thiefs = make(sum, t.ticks)
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
@@ -152,7 +158,9 @@ func (d *device) addPower() {
 		// Delivery is compared with the frequency, which the host played by its own clock.
 		region.delivered.add(d.totals.tick(m.from), int64(m.delivered-delivered))
 		region.shed.add(d.totals.tick(m.from), int64(m.delivered-delivered)*int64(count(d.life.Switched)))
-		atTrigger, atFull, delivered = shallow, deep, m.delivered
+		atTrigger = shallow
+		atFull = deep
+		delivered = m.delivered
 		if next := d.clustersInForce(m); next != curves {
 			var above int64
 			for j := range levels {
@@ -176,7 +184,8 @@ func (d *device) addAcknowledged() {
 	var last int32
 	for i := range d.moments {
 		if m := &d.moments[i]; m.acked != last {
-			d.shares, last = append(d.shares, shareChange{m.from - d.host.Offset, m.acked}), m.acked
+			d.shares = append(d.shares, shareChange{m.from - d.host.Offset, m.acked})
+			last = m.acked
 		}
 	}
 	if d.now.acked != last {
@@ -207,7 +216,8 @@ func (d *device) addAcknowledged() {
 
 func largestSince(shares []shareChange, t time.Duration) (largest int32) {
 	for _, change := range slices.Backward(shares) {
-		if largest = max(largest, change.watts); change.at <= t {
+		largest = max(largest, change.watts)
+		if change.at <= t {
 			break
 		}
 	}

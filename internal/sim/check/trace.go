@@ -50,9 +50,11 @@ func (f trace) at(t time.Duration) float64 {
 // extremes returns the lowest and the highest frequency between two times.
 func (f trace) extremes(from, to time.Duration) (low, high float64) {
 	a, b := f.at(from), f.at(to)
-	low, high = min(a, b), max(a, b)
+	low = min(a, b)
+	high = max(a, b)
 	for i := f.after(from); i < len(f) && f[i].At <= to; i++ {
-		low, high = min(low, f[i].Hz), max(high, f[i].Hz)
+		low = min(low, f[i].Hz)
+		high = max(high, f[i].Hz)
 	}
 	return low, high
 }

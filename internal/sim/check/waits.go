@@ -100,7 +100,8 @@ func (w *world) releaseNearest(storm span, own time.Duration) int {
 // rearmed returns when the device was told that an activation's report is
 // saved, and when that its acknowledgement of a fresh plan is recorded.
 func (d *device) rearmed(a activation) (saved, recorded time.Duration) {
-	saved, recorded = forever, forever
+	saved = forever
+	recorded = forever
 	for _, t := range d.told {
 		if t.at < a.to {
 			continue
@@ -190,7 +191,9 @@ func (f *fleet) storm(waits []wait) Storm {
 	done, saved := make([]Millis, len(waits)), make([]Millis, len(waits))
 	groups := make([][]Millis, len(f.Regions)+4)
 	for i, w := range waits {
-		first, done[i], saved[i] = min(first, w.from), w.done, w.saved
+		first = min(first, w.from)
+		done[i] = w.done
+		saved[i] = w.saved
 		storm.Unfinished += count(w.done >= Never)
 		for _, g := range [...]int{int(w.region), len(f.Regions) + count(w.chatty), len(f.Regions) + 2 + count(w.cutOff)} {
 			groups[g] = append(groups[g], w.done)

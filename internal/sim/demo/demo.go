@@ -45,7 +45,8 @@ type Options struct {
 // fleet returns the contract of 180 MW in nine regions, cut down to size.
 func fleet(devices int) *scenario.Scenario {
 	s := scenario.Default()
-	s.Name, s.Duration = "demo", scenario.Never
+	s.Name = "demo"
+	s.Duration = scenario.Never
 	s.Regions = []scenario.Region{
 		{Name: "north", Devices: 72000, MW: 54},
 		{Name: "central", Devices: 54000, MW: 40.5},

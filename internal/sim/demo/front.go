@@ -33,7 +33,8 @@ func (d *demo) front() (http.Handler, error) {
 	routes.Handle("/", &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			n := max(0, slices.IndexFunc(d.cluster.Nodes, (*rig.Node).Up))
-			r.Out.URL.Scheme, r.Out.URL.Host = "https", d.cluster.Profile.Nodes[n]
+			r.Out.URL.Scheme = "https"
+			r.Out.URL.Host = d.cluster.Profile.Nodes[n]
 		},
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: d.cluster.Profile.ServerName, MinVersion: tls.VersionTLS13}},
 		ErrorLog:  log.New(io.Discard, "", 0), // the page says so when no node answers

@@ -75,7 +75,8 @@ func (v *victim) resume() {
 }
 
 func (v *victim) kill() {
-	if v.down++; v.down == 1 {
+	v.down++
+	if v.down == 1 {
 		v.node.Kill()
 	}
 }
@@ -83,7 +84,8 @@ func (v *victim) kill() {
 func (v *victim) undo(f scenario.Fault) error {
 	switch f.Do {
 	case scenario.Kill, scenario.Wipe, scenario.Rollback, scenario.Upgrade:
-		if v.down--; v.down > 0 {
+		v.down--
+		if v.down > 0 {
 			return nil
 		}
 		if err := v.node.Start(); err != nil {

@@ -115,7 +115,8 @@ func (l *Life) unpack(packed []byte) {
 		case Introduced:
 			l.From, l.ID, l.Region = at, f.uint(), int(f.next())
 			kind := checkin.Kind(f.next())
-			l.Switched, l.Charger = kind.Switched(), kind == checkin.EVCharger
+			l.Switched = kind.Switched()
+			l.Charger = kind == checkin.EVCharger
 			l.Rating, l.Fallback, l.DriftPPM, l.Chatty = unit.Watts(f.next()), unpackCurve(f.next()), int(f.next()), f.next() != 0
 			continue
 		case closed, Ended, Off, On, Responds, Stops: // have no fields

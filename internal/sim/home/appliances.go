@@ -163,7 +163,8 @@ func (c *charger) run(draw unit.Watts, seconds float64) {
 }
 
 func (c *charger) surprise(d *dice) float64 {
-	if c.plugged = !c.plugged; !c.plugged {
+	c.plugged = !c.plugged
+	if !c.plugged {
 		return d.wait(0.6 * hour)
 	}
 	c.need = d.between(3, 15) * kilowattHour / float64(c.power)

@@ -201,7 +201,8 @@ type actuator struct {
 }
 
 func (a *actuator) ask(now history.Time, w unit.Watts) {
-	a.asked, a.askedAt = w, now
+	a.asked = w
+	a.askedAt = now
 	if a.moving && a.coming == 0 {
 		a.moving = false // a new response calls off the resuming
 	}
@@ -210,7 +211,8 @@ func (a *actuator) ask(now history.Time, w unit.Watts) {
 
 func (a *actuator) advance(now history.Time) {
 	if a.moving && now >= a.lands {
-		a.applied, a.moving = a.coming, false
+		a.applied = a.coming
+		a.moving = false
 	}
 	if !a.moving && a.asked != a.applied {
 		a.coming, a.lands, a.moving = a.asked, a.askedAt.Add(a.lag), true

@@ -74,7 +74,8 @@ func TestDrift(t *testing.T) {
 			h := &homes[i]
 			share := h.offer().Percent(percent)
 			if h.Kind.Switched() {
-				if share = 0; i%100 < percent {
+				share = 0
+				if i%100 < percent {
 					share = h.offer()
 				}
 			}
@@ -151,7 +152,8 @@ func TestEquipmentObeysLate(t *testing.T) {
 		if step.ask != a.asked {
 			a.ask(step.at, step.ask)
 		}
-		if a.advance(step.at); a.applied != step.got {
+		a.advance(step.at)
+		if a.applied != step.got {
 			t.Errorf("at %d: %d W, want %d", step.at, a.applied, step.got)
 		}
 	}

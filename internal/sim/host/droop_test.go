@@ -90,7 +90,8 @@ func (d *delivery) add(life *history.Life) {
 	sheds, filled := 0, 0
 	fill := func(until history.Time) {
 		for ; filled < len(d.all) && d.zero.Add(time.Duration(filled)*tick) < until; filled++ {
-			if d.all[filled] += unit.Watts(last.Watts); life.Switched {
+			d.all[filled] += unit.Watts(last.Watts)
+			if life.Switched {
 				d.loads[filled] += unit.Watts(last.Watts)
 			}
 		}
@@ -101,7 +102,8 @@ func (d *delivery) add(life *history.Life) {
 		}
 		fill(r.At)
 		if life.Switched && r.Asked > 0 && last.Asked == 0 {
-			if sheds++; sheds == 3 && r.At.Sub(shedAt) < 3*time.Second {
+			sheds++
+			if sheds == 3 && r.At.Sub(shedAt) < 3*time.Second {
 				d.hasty++
 			}
 			shedAt = r.At

@@ -96,7 +96,8 @@ func (h *Host) populate() (members []*member, applicants []api.Applicant) {
 	s, place := h.config.Scenario, -1
 	for r, region := range s.Regions {
 		for n := range region.Devices {
-			if place++; place%h.config.Count != h.config.Index {
+			place++
+			if place%h.config.Count != h.config.Index {
 				continue
 			}
 			m := &member{region: r, seed: mix(mix(s.Seed, 0), uint64(place))}

@@ -125,7 +125,8 @@ func (l *lane) serveLiar(s *site) {
 		s.liar.Cover(&l.request)
 	case s.liar.Due(now):
 		// Each gateway has its own limit on a device's rate, so it uses them all.
-		send, gateway = device.SendNew, l.random.IntN(s.config.Gateways)
+		send = device.SendNew
+		gateway = l.random.IntN(s.config.Gateways)
 	}
 	if send == device.SendNew {
 		s.liar.Forge(now, &l.request)

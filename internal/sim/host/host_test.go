@@ -322,7 +322,8 @@ func TestNetworkLandsInOrder(t *testing.T) {
 	landed := 0
 	for now := range history.Time(256) {
 		for f, ok := n.land(now); ok; f, ok = n.land(now) {
-			if landed++; f.lands != now || f.data[0] != byte(now) {
+			landed++
+			if f.lands != now || f.data[0] != byte(now) {
 				t.Fatalf("at %d landed %+v", now, f)
 			}
 		}

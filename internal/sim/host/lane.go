@@ -204,7 +204,8 @@ func (l *lane) confirmWrites() {
 	if l.inFlight {
 		select {
 		case <-l.flushing.done:
-			l.inFlight, l.synced = false, l.flushing.writes
+			l.inFlight = false
+			l.synced = l.flushing.writes
 		default:
 		}
 	}
@@ -224,7 +225,8 @@ func (l *lane) flush() {
 	l.sendQueued()
 	if !l.inFlight && len(l.synced) == 0 && len(l.filling.writes) > 0 {
 		l.filling, l.flushing, l.inFlight = l.flushing, l.filling, true
-		l.filling.data, l.filling.writes = l.filling.data[:0], l.filling.writes[:0]
+		l.filling.data = l.filling.data[:0]
+		l.filling.writes = l.filling.writes[:0]
 		l.host.journal.queue <- l.flushing
 	}
 	l.showing.Lock()

@@ -60,7 +60,8 @@ func (n *network) launch(f flight) bool {
 	}
 	var buffer []byte
 	if last := len(n.spare) - 1; last >= 0 {
-		buffer, n.spare = n.spare[last], n.spare[:last]
+		buffer = n.spare[last]
+		n.spare = n.spare[:last]
 	} else {
 		buffer = make([]byte, 0, usualDatagram)
 	}

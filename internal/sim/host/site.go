@@ -89,7 +89,8 @@ func (l *lane) switchOn(s *site) {
 	s.client = *handshake.NewClient(&s.keys, s.client.Kept())
 	config := s.config
 	config.Seed += uint64(s.lives)
-	s.device, s.checkpoints = *device.Boot(config, state, s.clock(l.now)), device.Checkpoints{}
+	s.device = *device.Boot(config, state, s.clock(l.now))
+	s.checkpoints = device.Checkpoints{}
 	s.device.NoteDirectory(s.clock(l.now), s.client.Kept().LastTheft())
 	l.record.On(l.now, s.index)
 	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
@@ -111,7 +112,9 @@ func (l *lane) switchOff(s *site, until history.Time) {
 	count(&l.stats.Activated, &s.told.activated, false)
 	count(&l.stats.Rearming, &s.told.rearming, false)
 	l.stats.Delivered -= s.told.delivered
-	s.told, s.booted, s.wake = told{}, 0, until
+	s.told = told{}
+	s.booted = 0
+	s.wake = until
 	s.lives++
 }
 
@@ -239,13 +242,15 @@ func (l *lane) noteActivation(s *site) {
 	version, curve := s.device.Answer()
 	switch {
 	case activated && (!s.told.activated || version != s.told.version || curve != s.told.curve):
-		s.told.version, s.told.curve = version, curve
+		s.told.version = version
+		s.told.curve = curve
 		l.record.Began(s.seen, s.index, version, curve)
 	case !activated && s.told.activated:
 		l.record.Ended(s.seen, s.index)
 	}
 	if activated && !s.told.activated {
-		s.told.responds, s.told.stops = false, false
+		s.told.responds = false
+		s.told.stops = false
 		s.told.unfiled = true
 		s.told.filed = 0
 	}

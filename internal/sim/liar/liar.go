@@ -100,7 +100,8 @@ func (l *Liar) Watch(now unit.UTC, dip bool) {
 	running := l.dip != 0 && l.dipLength == 0
 	switch {
 	case dip && !running:
-		l.dip, l.dipLength = now, 0
+		l.dip = now
+		l.dipLength = 0
 	case !dip && running:
 		l.dipLength = max(now.Sub(l.dip), time.Millisecond)
 	}
@@ -121,7 +122,8 @@ func (l *Liar) Hellos() int { return l.hellos }
 // Forge replaces q with the next request.
 func (l *Liar) Forge(now unit.UTC, q *checkin.Request) {
 	l.now = now
-	l.due, l.hellos = 0, 0
+	l.due = 0
+	l.hellos = 0
 	l.number = max(l.number+1, l.cover.Number)
 	*q = l.cover
 	q.Number = l.number
@@ -155,7 +157,9 @@ func keepWellFormed(q *checkin.Request) {
 func (l *Liar) acknowledge(q *checkin.Request) {
 	grant := l.grants[0]
 	if left := grant.Lease - l.now.Sub(l.grantedAt); left > 0 {
-		q.Version, q.Curve, q.Left = grant.Version, grant.Curve, left
+		q.Version = grant.Version
+		q.Curve = grant.Curve
+		q.Left = left
 	}
 	q.AckOnly = false
 }
@@ -163,7 +167,8 @@ func (l *Liar) acknowledge(q *checkin.Request) {
 // Hear takes a reply, and renumbers it so that the cover takes it too.
 func (l *Liar) Hear(now unit.UTC, reply *checkin.Reply) {
 	if reply.Plan.Version != 0 && reply.Plan.Version != l.grants[0].Version {
-		l.grants, l.grantedAt = [2]plan.Plan{reply.Plan, l.grants[0]}, now
+		l.grants = [2]plan.Plan{reply.Plan, l.grants[0]}
+		l.grantedAt = now
 	}
 	if reply.Restart != 0 {
 		l.number = checkin.NewNumber(reply.Restart, 0)

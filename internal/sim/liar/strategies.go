@@ -66,7 +66,8 @@ func (l *Liar) inventPlan(q *checkin.Request) {
 	q.Version += pick[plan.Version](l, 1, 2, 1000)
 	q.Curve = plan.Curve{Watts: pick(l, l.config.Rating, checkin.MaxWatts)}
 	q.Left = pick(l, max(l.grants[0].Lease, time.Second), maxSpan)
-	q.Offer, q.Holding = q.Curve.Watts, q.Curve
+	q.Offer = q.Curve.Watts
+	q.Holding = q.Curve
 	q.Frozen, q.AckOnly = l.oneIn(2), l.oneIn(2)
 }
 
@@ -78,20 +79,25 @@ func (l *Liar) inventOneWatt(q *checkin.Request) {
 	q.Curve = plan.Curve{Watts: 1}
 	q.Holding = q.Curve
 	if l.config.Seed%2 == 0 {
-		q.Holding, q.Frozen, q.AckOnly = plan.Curve{}, false, true
+		q.Holding = plan.Curve{}
+		q.Frozen = false
+		q.AckOnly = true
 	}
 }
 
 // inflateGrant names a true version, with more watts, at a higher level, for longer.
 func (l *Liar) inflateGrant(q *checkin.Request) {
 	q.Curve = plan.Curve{Watts: l.config.Rating, Shape: pick(l, plan.Step, plan.Line)}
-	q.Offer, q.Left = checkin.MaxWatts, maxSpan
+	q.Offer = checkin.MaxWatts
+	q.Left = maxSpan
 }
 
 // neverAcknowledge keeps two plans in the ceiling and none in the floor.
 func (l *Liar) neverAcknowledge(q *checkin.Request) {
 	old := l.grants[1]
-	q.Version, q.Curve, q.Left = pick(l, old.Version, 0), old.Curve, old.Lease
+	q.Version = pick(l, old.Version, 0)
+	q.Curve = old.Curve
+	q.Left = old.Lease
 	q.Offer = l.config.Rating
 }
 
@@ -121,8 +127,10 @@ func (l *Liar) abuseNumbers(q *checkin.Request) {
 // new identity, and a plan that no boot could have kept.
 func (l *Liar) feignReboots(q *checkin.Request) {
 	l.number = checkin.NewNumber(l.number.Boot()+1, 1)
-	l.nonce, l.report = checkin.Nonce(l.random.Uint32()), 0
-	q.Number, q.Nonce = l.number, l.nonce
+	l.nonce = checkin.Nonce(l.random.Uint32())
+	l.report = 0
+	q.Number = l.number
+	q.Nonce = l.nonce
 	q.Offer = l.config.Rating
 	q.Reports = []checkin.Report{l.plausibleReport()}
 }
@@ -131,7 +139,9 @@ func (l *Liar) feignReboots(q *checkin.Request) {
 func (l *Liar) stayFrozen(q *checkin.Request) {
 	q.Offer = l.config.Rating
 	q.Frozen = q.Curve.Watts > 0
-	q.Holding, q.Calm, q.Reports = q.Curve, 0, nil
+	q.Holding = q.Curve
+	q.Calm = 0
+	q.Reports = nil
 	q.Unanswered = q.Frozen && l.oneIn(4)
 }
 
@@ -152,8 +162,10 @@ func (l *Liar) keepHolding(q *checkin.Request) {
 
 // claimQuiet vouches that no response is running, as of this very moment.
 func (l *Liar) claimQuiet(q *checkin.Request) {
-	q.Calm, q.HeldFor = plan.QuietAfter, checkin.MaxHeldFor
-	q.Frozen, q.Holding = false, plan.Curve{}
+	q.Calm = plan.QuietAfter
+	q.HeldFor = checkin.MaxHeldFor
+	q.Frozen = false
+	q.Holding = plan.Curve{}
 }
 
 // denyQuiet tries to keep the room of silent homes from ever being freed.
@@ -165,7 +177,8 @@ func (l *Liar) flapOffer(q *checkin.Request) {
 	if q.Curve.Watts == 0 {
 		q.Offer = pick(l, l.config.Rating, checkin.MaxWatts)
 	}
-	q.Frozen, q.AskGateways = false, true
+	q.Frozen = false
+	q.AskGateways = true
 }
 
 // reportGiants files overlapping reports of megawatts, of either sign, in the newest event.
@@ -174,7 +187,8 @@ func (l *Liar) reportGiants(q *checkin.Request) {
 	for range checkin.MaxReports {
 		r := l.plausibleReport()
 		watts := pick(l, checkin.MaxWatts, -checkin.MaxWatts, 2*l.config.Rating)
-		r.Curve.Watts, r.Baseline = checkin.MaxWatts, watts
+		r.Curve.Watts = checkin.MaxWatts
+		r.Baseline = watts
 		r.Energy = pick(l, maxEnergy, -maxEnergy, 100*r.Energy)
 		r.ToFull = pick(l, 0, time.Millisecond, maxSpan)
 		r.Power = []checkin.Breakpoint{{Watts: watts}, {After: pick(l, r.Duration, maxSpan), Watts: watts}}
@@ -271,7 +285,8 @@ func (l *Liar) plausibleReport() checkin.Report {
 		Crossing: l.now.Add(-10 * time.Second), Duration: 10 * time.Second, Dating: checkin.Dating{Era: l.era},
 	}
 	if l.dipLength > 0 {
-		r.Crossing, r.Duration = l.dip, l.dipLength
+		r.Crossing = l.dip
+		r.Duration = l.dipLength
 	}
 	l.claimRating(&r)
 	return r
@@ -280,7 +295,8 @@ func (l *Liar) plausibleReport() checkin.Report {
 // claimRating makes a report say that the whole rating was delivered throughout.
 func (l *Liar) claimRating(r *checkin.Report) {
 	rating := l.config.Rating
-	r.Baseline, r.ToFull = rating, time.Millisecond
+	r.Baseline = rating
+	r.ToFull = time.Millisecond
 	r.Energy = rating.For(r.Duration)
 	r.Power = []checkin.Breakpoint{{Watts: rating}, {After: r.Duration, Watts: rating}}
 }

@@ -59,7 +59,8 @@ func Join(ctx context.Context, addr, secret string, local clock.Clock) (*Member,
 		return nil, fmt.Errorf("the observer's scenario: %w", err)
 	}
 	least, most, err := m.measure(ctx)
-	m.Hosts, m.shift = b.Hosts, -least-(most-least)/2
+	m.Hosts = b.Hosts
+	m.shift = -least - (most-least)/2
 	return m, err
 }
 
@@ -82,7 +83,8 @@ func (m *Member) measure(ctx context.Context) (least, most time.Duration, err er
 			return 0, 0, err
 		}
 		if lo, hi := before.Sub(r.Now), history.At(m.Wall()).Sub(r.Now); i == 0 || hi-lo < most-least {
-			least, most = lo, hi
+			least = lo
+			most = hi
 		}
 	}
 	return least, most, nil
@@ -130,7 +132,8 @@ func (m *Member) RecordOffset(ctx context.Context, dir history.Dir, index int) e
 	if err != nil {
 		return err
 	}
-	least, most = min(least, m.least), max(most, m.most)
+	least = min(least, m.least)
+	most = max(most, m.most)
 	hosts, err := history.ReadHosts(dir)
 	i := slices.IndexFunc(hosts, func(h history.Host) bool { return h.Index == index })
 	if i < 0 {

@@ -64,7 +64,8 @@ func changes(s *scenario.Scenario) (all []history.Change) {
 	sales := s.Sales()
 	standing := sales[0]
 	for _, sale := range sales[1:] {
-		if note(sale.At, sale); sale.Until == 0 {
+		note(sale.At, sale)
+		if sale.Until == 0 {
 			standing = sale
 		} else {
 			note(sale.Until, standing)

@@ -102,7 +102,8 @@ func (o *Observer) Note(b fault.Blow) {
 	defer o.mu.Unlock()
 	i, known := o.struck[b.Index]
 	if !known {
-		i, o.struck[b.Index] = len(o.faults), len(o.faults)
+		i = len(o.faults)
+		o.struck[b.Index] = len(o.faults)
 		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At), By: b.Fault.By, Age: b.Fault.Age})
 	}
 	if f := &o.faults[i]; b.Undone {

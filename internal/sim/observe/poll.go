@@ -44,7 +44,8 @@ func (o *Observer) askCapacity(ctx context.Context, node int) {
 	err := o.client.At(node).Call(ctx, http.MethodGet, "/v1/capacity", nil, &capacity)
 	call.End = o.Stamp(time.Now())
 	if err != nil {
-		call.Error, capacity.Regions = err.Error(), nil
+		call.Error = err.Error()
+		capacity.Regions = nil
 	}
 	for _, r := range capacity.Regions {
 		call.Regions = append(call.Regions, history.Capacity{

@@ -52,7 +52,8 @@ func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
 		if err != nil {
 			return s, fmt.Errorf("settle event %d: %w", event.ID, err)
 		}
-		s.Events, partial = append(s.Events, settled), partial || settled.Partial
+		s.Events = append(s.Events, settled)
+		partial = partial || settled.Partial
 	}
 	strays, err := o.client.Strays(ctx, o.epoch.Add(-time.Hour), time.Now().Add(time.Hour))
 	if err != nil {
@@ -111,7 +112,8 @@ func readRecords(r io.Reader) ([]history.Row, error) {
 	}
 	var column [4]int
 	for i, name := range []string{"device", "status", "activations", "energy_j"} {
-		if column[i] = slices.Index(header, name); column[i] < 0 {
+		column[i] = slices.Index(header, name)
+		if column[i] < 0 {
 			return nil, fmt.Errorf("the records have no column %q", name)
 		}
 	}

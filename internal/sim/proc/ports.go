@@ -49,7 +49,8 @@ func (p *Ports) Next() (string, error) {
 			return "", errors.New("no loopback port below the kernel's ephemeral range is free: end some other runs, or raise net.ipv4.ip_local_port_range")
 		}
 		addr := loopback(p.next)
-		if p.next++; free(addr) {
+		p.next++
+		if free(addr) {
 			return addr, nil
 		}
 	}
@@ -61,7 +62,9 @@ func (p *Ports) claim() bool {
 	for _, block := range rand.Perm(len(firsts)) {
 		first := firsts[block]
 		if l, err := net.Listen("tcp", loopback(first)); err == nil {
-			p.claims, p.next, p.end = append(p.claims, l), first+1, first+blockSize
+			p.claims = append(p.claims, l)
+			p.next = first + 1
+			p.end = first + blockSize
 			return true
 		}
 	}

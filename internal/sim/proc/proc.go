@@ -72,7 +72,8 @@ func Start(c Command) (*Process, error) {
 		if err == nil {
 			err = p.cmd.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			p.err = p.cmd.Wait()
 			close(p.done)
 		}

@@ -54,7 +54,8 @@ func (n *Node) Start() error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.lives, n.current = append(n.lives, p), p
+	n.lives = append(n.lives, p)
+	n.current = p
 	return nil
 }
 
@@ -69,7 +70,8 @@ func (n *Node) process(last bool) *proc.Process {
 	select {
 	case <-p.Done():
 		n.stops = append(n.stops, p.Epitaph())
-		p, n.current = nil, nil
+		p = nil
+		n.current = nil
 	default:
 	}
 	if last {

@@ -80,7 +80,8 @@ func (s *Scenario) Dips() []Dip {
 		switch hz := s.Frequency.At(t); {
 		case !running && hz < triggerHz:
 			dips = append(dips, Dip{Crossing: t, Release: Never})
-			running, lastLow = true, t
+			running = true
+			lastLow = t
 		case hz <= releaseHz:
 			lastLow = t
 		case running && t-lastLow >= dwell:

@@ -137,7 +137,9 @@ func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 	case 0:
 		a.Plan = plan.Plan{Version: checkin.MaxVersion, Curve: plan.Curve{Watts: checkin.MaxWatts}, Lease: days49, Sustain: days49}
 	case 1:
-		a.Plan.Lease, a.Plan.Sustain, a.Resend = time.Millisecond, time.Millisecond, time.Millisecond
+		a.Plan.Lease = time.Millisecond
+		a.Plan.Sustain = time.Millisecond
+		a.Resend = time.Millisecond
 	case 2:
 		a.LastReport = 1 << 51
 	case 3:
@@ -145,7 +147,8 @@ func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 			a.Restart = math.MaxUint32
 		}
 	case 4:
-		a.Plan.Curve, a.Next = plan.Curve{}, 3900*time.Millisecond // just short of the envelope's silence
+		a.Plan.Curve = plan.Curve{}
+		a.Next = 3900 * time.Millisecond // just short of the envelope's silence
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

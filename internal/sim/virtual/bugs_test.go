@@ -90,7 +90,8 @@ func (o *operator) warning(code, pattern string) (w api.Warning, matched []strin
 	err = o.insist(20*time.Second, func() error {
 		cluster, err := o.client.Cluster(o.ctx)
 		for _, w = range cluster.Warnings {
-			if matched = regexp.MustCompile(pattern).FindStringSubmatch(w.Message); w.Code == code && matched != nil {
+			matched = regexp.MustCompile(pattern).FindStringSubmatch(w.Message)
+			if w.Code == code && matched != nil {
 				return nil
 			}
 		}

@@ -39,7 +39,8 @@ func expectWarnings(want ...string) chore {
 				got = append(got, w.Code)
 			}
 		}
-		if slices.Sort(got); err == nil && !slices.Equal(got, want) {
+		slices.Sort(got)
+		if err == nil && !slices.Equal(got, want) {
 			return fmt.Errorf("at %v the warnings about clocks are %v, want %v", time.Since(o.zero), got, want)
 		}
 		return err

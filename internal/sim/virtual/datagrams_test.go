@@ -54,7 +54,8 @@ func (s *socket) Receive(batch []udp.Packet, wait time.Duration) (int, error) {
 	}
 	for n, p := 0, first; ; p = <-s.inbox {
 		batch[n] = udp.Packet{Data: append(batch[n].Data[:0], p.Data...), Addr: p.Addr}
-		if n++; n == len(batch) || len(s.inbox) == 0 {
+		n++
+		if n == len(batch) || len(s.inbox) == 0 {
 			return n, nil
 		}
 	}

@@ -81,7 +81,7 @@ var plants = []plant{
 	},
 	{
 		"the device does not write its version down", "bad-network", "version",
-		in("device:Device.take", "d.disk.Version, d.disk.Sustain = grant.Version, grant.Sustain", "d.disk.Sustain = grant.Sustain"),
+		in("device:Device.take", "d.disk.Version = grant.Version", ""),
 	},
 
 	{

@@ -183,7 +183,8 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	for whole := 0; time.Since(zero) < s.Duration-time.Second; time.Sleep(time.Second) {
 		capacity, err := c.client.Capacity(ctx)
 		short := slices.ContainsFunc(capacity.Regions, func(r api.Region) bool { return r.Armed < r.Share || r.Lent > 0 })
-		if whole++; err != nil || short || capacity.Fleet.Devices.Leased < s.Devices() || devices.Stats().Rearming > 0 || devices.Stats().Planned < s.Devices() {
+		whole++
+		if err != nil || short || capacity.Fleet.Devices.Leased < s.Devices() || devices.Stats().Rearming > 0 || devices.Stats().Planned < s.Devices() {
 			whole = 0
 		}
 		if whole > 3 {

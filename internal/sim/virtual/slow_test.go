@@ -63,7 +63,8 @@ func (l *life) linger(file string) {
 func (l *life) owe(group string, more int) (debt int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if debt, l.owed[group] = l.owed[group], 0; more > 0 {
+	debt, l.owed[group] = l.owed[group], 0
+	if more > 0 {
 		l.owed[group] = debt + more
 	}
 	return debt

@@ -36,7 +36,9 @@ func (l *Load) set(draw unit.Watts) {
 	defer l.mu.Unlock()
 	if draw != l.draw {
 		close(l.changed)
-		l.draw, l.since, l.changed = draw, time.Now(), make(chan struct{})
+		l.draw = draw
+		l.since = time.Now()
+		l.changed = make(chan struct{})
 	}
 }
 

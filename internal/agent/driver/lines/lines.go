@@ -61,7 +61,8 @@ func (s *Sensor) Frequency(ctx context.Context) (unit.Millihertz, error) {
 			return 0, err
 		}
 		// A port may be opened in the middle of a line.
-		s.port, s.text = port, splitter{spoiled: true}
+		s.port = port
+		s.text = splitter{spoiled: true}
 	}
 	for ctx.Err() == nil {
 		n, err := s.port.Read(s.buffer)
@@ -81,7 +82,8 @@ func (s *Sensor) Frequency(ctx context.Context) (unit.Millihertz, error) {
 // Close closes the port.
 func (s *Sensor) Close() error {
 	port := s.port
-	if s.port = nil; port == nil {
+	s.port = nil
+	if port == nil {
 		return nil
 	}
 	return port.Close()
@@ -124,16 +126,20 @@ type splitter struct {
 func (s *splitter) newest(piece []byte) (line string, ok bool) {
 	for {
 		head, rest, ended := bytes.Cut(piece, []byte("\n"))
-		if s.spoiled = s.spoiled || len(s.partial)+len(head) > longestLine; !s.spoiled {
+		s.spoiled = s.spoiled || len(s.partial)+len(head) > longestLine
+		if !s.spoiled {
 			s.partial = append(s.partial, head...)
 		}
 		if !ended {
 			return line, ok
 		}
 		if text := bytes.TrimSpace(s.partial); !s.spoiled && len(text) > 0 {
-			line, ok = string(text), true
+			line = string(text)
+			ok = true
 		}
-		s.partial, s.spoiled, piece = s.partial[:0], false, rest
+		s.partial = s.partial[:0]
+		s.spoiled = false
+		piece = rest
 	}
 }
 

@@ -94,13 +94,15 @@ func total(values []sampledValue, measurand string) (sum float64, found bool) {
 		if v.Measurand != measurand || err != nil || math.IsNaN(x) {
 			continue
 		}
-		if x = max(x, 0); strings.HasPrefix(v.Unit, "k") {
+		x = max(x, 0)
+		if strings.HasPrefix(v.Unit, "k") {
 			x *= 1000
 		}
 		if v.Phase == "" {
 			return x, true
 		}
-		sum, found = sum+x, true
+		sum = sum + x
+		found = true
 	}
 	return sum, found
 }

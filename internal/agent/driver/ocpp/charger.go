@@ -154,7 +154,8 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
 	}
 	if m.transaction != c.transaction || c.firstEnergy == nil {
-		c.transaction, c.firstEnergy = m.transaction, m.energy
+		c.transaction = m.transaction
+		c.firstEnergy = m.energy
 	}
 	c.namesTransactions = c.namesTransactions || m.transaction != 0
 	left := max(time.Until(c.heldUntil), 0)

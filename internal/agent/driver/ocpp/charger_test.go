@@ -78,7 +78,8 @@ func TestOnlyTheNamedChargerMayDialIn(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
+		response.Body.Close()
+		if response.StatusCode != http.StatusUnauthorized {
 			t.Errorf("%s: %s", url, response.Status)
 		}
 	}

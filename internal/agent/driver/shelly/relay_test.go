@@ -61,7 +61,8 @@ func TestAHeaterThatTheOwnerTurnedOffStaysOff(t *testing.T) {
 		if s, err := relay.Read(t.Context()); err != nil || s.RevertIn != 0 {
 			t.Errorf("%s: a timer would turn it on: %+v, %v", name, s, err)
 		}
-		if must(t, relay.Release(t.Context())); peer.Draw() != 0 {
+		must(t, relay.Release(t.Context()))
+		if peer.Draw() != 0 {
 			t.Errorf("%s: the release turned it on", name)
 		}
 	}

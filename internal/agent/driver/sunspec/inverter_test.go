@@ -80,7 +80,8 @@ func (b *bank) Read(_ modbus.Table, address, count uint16) ([]uint16, error) {
 }
 
 func (b *bank) Write(address uint16, _ ...uint16) error {
-	if b.written = append(b.written, address); b.broken {
+	b.written = append(b.written, address)
+	if b.broken {
 		return errors.New("timed out")
 	}
 	return nil

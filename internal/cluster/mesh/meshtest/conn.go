@@ -89,7 +89,8 @@ func (p *pipe) pop(b []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n := copy(b, first.data)
-	if first.data = first.data[n:]; len(first.data) == 0 {
+	first.data = first.data[n:]
+	if len(first.data) == 0 {
 		p.chunks = p.chunks[1:]
 	}
 	p.unread -= n
@@ -130,7 +131,8 @@ func (c *conn) close() {
 	if c.in.readClosed {
 		return
 	}
-	c.in.readClosed, c.out.writerClosed = true, true
+	c.in.readClosed = true
+	c.out.writerClosed = true
 	c.in.changed.Broadcast()
 	c.out.push(nil)
 	if c.out.readClosed {
