@@ -53,3 +53,17 @@ In virtual time we played the 168 drawn schedules that have an upgrade among the
 | **the formats as an argument of the node** | chosen. The simulator's [`next`](../internal/sim/next/next.go) adds one, and no part of a node imports it |
 
 `next` lays out entries, snapshots and check-ins anew. It does not change what applying an entry does, nor the fleet group's JSON.
+
+## Noticing that a format has changed
+
+The `TestFormat` tests compare the build with files in [testdata](../internal/core/format/testdata).
+
+| what | how |
+|---|---|
+| what applying an entry does, snapshots, archived blocks | a recorded cluster's logs are replayed, and the states and blocks hashed |
+| data folders and backups | five nodes start on the recorded folders, and on a restore of their backup. Closed statements must be the same bytes |
+| entries, check-ins, Raft's messages, frames, a device's state | each type is filled by reflection and encoded, so a new field shows |
+| JSON and CBOR, the names of calls and files, messages written by hand | the source is type-checked and searched, so a new message shows too |
+
+We planted five changes: a planner's limit, a field in a summary and one in the fleet config, two flags swapped in a snapshot, and a call's name. Each failed a test.
+The replay sees only the rules that its recording reaches: two dips, a loan, reboots, a liar, a suspension and a new contract, among 42 devices.

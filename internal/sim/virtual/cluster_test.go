@@ -66,6 +66,8 @@ type cluster struct {
 
 	// newcomers is the build of the nodes that join: the next, if the scenario upgrades the rest.
 	newcomers format.Build
+	// recording says that the disks are to be kept: see format_test.go.
+	recording bool
 
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
@@ -83,6 +85,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 	if s.Uses(scenario.Upgrade) {
 		c.newcomers = next.Build
 	}
+	c.recording = s.Name == "recorded"
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
 		sites[i] = site(i)

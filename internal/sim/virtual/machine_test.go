@@ -89,7 +89,7 @@ func (m *machine) Start() (err error) {
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: nodedir.DataPath(folder, m.name),
 		World: node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
-		Build: m.build, Log: m.logger(), SnapshotEvery: snapshotEvery, Intercept: m.intercept,
+		Build: m.build, Log: m.logger(), SnapshotEvery: m.snapshotEvery(), Intercept: m.intercept,
 	})
 	if err != nil {
 		return err
@@ -106,6 +106,14 @@ func (m *machine) Start() (err error) {
 		l.node.Close()
 	})
 	return nil
+}
+
+// snapshotEvery lets one machine of a recording keep its whole log, so that all of it can be replayed.
+func (m *machine) snapshotEvery() uint64 {
+	if m.recording && m.id == 1 {
+		return 0 // as shipped
+	}
+	return snapshotEvery
 }
 
 func (m *machine) stopped(why error) {

@@ -84,7 +84,6 @@ func TestAfterTheCommitOnlyABackupLeadsBack(t *testing.T) {
 	s := upkeep("committed")
 	s.Duration = 80 * time.Second
 	s.Frequency.Points = s.Frequency.Points[:4] // one dip, which the backup holds
-	commit := func(o *operator) error { return o.client.CommitUpgrade(o.ctx, nextFormat) }
 	refusesItsFolder := func(m *machine) error {
 		if err := m.Start(); err == nil || !strings.Contains(err.Error(), tooNew) {
 			return errors.Join(err, errors.New("the old build did not refuse its folder"))
@@ -93,7 +92,7 @@ func TestAfterTheCommitOnlyABackupLeadsBack(t *testing.T) {
 		return nil
 	}
 	play(t, s, crash,
-		at(8*time.Second), backUp, roll(next.Build, allFive...), commit, commit, cannotCommit(shippedFormat, "cannot go back"),
+		at(8*time.Second), backUp, roll(next.Build, allFive...), commitUpgrade, commitUpgrade, cannotCommit(shippedFormat, "cannot go back"),
 		pass(6*time.Second), homesSpeakNewer(true),
 		on(installing(format.Shipped), 4), on(refusesItsFolder, 4),
 		on(destroy, 4), on(start, 4), stopsItself(4, tooNew),
@@ -119,6 +118,8 @@ func roll(build format.Build, machines ...int) chore {
 		return err
 	}
 }
+
+func commitUpgrade(o *operator) error { return o.client.CommitUpgrade(o.ctx, nextFormat) }
 
 func inFormat(want int) chore {
 	return func(o *operator) error {
