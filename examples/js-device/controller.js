@@ -1,7 +1,7 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
 const { randomInt } = require('node:crypto');
 const { Plans, sameCurve } = require('./plans');
-const { fits } = require('./protocol');
+const { REPORTS_PER_REQUEST, fits } = require('./protocol');
 const { Reports } = require('./reports');
 const { Responder } = require('./respond');
 
@@ -87,7 +87,7 @@ class Controller {
   #ask({ news = false, ackOnly = false, offer = this.#responder.offer } = {}) {
     const { state, holding } = this.#responder;
     const { version, curve, left } = this.#plans;
-    const reports = this.#reports.ready.slice(0, 8);
+    const reports = this.#reports.ready.slice(0, REPORTS_PER_REQUEST);
     const plain = !news && !ackOnly && reports.length === 0 && left > 0; // rule 3
     this.#sequence++;
     const request = {
@@ -113,8 +113,8 @@ class Controller {
     const { sensor } = this.#responder;
     if (!sensor.working(this.#now()) || sensor.calmFor < 5000) return undefined;
     return {
-      seconds: Math.min(Math.floor(sensor.calmFor / 1000), 50),
-      sincePlan: Math.min(Math.max(sensor.readAt - this.#plans.takenAt, 0), 3_600_000),
+      seconds: Math.min(Math.floor((sensor.calmFor - sensor.extraLag) / 1000), 50),
+      sincePlan: Math.min(Math.max(sensor.readAt - sensor.extraLag - this.#plans.takenAt, 0), 3_600_000),
     };
   }
 

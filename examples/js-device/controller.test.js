@@ -245,6 +245,43 @@ test('rule 17: calm is told after 5 s', () => {
   assert.deepEqual(bench.request.calm, { seconds: 20, sincePlan: 20_000 });
 });
 
+test('rule 17: readings 200 ms apart take 300 ms off both times', () => {
+  const bench = armed();
+  for (let i = 0; i < 90; i++) {
+    bench.run(150);
+    bench.run(50, CALM);
+  }
+  assert.deepEqual(bench.request.calm, { seconds: 19, sincePlan: 19_700 });
+});
+
+test('rule 16: a full store merges its smallest reports, and keeps their count, time and energy', () => {
+  const bench = armed({ lease: 3_600_000 });
+  const filed = [];
+  for (let dips = 1; dips <= 203; dips++) {
+    const isSmall = [2, 60, 70, 80, 90].includes(dips);
+    filed.push(bench.dip(isSmall ? 200 : 2000));
+  }
+  const { unsaved } = JSON.parse(bench.home.disk.synced).reports;
+  const [result, ...others] = unsaved.filter((report) => report.merged);
+  const small = unsaved[1];
+  assert.deepEqual([unsaved.length, others, small.number], [200, [], 2]);
+  assert.deepEqual([result.number, result.merged, result.duration], [60, 4, 4 * small.duration]);
+  assert.ok(result.energy >= 4 * small.energy && result.notBefore.time <= EPOCH + filed[59]);
+});
+
+test('reports stay in rising order when a theft is heard of while a request is open', () => {
+  const bench = armed({ curve: { w: 0 } });
+  bench.dip();
+  bench.reply({ saved: 1 });
+  bench.dip();
+  bench.link.onDirectory({ lastTheft: 7 }); // the first directory of a new credential, so the request stays open
+  bench.reply({ saved: 2 });
+  bench.reply({ saved: 1 });
+  bench.link.onDirectory({ lastTheft: 8 });
+  bench.link.onTheft();
+  assert.deepEqual(bench.request.reports.map((report) => report.number), [1, 2]);
+});
+
 test('a report beyond the quota waits for next, and a theft makes saved ones unsaved', () => {
   const bench = armed({ curve: { w: 0 } });
   bench.dip();

@@ -12,6 +12,7 @@ const FORMAT = 3;
 const MAX_COUNTER = 2 ** 32 - 1;
 const LAST_SLOT = 127;
 const MAX_REQUEST_BYTES = 1100;
+const REPORTS_PER_REQUEST = 8;
 const MAX_DIRECTORY_BYTES = 16384;
 const RESEND_BYTES = 160;
 const HELLO_BYTES = 600;
@@ -37,21 +38,22 @@ function encodeRequest(request) {
 
 // encodeReport takes each point of power as [ms since the crossing, watts].
 function encodeReport(report) {
-  const { crossing, gap, power } = report;
+  const { crossing, gap, merged, power } = report;
   const bound = ({ era, time } = { era: 0, time: 0 }) => [uint(era), uint(time)];
   const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
-    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost),
+    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined),
     crossing ? [uint(crossing.era), uint(Math.ceil(crossing.doubt / 10))] : [bound(report.notBefore), bound(report.notAfter)],
     gap === undefined ? [] : uint(gap),
+    merged === undefined ? [] : uint(merged),
     uint(report.depth), uint(report.version), curve(report.curve), int(report.baseline),
     uint(report.toFull), uint(report.duration), int(report.energy),
     uint(power.length), power.map(point),
   ];
 }
 
-const fits = (request) => request.reports.length <= 8 && encodeRequest(request).length <= MAX_REQUEST_BYTES;
+const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && encodeRequest(request).length <= MAX_REQUEST_BYTES;
 
 function decodeReply(body) {
   const read = new Reader(body);
@@ -145,4 +147,4 @@ async function openWelcome(id, deviceKey, directory, nonce, message) {
   return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
 }
 
-module.exports = { Kind, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal };
+module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openWelcome, seal };

@@ -1,12 +1,21 @@
 // Numbers reports, dates them, and keeps them until they are saved: rule 16 of docs/protocol.md.
 // A name that ends in "At" is on the device's own clock, in ms since the boot. A "time" is the cluster's.
+const { REPORTS_PER_REQUEST } = require('./protocol');
+const { NO_CURVE } = require('./wire');
 
 const DRIFT = 1 / 2000;
 const FIX_REACH = 2_000_000; // a fix dates only what is this near to it
 const VAGUE_DOUBT = 500;
 const VAGUE_REPLIES = 3; // how many more replies to wait for, if the first is vague
-const REMEMBERED = 42; // saved reports, in case it was a thief that said so
-const MAX_GAP = 2 ** 32;
+const MAX_RECEIPTS = 42; // saved reports are kept, in case it was a stolen node that said so
+const MAX_UNSAVED = 200;
+const MAX_MS = 2 ** 32;
+
+// Reports go out oldest first, and a theft puts the receipts back in front of them.
+// So an unsaved report with this many before it has never been sent.
+const MAYBE_SENT = MAX_RECEIPTS + REPORTS_PER_REQUEST;
+
+const byNumber = (a, b) => a.number - b.number;
 
 // A fix is { at, time, doubt, era }. dateBy gives the same for another moment, as far as the fix can tell.
 function dateBy(fix, at) {
@@ -45,7 +54,7 @@ class Reports {
 
     if (this.#kept.checkpoint) this.#keep(this.#kept.checkpoint);
     for (const report of this.#kept.unsaved) {
-      if (!report.crossing && !report.notAfter) this.#held.set(report, undefined);
+      if (!report.crossing && !report.notAfter && !report.merged) this.#held.set(report, undefined);
     }
   }
 
@@ -75,6 +84,17 @@ class Reports {
     this.unsaved.push(report);
     this.numberAbove(report.number);
     delete this.#kept.checkpoint;
+    while (this.unsaved.length > MAX_UNSAVED) this.#mergeSmallest();
+  }
+
+  // mergeSmallest makes one report of the two with the least energy, among those never sent.
+  #mergeSmallest() {
+    const byEnergy = this.unsaved.slice(MAYBE_SENT).sort((a, b) => a.energy - b.energy);
+    const [earlier, later] = byEnergy.slice(0, 2).sort(byNumber);
+    this.unsaved[this.unsaved.indexOf(earlier)] = merge(earlier, later);
+    this.unsaved.splice(this.unsaved.indexOf(later), 1);
+    this.#held.delete(earlier);
+    this.#held.delete(later);
   }
 
   numberAbove(number) {
@@ -87,7 +107,7 @@ class Reports {
     else report.notBefore = this.#surelyPassed(crossedAt);
 
     const previous = this.#previous;
-    if (previous?.report.number === report.number - 1 && crossedAt - previous.crossedAt <= MAX_GAP) {
+    if (previous?.report.number === report.number - 1 && crossedAt - previous.crossedAt <= MAX_MS) {
       const newEra = previous.report.crossing?.era !== report.crossing?.era;
       if (newEra || !this.#canDate(crossedAt)) report.gap = crossedAt - previous.crossedAt;
     }
@@ -124,16 +144,29 @@ class Reports {
   // markSaved takes those of a request's reports that the reply's `saved` covers.
   markSaved(reports) {
     this.#kept.unsaved = this.unsaved.filter((report) => !reports.includes(report));
-    this.#kept.receipts = [...this.#kept.receipts, ...reports].slice(-REMEMBERED);
+    this.#kept.receipts = [...this.#kept.receipts, ...reports].sort(byNumber).slice(-MAX_RECEIPTS);
   }
 
   // noteDirectory counts the saved reports as unsaved again, once for each theft.
   noteDirectory({ lastTheft }) {
     if (lastTheft <= this.#kept.lastTheft) return;
     this.#kept.lastTheft = lastTheft;
-    this.unsaved.unshift(...this.#kept.receipts);
+    this.#kept.unsaved = [...this.#kept.receipts, ...this.unsaved].sort(byNumber);
     this.#kept.receipts = [];
   }
+}
+
+function merge(earlier, later) {
+  const { nonce, number, crossing } = earlier;
+  return {
+    nonce,
+    number,
+    notBefore: crossing ? { era: crossing.era, time: earliest(crossing) } : earlier.notBefore,
+    merged: (earlier.merged ?? 1) + (later.merged ?? 1),
+    duration: Math.min(earlier.duration + later.duration, MAX_MS),
+    energy: earlier.energy + later.energy,
+    depth: 0, version: 0, curve: NO_CURVE, baseline: 0, toFull: 0, power: [],
+  };
 }
 
 function redate(report, crossedAt, fix) {

@@ -7,6 +7,7 @@ const ACTIVATE_BELOW = 49_800;
 const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const SENSOR_TIMEOUT = 1000;
+const READING_INTERVAL = 50;
 const RESTORE_WINDOW = 45_000n;
 const SLOT_LENGTH = 350;
 const MAX_POINTS = 64;
@@ -22,7 +23,7 @@ class Sensor {
   readAt = -Infinity;
   sawCalm = false; // the readings have been unbroken since a second of calm
 
-  #window = [];
+  #window = []; // the last five of { at, reading }
   #calmSince;
 
   add(at, reading) {
@@ -32,8 +33,9 @@ class Sensor {
       this.sawCalm = false;
     }
     this.readAt = at;
-    this.#window = [...this.#window.slice(-4), reading];
-    this.frequency = this.#window.length === 5 ? this.#window.toSorted((a, b) => a - b)[2] : undefined;
+    this.#window = [...this.#window.slice(-4), { at, reading }];
+    const sorted = this.#window.map((entry) => entry.reading).sort((a, b) => a - b);
+    this.frequency = sorted.length === 5 ? sorted[2] : undefined;
     this.#calmSince = this.frequency > RELEASE_ABOVE ? this.#calmSince ?? at : undefined;
     if (this.calmFor >= RELEASE_DELAY) this.sawCalm = true;
   }
@@ -41,6 +43,9 @@ class Sensor {
   silent(at) { return at - this.readAt >= SENSOR_TIMEOUT; }
   working(at) { return this.frequency !== undefined && !this.silent(at); }
   get calmFor() { return this.readAt - (this.#calmSince ?? this.readAt); }
+
+  // extraLag is how much later the median is than it would be at 20 Hz. It lags by two readings (rule 17).
+  get extraLag() { return Math.max(this.readAt - this.#window.at(-3).at - 2 * READING_INTERVAL, 0); }
 }
 
 // A Response follows one curve, from its threshold until the equipment is handed back.

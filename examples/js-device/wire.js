@@ -50,9 +50,14 @@ class Reader {
 
   ms() { return this.uint(2 ** 32); }
   time() { return this.uint(2 ** 43); }
-  flags() { return this.uint(127); }
   string() { return this.bytes(this.uint()).toString(); }
   rest() { return this.bytes(this.#left.length); }
+
+  flags() {
+    const [byte] = this.bytes(1);
+    if (byte >= 128) throw new Error('the flags have their top bit set');
+    return byte;
+  }
 
   curve() {
     const w = this.uint(MAX_WATTS);
