@@ -112,9 +112,11 @@ class Controller {
   #calm() {
     const { sensor } = this.#responder;
     if (!sensor.working(this.#now()) || sensor.calmFor < 5000) return undefined;
+    const sincePlan = sensor.readAt - sensor.extraLag - this.#plans.takenAt;
+    if (sensor.extraLag > 0 && sincePlan < 0) return undefined;
     return {
       seconds: Math.min(Math.floor((sensor.calmFor - sensor.extraLag) / 1000), 50),
-      sincePlan: Math.min(Math.max(sensor.readAt - sensor.extraLag - this.#plans.takenAt, 0), 3_600_000),
+      sincePlan: Math.min(Math.max(sincePlan, 0), 3_600_000),
     };
   }
 
