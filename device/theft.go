@@ -47,6 +47,10 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 		return
 	}
 	k.LastTheft = lastTheft
+	if len(k.Receipts) > 0 {
+		// A reply to the open request would seem to cover the receipts, which it does not carry.
+		d.exchange.carried = 0
+	}
 	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
 	k.Receipts = nil
 	k.changes++

@@ -70,6 +70,19 @@ func TestReportsThatAThiefSaidWereSavedAreSentAgain(t *testing.T) {
 	}
 }
 
+// A new credential's first directory can tell of a theft, and gives up no request.
+func TestAReplySavesNoReceiptThatItsRequestDidNotCarry(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.swallow(2)
+	r.swing(time.Second)
+	r.NoteDirectory(r.now, 7)
+	r.answer(checkin.Reply{Saved: 3})
+	r.request = checkin.Request{}
+	if resent := r.saveAll(); !slices.Equal(resent, []checkin.ReportNumber{1, 2, 3}) {
+		t.Errorf("it sent %v again", resent)
+	}
+}
+
 func TestAfterATheftADeviceStartsAfreshAtTheGatewayThatToldIt(t *testing.T) {
 	r := armedRig(1, plan.Curve{Watts: 1000})
 	r.NoteTheft(r.now, 2)

@@ -905,6 +905,15 @@ The first three tests failed before.
 - **Fix.** A read that was cancelled answers 503, so the client asks the next node.
 - **Kept out by** `virtual.TestAStoppingNodeDoesNotSayThatNothingIsArmed`.
 
+## A device with a new credential did not send its receipts again
+
+- **Symptom.** A device that had an unsaved report when its first directory told of a theft never resent the reports that the stolen node may have thrown away.
+- **Found by** reading the JavaScript device against the protocol, where the same moment put the receipts out of order.
+- **Cause.** With no earlier directory, the device keeps its open request. The receipts went in front of that request's report, and the reply's `saved` seemed to cover them too.
+- **Fix.** The reply to a request that was open when the receipts came back saves nothing.
+- **Missed because** a device that does have an earlier directory gives up its open request at a theft.
+- **Kept out by** `device.TestAReplySavesNoReceiptThatItsRequestDidNotCarry`, which failed before.
+
 ## A battery kept a stale baseline after a hand-back that did not show
 
 - **Symptom.** Harsh seed 7300053: a battery was settled for 20,044 J of 14,524. Its second response began 0.3 s after the hand-back from its first.
