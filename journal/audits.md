@@ -32,4 +32,4 @@ The checker and the simulator grew up together, so they could share a mistake. A
 promises 2, 3 and 4 in all 128 histories of real processes, and found none broken. It did fail a history in which a watt had been added, three nodes' syncs dropped, or a statement emptied.
 In runs with no liars its bound on capacity often equalled the reported figure to the watt. It does not place a faulty sensor's reports, nor those that overlapping rollbacks bring back.
 
-**Also open, from the long run at 640010d.** `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; that is not traced either.
+**Also open, from the long run at 640010d.** `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; 28 more runs did not show it again. [Its likely cause](planner.md#tiny-regions) is mended.

@@ -1,7 +1,8 @@
 # A hand-over with no hole
 
-**Today** a silent region lends each watt of its share about 1.1 s after the lease that held it has ended, and the others arm it at their next
-check-in. Meanwhile everyone plans for 104.5%, which pays for that lag. The share comes back only as fast as the region refills it.
+**Today** a silent region lends each watt of its share about 2 s after the lease that held it has ended, and the others arm it at their next
+check-in. From the moment that the silence shows, everyone plans for 104.9%, which pays for that lag, and homes with power to spare check in three times as often.
+Where much may move, [leases end at half the pace](#staggered-leases). The share comes back only as fast as the region refills it.
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
 The measure of the reserve left cuts out, so we had written this down as a limit.
@@ -14,7 +15,7 @@ in the silent homes takes about 0.5% of that. So from a lease's true end until a
 | step | then | now |
 |---|---|---|
 | the ledger's date for a lease's end is late | 0.4 s | 0.3 s |
-| word that no dip had begun by then | 20 s | 0.5 s, or 0.8 s in a small fleet |
+| word that no dip had begun by then | 20 s | 1.6 s in a fleet of 4,800 |
 | the gap must last, and be 2% of the share | 3 s | nothing: silence has shown long before |
 | news, and the borrower's echo of the last loan | 1 to 2 s | 0.2 s |
 | a home checks in and takes the share | at once, for up to 3% a second | the same |
@@ -22,10 +23,10 @@ in the silent homes takes about 0.5% of that. So from a lease's true end until a
 | option | |
 |---|---|
 | Standby plans, which start at a set time unless the home itself has seen a dip | Lag about 1 s. But a loan then has two phases, and the ledger a third plan. Not built. |
-| Leases of uneven length, to end more slowly | Every home would lapse sooner in an outage of the cluster. Not built. |
+| Leases of uneven length, to end more slowly | Homes lapse sooner in an outage of the cluster. Built later, and [only where it is needed](#staggered-leases). |
 | **React, and make each step short** | Chosen. |
 
-Each part was then taken out in turn. These are single runs in virtual time, with 12,000 devices on the field network and 30% of the contract cut off.
+Each part was then taken out in turn, before leases were staggered. These are single runs in virtual time, with 12,000 devices on the field network and 30% of the contract cut off.
 
 | | least reserve | share back after |
 |---|---|---|
@@ -47,20 +48,42 @@ so it takes a sixth of a shard to withhold the word for long. Just after a storm
 since a quarter of the devices objected. A poll of 1,000 homes hears only ten, so by chance a tenth of them carried 2 dips in 12. Up to six objections that a poll did not need
 therefore count in the next. Each is still used once, so withholding the word costs what it did.
 
-One assumption is new: that a third of the homes see a dip within 0.2 s. A reading takes 0.15 s, and a silent home needs one too before it responds.
-If the others took a whole second and the silent homes no time, 0.8 s' worth of leases could be lent twice.
+One assumption is new: that a third of the connected homes see a dip within 1 s of a silent one. A reading takes 0.15 s, and a sensor that is slower than 20 Hz
+dates its word back by the difference. The rest is for the dip to cross the grid.
 
-We first allowed 0.5 s, and two tests failed now and then by a hair. The borrowers were at most 1% of the contract behind their aim, and mostly at it.
-The rest was lost in the lender's ceiling, which held 1.5 s' worth of ended leases. In a small fleet chance makes that over 3% of the contract.
-A dip then freezes it there, and 4 to 5 s of restored homes come on top.
+We first allowed 0.5 s, and two tests failed now and then by a hair. Cutting it to 0.2 s mended them, but that took the margin from promise 5: it allowed nothing for the grid,
+and the simulator, whose frequency is the same everywhere, could not show it. `shard.TestADipMayTakeASecondToReachTheVoters` now does.
 
-| least reserve, in virtual time | 0.5 s | 0.2 s |
-|---|---|---|
-| a lease of 60 s, 8 runs each | 98.1 to 98.9% | 99.4 to 100.0% |
-| a dip at 114 to 121 s, with the silent homes still in force; 14 and 8 runs | 97.3 to 99.8% | 98.5 to 99.5% |
+## Staggered leases
 
-One run of all 31 seconds then gave 98.0% at the least. A step in frequency on a network with no delay is the hardest case for the shorter allowance. In six such runs the plans in force stayed under 104.4%.
-We also tried dating a calm by the earliest of its words, which frees restored homes up to 1.5 s sooner. It gave no gain that 8 runs could show, and it spends the margin for a late release, so we left it out.
+The longer wait is paid for by ending leases more slowly. If the others' covers let over a fifth of the contract leave a region, half of its homes get a lease that is one
+check-in interval shorter. Its leases then end over 40 s instead of 20. The default cover never allows that much, so by default no lease is shorter.
+Under droop the shallow steps are all in the short half, since a lender must keep the slope of its steepest step.
+
+| least reserve in virtual time, 30% cut off | 0.5 s | 0.2 s | **1 s, staggered** |
+|---|---|---|---|
+| a lease of 60 s, 14,400 homes | 98.1 to 98.9% | 99.4 to 100.0% | 100.1 and 100.4% |
+| droop, 4,800 homes | 89 to 97% | not run | 99.6 to 100.3% |
+| the hardest seconds for a dip, counting the silent homes that are still in force, 4,800 homes | 97.3 to 99.8% | 98.5 to 99.5% | 98.3 to 100.1% |
+
+The first and last rows are 8 to 14 runs for each of the older columns. The new column is 2, 3 and 12 runs. In the last row a notice of 0.5 s instead of 1 s gained nothing that 12 runs could show: chance decides there.
+
+**The price.** In such a region a home may lapse after 70 s without the cluster, not 95. Leases are staggered only if that leaves 30 s, for a restart.
+
+**Not built.** Giving the short leases to the homes that restore first would smooth the hand-over after an early dip. But after a later one, all of the long half would be off with no lease, and the true hole would be deeper.
+
+## Faulty sensors
+
+A home whose sensor fails after it has fallen silent responds unseen, and no word of calm is true of it. Only waiting out the sustain time would tell it from the others.
+So for that time a lender keeps back 2% of the silent homes' power, and at least two of its largest homes. That costs 0.6% of the contract when 30% is cut off.
+With one sensor in twenty failing during the run, plans in force stayed under 105% in 7 runs of 7. More failures than the room allows for could pass it.
+
+## Reported capacity sags
+
+A home acknowledges each plan at its next renewal. So the last plan of a silent home was never acknowledged, and promise 2 lets us count only the one before, which ends
+a check-in period sooner. The reserve is whole, but we may not say so. The ledger used to lose a second period, by dating an acknowledgement from when its plan was sent.
+It now adds how long the home says that it has held that plan. With 240,000 devices the report falls to 94.7% while 100.3% is there.
+Acknowledging every plan at once would close the gap, and double the traffic in calm.
 
 ## Giving it back
 
@@ -71,11 +94,14 @@ filled, shared among its borrowers, and they take it from the first homes to che
 
 The dip itself gets what was armed. Then the silent homes that answered it stay in force until their load is back on, though their leases end. If *S* is their
 power, promise 5 allows a reserve of at most 105% − *S*. **That is the least hole.** *S* is at most the region's share. It grows as leases end, and falls evenly to nothing
-over the 45 s after the release. For 30% of the contract the worst dip is one just as the leases begin to end. *S* then reaches 18%, which leaves 87%.
+over the 45 s after the release. For 30% of the contract the worst dip is one just as the leases begin to end. *S* then reaches 18%, which leaves 87%. With staggered leases it reaches about 13%.
 
 A home used to draw its restoring delay itself, so a shard had to assume 45 s for all. Now [its plan names the delay](restoring.md),
 and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
-allowed for a sensor that is released late; the rest is the lag above, and the 0.5% that is left free. So the reserve is short of 97% by no more than *S*, which is what the test demands.
+allowed for a sensor that is released late; the rest is the lag above, and the room for faulty sensors. So the reserve is short of 97% by no more than *S*, which is what the test demands.
+
+The ceiling empties fastest after a dip just before the leases begin to end, since the last loads then return as the last leases end. With 14,400 homes that left 99.2 to 99.8% by the same count.
+With 4,800 it left 97.0 to 99.2%, so the test plays those seconds with the larger fleet.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
 
@@ -85,18 +111,12 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
   a usual interval, and its lease as far on. No home has over 2 s less left than it might in calm. Our first try spread the crowd evenly over 1.25 periods, so its first returns overlapped
   its second, and it left out homes that had been recalled. Leases then ended a third faster than in calm.
 - **The last spare homes come too late.** When the offers only just cover the gap, every one of them must check in, which takes a whole period. The reserve
-  sagged to 96% of what they could give. So a shard that will need most of its spare power calls those homes three times as often, from when the leases are overdue.
+  sagged to 96% of what they could give. We called those homes three times as often only in a shard that would need most of them. But late in any hand-over few are left: always calling them gained 0.4% after an early dip.
 - **A silent shard found its voice.** It counted as heard once an eighth of its devices had voted, and as they expired, old votes became an eighth. It recalled its loans
   in mid-hand-over, and the fleet fell to 85%.
 
 ## Limits
 
-- A lease of 60 s ends twice as fast, and leaves 99.4% or more with 14,400 devices. It was 95 to 97% until crowds were spread better, the beat was halved and the word of calm made fresher.
-  Leases that end at over about 4% of the contract a second leave a hole of some seconds.
-- Under droop a lender keeps the slope of its steepest level, and a staircase that thins out at random is uneven. With 24,000 devices that left 99.0%, but with 4,800 anything from 89 to 97%.
+- Leases that end at over about 4% of the contract a second leave a hole of some seconds. That figure is from the notice of 0.2 s, and is lower now.
+- Two regions that are each too small to be staggered may be cut off together. For 26% of the contract that left 98.5 to 98.9% with 4,800 homes.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
-- A home whose sensor sticks after it has fallen silent responds unseen. One that is heard responding, before or after, is counted. For the rest a lender keeps back
-  one home's rating until all are heard again, and plans stop 0.5% short of the ceiling. Many such homes in a small fleet could still pass it: nothing tells them from the others but waiting out the sustain time.
-
-**Slow sensors.** A second reader noticed that a notice delay of 0.2 s assumes a reading every 50 ms, while the agent accepts slower sensors.
-Those now date their word back by their own extra delay (`device.TestASlowSensorDatesItsWordOfCalmBack`). The time that a dip takes to cross the grid is not allowed for.

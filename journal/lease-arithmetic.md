@@ -14,10 +14,10 @@ a 2,000-device region's share in force, and between 58 and 141% of a 117-device 
 
 Two plans a device are enough, because a device takes only the reply to its newest request.
 
-The earliest expiry is *when the plan was first sent, plus the time left that the acknowledgement states*. The obvious
+The earliest expiry is *when the plan was first sent, plus the time held and the time left that the acknowledgement states*. The obvious
 rule, arrival plus time left, is wrong by however long the acknowledgement took; the spike's checker caught it as a
-planted bug. The price is that a plan acknowledged by the next renewal, 20 s on, leaves the floor 20 s before it truly
-expires. When that would be too soon (short leases), the reply asks for an acknowledgement at once.
+planted bug. Without the time held, a plan acknowledged by the next renewal, 20 s on, left the floor 20 s before it truly
+expired. When the floor would not last two check-in periods (short leases), the reply asks for an acknowledgement at once.
 
 The design counts an unacknowledged grant with a shorter lease as zero. We cap the floor's deadline at *when the held
 plan was sent, plus the new lease* instead, which is as safe and leaves no hole when a contract shortens the lease.
@@ -60,7 +60,7 @@ minute. A lease leaves the floor up to 250 ms early, and the ceiling up to 250 m
 
 ## When does a silent device leave the ceiling?
 
-Today, within two seconds of its lease's end, on [word of calm that the devices date](hand-over.md#word-of-calm). What follows is how we got there.
+Today, about two seconds after its lease's end, on [word of calm that the devices date](hand-over.md#word-of-calm). What follows is how we got there.
 
 Its lease is over, but a response that began in time may run on for 15 minutes. Waiting that out would leave a cut-off
 region uncovered for most of a 20-minute partition. The design offers the reference meter, but its trace is dated in

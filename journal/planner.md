@@ -60,6 +60,10 @@ with 40 plainly written homes, counting only while they offer 110% of the share:
 With whole clusters in virtual time, 3 of 216 such regions fell that far under droop, and then none. We did not aim a rating above the share, though promise 5
 allows a region that: it allows the fleet nothing, so the room would have to be borrowed from regions that are using it.
 
+**Two at once.** A charger withdraws its offer a whole lease before it must stop, and its plan used to end at once. In a region of 120 homes one charger is 8% of the share, so a second
+within the second that it takes to refill is a fall of over one rating under 97%. Now a large share that is withdrawn while a gap is open stays for one more check-in.
+We believe that this is what once failed `TestScenarios/gb-ordinary`, but could not make that fail again. In 48 such regions with restless homes, the closest came within 1.0% of the limit before, and 3.2% after.
+
 ## Tiny shares
 
 A battery that is running out offers less at every check-in, and was replanned all the way down to 1 W. A least *share* would starve a fleet that has
