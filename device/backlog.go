@@ -30,13 +30,13 @@ func (k *disk) makeRoom() {
 		k.mergeLeast()
 	}
 	if n := len(k.Reports); n >= detailedReports {
-		level(&k.Reports[n-detailedReports])
+		flattenPower(&k.Reports[n-detailedReports])
 	}
 }
 
-// level replaces a report's power by one step, which begins when the power did
+// flattenPower replaces a report's power by one step, which begins when the power did
 // and holds the same energy.
-func level(r *checkin.Report) {
+func flattenPower(r *checkin.Report) {
 	if len(r.Power) < 2 {
 		return
 	}
@@ -52,8 +52,8 @@ func level(r *checkin.Report) {
 
 // mergeLeast makes one report of the two that have the least to lose by it.
 func (k *disk) mergeLeast() {
-	least := k.leastBut(-1)
-	next := k.leastBut(least)
+	least := k.cheapestToMerge(-1)
+	next := k.cheapestToMerge(least)
 	earlier, later := min(least, next), max(least, next)
 	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool {
 		return w.number == k.Reports[earlier].Number || w.number == k.Reports[later].Number
@@ -63,19 +63,19 @@ func (k *disk) mergeLeast() {
 	k.changes++
 }
 
-// leastBut returns the place of the report that has the least to lose by merging, leaving
+// cheapestToMerge returns the place of the report that has the least to lose by merging, leaving
 // one place out. That is one that is merged already, or else the shortest of those with the least energy.
-func (k *disk) leastBut(skipped int) int {
+func (k *disk) cheapestToMerge(skipped int) int {
 	least := -1
 	for i := mayHaveBeenSent; i < len(k.Reports); i++ {
-		if i != skipped && (least < 0 || compareWorth(&k.Reports[i], &k.Reports[least]) < 0) {
+		if i != skipped && (least < 0 || compareMergeCost(&k.Reports[i], &k.Reports[least]) < 0) {
 			least = i
 		}
 	}
 	return least
 }
 
-func compareWorth(a, b *checkin.Report) int {
+func compareMergeCost(a, b *checkin.Report) int {
 	return cmp.Or(cmp.Compare(b.Merged, a.Merged), cmp.Compare(a.Energy, b.Energy), cmp.Compare(a.Duration, b.Duration))
 }
 

@@ -9,34 +9,38 @@ import (
 )
 
 // The first reply after an outage often answers a request that is seconds old.
-// Reports are dated by so vague a fix, but wait for up to vagueTries more replies.
+// Reports are dated by so vague a fix, but wait for up to maxPoorFixes more replies.
 const (
-	vague      = 500 * time.Millisecond
-	vagueTries = 3
+	maxGoodDoubt = 500 * time.Millisecond
+	maxPoorFixes = 3
 )
 
 // maxDrift is the most drift that a report's date may include before the report
 // waits for a newer fix. At 500 ppm a fix is that old after 33 minutes.
 const maxDrift = time.Second
 
-// A fix is the cluster's time at one instant of the device's clock, give or
+// A timeFix is the cluster's time at one instant of the device's clock, give or
 // take its doubt. The zero fix says nothing.
-type fix struct {
+type timeFix struct {
 	at unit.Instant
 	checkin.Moment
 	doubt time.Duration
 }
 
-func (f fix) known() bool { return f.Time != 0 }
+func (f timeFix) known() bool { return f.Time != 0 }
 
-func (f fix) earliest() checkin.Moment { return checkin.Moment{Era: f.Era, Time: f.Time.Add(-f.doubt)} }
+func (f timeFix) earliest() checkin.Moment {
+	return checkin.Moment{Era: f.Era, Time: f.Time.Add(-f.doubt)}
+}
 
-func (f fix) latest() checkin.Moment { return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)} }
+func (f timeFix) latest() checkin.Moment {
+	return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)}
+}
 
-// carriedTo returns what the fix says of another instant, earlier or later.
-func (f fix) carriedTo(at unit.Instant) fix {
+// extrapolate returns what the fix says of another instant, earlier or later.
+func (f timeFix) extrapolate(at unit.Instant) timeFix {
 	if !f.known() {
-		return fix{at: at}
+		return timeFix{at: at}
 	}
 	elapsed := at.Sub(f.at)
 	f.at = at
@@ -46,12 +50,12 @@ func (f fix) carriedTo(at unit.Instant) fix {
 }
 
 // agrees reports whether two fixes of one instant can both be right.
-func (f fix) agrees(other fix) bool {
+func (f timeFix) agrees(other timeFix) bool {
 	return f.Era == other.Era && f.Time.Sub(other.Time).Abs() <= f.doubt+other.doubt
 }
 
-// combined returns what two fixes of one instant say together.
-func (f fix) combined(other fix) fix {
+// combine returns what two fixes of one instant say together.
+func (f timeFix) combine(other timeFix) timeFix {
 	switch {
 	case !f.known():
 		return other
@@ -70,8 +74,8 @@ func (f fix) combined(other fix) fix {
 // A calendar dates instants of the device's clock in cluster time. It keeps
 // the best fix that it has had in this boot: a slow round trip says little.
 type calendar struct {
-	best fix
-	// tries counts this boot's vague fixes. It is over vagueTries once one will do.
+	best timeFix
+	// tries counts this boot's vague fixes. It is over maxPoorFixes once one will do.
 	tries uint8
 
 	// booted is when the device started, which was no earlier than bootedAfter.
@@ -86,28 +90,28 @@ func (c *calendar) learn(sent, now unit.Instant, told checkin.Moment) bool {
 		return false
 	}
 	half := now.Sub(sent) / 2
-	heard := fix{at: sent.Add(half), Moment: told, doubt: half + time.Millisecond}
-	held := c.best.carriedTo(heard.at)
+	heard := timeFix{at: sent.Add(half), Moment: told, doubt: half + time.Millisecond}
+	held := c.best.extrapolate(heard.at)
 	if !held.known() || heard.doubt <= held.doubt || !heard.agrees(held) {
 		c.best = heard
 	}
-	if c.best.doubt <= vague {
-		c.tries = vagueTries + 1
-	} else if c.tries <= vagueTries {
+	if c.best.doubt <= maxGoodDoubt {
+		c.tries = maxPoorFixes + 1
+	} else if c.tries <= maxPoorFixes {
 		c.tries++
 	}
-	return c.tries > vagueTries
+	return c.tries > maxPoorFixes
 }
 
 // stale reports whether a later fix is likely to date an instant much better.
 func (c *calendar) stale(at unit.Instant) bool {
-	return c.tries <= vagueTries || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
+	return c.tries <= maxPoorFixes || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
 }
 
 // earliest returns a time that had surely passed at an instant, if any is known.
 func (c *calendar) earliest(at unit.Instant) checkin.Moment {
 	if c.best.known() {
-		return c.best.carriedTo(at).earliest()
+		return c.best.extrapolate(at).earliest()
 	}
 	m := c.bootedAfter
 	if m.Time != 0 {

@@ -27,7 +27,7 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	report.Nonce = d.nonce
 	report.Number = number
 	if c.best.known() {
-		setDate(&report, c.best.carriedTo(a.crossed))
+		setDate(&report, c.best.extrapolate(a.crossed))
 	} else {
 		report.Dating.NotBefore = c.earliest(a.crossed)
 	}
@@ -39,7 +39,7 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	return report
 }
 
-func setDate(r *checkin.Report, crossing fix) {
+func setDate(r *checkin.Report, crossing timeFix) {
 	doubt := (crossing.doubt + checkin.DoubtStep - 1).Truncate(checkin.DoubtStep)
 	r.Crossing = crossing.Time
 	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Gap: r.Dating.Gap}
@@ -102,11 +102,11 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 			k.waiting = append(k.waiting, waitingReport{r.Number, crossed})
 		}
 		if waits && crossed != earlierBoot {
-			before := fix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
-			setDate(r, before.combined(c.best.carriedTo(crossed)))
+			before := timeFix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
+			setDate(r, before.combine(c.best.extrapolate(crossed)))
 		} else if waits {
 			// It is from an earlier boot, so all of it came before this one.
-			r.Dating.NotAfter = c.best.carriedTo(c.booted).latest()
+			r.Dating.NotAfter = c.best.extrapolate(c.booted).latest()
 			r.Dating.NotAfter.Time = r.Dating.NotAfter.Time.Add(-max(r.Duration-plan.Drift(r.Duration), 0))
 		}
 	}

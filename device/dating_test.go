@@ -140,7 +140,7 @@ func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
 	r.run(3*time.Second, 49_700)
 	r.run(2*time.Second, plan.Nominal)
 	got := r.stored().Reports[0]
-	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Doubt <= vague || off.Abs() > got.Dating.Doubt {
+	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Doubt <= maxGoodDoubt || off.Abs() > got.Dating.Doubt {
 		t.Errorf("the report is dated %v, give or take %v", got.Crossing, got.Dating.Doubt)
 	}
 	if len(r.request.Reports) > 0 {

@@ -81,7 +81,7 @@ type Device struct {
 	due        unit.Instant
 	setpoint   unit.Watts
 	activated  bool // from the crossing of plan.Trigger until the release
-	shaken     bool // from a reading under plan.Near, or a gap, until plan.ReleasedAfter
+	notCalm    bool // from a reading under plan.Near, or a gap, until plan.ReleasedAfter
 	responding bool // from the first watt owed until the equipment is handed back
 
 	calmSince unit.Instant
@@ -92,7 +92,7 @@ type Device struct {
 
 	equipment  Equipment
 	baseline   unit.Watts
-	settled    unit.Instant // until then the draw still shows the last response
+	resumesBy  unit.Instant // until then the draw still shows the last response
 	resumption resumption
 
 	response   response
@@ -115,14 +115,14 @@ type Device struct {
 // Boot starts a device from what its disk holds: the zero State the first
 // time. It has no lease, since its clock has started afresh.
 func Boot(config Config, state State, now unit.Instant) *Device {
-	config.confine()
+	config.applyEnvelope()
 	d := &Device{
 		meter:     newMeter(now),
 		plan:      plan.Plan{Version: state.Version},
 		equipment: Equipment{Least: OffLimits, Lasting: OffLimits},
 		taken:     now,
 		expires:   now,
-		settled:   now,
+		resumesBy: now,
 		config:    config,
 
 		booted:      now,
@@ -135,8 +135,8 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
 	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))
-	d.retry = retry{home: d.intn(config.Gateways), since: now, first: firstResend}
-	d.exchange.next = now.Add(warmUp + d.upTo(warmUp))
+	d.retry = retry{home: d.intn(config.Gateways), since: now, first: defaultResendDelay}
+	d.exchange.next = now.Add(bootDelay + d.randomDuration(bootDelay))
 	return d
 }
 
@@ -201,7 +201,7 @@ func (d *Device) held(now unit.Instant) plan.Curve {
 
 func (d *Device) intn(n int) int { return int(d.random.Uint64() % uint64(n)) }
 
-// upTo draws a time evenly from zero up to limit.
-func (d *Device) upTo(limit time.Duration) time.Duration {
+// randomDuration draws a time evenly from zero up to limit.
+func (d *Device) randomDuration(limit time.Duration) time.Duration {
 	return time.Duration(d.random.Uint64() % uint64(max(limit, 1)))
 }

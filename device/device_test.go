@@ -72,7 +72,7 @@ func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
 		}
 		r.natural.Lasting++ // 2% in two or three seconds
 		r.observe()
-		if offer := r.Offer(r.now); short(offer, min(r.plan.Curve.Watts, r.request.Offer)) {
+		if offer := r.Offer(r.now); fallsShort(offer, min(r.plan.Curve.Watts, r.request.Offer)) {
 			t.Fatalf("it has %d W, and has let the cluster believe in %d", offer, r.request.Offer)
 		}
 		if q := r.request; r.now.Sub(r.exchange.opened) >= slow {
@@ -183,8 +183,8 @@ func TestCalendarKeepsItsBestFix(t *testing.T) {
 		{"and so is one that shows cluster time to have stepped", 4e6 + 3000, 4e6 + 9000, 4e6 + 96_000, 90_000},
 	} {
 		c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said})
-		if c.best.carriedTo(0).Time != step.zero {
-			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.carriedTo(0).Time, step.zero)
+		if c.best.extrapolate(0).Time != step.zero {
+			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.extrapolate(0).Time, step.zero)
 		}
 	}
 }
@@ -235,7 +235,7 @@ func TestASlowSensorDatesItsWordOfCalmBack(t *testing.T) {
 			r.Sample(r.now, plan.Nominal)
 		}
 		var q checkin.Request
-		r.vouchForCalm(&q)
+		r.reportCalm(&q)
 		if back := r.now.Sub(r.taken) - q.HeldFor; q.Calm == 0 || back != want {
 			t.Errorf("with a reading every %v, a calm of %v is dated %v back, want %v", gap, q.Calm, back, want)
 		}

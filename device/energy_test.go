@@ -101,9 +101,9 @@ func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
 	const ms = unit.Instant(time.Millisecond)
 	for _, commanded := range []bool{false, true} {
 		var a activation
-		a.turn(0, 0)
+		a.addPoint(0, 0)
 		if commanded {
-			a.turn(50*ms, 0) // a new setpoint, just before the reading
+			a.addPoint(50*ms, 0) // a new setpoint, just before the reading
 		}
 		a.measure(50*ms, 1000, 1000)
 		a.measure(100*ms, 1000, 1000)
@@ -252,7 +252,7 @@ func TestAHandBackThatIsCalledOffCostsNoEnergy(t *testing.T) {
 		r.run(time.Second, plan.Nominal)
 		r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1500, Shape: plan.Line}, Lease: time.Minute, Sustain: time.Minute}})
 		r.run(time.Second, 49_700)
-		r.set(r.now, 0)
+		r.changeSetpoint(r.now, 0)
 		r.now = r.now.Add(SamplePeriod)
 		if readMeanwhile {
 			r.resumption.read = r.now

@@ -9,8 +9,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// confine fills in what a config leaves out, and cuts its fallback down to its envelope.
-func (c *Config) confine() {
+// applyEnvelope fills in what a config leaves out, and cuts its fallback down to its envelope.
+func (c *Config) applyEnvelope() {
 	c.Lease = cmp.Or(c.Lease, 2*time.Minute)
 	c.Sustain = cmp.Or(c.Sustain, 15*time.Minute)
 	if c.Envelope == (plan.Envelope{}) {

@@ -65,7 +65,7 @@ func TestNoReplyKeepsADeviceAway(t *testing.T) {
 	r.tell(0, checkin.Reply{Next: days49, Resend: days49})
 	sends := 0
 	r.sent = func(Send, int) { sends++ }
-	r.run(r.config.Envelope.Silence+maxBackoff+time.Second, plan.Nominal)
+	r.run(r.config.Envelope.Silence+maxResendDelay+time.Second, plan.Nominal)
 	if sends < 2 {
 		t.Errorf("%d sends, want a request and a resend", sends)
 	}
@@ -74,7 +74,7 @@ func TestNoReplyKeepsADeviceAway(t *testing.T) {
 func TestATinyLeaseLeavesTimeForTheNextReply(t *testing.T) {
 	r, grant := confinedRig(), usualPlan(1)
 	grant.Lease = time.Millisecond
-	r.tell(0, checkin.Reply{Plan: grant, Resend: minResend, Confirm: true})
+	r.tell(0, checkin.Reply{Plan: grant, Resend: minResendDelay, Confirm: true})
 	asked := r.request.Number
 	r.run(time.Second, plan.Nominal)
 	if r.request.Number != asked {
@@ -107,7 +107,7 @@ func TestNoGatewayKeepsADeviceToItself(t *testing.T) {
 		},
 		"no plan":        func(*rig) checkin.Reply { return checkin.Reply{Next: 39 * time.Second} },
 		"no peace":       func(r *rig) checkin.Reply { return checkin.Reply{Plan: usualPlan(r.plan.Version + 1), Confirm: true} },
-		"a plan refused": func(*rig) checkin.Reply { return checkin.Reply{Plan: usualPlan(1 << 50), Resend: minResend} },
+		"a plan refused": func(*rig) checkin.Reply { return checkin.Reply{Plan: usualPlan(1 << 50), Resend: minResendDelay} },
 	} {
 		r := confinedRig()
 		thief := r.retry.home
@@ -127,7 +127,7 @@ func TestNoGatewayKeepsADeviceToItself(t *testing.T) {
 func TestAThiefsResendDoesNotSlowTheSearchForAnotherGateway(t *testing.T) {
 	r := confinedRig()
 	r.Device.config.Envelope.Silence = 4 * time.Second
-	r.answered(r.now, 0, days49)
+	r.noteReply(r.now, 0, days49)
 	gateway, wait := r.route(r.now.Add(4*time.Second), true)
 	if gateway == 0 || wait != time.Second {
 		t.Errorf("it asks gateway %d, and waits %v for the reply", gateway, wait)

@@ -20,15 +20,15 @@ type exchange struct {
 	committed bool
 	offer     unit.Watts
 	holding   plan.Curve
-	// carried is the number of its last report, or zero.
-	carried checkin.ReportNumber
+	// lastReport is the number of its last report, or zero.
+	lastReport checkin.ReportNumber
 
 	// accepted says that the cluster is known to take this boot's numbers.
 	accepted  bool
 	restarted bool // the last reply said that it does not
 
 	confirm  bool // the plan just taken is to be acknowledged at once
-	pressing bool // the next request is more than a renewal
+	urgent   bool // the next request is more than a renewal
 	rearming bool
 	// fresh is the first plan granted for a request made since the release.
 	fresh plan.Version
@@ -40,7 +40,7 @@ func (x *exchange) release(now unit.Instant) {
 	x.open = false
 	x.next = now
 	x.confirm = false
-	x.pressing = true
+	x.urgent = true
 	x.rearming = true
 	x.fresh = 0
 }
@@ -65,14 +65,14 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 
 	x := &d.exchange
 	synced := d.disk.synced == d.disk.changes
-	news := d.newsAt(now)
-	routine := now < news && !x.open && !x.pressing && !x.rearming && len(d.disk.Reports) == 0 && d.leased(now)
+	news := d.newsDue(now)
+	routine := now < news && !x.open && !x.urgent && !x.rearming && len(d.disk.Reports) == 0 && d.leased(now)
 	switch {
 	case !synced:
 		// Numbers, versions, keys and reports are all synced before they are sent.
 	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
-		d.compose(now, q, now >= news)
-		q.AskGateways = routine && (uint64(x.sequence)+d.config.Seed)%askEvery == 0
+		d.openRequest(now, q, now >= news)
+		q.AskGateways = routine && (uint64(x.sequence)+d.config.Seed)%askGatewaysEvery == 0
 		send = SendNew
 		news = never
 	case now >= x.next:
@@ -97,9 +97,9 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 	return send, gateway
 }
 
-// newsAt returns when the cluster should hear how the device has changed
+// newsDue returns when the cluster should hear how the device has changed
 // since its last request: never, if that can wait for the renewal.
-func (d *Device) newsAt(now unit.Instant) unit.Instant {
+func (d *Device) newsDue(now unit.Instant) unit.Instant {
 	x := &d.exchange
 	held, offer := d.held(now), d.Offer(now)
 	switch {
@@ -108,7 +108,7 @@ func (d *Device) newsAt(now unit.Instant) unit.Instant {
 	case d.holding().Watts == 0 && !covers(held, x.holding):
 		return now // the ceiling keeps room that is no longer needed
 	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
-		return x.opened.Add(newsGap)
+		return x.opened.Add(newsInterval)
 	default:
 		return never
 	}
@@ -116,7 +116,7 @@ func (d *Device) newsAt(now unit.Instant) unit.Instant {
 
 // overstated reports whether the floor counts watts that are not there.
 func (d *Device) overstated(now unit.Instant) bool {
-	return short(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
+	return fallsShort(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
 }
 
 // covers reports whether c owes at least as much as other at every frequency.
@@ -132,14 +132,14 @@ func (d *Device) holding() plan.Curve {
 	return d.response.curve
 }
 
-// compose opens a new request in place of any other.
-func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
+// openRequest opens a new request in place of any other.
+func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 	x := &d.exchange
 	offer := d.Offer(now)
 	if x.open && d.overstated(now) {
 		// The offer is falling faster than replies come. Unless it is stated low,
 		// every request will be given up for the next.
-		offer = offer.Percent(modest)
+		offer = offer.Percent(fallingOfferPercent)
 	}
 	if x.open && now.Sub(x.opened) >= d.requestLife() {
 		x.accepted = false // a forged number may have shut it out
@@ -155,17 +155,17 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 		Curve:      d.held(now),
 		Left:       max(d.expires.Sub(now), 0),
 		Holding:    d.holding(),
-		Reports:    fit(d.disk.sendable()),
+		Reports:    reportsThatFit(d.disk.sendable()),
 	}
 	if !x.accepted {
 		q.Nonce = d.nonce
 	}
-	if d.meter.live(now) && !d.shaken && !q.AckOnly {
-		d.vouchForCalm(q)
+	if d.meter.live(now) && !d.notCalm && !q.AckOnly {
+		d.reportCalm(q)
 	}
-	x.carried = 0
+	x.lastReport = 0
 	if n := len(q.Reports); n > 0 {
-		x.carried = q.Reports[n-1].Number
+		x.lastReport = q.Reports[n-1].Number
 	}
 	x.open = true
 	x.opened = now
@@ -173,12 +173,12 @@ func (d *Device) compose(now unit.Instant, q *checkin.Request, news bool) {
 	x.offer = q.Offer
 	x.holding = q.Holding
 	x.confirm = false
-	x.pressing = false
+	x.urgent = false
 }
 
-// vouchForCalm says how long the grid has been calm, and as of when. The cluster
+// reportCalm says how long the grid has been calm, and as of when. The cluster
 // allows for a sensor at SamplePeriod, so a slower one dates its word back (promise 5).
-func (d *Device) vouchForCalm(q *checkin.Request) {
+func (d *Device) reportCalm(q *checkin.Request) {
 	delay := d.meter.extraDelay()
 	seen := d.meter.lastReading().Add(-delay)
 	if delay > 0 && seen < max(d.taken, d.calmSince) {
@@ -196,14 +196,14 @@ const (
 	breakpointBytes = 8
 )
 
-// mostBytes bounds a report's encoded size.
-func mostBytes(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
+// maxEncodedSize bounds a report's encoded size.
+func maxEncodedSize(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
 
-// fit returns as many of the oldest reports as are sure to fit one request.
-func fit(reports []checkin.Report) []checkin.Report {
+// reportsThatFit returns as many of the oldest reports as are sure to fit one request.
+func reportsThatFit(reports []checkin.Report) []checkin.Report {
 	room := checkin.MaxBody - requestBytes
 	for i := range reports {
-		room -= mostBytes(&reports[i])
+		room -= maxEncodedSize(&reports[i])
 		if room < 0 || i == checkin.MaxReports {
 			return reports[:i]
 		}
@@ -221,7 +221,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	x.open = false
 	d.due = now
 	d.retry.roundTrip = now.Sub(x.opened)
-	d.answered(now, gateway, a.Resend)
+	d.noteReply(now, gateway, a.Resend)
 	if a.Restart != 0 {
 		d.restartNumbers(now, a.Restart)
 		return true
@@ -230,9 +230,9 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	x.restarted = false
 	d.skipReportsTo(a.LastReport)
 
-	saved := d.disk.forget(min(a.Saved, x.carried))
+	saved := d.disk.dropSaved(min(a.Saved, x.lastReport))
 	dated := d.learnTime(now, a)
-	refused := a.Plan.Version != 0 && !d.take(now, a)
+	refused := a.Plan.Version != 0 && !d.takePlan(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
 		x.rearming = false
 	}
@@ -240,28 +240,28 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	// Going straight back is safe only after progress, or two sides that
 	// disagree would talk as fast as the network allows.
 	unsaved := len(d.disk.Reports) > 0
-	next := min(a.Next, d.longestNap(now))
-	overQuota := x.carried != 0 && a.Saved == 0
-	x.pressing = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
+	next := min(a.Next, d.maxCheckInDelay(now))
+	overQuota := x.lastReport != 0 && a.Saved == 0
+	x.urgent = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
 	switch {
-	case x.pressing:
+	case x.urgent:
 		x.next = now
 	case (x.rearming || unsaved) && !overQuota, refused, a.Next == 0:
-		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
+		x.next = now.Add(defaultResendDelay/2 + d.randomDuration(defaultResendDelay))
 	case d.leased(now):
 		renewIn := min(d.expires.Sub(now)/2, d.leaseSlack(now))
-		x.next = now.Add(min(next, max(renewIn, minResend)))
+		x.next = now.Add(min(next, max(renewIn, minResendDelay)))
 	default:
 		x.next = now.Add(next)
 	}
 	return true
 }
 
-// take makes a grant the device's plan, unless it is old (promise 3), would
+// takePlan makes a grant the device's plan, unless it is old (promise 3), would
 // end or change a response, or lies outside the envelope.
-func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
+func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
-	if grant.Version <= d.plan.Version || d.activated && !d.takesInEvent(now, grant.Curve) {
+	if grant.Version <= d.plan.Version || d.activated && !d.mayTakeDuringActivation(now, grant.Curve) {
 		return false
 	}
 	if !d.allows(now, grant) {
@@ -282,10 +282,10 @@ func (d *Device) take(now unit.Instant, a *checkin.Reply) bool {
 	return true
 }
 
-// takesInEvent reports whether a curve may be taken during an activation. Once the
+// mayTakeDuringActivation reports whether a curve may be taken during an activation. Once the
 // device has answered, only that of its response may: no watts if that has stopped
 // or is the fallback's. Before, any may, unless it would only cancel the fallback.
-func (d *Device) takesInEvent(now unit.Instant, c plan.Curve) bool {
+func (d *Device) mayTakeDuringActivation(now unit.Instant, c plan.Curve) bool {
 	if d.activation.answered {
 		return c == d.holding()
 	}

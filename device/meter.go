@@ -28,13 +28,13 @@ type meter struct {
 	sawCalm   bool
 	gapMillis uint16       // between the last two readings, if they were under StaleAfter apart
 	staleAt   unit.Instant // never, once the readings have stopped
-	// doubted is when frequency was last not known to be above plan.Release.
-	doubted unit.Instant
+	// lastLowOrUnknown is when frequency was last not known to be above plan.Release.
+	lastLowOrUnknown unit.Instant
 }
 
 func newMeter(now unit.Instant) meter {
 	const f = plan.Nominal
-	return meter{recent: [4]unit.Millihertz{f, f, f, f}, frequency: f, staleAt: never, doubted: now}
+	return meter{recent: [4]unit.Millihertz{f, f, f, f}, frequency: f, staleAt: never, lastLowOrUnknown: now}
 }
 
 func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
@@ -50,11 +50,11 @@ func (m *meter) add(now unit.Instant, reading unit.Millihertz) {
 	}
 	switch {
 	case !m.live(now):
-		m.doubted = now
+		m.lastLowOrUnknown = now
 		m.sawCalm = false
 	case m.frequency <= plan.Release:
-		m.doubted = now
-	case now.Sub(m.doubted) >= plan.ReleaseDwell:
+		m.lastLowOrUnknown = now
+	case now.Sub(m.lastLowOrUnknown) >= plan.ReleaseDwell:
 		m.sawCalm = true
 	}
 	m.staleAt = now.Add(StaleAfter)
@@ -70,7 +70,7 @@ func (m *meter) live(now unit.Instant) bool { return now < m.staleAt && m.staleA
 // expire notes that the readings have stopped, if they have.
 func (m *meter) expire(now unit.Instant) {
 	if now >= m.staleAt {
-		m.doubted = m.staleAt.Add(-StaleAfter)
+		m.lastLowOrUnknown = m.staleAt.Add(-StaleAfter)
 		m.staleAt = never
 	}
 }
@@ -80,7 +80,7 @@ func (m *meter) highFor(now unit.Instant) time.Duration {
 	if !m.live(now) {
 		return 0
 	}
-	return m.lastReading().Sub(m.doubted)
+	return m.lastReading().Sub(m.lastLowOrUnknown)
 }
 
 // lastReading returns when a live meter was last read.
@@ -91,5 +91,5 @@ func (m *meter) blindAt() unit.Instant {
 	if m.staleAt != never {
 		return never
 	}
-	return m.doubted.Add(plan.BlindTimeout)
+	return m.lastLowOrUnknown.Add(plan.BlindTimeout)
 }

@@ -29,10 +29,10 @@ func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 	d.disk.changes++
 	x.next = now
 	if x.restarted {
-		x.next = now.Add(firstResend/2 + d.upTo(firstResend))
+		x.next = now.Add(defaultResendDelay/2 + d.randomDuration(defaultResendDelay))
 	}
 	x.sequence = 0
-	x.pressing = true
+	x.urgent = true
 	x.restarted = true
 }
 

@@ -221,7 +221,7 @@ func TestMeterIsTheMedianOfFive(t *testing.T) {
 func TestOutlineStaysCloseToEveryPoint(t *testing.T) {
 	const tolerance = 30
 	rapid.Check(t, func(t *rapid.T) {
-		var o outline
+		var o polyline
 		var all []checkin.Breakpoint
 		var p checkin.Breakpoint
 		for _, change := range rapid.SliceOfN(rapid.IntRange(-60, 60), 2, checkin.MaxBreakpoints).Draw(t, "changes") {

@@ -13,8 +13,8 @@ import (
 // A report's power may be off by 1% of each reading, or by a reading's rounding.
 // Homes err alike, so their errors add up in the series that the fleet is scored on (promise 10).
 const (
-	outlineTolerance    = 0.01
-	minOutlineTolerance = 0.5 // watts
+	powerTolerance    = 0.01
+	minPowerTolerance = 0.5 // watts
 )
 
 // maxDuration stops short of the most that a report can say, in case a meter sticks low.
@@ -35,7 +35,7 @@ type activation struct {
 	toFull   time.Duration
 
 	energy float64 // joules
-	power  outline
+	power  polyline
 }
 
 func (a *activation) use(version plan.Version, curve plan.Curve) {
@@ -53,19 +53,19 @@ func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
 		a.toFull = now.Sub(a.owedFrom)
 	}
 	if delivered > 0 || len(a.power.points) > 0 {
-		a.turn(now, delivered)
+		a.addPoint(now, delivered)
 	}
 }
 
-// turn records a point from which delivery may change. For the energy each
+// addPoint records a point from which delivery may change. For the energy each
 // reading holds until the next, so that a rise and a fall are counted equally late.
-func (a *activation) turn(now unit.Instant, delivered unit.Watts) {
+func (a *activation) addPoint(now unit.Instant, delivered unit.Watts) {
 	p := checkin.Breakpoint{After: a.age(now), Watts: delivered}
 	if n := len(a.power.points); n > 0 {
 		last := a.power.points[n-1]
 		a.energy += float64(last.Watts) * (p.After - last.After).Seconds()
 	}
-	a.power.add(p, max(outlineTolerance*float64(delivered), minOutlineTolerance))
+	a.power.add(p, max(powerTolerance*float64(delivered), minPowerTolerance))
 }
 
 func (a *activation) report(now unit.Instant) checkin.Report {
@@ -83,16 +83,16 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 	}
 }
 
-// An outline keeps only the corners of a stream of points, in constant space.
+// An polyline keeps only the corners of a stream of points, in constant space.
 // The last point slides forward for as long as one straight line from the
 // corner before it passes close to every point that it has stood on.
-type outline struct {
+type polyline struct {
 	points []checkin.Breakpoint
 	// Such a line's slope, in watts a nanosecond, lies between these.
 	shallowest, steepest float64
 }
 
-func (o *outline) add(p checkin.Breakpoint, tolerance float64) {
+func (o *polyline) add(p checkin.Breakpoint, tolerance float64) {
 	n := len(o.points)
 	if n == 0 {
 		o.points = append(make([]checkin.Breakpoint, 0, 4), p)
@@ -115,7 +115,7 @@ func (o *outline) add(p checkin.Breakpoint, tolerance float64) {
 	o.steepest = min(o.steepest, slope(corner, p, tolerance))
 }
 
-func (o *outline) reaches(corner, p checkin.Breakpoint) bool {
+func (o *polyline) reaches(corner, p checkin.Breakpoint) bool {
 	s := slope(corner, p, 0)
 	return o.shallowest <= s && s <= o.steepest
 }
@@ -126,7 +126,7 @@ func slope(from, to checkin.Breakpoint, extra float64) float64 {
 
 // dropLeastCorner removes the corner that accounts for the least energy. The
 // first three stay, because operators score the start of a response.
-func (o *outline) dropLeastCorner() {
+func (o *polyline) dropLeastCorner() {
 	at, least := 0, math.Inf(1)
 	for i := 3; i < len(o.points)-1; i++ {
 		a, b, c := o.points[i-1], o.points[i], o.points[i+1]

@@ -8,9 +8,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// settleTime is how long equipment may take to resume once handed back. Its
+// resumeTimeout is how long equipment may take to resume once handed back. Its
 // draw is no baseline until then.
-const settleTime = 5 * time.Second
+const resumeTimeout = 5 * time.Second
 
 // Sample takes a reading of frequency and returns the setpoint. This is the
 // fast path: nothing in this file waits for the network or the disk.
@@ -19,9 +19,9 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 		d.due = now // it can see again, which changes its offer
 	}
 	d.meter.add(now, reading)
-	if d.shaken || d.meter.frequency < plan.Near || !d.meter.sawCalm {
-		d.calmSince = d.meter.doubted
-		d.shaken = d.meter.highFor(now) < plan.ReleasedAfter
+	if d.notCalm || d.meter.frequency < plan.Near || !d.meter.sawCalm {
+		d.calmSince = d.meter.lastLowOrUnknown
+		d.notCalm = d.meter.highFor(now) < plan.ReleasedAfter
 	}
 	if d.meter.frequency < plan.Trigger || d.activated || d.responding {
 		d.act(now)
@@ -35,19 +35,19 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// A report that the cluster could not decode would block all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	delivered := d.delivered(now)
-	if d.disturbed(now) && e.Draw != d.equipment.Draw {
+	if d.affectsDraw(now) && e.Draw != d.equipment.Draw {
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
 	lastResponseOver := d.resumption.done && !d.activation.answered
 	if d.activated && delivered > 0 && (e.Idle || lastResponseOver) {
-		d.activation.turn(now, delivered) // delivery ends in a step, and not in a ramp
+		d.activation.addPoint(now, delivered) // delivery ends in a step, and not in a ramp
 	}
 	d.equipment = e
 	d.resumption.read = now
 	if !d.responding && e.Draw > d.baseline {
-		d.settled = now // it has resumed, and more
+		d.resumesBy = now // it has resumed, and more
 	}
-	if !d.disturbed(now) {
+	if !d.affectsDraw(now) {
 		d.baseline = e.Draw
 	}
 	if d.activated {
@@ -77,15 +77,15 @@ func (d *Device) act(now unit.Instant) {
 		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
 	}
 	if d.activated && !d.activation.answered && !d.awaitsBaseline(now) {
-		d.start(now)
+		d.startResponse(now)
 	}
 	if d.responding {
-		d.follow(now)
+		d.updateSetpoint(now)
 	}
 }
 
-// terms returns the plan if its lease is valid now, or else the fallback (promise 1).
-func (d *Device) terms(now unit.Instant) (plan.Version, plan.Curve) {
+// currentCurve returns the plan if its lease is valid now, or else the fallback (promise 1).
+func (d *Device) currentCurve(now unit.Instant) (plan.Version, plan.Curve) {
 	if d.leased(now) {
 		return d.plan.Version, d.plan.Curve
 	}
@@ -98,15 +98,15 @@ func (d *Device) activate(now unit.Instant) {
 	d.activated = true
 	d.due = now
 	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
-	d.activation.use(d.terms(now))
+	d.activation.use(d.currentCurve(now))
 	d.activation.baseline = d.baseline
 	d.activation.measure(now, d.delivered(now), 0)
 }
 
-// start begins the activation's one response, once frequency reaches the
+// startResponse begins the activation's one response, once frequency reaches the
 // device's own threshold. From here on the lease no longer matters.
-func (d *Device) start(now unit.Instant) {
-	version, curve := d.terms(now)
+func (d *Device) startResponse(now unit.Instant) {
+	version, curve := d.currentCurve(now)
 	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() {
 		return
 	}
@@ -142,20 +142,20 @@ func (d *Device) restoreDelay(version plan.Version) time.Duration {
 	return d.config.ID.RestoreDelay(d.plan.Restore)
 }
 
-// follow delivers what the response owes, as far as the owner's limits allow (promise 7).
-func (d *Device) follow(now unit.Instant) {
+// updateSetpoint delivers what the response owes, as far as the owner's limits allow (promise 7).
+func (d *Device) updateSetpoint(now unit.Instant) {
 	allowed := max(d.baseline-d.equipment.Least, 0)
 	switch {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
 		d.handBack(now)
-	case d.response.released && d.response.version != 0 && short(d.Offer(now), d.response.curve.Watts):
+	case d.response.released && d.response.version != 0 && fallsShort(d.Offer(now), d.response.curve.Watts):
 		// It cannot be armed at this share again, and while it holds on nobody
 		// else can be given the share either.
 		d.handBack(now)
 	case d.response.released:
-		d.set(now, min(d.setpoint, allowed))
+		d.changeSetpoint(now, min(d.setpoint, allowed))
 	default:
-		d.set(now, min(d.response.owed(now, d.meter.frequency), allowed))
+		d.changeSetpoint(now, min(d.response.owed(now, d.meter.frequency), allowed))
 	}
 }
 
@@ -163,7 +163,7 @@ func (d *Device) follow(now unit.Instant) {
 // comes back after the response's own delay, so that the fleet's return is a ramp.
 func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
-	d.file(now)
+	d.fileReport(now)
 	d.exchange.release(now)
 	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
 	d.activated = false
@@ -179,33 +179,33 @@ func (d *Device) release(now unit.Instant) {
 }
 
 func (d *Device) handBack(now unit.Instant) {
-	d.set(now, 0)
+	d.changeSetpoint(now, 0)
 	d.responding = false
 	d.due = now
 }
 
-func (d *Device) set(now unit.Instant, w unit.Watts) {
+func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 	if w == d.setpoint {
 		return
 	}
 	delivered := d.delivered(now)
 	if d.activated {
-		d.activation.turn(now, delivered)
+		d.activation.addPoint(now, delivered)
 	}
-	d.resumption.command(now, w, !d.disturbed(now) || d.resumption.done)
+	d.resumption.command(now, w, !d.affectsDraw(now) || d.resumption.done)
 	d.setpoint = w
 	d.due = now
-	d.settled = now.Add(settleTime)
+	d.resumesBy = now.Add(resumeTimeout)
 	if d.activated && d.delivered(now) != delivered {
-		d.activation.turn(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed
+		d.activation.addPoint(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed
 	}
 }
 
-// disturbed reports whether the equipment's draw is the device's doing.
-func (d *Device) disturbed(now unit.Instant) bool { return d.setpoint > 0 || now < d.settled }
+// affectsDraw reports whether the equipment's draw is the device's doing.
+func (d *Device) affectsDraw(now unit.Instant) bool { return d.setpoint > 0 || now < d.resumesBy }
 
 func (d *Device) delivered(now unit.Instant) unit.Watts {
-	if !d.disturbed(now) || d.resumption.done || d.equipment.Idle {
+	if !d.affectsDraw(now) || d.resumption.done || d.equipment.Idle {
 		return 0
 	}
 	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
@@ -231,5 +231,5 @@ func (d *Device) Offer(now unit.Instant) unit.Watts {
 // committed reports whether an activation is running, and has had its one response.
 func (d *Device) committed() bool { return d.activated && d.activation.answered }
 
-// short reports whether an offer falls short of a share by more than a power meter's noise.
-func short(offer, share unit.Watts) bool { return offer < share.Percent(98) }
+// fallsShort reports whether an offer falls short of a share by more than a power meter's noise.
+func fallsShort(offer, share unit.Watts) bool { return offer < share.Percent(98) }

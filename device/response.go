@@ -32,10 +32,10 @@ type response struct {
 	restoreDelay time.Duration
 	released     bool
 
-	followed unit.Millihertz // where on the line a battery stands
-	sheds    int
-	dwell    time.Duration
-	shedTo   unit.Instant // a load on the staircase stays off until then
+	followed  unit.Millihertz // where on the line a battery stands
+	sheds     int
+	dwell     time.Duration
+	shedUntil unit.Instant // a load on the staircase stays off until then
 }
 
 // owed returns the power to deliver at frequency f.
@@ -59,17 +59,17 @@ func (r *response) onLine(f unit.Millihertz) unit.Watts {
 
 func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 	step := r.curve.Threshold()
-	switch shed := now < r.shedTo; {
+	switch shed := now < r.shedUntil; {
 	case r.sheds == maxSheds:
 		return r.curve.Watts
 	case shed && f <= step+hysteresis:
-		r.shedTo = now.Add(r.dwell)
+		r.shedUntil = now.Add(r.dwell)
 	case f <= step:
 		r.sheds++
 		r.dwell = max(firstDwell, r.dwell*dwellGrowth)
-		r.shedTo = now.Add(r.dwell)
+		r.shedUntil = now.Add(r.dwell)
 	}
-	if now < r.shedTo {
+	if now < r.shedUntil {
 		return r.curve.Watts
 	}
 	return 0

@@ -84,8 +84,8 @@ func (d *Device) awaitBattery(now unit.Instant) {
 		return
 	}
 	if delivered := d.delivered(now); d.activated && delivered > 0 {
-		d.activation.turn(now, delivered)
-		d.activation.turn(now, 0)
+		d.activation.addPoint(now, delivered)
+		d.activation.addPoint(now, 0)
 	}
 	d.resumption.done = true
 	d.due = now // it wants a reading

@@ -10,39 +10,39 @@ import (
 
 // When a device sends, and to which gateway. All of the policy is on this page.
 const (
-	// warmUp to twice that passes between a boot and the first request, so that
+	// bootDelay to twice that passes between a boot and the first request, so that
 	// the request can carry an offer.
-	warmUp = 300 * time.Millisecond
+	bootDelay = 300 * time.Millisecond
 
-	// firstResend is the wait for a reply until the cluster has named another,
-	// which is held between minResend and maxBackoff.
-	firstResend = time.Second
-	minResend   = 100 * time.Millisecond
+	// defaultResendDelay is the wait for a reply until the cluster has named another,
+	// which is held between minResendDelay and maxResendDelay.
+	defaultResendDelay = time.Second
+	minResendDelay     = 100 * time.Millisecond
 
 	// In a storm the wait begins to grow steadyResends later. And the wait before an
-	// extra turn of the home gateway is a quarter of the first, but at least quickResend.
-	steadyResends = 3
-	quickResend   = 300 * time.Millisecond
+	// extra turn of the home gateway is a quarter of the first, but at least quickResendDelay.
+	steadyResends    = 3
+	quickResendDelay = 300 * time.Millisecond
 	// stormJitter is the most by which a wait in a storm is cut short at random. It spares
 	// a long outage as many resends as the steady ones add.
 	stormJitter = 250 * time.Millisecond
 
-	// maxBackoff leaves time for two tries in the 15 s after a long cut.
-	maxBackoff = 7 * time.Second
-	// A wait grows to mostSlowing times the first, or to outageInterval if that is
+	// maxResendDelay leaves time for two tries in the 15 s after a long cut.
+	maxResendDelay = 7 * time.Second
+	// A wait grows to maxBackoffFactor times the first, or to outageInterval if that is
 	// longer. That is how soon a cluster hears from every device after an outage.
-	mostSlowing    = 4
-	outageInterval = 1600 * time.Millisecond
+	maxBackoffFactor = 4
+	outageInterval   = 1600 * time.Millisecond
 
-	// newsGap is the least time between a request and the next that only
+	// newsInterval is the least time between a request and the next that only
 	// brings a changed offer which still covers the share.
-	newsGap = 5 * time.Second
-	// modest is the percentage of its offer that a device states to make a request last.
-	modest = 80
+	newsInterval = 5 * time.Second
+	// fallingOfferPercent is the percentage of its offer that a device states to make a request last.
+	fallingOfferPercent = 80
 
-	// One in askEvery asks for the gateways, so that in time added nodes get their
+	// One in askGatewaysEvery asks for the gateways, so that in time added nodes get their
 	// part of the packets and drained ones lose theirs.
-	askEvery = 16
+	askGatewaysEvery = 16
 )
 
 type retry struct {
@@ -55,8 +55,8 @@ type retry struct {
 	roundTrip  time.Duration // from the first sending of the last request that was answered
 }
 
-// answered notes a reply from a gateway, and the wait for a reply that it names.
-func (d *Device) answered(now unit.Instant, gateway int, resend time.Duration) {
+// noteReply notes a reply from a gateway, and the wait for a reply that it names.
+func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) {
 	r := &d.retry
 	gateway %= d.config.Gateways
 	othersSilent := r.unanswered > d.config.Gateways
@@ -65,15 +65,15 @@ func (d *Device) answered(now unit.Instant, gateway int, resend time.Duration) {
 	}
 	r.unanswered = 0
 	if resend > 0 {
-		r.first = min(max(resend, minResend), maxBackoff)
+		r.first = min(max(resend, minResendDelay), maxResendDelay)
 	}
 }
 
-// overstayed reports whether the device has heard only one gateway for too long.
+// mustChangeGateway reports whether the device has heard only one gateway for too long.
 // That gateway could be a thief's, and only another can say so. Moving on also
 // refills a gateway that was down. A plain renewal moves first, since a miss costs
 // it nothing; any other request moves only if a gateway never leaves the device in peace.
-func (d *Device) overstayed(now unit.Instant, routine bool) bool {
+func (d *Device) mustChangeGateway(now unit.Instant, routine bool) bool {
 	stay := now.Sub(d.retry.since)
 	if routine {
 		return stay >= d.config.Envelope.Silence
@@ -81,10 +81,10 @@ func (d *Device) overstayed(now unit.Instant, routine bool) bool {
 	return stay >= 2*d.config.Envelope.Silence
 }
 
-// longestNap bounds the time until the next request. A device that has tried
+// maxCheckInDelay bounds the time until the next request. A device that has tried
 // to leave its gateway, and failed, soon tries again.
-func (d *Device) longestNap(now unit.Instant) time.Duration {
-	if d.overstayed(now, true) {
+func (d *Device) maxCheckInDelay(now unit.Instant) time.Duration {
+	if d.mustChangeGateway(now, true) {
 		return d.config.Envelope.Silence / 2
 	}
 	return d.config.Envelope.Silence
@@ -96,15 +96,15 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	try := r.unanswered
 	r.unanswered++
 	if try == 0 {
-		r.leaving = d.overstayed(now, routine)
+		r.leaving = d.mustChangeGateway(now, routine)
 		r.detour = d.intn(max(gateways-1, 1))
 		switch {
 		case r.leaving:
 			// The gateway that is being left named r.first. A thief's would name the
 			// longest, so that each lost packet kept the device with it for 7 s more.
-			return (r.home + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), firstResend)
+			return (r.home + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
 		case routine: // nothing hangs on a renewal, and in calm a gateway takes its time
-			return r.home, max(r.first, firstResend)
+			return r.home, max(r.first, defaultResendDelay)
 		default:
 			return r.home, r.first
 		}
@@ -114,7 +114,7 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 		// several are dead. The next request tries one again.
 		r.leaving = false
 		r.unanswered = 1
-		return r.home, max(r.first, firstResend)
+		return r.home, max(r.first, defaultResendDelay)
 	}
 
 	// Every other gateway gets its turn before the home gateway has another. The detour
@@ -138,27 +138,27 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 	if d.exchange.rearming {
 		jitter = min(jitter, stormJitter)
 	}
-	return gateway, limit - jitter + d.upTo(jitter)
+	return gateway, limit - jitter + d.randomDuration(jitter)
 }
 
 // resendLimit returns the longest wait after the given resend, counted from 1.
 func (d *Device) resendLimit(try int) time.Duration {
 	first := d.retry.first
-	slowings := try
+	backoffSteps := try
 	if d.exchange.rearming {
 		if try == 1 || try == 3 {
 			// Another gateway answers at once, or leaves the request to the home gateway, which is next.
-			return max(first/4, min(first, quickResend))
+			return max(first/4, min(first, quickResendDelay))
 		}
-		slowings -= steadyResends
+		backoffSteps -= steadyResends
 	}
 	// Each wait is a third longer. Losses come in bursts of seconds, and a device
 	// that has backed off is slow to see the end of one.
 	limit := first
-	for range min(slowings, 10) {
+	for range min(backoffSteps, 10) {
 		limit += limit / 3
 	}
-	return min(limit, maxBackoff, max(mostSlowing*first, outageInterval), max(d.plan.Lease/8, first))
+	return min(limit, maxResendDelay, max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
 }
 
 // requestLife is how long one request is resent. A lease counts from the first

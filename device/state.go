@@ -63,8 +63,8 @@ func (d *Device) Synced(now unit.Instant, mark Mark) {
 	d.due = now
 }
 
-// file closes the activation into a report.
-func (d *Device) file(now unit.Instant) {
+// fileReport closes the activation into a report.
+func (d *Device) fileReport(now unit.Instant) {
 	k := &d.disk
 	k.Filed++
 	k.Reports = append(k.Reports, d.dated(now, k.Filed))
@@ -72,8 +72,8 @@ func (d *Device) file(now unit.Instant) {
 	k.changes++
 }
 
-// forget drops the reports up to saved, and reports whether there were any.
-func (k *disk) forget(saved checkin.ReportNumber) bool {
+// dropSaved drops the reports up to saved, and reports whether there were any.
+func (k *disk) dropSaved(saved checkin.ReportNumber) bool {
 	n := 0
 	for sendable := k.sendable(); n < len(sendable) && sendable[n].Number <= saved; {
 		n++

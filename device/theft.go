@@ -26,12 +26,12 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
 	size := 0
 	for i := range k.Receipts {
-		size += mostBytes(&k.Receipts[i])
+		size += maxEncodedSize(&k.Receipts[i])
 	}
 	for i := 0; size > receiptBytes; i++ {
-		size -= mostBytes(&k.Receipts[i])
-		level(&k.Receipts[i])
-		size += mostBytes(&k.Receipts[i])
+		size -= maxEncodedSize(&k.Receipts[i])
+		flattenPower(&k.Receipts[i])
+		size += maxEncodedSize(&k.Receipts[i])
 	}
 }
 
@@ -49,7 +49,7 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 	k.LastTheft = lastTheft
 	if len(k.Receipts) > 0 {
 		// A reply to the open request would seem to cover the receipts, which it does not carry.
-		d.exchange.carried = 0
+		d.exchange.lastReport = 0
 	}
 	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
 	k.Receipts = nil
@@ -60,12 +60,12 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 // NoteTheft takes word, from the given gateway, that a node which the device
 // believed has turned out to be stolen. The device starts afresh at that gateway.
 func (d *Device) NoteTheft(now unit.Instant, gateway int) {
-	d.answered(now, gateway, firstResend) // the thief may have named a long wait
+	d.noteReply(now, gateway, defaultResendDelay) // the thief may have named a long wait
 
 	x := &d.exchange
 	x.open = false
 	x.accepted = false // the thief may have used up its numbers
-	x.pressing = true
+	x.urgent = true
 	x.next = now
 	d.due = now
 }

@@ -14,7 +14,7 @@ import (
 func (r *rig) swallow(dips int) {
 	for range dips {
 		r.swing(time.Second)
-		r.answer(checkin.Reply{Saved: r.exchange.carried})
+		r.answer(checkin.Reply{Saved: r.exchange.lastReport})
 	}
 }
 
@@ -27,7 +27,7 @@ func (r *rig) saveAll() (numbers []checkin.ReportNumber) {
 				numbers = append(numbers, report.Number)
 			}
 		}
-		r.answer(checkin.Reply{Saved: r.exchange.carried})
+		r.answer(checkin.Reply{Saved: r.exchange.lastReport})
 	}
 	return numbers
 }

@@ -24,11 +24,11 @@ func in(declaration, old, new string) []mutant.Edit {
 var plants = []plant{
 	{
 		"the device waits for a deeper dip", "storm", "act",
-		in("device:Device.start", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250"),
+		in("device:Device.startResponse", "d.meter.frequency > curve.Threshold()", "d.meter.frequency > curve.Threshold()-250"),
 	},
 	{
 		"a response stops when its lease does", "long-cut", "act",
-		in("device:Device.start", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
+		in("device:Device.startResponse", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
 	},
 	{
 		"the release has no dwell", "storm", "act",
@@ -36,7 +36,7 @@ var plants = []plant{
 	},
 	{
 		"the lease is not checked at the crossing", "long-cut", "lease",
-		in("device:Device.terms", "if d.leased(now) {", "if d.plan.Version != 0 {"),
+		in("device:Device.currentCurve", "if d.leased(now) {", "if d.plan.Version != 0 {"),
 	},
 	{
 		"the lease counts from the reply", "last-second", "lease",
@@ -81,7 +81,7 @@ var plants = []plant{
 	},
 	{
 		"the device does not write its version down", "bad-network", "version",
-		in("device:Device.take", "d.disk.Version = grant.Version", ""),
+		in("device:Device.takePlan", "d.disk.Version = grant.Version", ""),
 	},
 
 	{
@@ -137,7 +137,7 @@ var plants = []plant{
 	},
 	{
 		"the lease is checked at 49.8 Hz, and not at the device's own step", "slow-fall", "lease",
-		in("device:Device.start", "version, curve := d.terms(now)", "version, curve := d.terms(d.activation.crossed)"),
+		in("device:Device.startResponse", "version, curve := d.currentCurve(now)", "version, curve := d.currentCurve(d.activation.crossed)"),
 	},
 	{"a snapshot comes without its history", "three-wipes", "saved", []mutant.Edit{
 		{In: "internal/cluster/multiraft:transport.InstallSnapshot", Old: "t.sendHistory(ctx, seat, at.Index)", New: "error(nil)"},
@@ -146,7 +146,7 @@ var plants = []plant{
 
 	{
 		"a lease is stretched by 300 ms", "last-second", "lease",
-		in("device:Device.take", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
+		in("device:Device.takePlan", "grant.Lease - plan.Drift(grant.Lease)", "grant.Lease + 300*time.Millisecond"),
 	},
 	{
 		"a follower answers before it has synced", "slow-saves", "saved",
@@ -172,7 +172,7 @@ var plants = []plant{
 
 	{
 		"the owner's limits are ignored", "owners", "owner",
-		in("device:Device.follow", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
+		in("device:Device.updateSetpoint", "allowed := max(d.baseline-d.equipment.Least, 0)", "allowed := d.config.Rating"),
 	},
 	{
 		"load is not restored", "storm", "owner",
@@ -189,7 +189,7 @@ var plants = []plant{
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
-		in("device:Device.start", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
+		in("device:Device.startResponse", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []mutant.Edit{
 		{In: "internal/core/shard:run.holds", Old: "r.nonce == id.Nonce && r.first", New: "r.first"},
