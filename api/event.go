@@ -155,13 +155,13 @@ func CheckSamples(samples []Sample, now time.Time) (int, error) {
 	for i, sample := range samples {
 		at := unit.FromTime(sample.Time)
 		switch {
-		case !(sample.Hz >= leastHz && sample.Hz <= mostHz):
-			return i, fmt.Errorf("%g Hz is no grid's frequency: give %d to %d Hz, or leave the sample out", sample.Hz, leastHz, mostHz)
+		case !(sample.Hz >= minHz && sample.Hz <= maxHz):
+			return i, fmt.Errorf("%g Hz is no grid's frequency: give %d to %d Hz, or leave the sample out", sample.Hz, minHz, maxHz)
 		case sample.Time.Year() < 2000:
 			return i, fmt.Errorf("%v is too long ago: give the time in UTC", at)
 		case at <= last:
 			return i, fmt.Errorf("%v is not after the sample before: sort the samples, at least 1 ms apart", at)
-		case sample.Time.After(now.Add(meterLead)):
+		case sample.Time.After(now.Add(maxMeterAhead)):
 			return i, fmt.Errorf("%v is in the future: set the meter's clock", at)
 		}
 		last = at
@@ -170,8 +170,8 @@ func CheckSamples(samples []Sample, now time.Time) (int, error) {
 }
 
 const (
-	// meterLead is how far a meter's clock may be ahead of the cluster's.
-	meterLead = time.Minute
+	// maxMeterAhead is how far a meter's clock may be ahead of the cluster's.
+	maxMeterAhead = time.Minute
 	// A meter that reads outside these is broken, or not reading hertz.
-	leastHz, mostHz = 40, 60
+	minHz, maxHz = 40, 60
 )

@@ -25,7 +25,7 @@ func get(path string) request { return request{method: http.MethodGet, path: pat
 
 // quick is a read that a node answers from what it can see at once.
 func quick(path string) request {
-	return request{method: http.MethodGet, path: path, patience: quickPatience}
+	return request{method: http.MethodGet, path: path, timeout: quickTimeout}
 }
 
 // Ready returns nil if a node is ready to serve devices.
@@ -133,7 +133,7 @@ func (c *Client) Events(ctx context.Context) ([]api.Event, error) {
 // since the last, and returns the latest.
 func (c *Client) Settle(ctx context.Context, event uint64) (api.Statement, error) {
 	path := fmt.Sprintf("/v1/events/%d/statements", event)
-	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, patience: longPatience})
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, timeout: longTimeout})
 }
 
 // Statements returns every revision of an event's statement.
@@ -186,7 +186,7 @@ func period(from, to time.Time) string {
 // Strays lists saved activations that are in no statement: those of the period,
 // and all that are undated. With zero times the period is the last day.
 func (c *Client) Strays(ctx context.Context, from, to time.Time) (api.Strays, error) {
-	return fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: "/v1/strays?" + period(from, to), patience: longPatience})
+	return fetch[api.Strays](ctx, c, request{method: http.MethodGet, path: "/v1/strays?" + period(from, to), timeout: longTimeout})
 }
 
 // Availability returns the half hours of a period; with zero times, of the last day.

@@ -22,10 +22,10 @@ const (
 	connectTimeout = 3 * time.Second
 	// How long a node may take to begin its answer before the next is tried: one
 	// that is paused accepts a request and says nothing.
-	quickPatience = 3 * time.Second
-	slowPatience  = 10 * time.Second // for the nodes after it, in case all wait for slow disks
-	usualPatience = 40 * time.Second
-	longPatience  = 10 * time.Minute
+	quickTimeout    = 3 * time.Second
+	failoverTimeout = 10 * time.Second // for the nodes after it, in case all wait for slow disks
+	defaultTimeout  = 40 * time.Second
+	longTimeout     = 10 * time.Minute
 )
 
 // A Client is safe for concurrent use. An error that a node gave is an *api.Problem.
@@ -87,7 +87,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 type request struct {
 	method, path string
 	body         any
-	patience     time.Duration // usualPatience if zero
+	timeout      time.Duration // defaultTimeout if zero
 	once         bool          // a repeat would not be harmless
 }
 
@@ -99,7 +99,7 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 
 // Open returns the body of an answer, for the caller to read and close.
 func (c *Client) Open(ctx context.Context, method, path string) (io.ReadCloser, error) {
-	return c.open(ctx, request{method: method, path: path, patience: longPatience})
+	return c.open(ctx, request{method: method, path: path, timeout: longTimeout})
 }
 
 func (c *Client) call(ctx context.Context, r request, out any) error {
@@ -138,8 +138,8 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 	for i := range c.nodes {
 		node := (first + i) % len(c.nodes)
 		body, err := c.try(ctx, c.nodes[node], r, payload)
-		if r.patience == quickPatience {
-			r.patience = slowPatience
+		if r.timeout == quickTimeout {
+			r.timeout = failoverTimeout
 		}
 		problem, answered := errors.AsType[*api.Problem](err)
 		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
@@ -177,17 +177,17 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // a check on the cluster's clocks
-	if r.patience == 0 {
-		r.patience = usualPatience
+	if r.timeout == 0 {
+		r.timeout = defaultTimeout
 	}
-	timer := time.AfterFunc(r.patience, func() { cancel(fmt.Errorf("silent for %v", r.patience)) })
+	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })
 	resp, err := c.http.Do(req)
 	timer.Stop()
 	if err != nil {
 		cancel(err)
 		return nil, err
 	}
-	body := &answer{resp.Body, timer, r.patience, cancel}
+	body := &timedBody{resp.Body, timer, r.timeout, cancel}
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return body, nil
 	}
@@ -197,21 +197,21 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	return nil, problem
 }
 
-// An answer is a body that fails when its node falls silent.
-type answer struct {
-	body     io.ReadCloser
-	timer    *time.Timer
-	patience time.Duration
-	cancel   context.CancelCauseFunc
+// An timedBody is a body that fails when its node falls silent.
+type timedBody struct {
+	body    io.ReadCloser
+	timer   *time.Timer
+	timeout time.Duration
+	cancel  context.CancelCauseFunc
 }
 
-func (a *answer) Read(p []byte) (int, error) {
-	a.timer.Reset(a.patience)
+func (a *timedBody) Read(p []byte) (int, error) {
+	a.timer.Reset(a.timeout)
 	defer a.timer.Stop()
 	return a.body.Read(p)
 }
 
-func (a *answer) Close() error {
+func (a *timedBody) Close() error {
 	defer a.cancel(nil)
 	return a.body.Close()
 }

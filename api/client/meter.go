@@ -11,8 +11,8 @@ import (
 	"prearm/api"
 )
 
-// traceReach is how far from an event the trace can affect its statement.
-const traceReach = 35 * time.Second
+// traceMargin is how far from an event the trace can affect its statement.
+const traceMargin = 35 * time.Second
 
 // PostMeter adds samples, in order of time, to the reference meter's trace.
 // A meter that posts as it reads should use a [LiveMeter].
@@ -55,8 +55,8 @@ func (c *Client) EventsDuring(ctx context.Context, from, to time.Time) ([]api.Ev
 // needs the authority.
 func (c *Client) ReplaceMeter(ctx context.Context, r api.Recording) (api.Replacement, error) {
 	from, to := r.Period()
-	from = from.Add(-traceReach)
-	to = to.Add(traceReach)
+	from = from.Add(-traceMargin)
+	to = to.Add(traceMargin)
 	before, err := c.EventsDuring(ctx, from, to)
 	if err != nil {
 		return api.Replacement{}, err

@@ -28,7 +28,7 @@ func (c *Client) NextExport(ctx context.Context) (api.NextExport, error) {
 // DownloadExport copies a planned export to w. If it fails, what w got is not
 // whole. It needs the authority.
 func (c *Client) DownloadExport(ctx context.Context, plan api.ExportPlan, w io.Writer) error {
-	body, err := c.open(ctx, request{method: http.MethodPost, path: "/v1/retention/file", body: plan, patience: longPatience})
+	body, err := c.open(ctx, request{method: http.MethodPost, path: "/v1/retention/file", body: plan, timeout: longTimeout})
 	if err != nil {
 		return err
 	}
@@ -40,5 +40,5 @@ func (c *Client) DownloadExport(ctx context.Context, plan api.ExportPlan, w io.W
 // ConfirmExport has the nodes delete what an export holds, if the receipt's
 // checksum is right. It needs the authority.
 func (c *Client) ConfirmExport(ctx context.Context, receipt api.ExportReceipt) (api.Retention, error) {
-	return fetch[api.Retention](ctx, c, request{method: http.MethodPost, path: "/v1/retention/receipts", body: receipt, patience: longPatience})
+	return fetch[api.Retention](ctx, c, request{method: http.MethodPost, path: "/v1/retention/receipts", body: receipt, timeout: longTimeout})
 }

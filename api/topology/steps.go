@@ -31,7 +31,7 @@ func (t Topology) Steps(survey Survey) []Step {
 		if step, ok := m.fill(GroupID(g), seats); ok {
 			steps = append(steps, step)
 		}
-		if !m.whole(GroupID(g), seats) {
+		if !m.complete(GroupID(g), seats) {
 			unsettled++
 		}
 	}
@@ -68,7 +68,7 @@ type mover struct {
 }
 
 func (t Topology) newMover(survey Survey) mover {
-	m := mover{layout: t, survey: survey, active: t.activeByTurns(), zoneLimit: t.ZoneLimit(), load: make(map[NodeID]int)}
+	m := mover{layout: t, survey: survey, active: t.activeInterleaved(), zoneLimit: t.ZoneLimit(), load: make(map[NodeID]int)}
 	for _, seats := range t.Groups {
 		for _, holder := range seats {
 			m.load[holder]++
@@ -77,8 +77,8 @@ func (t Topology) newMover(survey Survey) mover {
 	return m
 }
 
-// heir returns the least loaded node that could take one of a group's seats.
-func (m mover) heir(seats Seats, seat int) NodeID {
+// nextHolder returns the least loaded node that could take one of a group's seats.
+func (m mover) nextHolder(seats Seats, seat int) NodeID {
 	others := seats
 	others[seat] = Nobody
 	best := Nobody
@@ -114,9 +114,9 @@ func (m mover) crowdedFirst() []GroupID {
 
 func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.survey[id], g) }
 
-// whole reports whether every seat is held and has caught up. It excuses a
+// complete reports whether every seat is held and has caught up. It excuses a
 // draining holder, which may be dead.
-func (m mover) whole(g GroupID, seats Seats) bool {
+func (m mover) complete(g GroupID, seats Seats) bool {
 	return !slices.ContainsFunc(seats[:], func(id NodeID) bool {
 		return id == Nobody || slices.Contains(m.active, id) && !m.caughtUp(id, g)
 	})
@@ -127,43 +127,43 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 	if seat < 0 {
 		return Step{}, false
 	}
-	heir := m.heir(seats, seat)
-	if heir == Nobody {
+	successor := m.nextHolder(seats, seat)
+	if successor == Nobody {
 		return Step{}, false
 	}
-	m.load[heir]++
+	m.load[successor]++
 	for _, holder := range seats {
 		if _, fenced := m.survey[holder]; holder != Nobody && !fenced {
 			return Step{}, false
 		}
 	}
-	return Step{Group: g, Seat: seat, To: heir}, true
+	return Step{Group: g, Seat: seat, To: successor}, true
 }
 
 // vacate takes a seat from the holder with the most need to leave, of those that have an heir.
 func (m mover) vacate(g GroupID, seats Seats) (Step, bool) {
-	if !m.whole(g, seats) {
+	if !m.complete(g, seats) {
 		return Step{}, false
 	}
 	leavers := seats
-	slices.SortStableFunc(leavers[:], func(a, b NodeID) int { return cmp.Compare(m.urge(b, g), m.urge(a, g)) })
+	slices.SortStableFunc(leavers[:], func(a, b NodeID) int { return cmp.Compare(m.leavePriority(b, g), m.leavePriority(a, g)) })
 	for _, leaver := range leavers {
 		seat := slices.Index(seats[:], leaver)
-		heir := m.heir(seats, seat)
+		successor := m.nextHolder(seats, seat)
 		behind := slices.ContainsFunc(seats[:], func(holder NodeID) bool { return holder != leaver && !m.caughtUp(holder, g) })
-		if heir == Nobody || behind || m.urge(leaver, g) < m.load[heir]+2 {
+		if successor == Nobody || behind || m.leavePriority(leaver, g) < m.load[successor]+2 {
 			continue
 		}
 		m.load[leaver]--
-		m.load[heir]++
+		m.load[successor]++
 		return Step{Group: g, Seat: seat, From: leaver}, true
 	}
 	return Step{}, false
 }
 
-// urge ranks a group's holders by their need to leave it: a draining node first,
+// leavePriority ranks a group's holders by their need to leave it: a draining node first,
 // then one in a zone with too many seats, and otherwise the most loaded.
-func (m mover) urge(id NodeID, g GroupID) int {
+func (m mover) leavePriority(id NodeID, g GroupID) int {
 	const aboveAnyLoad = 1 << 20
 	switch {
 	case !slices.Contains(m.active, id):

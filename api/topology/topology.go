@@ -114,7 +114,7 @@ func New(sites []Site, regions []Region) (Topology, error) {
 			return Topology{}, err
 		}
 	}
-	return t.deal()
+	return t.assignSeats()
 }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
@@ -146,16 +146,16 @@ func (t *Topology) addRegion(name string, devices int) error {
 	return nil
 }
 
-// deal gives each seat to the least loaded node whose zone has room for it. Zones
+// assignSeats gives each seat to the least loaded node whose zone has room for it. Zones
 // of different sizes can leave that uneven, so it then takes the steps that a running
 // cluster would.
-func (t Topology) deal() (Topology, error) {
+func (t Topology) assignSeats() (Topology, error) {
 	m := t.newMover(t.perfectSurvey())
 	for g := range t.Groups {
 		for seat := range Voters {
-			heir := m.heir(t.Groups[g], seat)
-			t.Groups[g][seat] = heir
-			m.load[heir]++
+			successor := m.nextHolder(t.Groups[g], seat)
+			t.Groups[g][seat] = successor
+			m.load[successor]++
 		}
 	}
 	var err error
@@ -212,7 +212,7 @@ func (t Topology) Members() []Node {
 // Gateways returns the active nodes at which a device is asked to check in. If there
 // is more than one zone, they are not all in the same.
 func (t Topology) Gateways(id checkin.DeviceID) (gateways checkin.Gateways) {
-	active := t.activeByTurns()
+	active := t.activeInterleaved()
 	count := min(len(active), len(gateways))
 	for i := range count {
 		gateways[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])

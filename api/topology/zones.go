@@ -53,9 +53,9 @@ func (t Topology) seatsIn(zone string, seats Seats) int {
 	return count
 }
 
-// activeByTurns returns the active nodes with the zones taking turns: each zone's
+// activeInterleaved returns the active nodes with the zones taking turns: each zone's
 // first node, then each zone's second, and so on.
-func (t Topology) activeByTurns() []NodeID {
+func (t Topology) activeInterleaved() []NodeID {
 	ids := t.active()
 	turns := make([]int, len(t.Nodes)+1)
 	for i, id := range ids {

@@ -80,8 +80,8 @@ func (c Contract) Cover(region string) int {
 	return DefaultCover
 }
 
-// restartTime is how long all nodes may be away, for a restart, with no lease ending.
-const restartTime = 30 * time.Second
+// restartTimeout is how long all nodes may be away, for a restart, with no lease ending.
+const restartTimeout = 30 * time.Second
 
 // LongestInterval returns the longest time between two check-ins in calm.
 func (t Terms) LongestInterval() time.Duration { return t.CheckIn * 5 / 4 }
@@ -100,5 +100,5 @@ func (c Contract) Staggered(region string) bool {
 		}
 	}
 	leastLeft := c.Lease - 2*c.LongestInterval()
-	return leastLeft >= restartTime && min(coverable, c.Shares[region]) > c.Total()/5
+	return leastLeft >= restartTimeout && min(coverable, c.Shares[region]) > c.Total()/5
 }

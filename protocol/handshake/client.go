@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// leastPiece bounds the hellos that one directory can cost.
-	leastPiece = 256
-	// searchAfter is how many sends in a row may go unanswered before a device
+	// minPieceSize bounds the hellos that one directory can cost.
+	minPieceSize = 256
+	// maxUnanswered is how many sends in a row may go unanswered before a device
 	// tries the nodes that it was not asked to use: two rounds of its gateways.
-	searchAfter = 2 * len(checkin.Gateways{})
+	maxUnanswered = 2 * len(checkin.Gateways{})
 )
 
 // Config is a device's own key, and what its credential says of the cluster.
@@ -111,11 +111,11 @@ func (c *Client) Open(q *checkin.Request) {
 func (c *Client) Send(b []byte, gateway int) []byte {
 	c.greeted = false
 	c.unanswered++
-	if c.unanswered > searchAfter {
+	if c.unanswered > maxUnanswered {
 		c.protocol = checkin.FirstProtocol // the cluster may have been restored from before its upgrade
 	}
-	if c.unanswered > searchAfter && c.kept.Directory != nil {
-		c.search(gateway % len(c.gateways))
+	if c.unanswered > maxUnanswered && c.kept.Directory != nil {
+		c.tryOtherNode(gateway % len(c.gateways))
 	}
 	if c.key == (seal.Key{}) {
 		return c.appendHello(b, gateway)
@@ -123,8 +123,8 @@ func (c *Client) Send(b []byte, gateway int) []byte {
 	return c.appendAttempt(b, gateway)
 }
 
-// search puts the next node that is not among the gateways in the place of one that is.
-func (c *Client) search(gateway int) {
+// tryOtherNode puts the next node that is not among the gateways in the place of one that is.
+func (c *Client) tryOtherNode(gateway int) {
 	nodes := c.kept.Directory.Nodes
 	for i := range nodes {
 		if n := &nodes[(c.unanswered+i)%len(nodes)]; !slices.Contains(c.gateways[:], n) {
@@ -218,14 +218,14 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	case first && reply.Renew:
 		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
 	case first && reply.Gateways != (checkin.Gateways{}) && c.kept.Directory != nil:
-		c.steer(reply.Gateways)
+		c.useGateways(reply.Gateways)
 	}
 	return Result{Replied: true}
 }
 
-// steer takes the gateways that the cluster asks for. Those that the device
+// useGateways takes the gateways that the cluster asks for. Those that the device
 // already has keep their places, so that a gateway's number keeps its meaning.
-func (c *Client) steer(asked checkin.Gateways) {
+func (c *Client) useGateways(asked checkin.Gateways) {
 	chosen := c.kept.Directory.Choose(asked, c.config.Device)
 	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.gateways[:], n) })
 	for i, n := range c.gateways {
@@ -252,7 +252,7 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	offset := int(r.UpTo(directory.MaxSize))
 	piece := r.Take(r.Len())
 	follows := offset == 0 || gateway == c.partialFrom && offset == len(c.partial)
-	if r.Failed() || !follows || len(piece) < min(leastPiece, total-offset) {
+	if r.Failed() || !follows || len(piece) < min(minPieceSize, total-offset) {
 		return Result{}
 	}
 	if offset == 0 && gateway == c.partialFrom && bytes.HasPrefix(c.partial, piece) {
