@@ -9,22 +9,6 @@ import (
 	"prearm/protocol/unit"
 )
 
-// How equipment is held and watched. See journal/revert-timers.md.
-const (
-	// revertAfter is the timer in every command: how long a dead agent keeps the equipment.
-	revertAfter = 10 * time.Second
-	renewEvery  = 3 * time.Second
-
-	// followTime is how long equipment has to show a command. It is read every
-	// closePoll meanwhile, since the report's time to full power comes from that.
-	followTime = 1500 * time.Millisecond
-	closePoll  = 50 * time.Millisecond
-	idlePoll   = time.Second
-
-	// commandTimeout is how long equipment may take over one request before it counts as silent.
-	commandTimeout = time.Second
-)
-
 // Reasons to leave equipment alone though it answers.
 var (
 	errForeign    = errors.New("something else is controlling the equipment")
@@ -41,7 +25,7 @@ type command struct {
 // An observation is one look at the equipment.
 type observation struct {
 	driver.State
-	silence error // State is not known
+	failure error // State is not known
 	refusal error // State is known, and the equipment is not ours to command
 }
 
@@ -60,33 +44,33 @@ type actuator struct {
 }
 
 func (a *actuator) run(ctx context.Context, observe func(observation)) {
-	defer a.follow(context.WithoutCancel(ctx), command{})
+	defer a.send(context.WithoutCancel(ctx), command{})
 	poll := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case c := <-a.commands:
-			if changed := c != a.sent; a.follow(ctx, c) && changed {
+			if changed := c != a.sent; a.send(ctx, c) && changed {
 				poll.Reset(0)
 			}
 		case <-poll.C:
-			observe(a.look(ctx))
-			poll.Reset(idlePoll)
-			if time.Since(a.changed) < followTime {
-				poll.Reset(closePoll)
+			observe(a.read(ctx))
+			poll.Reset(idlePollInterval)
+			if time.Since(a.changed) < followTimeout {
+				poll.Reset(fastPollInterval)
 			}
 		}
 	}
 }
 
-// follow reports whether it had anything to send.
-func (a *actuator) follow(ctx context.Context, c command) bool {
+// send reports whether it had anything to send.
+func (a *actuator) send(ctx context.Context, c command) bool {
 	if a.refusal != nil {
 		c = command{}
 	}
 	now := time.Now()
-	if c == a.sent && a.failure == nil && (!c.hold || now.Sub(a.accepted) < renewEvery) {
+	if c == a.sent && a.failure == nil && (!c.hold || now.Sub(a.accepted) < renewInterval) {
 		return false
 	}
 	if c != a.sent {
@@ -99,8 +83,8 @@ func (a *actuator) follow(ctx context.Context, c command) bool {
 	defer cancel()
 	a.sent = c
 	if c.hold {
-		a.failure = a.equipment.Hold(ctx, c.draw, revertAfter)
-	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertAfter {
+		a.failure = a.equipment.Hold(ctx, c.draw, revertTimeout)
+	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertTimeout {
 		a.failure = nil // the timer has done it
 	}
 	if a.failure == nil {
@@ -109,18 +93,18 @@ func (a *actuator) follow(ctx context.Context, c command) bool {
 	return true
 }
 
-func (a *actuator) look(ctx context.Context) observation {
+func (a *actuator) read(ctx context.Context) observation {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	state, err := a.equipment.Read(ctx)
 	if err != nil || a.failure != nil {
-		return observation{silence: errors.Join(err, a.failure)}
+		return observation{failure: errors.Join(err, a.failure)}
 	}
 	switch {
-	case errors.Is(a.refusal, errNoTimer), time.Since(a.switched) < followTime:
+	case errors.Is(a.refusal, errNoTimer), time.Since(a.switched) < followTimeout:
 	case a.sent.hold && !state.Held:
 		a.refusal = errOverridden
-	case a.sent.hold && (state.RevertIn == 0 || state.RevertIn > 2*revertAfter):
+	case a.sent.hold && (state.RevertIn == 0 || state.RevertIn > 2*revertTimeout):
 		a.refusal = errNoTimer
 	case !a.sent.hold && state.Held:
 		a.refusal = errForeign

@@ -21,23 +21,6 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	// promised is the time from a crossing to full power (promise 1).
-	promised = time.Second
-	// filterReadings is how many readings the device's median needs to follow a step.
-	filterReadings = 3
-
-	// silenceLimit is how long a response goes on with equipment that does not
-	// answer. The offer is withdrawn at the first silence.
-	silenceLimit = 3 * time.Second
-
-	// rewriteAfter is how soon a write that failed is tried again.
-	rewriteAfter = time.Second
-
-	// longestSleep bounds how late a silent sensor is noticed.
-	longestSleep = 100 * time.Millisecond
-)
-
 var errSlowSensor = errors.New("the frequency readings are late")
 
 // A world is all that an agent touches.
@@ -46,7 +29,7 @@ type world struct {
 	log        *slog.Logger
 	sensor     Sensor
 	equipment  Equipment
-	udp, https carrier
+	udp, https transport
 	saveKept   func(handshake.Kept) error
 	save       func(state []byte) error
 	saveOptOut func(out bool) error
@@ -78,7 +61,7 @@ type agent struct {
 	events   chan func(now unit.Instant)
 	writes   chan write // the newest only
 	commands chan command
-	courier  *courier
+	sender   *sender
 	// lines wait for a log that may block. One that finds no room is counted in the next.
 	lines    chan func()
 	unlogged int
@@ -106,9 +89,9 @@ func newAgent(w world, s setup) *agent {
 		world: w, setup: s,
 		events: make(chan func(unit.Instant)), writes: make(chan write, 1), commands: make(chan command, 1),
 		lines: make(chan func(), 16),
-		seen:  observation{silence: errors.New("the equipment has not been read yet")},
+		seen:  observation{failure: errors.New("the equipment has not been read yet")},
 	}
-	a.courier = newCourier(w, s, func(ctx context.Context, d delivery) {
+	a.sender = newSender(w, s, func(ctx context.Context, d delivery) {
 		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
 	})
 	if s.state.Sustain == 0 {
@@ -136,7 +119,7 @@ func (a *agent) run(ctx context.Context) {
 		})
 	})
 	workers.Go(func() { a.keepWriting(ctx) })
-	workers.Go(func() { a.courier.keepSaving(ctx) })
+	workers.Go(func() { a.sender.keepSaving(ctx) })
 	workers.Go(func() {
 		for line := range a.lines {
 			line()
@@ -153,15 +136,15 @@ func (a *agent) run(ctx context.Context) {
 		}
 		now := a.clock.Now()
 		a.step(ctx, now)
-		wake.Reset(min(a.device.Due(), now.Add(longestSleep)).Sub(now))
+		wake.Reset(min(a.device.Due(), now.Add(maxSleepInterval)).Sub(now))
 	}
 	if a.device.Activated() {
 		a.write(a.clock.Now())
 	}
 	close(a.writes)
 	close(a.lines)
-	a.courier.drop()
-	a.courier.running.Wait()
+	a.sender.drop()
+	a.sender.running.Wait()
 	workers.Wait()
 }
 
@@ -177,7 +160,7 @@ func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
 
 // step does what the device asks for after any event: the equipment first.
 func (a *agent) step(ctx context.Context, now unit.Instant) {
-	if late := a.filterTime(now) > promised-a.actuation; late != a.sensorLate {
+	if late := a.filterTime(now) > maxResponseDelay-a.actuation; late != a.sensorLate {
 		a.sensorLate = late
 		a.updateEquipment(now)
 	}
@@ -192,10 +175,10 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 		replace(a.commands, wanted)
 	}
 	if send == device.SendNew {
-		a.courier.open(ctx, &a.request)
+		a.sender.open(ctx, &a.request)
 	}
 	if send != device.SendNothing {
-		a.courier.send(ctx, gateway, send == device.SendNew && a.onlyRenews())
+		a.sender.send(ctx, gateway, send == device.SendNew && a.onlyRenews())
 	}
 	a.persist(now)
 	a.logChange(now)
@@ -222,7 +205,7 @@ func (a *agent) sample(now unit.Instant, f unit.Millihertz, err error) {
 }
 
 func (a *agent) observe(now unit.Instant, o observation) {
-	if o.silence == nil {
+	if o.failure == nil {
 		a.answered = now
 	} else {
 		// The limits go by the last state known, but only what is read counts as delivered.
@@ -237,14 +220,14 @@ func (a *agent) observe(now unit.Instant, o observation) {
 
 // updateEquipment tells the device what the equipment is doing, and what may be asked of it.
 func (a *agent) updateEquipment(now unit.Instant) {
-	o := outlook{kind: a.credential.Kind, rating: a.credential.Rating, baseline: a.device.Baseline(), wall: a.clock.Wall()}
+	o := limitInputs{kind: a.credential.Kind, rating: a.credential.Rating, baseline: a.device.Baseline(), wall: a.clock.Wall()}
 	o.lease, o.sustain = a.device.Terms()
 	var e device.Equipment
-	e, a.limited = a.limits.room(a.seen.State, o)
-	if a.seen.silence != nil || a.sensorLate {
+	e, a.limited = a.limits.apply(a.seen.State, o)
+	if a.seen.failure != nil || a.sensorLate {
 		e.Lasting = device.OffLimits
 	}
-	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceLimit {
+	if a.optedOut || a.seen.refusal != nil || a.answered == 0 || now.Sub(a.answered) > silenceTimeout {
 		e.Least = device.OffLimits
 	}
 	a.device.Observe(now, e)
@@ -256,7 +239,7 @@ func (a *agent) receive(now unit.Instant, d delivery) {
 		a.device.NoteTheft(now, d.gateway)
 	}
 	if d.replied && a.device.Receive(now, d.gateway, &d.Reply) {
-		a.courier.answered(d)
+		a.sender.answered(d)
 		a.heard = a.clock.Wall()
 	}
 }
@@ -292,7 +275,7 @@ func (a *agent) keepWriting(ctx context.Context) {
 		mark, err := w.mark, a.save(w.state)
 		again = nil
 		if err != nil {
-			again = time.After(rewriteAfter)
+			again = time.After(writeRetryDelay)
 		}
 		a.post(ctx, func(now unit.Instant) {
 			a.diskFault = err

@@ -88,7 +88,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, 30*time.Second)
 		h.kill()
-		h.grid(calm, revertAfter)
+		h.grid(calm, revertTimeout)
 		h.wantDelivering(0, "a revert timer after the kill")
 		h.start()
 		h.pass(5 * time.Second)
@@ -100,7 +100,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 			h.pass(time.Duration(seconds) * time.Second)
 			h.grid(dip, 4500*ms)
 			h.kill()
-			h.grid(calm, revertAfter)
+			h.grid(calm, revertTimeout)
 			h.start()
 			h.pass(5 * time.Second)
 			if reports := h.now().reports; len(reports) != 1 || reports[0].Duration < 4*time.Second {
@@ -116,7 +116,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 		h.start()
 		h.wantDelivering(0, "once stopped")
 		h.pass(5 * time.Second)
-		h.wantReport(share, 30*time.Second, 2*idlePoll)
+		h.wantReport(share, 30*time.Second, 2*idlePollInterval)
 	})
 	inBubble(t, "at any instant loses no report that was due", func(t *testing.T) {
 		h, dice := armedHome(t), rand.New(rand.NewPCG(1, 2))
@@ -127,7 +127,7 @@ func TestAnAgentThatEnds(t *testing.T) {
 			h.grid(calm, time.Duration(round*15+dice.IntN(15))*ms) // through the release, the write, the report and the grant
 			h.kill()
 			h.start()
-			h.pass(revertAfter + 25*time.Second)
+			h.pass(revertTimeout + 25*time.Second)
 			if got := len(h.now().reports) - before; got != 1 {
 				t.Fatalf("round %d: %d reports of one activation", round, got)
 			}
@@ -145,9 +145,9 @@ func TestTheOfferIsWithdrawn(t *testing.T) {
 		{"by a dead sensor", func(f *facts) { f.sensorDead = true }, time.Second, "sensor: broken"},
 		{"by a sensor that slows to 3 Hz", func(f *facts) { f.poll = 333 * ms }, time.Second, "late"},
 		{"by a stuck sensor", func(f *facts) { f.sensorStuck = true }, 5*time.Minute + 2*time.Second, "stuck"},
-		{"by silent equipment", func(f *facts) { f.mute = true }, idlePoll + commandTimeout + 50*ms, "equipment: "},
-		{"by another controller", func(f *facts) { f.until = time.Now().Add(time.Hour) }, idlePoll + 50*ms, "something else"},
-		{"at the owner's reserve", func(f *facts) { f.stored = 2000 * driver.WattHour }, idlePoll + 50*ms, "reserve"},
+		{"by silent equipment", func(f *facts) { f.mute = true }, idlePollInterval + commandTimeout + 50*ms, "equipment: "},
+		{"by another controller", func(f *facts) { f.until = time.Now().Add(time.Hour) }, idlePollInterval + 50*ms, "something else"},
+		{"at the owner's reserve", func(f *facts) { f.stored = 2000 * driver.WattHour }, idlePollInterval + 50*ms, "reserve"},
 	} {
 		inBubble(t, c.name, func(t *testing.T) {
 			h := armedHome(t)
@@ -180,7 +180,7 @@ func TestAResponseEndsEarly(t *testing.T) {
 			h := armedHome(t)
 			h.grid(dip, 5*time.Second)
 			h.set(fault)
-			h.pass(idlePoll + 50*ms)
+			h.pass(idlePollInterval + 50*ms)
 			for range 300 {
 				h.wantDelivering(0, "for the rest of the dip")
 				h.pass(100 * ms)
@@ -191,7 +191,7 @@ func TestAResponseEndsEarly(t *testing.T) {
 		h := armedHome(t)
 		h.grid(dip, 5*time.Second)
 		h.set(func(f *facts) { f.mute = true })
-		h.pass(idlePoll)
+		h.pass(idlePollInterval)
 		h.set(func(f *facts) { f.mute = false })
 		h.pass(20 * time.Second)
 		h.wantDelivering(share, "after a hiccup")

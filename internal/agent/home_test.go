@@ -257,7 +257,7 @@ func (h *home) save(state []byte) error {
 }
 
 // carrier leads to a cluster that grants the same share to any offer that covers it.
-func (h *home) carrier(https bool) carrier {
+func (h *home) carrier(https bool) transport {
 	return func(_ context.Context, _ *directory.Node, message []byte, accept func([]byte) bool) {
 		var answer []byte
 		err := h.act(func(f *facts) bool {

@@ -12,14 +12,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	// overrun is the longest that equipment could stay held after the reading
-	// which should have ended it: the agent dies, and the revert timer runs out.
-	overrun = revertAfter + 2*idlePoll
-
-	// coolingMargin is what we allow a tank to lose during a lease and a response.
-	coolingMargin = 5.0 // °C
-)
+// coolingMargin is how far we allow a water tank to cool during a lease and a response.
+const coolingMargin = 5.0 // °C
 
 // Limits are the owner's, and beat any plan (promise 7).
 type Limits struct {
@@ -47,8 +41,8 @@ func (l Limits) check() error {
 	return nil
 }
 
-// An outlook is what the limits are weighed against, beside the equipment's state.
-type outlook struct {
+// An limitInputs is what the limits are weighed against, beside the equipment's state.
+type limitInputs struct {
 	kind           checkin.Kind
 	rating         unit.Watts
 	baseline       unit.Watts
@@ -56,13 +50,13 @@ type outlook struct {
 	wall           time.Time
 }
 
-// room returns how far the equipment may be moved and, if it has nothing to offer, why.
-func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string) {
+// apply returns how far the equipment may be moved and, if it has nothing to offer, why.
+func (l Limits) apply(s driver.State, o limitInputs) (e device.Equipment, why string) {
 	e = device.Equipment{Draw: s.Draw, Least: device.OffLimits, Lasting: device.OffLimits, Idle: s.Idle}
 	var now, lasting bool
 	switch o.kind {
 	case checkin.Battery:
-		usable := s.Stored - s.Capacity*unit.Joules(l.ReservePercent)/100 - energy(o.rating, overrun)
+		usable := s.Stored - s.Capacity*unit.Joules(l.ReservePercent)/100 - energy(o.rating, maxOverrunDelay)
 		if usable <= 0 {
 			return e, "the battery is at its reserve"
 		}
@@ -80,8 +74,8 @@ func (l Limits) room(s driver.State, o outlook) (e device.Equipment, why string)
 			need := unit.Joules(l.NeedKWh*1000)*driver.WattHour - s.Charged
 			return need <= 0 || energy(o.baseline, l.untilDeparture(o.wall)-pause) >= need
 		}
-		now, lasting, why = spare(overrun), spare(o.sustain+plan.RestoreWindow+overrun), "the car needs its time to charge before it leaves"
-		e.RunningOut = !spare(overrun + device.RunningOutHorizon)
+		now, lasting, why = spare(maxOverrunDelay), spare(o.sustain+plan.RestoreWindow+maxOverrunDelay), "the car needs its time to charge before it leaves"
+		e.RunningOut = !spare(maxOverrunDelay + device.RunningOutHorizon)
 	}
 	if now {
 		e.Least = 0

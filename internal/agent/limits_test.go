@@ -14,7 +14,7 @@ func TestTheOwnersLimits(t *testing.T) {
 	const off, kWh = device.OffLimits, 1000 * driver.WattHour
 	limits := Limits{ReservePercent: 20, MinCelsius: new(45.0), Departure: "07:30", NeedKWh: 14}
 	battery := func(stored unit.Joules, draw unit.Watts) driver.State {
-		return driver.State{Stored: stored + energy(rating, overrun), Capacity: 10 * kWh, Draw: draw}
+		return driver.State{Stored: stored + energy(rating, maxOverrunDelay), Capacity: 10 * kWh, Draw: draw}
 	}
 	for _, c := range []struct {
 		name           string
@@ -37,7 +37,7 @@ func TestTheOwnersLimits(t *testing.T) {
 		{"a car that has what it needs", checkin.EVCharger, driver.State{Draw: 7000, Charged: 14 * kWh}, "07:25", 0, 0},
 	} {
 		wall, _ := time.Parse(departureLayout, c.clock)
-		e, _ := limits.room(c.state, outlook{kind: c.kind, rating: rating, baseline: c.state.Draw, lease: lease, sustain: 15 * time.Minute, wall: wall})
+		e, _ := limits.apply(c.state, limitInputs{kind: c.kind, rating: rating, baseline: c.state.Draw, lease: lease, sustain: 15 * time.Minute, wall: wall})
 		if e.Least != c.least || e.Lasting != c.lasting {
 			t.Errorf("%s: %+v, want %d and %d", c.name, e, c.least, c.lasting)
 		}

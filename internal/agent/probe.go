@@ -17,16 +17,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	// coarsest is the gap between two levels of a plan.
-	coarsest unit.Millihertz = 10
-
-	// The sensor is watched for at least leastWatch, and up to longestWatch if
-	// it has not yet changed enoughChanges times.
-	leastWatch    = 4 * time.Second
-	longestWatch  = time.Minute
-	enoughChanges = 10
-)
+// maxSensorStep is the coarsest resolution that a probe accepts. It is the gap between two levels of a plan.
+const maxSensorStep unit.Millihertz = 10
 
 // Findings are what a probe measured, and its verdict.
 type Findings struct {
@@ -106,9 +98,9 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 		return f, err
 	}
 	f.judgeSensor(readings)
-	if len(f.Refusals) == 0 && f.Response() > promised {
+	if len(f.Refusals) == 0 && f.Response() > maxResponseDelay {
 		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment; the limit is %v",
-			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), promised)
+			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
 	}
 	return f, nil
 }
@@ -138,7 +130,7 @@ type reading struct {
 }
 
 func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
-	ctx, stop := context.WithTimeout(ctx, longestWatch)
+	ctx, stop := context.WithTimeout(ctx, maxSensorWait)
 	defer stop()
 	var readings []reading
 	var failure error
@@ -151,7 +143,7 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 			}
 			readings = append(readings, reading{time.Now(), f})
 		}
-		if time.Since(start) >= leastWatch && (changes >= enoughChanges || len(readings) == 0) {
+		if time.Since(start) >= minSensorWait && (changes >= minSensorChanges || len(readings) == 0) {
 			stop()
 		}
 	})
@@ -167,7 +159,7 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 func (f *Findings) judgeSensor(readings []reading) {
 	period := readings[len(readings)-1].at.Sub(readings[0].at) / time.Duration(len(readings)-1)
 	f.Rate = float64(time.Second) / float64(max(period, 1))
-	shortest, second := longestWatch, longestWatch
+	shortest, second := maxSensorWait, maxSensorWait
 	var changed time.Time
 	for i, r := range readings[1:] {
 		step := max(r.f-readings[i].f, readings[i].f-r.f)
@@ -182,9 +174,9 @@ func (f *Findings) judgeSensor(readings []reading) {
 	}
 	f.Refresh = api.InSeconds(max(second, period).Round(time.Millisecond))
 	switch {
-	case f.Resolution > coarsest:
-		f.refuse("too coarse: the sensor moves in steps of %d mHz, and plans are %d mHz apart", f.Resolution, coarsest)
-	case second == longestWatch:
-		f.refuse("too coarse, or stuck: the sensor hardly moved from %v in %v", readings[0].f, longestWatch)
+	case f.Resolution > maxSensorStep:
+		f.refuse("too coarse: the sensor moves in steps of %d mHz, and plans are %d mHz apart", f.Resolution, maxSensorStep)
+	case second == maxSensorWait:
+		f.refuse("too coarse, or stuck: the sensor hardly moved from %v in %v", readings[0].f, maxSensorWait)
 	}
 }

@@ -72,7 +72,7 @@ func (a *agent) status(now unit.Instant) Status {
 		Name: a.credential.Name, ID: a.credential.ID, Kind: a.credential.Kind,
 		Mode: mode, Share: curve.Watts, Version: held.Version,
 		Offer: a.device.Offer(now), Draw: a.seen.Draw, Limits: a.limits, Notes: a.notes(),
-		Heard: a.heard, HTTPS: a.courier.blocked,
+		Heard: a.heard, HTTPS: a.sender.blocked,
 	}
 	s.Unsaved = a.device.Backlog()
 	if ends != 0 {
@@ -101,10 +101,10 @@ func (a *agent) notes() []string {
 		note("", errSlowSensor)
 		note("sensor: ", a.sensorFault)
 	}
-	note("equipment: ", a.seen.silence)
+	note("equipment: ", a.seen.failure)
 	note("", a.seen.refusal)
 	note("disk, without which no plan can be taken: ", a.diskFault)
-	if a.limited != "" && a.seen.silence == nil {
+	if a.limited != "" && a.seen.failure == nil {
 		notes = append(notes, a.limited)
 	}
 	return notes
@@ -120,7 +120,7 @@ type summary struct {
 
 func (a *agent) logChange(now unit.Instant) {
 	mode, curve, _ := a.mode(now)
-	s := summary{mode, a.sensorLate, a.seen.silence != nil, a.diskFault != nil, a.courier.blocked, a.seen.refusal}
+	s := summary{mode, a.sensorLate, a.seen.failure != nil, a.diskFault != nil, a.sender.blocked, a.seen.refusal}
 	if s != a.logged {
 		a.logged = s
 		facts := []any{"share_w", curve.Watts, "https", s.http, "notes", a.notes()}

@@ -12,17 +12,6 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	// The trial holds for trialRevert, renews after trialRenewal, and then
-	// falls silent. A timer that the renewal restarted runs out at their sum.
-	trialRevert  = 3 * time.Second
-	trialRenewal = 2 * time.Second
-	// trialGrace allows for a car that is slow to resume.
-	trialGrace = 20 * time.Second
-	// dialWait allows for a charger's reconnection timer.
-	dialWait = time.Minute
-)
-
 // A trial is one response, made on purpose.
 type trial struct {
 	*Findings
@@ -36,7 +25,7 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	if err != nil {
 		return err
 	}
-	room, why := limits.room(state, outlook{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
+	room, why := limits.apply(state, limitInputs{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
 	t.baseline = state.Draw
 	t.Asked = min(state.Draw-room.Least, enrolled.Rating)
 	switch {
@@ -64,7 +53,7 @@ func (t *trial) firstState(ctx context.Context, enrolled api.Applicant) (driver.
 	for start := time.Now(); ; {
 		state, err := t.read(ctx)
 		idle := enrolled.Kind.Switched() && state.Draw < enrolled.Rating/4
-		if err == nil && !idle || ctx.Err() != nil || time.Since(start) > dialWait {
+		if err == nil && !idle || ctx.Err() != nil || time.Since(start) > trialConnectWait {
 			t.SlowestRead = 0 // that one had to connect
 			return state, err
 		}
@@ -78,7 +67,7 @@ func (t *trial) rise(ctx context.Context) error {
 		return err
 	}
 	var state driver.State
-	for time.Since(t.start) < trialRenewal {
+	for time.Since(t.start) < trialRenewDelay {
 		var err error
 		if state, err = t.read(ctx); err != nil {
 			return err
@@ -90,7 +79,7 @@ func (t *trial) rise(ctx context.Context) error {
 	}
 	switch {
 	case t.ToFull == 0:
-		t.refuse("too slow or too weak: %v after the command it gave %d W of %d W", trialRenewal, t.Delivered, t.Asked)
+		t.refuse("too slow or too weak: %v after the command it gave %d W of %d W", trialRenewDelay, t.Delivered, t.Asked)
 	case state.RevertIn == 0:
 		t.refuse("no revert timer is shown, so a dead agent might never hand the equipment back")
 	}
@@ -103,35 +92,35 @@ func (t *trial) abandon(ctx context.Context) error {
 	if err := t.hold(ctx); err != nil {
 		return err
 	}
-	for time.Since(renewed) < trialRevert+trialGrace {
+	for time.Since(renewed) < trialRevertTimeout+trialResumeWait {
 		state, err := t.read(ctx)
 		if err != nil {
 			return err
 		}
 		if after := time.Since(renewed); t.baseline-state.Draw < t.Asked/2 {
 			t.Reverted = api.InSeconds(after.Round(time.Millisecond))
-			if after < trialRevert-trialRenewal/2 {
+			if after < trialRevertTimeout-trialRenewDelay/2 {
 				t.refuse("a new command does not restart the revert timer, so a response would be cut short")
 			}
 			return nil
 		}
 	}
-	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back", trialRevert, trialRevert+trialGrace)
+	t.refuse("the revert timer of %v had not run out after %v, so a dead agent would not hand the equipment back", trialRevertTimeout, trialRevertTimeout+trialResumeWait)
 	return nil
 }
 
 func (t *trial) hold(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, trialRenewal)
+	ctx, cancel := context.WithTimeout(ctx, trialRenewDelay)
 	defer cancel()
-	return t.equipment.Hold(ctx, t.baseline-t.Asked, trialRevert)
+	return t.equipment.Hold(ctx, t.baseline-t.Asked, trialRevertTimeout)
 }
 
 func (t *trial) read(ctx context.Context) (driver.State, error) {
-	time.Sleep(closePoll)
+	time.Sleep(fastPollInterval)
 	if err := ctx.Err(); err != nil {
 		return driver.State{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, trialRenewal)
+	ctx, cancel := context.WithTimeout(ctx, trialRenewDelay)
 	defer cancel()
 	start := time.Now()
 	state, err := t.equipment.Read(ctx)

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// stuckAfter is far longer than a live grid stays within one step of a
+	// stuckTimeout is far longer than a live grid stays within one step of a
 	// sensor fine enough for the product.
-	stuckAfter = 5 * time.Minute
-	// retryAfter spares a sensor that is failing.
-	retryAfter = 100 * time.Millisecond
+	stuckTimeout = 5 * time.Minute
+	// retryDelay spares a sensor that is failing.
+	retryDelay = 100 * time.Millisecond
 )
 
 // Watch passes on each of a sensor's readings or errors until ctx ends. A
@@ -31,12 +31,12 @@ func Watch(ctx context.Context, read func(context.Context) (unit.Millihertz, err
 		case f != last:
 			last = f
 			since = time.Now()
-		case time.Since(since) > stuckAfter:
-			err = fmt.Errorf("the sensor has said %v for over %v: it is stuck", f, stuckAfter)
+		case time.Since(since) > stuckTimeout:
+			err = fmt.Errorf("the sensor has said %v for over %v: it is stuck", f, stuckTimeout)
 		}
 		each(f, err)
 		if err != nil {
-			clock.Sleep(ctx, retryAfter)
+			clock.Sleep(ctx, retryDelay)
 		}
 	}
 }

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// Above calm, which is clear of any event, one reading in calmGap is kept.
-	calm    unit.Millihertz = 49_900
-	calmGap                 = time.Second
+	// Above calm, which is clear of any event, one reading in calmInterval is kept.
+	calm         unit.Millihertz = 49_900
+	calmInterval                 = time.Second
 
-	// mostSamples is 55 hours of calm. See backlog.shrink for what then happens.
-	mostSamples = 200_000
+	// maxSamples is 55 hours of calm. See backlog.shrink for what then happens.
+	maxSamples = 200_000
 )
 
 type sample struct {
@@ -35,7 +35,7 @@ type backlog struct {
 // add filters as a device does, or one wild reading would be an event for the
 // whole fleet. The median is dated at the window's middle, so it adds no lag.
 func (b *backlog) add(reading sample) {
-	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmGap || reading.at < b.window[n-1].at) {
+	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmInterval || reading.at < b.window[n-1].at) {
 		b.window = b.window[:0]
 	}
 	b.window = append(b.window, reading)
@@ -53,7 +53,7 @@ func (b *backlog) add(reading sample) {
 	switch {
 	case s.f <= calm:
 		b.keep(b.skipped) // so that the line into the dip starts in the right place
-	case b.last.f > calm && s.at.Sub(b.last.at) < calmGap:
+	case b.last.f > calm && s.at.Sub(b.last.at) < calmInterval:
 		b.skipped = s
 		return
 	}
@@ -65,7 +65,7 @@ func (b *backlog) keep(s sample) {
 	if s.at <= b.last.at {
 		return
 	}
-	if len(b.samples) == mostSamples {
+	if len(b.samples) == maxSamples {
 		b.shrink()
 	}
 	b.samples = append(b.samples, s)
@@ -75,7 +75,7 @@ func (b *backlog) keep(s sample) {
 // shrink gives up the calm between dips, and if that is not enough, the oldest dips.
 func (b *backlog) shrink() {
 	kept := b.dips()
-	kept = kept[max(len(kept)-mostSamples/2, 0):]
+	kept = kept[max(len(kept)-maxSamples/2, 0):]
 	b.dropped += len(b.samples) - len(kept)
 	b.samples = append(b.samples[:0], kept...)
 }

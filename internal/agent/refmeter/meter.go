@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	period    = time.Second // between posts, and between writes during a dip
-	batchSize = 5000
+	postInterval = time.Second // between posts, and between writes during a dip
+	batchSize    = 5000
 )
 
 // A Meter needs a wall clock that follows UTC, as the cluster's does.
@@ -146,7 +146,7 @@ func (m *Meter) fault(part string) func(error) {
 }
 
 func repeat(ctx context.Context, work func(context.Context) error, outcome func(error)) {
-	for tick := time.Tick(period); ; {
+	for tick := time.Tick(postInterval); ; {
 		select {
 		case <-tick:
 		case <-ctx.Done():

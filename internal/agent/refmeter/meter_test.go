@@ -77,14 +77,14 @@ func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 
 func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 	var b backlog
-	for i := range mostSamples + 1 {
+	for i := range maxSamples + 1 {
 		s := sample{unit.UTC(1000 * (i + 1)), 50_000}
 		if i == 10 {
 			s.f = 49_700
 		}
 		b.keep(s)
 	}
-	if len(b.samples) != 4 || b.samples[1].f != 49_700 || b.dropped != mostSamples-3 {
+	if len(b.samples) != 4 || b.samples[1].f != 49_700 || b.dropped != maxSamples-3 {
 		t.Errorf("kept %d, dropped %d", len(b.samples), b.dropped)
 	}
 }

@@ -22,10 +22,10 @@ import (
 const (
 	// readTimeout bounds one wait for input, so that a silent sensor is noticed and a context is heeded.
 	readTimeout = time.Second
-	// backlog is all that a pipe holds, so one read reaches its newest line.
-	backlog = 64 << 10
-	// longestLine bounds what is kept of a line that has not ended.
-	longestLine = 64
+	// pipeSize is all that a pipe holds, so one read reaches its newest line.
+	pipeSize = 64 << 10
+	// maxLineSize bounds what is kept of a line that has not ended.
+	maxLineSize = 64
 )
 
 // Config says where the lines come from.
@@ -49,7 +49,7 @@ func New(c Config) (*Sensor, error) {
 	if c.Path == "" {
 		return nil, errors.New("no path: name a serial port or a pipe")
 	}
-	return &Sensor{config: c, buffer: make([]byte, backlog)}, nil
+	return &Sensor{config: c, buffer: make([]byte, pipeSize)}, nil
 }
 
 // Frequency waits for a line. If several have queued it returns only the
@@ -126,7 +126,7 @@ type splitter struct {
 func (s *splitter) newest(piece []byte) (line string, ok bool) {
 	for {
 		head, rest, ended := bytes.Cut(piece, []byte("\n"))
-		s.spoiled = s.spoiled || len(s.partial)+len(head) > longestLine
+		s.spoiled = s.spoiled || len(s.partial)+len(head) > maxLineSize
 		if !s.spoiled {
 			s.partial = append(s.partial, head...)
 		}

@@ -77,7 +77,7 @@ func FuzzPiecesReadLikeTheWhole(f *testing.F) {
 		if line, ok := pieces.newest([]byte(second)); ok {
 			got = line
 		}
-		if got != want || len(pieces.partial) > longestLine {
+		if got != want || len(pieces.partial) > maxLineSize {
 			t.Errorf("got %q, want %q", got, want)
 		}
 		if f, err := parse(got); err == nil && (f < 45_000 || f > 55_000) {

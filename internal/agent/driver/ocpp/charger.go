@@ -26,9 +26,9 @@ const (
 	profileID   = 4980
 
 	// A profile's timer runs on the charger's wall clock, so one that is further
-	// out than mostSkew is refused. A profile starts backdated by more than
+	// out than maxSkew is refused. A profile starts backdated by more than
 	// that, so that a slow clock cannot delay the response.
-	mostSkew = 3 * time.Second
+	maxSkew  = 3 * time.Second
 	backdate = time.Minute
 )
 
@@ -150,7 +150,7 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	if err != nil {
 		return driver.State{}, err
 	}
-	if skew := time.Since(m.at).Abs(); skew > mostSkew {
+	if skew := time.Since(m.at).Abs(); skew > maxSkew {
 		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
 	}
 	if m.transaction != c.transaction || c.firstEnergy == nil {

@@ -18,17 +18,9 @@ import (
 	"prearm/protocol/seal"
 )
 
-// httpsAfter is how many sends go unanswered before HTTPS is tried as well. It
-// is twice that, or 5 to 20 s, once UDP has worked: an election should not set a
-// whole fleet making handshakes.
-const httpsAfter = 3
-
-// helloTimeout is how long the answer to a hello is listened for.
-const helloTimeout = 5 * time.Second
-
-// A carrier takes a message to a node. It offers what comes back to accept,
+// A transport takes a message to a node. It offers what comes back to accept,
 // until that returns true or ctx ends. A failure is a lost packet.
-type carrier func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
+type transport func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
 
 // A delivery is what a message from a node means for the device.
 type delivery struct {
@@ -41,9 +33,9 @@ type delivery struct {
 	lastTheft uint64
 }
 
-// A courier sends the device's one open request. Each send has a goroutine,
+// A sender sends the device's one open request. Each send has a goroutine,
 // which ends with the request, so that no lookup or handshake holds up the device.
-type courier struct {
+type sender struct {
 	world
 	deliver func(context.Context, delivery)
 	// fixed, unless nil, are used whatever the directory says.
@@ -61,9 +53,9 @@ type courier struct {
 	worked     bool // it came by UDP
 }
 
-func newCourier(w world, s setup, deliver func(context.Context, delivery)) *courier {
+func newSender(w world, s setup, deliver func(context.Context, delivery)) *sender {
 	config := s.credential.Handshake(s.key)
-	c := &courier{world: w, deliver: deliver, unsaved: make(chan struct{}, 1), client: handshake.NewClient(config, s.kept)}
+	c := &sender{world: w, deliver: deliver, unsaved: make(chan struct{}, 1), client: handshake.NewClient(config, s.kept)}
 	if s.fixedGateways {
 		c.fixed = config.Gateways
 	}
@@ -71,7 +63,7 @@ func newCourier(w world, s setup, deliver func(context.Context, delivery)) *cour
 }
 
 // open puts a request in place of the one before.
-func (c *courier) open(ctx context.Context, q *checkin.Request) {
+func (c *sender) open(ctx context.Context, q *checkin.Request) {
 	c.drop()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -81,21 +73,21 @@ func (c *courier) open(ctx context.Context, q *checkin.Request) {
 
 // send always tries UDP. The first send of a renewal, which can afford to be
 // lost, goes by UDP alone: that is how a blocked path is found to be open again.
-func (c *courier) send(ctx context.Context, gateway int, renewal bool) {
+func (c *sender) send(ctx context.Context, gateway int, renewal bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	message := c.client.Send(nil, gateway)
-	c.carry(ctx, delivery{gateway: gateway}, message)
-	silent := c.unanswered >= 2*httpsAfter || c.unanswered >= httpsAfter && !c.worked
+	c.transmit(ctx, delivery{gateway: gateway}, message)
+	silent := c.unanswered >= 2*sendsBeforeHTTPS || c.unanswered >= sendsBeforeHTTPS && !c.worked
 	if c.https != nil && (c.blocked && !renewal || silent) {
-		c.carry(ctx, delivery{gateway: gateway, https: true}, message)
+		c.transmit(ctx, delivery{gateway: gateway, https: true}, message)
 	}
 	c.unanswered++
 }
 
-// carry sends one message, with c.mu held. A hello outlives the request: the
+// transmit sends one message, with c.mu held. A hello outlives the request: the
 // gateway that answered that may be the very one that the device is to leave.
-func (c *courier) carry(ctx context.Context, way delivery, message []byte) {
+func (c *sender) transmit(ctx context.Context, way delivery, message []byte) {
 	by, to := c.udp, c.client.Gateway(way.gateway)
 	if way.https {
 		by = c.https
@@ -114,11 +106,11 @@ func (c *courier) carry(ctx context.Context, way delivery, message []byte) {
 }
 
 // receive reports whether a gateway's answer meant anything.
-func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
+func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	c.mu.Lock()
 	result := c.client.Receive(answer, d.gateway, &d.Reply)
 	if result.Send != nil {
-		c.carry(ctx, delivery{gateway: d.gateway, https: d.https}, result.Send)
+		c.transmit(ctx, delivery{gateway: d.gateway, https: d.https}, result.Send)
 	}
 	if result.Changed {
 		replace(c.unsaved, struct{}{})
@@ -134,7 +126,7 @@ func (c *courier) receive(ctx context.Context, d delivery, answer []byte) bool {
 }
 
 // keepSaving writes down each new key and directory.
-func (c *courier) keepSaving(ctx context.Context) {
+func (c *sender) keepSaving(ctx context.Context) {
 	for {
 		select {
 		case <-c.unsaved:
@@ -150,14 +142,14 @@ func (c *courier) keepSaving(ctx context.Context) {
 	}
 }
 
-func (c *courier) answered(d delivery) {
+func (c *sender) answered(d delivery) {
 	c.unanswered = 0
 	c.blocked = d.https
 	c.worked = !d.https
 	c.drop()
 }
 
-func (c *courier) drop() {
+func (c *sender) drop() {
 	if c.cancel != nil {
 		c.cancel()
 	}
@@ -190,7 +182,7 @@ func overUDP(ctx context.Context, to *directory.Node, message []byte, accept fun
 // overHTTPS uses TLS only to get through a firewall. The bytes are the ones
 // that UDP carries in the open, and the seal proves who sent them. So the
 // certificate is not checked, which a box that boots in 1970 could not do.
-func overHTTPS() carrier {
+func overHTTPS() transport {
 	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,

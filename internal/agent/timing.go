@@ -1,0 +1,71 @@
+package agent
+
+import "time"
+
+// This file has the agent's timing. When the device sends, and to which gateway, is in device/retry.go.
+
+// Responding.
+const (
+	// maxResponseDelay is the longest time from a crossing to full power (promise 1).
+	maxResponseDelay = time.Second
+	// filterReadings is how many readings the device's median of five needs to follow a step in frequency.
+	filterReadings = 3
+	// maxSleepInterval is the longest that the device's goroutine sleeps, and so
+	// how late it can notice that the sensor has stopped.
+	maxSleepInterval = 100 * time.Millisecond
+)
+
+// Commanding and reading the equipment. See journal/revert-timers.md.
+const (
+	// revertTimeout is sent with every command. The equipment drops the command by
+	// itself after this long, so a dead agent holds it for at most 10 s.
+	revertTimeout = 10 * time.Second
+	// renewInterval is how often a command is sent again, to restart its revert timer.
+	renewInterval = 3 * time.Second
+	// followTimeout is how long the equipment may take to show a new command in its state.
+	followTimeout = 1500 * time.Millisecond
+	// fastPollInterval is how often the equipment is read during followTimeout. A
+	// report's time to full power comes from those readings.
+	fastPollInterval = 50 * time.Millisecond
+	// idlePollInterval is how often the equipment is read at other times.
+	idlePollInterval = time.Second
+	// commandTimeout is how long the equipment may take to answer one command or read.
+	commandTimeout = time.Second
+	// silenceTimeout is how long a response goes on after the equipment's last good
+	// reading. The offer is withdrawn sooner, at the first read that fails.
+	silenceTimeout = 3 * time.Second
+	// maxOverrunDelay, 12 s, is the longest that equipment can stay held after the reading
+	// that should have ended the response: the agent dies, and the revert timer runs out.
+	maxOverrunDelay = revertTimeout + 2*idlePollInterval
+)
+
+// The network and the disk.
+const (
+	// sendsBeforeHTTPS is how many sends go unanswered before HTTPS is tried as well as UDP.
+	// If the last answer came by UDP it takes twice as many, so that one Raft election
+	// does not make the whole fleet open TLS connections.
+	sendsBeforeHTTPS = 3
+	// helloTimeout is how long the agent listens for the answer to a hello.
+	helloTimeout = 5 * time.Second
+	// writeRetryDelay is the wait before a failed write of the device's state is tried again.
+	writeRetryDelay = time.Second
+)
+
+// The probe, which tests the sensor and the equipment once, before the first run.
+const (
+	// The probe reads the sensor for at least minSensorWait. It goes on, up to
+	// maxSensorWait, until the reading has changed minSensorChanges times.
+	minSensorWait    = 4 * time.Second
+	maxSensorWait    = time.Minute
+	minSensorChanges = 10
+
+	// The trial response sends a command with a revert timer of trialRevertTimeout, sends it again
+	// after trialRenewDelay, and then sends nothing. Sound equipment lets go 5 s after the start.
+	trialRevertTimeout = 3 * time.Second
+	trialRenewDelay    = 2 * time.Second
+	// trialResumeWait is how much longer the trial waits for the draw to return. A car may be slow to resume.
+	trialResumeWait = 20 * time.Second
+	// trialConnectWait is how long the trial waits for the equipment to answer and draw
+	// power. A charger connects to us, on its own timer.
+	trialConnectWait = time.Minute
+)
