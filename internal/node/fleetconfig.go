@@ -60,7 +60,7 @@ func (n *Node) adopt(c *fleet.Config) {
 	n.fleetConfig.Store(c)
 	n.dialPeers()
 	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version, "format", c.Format)
-	for _, changed := range []chan struct{}{n.toSeat, n.toSpread, n.toKeep} {
+	for _, changed := range []chan struct{}{n.seatsChanged, n.configChanged, n.secretsChanged} {
 		select {
 		case changed <- struct{}{}:
 		default:
@@ -103,7 +103,7 @@ func (n *Node) spreadFleetConfig() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case <-n.toSpread:
+		case <-n.configChanged:
 		case <-ticker.C:
 		}
 		c := n.fleetConfig.Load()

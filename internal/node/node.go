@@ -93,14 +93,14 @@ type Node struct {
 
 	// fleetConfig is the newest on disk, and seated the newest whose seats are held.
 	// With an empty disk, fleet config has version zero and the identity's topology.
-	fleetConfig, seated atomic.Pointer[fleet.Config]
-	adopting            chan struct{} // a lock that may be held across a sync
-	toSeat, toSpread    chan struct{}
-	toKeep              chan struct{}
-	gatewayKeys         atomic.Pointer[gateway.Keys]
-	toRefill            chan topology.GroupID
-	witnesses           witnesses
-	dismissals          dismissals
+	fleetConfig, seated         atomic.Pointer[fleet.Config]
+	adopting                    chan struct{} // a lock that may be held across a sync
+	seatsChanged, configChanged chan struct{}
+	secretsChanged              chan struct{}
+	gatewayKeys                 atomic.Pointer[gateway.Keys]
+	toRefill                    chan topology.GroupID
+	witnesses                   witnesses
+	removalNotices              removalNotices
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -122,9 +122,9 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
-		adopting: make(chan struct{}, 1), toSeat: make(chan struct{}, 1), toSpread: make(chan struct{}, 1),
-		toKeep:   make(chan struct{}, 1),
-		toRefill: make(chan topology.GroupID),
+		adopting: make(chan struct{}, 1), seatsChanged: make(chan struct{}, 1), configChanged: make(chan struct{}, 1),
+		secretsChanged: make(chan struct{}, 1),
+		toRefill:       make(chan topology.GroupID),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.fault, n.fail = context.WithCancelCause(context.Background())
@@ -148,13 +148,13 @@ func (n *Node) start() (err error) {
 	if err := n.openDisk(); err != nil {
 		return err
 	}
-	secrets, err := n.newSecretKeeper()
+	secrets, err := n.newSecretStore()
 	if err != nil {
 		return nodedir.Explain(err)
 	}
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.cfg.Identity.Credentials, Listener: ports.mesh, Dial: n.cfg.World.Dial,
-		Clock: n.cfg.World.Clock, Boot: n.cfg.World.Boot, Log: n.log, Removed: n.hearDismissal,
+		Clock: n.cfg.World.Clock, Boot: n.cfg.World.Boot, Log: n.log, Removed: n.hearRemoval,
 	})
 	if err != nil {
 		return err
@@ -163,7 +163,7 @@ func (n *Node) start() (err error) {
 	n.assemble(ports.gateway)
 	n.dialPeers()
 	n.mesh.Start()
-	n.toSeat <- struct{}{}
+	n.seatsChanged <- struct{}{}
 	n.tasks.Go(n.followFleetConfig)
 	n.tasks.Go(n.spreadFleetConfig)
 	n.tasks.Go(n.moveSeats)
@@ -298,8 +298,8 @@ func (n *Node) diskFault(err error) {
 	}
 }
 
-func (n *Node) hearDismissal(by mesh.NodeID) {
-	if n.dismissals.confirm(by) {
+func (n *Node) hearRemoval(by mesh.NodeID) {
+	if n.removalNotices.confirm(by) {
 		n.removed()
 	}
 }

@@ -22,7 +22,7 @@ func (n *Node) followFleetConfig() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case <-n.toSeat:
+		case <-n.seatsChanged:
 			err = n.takeSeats(n.fleetConfig.Load())
 		case g := <-n.toRefill:
 			err = n.refill(g)
@@ -109,14 +109,14 @@ func (n *Node) dropSeat(g topology.GroupID) error {
 }
 
 const (
-	moveEvery  = 500 * time.Millisecond
-	moveWithin = 5 * time.Second
+	moveInterval = 500 * time.Millisecond
+	moveTimeout  = 5 * time.Second
 )
 
 // moveSeats takes the topology's next steps, while this node leads the fleet
 // group. It remembers nothing, so the next leader carries on where it stops.
 func (n *Node) moveSeats() {
-	ticker := time.NewTicker(moveEvery)
+	ticker := time.NewTicker(moveInterval)
 	defer ticker.Stop()
 	var atRest *fleet.Config
 	for {
@@ -138,7 +138,7 @@ func (n *Node) moveSeats() {
 }
 
 func (n *Node) step(c *fleet.Config) error {
-	ctx, cancel := context.WithTimeout(n.ctx, moveWithin)
+	ctx, cancel := context.WithTimeout(n.ctx, moveTimeout)
 	defer cancel()
 	survey := make(topology.Survey)
 	for id, r := range n.statuses(ctx) {

@@ -29,15 +29,15 @@ const (
 	// secretsInterval is how often a node asks again for a secret that it lacks.
 	secretsInterval = 100 * time.Millisecond
 	rotationTimeout = 5 * time.Second
-	// recoveryTime is how long after a discard the fleet is taken to be fetching new keys.
-	recoveryTime = 5 * time.Minute
+	// recoveryTimeout is how long after a discard the fleet is taken to be fetching new keys.
+	recoveryTimeout = 5 * time.Minute
 )
 
-// A secretKeeper keeps this node's secrets equal to those that the fleet config names:
+// A secretStore keeps this node's secrets equal to those that the fleet config names:
 // it fetches new ones from peers, and destroys old ones. They are on its disk, so
 // that a restart of every node costs no handshakes, but in a file of their own.
 // While the node leads the fleet group, it also makes the next one.
-type secretKeeper struct {
+type secretStore struct {
 	*Node
 	held []seal.Secret // oldest first
 	// seen is the fleet config that held was last brought in line with.
@@ -45,7 +45,7 @@ type secretKeeper struct {
 	// newest is the fingerprint of the fleet config's last secret, and since is when this node first saw it.
 	newest []byte
 	since  unit.Instant
-	// recoveringUntil is recoveryTime after all of the held secrets were last discarded.
+	// recoveringUntil is recoveryTimeout after all of the held secrets were last discarded.
 	recoveringUntil unit.Instant
 }
 
@@ -55,9 +55,9 @@ func ReadSecrets(disk vfs.FS, data string) (secrets []seal.Secret, err error) {
 	return secrets, err
 }
 
-// newSecretKeeper gives the gateway the secrets that are on the disk.
-func (n *Node) newSecretKeeper() (*secretKeeper, error) {
-	k := &secretKeeper{Node: n, seen: new(fleet.Config)}
+// newSecretStore gives the gateway the secrets that are on the disk.
+func (n *Node) newSecretStore() (*secretStore, error) {
+	k := &secretStore{Node: n, seen: new(fleet.Config)}
 	n.gatewayKeys.Store(new(gateway.Keys))
 	var err error
 	k.held, err = ReadSecrets(n.folder.Disk, n.folder.Dir)
@@ -70,14 +70,14 @@ func (n *Node) newSecretKeeper() (*secretKeeper, error) {
 	return k, nil
 }
 
-func (k *secretKeeper) run() {
+func (k *secretStore) run() {
 	ticker := time.NewTicker(secretsInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-k.ctx.Done():
 			return
-		case <-k.toKeep:
+		case <-k.secretsChanged:
 		case <-ticker.C:
 		}
 		if err := k.step(); err != nil {
@@ -87,7 +87,7 @@ func (k *secretKeeper) run() {
 	}
 }
 
-func (k *secretKeeper) step() error {
+func (k *secretStore) step() error {
 	c := k.FleetConfig()
 	if c == nil {
 		return nil
@@ -108,7 +108,7 @@ func (k *secretKeeper) step() error {
 
 // keep holds just the secrets that the fleet config names, out of those held and
 // offered. It syncs them before the gateway may use them.
-func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
+func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 	if c == k.seen && len(offered) == 0 {
 		return nil
 	}
@@ -123,7 +123,7 @@ func (k *secretKeeper) keep(c *fleet.Config, offered []seal.Secret) error {
 		return err
 	}
 	if len(k.held) > 0 && len(named) == 0 {
-		k.recoveringUntil = k.cfg.World.Clock.Now().Add(recoveryTime)
+		k.recoveringUntil = k.cfg.World.Clock.Now().Add(recoveryTimeout)
 	}
 	k.held = named
 	k.seen = c
@@ -151,7 +151,7 @@ func named(names []fleet.SecretName, candidates []seal.Secret) []seal.Secret {
 }
 
 // fetch returns what peers hold. They need not be trusted: keep checks each against its fingerprint.
-func (k *secretKeeper) fetch() (offered []seal.Secret) {
+func (k *secretStore) fetch() (offered []seal.Secret) {
 	for _, secrets := range askEach(k.ctx, k.mesh, k.reachable(), secretsMethod, struct{}{}) {
 		offered = append(offered, secrets...)
 	}
@@ -172,7 +172,7 @@ func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ struct{}) ([]s
 
 // lead makes a secret or retires the old ones, if either is due. A secret that
 // is committed and then lost with this node is soon replaced by the next leader.
-func (k *secretKeeper) lead(c *fleet.Config) error {
+func (k *secretStore) lead(c *fleet.Config) error {
 	known := k.cfg.World.Clock.Now().Sub(k.since)
 	holdsNewest := len(k.held) > 0 && k.held[len(k.held)-1].Epoch == c.Keys.Epoch
 	step := fleet.Rotate{Revision: c.Keys.Revision}

@@ -22,10 +22,10 @@ const (
 	// needs. More wait in the kernel's queue, or are dropped there.
 	maxConnections = 10_000
 
-	headersWithin = 10 * time.Second
-	idleAfter     = 2 * time.Minute
-	// drainWithin is how long a stopping node waits for handlers, whose contexts have ended.
-	drainWithin = time.Second
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// drainTimeout is how long a stopping node waits for handlers, whose contexts have ended.
+	drainTimeout = time.Second
 )
 
 func (n *Node) serveAPI(listener net.Listener) error {
@@ -37,8 +37,8 @@ func (n *Node) serveAPI(listener net.Listener) error {
 		Handler:           n.routes(),
 		TLSConfig:         secured,
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
-		ReadHeaderTimeout: headersWithin,
-		IdleTimeout:       idleAfter,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
@@ -48,7 +48,7 @@ func (n *Node) serveAPI(listener net.Listener) error {
 		}
 	})
 	n.onClose(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 		defer cancel()
 		if server.Shutdown(ctx) != nil {
 			_ = server.Close()

@@ -15,8 +15,8 @@ import (
 
 var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 
-// askWithin is how long one slow node may hold up a question to all.
-const askWithin = time.Second
+// askTimeout is how long one slow node may hold up a question to all.
+const askTimeout = time.Second
 
 // A status is what one node says of itself.
 type status struct {
@@ -37,7 +37,7 @@ func (n *Node) reachable() []mesh.NodeID {
 
 // askEach puts a question to several nodes at once, and returns the answers that came.
 func askEach[Q, A any](ctx context.Context, m *mesh.Mesh, nodes []mesh.NodeID, method rpc.Method[Q, A], question Q) map[mesh.NodeID]A {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answers := make(map[mesh.NodeID]A)
 	var mu sync.Mutex

@@ -51,15 +51,15 @@ func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Config) 
 	return agreeing >= fleetConfigQuorum
 }
 
-// dismissals remembers the peers that have said that this node was removed.
+// removalNotices remembers the peers that have said that this node was removed.
 // They refuse its connections, so it cannot learn that from a fleet config.
-type dismissals struct {
+type removalNotices struct {
 	mu sync.Mutex
 	by map[mesh.NodeID]bool
 }
 
 // confirm records a peer's word, and reports whether a quorum has now given it.
-func (d *dismissals) confirm(peer mesh.NodeID) bool {
+func (d *removalNotices) confirm(peer mesh.NodeID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.by == nil {

@@ -85,7 +85,7 @@ func tokenWarnings(tokens []fleet.Token, now unit.UTC) (w warnings) {
 	return w
 }
 
-func (m sheet) access(s *Server) {
+func (m metricWriter) access(s *Server) {
 	m.counter("api_unauthorized_total", "Requests refused for a missing, unknown, expired or weak token.", s.unauthorized.Load())
 	now := s.now()
 	for _, t := range s.cfg.FleetConfig().Tokens {

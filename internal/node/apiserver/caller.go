@@ -60,7 +60,7 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 // do has a command committed in the caller's name.
 func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	who := caller(ctx)
-	if err := s.allowances.spend(ctx, who.Role, &c); err != nil {
+	if err := s.rateLimits.wait(ctx, who.Role, &c); err != nil {
 		return err
 	}
 	c.Secret = who.secret

@@ -47,14 +47,14 @@ type reading struct {
 }
 
 // read asks every shard at once, and returns their readings in order.
-func (s *Server) read(ctx context.Context, t topology.Topology, patience time.Duration) []reading {
+func (s *Server) read(ctx context.Context, t topology.Topology, timeout time.Duration) []reading {
 	ids := t.Shards()
 	readings := make([]reading, len(ids))
 	var asking sync.WaitGroup
 	for i, id := range ids {
 		asking.Go(func() {
 			region, _ := t.RegionOf(id)
-			summary, err := s.cfg.Shards.Summary(ctx, id, patience)
+			summary, err := s.cfg.Shards.Summary(ctx, id, timeout)
 			r := reading{Summary: summary, region: region.Name, heard: err == nil, known: true}
 			if !r.heard {
 				r.Summary, r.known = s.cfg.Shards.LastKnown(id)
@@ -71,7 +71,7 @@ func (s *Server) read(ctx context.Context, t topology.Topology, patience time.Du
 func (s *Server) capacity(ctx context.Context) api.Capacity {
 	began := s.now()
 	readings := s.read(ctx, s.cfg.FleetConfig().Topology, summaryTimeout)
-	c := assess(s.cfg.FleetConfig(), readings, began)
+	c := capacityOf(s.cfg.FleetConfig(), readings, began)
 	c.Node = int(s.cfg.Self)
 	return c
 }
@@ -95,8 +95,8 @@ func (s *Server) stream(h huma.Context) {
 		if err != nil || h.Context().Err() != nil {
 			return
 		}
-		text, _ := json.Marshal(c)                                 // it holds nothing that JSON cannot
-		_ = control.SetWriteDeadline(time.Now().Add(usualTimeout)) // where there are deadlines
+		text, _ := json.Marshal(c)                                   // it holds nothing that JSON cannot
+		_ = control.SetWriteDeadline(time.Now().Add(defaultTimeout)) // where there are deadlines
 		if _, err := fmt.Fprintf(w, "data: %s\n\n", text); err != nil || control.Flush() != nil {
 			return
 		}
@@ -106,7 +106,7 @@ func (s *Server) stream(h huma.Context) {
 	}
 }
 
-func assess(config *fleet.Config, readings []reading, now unit.UTC) api.Capacity {
+func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capacity {
 	rollout := config.Rollout
 	c := api.Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(config, readings)}
 	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)

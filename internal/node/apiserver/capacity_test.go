@@ -28,7 +28,7 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 			{Lender: 3, Borrower: 1, Lent: 100, Returned: 20}, {Lender: 3, Borrower: 2, Lent: 30, Returned: 30},
 		}}},
 	}
-	c := assess(config, readings, 1)
+	c := capacityOf(config, readings, 1)
 	north, coast := c.Regions[0], c.Regions[1]
 	if !slices.Equal(c.Loans, []api.Loan{{Lender: "coast", Borrower: "north", Watts: 110}}) || north.Borrowed != 110 || north.Lent != 0 || coast.Lent != 110 {
 		t.Errorf("loans = %v; north is %+v", c.Loans, north)
@@ -61,7 +61,7 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 			[]api.Loan{{Lender: "north", Borrower: "coast", Watts: 120}},
 		},
 	} {
-		got := assess(config, []reading{
+		got := capacityOf(config, []reading{
 			{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 2, Loans: []shard.Loan{{Lender: 2, Borrower: 3, Lent: 60}}}},
 			{Summary: shard.Summary{Shard: 3, Loans: c.coast}},

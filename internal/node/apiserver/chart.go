@@ -12,8 +12,8 @@ import (
 
 // The latest chart is cached, so that open consoles do not each read every report.
 const (
-	keepDraft = 5 * time.Second
-	keepChart = 10 * time.Minute
+	draftCacheTimeout = 5 * time.Second
+	chartCacheTimeout = 10 * time.Minute
 )
 
 type chartKey struct {
@@ -26,10 +26,10 @@ type chartKey struct {
 func (s *Server) charted(ctx context.Context, c *fleet.Case, r settlement.Revision) (settler.Charted, error) {
 	trace := c.TraceOf(&r)
 	key := chartKey{event: c.Event.ID}
-	keep := keepDraft
+	keep := draftCacheTimeout
 	if r.Number != 0 {
 		key = chartKey{c.Event.ID, r.Number, trace.Sum()}
-		keep = keepChart
+		keep = chartCacheTimeout
 	}
 	return s.charts.get(ctx, key, keep, func(ctx context.Context) (settler.Charted, error) {
 		if err := s.exports.enter(ctx); err != nil {

@@ -50,7 +50,7 @@ func (w *warnings) clocks(c *api.Cluster) {
 	}
 }
 
-func (m sheet) clock(c api.Clock) {
+func (m metricWriter) clock(c api.Clock) {
 	m.gauge("time_stepped_seconds", "How far cluster time has leapt in the last hour, unless the meter has confirmed it since.", float64(c.Stepped))
 	if c.MeterAhead != nil {
 		m.gauge("meter_clock_offset_seconds", "How far the live reference meter's clock is ahead of cluster time.", float64(*c.MeterAhead))

@@ -181,7 +181,7 @@ type activationsQuery struct {
 }
 
 func (s *Server) activations(ctx context.Context, in *activationsQuery) (*body[[]api.Activation], error) {
-	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	span, err := in.span(s.now(), 30*day)
 	if err != nil {

@@ -24,8 +24,8 @@ func details(faults []api.Fault) []error {
 	return each(faults, func(f api.Fault) error { return &huma.ErrorDetail{Location: f.Location, Message: f.Message} })
 }
 
-// An intake is the applicants of one shard, and their places in the request.
-type intake struct {
+// An shardBatch is the applicants of one shard, and their places in the request.
+type shardBatch struct {
 	applicants []shard.Applicant
 	rows       []int
 }
@@ -42,7 +42,7 @@ type admitted struct {
 }
 
 func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.Enrolment], error) {
-	members, err := enrolmentErrand.send(ctx, s, in)
+	members, err := enrolmentCall.send(ctx, s, in)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +67,9 @@ func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, e
 	if faults := api.CheckApplicants(applicants, config.Regions()); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
-	intakes := sortIntoShards(applicants, config.Topology)
+	batches := sortIntoShards(applicants, config.Topology)
 	var newcomers atomic.Int64
-	if err := inParallel(intakes, func(id shard.ID, own *intake) error {
+	if err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
 		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
 		if err != nil || n == 0 {
 			return own.explain(err)
@@ -86,7 +86,7 @@ func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, e
 		return nil, err
 	}
 	result := make([]admitted, len(applicants))
-	return result, inParallel(intakes, func(id shard.ID, own *intake) error {
+	return result, inParallel(batches, func(id shard.ID, own *shardBatch) error {
 		members, err := s.cfg.Shards.Enroll(ctx, id, own.applicants)
 		for i, m := range members {
 			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
@@ -108,32 +108,32 @@ func enrolmentNote(applicants []api.Applicant, newcomers int) string {
 	}
 }
 
-func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.ID]*intake {
-	intakes := make(map[shard.ID]*intake)
+func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.ID]*shardBatch {
+	batches := make(map[shard.ID]*shardBatch)
 	for row, a := range applicants {
 		region, _ := t.Region(a.Region)
 		id := shard.Place(a.Name, region.Shards)
-		own := intakes[id.Shard()]
+		own := batches[id.Shard()]
 		if own == nil {
-			own = &intake{}
-			intakes[id.Shard()] = own
+			own = &shardBatch{}
+			batches[id.Shard()] = own
 		}
 		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey})
 		own.rows = append(own.rows, row)
 	}
-	return intakes
+	return batches
 }
 
-func inParallel(intakes map[shard.ID]*intake, do func(shard.ID, *intake) error) error {
+func inParallel(batches map[shard.ID]*shardBatch, do func(shard.ID, *shardBatch) error) error {
 	var group errgroup.Group
-	for id, own := range intakes {
+	for id, own := range batches {
 		group.Go(func() error { return do(id, own) })
 	}
 	return group.Wait()
 }
 
 // explain turns a shard's refusal, which starts with a name, into a fault of that row.
-func (own *intake) explain(err error) error {
+func (own *shardBatch) explain(err error) error {
 	if !errors.Is(err, shard.ErrRefused) {
 		return err
 	}

@@ -109,7 +109,7 @@ type EventPath struct {
 }
 
 func (s *Server) caseOf(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
-	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	return s.cfg.Fleet.Case(ctx, id)
 }

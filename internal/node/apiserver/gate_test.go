@@ -35,7 +35,7 @@ func TestTenConsolesShareOneDraft(t *testing.T) {
 		for i := range 10 {
 			consoles.Go(func() {
 				time.Sleep(time.Duration(i) * 650 * time.Millisecond)
-				_, _ = m.get(t.Context(), 1, keepDraft, func(context.Context) (int, error) {
+				_, _ = m.get(t.Context(), 1, draftCacheTimeout, func(context.Context) (int, error) {
 					drafts++
 					time.Sleep(time.Second)
 					return drafts, nil
@@ -43,8 +43,8 @@ func TestTenConsolesShareOneDraft(t *testing.T) {
 			})
 		}
 		consoles.Wait()
-		time.Sleep(keepDraft)
-		if fresh, _ := m.get(t.Context(), 1, keepDraft, func(context.Context) (int, error) { return 7, nil }); drafts != 1 || fresh != 7 {
+		time.Sleep(draftCacheTimeout)
+		if fresh, _ := m.get(t.Context(), 1, draftCacheTimeout, func(context.Context) (int, error) { return 7, nil }); drafts != 1 || fresh != 7 {
 			t.Errorf("made %d drafts, and later got %d", drafts, fresh)
 		}
 	})

@@ -37,7 +37,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	m := sheet(out)
+	m := metricWriter(out)
 	m.traffic(c.Server)
 	m.access(c.Server)
 	m.gauge("barred_devices", "Devices whose check-ins are kept from their shards.", float64(len(c.cfg.FleetConfig().Barred)))
@@ -53,10 +53,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// A sheet takes metrics. Labels come as a name and a value in turn.
-type sheet chan<- prometheus.Metric
+// A metricWriter takes metrics. Labels come as a name and a value in turn.
+type metricWriter chan<- prometheus.Metric
 
-func (m sheet) put(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+func (m metricWriter) put(kind prometheus.ValueType, name, help string, value float64, labels []string) {
 	constant := prometheus.Labels{}
 	for i := 0; i < len(labels); i += 2 {
 		constant[labels[i]] = labels[i+1]
@@ -64,15 +64,15 @@ func (m sheet) put(kind prometheus.ValueType, name, help string, value float64, 
 	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("prearm_"+name, help, nil, constant), kind, value)
 }
 
-func (m sheet) gauge(name, help string, value float64, labels ...string) {
+func (m metricWriter) gauge(name, help string, value float64, labels ...string) {
 	m.put(prometheus.GaugeValue, name, help, value, labels)
 }
 
-func (m sheet) counter(name, help string, value uint64, labels ...string) {
+func (m metricWriter) counter(name, help string, value uint64, labels ...string) {
 	m.put(prometheus.CounterValue, name, help, float64(value), labels)
 }
 
-func (m sheet) flag(name, help string, set bool, labels ...string) {
+func (m metricWriter) flag(name, help string, set bool, labels ...string) {
 	var value float64
 	if set {
 		value = 1
@@ -80,7 +80,7 @@ func (m sheet) flag(name, help string, set bool, labels ...string) {
 	m.gauge(name, help, value, labels...)
 }
 
-func (m sheet) traffic(s *Server) {
+func (m metricWriter) traffic(s *Server) {
 	for outcome, n := range s.cfg.Gateway() {
 		m.counter("gateway_packets_total", "Packets from devices, by what became of them.", n, "outcome", gateway.Outcome(outcome).String())
 	}
@@ -94,7 +94,7 @@ func (m sheet) traffic(s *Server) {
 	}
 }
 
-func (m sheet) cluster(c api.Cluster) {
+func (m metricWriter) cluster(c api.Cluster) {
 	m.gauge("cluster_spare_nodes", "How many more nodes may fail with every group still working.", float64(c.CanLose))
 	m.clock(c.Clock)
 	m.gauge("cluster_format", "The format that the cluster has committed to.", float64(c.Format))
@@ -129,7 +129,7 @@ func (m sheet) cluster(c api.Cluster) {
 	}
 }
 
-func (m sheet) capacity(c api.Capacity) {
+func (m metricWriter) capacity(c api.Capacity) {
 	m.flag("contract_changing", "Whether a change of contract is waiting for shards to shrink.", c.Change != nil)
 	for _, r := range c.Regions {
 		gauge := func(name, help string, value float64) { m.gauge("region_"+name, help, value, "region", r.Name) }

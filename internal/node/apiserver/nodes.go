@@ -164,7 +164,7 @@ func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 		}
 	}
 	note := func(action string) error {
-		ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 		return s.do(ctx, fleet.Command{Note: action})
 	}

@@ -90,7 +90,7 @@ func (s *Server) newExporter(ctx context.Context, plan api.ExportPlan) (*exporte
 	if !slices.Equal(each(plan.Shards, func(c api.ShardCut) shard.ID { return c.Shard }), config.Topology.Shards()) {
 		return nil, invalid("the plan must name every shard, in order: take it from GET /v1/retention/next")
 	}
-	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	due, err := s.cfg.Fleet.Expiring(brief, before)
 	if err != nil {
@@ -112,7 +112,7 @@ func (s *Server) downloadExport(ctx context.Context, in *body[api.ExportPlan]) (
 
 // confirmExport makes the export again, and deletes nothing unless the caller's is the same.
 func (s *Server) confirmExport(ctx context.Context, in *body[api.ExportReceipt]) (*body[api.Retention], error) {
-	brief, cancel := context.WithTimeout(ctx, usualTimeout)
+	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	done, err := s.retention(brief)
 	if err != nil || slices.ContainsFunc(done.Exports, func(x api.Export) bool { return x.SHA256 == in.Body.SHA256 }) {
@@ -133,7 +133,7 @@ func (s *Server) confirmExport(ctx context.Context, in *body[api.ExportReceipt])
 	if hex.EncodeToString(hash.Sum(nil)) != in.Body.SHA256 {
 		return nil, huma.Error409Conflict("that is not the export's checksum, so nothing is deleted: export again, and check where the file is kept")
 	}
-	brief, cancel = context.WithTimeout(ctx, usualTimeout)
+	brief, cancel = context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	export := fleet.Export{Since: x.due.Since, Before: x.due.Before, SHA256: in.Body.SHA256}
 	if err := s.do(brief, fleet.Command{Expire: &fleet.Expire{Export: export, Shards: x.expiries, Revisions: x.due.Revisions()}}); err != nil {

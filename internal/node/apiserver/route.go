@@ -20,10 +20,10 @@ import (
 const (
 	bearer = "token"
 
-	// usualTimeout outlasts an election or two.
-	usualTimeout = 10 * time.Second
-	longTimeout  = 10 * time.Minute
-	maxBody      = 16 << 20
+	// defaultTimeout outlasts an election or two.
+	defaultTimeout = 10 * time.Second
+	longTimeout    = 10 * time.Minute
+	maxBody        = 16 << 20
 )
 
 // A route is one operation of the API, and who may use it.
@@ -32,7 +32,7 @@ type route struct {
 	// pattern is a method and a path, as in "GET /v1/events".
 	pattern, id, summary string
 
-	timeout time.Duration // usualTimeout if zero; none if negative
+	timeout time.Duration // defaultTimeout if zero; none if negative
 	gate    *gate         // if set, entered before the body is read
 	media   string        // of an answer that is not JSON
 	// anyNode lets the holder of the authority use the route without the fleet
@@ -93,7 +93,7 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 
 func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 	if r.timeout == 0 {
-		r.timeout = usualTimeout
+		r.timeout = defaultTimeout
 	}
 	return func(h huma.Context, next func(huma.Context)) {
 		h.SetHeader("Cache-Control", "no-store")

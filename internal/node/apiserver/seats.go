@@ -13,8 +13,8 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// divergenceWarningDelay is how long the warning of a refilled seat stays up.
-const divergenceWarningDelay = 24 * time.Hour
+// divergenceWarningTimeout is how long the warning of a refilled seat stays up.
+const divergenceWarningTimeout = 24 * time.Hour
 
 func (s *Server) skipRoute() {
 	serve(s, route{
@@ -70,7 +70,7 @@ func (w *warnings) states(c *api.Cluster, g api.Group) {
 				halt = seat.Halt
 			}
 		}
-		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningDelay {
+		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningTimeout {
 			w.add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",
 				"The state of %v on node %s differed from the majority's at entry %d, and was thrown away.", id, name(seat), d.Index)
 		}
@@ -89,7 +89,7 @@ func (w *warnings) states(c *api.Cluster, g api.Group) {
 	}
 }
 
-func (m sheet) seatState(seat api.Seat, group string) {
+func (m metricWriter) seatState(seat api.Seat, group string) {
 	var halted uint64
 	if seat.Halt != nil {
 		halted = seat.Halt.Index

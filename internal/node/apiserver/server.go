@@ -34,7 +34,7 @@ import (
 
 // Shards reaches every shard's leader. A *shardserver.Server does.
 type Shards interface {
-	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
+	Summary(ctx context.Context, id shard.ID, timeout time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
 	Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error)
 	Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error)
@@ -109,7 +109,7 @@ type Server struct {
 	// Heavy work is bounded, so that operators cannot slow a storm.
 	exports, lookups, enrolments, streams *gate
 
-	allowances   allowances
+	rateLimits   rateLimits
 	unauthorized atomic.Uint64 // requests refused for their token
 
 	ticks  memo[int64, api.Capacity]
@@ -120,7 +120,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{
 		cfg: cfg, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
-		allowances: newAllowances(),
+		rateLimits: newRateLimits(),
 		exports:    newGate("exports", 2, 32),
 		lookups:    newGate("lookups", 2, 64),
 		enrolments: newGate("enrolments", 8, 2048),
@@ -187,13 +187,13 @@ func (s *Server) Metrics() prometheus.Registerer { return s.registry }
 // The guard gives more to a caller who has shown a token.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	now := time.Now()
-	setDeadlines(w, r, now.Add(strangerBodyTimeout), now.Add(strangerAnswerTimeout))
+	setDeadlines(w, r, now.Add(anonymousBodyTimeout), now.Add(anonymousAnswerTimeout))
 	s.mux.ServeHTTP(w, r)
 }
 
 const (
-	strangerBodyTimeout   = 10 * time.Second
-	strangerAnswerTimeout = time.Minute
+	anonymousBodyTimeout   = 10 * time.Second
+	anonymousAnswerTimeout = time.Minute
 )
 
 // setDeadlines ignores errors: both HTTP/1 and HTTP/2 have deadlines.

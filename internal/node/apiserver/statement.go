@@ -95,7 +95,7 @@ func (s *Server) settle(ctx context.Context, in *EventPath) (*body[api.Statement
 		if err != nil {
 			return nil, err
 		}
-		brief, cancel := context.WithTimeout(ctx, usualTimeout)
+		brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 		if err := s.do(brief, fleet.Command{Revise: &draft.Revision}); err != nil {
 			return nil, err

@@ -82,7 +82,7 @@ type knownEvents struct {
 }
 
 func (s *Server) eventsAround(ctx context.Context, span settlement.Span) (knownEvents, error) {
-	ctx, cancel := context.WithTimeout(ctx, usualTimeout)
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	events := knownEvents{closed: map[settlement.EventID]*settlement.Revision{}}
 	closed, err := s.cfg.Fleet.Closed(ctx, settlement.ReportsFor(span))

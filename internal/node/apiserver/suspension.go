@@ -21,15 +21,15 @@ func (s *Server) suspensionRoutes() {
 	}, s.listSuspects)
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Suspend, Device: in.id()})
+			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.Suspend, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.Resume, Device: in.id()})
+			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.Resume, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return suspensionErrand.send(ctx, s, shard.Suspension{Action: shard.ResumeAll})
+			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.ResumeAll})
 		})
 }
 

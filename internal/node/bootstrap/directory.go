@@ -90,7 +90,7 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Joi
 		return admission, err
 	}
 	added, _ := admission.Topology.Node(admission.Node)
-	if !vouchedFor(added, newcomer, before) {
+	if !hasTrustedAddresses(added, newcomer, before) {
 		return admission, fmt.Errorf("the cluster puts %s at %s and %s, which the authority has never signed: give its addresses", added.Name, added.Gateway, added.API)
 	}
 	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
@@ -111,7 +111,7 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Joi
 	return admission, nil
 }
 
-func vouchedFor(added topology.Node, typed api.JoinRequest, signed *directory.Directory) bool {
+func hasTrustedAddresses(added topology.Node, typed api.JoinRequest, signed *directory.Directory) bool {
 	gateway := added.Gateway == typed.Gateway || signed.At(added.Gateway) != nil
 	https := added.API == typed.API || slices.ContainsFunc(signed.Nodes, func(n directory.Node) bool { return n.HTTPS == added.API })
 	return gateway && https

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	governEvery        = 200 * time.Millisecond
+	leaderInterval     = 200 * time.Millisecond
 	noteClocksInterval = 15 * time.Second
 	shardTimeout       = time.Second
 )
@@ -37,8 +37,8 @@ func (s *Server) whileLeading(ctx context.Context, every time.Duration, step fun
 	}
 }
 
-// govern takes the fleet config's next step, if one is due.
-func (s *Server) govern(ctx context.Context) error {
+// advanceConfig takes the fleet config's next step, if one is due.
+func (s *Server) advanceConfig(ctx context.Context) error {
 	c := fleet.Command{Actor: Itself}
 	switch config, loss := s.committed(), s.unansweredLoss(ctx); {
 	case loss != nil:

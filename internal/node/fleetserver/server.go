@@ -29,7 +29,7 @@ const Itself = fleet.ClusterActor
 
 // Shards reads any shard's totals and roster.
 type Shards interface {
-	Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error)
+	Summary(ctx context.Context, id shard.ID, timeout time.Duration) (shard.Summary, error)
 	LastKnown(id shard.ID) (shard.Summary, bool)
 	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 }
@@ -65,11 +65,11 @@ func New(cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{cfg: cfg, stop: stop}
 	handle(s, commandMethod, s.commitForwarded)
-	s.handleQuestions()
-	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.govern) })
+	s.handleQueries()
+	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.advanceConfig) })
 	s.done.Go(func() { s.whileLeading(ctx, noteClocksInterval, s.noteClocks) })
-	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.commitNotes) })
-	s.done.Go(func() { s.whileLeading(ctx, governEvery, s.reclaimNames) })
+	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.commitNotes) })
+	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.reclaimNames) })
 	return s
 }
 

@@ -11,21 +11,21 @@ import (
 )
 
 const (
-	// heedEvery is how many packets are sent between looks at the drops. All of
+	// packetsPerCheck is how many packets are sent between looks at the drops. All of
 	// them are sent again, since the count does not say which were lost.
-	heedEvery = 32
-	heedTries = 4
-	// heedPause lets a tunnel's queue drain. It doubles with each try.
-	heedPause = 4 * time.Millisecond
-	// Drops that go on for longestSpell are no storm's, and pausing for them would
-	// silence the gateway. They are then let be, until none is seen for spellGap.
-	longestSpell, spellGap = 10 * time.Second, time.Second
+	packetsPerCheck = 32
+	maxSendTries    = 4
+	// drainDelay lets a tunnel's queue drain. It doubles with each try.
+	drainDelay = 4 * time.Millisecond
+	// Drops that go on for dropRunTimeout are no storm's, and pausing for them would
+	// silence the gateway. They are then let be, until none is seen for dropRunResetDelay.
+	dropRunTimeout, dropRunResetDelay = 10 * time.Second, time.Second
 )
 
 // A dropCount is the text of the kernel's counter. Only whether it changes matters.
 type dropCount [24]byte
 
-type heeding struct {
+type tunnelConn struct {
 	Conn
 	counter *os.File
 
@@ -40,9 +40,9 @@ type heeding struct {
 func HeedTunnel(conn Conn, public string) Conn {
 	marks, _ := filepath.Glob("/sys/class/net/*/tun_flags") // the pattern is well formed
 	for _, mark := range marks {
-		if dir := filepath.Dir(mark); holds(filepath.Base(dir), public) {
+		if dir := filepath.Dir(mark); hasAddress(filepath.Base(dir), public) {
 			if counter, err := os.Open(filepath.Join(dir, "statistics", "tx_dropped")); err == nil {
-				return &heeding{Conn: conn, counter: counter}
+				return &tunnelConn{Conn: conn, counter: counter}
 			}
 		}
 	}
@@ -51,12 +51,12 @@ func HeedTunnel(conn Conn, public string) Conn {
 
 // Tunnelled reports whether HeedTunnel has found conn to be behind a tunnel.
 func Tunnelled(conn Conn) bool {
-	_, found := conn.(*heeding)
+	_, found := conn.(*tunnelConn)
 	return found
 }
 
-// holds reports whether an interface is known to have the address of a host and port.
-func holds(name, public string) bool {
+// hasAddress reports whether an interface is known to have the address of a host and port.
+func hasAddress(name, public string) bool {
 	host, _, _ := net.SplitHostPort(public)
 	link, err := net.InterfaceByName(name)
 	if err != nil {
@@ -72,37 +72,37 @@ func holds(name, public string) bool {
 	})
 }
 
-func (h *heeding) Send(batch []Packet) {
-	for packets := range slices.Chunk(batch, heedEvery) {
-		for try := range heedTries {
+func (h *tunnelConn) Send(batch []Packet) {
+	for packets := range slices.Chunk(batch, packetsPerCheck) {
+		for try := range maxSendTries {
 			before := h.drops()
 			h.Conn.Send(packets)
-			if h.drops() == before || h.noteDrop() > longestSpell {
+			if h.drops() == before || h.noteDrop() > dropRunTimeout {
 				break
 			}
-			time.Sleep(heedPause << try)
+			time.Sleep(drainDelay << try)
 		}
 	}
 }
 
 // noteDrop returns how long drops have gone on.
-func (h *heeding) noteDrop() time.Duration {
+func (h *tunnelConn) noteDrop() time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
-	if now.Sub(h.last) > spellGap {
+	if now.Sub(h.last) > dropRunResetDelay {
 		h.first = now
 	}
 	h.last = now
 	return now.Sub(h.first)
 }
 
-func (h *heeding) drops() (count dropCount) {
+func (h *tunnelConn) drops() (count dropCount) {
 	_, _ = h.counter.ReadAt(count[:], 0) // it ends early; and if it fails, nothing is sent again
 	return count
 }
 
-func (h *heeding) Close() error {
+func (h *tunnelConn) Close() error {
 	_ = h.counter.Close() // it was only read
 	return h.Conn.Close()
 }

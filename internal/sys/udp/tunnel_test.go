@@ -42,7 +42,7 @@ func (s *slowTunnel) Send(batch []Packet) {
 	_, _ = s.counter.WriteAt(fmt.Appendln(nil, s.losses), 0)
 }
 
-func (s *slowTunnel) heeded() Conn { return &heeding{Conn: s, counter: s.counter} }
+func (s *slowTunnel) heeded() Conn { return &tunnelConn{Conn: s, counter: s.counter} }
 
 func numbered(n int) (batch []Packet) {
 	for i := range n {
@@ -67,7 +67,7 @@ func TestAStuckTunnelIsGivenUpOn(t *testing.T) {
 		tunnel := newSlowTunnel(t)
 		tunnel.stuck = true
 		tunnel.heeded().Send(numbered(10))
-		if tunnel.offered != 10*heedTries {
+		if tunnel.offered != 10*maxSendTries {
 			t.Errorf("10 packets were offered %d times in all", tunnel.offered)
 		}
 	})
@@ -76,9 +76,9 @@ func TestAStuckTunnelIsGivenUpOn(t *testing.T) {
 func TestDropsThatNeverEndCannotSilenceAGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tunnel := newSlowTunnel(t)
-		conn, batch := tunnel.heeded(), numbered(heedEvery)
+		conn, batch := tunnel.heeded(), numbered(packetsPerCheck)
 		tunnel.stuck = true
-		for end := time.Now().Add(longestSpell + spellGap); time.Now().Before(end); time.Sleep(spellGap / 10) {
+		for end := time.Now().Add(dropRunTimeout + dropRunResetDelay); time.Now().Before(end); time.Sleep(dropRunResetDelay / 10) {
 			conn.Send(batch)
 		}
 		began, before := time.Now(), tunnel.offered
@@ -88,7 +88,7 @@ func TestDropsThatNeverEndCannotSilenceAGateway(t *testing.T) {
 		}
 
 		tunnel.stuck = false
-		time.Sleep(2 * spellGap)
+		time.Sleep(2 * dropRunResetDelay)
 		if conn.Send(numbered(1000)); len(tunnel.carried) != 1000 {
 			t.Errorf("in the next storm, %d packets of 1000 came through", len(tunnel.carried))
 		}
@@ -100,7 +100,7 @@ func TestOnlyTheInterfaceWithTheAddressIsHeeded(t *testing.T) {
 	if HeedTunnel(tunnel, "127.0.0.1:7401") != Conn(tunnel) {
 		t.Error("the loopback was taken for a tunnel")
 	}
-	if runtime.GOOS == "linux" && (!holds("lo", "localhost:7401") || holds("lo", "192.0.2.1:7401")) {
+	if runtime.GOOS == "linux" && (!hasAddress("lo", "localhost:7401") || hasAddress("lo", "192.0.2.1:7401")) {
 		t.Error("lo should hold localhost, and no other address")
 	}
 }

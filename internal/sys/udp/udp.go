@@ -29,15 +29,15 @@ type Conn interface {
 // bufferBytes is asked of the kernel for each socket; net.core.rmem_max caps it.
 const bufferBytes = 16 << 20
 
-// wide is how many sockets share a server's port.
-const wide = 16
+// wideSockets is how many sockets share a server's port.
+const wideSockets = 16
 
 // Listen opens a socket on addr, such as "127.0.0.1:0".
 func Listen(addr string) (Conn, error) { return listen(addr, 1) }
 
 // ListenWide is Listen for a server that many send to at once. Where it can, it
 // puts several sockets behind the port, since each brings a buffer of its own.
-func ListenWide(addr string) (Conn, error) { return listen(addr, wide) }
+func ListenWide(addr string) (Conn, error) { return listen(addr, wideSockets) }
 
 func listen(addr string, sockets int) (Conn, error) {
 	listener, err := net.ListenPacket("udp", addr)

@@ -13,8 +13,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A question is put to the books, where the leader holds them.
-type question[Q, A any] struct {
+// A query is put to the books, where the leader holds them.
+type query[Q, A any] struct {
 	method string
 	read   func(*fleet.Books, Q) (A, *fleet.Refusal)
 }
@@ -25,37 +25,37 @@ type answer[A any] struct {
 }
 
 var (
-	caseQuestion      = question[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
-	eventsQuestion    = question[int, []fleet.Case]{"fleet.events", sure((*fleet.Books).Latest)}
-	periodsQuestion   = question[settlement.Span, []fleet.Period]{"fleet.periods", sure((*fleet.Books).Periods)}
-	takenQuestion     = question[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", sure((*fleet.Books).Taken)}
-	aroundQuestion    = question[settlement.Span, settlement.Surroundings]{"fleet.surroundings", sure((*fleet.Books).Surroundings)}
-	closedQuestion    = question[settlement.Span, []settlement.Revision]{"fleet.closed", sure((*fleet.Books).Closed)}
-	expiringQuestion  = question[unit.UTC, fleet.Expiring]{"fleet.expiring", sure((*fleet.Books).Expiring)}
-	exportsQuestion   = question[struct{}, []fleet.Export]{"fleet.exports", sure(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
-	frequencyQuestion = question[unit.UTC, settlement.Trace]{"fleet.frequency", sure((*fleet.Books).Frequency)}
+	caseQuery         = query[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
+	eventsQuery       = query[int, []fleet.Case]{"fleet.events", neverRefused((*fleet.Books).Latest)}
+	periodsQuery      = query[settlement.Span, []fleet.Period]{"fleet.periods", neverRefused((*fleet.Books).Periods)}
+	takenQuery        = query[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", neverRefused((*fleet.Books).Taken)}
+	surroundingsQuery = query[settlement.Span, settlement.Surroundings]{"fleet.surroundings", neverRefused((*fleet.Books).Surroundings)}
+	closedQuery       = query[settlement.Span, []settlement.Revision]{"fleet.closed", neverRefused((*fleet.Books).Closed)}
+	expiringQuery     = query[unit.UTC, fleet.Expiring]{"fleet.expiring", neverRefused((*fleet.Books).Expiring)}
+	exportsQuery      = query[struct{}, []fleet.Export]{"fleet.exports", neverRefused(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
+	frequencyQuery    = query[unit.UTC, settlement.Trace]{"fleet.frequency", neverRefused((*fleet.Books).Frequency)}
 )
 
-func sure[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {
+func neverRefused[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {
 	return func(b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q), nil }
 }
 
-func (s *Server) handleQuestions() {
-	caseQuestion.handle(s)
-	eventsQuestion.handle(s)
-	periodsQuestion.handle(s)
-	aroundQuestion.handle(s)
-	closedQuestion.handle(s)
+func (s *Server) handleQueries() {
+	caseQuery.handle(s)
+	eventsQuery.handle(s)
+	periodsQuery.handle(s)
+	surroundingsQuery.handle(s)
+	closedQuery.handle(s)
 	handle(s, auditMethod, s.readAudit)
-	frequencyQuestion.handle(s)
-	takenQuestion.handle(s)
-	expiringQuestion.handle(s)
-	exportsQuestion.handle(s)
+	frequencyQuery.handle(s)
+	takenQuery.handle(s)
+	expiringQuery.handle(s)
+	exportsQuery.handle(s)
 }
 
-func (q question[Q, A]) typed() rpc.Method[Q, answer[A]] { return rpc.JSON[Q, answer[A]](q.method) }
+func (q query[Q, A]) typed() rpc.Method[Q, answer[A]] { return rpc.JSON[Q, answer[A]](q.method) }
 
-func (q question[Q, A]) handle(s *Server) {
+func (q query[Q, A]) handle(s *Server) {
 	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, request []byte) (reply []byte, err error) {
 		if err := s.confirmLeading(); err != nil {
 			return nil, err
@@ -87,7 +87,7 @@ func (s *Server) confirmLeading() error {
 	return nil
 }
 
-func (q question[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) {
+func (q query[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) {
 	a, err := q.typed().Call(ctx, s.askLeader, asked)
 	if a.Refusal != nil {
 		err = a.Refusal
@@ -97,42 +97,42 @@ func (q question[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) 
 
 // Case returns all that the books hold on an event.
 func (s *Server) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
-	return caseQuestion.ask(ctx, s, id)
+	return caseQuery.ask(ctx, s, id)
 }
 
 // Events is [fleet.Books.Latest].
 func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
-	return eventsQuestion.ask(ctx, s, limit)
+	return eventsQuery.ask(ctx, s, limit)
 }
 
 // Taken is [fleet.Books.Taken].
 func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
-	return takenQuestion.ask(ctx, s, claim)
+	return takenQuery.ask(ctx, s, claim)
 }
 
 // Surroundings returns the events among which the reports of a span are placed.
 func (s *Server) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
-	return aroundQuestion.ask(ctx, s, span)
+	return surroundingsQuery.ask(ctx, s, span)
 }
 
 // Closed is [fleet.Books.Closed].
 func (s *Server) Closed(ctx context.Context, span settlement.Span) ([]settlement.Revision, error) {
-	return closedQuestion.ask(ctx, s, span)
+	return closedQuery.ask(ctx, s, span)
 }
 
 // Expiring is [fleet.Books.Expiring].
 func (s *Server) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
-	return expiringQuestion.ask(ctx, s, before)
+	return expiringQuery.ask(ctx, s, before)
 }
 
 // Exports returns the exports whose reports have been deleted, oldest first.
 func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
-	return exportsQuestion.ask(ctx, s, struct{}{})
+	return exportsQuery.ask(ctx, s, struct{}{})
 }
 
 // Periods returns the half hours that meet a span.
 func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
-	return periodsQuestion.ask(ctx, s, span)
+	return periodsQuery.ask(ctx, s, span)
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,
@@ -142,5 +142,5 @@ func (s *Server) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, e
 	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
 		return samples, nil
 	}
-	return frequencyQuestion.ask(ctx, s, t)
+	return frequencyQuery.ask(ctx, s, t)
 }

@@ -11,21 +11,21 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// An errand is a change to the roster. Shards take one only from the fleet
+// An leaderCall is a change to the roster. Shards take one only from the fleet
 // group's leader, which checks the caller's token, applies the limits and writes
 // the audit log itself. So a stolen node can do no more than a token that it has.
-type errand[In, Out any] struct {
+type leaderCall[In, Out any] struct {
 	name string
 	run  func(*Server, context.Context, In) (Out, error)
 }
 
 var (
-	enrolmentErrand  = newErrand("enrol", (*Server).admit)
-	suspensionErrand = newErrand("suspend", (*Server).orderSuspension)
+	enrolmentCall  = newLeaderCall("enrol", (*Server).admit)
+	suspensionCall = newLeaderCall("suspend", (*Server).orderSuspension)
 )
 
-func newErrand[In, Out any](name string, run func(*Server, context.Context, In) (Out, error)) errand[In, Out] {
-	return errand[In, Out]{name: name, run: run}
+func newLeaderCall[In, Out any](name string, run func(*Server, context.Context, In) (Out, error)) leaderCall[In, Out] {
+	return leaderCall[In, Out]{name: name, run: run}
 }
 
 // A relayed errand carries the secret of the token that asked for it.
@@ -35,18 +35,18 @@ type relayed struct {
 	Input  json.RawMessage
 }
 
-type errandResult[Out any] struct {
+type leaderCallResult[Out any] struct {
 	Output  Out
 	Problem *huma.ErrorModel `json:",omitempty"`
 }
 
 // send has the leader run the errand. The holder of the authority has been redirected there already.
-func (e errand[In, Out]) send(ctx context.Context, s *Server, in In) (Out, error) {
+func (e leaderCall[In, Out]) send(ctx context.Context, s *Server, in In) (Out, error) {
 	who := caller(ctx)
 	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
 		return e.run(s, ctx, in)
 	}
-	var result errandResult[Out]
+	var result leaderCallResult[Out]
 	input, err := json.Marshal(in)
 	if err != nil {
 		return result.Output, err
@@ -74,25 +74,25 @@ func (s *Server) ServeRelayed(ctx context.Context, request []byte) ([]byte, erro
 	ctx, cancel := context.WithTimeout(ctx, enrolmentTimeout)
 	defer cancel()
 	switch r.Errand {
-	case enrolmentErrand.name:
+	case enrolmentCall.name:
 		if err := s.enrolments.enter(ctx); err != nil {
 			return nil, err
 		}
 		defer s.enrolments.leave()
-		return enrolmentErrand.serve(ctx, s, r)
-	case suspensionErrand.name:
-		return suspensionErrand.serve(ctx, s, r)
+		return enrolmentCall.serve(ctx, s, r)
+	case suspensionCall.name:
+		return suspensionCall.serve(ctx, s, r)
 	default:
 		return nil, fmt.Errorf("there is no errand %q", r.Errand)
 	}
 }
 
-func (e errand[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byte, error) {
+func (e leaderCall[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byte, error) {
 	var in In
 	if err := json.Unmarshal(r.Input, &in); err != nil {
 		return nil, err
 	}
-	var result errandResult[Out]
+	var result leaderCallResult[Out]
 	ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
 	if err == nil {
 		result.Output, err = e.run(s, ctx, in)
@@ -103,7 +103,7 @@ func (e errand[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byt
 		if !ok {
 			return nil, status
 		}
-		result = errandResult[Out]{Problem: model}
+		result = leaderCallResult[Out]{Problem: model}
 	}
 	return json.Marshal(result)
 }

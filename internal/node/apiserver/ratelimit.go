@@ -24,18 +24,18 @@ const (
 	tokenRosterLimit = 2 * topology.ShardSize
 )
 
-// allowances has a rate limit for each role, so that a flood from a stolen token cannot delay the administrator who revokes it.
-type allowances map[fleet.Role]*rate.Limiter
+// rateLimits has a rate limit for each role, so that a flood from a stolen token cannot delay the administrator who revokes it.
+type rateLimits map[fleet.Role]*rate.Limiter
 
-func newAllowances() allowances {
-	return allowances{
+func newRateLimits() rateLimits {
+	return rateLimits{
 		fleet.Operate:    rate.NewLimiter(changesPerSecond, changeBurst),
 		fleet.Administer: rate.NewLimiter(changesPerSecond, changeBurst),
 	}
 }
 
-// spend waits for room for a command. A meter's readings are bounded by the books themselves.
-func (a allowances) spend(ctx context.Context, role fleet.Role, c *fleet.Command) error {
+// wait waits for room for a command. A meter's readings are bounded by the books themselves.
+func (a rateLimits) wait(ctx context.Context, role fleet.Role, c *fleet.Command) error {
 	limiter := a[role]
 	if limiter == nil || c.Measure != nil {
 		return nil
