@@ -22,15 +22,15 @@ func clusterCommand() *cobra.Command {
 		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), skipCommand(), browserRootCommand())
 }
 
-// joining is what the commands that bring in a node have in common.
-type joining struct {
+// joinFlags is what the commands that bring in a node have in common.
+type joinFlags struct {
 	api.JoinRequest
 	cmd *cobra.Command
 	out string
 }
 
-func newJoining(cmd *cobra.Command) *joining {
-	j, flags := &joining{cmd: cmd}, cmd.Flags()
+func newJoinFlags(cmd *cobra.Command) *joinFlags {
+	j, flags := &joinFlags{cmd: cmd}, cmd.Flags()
 	flags.StringVar(&j.Mesh, "mesh", "", "the `HOST:PORT` at which nodes reach the new node")
 	flags.StringVar(&j.Gateway, "gateway", "", "the `HOST:PORT` at which devices reach it, over UDP")
 	flags.StringVar(&j.API, "api", "", "the `HOST:PORT` at which operators reach it")
@@ -47,7 +47,7 @@ func addCommand() *cobra.Command {
 		Long:  "Add a node, and write its folder. Once it is started, seats move to it a few at a time.",
 		Args:  cobra.ExactArgs(1),
 	}
-	j := newJoining(cmd)
+	j := newJoinFlags(cmd)
 	return byAuthority(command.MustGive(cmd, "mesh", "gateway", "api"), func(s session, args []string) error {
 		j.Name = args[0]
 		return j.join(s)
@@ -67,7 +67,7 @@ destroyed. Follow "When a node is stolen" in operating.md.
 A node that has lost only its data needs none of this: start it with an empty folder.`,
 		Args: cobra.ExactArgs(1),
 	}
-	j := newJoining(cmd)
+	j := newJoinFlags(cmd)
 	cmd.Flags().StringVar(&j.Name, "name", "", "the new node's `NAME`")
 	return byAuthority(cmd, func(s session, args []string) error {
 		j.Replaces, j.Name = args[0], cmp.Or(j.Name, args[0])
@@ -75,7 +75,7 @@ A node that has lost only its data needs none of this: start it with an empty fo
 	})
 }
 
-func (j *joining) join(s session) error {
+func (j *joinFlags) join(s session) error {
 	authority, err := loadAuthority(j.cmd)
 	if err != nil {
 		return err

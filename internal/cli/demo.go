@@ -11,8 +11,8 @@ import (
 	"prearm/internal/sim/demo"
 )
 
-// leastDemo gives the smallest region enough homes to choose from.
-const leastDemo = 1000
+// minDemoDevices gives the smallest region enough homes to choose from.
+const minDemoDevices = 1000
 
 func demoCommand() *cobra.Command {
 	var (
@@ -28,8 +28,8 @@ happens. On a terminal it then stays up, for you to break things from the
 console, until Ctrl-C. Otherwise it ends by itself.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if opts.Devices < leastDemo {
-				return fmt.Errorf("--devices %d: nine regions need at least %d", opts.Devices, leastDemo)
+			if opts.Devices < minDemoDevices {
+				return fmt.Errorf("--devices %d: nine regions need at least %d", opts.Devices, minDemoDevices)
 			}
 			if opts.Program, err = os.Executable(); err != nil {
 				return err

@@ -50,11 +50,11 @@ home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a9
 home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
-		applicants, sheet, err := s.readApplicants(args[0])
+		applicants, csvInput, err := s.readApplicants(args[0])
 		if err != nil {
 			return err
 		}
-		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, sheet, w) }); err != nil {
+		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, csvInput, w) }); err != nil {
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
@@ -85,9 +85,9 @@ func parseApplicant(cells []string) (api.Applicant, error) {
 	return a, a.Kind.UnmarshalText([]byte(cells[2]))
 }
 
-func (s session) readApplicants(path string) ([]api.Applicant, *sheet, error) {
+func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error) {
 	var applicants []api.Applicant
-	sheet, err := readSheet(path, applicantColumns, func(cells []string) error {
+	csvInput, err := readCSV(path, applicantColumns, func(cells []string) error {
 		a, err := parseApplicant(cells)
 		if err == nil {
 			applicants = append(applicants, a)
@@ -101,25 +101,25 @@ func (s session) readApplicants(path string) ([]api.Applicant, *sheet, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	sheet.blameDevices(api.CheckApplicants(applicants, regions), 0)
-	return applicants, sheet, sheet.verdict("nothing was enrolled")
+	csvInput.addDeviceFaults(api.CheckApplicants(applicants, regions), 0)
+	return applicants, csvInput, csvInput.badLinesError("nothing was enrolled")
 }
 
-// blameDevices takes faults that count rows from first.
-func (s *sheet) blameDevices(faults []api.Fault, first int) {
+// addDeviceFaults takes faults that count rows from first.
+func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
 	for _, fault := range faults {
 		if row, ok := fault.Device(); ok {
-			s.blame(s.lines[first+row], fault.Message)
+			s.addBadLine(s.lines[first+row], fault.Message)
 		}
 	}
 }
 
-func (s session) enroll(applicants []api.Applicant, sheet *sheet, w io.Writer) error {
+func (s session) enroll(applicants []api.Applicant, csvInput *csvInput, w io.Writer) error {
 	explain := func(err error, first int, consequence string) error {
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
-			sheet.blameDevices(problem.Errors, first)
+			csvInput.addDeviceFaults(problem.Errors, first)
 		}
-		return cmp.Or(sheet.verdict(consequence), err)
+		return cmp.Or(csvInput.badLinesError(consequence), err)
 	}
 	// One request is vetted as a whole anyway.
 	if len(applicants) > api.MaxEnrolment {

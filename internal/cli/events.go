@@ -140,22 +140,22 @@ func readSamples(path string, start time.Time) ([]api.Sample, error) {
 		hint = ""
 	}
 	var samples []api.Sample
-	sheet, err := readSheet(path, columns, func(cells []string) error {
+	csvInput, err := readCSV(path, columns, func(cells []string) error {
 		sample, err := parseSample(cells, start)
 		if err == nil {
 			samples = append(samples, sample)
 		}
 		return err
 	})
-	if sheet == nil {
+	if csvInput == nil {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w%s", err, hint)
 	}
 	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
-		sheet.blame(sheet.lines[i], err.Error())
+		csvInput.addBadLine(csvInput.lines[i], err.Error())
 	}
-	return samples, sheet.verdict("nothing was imported")
+	return samples, csvInput.badLinesError("nothing was imported")
 }
 
 func eventsCommand() *cobra.Command {

@@ -290,7 +290,7 @@ func FuzzSheet(f *testing.F) {
 	f.Add("t,seconds,hz\n2027-01-04T12:00:00Z,1e300,NaN\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		var applicants []api.Applicant
-		var devices, samples sheet
+		var devices, samples csvInput
 		_ = devices.read(strings.NewReader(text), applicantColumns, func(cells []string) error {
 			a, err := parseApplicant(cells)
 			if err == nil {
@@ -298,7 +298,7 @@ func FuzzSheet(f *testing.F) {
 			}
 			return err
 		})
-		devices.blameDevices(api.CheckApplicants(applicants, []string{"north"}), 0)
+		devices.addDeviceFaults(api.CheckApplicants(applicants, []string{"north"}), 0)
 		if len(applicants) != len(devices.lines) {
 			t.Fatalf("%d devices on %d lines", len(applicants), len(devices.lines))
 		}

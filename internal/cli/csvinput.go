@@ -13,27 +13,27 @@ import (
 // maxBadLines is enough to show what kind of thing is wrong with a file.
 const maxBadLines = 20
 
-// A sheet is a CSV file that an operator has supplied.
-type sheet struct {
+// A csvInput is a CSV file that an operator has supplied.
+type csvInput struct {
 	name string
 	// lines holds the line of each row that has been taken.
 	lines []int
 	bad   []string
 }
 
-// readSheet passes each row to take, with its cells in the order of columns.
+// readCSV passes each row to take, with its cells in the order of columns.
 // The file's header must name those columns, in any order, and no others.
-func readSheet(path string, columns []string, take func(cells []string) error) (*sheet, error) {
+func readCSV(path string, columns []string, take func(cells []string) error) (*csvInput, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	s := &sheet{name: path}
+	s := &csvInput{name: path}
 	return s, s.read(file, columns, take)
 }
 
-func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) error) error {
+func (s *csvInput) read(r io.Reader, columns []string, take func(cells []string) error) error {
 	reader := csv.NewReader(r)
 	reader.ReuseRecord = true
 	reader.TrimLeadingSpace = true
@@ -57,7 +57,7 @@ func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) er
 	for len(s.bad) < maxBadLines {
 		record, err := reader.Read()
 		if parse, ok := errors.AsType[*csv.ParseError](err); ok {
-			s.blame(parse.StartLine, parse.Err.Error())
+			s.addBadLine(parse.StartLine, parse.Err.Error())
 			continue
 		} else if errors.Is(err, io.EOF) {
 			break
@@ -69,7 +69,7 @@ func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) er
 		}
 		line, _ := reader.FieldPos(0)
 		if err := take(cells); err != nil {
-			s.blame(line, err.Error())
+			s.addBadLine(line, err.Error())
 		} else {
 			s.lines = append(s.lines, line)
 		}
@@ -80,12 +80,12 @@ func (s *sheet) read(r io.Reader, columns []string, take func(cells []string) er
 	return nil
 }
 
-func (s *sheet) blame(line int, reason string) {
+func (s *csvInput) addBadLine(line int, reason string) {
 	s.bad = append(s.bad, fmt.Sprintf("%s:%d: %s", s.name, line, reason))
 }
 
-// verdict lists the bad lines, if there are any.
-func (s *sheet) verdict(consequence string) error {
+// badLinesError lists the bad lines, if there are any.
+func (s *csvInput) badLinesError(consequence string) error {
 	if len(s.bad) == 0 {
 		return nil
 	}
