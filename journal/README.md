@@ -1,6 +1,8 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, the choice, and our wrong guesses.
+One file for each decision. Each opens with what is true today. The rest is history: the problem, the options with their numbers, the choice, and our wrong guesses.
+A *target* is one that we set ourselves; [the benchmarks](../docs/benchmarks.md) list them. A *spike* is a throwaway program in [`experiments`](../experiments/README.md).
+Besides [the glossary's words](../docs/glossary.md), older sections use a gateway's former ones: a *clerk* is now a worker, and a gateway's *lane* a batcher. The *beat* is the interval between a shard's commits.
 
 | | |
 |---|---|
@@ -9,4 +11,4 @@ One file for each decision: the problem, the options with their numbers, the cho
 | Replication | [the engine](replication-engine.md), [the census](census.md), [failover](failover.md), [slow disks](slow-disks.md), [seats](seats.md), [zones](zones.md), [history on disk](history-on-disk.md), [cluster time](cluster-time.md), [backup](backup.md), [upgrades](upgrades.md), [bad entries](bad-entries.md), [state hashes](state-hashes.md), [disasters](disasters.md) |
 | The home | [the transport](transport.md), [keys](keys.md), [the envelope](envelope.md), [the device](device.md), [old disks](old-disks.md), [revert timers](revert-timers.md), [state on flash](agent-state-on-flash.md), [the agent's size](agent-footprint.md) |
 | The operator | [who may do what](access.md), [the drills](drills.md), [settlement](settlement.md), [the meter's trace](meter.md), [retention](retention.md), [placing reports](placement.md), [the console](console.md) |
-| Testing | [the simulator](simulator.md), [its hosts](host.md), [a hostile world](hostile-world.md), [an honest measure](honest-measure.md), [the checker](checker.md), [the audits](audits.md), [the bugs it found](bugs.md) |
+| Testing | [the simulator](simulator.md), [its hosts](host.md), [a hostile world](hostile-world.md), [an honest measure](honest-measure.md), [the checker](checker.md), [the audits](audits.md), [the runs of fault schedules](fault-runs.md), [the bugs it found](bugs.md) |

@@ -1,6 +1,9 @@
-# The agent in the node's binary
+# The agent's size
 
-**Problem.** The agent should idle under 30 MB and 2% of a core, and it is the same binary as the node, whose 264 package initialisers run whichever command is given.
+**Today** the agent is a program of its own, `prearm-agent`, of about 12 MB when stripped, with no Raft or Pebble in it. It runs Go's collector at 25%.
+The memory figures below are from when it was a command of `prearm`, and have not been measured again.
+
+**Problem.** We wanted the agent to idle under 30 MB and 2% of a core. But it was the same binary as the node, whose 264 package initialisers ran whichever command was given.
 
 | build, idle and armed | resident, MiB | of which the agent's own |
 |---|---|---|
@@ -13,8 +16,8 @@
 The rest is clean pages of the binary, which the kernel maps in large runs round each one touched. Over two idle minutes the static agent referred to 8.5 MiB in all. CPU was 0.6%.
 
 We tried unmapping the binary's read-only pages after start-up. That showed 20.4 MiB for the release build and 36.3 for the one just linked. It frees nothing
-that the kernel could not already take, and only flatters the number, so it is not in. **Kept:** the smaller heap. The release build meets the target with little to
-spare. If that is lost, the honest remedy is a second `main` with the agent alone.
+that the kernel could not already take, and only flatters the number, so it is not in. **Kept:** the smaller heap. The release build met the target with little to
+spare. We said that the honest remedy would be a second `main` with the agent alone, and have since made one.
 
 ## HTTPS without checking the certificate
 

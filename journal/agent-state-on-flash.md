@@ -1,7 +1,10 @@
 # The agent's state on flash
 
+**Today** the agent keeps its state in a ring of 128 pages of 4,096 bytes, in one file that is allocated once and then written in place ([`flash`](../internal/agent/flash)).
+It syncs at every renewal, and checkpoints a running activation. The state also holds [receipts](envelope.md) for the last 42 saved reports, and in calm still fits one page.
+
 **Problem.** A device syncs each version before acknowledging it: 4,320 times a day, for years, on an SD card, with the power cut
-at any instant. The state is some 30 bytes in calm and up to 110 kB with a backlog of reports.
+at any instant. The state was then some 30 bytes in calm, and up to 110 kB with a backlog of reports.
 
 ## Options
 
@@ -35,6 +38,6 @@ a sync that it has not done, can still take the version back.
 ## What else had to be on disk
 
 - **The running activation.** The device files its report at the release, so an agent killed in mid-response would have been settled as `missing`, after delivering. The agent
-  now writes the report so far after 1, 2, 4 and 8 s, and then every 8 s. It is never sent by the boot that wrote it, so the finished report can take its number.
+  now writes the report so far each time that the activation has grown by a fiftieth, but between 0.2 and 8 s apart. (At first that was after 1, 2, 4 and 8 s, and then every 8 s.) It is never sent by the boot that wrote it, so the finished report can take its number.
 - **Nothing, on a new card.** A blank state once started its counts from the wall clock. Now the cluster [tells it where to go on](old-disks.md).
 - **The opt-out,** as an empty file apart from the ring. Cards often fail by turning read-only, and then the ring cannot be opened but the owner's wish must still be found.

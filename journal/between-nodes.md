@@ -1,5 +1,8 @@
 # What nodes say to each other
 
+**Today** batches, answers and log entries of 1,300 bytes or more are compressed with S2. In calm, entries are also [abridged](calm.md#from-39-gb-a-day-to-15).
+The time between entries no longer goes by the number of groups: [`storm`](../internal/core/storm/storm.go) has the present rule.
+
 **Problem.** With 2.4 million devices [the network is the limit](packet-rate.md), and a node's machine carried a million packets where
 the devices' own were 640,000 and their resends. Counters on every call between nodes gave this, for one storm of 240,000 devices:
 
@@ -29,7 +32,7 @@ device by its place in the roster would spare six random bytes of each request, 
 Two storms then sent 56 and 61 MB in their two busiest seconds, against 87. A storm writes 107 MB to disk, against 143, and calm 2.4 MB/s
 against 2.9. Simulated devices are all young, so their numbers are more alike than a real fleet's, which would pack less well.
 
-A node from before this change cannot read a packed entry, so this upgrade [cannot be rolled](backup.md#across-versions).
+A node from before this change could not read a packed entry, so that upgrade [could not be rolled](backup.md#across-versions).
 
 ## Fewer small segments
 

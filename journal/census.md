@@ -1,5 +1,8 @@
 # The census: coming back with an old or empty disk
 
+**Today** every replica takes a census at every start, by the five rules below, and votes only afterwards. That is safe with up to two old or empty disks in a group.
+It costs 1.1 s at each start, and after a power cut of all five nodes the group waits for all five, or for the operator.
+
 **The problem.** Raft's proof assumes that a disk remembers. Let three nodes save something while two lag. Wipe one of the three
 and lose touch with the other two: the wiped node and the laggards are a majority, and elect a log without it. All three Raft
 libraries that we tried lost 240,000 of 240,000 saved records that way (`experiments/engines`).
@@ -28,7 +31,7 @@ it would have with its memory whole. Rules 1 and 4 close the gap in time: a vote
 counted together with votes cast before the census began, so the census sees their term.
 
 **The timing rules had only been argued.** Now each rule is taken out in turn, through the compiler's overlay, and a test must fail
-(`PREARM_LONG=1 go test ./internal/cluster/multiraft -run Safeguard -v`):
+(`PREARM_AUDIT=1 go test ./internal/cluster/multiraft -run Safeguard -v`):
 
 | taken out | what the test sees |
 |---|---|
@@ -44,10 +47,10 @@ With all of them in, 2,000 random schedules of 25 steps lost nothing and all rec
 one-way and two-way cuts that deliver their backlog late, wipes and rollbacks, with snapshots every dozen entries or so. A pause there is
 only a cut, since virtual time cannot stop goroutines; real pauses belong to `prearm sim run`.
 
-**What we added to the first design.**
-- *A floor can outlive its log.* In a cold start four seats may take their floor from an entry that only the fifth holds, and that was never
-  committed. If that disk then dies, no log reaches the floor. A seat with no leader and a log below its floor now takes the census again.
-- *A power cut while a seat is moving* would wait for an empty chair. A seat that all who answer know to be vacant counts as an empty disk.
+**What we added to the model's rules.**
+- *A vote barrier can outlive its log.* The barrier is the term and the end of the log that rule 3 sets. In a cold start four seats may take their barrier from an entry that only the fifth holds, and that was never
+  committed. If that disk then dies, no log reaches the barrier. A seat with no leader and a log below its barrier now takes the census again.
+- *A power cut while a seat is moving* would wait for a seat that nobody holds. A seat that all who answer know to be vacant counts as an empty disk.
 - *A damaged log* is cut at the first bad entry at start. That makes it an old disk, which needs no further rule.
 
 **What it costs.** Every start takes 1.1 s. After a total power cut all five must return. One dead node and two that restart together

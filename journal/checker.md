@@ -1,10 +1,10 @@
 # The checker, and faults in virtual time
 
-**The problem.** A promise is worth what its check is worth. The check had to be independent of the code that it judges,
-cope with 2.4 million devices, and be cheap enough to follow each of 10,000 fault schedules.
-
 **Today** the checker has eleven tallies, skips no case for being hard, and counts what it cannot judge by the reason.
 [What it once let through](#what-the-checker-let-through) says how it got there. The sections before that are older.
+
+**The problem.** A promise is worth what its check is worth. The check had to be independent of the code that it judges,
+cope with 2.4 million devices, and be cheap enough to follow each of 10,000 fault schedules.
 
 ## The checker
 

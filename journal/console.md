@@ -1,5 +1,8 @@
 # The console, and what an operator is given
 
+**Today** every node serves the console: plain JavaScript with no build, which polls the public API and redraws every second. A figure that is old or unknown
+is marked as such, and never shown as zero. Prometheus's alerts and a Grafana dashboard are in [`deploy`](../deploy).
+
 ## A dead cluster must not look calm
 The commonest complaint about other consoles is a dead cluster drawn as empty charts. So the console has one rule: no
 figure is shown without its age being known. Each panel reads a feed that knows when it last asked, and is redrawn every

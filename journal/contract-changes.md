@@ -1,26 +1,29 @@
 # Changing the contract
 
+**Today** a contract changes in two phases. The fleet group first assigns each region the lesser of its old and new share. Once every shard says that it has shrunk,
+it assigns the new shares in full. So the fleet is short for a few seconds, and is never over both contracts.
+
 ## The problem
 
-Each shard keeps its own ceiling under its own orders, and hears of new assignment at its own time. A shard grows as fast as
+Each shard keeps its own ceiling under its own assignment, and hears of a new one at its own time. A shard grows as fast as
 its devices check in. It shrinks only when they acknowledge smaller plans, or when their leases run out, which for a region
 that is cut off is a whole lease away. Move 20 MW from the coast to the north while the coast is dark, and for two minutes
 the fleet is 20 MW over both the old contract and the new one, though no shard has broken its assignment.
 
 ## Options
 
-**Send the new assignment at once.** We tried it by taking the first phase out. The property test
+**Send the new assignments at once.** We tried it by taking the first phase out. The property test
 (`TestNoMixOfOrdersExceedsAContractThatWasSold`) broke in its first case, and on real nodes the north armed 14.7 kW of a new 14 kW
 while the coast still held its old 10 kW, in a fleet that had sold 20.
 
 **Shrink, wait a lease, grow.** Not built. It needs no word from the shards, but a response may outlast its lease by the
-sustain time, and a shard without a majority never hears the order at all. It would also make every change take the
+sustain time, and a shard without a majority never hears of the change at all. It would also make every change take the
 worst case's time.
 
-**Shrink, hear from every shard, grow.** Chosen. The fleet group orders the lesser of the old and new share in each region.
-Its leader then reads every shard, and once all say that they have shrunk at that revision, it commits the full orders.
+**Shrink, hear from every shard, grow.** Chosen. The fleet group assigns the lesser of the old and new share in each region.
+Its leader then reads every shard, and once all say that they have shrunk at that revision, it commits the full assignments.
 The command names the revision, so a late copy cannot finish a later change. A change in mid-change starts from what is
-ordered now, and so never raises anything. All of this is in the log, and a new leader carries on.
+assigned now, and so never raises anything. All of this is in the log, and a new leader carries on.
 
 The product counts as a size too: droop lies under static at every frequency, so the first phase is droop if either is.
 Without that line the property test fails in its fifth case, with a static 100 W in force at 49.799 Hz under a droop contract.

@@ -1,5 +1,8 @@
 # What a device decides alone
 
+**Today** a device acts on the median of five readings, with no network or disk in the way. It runs one response at a time, keeps its own baseline, and syncs each version
+and report before it sends them. News goes at once. [The protocol](../docs/protocol.md#what-a-device-must-do) has every rule; this page has the reasons for those that were real choices.
+
 **Problem.** A device has to act in a second with no network, and the ledger's bounds are only as good as what devices say.
 
 **A median of five.** Real feeds have spikes two samples long, which a median of three would pass. Five costs 100 ms, and
@@ -43,7 +46,7 @@ That alone would leave a node idle after its return. So [a device moves on](enve
 five would have stranded the fleet. Now one renewal in 16 asks for the gateways. A revision number in every request would spread the
 news sooner, but would be paid for in five logs for ever.
 
-**Reports.** The last breakpoint slides forward while one line stays within 2% of every point since the corner before. A step
+**Reports.** The last breakpoint slides forward while one line stays within 1% of every point since the corner before (it was 2% at first). A step
 takes three or four. Past 64, the corner with the least energy goes: ten minutes of a swinging line still enclose
 the right energy to 2%. A full backlog (1,024 reports; [all but 32 give up their detail](old-disks.md)) merges those with the least energy, which usually had no share.
 

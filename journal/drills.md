@@ -1,6 +1,6 @@
 # The drills
 
-Today: a stolen token of each role, a stolen node and a stolen backup are each rehearsed in virtual time, on 200 homes through three
+**Today** a stolen token of each role, a stolen node and a stolen backup are each rehearsed in virtual time, on 200 homes through three
 dips (`sim/virtual/drills_test.go`). The same thieves (`sim/thief`) also attack five real node processes under 1,000 homes, and there the operator's steps are
 the guide's own commands, read from its text (`sim/audit/drills_test.go`; `.ci/run drills` takes 85 s). The checker judges both.
 The drills were written by someone who had not written the defences, and found what [bugs.md](bugs.md) lists from "A thief's devices" on.

@@ -1,5 +1,8 @@
 # Switched loads on a recovering frequency
 
+**Today** under the droop product a switched load comes back on once frequency has stayed 7 mHz above its step for 0.3 s, or for 3.6 s after its second shedding. After a third
+it stays off until the release. A battery follows the line in moves of 8 mHz. After the release, load comes back within 45 s, [in the slot that its plan names](restoring.md).
+
 **Problem.** Under droop, about half of the armed power is heaters and chargers on a staircase. If they stayed off until
 the release, as static loads do, the fleet would still deliver half its power at the top of the line: on 9 August 2019
 frequency took 80 s to climb it. So they must come back on the way up. Three things are asked at once: delivery within 5% of the
@@ -56,7 +59,7 @@ made-up recovery of 12.5 mHz a second, four of eight other seeds pass 2.5%, by u
 
 ## Restoring takes 45 s, not 40
 
-After a release, load that is still off comes back after a delay that [follows from the device's id](hand-over.md#a-dip-in-the-hand-over). The design said within 40 s, which is 2.5% a second
+After a release, load that is still off comes back after a delay. It was then drawn by the device, and is now [named by its plan](restoring.md). We first meant all load to be back within 40 s, which is 2.5% a second
 for exactly the contract. But plans in force may be 105% of it, and 105 / 40 is 2.6. With 45 s it is 2.33, which also
 leaves room for the luck of the draw. Two things skip the draw: an owner's limit, and a device that could not hold its share
 again, since its room under the ceiling is needed by others.

@@ -1,5 +1,8 @@
 # Failover
 
+**Today** each node probes every other ten times a second, and replicas start elections themselves. Raft's own timeout, of 2 s, is only a backstop. In virtual time
+a killed leader is replaced in about 50 ms, and one that is cut off or paused in about 0.5 s.
+
 **The problem.** A node killed at the peak may add one second to the storm, and the whole cluster must idle in under one core.
 hashicorp/raft has one timeout for both: a leader sends each follower a heartbeat every tenth to fifth of it, and a follower looks
 at the clock once every one to two timeouts.
@@ -45,9 +48,9 @@ up to 0.7 s and there was no election in three runs.
 majority they are not: every seat is in one of the library's campaigns, and one of those collides with ours. The p99 from the healing of
 the network to the next commit was 3.5 s. A seat now stands again after 0.3 s, doubling each time, and that p99 is 0.11 s.
 
-**One failover in 4,600 took 0.4 s**, which `TestALostLeaderIsSoonReplaced` showed once in many runs. A dying leader's last entry can land between two seats' canvasses,
+**One failover in 4,600 took 0.4 s**, which `TestALostLeaderIsSoonReplaced` showed once in many runs. A dying leader's last entry can land between two seats' surveys,
 so that each finds itself the best. Then they split the vote two to two; or the second stands a moment late, and deposes the winner without being able to win.
-Either way the best seat sat out its 0.3 s. It now stands again at once, during its first 0.3 s only, if the canvass shows one of those two things. A shorter
+Either way the best seat sat out its 0.3 s. It now stands again at once, during its first 0.3 s only, if the survey shows one of those two things. A shorter
 wait for everyone would have been simpler, but a starved candidate would then undo elections that it was about to win.
 
 | kills, in virtual time | count | over 125 ms |

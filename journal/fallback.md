@@ -1,5 +1,8 @@
 # The fallback is small, fixed, and pooled
 
+**Today** a device's fallback is fixed at enrolment, and by default a region's fallbacks come to 10% of its share. A battery follows the droop line up to its allowance.
+Switched loads pool theirs, so that a few have a step and the rest nothing. Fallbacks take no room under the ceiling.
+
 **Problem.** A device with no valid plan must still do something in a dip, and nothing coordinates it. Whatever it does
 adds to what other regions have taken on for it.
 

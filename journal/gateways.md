@@ -1,5 +1,8 @@
 # Gateways, or straight to the leader
 
+**Today** any node takes any device's packet, and passes it to the shard's leader in a batch. Devices know nothing of leaders. The figures below are from before
+[the resend rules](resends.md) changed.
+
 **Problem.** Any node takes any device's packet, and passes it on. That is a hop which a device could save by going to
 its shard's leader, as Raft's clients usually do.
 

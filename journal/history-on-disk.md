@@ -1,5 +1,8 @@
 # History on disk
 
+**Today** saved reports are kept outside Raft's snapshots, in each node's [`archive`](../internal/cluster/archive): a Pebble store with one block for each log entry that held reports.
+The archive is synced before a snapshot is saved, and a node that lacks some of it is sent that first. "History" on this page means those blocks, and not a simulated run's record.
+
 **The problem.** 300 events a year of 240,000 reports is about 3.6 GB. A Raft snapshot is the whole state, written again every few
 minutes and held in memory to send. History cannot be part of that, yet a node must not cut its log, or count as caught up, without it.
 
@@ -16,7 +19,7 @@ the snapshot refuses to go on, and says why.
 
 Old blocks can be [exported and deleted](retention.md).
 
-**Catching up.** Blocks are written in order, so a shelf is always an unbroken start of the history and one number says how much of it a
+**Catching up.** Blocks are written in order, so a group's part of the archive is always an unbroken start of the history and one number says how much of it a
 node has, even after a power cut. Before a snapshot the leader sends what is missing, in pieces of 1 MB. The receiver syncs each, takes
 one at a time over all its groups, and rests as long as the write took. It refuses the snapshot until it has everything. A backup is
 the same snapshot and the same pieces, written to a file.

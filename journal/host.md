@@ -1,5 +1,8 @@
 # A simulator that is not what we measure
 
+**Today** a host process plays its devices in *lanes* of up to 5,000, each with one goroutine and one socket and no timers. Its lag counts in the wait, and is reported with each run.
+`prearm sim run --ideal` [shows what the hosts and their network cost by themselves](honest-measure.md#the-ideal).
+
 **Problem.** 240,000 devices take 4.8 million readings a second, and in a storm each makes two sealed exchanges and two synced
 writes. Whatever the host adds to that shows up in the wait.
 
@@ -24,9 +27,7 @@ All of these were taken on a machine that was busy with other work (a load of 24
 | an exchange, before keys were kept expanded | about 13 µs, half of it in the kernel |
 | p99 wait against gateways that store nothing (four runs of a benchmark that `--ideal` has since replaced) | 0.6 to 1.3 s |
 
-The last row is the floor under any result on the same machine. Run it beside the storm, when the machine is quiet:
-
-    go test ./internal/sim/host -run - -bench Floor -benchtime 3x
+The last row was the least that any result on that machine could be. To get the same figure now, play the storm with `--ideal` when the machine is quiet.
 
 Readings are bound by memory. Two cures were tried, and dropped as not worth their obscurity:
 

@@ -5,7 +5,7 @@ meter, any number of wrong clocks, and an operator who asks for too much. Chaos 
 
 **The problem.** Tens of thousands of drawn schedules had passed, and then a review broke the system with one home, one import or three clocks.
 Every schedule had struck only what Raft and leases are built to bear: every device told the truth, the meter was the grid, the operator
-was modest, and chaos moved one clock because "cluster time promises to ignore one". The tests had been drawn from the design's own assumptions.
+was modest, and chaos moved one clock because "cluster time promises to ignore one". The tests had been drawn from the system's own assumptions.
 
 ## How a liar is built
 

@@ -21,7 +21,7 @@ the old ones. With either, one datagram a home took 103 kW of armed power to 0, 
 Tickets could expire one by one, and could hold keys that were agreed and not derived. Neither is worth nearly doubling a renewal of 70 bytes. Most of the gain
 is from using one key both ways, which is safe because the IVs are random and the associated data differ. We had expected a cache to save most of what is left; cold, it saves 18%, and the garbage.
 
-The goal was at most 10% more CPU for a check-in. We played one storm of 60,000 devices on five one-core nodes, with the commit that brought these keys (b27633a) and its parent in turn.
+We allowed ourselves at most 10% more CPU for a check-in. We played one storm of 60,000 devices on five one-core nodes, with the commit that brought these keys (b27633a) and its parent in turn.
 All the nodes together used 83, 82 and 84 µs a device before, and 83, 80 and 80 after. In calm they used 0.36 to 0.39 cores before, and 0.35 to 0.41 after. The daily handshake adds 164 µs to a day's 4,320 check-ins.
 
 ## The handshake

@@ -1,5 +1,8 @@
 # Lease arithmetic: two sums, and a clock with two hands
 
+**Today** each shard's [`ledger`](../internal/core/ledger) keeps a floor of what is surely armed, and a ceiling of what might respond. Leases leave the floor by a clock that
+never runs slow, and the ceiling by one that never runs fast. Both clocks are in the log and carry over a failover, and neither uses a wall clock.
+
 **Problem.** The cluster never knows which plan a device holds, only which it might. It must still report a capacity
 that is surely there (promise 2) and never let too much be in force (promise 5), through lost and late packets, and
 through failovers whose length nobody measured.
@@ -19,7 +22,7 @@ rule, arrival plus time left, is wrong by however long the acknowledgement took;
 planted bug. Without the time held, a plan acknowledged by the next renewal, 20 s on, left the floor 20 s before it truly
 expired. When the floor would not last two check-in periods (short leases), the reply asks for an acknowledgement at once.
 
-The design counts an unacknowledged grant with a shorter lease as zero. We cap the floor's deadline at *when the held
+We first meant to count a device as zero while it has an unacknowledged grant with a shorter lease. We cap the floor's deadline at *when the held
 plan was sent, plus the new lease* instead, which is as safe and leaves no hole when a contract shortens the lease.
 
 ## Time across a failover
@@ -28,7 +31,7 @@ Deadlines are replicated state, so they cannot be in any one node's clock.
 
 | option | |
 |---|---|
-| Wall clocks | A jump lengthens a lease. Ruled out by the design. |
+| Wall clocks | A jump lengthens a lease, so we ruled them out from the start. |
 | One log clock that stops during an election | Safe for the ceiling. It lengthens every lease in the floor by the outage, as etcd's elections once did. |
 | Empty the floor at each failover | Safe and simple. Reported capacity stays low until each device has come back, up to 25 s, against a target of 2 s. |
 | Exchange clock bounds by round trips | Works, but is a second protocol, with state outside the log. |
@@ -63,7 +66,7 @@ minute. A lease leaves the floor up to 250 ms early, and the ceiling up to 250 m
 Today, about two seconds after its lease's end, on [word of calm that the devices date](hand-over.md#word-of-calm). What follows is how we got there.
 
 Its lease is over, but a response that began in time may run on for 15 minutes. Waiting that out would leave a cut-off
-region uncovered for most of a 20-minute partition. The design offers the reference meter, but its trace is dated in
+region uncovered for most of a 20-minute partition. The reference meter could say that the grid is calm, but its trace is dated in
 cluster time, which must play no part in leases, and it is one box. So devices vouch: a request says *quiet* if its
 meter has read above the release level for longer than any load stays off. When [most devices](belief.md#the-vote) say so, the
 leader marks its entries, and accounts that expired over 20 s earlier leave. This assumes one synchronous grid, and

@@ -1,5 +1,8 @@
 # Loans are running totals between two shards
 
+**Today** a shard that cannot fill its share lends the rest to shards of other regions, each up to its cover, and recalls it as it refills. The two shards agree by three totals that
+only rise, with no timer and no help from the fleet group. [The hand-over](hand-over.md) has how this is made fast enough for a region that is cut off.
+
 **Problem.** When a region is cut off, or short of charge, others should cover for it and then hand the budget back,
 without the fleet ever passing 105%. Shards commit separately, and any message between them may be lost, late or repeated.
 

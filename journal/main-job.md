@@ -1,5 +1,8 @@
 # The main job, and its number
 
+**Today** the number that prearm is built to make small is the p99 of *the wait*: from a device's release until it knows that its report is saved and its fresh plan recorded.
+[The benchmarks](../docs/benchmarks.md) have the present targets and results. The table below has the first targets that we set ourselves.
+
 **Problem.** A device must act within a second, so it cannot be told to; it acts on a plan it already holds. That
 makes the response the easy part. The hard part comes when frequency recovers: every device releases within a tenth of
 a second, and each wants its report saved and a fresh plan, while the grid may dip again at any moment.
@@ -23,13 +26,13 @@ that its acknowledgement of a plan granted after the release is recorded. Jitter
 | The mean | A fleet is short until its tail is back. |
 
 A wait counts only from a run that broke no promise and kept every connected region at 97% of its share in power that
-devices could truly deliver. Without that clause the fastest design hands out empty plans.
+devices could truly deliver. Without that clause the fastest cluster would hand out empty plans.
 
 ## What follows from the definition
 
 The wait is two round trips, and no protocol can make it one: the grant must answer a request made after the release,
 and the acknowledgement must be heard to be recorded. Each round trip holds a commit on three disks, and the device
-syncs its own disk before each. So the work is 480,000 requests, and the design's job is to make the cost of a request
+syncs its own disk before each. So the work is 480,000 requests, and our job is to make the cost of a request
 that of its two packets: everything else is done once a batch.
 
 [The benchmarks](../docs/benchmarks.md) have the results, and [the storm](storm.md) how they were reached.

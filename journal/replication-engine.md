@@ -1,5 +1,8 @@
 # The replication engine
 
+**Today** each group is a hashicorp/raft v1.7.3 instance, whose entries are whole batches of check-ins. Its log is raft-wal v0.4.2, **which calls itself experimental**, so we
+checksum each entry and test it under power loss. [`multiraft`](../internal/cluster/multiraft) and [`raftstore`](../internal/cluster/raftstore) hold the workarounds that are listed below.
+
 **The problem.** A report is saved once three nodes have synced it, and 240,000 arrive at once. Versions and the ledger need one
 order of events for each shard.
 
@@ -27,7 +30,7 @@ ship. raft-wal lets its files and its list of segments be replaced, so both now 
 version can drop unsynced writes. The same code runs on a disk and in virtual time, and a test can cut the power before every
 single write.
 
-**What the libraries leave to us.** Those marked * have a test that fails with the cure taken out (`TestEachSafeguardIsNeeded`).
+**What the libraries leave to us.** Those marked * have a test that fails with the cure taken out (`TestEachSafeguardIsNeeded`, with `PREARM_AUDIT=1`).
 
 | trap | cure |
 |---|---|

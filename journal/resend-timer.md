@@ -4,7 +4,7 @@
 
 **Problem.** With a node killed at the peak, a fifth of the fleet has sent its report to a dead gateway, and nothing tells
 it so. On a home network 4% of devices lose one of their four packets. Either way p99 is a resend's timer, not our
-work. The design said "about 1 s", because in the transport spike resends at 250 ms doubled the server's CPU and its p99.
+work. We began with a timer of about 1 s, because in the transport spike resends at 250 ms doubled the server's CPU and its p99.
 
 ## Measured
 

@@ -1,7 +1,7 @@
 # Deleting old reports
 
 **Today.** Nothing is deleted by default. With a retention period, the authority exports what is past it; the cluster makes the same file
-again, compares checksums, and only then puts an *expiry* for each shard in the fleet config. Every node prunes its own shelves to match.
+again, compares checksums, and only then puts an *expiry* for each shard in the fleet config. Every node prunes its own archive to match.
 
 ## Who deletes
 

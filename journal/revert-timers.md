@@ -1,5 +1,8 @@
 # Revert timers
 
+**Today** every command to equipment sets the equipment's own timer to undo it after 10 s, and the agent renews that every 3 s. The probe tests the timer on site,
+and refuses equipment whose timer does not work. No driver has met real equipment.
+
 **Problem.** Promise 7 says that the equipment is always handed back, and an agent can die while holding it. SunSpec, Shelly and OCPP each have a timer
 that undoes a command. The question was how long to set it.
 

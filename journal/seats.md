@@ -1,5 +1,8 @@
 # Moving seats, not changing membership
 
+**Today** every group has five fixed seats, and Raft's membership never changes. To move a seat, the fleet group first vacates it, and then fills it with a node that starts as if
+its disk were wiped. At most four groups move at once. Growth, draining and replacement all work so.
+
 **The problem.** A cluster must grow from 5 nodes to 15, give a machine back, and replace one that has died, while devices
 check in. Each means that some group's five voters live on other nodes than before.
 

@@ -1,5 +1,8 @@
 # Settlement
 
+**Today** a revision of a statement stores only a place in each shard's log and the totals up to there. Its records are worked out again from the archived reports whenever
+they are asked for, and are the same bytes from every node. Each shard sums its own availability. [The meter's trace](meter.md), [placing reports](placement.md) and [retention](retention.md) have pages of their own.
+
 ## The problem
 
 An invoice needs exactly one record per device per event, the same from whichever node is asked, years later. But reports
@@ -37,7 +40,7 @@ The p99 wait, in ms:
 | exports give way | 1350 loaded, 1757 not | 1879 loaded, 1526 not |
 | exports give way | 1074 loaded, 1249 not | 1416 loaded, 1379 not |
 
-The target is under 10%. These runs show 28%, 23% and 3%, but the first dips, which should be equal, differ by 16 to 30%.
+We wanted onlookers to add under 10% to the wait. These runs show 28%, 23% and 3%, but the first dips, which should be equal, differ by 16 to 30%.
 **The target is not shown**, and needs a quiet machine.
 
 We had guessed that bounding the number of exports would be enough. But one export is three shards' worth of work at once, on a node

@@ -1,5 +1,8 @@
 # Conducting a run
 
+**Today** one scenario can be played on real processes, on many machines or in virtual time, with the same code for the operator (`observe`), the faults (`fault`) and
+the drawing of schedules (`chaos`). Faults strike nodes only from outside. [The simulator's guide](../docs/simulator.md) says how to use it.
+
 **The problem.** The waits and the verdicts are worth only as much as the runs that produce them. A run has to strike real
 processes on time, in the same way on one machine, on a thousand and in virtual time, and must not be kinder than the world.
 None of the choices below was measured against its alternative, except where a number is given.
@@ -7,7 +10,7 @@ None of the choices below was measured against its alternative, except where a n
 ## One conductor in three worlds
 
 The first plan was one package that started processes and did everything else on the way. But the operator's part needs only
-the API, and the faults need only eight verbs on a node. So `observe` knows a client and nothing else, `fault` knows an
+the API, and the faults need only a few verbs on a node. So `observe` knows a client and nothing else, `fault` knows an
 interface, and `chaos` is a pure function from a seed to a scenario. `rig` supplies processes, `virtual` goroutines, and on
 separate machines the nodes are out of reach and the faults are only announced. A chaos seed is the same schedule in all three.
 

@@ -1,5 +1,8 @@
 # Slow disks
 
+**Today** slow disks cost time in proportion, up to about 2 s a sync. A leader syncs while its followers do, and the three quickest disks commit. Elections and readings of
+capacity allow for the disks' lag. A batch now holds up to 8,192 requests whatever the disk, in place of the growing limit below: see [`storm`](../internal/core/storm/storm.go).
+
 **The problem.** Several fault tests failed while other work saturated the machine's disk: five of the audit's trials did not recover, one storm left
 181,313 devices waiting after 30 s, and capacity read zero. They passed on a quiet machine, so we blamed the disk and changed nothing. But real disks are
 slow too. Once the virtual cluster's syncs took time, the fault was plainly ours: **at half a second a sync, the whole reserve was lost.**
@@ -38,7 +41,7 @@ to 0.9. On a quick disk, 48,000 devices took 695 and 745 ms before, and 585 and 
 | about 100 ms | A reading of capacity gave up after 600 ms, and reported nothing | It waits on, up to 9 s, while a leader and a majority are within reach. It still needs its committed entry |
 | about 400 ms | A gateway gave a batch 3 s to queue *and* commit. The shard did the work, and the answers were thrown away | A batch that has been sent is waited for |
 | 500 ms | A voter syncs twice, and a vote counted for only 1 s from the first asking. **No election could succeed** | Voters are asked again, which needs no sync, until a majority's votes are that fresh |
-| 500 ms | A candidate stood again after 2 s at most, as did the library, and so undid its own election | Beats carry each disk's lag, and elections allow for six writes of the third quickest |
+| 500 ms | A candidate stood again after 2 s at most, as did the library, and so undid its own election | Probes carry each disk's lag, and elections allow for six writes of the third quickest |
 | 1.5 s | Every leader stepped aside, for disks as slow as its own | Only for three that are four times quicker |
 | 2 s | Heartbeats queued behind a follower's sync, and the leader resigned | They are answered at once. They acknowledge no entry |
 

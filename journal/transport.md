@@ -1,5 +1,8 @@
 # Sealed datagrams, with no session
 
+**Today** a check-in is one CoAP datagram each way, holding a COSE_Encrypt0 under the device's traffic key. There is no session, so any node can answer any packet.
+Two things below have changed: [the keys change daily](keys.md), by a handshake that is never in a storm's path, and a gateway [keeps the expanded keys](resends.md) of devices that it has heard in the last two minutes.
+
 **Problem.** 240,000 devices each make two exchanges in the same instant, and a fifth of them may find that their node
 has just died. Whatever a device must set up before it can speak is then done 48,000 times at the worst moment.
 

@@ -1,6 +1,6 @@
 # Zones: never three seats in one building
 
-Nodes have zones. No zone holds more than two of a group's five seats if the active nodes allow that, at founding and after every step of a move.
+**Today** nodes may have zones. No zone holds more than two of a group's five seats if the active nodes allow that, at founding and after every step of a move.
 Status says what each zone's loss would stop, and an alarm says beforehand when a restart would have to wait.
 
 **The problem.** "Any two nodes may fail" says nothing of a site. Seats were dealt like cards, in the order of the cluster file, so 15 nodes listed
