@@ -10,6 +10,13 @@ the shard granted nothing for two seconds and held two elections, and the sag la
 Too little was reported each time, so promise 2 held. Writing such faults into the history mends it, but also excuses most of each such run from this case.
 3ec72a6 and 163e000 have since done so, for links and for disks. The audit has not played these seeds again.
 
+**Promise 10 has three limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
+
+- A record says `missing`, though its report was saved, if an imported recording's clock is over a day out. So it does with a smaller error, if at least as many of the shard's records hold a report as are missing,
+  or if the error puts the report in another event.
+- So it does for an era with a wrong clock that no meter confirmed, over a day from each neighbour, in two cases: it has no neighbour on one side, or one is unconfirmed and the two outages add up to over 14 days.
+- The check that no report is paid twice comes just before a statement's closing is committed, and is not part of it. Two statements that share a report can both close if they are closed at the same moment.
+
 ## What each audit found
 
 | commit | seed | found |

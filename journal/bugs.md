@@ -719,6 +719,19 @@ The first three tests failed before.
 - **Missed because** no test changed a clock after closing.
 - **Kept out by** `apiserver.TestAReportThatIsPlacedOnlyAfterClosingIsAStray`, which failed before.
 
+## A report was paid twice, and two more were `missing`
+
+- **Found by** reading the code against promise 10.
+- **Missed because** no test closed two statements round a change of clocks, and the other two were written down as limits.
+
+| symptom | fix | kept out by |
+|---|---|---|
+| Clocks were fast by the time between twin dips. A report was in the second's closed statement, and once they were set, in the first's too | [Closing is refused](placement.md#what-it-cannot-know) until one gives it up | `apiserver.TestAReportIsNotPaidInTwoClosedStatements` |
+| An imported recording's clock was two minutes out, and every record was `missing` | Reports of its shape within a day make them `unplaced` | `apiserver.TestAReportIsNotMissingForARecordingWhoseClockWasWrong` |
+| The clocks were wrong between two outages of three days, and every record was `missing` | The whole time between the era's neighbours counts | `apiserver.TestAReportBetweenTwoLongOutagesIsNotMissing` |
+
+All three tests failed before.
+
 ## Reports that could be placed were not
 
 - **Symptom.** A checkpoint of 7 s with no date was taken to fit a dip of 2 s too. And a report 82 mHz too deep was taken to fit a dip with a flat bottom.

@@ -57,7 +57,11 @@ An event that is already running when a hole ends may have begun anywhere in it,
 **A clock that nothing confirms.** If all nodes restart wrong while the meter is silent, the step looks like an outage. An era with no two confirmed neighbours is only taken to lie within a day of each neighbour.
 A report that fits no event by its date, but has the shape of one in that range, makes the record unplaced. It is never placed by that, which would pay for a false trip. The price, for a cluster
 with no live meter, is that settling reads a day more of reports. We did not leave the range open: one clock set to 2100 would have made every later statement read the whole archive.
-So a record can still say `missing` if the true outages on both sides of such an era exceed a day.
+The whole time between its neighbours counts too, if the meter confirmed both, or if the two outages add up to 14 days at most. [Beyond that](audits.md#open) a record can still say `missing`.
 
-**A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's. If it is over 30 s out, its event's records say `missing`,
-and the reports are listed among the strays until the recording is replaced.
+**A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's. So if more of a shard's records of such an event
+are missing than hold a report, settling reads a day each way. A report there that fits no event, but has this one's shape, makes the record `unplaced`, and is a stray until the recording is replaced.
+We do not always look, since nearly every shard misses some home, and every imported event would read two days of reports.
+
+**A statement that was closed by a wrong clock.** It stays the same bytes, so it may hold a report that now belongs to a twin event. Closing therefore replays each closed statement that could have
+placed one of the revision's reports, and is refused if they share one. The error names the statement to reopen. Leaving the report out of the second statement would have kept the false one, and made the true one wrong.

@@ -144,7 +144,7 @@ func (c *Client) Statements(ctx context.Context, event uint64) ([]api.Statement,
 // CloseStatement makes the given revision, which must be the latest, final.
 func (c *Client) CloseStatement(ctx context.Context, event uint64, revision int) (api.Statement, error) {
 	path := fmt.Sprintf("/v1/events/%d/statements/%d/close", event, revision)
-	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path})
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, timeout: longTimeout})
 }
 
 // ReopenStatement lets a closed statement have new revisions. It needs the authority.

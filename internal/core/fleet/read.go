@@ -18,6 +18,8 @@ type Case struct {
 	Exclusions settlement.Exclusions
 	// Withdrawn says that the trace no longer shows the event. Its revisions remain.
 	Withdrawn bool
+	// Imported says that no live meter posted the event, so nothing has checked its clock.
+	Imported bool `json:",omitempty"`
 }
 
 // TraceOf returns the trace that a revision was made from, or the nearest that is kept.
@@ -45,6 +47,8 @@ func (b *Books) Case(id settlement.EventID) (Case, *Refusal) {
 		c.Event = c.Revisions[len(c.Revisions)-1].Event
 		c.Withdrawn = true
 	}
+	_, live := b.Meter.Live[id]
+	c.Imported = !live
 	c.Trace = b.Meter.Trace.Around(c.Event.Shown())
 	c.Sale = b.Sales.history().at(c.Event.Crossing)
 	return c, nil

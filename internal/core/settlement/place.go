@@ -437,8 +437,13 @@ func (p *Placer) mayBeIn(placement *Placement, e Event) bool {
 	if correction.MayLie(r.Crossing, near.From, near.To) {
 		return true
 	}
-	// These offsets span a day, so only a report of the event's shape counts.
-	return correction.MayLieBeside(r.Crossing, near.From, near.To) && slices.ContainsFunc(p.look(e.stay()), func(d Dip) bool {
+	// These offsets span a day or more, so only a report of the event's shape counts.
+	return correction.MayLieBeside(r.Crossing, near.From, near.To) && p.hasShapeOf(r, e)
+}
+
+// hasShapeOf reports whether a report's length and depth fit one of an event's dips.
+func (p *Placer) hasShapeOf(r *checkin.Report, e Event) bool {
+	return slices.ContainsFunc(p.look(e.stay()), func(d Dip) bool {
 		crossing := d.crossingOf(r)
 		return crossing.From <= crossing.To
 	})

@@ -61,6 +61,22 @@ func (r *Revision) Cut(id shard.ID) (Cut, bool) {
 	return Cut{}, false
 }
 
+// MayHold reports whether one of the revision's cuts can have placed any of an extract's
+// reports in its event. The extract's timeline must reach at least as far as the cut.
+func (r *Revision) MayHold(cut Cut, x *shard.Extract) bool {
+	saved := func(f shard.Filed) bool { return f.Index <= cut.Through }
+	if cut.Totals.Activations == 0 || !slices.ContainsFunc(x.Reports, saved) {
+		return false
+	}
+	placer := NewPlacer(r.Around, &shard.Extract{Timeline: x.Timeline.AsOf(cut.Through)})
+	for i := range x.Reports {
+		if saved(x.Reports[i]) && placer.mayBeIn(&Placement{Filed: &x.Reports[i]}, r.Event) {
+			return true
+		}
+	}
+	return false
+}
+
 // Same reports whether two revisions have the same inputs and figures. It ignores
 // the log indexes, which rise with every check-in.
 func (r *Revision) Same(other *Revision) bool {

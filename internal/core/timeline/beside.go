@@ -10,9 +10,14 @@ import (
 // If all nodes restart with a wrong clock while the meter is silent, the jump looks
 // like an outage. All that is then known of the era is its place in the order of eras.
 
-// beside returns, for each neighbour across an outage, the offsets that put a chain
-// within maxRange of it. In each direction it stops at the first neighbour that the meter confirmed.
-func (t *Timeline) beside(c chain) (ranges []Range) {
+// maxUnconfirmedGap is the most time between an era's neighbours that is searched, unless the meter
+// confirmed both. Otherwise one clock set to 2100 would make every later statement read the whole archive.
+const maxUnconfirmedGap = 14 * 24 * time.Hour
+
+// beside returns, for each neighbour across an outage, the offsets that put a chain within maxRange
+// of it, and those that put it anywhere between two neighbours. In each direction it stops at the
+// first neighbour that the meter confirmed. room is what roomFor returned.
+func (t *Timeline) beside(c chain, room Range) (ranges []Range) {
 	var between time.Duration
 	for i := c.first - 1; i >= 0 && !t.eras[i+1].measured && len(ranges) < maxOutages; {
 		before := t.chainOf(i)
@@ -27,7 +32,8 @@ func (t *Timeline) beside(c chain) (ranges []Range) {
 	}
 
 	between = 0
-	limit := len(ranges) + maxOutages
+	firstAfter := len(ranges)
+	limit := firstAfter + maxOutages
 	for i := c.last + 1; i < len(t.eras) && !t.eras[i].measured && len(ranges) < limit; {
 		after := t.chainOf(i)
 		began := t.eras[i].start.Add(slices.Max(after.believed(false)) - between)
@@ -38,6 +44,16 @@ func (t *Timeline) beside(c chain) (ranges []Range) {
 		}
 		between += t.lengthOf(after)
 		i = after.last + 1
+	}
+
+	if firstAfter > 0 && firstAfter < len(ranges) {
+		gap := Range{ranges[0].Least, ranges[firstAfter].Most}
+		if gap.Least <= gap.Most && gap.Most <= gap.Least+maxUnconfirmedGap {
+			ranges = append(ranges, gap)
+		}
+	}
+	if room.Least != -Unknown && room.Most != Unknown && room.Least <= room.Most {
+		ranges = append(ranges, room)
 	}
 	return ranges
 }

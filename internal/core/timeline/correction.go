@@ -33,8 +33,8 @@ type Correction struct {
 	// cluster, or if the era is Contradicted: the time that was believed lies outside it.
 	Range        *Range
 	Contradicted bool
-	// Beside holds the offsets that put the era within maxRange of a neighbour, if its time is
-	// in doubt and it has no Range. They can make a record unplaced, but never place a report.
+	// Beside holds the offsets that put the era within maxRange of a neighbour, or between two, if its
+	// time is in doubt and it has no Range. They can make a record unplaced, but never place a report.
 	Beside []Range
 }
 
@@ -150,7 +150,7 @@ func (t *Timeline) correction(own int) Correction {
 	if c.Contradicted || !agreed && room.bounded() {
 		c.Range = &room
 	} else if !agreed || len(fitting) == 0 {
-		c.Beside = t.beside(chain)
+		c.Beside = t.beside(chain, room)
 	}
 	return c
 }

@@ -3,21 +3,25 @@ package apiserver_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
 // restartWithClocksMoved leaves no node that could know of the step.
-func (w *world) restartWithClocksMoved(by time.Duration) {
+func (w *world) restartWithClocksMoved(by time.Duration) { w.restartAfter(10*time.Second, by) }
+
+func (w *world) restartAfter(outage, clocksMoved time.Duration) {
 	w.stop(1, 2, 3, 4, 5)
-	time.Sleep(10 * time.Second)
-	w.clock.Jump(by)
+	time.Sleep(outage)
+	w.clock.Jump(clocksMoved)
 	for id := topology.NodeID(1); id <= 5; id++ {
 		w.start(id)
 	}
@@ -166,4 +170,114 @@ func TestAReportThatIsPlacedOnlyAfterClosingIsAStray(t *testing.T) {
 			w.Errorf("the report is in no statement, and the strays are %+v", strays)
 		}
 	})
+}
+
+// The clocks were fast by just the time between two like dips, so the report of the
+// first was paid in the second. Once they are set, it moves to the first.
+func TestAReportIsNotPaidInTwoClosedStatements(t *testing.T) {
+	const apart = time.Minute
+	for _, closedBeforeTheClocksAreSet := range []bool{true, false}[:depth.Choose(1, 2, 2)] {
+		t.Run(fmt.Sprint(closedBeforeTheClocksAreSet), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.restartWithClocksMoved(apart)
+				h := w.armedFleet()[0]
+				crossing := w.dip()
+				report := h.report(1, crossing.Add(apart))
+				report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+				w.checkIn(h, report)
+				time.Sleep(time.Until(crossing.Add(apart - 2*time.Second)))
+				w.dip()
+				if s := must(w.Settle(w.ctx, 2)); s.Activations != 1 {
+					w.Fatalf("the second event's totals are %+v", s.Totals)
+				}
+				if closedBeforeTheClocksAreSet {
+					must(w.CloseStatement(w.ctx, 2, 1))
+				}
+
+				w.clock.Jump(-apart)
+				time.Sleep(10 * time.Second)
+				w.checkIn(h)
+				w.confirmClocks()
+				if s := must(w.Settle(w.ctx, 1)); s.Activations != 1 {
+					w.Fatalf("the first event's totals are %+v", s.Totals)
+				}
+				if closedBeforeTheClocksAreSet {
+					_, err := w.CloseStatement(w.ctx, 1, 1)
+					w.refused(err, http.StatusConflict, "closed statement of event 2")
+					w.ok(w.authority.ReopenStatement(w.ctx, 2))
+				} else {
+					must(w.CloseStatement(w.ctx, 1, 1))
+					_, err := w.CloseStatement(w.ctx, 2, 1)
+					w.refused(err, http.StatusConflict, "closed statement of event 1")
+				}
+
+				must(w.Settle(w.ctx, 2))
+				second := must(w.CloseStatement(w.ctx, 2, 2))
+				first := must(w.CloseStatement(w.ctx, 1, 1))
+				if first.Activations != 1 || second.Activations != 0 {
+					w.Errorf("the closed totals are %+v and %+v", first.Totals, second.Totals)
+				}
+			})
+		})
+	}
+}
+
+func TestAReportIsNotMissingForARecordingWhoseClockWasWrong(t *testing.T) {
+	for _, wrong := range []time.Duration{-2 * time.Minute, 2 * time.Minute}[:depth.Choose(1, 2, 2)] {
+		t.Run(wrong.String(), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes := w.armedFleet()
+				w.restartAfter(3*time.Minute, 0) // so that the homes were enrolled by either clock
+				w.confirmClocks()
+				crossing := time.Now()
+				time.Sleep(14 * time.Second)
+				for _, h := range homes[2:] {
+					w.checkIn(h, h.report(1, crossing))
+				}
+				falseTrip := homes[1].report(1, crossing)
+				falseTrip.Duration = time.Second
+				w.checkIn(homes[1], falseTrip)
+				w.restartAfter(4*time.Minute, 0)
+				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(wrong-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+
+				want := api.Totals{Records: len(homes), Missing: 2, Unplaced: len(homes) - 2}
+				if s := must(w.Settle(w.ctx, 1)); s.Totals != want {
+					w.Errorf("the totals are %+v, want %+v", s.Totals, want)
+				}
+				if n := strings.Count(w.export(w.Client, 1, client.RecordsCSV), ",unplaced,"); n != want.Unplaced {
+					w.Errorf("the export has %d unplaced records, want %d", n, want.Unplaced)
+				}
+			})
+		})
+	}
+}
+
+func TestAReportBetweenTwoLongOutagesIsNotMissing(t *testing.T) {
+	const outage, wrong = 3 * day, 30 * day
+	for _, confirmed := range []bool{true, false}[:depth.Choose(1, 2, 2)] {
+		t.Run(fmt.Sprint(confirmed), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes := w.armedFleet()
+				if confirmed {
+					w.confirmClocks()
+				}
+				w.restartAfter(outage, wrong)
+				crossing := time.Now().Add(2 * time.Second)
+				time.Sleep(14 * time.Second)
+				for _, h := range homes[1:] {
+					report := h.report(1, crossing.Add(wrong))
+					report.Dating.Era = w.exchange(h, checkin.Request{}).Era
+					w.checkIn(h, report)
+				}
+				w.restartAfter(outage, -wrong)
+				if confirmed {
+					w.confirmClocks()
+				}
+				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+				if s := must(w.Settle(w.ctx, 1)); s.Missing != 1 || s.Unplaced != len(homes)-1 {
+					w.Errorf("one home did not report, and the totals are %+v", s.Totals)
+				}
+			})
+		})
+	}
 }

@@ -153,6 +153,9 @@ func problem(err error) huma.StatusError {
 	if errors.Is(err, settler.ErrExpired) {
 		return huma.Error410Gone(err.Error())
 	}
+	if errors.Is(err, settler.ErrPaidTwice) {
+		return huma.Error409Conflict(err.Error())
+	}
 	if errors.Is(err, shard.ErrNotEnrolled) {
 		return huma.Error404NotFound(err.Error() + ": check its id, or look it up by name")
 	}

@@ -28,7 +28,10 @@ func (s *Server) statementRoutes() {
 		timeout: longTimeout, gate: s.exports,
 	}, s.settle)
 	serve(s, route{role: fleet.Read, pattern: "GET " + one, id: "get-statement", summary: "See a revision's totals", timeout: longTimeout}, s.statement)
-	serve(s, route{role: fleet.Operate, pattern: "POST " + one + "/close", id: "close-statement", summary: "Make the latest revision final"}, s.closeStatement)
+	serve(s, route{
+		role: fleet.Operate, pattern: "POST " + one + "/close", id: "close-statement", summary: "Make the latest revision final",
+		timeout: longTimeout, gate: s.exports,
+	}, s.closeStatement)
 	serve(s, route{role: fleet.Authority, pattern: "POST /v1/events/{event}/reopen", id: "reopen-statement", summary: "Let a closed statement have new revisions"},
 		func(ctx context.Context, in *EventPath) (*struct{}, error) {
 			return nil, s.do(ctx, fleet.Command{Reopen: in.Event})
@@ -114,7 +117,19 @@ type closePath struct {
 }
 
 func (s *Server) closeStatement(ctx context.Context, in *closePath) (*body[api.Statement], error) {
-	if err := s.do(ctx, fleet.Command{Close: &fleet.Close{Event: in.Event, Revision: in.Revision}}); err != nil {
+	c, err := s.caseOf(ctx, in.Event)
+	if err != nil {
+		return nil, err
+	}
+	// The books refuse to close any other revision, and say why.
+	if in.Revision == len(c.Revisions) && !c.Event.Closed && !c.Withdrawn {
+		if err := s.settler.CheckPaidOnce(ctx, &c.Revisions[in.Revision-1]); err != nil {
+			return nil, err
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	if err := s.do(brief, fleet.Command{Close: &fleet.Close{Event: in.Event, Revision: in.Revision}}); err != nil {
 		return nil, err
 	}
 	return s.statement(ctx, &RevisionPath{in.EventPath, strconv.Itoa(in.Revision)})
