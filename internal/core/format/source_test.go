@@ -259,8 +259,8 @@ func check(t *testing.T, l listing, files *token.FileSet, config *types.Config) 
 			t.Fatal(err)
 		}
 		parsed = append(parsed, file)
-		// Of the API's server, only errands pass between nodes.
-		if forOthers.MatchString(l.ImportPath+"/"+name) || l.Name == "apiserver" && name != "errand.go" {
+		// Of the API's server, only the calls to the leader pass between nodes.
+		if forOthers.MatchString(l.ImportPath+"/"+name) || l.Name == "apiserver" && name != "leadercall.go" {
 			continue
 		}
 		ast.Inspect(file, func(n ast.Node) bool {
