@@ -180,6 +180,14 @@ func TestThreeReplicasThatAppliedASkippedEntryAreRefilled(t *testing.T) {
 		}
 		c.must(c.skip(halt.Index))
 		c.awaitHalt(late...)
+		// Two that each counted the other as a copy could be emptied at once (promise 4).
+		for i, id := range late {
+			a := c.node(id).Replica(group)
+			b := c.node(late[(i+1)%len(late)]).Replica(group)
+			if !a.heldFor(b.seat).Before(b.store.Last()) && !b.heldFor(a.seat).Before(a.store.Last()) {
+				t.Errorf("seats %d and %d each count the other as a copy", a.seat, b.seat)
+			}
+		}
 		c.recover()
 		if ids := c.poisoned(); len(ids) > 0 || len(c.refilled()) != len(late) {
 			t.Errorf("nodes %v hold the poison, and %v were refilled", ids, c.refilled())

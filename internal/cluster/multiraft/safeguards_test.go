@@ -77,6 +77,7 @@ var safeguards = []safeguard{
 	without("a majority of hashes", "TestWithNoMajority", here("Replica.compare", "<= maxFaults", "< maxFaults")),
 	without("three copies before a refill", "TestASeatIsNotEmptied", here("Replica.isCopied", "> maxFaults", "> 0")),
 	without("refilling in the order of seats", "TestThreeReplicasThat", here("Replica.heldFor", "seat < rep.seat", "false")),
+	without("counting only later seats as copies", "TestThreeReplicasThat", here("Replica.heldFor", "seat < rep.seat", "true")),
 	without("telling a loss to the survivors", "TestAMachineHearsOfALoss", here("elector.surveyPeers", "rep.store.NoteLoss(s.loss())", "")),
 	without("the survey before a campaign", "TestAReturningNode",
 		here("survey.shouldCampaign", "backers > maxFaults", "backers > 0"), here("survey.shouldCampaign", "if better && ", "if false && better && ")),
