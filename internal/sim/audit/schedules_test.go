@@ -3,9 +3,12 @@
 package audit
 
 import (
+	"context"
 	"math"
 	"testing"
+	"time"
 
+	"prearm/internal/core/format"
 	"prearm/internal/sim/history"
 )
 
@@ -15,11 +18,29 @@ func TestSchedules(t *testing.T) {
 	for _, name := range []string{"flapping", "loans", "regicide", "amnesia", "sleepers", "zones"} {
 		t.Run(name, func(test *testing.T) {
 			t := newTrial(test, name)
-			t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant())
+			t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant(), t.invoicer())
 			t.doneWithin30s(t.play())
 		})
 	}
 }
+
+// TestAnUpgrade takes the nodes to the next format while others fail and operators
+// work. After the commit, two nodes lose their disks and then all restart.
+func TestAnUpgrade(test *testing.T) {
+	t := newTrial(test, "upgrade")
+	t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant(), t.invoicer())
+	t.meanwhile = append(t.meanwhile, func(ctx context.Context) {
+		t.until(upgradedBy)
+		cluster, err := t.client.Cluster(ctx)
+		if t.ok(err) && cluster.Format <= int(format.Shipped.Newest().Number) {
+			t.Errorf("at %v the cluster is still in format %d", t.now(), cluster.Format)
+		}
+	})
+	t.doneWithin30s(t.play())
+}
+
+// upgradedBy is just before the first fault in upgrade.yaml that is meant to follow the commit.
+const upgradedBy = 29 * time.Second
 
 // TestLiars has liars and faulty sensors among the homes while nodes fail and operators work.
 func TestLiars(test *testing.T) {
@@ -67,6 +88,9 @@ func TestAKilledLeaderLapsesNobody(test *testing.T) {
 		if r.ReportedMS > 2000 {
 			t.Error("that is over 2 s")
 		}
+	}
+	if t.Logf("load came back at %v of the contract a second", s.RestoreRateMax); s.RestoreRateMax == 0 || s.RestoreRateMax > 0.025 {
+		t.Error("that should be at most 0.025")
 	}
 	t.doneWithin30s(s)
 	t.judgeEnergy()
