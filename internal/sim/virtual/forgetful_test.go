@@ -12,7 +12,7 @@ import (
 // unlike, while its homes lose power again and again and the nodes' clocks jump.
 // The seeds that are named have each found a bug.
 func TestForgetfulSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 24, 31, 88, 95, 113, 615) {
+	for _, seed := range seeds(t, 1, 24, 29, 31, 88, 95, 113, 615, 7100007) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o := play(t, parsed(t, forgetful(seed)), powerLoss)

@@ -78,7 +78,7 @@ func TestFaultSchedules(t *testing.T) {
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 86, 140, 528, 597, 617, 7200022) {
+	for _, seed := range seeds(t, 1, 86, 111, 140, 528, 597, 617, 7200022, 7300053, 7300091) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 4))

@@ -183,7 +183,7 @@ func (o *operator) slowDisk(n int, sync time.Duration, standing map[int]fault.Bl
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
 // that nodes die with entries sent but not synced, and in slow elections.
 func TestSlowSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 95, 7300055, 7100055) {
+	for _, seed := range seeds(t, 1, 95, 7100055, 7300055, 7300064) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))
