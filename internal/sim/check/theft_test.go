@@ -13,6 +13,14 @@ func (s *story) forgeFreshGrants(homes []*home, shutOut float64) {
 	}
 }
 
+// forgeRequests says that a thief spoke in the homes' names at one time, and was shut out at another.
+func (s *story) forgeRequests(homes []*home, spoke, shutOut float64) {
+	s.run.Theft = &history.Theft{ShutOut: at(shutOut)}
+	for _, h := range homes {
+		s.run.Theft.Requests = append(s.run.Theft.Requests, history.ForgedRequest{Device: uint64(h.ID), At: at(spoke)})
+	}
+}
+
 // overGrant gives ten homes twice their share, which brings the plans to 110% of the contract.
 func (s *story) overGrant() (homes []*home) {
 	homes = s.homes[90:]
@@ -27,6 +35,11 @@ var thefts = []doctoring{
 	{"the cluster grants too much while there is a thief", "overshoot", "the plans in force", func(s *story, _ *home) {
 		s.forgeFreshGrants(s.overGrant()[:1], 30)
 	}},
+	{"a thief gives up plans in the homes' names", "", "", func(s *story, _ *home) { s.forgeRequests(s.overGrant(), 19, 30) }},
+	{"but not those that are granted long after it spoke", "overshoot", "the plans in force", func(s *story, _ *home) {
+		s.forgeRequests(s.overGrant(), 17, 30)
+	}},
+	{"nor any once it is shut out", "overshoot", "", func(s *story, _ *home) { s.forgeRequests(s.overGrant(), 19, 18) }},
 	{"the cluster raises a share before it knows of the thief", "", "", func(s *story, h *home) {
 		s.forgeFreshGrants(s.overGrant(), 30)
 		h.rearm(plan.Curve{Watts: 1100})
