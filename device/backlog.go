@@ -9,22 +9,23 @@ import (
 )
 
 const (
-	// MaxBacklog bounds the unsaved reports: over three years of events. Beyond it, the
-	// shortest of those with the least energy are merged into one. So a flapping sensor
-	// costs only its own false trips their detail, and no energy goes unreported.
+	// MaxBacklog is the most unsaved reports that a device keeps: over three years of events. When the
+	// backlog is full, the reports with the least energy are merged into one. So a flapping sensor
+	// loses only the detail of its own false trips, and no energy goes unreported.
 	MaxBacklog = 1024
-	// detailedReports is how many of the newest keep the shape of their power.
-	// The rest keep its mean, which brings a full backlog to about 70 kB.
+	// detailedReports is how many of the newest unsaved reports keep their power over time. Older ones
+	// keep only their mean power, so a full backlog takes about 70 kB.
 	detailedReports = 32
-	// mayHaveBeenSent is how many of the oldest the cluster may hold already. It would
-	// take a merged one for a copy, or count its energy twice, so they stay as they are.
+	// mayHaveBeenSent is how many of the oldest reports the cluster may already hold. They are never
+	// merged: the cluster would drop the merged report as a duplicate, or count its energy twice.
 	mayHaveBeenSent = maxReceipts + checkin.MaxReports
 )
 
 // Backlog returns how many reports are not yet saved.
 func (d *Device) Backlog() int { return len(d.disk.Reports) }
 
-// makeRoom readies the backlog for an activation's checkpoints, and then its report.
+// makeRoom makes space in the backlog for one more report. It is called when an activation starts,
+// since a checkpoint may be written long before the final report.
 func (k *disk) makeRoom() {
 	for len(k.Reports) >= MaxBacklog {
 		k.mergeLeast()
@@ -63,8 +64,9 @@ func (k *disk) mergeLeast() {
 	k.changes++
 }
 
-// cheapestToMerge returns the place of the report that has the least to lose by merging, leaving
-// one place out. That is one that is merged already, or else the shortest of those with the least energy.
+// cheapestToMerge returns the index of the report that loses least by being merged, leaving out the
+// index skipped. A report that is already merged comes first, then the least energy, then the
+// shortest.
 func (k *disk) cheapestToMerge(skipped int) int {
 	least := -1
 	for i := mayHaveBeenSent; i < len(k.Reports); i++ {
@@ -79,8 +81,8 @@ func compareMergeCost(a, b *checkin.Report) int {
 	return cmp.Or(cmp.Compare(b.Merged, a.Merged), cmp.Compare(a.Energy, b.Energy), cmp.Compare(a.Duration, b.Duration))
 }
 
-// merge returns a report that stands for two, under the identity of the earlier. It
-// says what they all came after. The shard takes the time of saving for what they came before.
+// merge returns one report for two, with the identity of the earlier. It has no crossing, only a lower
+// bound on the time. The shard uses the time at which it saves the report as the upper bound.
 func merge(earlier, later *checkin.Report) checkin.Report {
 	notBefore := earlier.Dating.NotBefore
 	if earlier.Crossing != 0 {

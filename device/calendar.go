@@ -8,19 +8,20 @@ import (
 	"prearm/protocol/unit"
 )
 
-// The first reply after an outage often answers a request that is seconds old.
-// Reports are dated by so vague a fix, but wait for up to maxPoorFixes more replies.
+// The first reply after an outage often answers a request that is seconds old, so it gives the time
+// only roughly. While the best fix may be out by more than maxGoodDoubt, reports wait for up to
+// maxPoorFixes more replies before they are sent.
 const (
 	maxGoodDoubt = 500 * time.Millisecond
 	maxPoorFixes = 3
 )
 
-// maxDrift is the most drift that a report's date may include before the report
-// waits for a newer fix. At 500 ppm a fix is that old after 33 minutes.
+// maxDrift is the most clock drift that a report's date may include; beyond that, the report waits for
+// a newer fix. At 500 ppm, a fix has drifted by this much after 33 minutes.
 const maxDrift = time.Second
 
-// A timeFix is the cluster's time at one instant of the device's clock, give or
-// take its doubt. The zero fix says nothing.
+// A timeFix ties one instant of the device's clock to the cluster's time. Its doubt is the most that
+// it can be out by, either way. The zero timeFix means that the time is unknown.
 type timeFix struct {
 	at unit.Instant
 	checkin.Moment
@@ -37,7 +38,7 @@ func (f timeFix) latest() checkin.Moment {
 	return checkin.Moment{Era: f.Era, Time: f.Time.Add(f.doubt)}
 }
 
-// extrapolate returns what the fix says of another instant, earlier or later.
+// extrapolate returns the fix for another instant, earlier or later. The doubt grows by the clock's drift.
 func (f timeFix) extrapolate(at unit.Instant) timeFix {
 	if !f.known() {
 		return timeFix{at: at}
@@ -54,7 +55,7 @@ func (f timeFix) agrees(other timeFix) bool {
 	return f.Era == other.Era && f.Time.Sub(other.Time).Abs() <= f.doubt+other.doubt
 }
 
-// combine returns what two fixes of one instant say together.
+// combine returns the overlap of two fixes of one instant or, if they disagree, the more precise one.
 func (f timeFix) combine(other timeFix) timeFix {
 	switch {
 	case !f.known():
@@ -71,11 +72,11 @@ func (f timeFix) combine(other timeFix) timeFix {
 	return f
 }
 
-// A calendar dates instants of the device's clock in cluster time. It keeps
-// the best fix that it has had in this boot: a slow round trip says little.
+// A calendar converts instants of the device's clock to cluster time. It keeps the most precise fix of
+// this boot, and not just the latest, since a slow round trip gives a poor one.
 type calendar struct {
 	best timeFix
-	// tries counts this boot's vague fixes. It is over maxPoorFixes once one will do.
+	// tries counts this boot's poor fixes. It exceeds maxPoorFixes once reports need not wait for a better one.
 	tries uint8
 
 	// booted is when the device started, which was no earlier than bootedAfter.
@@ -83,8 +84,8 @@ type calendar struct {
 	bootedAfter checkin.Moment
 }
 
-// learn takes a cluster time that was read between sent and now, and reports
-// whether reports need wait for no better one.
+// learn takes a time that the cluster read between sent and now. It reports whether the best fix is
+// now good enough for reports to be sent.
 func (c *calendar) learn(sent, now unit.Instant, told checkin.Moment) bool {
 	if told.Time == 0 {
 		return false
@@ -108,7 +109,7 @@ func (c *calendar) stale(at unit.Instant) bool {
 	return c.tries <= maxPoorFixes || plan.Drift(at.Sub(c.best.at).Abs()) > maxDrift
 }
 
-// earliest returns a time that had surely passed at an instant, if any is known.
+// earliest returns a lower bound on the cluster's time at an instant, or zero if there is none.
 func (c *calendar) earliest(at unit.Instant) checkin.Moment {
 	if c.best.known() {
 		return c.best.extrapolate(at).earliest()

@@ -7,16 +7,17 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A loss of power loses the energy delivered since the last checkpoint. So a
-// running activation is written down each time that it has grown by a fiftieth,
-// within these bounds. On average that loses 1%, or 0.1 s of a short one (promise 10).
+// A power cut loses the record of the energy delivered since the last checkpoint. So a running
+// activation is written to disk each time that it has lasted 2% longer, but at most every 200 ms and
+// at least every 8 s. On average a cut then loses 1% of the activation, or 0.1 s of a short one
+// (promise 10).
 const (
 	checkpointFraction    = 50
 	minCheckpointInterval = 200 * time.Millisecond
 	maxCheckpointInterval = 8 * time.Second
 )
 
-// Checkpoints tell a shell when to write one. The zero value is ready for use.
+// Checkpoints tells a shell when to write a [Device.Checkpoint]. The zero value is ready for use.
 type Checkpoints struct {
 	last unit.Instant
 }
@@ -33,10 +34,10 @@ func (c *Checkpoints) Due(d *Device, now unit.Instant) bool {
 // Written notes that the shell has handed a checkpoint to its disk.
 func (c *Checkpoints) Written(now unit.Instant) { c.last = now }
 
-// Checkpoint returns the state as it would be if the running activation ended
-// now. A shell that writes this in place of what Unsynced gave, and again from
-// time to time, still has a report if it dies in mid-response. The finished
-// report takes the same number, and is synced over this one before it is sent.
+// Checkpoint returns the state as it would be if the running activation ended now. A shell should
+// write this in place of what Unsynced gave, and again whenever [Checkpoints.Due] says so. A device
+// that dies in mid-response then still has a report. The finished report has the same number, and
+// replaces this one on disk before it is sent.
 func (d *Device) Checkpoint(now unit.Instant) State {
 	state := d.disk.State
 	if !d.activated {
@@ -44,7 +45,7 @@ func (d *Device) Checkpoint(now unit.Instant) State {
 	}
 	state.Filed++
 	state.Passed = d.calendar.earliest(now)
-	// A copy is brought up to now, as at a release, so that the running activation gains no point.
+	// End a copy of the activation, as a release would, so that the running one gains no extra point.
 	ending := *d
 	ending.activation.power.points = slices.Clone(d.activation.power.points)
 	ending.activation.measure(now, d.delivered(now), d.setpoint)

@@ -8,8 +8,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// This file tells each report when it happened, as far as the device can know
-// (promise 10). A report that a later reply could date better waits for one.
+// This file dates each report in cluster time, as closely as the device can (promise 10). A report is
+// held back if a later reply could date it better.
 
 // A waitingReport is a report whose date the next fix will improve.
 type waitingReport struct {
@@ -17,7 +17,7 @@ type waitingReport struct {
 	crossed unit.Instant
 }
 
-// earlierBoot stands for the crossing of a report that this boot can only bound.
+// earlierBoot stands in for the crossing of a report from an earlier boot, which this boot's clock cannot date.
 const earlierBoot = never
 
 // dated returns the running activation's report, as if it ended now.
@@ -45,8 +45,8 @@ func setDate(r *checkin.Report, crossing timeFix) {
 	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Gap: r.Dating.Gap}
 }
 
-// noteFiled remembers what later reports, and a later fix, need to know of the
-// report that has just been filed.
+// noteFiled records the crossing of the report that has just been filed. The next report's Gap counts
+// from it, and a later fix may date it better.
 func (d *Device) noteFiled(now unit.Instant, number checkin.ReportNumber) {
 	k, crossed := &d.disk, d.activation.crossed
 	k.Passed = d.calendar.earliest(now)
@@ -67,7 +67,8 @@ func (k *disk) crossed(number checkin.ReportNumber) (unit.Instant, bool) {
 	return 0, false
 }
 
-// unbounded reports whether nothing says yet how late a report can have been. The shard bounds a merged one.
+// unbounded reports whether a report has neither a date nor an upper bound on it. A merged report
+// needs neither, since the shard supplies its upper bound.
 func unbounded(r *checkin.Report) bool {
 	return r.Crossing == 0 && r.Dating.NotAfter.Time == 0 && r.Merged == 0
 }
@@ -90,7 +91,8 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	if !c.best.known() {
 		return false
 	}
-	k.Passed = c.earliest(now) // not worth a write of its own: every renewal brings one
+	// This does not start a write: every renewal starts one anyway.
+	k.Passed = c.earliest(now)
 	ready := len(k.sendable())
 	waiting := k.Reports[ready:]
 	for i := range waiting {
@@ -105,7 +107,7 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 			before := timeFix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
 			setDate(r, before.combine(c.best.extrapolate(crossed)))
 		} else if waits {
-			// It is from an earlier boot, so all of it came before this one.
+			// The report is from an earlier boot, so its activation had ended before this boot began.
 			r.Dating.NotAfter = c.best.extrapolate(c.booted).latest()
 			r.Dating.NotAfter.Time = r.Dating.NotAfter.Time.Add(-max(r.Duration-plan.Drift(r.Duration), 0))
 		}

@@ -1,8 +1,10 @@
-// Package device is the whole mind of one device: readings and replies go in,
-// setpoints and requests come out. It has no clock, socket, disk or goroutine,
-// so the agent and the simulator run the same code. Start with respond.go.
+// Package device is the state machine of one device: readings and replies go in, setpoints and
+// requests come out. It has no clock, socket, disk or goroutine, so the agent and the simulator run
+// the same code. Start with respond.go, which answers a dip, and then exchange.go, which checks in.
+// docs/glossary.md has the terms.
 //
-// A shell owns one Device and calls it from one goroutine:
+// The shell is the program that gives a Device its clock, network and disk. It calls the Device from
+// one goroutine:
 //
 //	a frequency reading      Sample
 //	news of the equipment    Observe
@@ -11,9 +13,8 @@
 //	word of a stolen node    NoteTheft
 //	a write is on disk       Synced
 //
-// After any of these, and whenever the time given by Due has come, it calls
-// Tick and sends what that asks for, applies Setpoint, and starts writing
-// whatever Unsynced returns.
+// After any of these, and whenever the time given by Due has come, the shell calls Tick and sends what
+// Tick asks for, applies Setpoint, and starts writing whatever Unsynced returns.
 package device
 
 import (
@@ -32,16 +33,16 @@ type Config struct {
 	ID       checkin.DeviceID
 	Rating   unit.Watts
 	Fallback plan.Curve
-	// Envelope bounds all that a server can ask. Left zero, it allows any
-	// contract, and the fallback given here.
+	// Envelope bounds what any server can ask of the device. The zero Envelope allows any contract,
+	// and the Fallback given here.
 	Envelope plan.Envelope
-	// Lease and Sustain are the contract's, and serve until a plan says
-	// otherwise. Zero means two minutes and fifteen.
+	// Lease and Sustain are the contract's terms, and are used until a plan gives others. The defaults
+	// are a lease of 2 minutes and a sustain time of 15 minutes.
 	Lease, Sustain time.Duration
 	// Gateways is how many addresses the shell has for the cluster; at least one.
 	Gateways int
-	// Seed must be drawn afresh at each boot. It keeps devices from all resending
-	// at once, and tells this boot from one that an old disk has forgotten.
+	// Seed must be a new random number at each boot. It gives the jitter that keeps devices from all
+	// resending at once, and the boot's [checkin.Nonce].
 	Seed uint64
 }
 
@@ -54,8 +55,8 @@ type Equipment struct {
 	// Least is the lowest draw that the owner's limits allow now: zero for a
 	// load that may be shed, or minus a battery's greatest discharge.
 	Least unit.Watts
-	// Lasting is the lowest draw that it could keep to for the sustain time,
-	// were it to start at the end of a new lease. See [Device.Terms].
+	// Lasting is the lowest draw that the equipment could keep up for the whole sustain time, even if
+	// the response started at the very end of a new lease. [Device.Terms] gives both times.
 	Lasting unit.Watts
 	// Idle says that a load is known to want no power, as when the car has left.
 	// Keeping it off then delivers nothing.
@@ -65,8 +66,8 @@ type Equipment struct {
 	RunningOut bool
 }
 
-// RunningOutHorizon is the warning that a device gives before its response must
-// stop. Another home can be found in a second or two.
+// RunningOutHorizon is the warning that a device gives: it lowers its offer this long before its
+// response must stop. The cluster can give the share to another home in a second or two.
 const RunningOutHorizon = 15 * time.Second
 
 // OffLimits, as Least or Lasting, says that the equipment must be left alone.
@@ -76,12 +77,12 @@ const never = unit.Instant(math.MaxInt64)
 
 // A Device is one device during one boot.
 type Device struct {
-	// A calm sample touches only these, which share a cache line.
+	// Outside a dip, Sample touches only these fields, so they are kept in one cache line.
 	meter      meter
 	due        unit.Instant
 	setpoint   unit.Watts
 	activated  bool // from the crossing of plan.Trigger until the release
-	notCalm    bool // from a reading under plan.Near, or a gap, until plan.ReleasedAfter
+	notCalm    bool // from a reading under plan.Near, or a gap in the readings, until 5 s above plan.Release
 	responding bool // from the first watt owed until the equipment is handed back
 
 	calmSince unit.Instant
@@ -92,7 +93,7 @@ type Device struct {
 
 	equipment  Equipment
 	baseline   unit.Watts
-	resumesBy  unit.Instant // until then the draw still shows the last response
+	resumesBy  unit.Instant // until then, the draw may still show the last response
 	resumption resumption
 
 	response   response
@@ -104,7 +105,8 @@ type Device struct {
 	calendar calendar
 	disk     disk
 
-	// booted and bootVersion are what the envelope's bound on versions counts from.
+	// booted is when the device started, and bootVersion the plan version that it had then. The
+	// envelope's limit on versions counts from them.
 	booted      unit.Instant
 	bootVersion plan.Version
 
@@ -112,8 +114,8 @@ type Device struct {
 	random rand.PCG
 }
 
-// Boot starts a device from what its disk holds: the zero State the first
-// time. It has no lease, since its clock has started afresh.
+// Boot starts a device from the State on its disk, or from the zero State the first time. The device
+// starts without a valid plan, since a lease cannot be measured across a reboot.
 func Boot(config Config, state State, now unit.Instant) *Device {
 	config.applyEnvelope()
 	d := &Device{
@@ -140,35 +142,36 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	return d
 }
 
-// Setpoint is the power to deliver: the equipment should draw this much less
-// than Baseline. Zero means that it is the owner's again.
+// Setpoint returns the power to deliver: the equipment should draw this much less than Baseline. Zero
+// means that the equipment is to be handed back to its owner.
 func (d *Device) Setpoint() unit.Watts { return d.setpoint }
 
-// Baseline is what the equipment would draw if it were left alone. It stands
-// still from the start of a response until the equipment has been restored.
+// Baseline returns what the equipment would draw if it were left alone. It is frozen from the start of
+// a response until the equipment has been restored.
 func (d *Device) Baseline() unit.Watts { return d.baseline }
 
-// Frequency is the filtered reading.
+// Frequency returns the median of the last five readings.
 func (d *Device) Frequency() unit.Millihertz { return d.meter.frequency }
 
 // Plan returns the newest plan taken, and when its lease ends.
 func (d *Device) Plan() (p plan.Plan, expires unit.Instant) { return d.plan, d.expires }
 
-// Terms returns the times for which Equipment.Lasting is to be worked out.
+// Terms returns the lease and the sustain time that [Equipment.Lasting] must allow for.
 func (d *Device) Terms() (lease, sustain time.Duration) { return d.plan.Lease, d.plan.Sustain }
 
 // Activated reports whether frequency has crossed plan.Trigger and not yet been released.
 func (d *Device) Activated() bool { return d.activated }
 
-// Answer returns the terms with which the device answers the activation that
-// is running, or answered the last one. Version zero is the fallback.
+// Answer returns the plan version and the curve that apply to the running activation, or else to the
+// last one. Version zero is the fallback.
 func (d *Device) Answer() (plan.Version, plan.Curve) { return d.activation.version, d.activation.curve }
 
-// Answered reports whether that activation has reached its curve's threshold.
+// Answered reports whether, in that activation, frequency has reached the curve's threshold, so that a
+// response began.
 func (d *Device) Answered() bool { return d.activation.answered }
 
-// Response returns the terms of the response that is running or not yet
-// restored, if there is one. Version zero is the fallback.
+// Response returns the plan version and the curve of the response that is running or not yet restored,
+// if there is one. Version zero is the fallback.
 func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {
 	if !d.responding {
 		return 0, plan.Curve{}, false
@@ -176,22 +179,22 @@ func (d *Device) Response() (version plan.Version, curve plan.Curve, ok bool) {
 	return d.response.version, d.response.curve, true
 }
 
-// HandBack returns the latest that the running response will hold the equipment.
+// HandBack returns the latest time at which the running response will hand the equipment back.
 func (d *Device) HandBack() unit.Instant { return d.response.ends }
 
-// Rearming reports whether the device is in the wait: released, but not yet
-// told that its reports are saved and a fresh plan is recorded.
+// Rearming reports whether the device has been released, and has not yet been told that its reports
+// are saved and a fresh plan is recorded.
 func (d *Device) Rearming() bool { return d.exchange.rearming }
 
 // Due returns when Tick must next be called. A Sample that changes anything
 // brings it forward to the present.
 func (d *Device) Due() unit.Instant { return min(d.due, d.meter.staleAt) }
 
-// leased is the one test of a lease. It is made where a plan is used, so a
-// timer that never fires cannot stretch one (promise 1).
+// leased reports whether the plan's lease is still valid. It is called wherever the plan is used, and
+// no timer ends a lease, so a late timer cannot stretch one (promise 1).
 func (d *Device) leased(now unit.Instant) bool { return now < d.expires }
 
-// held returns the curve of the valid plan, or no share.
+// held returns the plan's curve while its lease is valid, and otherwise the zero curve.
 func (d *Device) held(now unit.Instant) plan.Curve {
 	if !d.leased(now) {
 		return plan.Curve{}
@@ -201,7 +204,7 @@ func (d *Device) held(now unit.Instant) plan.Curve {
 
 func (d *Device) intn(n int) int { return int(d.random.Uint64() % uint64(n)) }
 
-// randomDuration draws a time evenly from zero up to limit.
+// randomDuration returns a uniformly random duration from zero up to limit.
 func (d *Device) randomDuration(limit time.Duration) time.Duration {
 	return time.Duration(d.random.Uint64() % uint64(max(limit, 1)))
 }

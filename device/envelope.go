@@ -23,9 +23,8 @@ func (c *Config) applyEnvelope() {
 	}
 }
 
-// allows reports whether a grant fits the envelope (promise 9). One that does
-// not is refused whole: the cluster counts on every plan that is acknowledged,
-// so a device must not acknowledge one that it has cut down.
+// allows reports whether a grant fits the envelope (promise 9). A grant that does not is refused, and
+// never cut down to fit: the cluster counts on all of every plan that a device acknowledges.
 func (d *Device) allows(now unit.Instant, grant plan.Plan) bool {
 	e := &d.config.Envelope
 	return e.Allows(grant, d.config.Rating) && grant.Version <= e.HighestVersion(d.bootVersion, now.Sub(d.booted))

@@ -16,26 +16,26 @@ type exchange struct {
 	// next is when to resend the open request, or else to open another.
 	next unit.Instant
 
-	// What the newest request said.
+	// committed, offer and holding are what the newest request said.
 	committed bool
 	offer     unit.Watts
 	holding   plan.Curve
-	// lastReport is the number of its last report, or zero.
+	// lastReport is the number of the last report that the newest request carried, or zero.
 	lastReport checkin.ReportNumber
 
-	// accepted says that the cluster is known to take this boot's numbers.
+	// accepted says that the cluster is known to accept this boot's request numbers.
 	accepted  bool
-	restarted bool // the last reply said that it does not
+	restarted bool // the last reply refused them, and named another boot count
 
 	confirm  bool // the plan just taken is to be acknowledged at once
-	urgent   bool // the next request is more than a renewal
+	urgent   bool // the next request is to go at once, and is not a routine renewal
 	rearming bool
 	// fresh is the first plan granted for a request made since the release.
 	fresh plan.Version
 }
 
-// release starts the wait. The open request is given up, because its grant
-// would not be fresh.
+// release starts re-arming. The open request is abandoned, because only a grant for a request made
+// after the release counts as fresh.
 func (x *exchange) release(now unit.Instant) {
 	x.open = false
 	x.next = now
@@ -57,8 +57,8 @@ const (
 	SendAgain
 )
 
-// Tick lets time pass, and says what to send to which gateway. For SendNew it
-// fills in q, which must be encoded before the device is called again.
+// Tick advances the device to now, and says what to send to which gateway. For SendNew it fills in q,
+// which must be encoded before the device is called again.
 func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway int) {
 	d.meter.expire(now)
 	d.act(now)
@@ -69,7 +69,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 	routine := now < news && !x.open && !x.urgent && !x.rearming && len(d.disk.Reports) == 0 && d.leased(now)
 	switch {
 	case !synced:
-		// Numbers, versions, keys and reports are all synced before they are sent.
+		// Send nothing yet: a boot count, a plan version or a report must be on disk before it is sent.
 	case now >= news, now >= x.next && (!x.open || now.Sub(x.opened) >= d.requestLife()):
 		d.openRequest(now, q, now >= news)
 		q.AskGateways = routine && (uint64(x.sequence)+d.config.Seed)%askGatewaysEvery == 0
@@ -97,8 +97,8 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 	return send, gateway
 }
 
-// newsDue returns when the cluster should hear how the device has changed
-// since its last request: never, if that can wait for the renewal.
+// newsDue returns when the device must tell the cluster of a change since its last request. It returns
+// never if the change can wait for the next renewal.
 func (d *Device) newsDue(now unit.Instant) unit.Instant {
 	x := &d.exchange
 	held, offer := d.held(now), d.Offer(now)
@@ -106,7 +106,8 @@ func (d *Device) newsDue(now unit.Instant) unit.Instant {
 	case d.overstated(now):
 		return now
 	case d.holding().Watts == 0 && !covers(held, x.holding):
-		return now // the ceiling keeps room that is no longer needed
+		// The response that the last request reported has ended, so the ceiling need no longer allow for it.
+		return now
 	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
 		return x.opened.Add(newsInterval)
 	default:
@@ -114,7 +115,7 @@ func (d *Device) newsDue(now unit.Instant) unit.Instant {
 	}
 }
 
-// overstated reports whether the floor counts watts that are not there.
+// overstated reports whether the offer has fallen below what the cluster counts as armed.
 func (d *Device) overstated(now unit.Instant) bool {
 	return fallsShort(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
 }
@@ -124,7 +125,8 @@ func covers(c, other plan.Curve) bool {
 	return other.Watts == 0 || c.Watts >= other.Watts && c.Shape == other.Shape && c.Level <= other.Level
 }
 
-// holding returns the plan's curve under which the equipment may still deliver.
+// holding returns the curve of the response that is running or not yet restored. It returns the zero
+// curve if there is none, or if the response is the fallback's.
 func (d *Device) holding() plan.Curve {
 	if !d.responding || d.response.version == 0 {
 		return plan.Curve{}
@@ -137,12 +139,13 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 	x := &d.exchange
 	offer := d.Offer(now)
 	if x.open && d.overstated(now) {
-		// The offer is falling faster than replies come. Unless it is stated low,
-		// every request will be given up for the next.
+		// The offer is falling faster than replies come. State only 80% of it, or every request would
+		// be out of date, and be replaced, before its reply arrived.
 		offer = offer.Percent(fallingOfferPercent)
 	}
 	if x.open && now.Sub(x.opened) >= d.requestLife() {
-		x.accepted = false // a forged number may have shut it out
+		// Send the nonce again. A forged request with a higher number may have made the cluster ignore ours.
+		x.accepted = false
 	}
 	x.sequence++
 	*q = checkin.Request{
@@ -176,8 +179,9 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 	x.urgent = false
 }
 
-// reportCalm says how long the grid has been calm, and as of when. The cluster
-// allows for a sensor at SamplePeriod, so a slower one dates its word back (promise 5).
+// reportCalm adds to q how long frequency has been normal, and the time of the reading that shows it.
+// The cluster assumes a reading every SamplePeriod. A slower sensor notices a dip later, so its
+// reading is dated back by the difference (promise 5).
 func (d *Device) reportCalm(q *checkin.Request) {
 	delay := d.meter.extraDelay()
 	seen := d.meter.lastReading().Add(-delay)
@@ -188,8 +192,8 @@ func (d *Device) reportCalm(q *checkin.Request) {
 	q.HeldFor = seen.Sub(d.taken)
 }
 
-// The most bytes that each can take once encoded: a request with no report, a
-// report with no power, and one point of that power.
+// The largest encoded sizes, in bytes, of a request with no report, of a report with no power points,
+// and of one power point.
 const (
 	requestBytes    = 62
 	reportBytes     = 84
@@ -211,8 +215,8 @@ func reportsThatFit(reports []checkin.Report) []checkin.Report {
 	return reports
 }
 
-// Receive takes a reply that came from the given gateway. It reports whether that
-// answered the open request; any other reply changes nothing.
+// Receive takes a reply from the given gateway, and reports whether it answers the open request. Any
+// other reply changes nothing.
 func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	x := &d.exchange
 	if !x.open || a.Number != d.number() {
@@ -237,8 +241,8 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 		x.rearming = false
 	}
 
-	// Going straight back is safe only after progress, or two sides that
-	// disagree would talk as fast as the network allows.
+	// Send the next request at once only after progress. Otherwise a device and a cluster that
+	// disagree would exchange packets as fast as the network allows.
 	unsaved := len(d.disk.Reports) > 0
 	next := min(a.Next, d.maxCheckInDelay(now))
 	overQuota := x.lastReport != 0 && a.Saved == 0
@@ -257,8 +261,9 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	return true
 }
 
-// takePlan makes a grant the device's plan, unless it is old (promise 3), would
-// end or change a response, or lies outside the envelope.
+// takePlan makes a grant the device's plan, and reports whether it did. It refuses a grant whose
+// version is not newer (promise 3), that would end or change a response, or that lies outside the
+// envelope.
 func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
 	if grant.Version <= d.plan.Version || d.activated && !d.mayTakeDuringActivation(now, grant.Curve) {
@@ -282,9 +287,10 @@ func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 	return true
 }
 
-// mayTakeDuringActivation reports whether a curve may be taken during an activation. Once the
-// device has answered, only that of its response may: no watts if that has stopped
-// or is the fallback's. Before, any may, unless it would only cancel the fallback.
+// mayTakeDuringActivation reports whether a plan with curve c may be taken during an activation. Once
+// the response has begun, c must be that response's curve, or the zero curve if the response has ended
+// or is the fallback's. Before that any curve will do, except a zero curve that would only cancel the
+// fallback.
 func (d *Device) mayTakeDuringActivation(now unit.Instant, c plan.Curve) bool {
 	if d.activation.answered {
 		return c == d.holding()

@@ -14,21 +14,22 @@ const (
 	// filterDelay is how long the median takes to follow a change.
 	filterDelay = 2 * SamplePeriod
 
-	// StaleAfter is how long a device goes without a reading before it
-	// withdraws its offer: it could no longer promise to act within a second.
+	// StaleAfter is how long a device goes without a reading before it withdraws its offer. After that
+	// it could no longer promise to act within a second.
 	StaleAfter = time.Second
 )
 
-// A meter is the median of the last five readings, so that two wild ones in a
-// row trip nothing.
+// A meter filters the frequency by the median of the last five readings, so that two outliers in a row
+// trigger nothing.
 type meter struct {
 	recent    [4]unit.Millihertz
 	frequency unit.Millihertz
-	// sawCalm says that the readings have run unbroken since a time of calm.
+	// sawCalm says that there has been no gap in the readings since frequency was last above
+	// plan.Release for a second. Without it, a dip may have begun unseen.
 	sawCalm   bool
 	gapMillis uint16       // between the last two readings, if they were under StaleAfter apart
-	staleAt   unit.Instant // never, once the readings have stopped
-	// lastLowOrUnknown is when frequency was last not known to be above plan.Release.
+	staleAt   unit.Instant // StaleAfter from the last reading; never, once that has passed
+	// lastLowOrUnknown is the last time that frequency was at or below plan.Release, or was not being read.
 	lastLowOrUnknown unit.Instant
 }
 
@@ -86,7 +87,8 @@ func (m *meter) highFor(now unit.Instant) time.Duration {
 // lastReading returns when a live meter was last read.
 func (m *meter) lastReading() unit.Instant { return m.staleAt.Add(-StaleAfter) }
 
-// blindAt returns when a meter that has stopped is given up on.
+// blindAt returns when an activation ends for lack of readings: 10 s after the last one. It returns
+// never while the readings go on.
 func (m *meter) blindAt() unit.Instant {
 	if m.staleAt != never {
 		return never

@@ -8,9 +8,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A device cannot tell that its disk is an old copy, or blank. Its boot count and
-// its reports' numbers may then be ones that the cluster has seen. This file has
-// what tells them apart, and how the device catches up.
+// A device cannot tell that its disk is an old copy, or blank. It may then repeat a boot count and
+// report numbers that the cluster has already seen. A random nonce for each boot tells the repeats
+// apart, and the cluster's replies move the counters past the numbers that were used.
 
 // drawNonce returns the nonce of a boot, which is never zero.
 func drawNonce(seed uint64, boot uint32, now unit.Instant) checkin.Nonce {
@@ -20,9 +20,9 @@ func drawNonce(seed uint64, boot uint32, now unit.Instant) checkin.Nonce {
 
 func (d *Device) number() checkin.Number { return checkin.NewNumber(d.disk.Boot, d.exchange.sequence) }
 
-// restartNumbers goes on under the boot count that the cluster has named. The
-// plan and its lease stay, since the clock has not restarted. The first time it
-// asks again at once; after that, someone else may be using its keys.
+// restartNumbers switches to the boot count that the cluster has named. The plan and its lease stay,
+// since the clock has not restarted. After one such reply the device asks again at once. After two in
+// a row it waits about a second, since someone else may be using its keys.
 func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 	x := &d.exchange
 	d.disk.Boot = boot
@@ -36,9 +36,9 @@ func (d *Device) restartNumbers(now unit.Instant, boot uint32) {
 	x.restarted = true
 }
 
-// skipReportsTo numbers later activations after the last report that the cluster
-// has saved. Earlier ones keep their numbers, and the nonce tells them apart. So
-// does one that is running, since a checkpoint may already have given it one.
+// skipReportsTo makes later activations' numbers follow the last report that the cluster has saved.
+// Reports that are already filed keep their numbers, and the nonce tells them apart. A running
+// activation keeps its number too, since a checkpoint may already hold it.
 func (d *Device) skipReportsTo(last checkin.ReportNumber) {
 	k := &d.disk
 	k.skipTo = max(k.skipTo, last)

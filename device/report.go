@@ -10,17 +10,19 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A report's power may be off by 1% of each reading, or by a reading's rounding.
-// Homes err alike, so their errors add up in the series that the fleet is scored on (promise 10).
+// A report's power points stay within 1% of each reading, or within 0.5 W if that is more. The
+// tolerance is tight because homes err in the same direction, so their errors add up in the series
+// that the fleet is scored on (promise 10).
 const (
 	powerTolerance    = 0.01
 	minPowerTolerance = 0.5 // watts
 )
 
-// maxDuration stops short of the most that a report can say, in case a meter sticks low.
+// maxDuration caps a report's duration below the most that can be encoded, in case a sensor sticks at
+// a low frequency.
 const maxDuration = 30 * 24 * time.Hour
 
-// An activation gathers what its report will say.
+// An activation is one dip as this device saw it. It collects the figures for the report.
 type activation struct {
 	crossed  unit.Instant
 	version  plan.Version
@@ -57,8 +59,8 @@ func (a *activation) measure(now unit.Instant, delivered, setpoint unit.Watts) {
 	}
 }
 
-// addPoint records a point from which delivery may change. For the energy each
-// reading holds until the next, so that a rise and a fall are counted equally late.
+// addPoint adds a point to the report's power. For the energy, each reading counts until the next one,
+// so that a rise and a fall are both counted equally late.
 func (a *activation) addPoint(now unit.Instant, delivered unit.Watts) {
 	p := checkin.Breakpoint{After: a.age(now), Watts: delivered}
 	if n := len(a.power.points); n > 0 {
@@ -83,12 +85,12 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 	}
 }
 
-// An polyline keeps only the corners of a stream of points, in constant space.
-// The last point slides forward for as long as one straight line from the
-// corner before it passes close to every point that it has stood on.
+// A polyline compresses a stream of points to its corners, at most 64 of them. Each new point replaces
+// the last one, for as long as a straight line to it from the previous corner passes within tolerance
+// of all the points that were replaced.
 type polyline struct {
 	points []checkin.Breakpoint
-	// Such a line's slope, in watts a nanosecond, lies between these.
+	// shallowest and steepest bound the slope of such a line, in watts per nanosecond.
 	shallowest, steepest float64
 }
 
@@ -124,8 +126,8 @@ func slope(from, to checkin.Breakpoint, extra float64) float64 {
 	return (float64(to.Watts-from.Watts) + extra) / float64(max(to.After-from.After, 1))
 }
 
-// dropLeastCorner removes the corner that accounts for the least energy. The
-// first three stay, because operators score the start of a response.
+// dropLeastCorner removes the corner whose loss changes the energy least. The first three stay,
+// because grid operators score the start of a response.
 func (o *polyline) dropLeastCorner() {
 	at, least := 0, math.Inf(1)
 	for i := 3; i < len(o.points)-1; i++ {

@@ -8,15 +8,15 @@ import (
 	"prearm/protocol/unit"
 )
 
-// resumeTimeout is how long equipment may take to resume once handed back. Its
-// draw is no baseline until then.
+// resumeTimeout is how long equipment may take to resume once it is handed back. Until then its draw
+// is not used as the baseline.
 const resumeTimeout = 5 * time.Second
 
 // Sample takes a reading of frequency and returns the setpoint. This is the
 // fast path: nothing in this file waits for the network or the disk.
 func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 	if d.meter.staleAt == never {
-		d.due = now // it can see again, which changes its offer
+		d.due = now // the readings have resumed, which changes the offer
 	}
 	d.meter.add(now, reading)
 	if d.notCalm || d.meter.frequency < plan.Near || !d.meter.sawCalm {
@@ -29,10 +29,11 @@ func (d *Device) Sample(now unit.Instant, reading unit.Millihertz) unit.Watts {
 	return d.setpoint
 }
 
-// Observe takes the state of the equipment. Call it every second or so, as soon as the
-// draw has followed a new setpoint, and when [Device.WantsReading]: reports are made from it.
+// Observe takes the state of the equipment, from which reports are made. Call it about once a second,
+// as soon as the draw has followed a new setpoint, and whenever [Device.WantsReading] is true.
 func (d *Device) Observe(now unit.Instant, e Equipment) {
-	// A report that the cluster could not decode would block all later ones.
+	// Clamp the draw to what can be encoded. A report that the cluster could not decode would block
+	// all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	delivered := d.delivered(now)
 	if d.affectsDraw(now) && e.Draw != d.equipment.Draw {
@@ -45,7 +46,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	d.equipment = e
 	d.resumption.read = now
 	if !d.responding && e.Draw > d.baseline {
-		d.resumesBy = now // it has resumed, and more
+		d.resumesBy = now // a draw above the baseline shows that it has resumed
 	}
 	if !d.affectsDraw(now) {
 		d.baseline = e.Draw
@@ -57,7 +58,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	d.due = now
 }
 
-// act moves the device on to what the present moment asks of it.
+// act opens or ends an activation, starts a response and updates the setpoint, as far as any of these is due.
 func (d *Device) act(now unit.Instant) {
 	d.awaitBattery(now)
 	switch {
@@ -84,7 +85,8 @@ func (d *Device) act(now unit.Instant) {
 	}
 }
 
-// currentCurve returns the plan if its lease is valid now, or else the fallback (promise 1).
+// currentCurve returns the plan's version and curve if its lease is valid now. Otherwise it returns
+// version zero and the fallback (promise 1).
 func (d *Device) currentCurve(now unit.Instant) (plan.Version, plan.Curve) {
 	if d.leased(now) {
 		return d.plan.Version, d.plan.Curve
@@ -125,8 +127,9 @@ func (d *Device) startResponse(now unit.Instant) {
 	d.activation.owedFrom = now.Add(-filterDelay)
 }
 
-// sustain returns how long a response under a version may run. No plan cuts the
-// fallback shorter than the credential has it (promise 9).
+// sustain returns how long a response may run under a plan version, or under the fallback for version
+// zero. A plan can lengthen the fallback's sustain time, but not cut it below the credential's
+// (promise 9).
 func (d *Device) sustain(version plan.Version) time.Duration {
 	if version != 0 {
 		return d.plan.Sustain
@@ -134,7 +137,8 @@ func (d *Device) sustain(version plan.Version) time.Duration {
 	return max(d.plan.Sustain, min(d.config.Sustain, d.config.Envelope.Hold))
 }
 
-// restoreDelay returns how long after the release a response under a version ends.
+// restoreDelay returns how long after the release the equipment is handed back, under a plan version
+// or, for zero, the fallback.
 func (d *Device) restoreDelay(version plan.Version) time.Duration {
 	if version == 0 {
 		return d.config.ID.Stagger()
@@ -142,15 +146,15 @@ func (d *Device) restoreDelay(version plan.Version) time.Duration {
 	return d.config.ID.RestoreDelay(d.plan.Restore)
 }
 
-// updateSetpoint delivers what the response owes, as far as the owner's limits allow (promise 7).
+// updateSetpoint sets the power that the response owes now, as far as the owner's limits allow (promise 7).
 func (d *Device) updateSetpoint(now unit.Instant) {
 	allowed := max(d.baseline-d.equipment.Least, 0)
 	switch {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
 		d.handBack(now)
 	case d.response.released && d.response.version != 0 && fallsShort(d.Offer(now), d.response.curve.Watts):
-		// It cannot be armed at this share again, and while it holds on nobody
-		// else can be given the share either.
+		// The device can no longer offer this share, and the cluster cannot give the share to another
+		// device until this response ends. So end it now.
 		d.handBack(now)
 	case d.response.released:
 		d.changeSetpoint(now, min(d.setpoint, allowed))
@@ -165,7 +169,7 @@ func (d *Device) release(now unit.Instant) {
 	d.activation.measure(now, d.delivered(now), d.setpoint)
 	d.fileReport(now)
 	d.exchange.release(now)
-	d.retry.unanswered = 0 // a renewal that was in flight must not slow the report
+	d.retry.unanswered = 0 // reset the back-off, so that a lost renewal does not delay the report
 	d.activated = false
 	d.due = now
 
@@ -197,11 +201,13 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 	d.due = now
 	d.resumesBy = now.Add(resumeTimeout)
 	if d.activated && d.delivered(now) != delivered {
-		d.activation.addPoint(now, d.delivered(now)) // the hand-back was overdue, but was never seen to be obeyed
+		// The last hand-back was assumed to be obeyed, but no reading showed it. So delivery steps back up.
+		d.activation.addPoint(now, d.delivered(now))
 	}
 }
 
-// affectsDraw reports whether the equipment's draw is the device's doing.
+// affectsDraw reports whether the equipment's draw may reflect a setpoint: during a response, and for
+// up to 5 s after it.
 func (d *Device) affectsDraw(now unit.Instant) bool { return d.setpoint > 0 || now < d.resumesBy }
 
 func (d *Device) delivered(now unit.Instant) unit.Watts {
@@ -211,11 +217,11 @@ func (d *Device) delivered(now unit.Instant) unit.Watts {
 	return min(max(d.baseline-d.equipment.Draw, 0), d.config.Rating)
 }
 
-// Offer is what the device could deliver and hold. One that cannot see the
-// frequency, or has used up its response to this dip, could deliver nothing.
+// Offer returns the power that the device could deliver and keep up for the sustain time. It is zero
+// if the readings have stopped, or if the device's one response to this dip has already ended.
 //
-// A running response has spent some of what the offer once counted on. It goes on
-// offering its share until the equipment is running out.
+// A running response uses up stored energy, which would lower the offer. So the device goes on
+// offering that response's share until the equipment says [Equipment.RunningOut].
 func (d *Device) Offer(now unit.Instant) unit.Watts {
 	if d.committed() && !d.responding || !d.meter.live(now) {
 		return 0
@@ -228,8 +234,9 @@ func (d *Device) Offer(now unit.Instant) unit.Watts {
 	return min(max(offer, 0), d.config.Rating)
 }
 
-// committed reports whether an activation is running, and has had its one response.
+// committed reports whether an activation is running and its one response has begun. The response may
+// have ended since.
 func (d *Device) committed() bool { return d.activated && d.activation.answered }
 
-// fallsShort reports whether an offer falls short of a share by more than a power meter's noise.
+// fallsShort reports whether an offer is over 2% below a share, which is more than a power meter's noise.
 func fallsShort(offer, share unit.Watts) bool { return offer < share.Percent(98) }

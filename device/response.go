@@ -12,13 +12,14 @@ const (
 	// deadband is how far frequency must move before a battery follows it.
 	deadband unit.Millihertz = 8
 
-	// A load on the staircase comes back once frequency has stayed hysteresis
-	// above its step for a dwell. Each time that it has to be shed again the
-	// dwell grows, so a frequency that hovers at the step makes no chatter.
+	// Under droop, on/off loads are shed at different frequencies, which makes a staircase. A load
+	// comes back once frequency has stayed more than hysteresis above its step for a dwell time. The
+	// dwell is 300 ms at first and 3.6 s the second time, so that a frequency which hovers at the step
+	// does not make the relay chatter.
 	hysteresis  unit.Millihertz = 7
 	firstDwell                  = 300 * time.Millisecond
 	dwellGrowth                 = 12
-	// Once it has been shed maxSheds times, it stays off until the release.
+	// Once a load has been shed maxSheds times, it stays off until the release.
 	maxSheds = 3
 )
 
@@ -32,7 +33,7 @@ type response struct {
 	restoreDelay time.Duration
 	released     bool
 
-	followed  unit.Millihertz // where on the line a battery stands
+	followed  unit.Millihertz // the frequency that a battery's power was last set for
 	sheds     int
 	dwell     time.Duration
 	shedUntil unit.Instant // a load on the staircase stays off until then

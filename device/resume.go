@@ -8,11 +8,11 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A resumption tells when equipment that was handed back draws what the home
-// wants again. Whatever it then lacks of the baseline is the home's own doing.
+// A resumption detects when equipment that was handed back is again drawing what the home wants. From
+// then on, a draw below the baseline is the home's own choice and does not count as delivered.
 //
-// A change in the draw does not show that by itself. On the droop line several
-// commands may still be on their way, and the equipment obeys them first.
+// A change in the draw is not proof of that. On the droop line several commands may still be in
+// flight, and the equipment obeys those first.
 type resumption struct {
 	commands  [8]int32     // the last setpoints in watts, newest first
 	commanded unit.Instant // when the newest was given
@@ -22,12 +22,13 @@ type resumption struct {
 	started unit.Instant
 	timing  bool
 	done    bool
-	// read is when the equipment was last read. Shown says that a change in its draw showed it done.
+	// read is when the equipment was last read. shown says that done was set by a change in the draw,
+	// and not by a timeout.
 	read  unit.Instant
 	shown bool
 }
 
-// command takes a new setpoint. AtRest says that the equipment was the home's until now.
+// command records a new setpoint. atRest says that the equipment was under no command until now.
 func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	copy(r.commands[1:], r.commands[:])
 	r.commands[0] = int32(w)
@@ -40,7 +41,8 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	}
 }
 
-// drawChanged takes by how much the new draw is under the baseline.
+// drawChanged records a new draw, given as the watts by which it is under the baseline. After a
+// hand-back, a draw that matches no recent setpoint to within 1% shows that the equipment has resumed.
 func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	if r.timing {
 		r.lag = now.Sub(r.started)
@@ -59,20 +61,21 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	}
 }
 
-// readSince reports whether the equipment has been read since it resumed. A
-// hand-back can be overdue before that, while the last draw is still the response's.
+// readSince reports whether the equipment has been read since it resumed. If done was set by a
+// timeout, the last reading may still be from during the response.
 func (r *resumption) readSince() bool {
 	return r.shown || r.done && r.hadTimeToObey(r.read)
 }
 
-// overdue reports whether a battery, which obeys every command after the same
-// lag, must have obeyed the hand-back by now. Its draw may not show that, if the
-// home's own wants have fallen by just as much as some command.
+// overdue reports whether a battery must have obeyed the hand-back by now, given that it obeys every
+// command after the same lag. Its draw may not show it, if the home's own demand has fallen by the
+// amount of a recent setpoint.
 func (r *resumption) overdue(now unit.Instant) bool {
 	return r.handedBack() && !r.done && !r.timing && r.hadTimeToObey(now)
 }
 
-// hadTimeToObey reports whether the newest command is older than the lag, which is timed only roughly.
+// hadTimeToObey reports whether the newest command is older than the equipment's lag, plus 25 ms for
+// the error in timing that.
 func (r *resumption) hadTimeToObey(at unit.Instant) bool {
 	return at.Sub(r.commanded) > r.lag+SamplePeriod/2
 }
@@ -94,16 +97,17 @@ func (d *Device) awaitBattery(now unit.Instant) {
 // maxBaselineWait is how long after a crossing a response may wait for a reading of its baseline.
 const maxBaselineWait = 300 * time.Millisecond
 
-// WantsReading reports whether the shell should read the equipment at once. A battery
-// has resumed with no change in its draw, so the last reading may be the response's own
-// or what the home now wants. Only a new one tells which is the baseline (promise 10).
+// WantsReading reports whether the shell should read the equipment at once. That is so when an
+// activation is running, and a battery should have resumed from an earlier response but its draw has
+// not changed. The last reading could then be the old response or the home's new demand, and only a
+// new reading gives the baseline (promise 10).
 func (d *Device) WantsReading() bool {
 	r := &d.resumption
 	wasCommanded := r.commands[1] > 0
 	return d.activated && wasCommanded && r.done && !r.readSince()
 }
 
-// awaitsBaseline reports whether a response that is due must wait for that reading.
+// awaitsBaseline reports whether a response that is due must wait for the reading that WantsReading asks for.
 func (d *Device) awaitsBaseline(now unit.Instant) bool {
 	return d.WantsReading() && d.activation.age(now) < maxBaselineWait
 }

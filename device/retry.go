@@ -8,54 +8,61 @@ import (
 	"prearm/protocol/unit"
 )
 
-// When a device sends, and to which gateway. All of the policy is on this page.
+// These constants say when a device sends, and the rest of this file says to which gateway. The home
+// gateway is the one that last answered.
 const (
-	// bootDelay to twice that passes between a boot and the first request, so that
-	// the request can carry an offer.
+	// The first request goes between bootDelay and twice that after a boot, by when the device has the
+	// readings to make an offer.
 	bootDelay = 300 * time.Millisecond
 
-	// defaultResendDelay is the wait for a reply until the cluster has named another,
-	// which is held between minResendDelay and maxResendDelay.
+	// defaultResendDelay is the wait before the first resend, until a reply names another. A wait that
+	// a reply names is clamped between minResendDelay and maxResendDelay.
 	defaultResendDelay = time.Second
 	minResendDelay     = 100 * time.Millisecond
 
-	// In a storm the wait begins to grow steadyResends later. And the wait before an
-	// extra turn of the home gateway is a quarter of the first, but at least quickResendDelay.
+	// While the device is re-arming, its back-off starts steadyResends resends later than usual. Its
+	// second and fourth resends go to the home gateway after a short wait: a quarter of the first
+	// wait, or quickResendDelay if that is longer, but never more than the first wait.
 	steadyResends    = 3
 	quickResendDelay = 300 * time.Millisecond
-	// stormJitter is the most by which a wait in a storm is cut short at random. It spares
-	// a long outage as many resends as the steady ones add.
+	// stormJitter is the most by which a wait is shortened at random while the device is re-arming. At
+	// other times it is a quarter of the wait. In a long outage, the smaller jitter saves as many
+	// resends as steadyResends adds.
 	stormJitter = 250 * time.Millisecond
 
-	// maxResendDelay leaves time for two tries in the 15 s after a long cut.
+	// maxResendDelay caps every wait, so that a device sends twice in the first 15 s after a long
+	// network cut has healed.
 	maxResendDelay = 7 * time.Second
-	// A wait grows to maxBackoffFactor times the first, or to outageInterval if that is
-	// longer. That is how soon a cluster hears from every device after an outage.
+	// The back-off stops at maxBackoffFactor times the first wait, or at outageInterval if that is
+	// longer. So that is how soon after an outage the cluster hears from every device.
 	maxBackoffFactor = 4
 	outageInterval   = 1600 * time.Millisecond
 
-	// newsInterval is the least time between a request and the next that only
-	// brings a changed offer which still covers the share.
+	// newsInterval is the least time after a request before another is sent only to report a changed
+	// offer. An offer that no longer covers the share is reported at once.
 	newsInterval = 5 * time.Second
-	// fallingOfferPercent is the percentage of its offer that a device states to make a request last.
+	// fallingOfferPercent is how much of its offer a device states when the offer is falling faster
+	// than replies come, so that the request is still true when it is answered.
 	fallingOfferPercent = 80
 
-	// One in askGatewaysEvery asks for the gateways, so that in time added nodes get their
-	// part of the packets and drained ones lose theirs.
+	// One routine renewal in askGatewaysEvery asks for the list of gateways. So, in time, added nodes
+	// get their part of the traffic and drained nodes lose theirs.
 	askGatewaysEvery = 16
 )
 
 type retry struct {
 	home       int          // the gateway that last answered
-	since      unit.Instant // when it became that
-	leaving    bool         // the last send went elsewhere, because the device had overstayed
-	unanswered int          // sends since its last answer, whichever request they were of
+	since      unit.Instant // when it became the home gateway
+	leaving    bool         // the last send went to another gateway, because of mustChangeGateway
+	unanswered int          // sends since the last reply, counted across requests
 	detour     int          // where among the other gateways the resends begin
-	first      time.Duration
-	roundTrip  time.Duration // from the first sending of the last request that was answered
+	// first is the wait before a request's first resend.
+	first     time.Duration
+	roundTrip time.Duration // from the first sending of the last request that was answered
 }
 
-// noteReply notes a reply from a gateway, and the wait for a reply that it names.
+// noteReply makes the gateway that replied the home gateway, ends the back-off, and takes the resend
+// delay that the reply names.
 func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) {
 	r := &d.retry
 	gateway %= d.config.Gateways
@@ -69,10 +76,11 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 	}
 }
 
-// mustChangeGateway reports whether the device has heard only one gateway for too long.
-// That gateway could be a thief's, and only another can say so. Moving on also
-// refills a gateway that was down. A plain renewal moves first, since a miss costs
-// it nothing; any other request moves only if a gateway never leaves the device in peace.
+// mustChangeGateway reports whether the device has used one gateway for too long. That gateway may be
+// a stolen node, which only another can reveal. Changing also brings traffic back to a gateway that
+// was down. A routine renewal changes after the envelope's Silence (40 s by default), since losing one
+// costs nothing. Other requests change after twice that, so a gateway cannot keep a device by keeping
+// it busy.
 func (d *Device) mustChangeGateway(now unit.Instant, routine bool) bool {
 	stay := now.Sub(d.retry.since)
 	if routine {
@@ -100,26 +108,28 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 		r.detour = d.intn(max(gateways-1, 1))
 		switch {
 		case r.leaving:
-			// The gateway that is being left named r.first. A thief's would name the
-			// longest, so that each lost packet kept the device with it for 7 s more.
+			// r.first came from the gateway that is being left, so cap it. A stolen node would name
+			// the maximum, so that each lost packet kept the device with it for 7 s more.
 			return (r.home + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
-		case routine: // nothing hangs on a renewal, and in calm a gateway takes its time
+		case routine: // a renewal is not urgent, and in calm a reply can take 250 ms
 			return r.home, max(r.first, defaultResendDelay)
 		default:
 			return r.home, r.first
 		}
 	}
 	if r.leaving {
-		// Trying every other gateway first would cost a short lease its cover when
-		// several are dead. The next request tries one again.
+		// The other gateway did not answer, so go back to the home gateway. If several were dead,
+		// trying them all first could let a short lease run out. The next request tries to leave
+		// again.
 		r.leaving = false
 		r.unanswered = 1
 		return r.home, max(r.first, defaultResendDelay)
 	}
 
-	// Every other gateway gets its turn before the home gateway has another. The detour
-	// shares a dead gateway's devices evenly among the rest. But in a storm the home gateway
-	// is more likely slow than dead, and a copy costs least there: it gets two extra turns.
+	// Resends try each of the other gateways before the home gateway again. They start at the random
+	// detour, which spreads a dead gateway's devices evenly over the rest. But in a storm the home
+	// gateway is more likely slow than dead, and a duplicate costs least there, so resends 2 and 4
+	// also go to it.
 	turn := try
 	switch {
 	case !d.exchange.rearming:
@@ -147,13 +157,14 @@ func (d *Device) resendLimit(try int) time.Duration {
 	backoffSteps := try
 	if d.exchange.rearming {
 		if try == 1 || try == 3 {
-			// Another gateway answers at once, or leaves the request to the home gateway, which is next.
+			// This resend went to another gateway, which either answers at once or leaves the request
+			// to the home gateway. So wait only briefly before asking the home gateway again.
 			return max(first/4, min(first, quickResendDelay))
 		}
 		backoffSteps -= steadyResends
 	}
-	// Each wait is a third longer. Losses come in bursts of seconds, and a device
-	// that has backed off is slow to see the end of one.
+	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device
+	// that has backed off far is slow to notice the end of one.
 	limit := first
 	for range min(backoffSteps, 10) {
 		limit += limit / 3
@@ -161,19 +172,19 @@ func (d *Device) resendLimit(try int) time.Duration {
 	return min(limit, maxResendDelay, max(maxBackoffFactor*first, outageInterval), max(d.plan.Lease/8, first))
 }
 
-// requestLife is how long one request is resent. A lease counts from the first
-// send, so an older request would earn a plan that is mostly spent. A tiny lease
-// must not make the device give up every request before a reply can come, and
-// neither must a slow line: that gets twice its last round trip, up to half the lease.
+// requestLife returns how long a request is resent before a new one replaces it. A lease counts from
+// the first send, so an old request would earn a plan that is mostly spent. The life is a quarter of
+// the lease, or twice the last round trip on a slow line, so that a reply has time to come. It is at
+// most half the lease, and at most 10 s.
 func (d *Device) requestLife() time.Duration {
 	lease := max(d.plan.Lease, contract.MinLease)
 	life := min(max(lease/4, 2*d.retry.roundTrip), lease/2)
 	return min(life, plan.RequestLife)
 }
 
-// leaseSlack is how long a renewal can be put off: what is left of the lease, less
-// twice the last round trip. Neither a wait nor an acknowledgement may take longer,
-// which matters only on a line whose round trip is over a fifth of the lease.
+// leaseSlack returns how long a renewal can be put off: the rest of the lease, less twice the last
+// round trip. The device renews within that time, and skips a separate acknowledgement that would not
+// fit in it. This matters only where a round trip takes over a fifth of the lease.
 func (d *Device) leaseSlack(now unit.Instant) time.Duration {
 	if !d.leased(now) {
 		return 0

@@ -11,7 +11,7 @@ import (
 	"prearm/protocol/wire"
 )
 
-// State is what a device keeps across a loss of power. A lease is not part of it.
+// State is what a device keeps on disk, across a power cut. The lease is not kept.
 type State struct {
 	Boot    uint32
 	Version plan.Version  // the newest taken, so that none is taken twice (promise 3)
@@ -22,20 +22,22 @@ type State struct {
 
 	// Receipts are the newest reports that were said to be saved, oldest first.
 	Receipts []checkin.Report
-	// LastTheft is the newest theft for which receipts were sent again.
+	// LastTheft is the directory's LastTheft when the receipts were last sent again. See [Device.NoteDirectory].
 	LastTheft uint64
 
-	// Passed is a time that had surely passed when the state was written. After
-	// a reboot it is all that the device knows of the time.
+	// Passed is a lower bound on the cluster's time when the state was written. After a reboot it is
+	// all that the device knows of the time.
 	Passed checkin.Moment
 }
 
-// A Mark names one state of a device, for [Device.Synced].
+// A Mark identifies one version of a device's State, for [Device.Synced].
 type Mark uint64
 
 // disk is the state, and how far the shell has got with writing it.
 type disk struct {
 	State
+	// changes counts the changes to State. handed and synced are its values when Unsynced last gave
+	// the state out, and for the last write that has finished.
 	changes, handed, synced Mark
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
@@ -45,10 +47,10 @@ type disk struct {
 	lastEra     checkin.Era  // of its date
 }
 
-// Unsynced returns the state if it has changed since the last call. Encode it
-// before calling the device again. The device sends nothing new until it is
-// told that the write is done, so with a dead disk it goes on responding, falls
-// silent, and ends on its fallback. The shell retries a write that fails.
+// Unsynced returns the state if it has changed since the last call. Encode it before calling the
+// device again, and retry a write that fails. The device sends nothing until [Device.Synced] says that
+// the write is done. So with a dead disk it still responds to dips, but stops checking in, and uses
+// its fallback once the lease ends.
 func (d *Device) Unsynced() (*State, Mark, bool) {
 	if d.disk.handed == d.disk.changes {
 		return nil, 0, false
@@ -63,7 +65,7 @@ func (d *Device) Synced(now unit.Instant, mark Mark) {
 	d.due = now
 }
 
-// fileReport closes the activation into a report.
+// fileReport adds the ended activation's report to the backlog.
 func (d *Device) fileReport(now unit.Instant) {
 	k := &d.disk
 	k.Filed++
@@ -88,7 +90,7 @@ func (k *disk) dropSaved(saved checkin.ReportNumber) bool {
 
 const stateFormat = 3
 
-// Append appends the encoded state to b. A checksum is the shell's business.
+// Append appends the encoded state to b. It adds no checksum, so the shell should.
 func (s *State) Append(b []byte) []byte {
 	b = wire.Uint(append(b, stateFormat), s.Boot)
 	b = wire.Millis(wire.Uint(b, s.Version), s.Sustain)

@@ -35,12 +35,11 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	}
 }
 
-// NoteDirectory takes the LastTheft of the directory that the shell holds. Call it
-// after Boot, and whenever the directory changes. For a theft that is new to the
-// device, its receipts become unsaved reports again. The cluster counts no report
-// twice, so nothing is lost by doubting them all.
+// NoteDirectory takes the LastTheft of the directory that the shell holds. Call it after Boot, and
+// whenever the directory changes. If the theft is new to the device, its receipts become unsaved
+// reports again. The cluster never counts a report twice, so sending them all is harmless.
 //
-// The theft is noted in the same write as the reports, so no loss of power can part the two.
+// The theft and the reports go to disk in one write, so a power cut cannot keep one without the other.
 func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 	k := &d.disk
 	if lastTheft <= k.LastTheft {
@@ -57,8 +56,8 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 	d.due = now
 }
 
-// NoteTheft takes word, from the given gateway, that a node which the device
-// believed has turned out to be stolen. The device starts afresh at that gateway.
+// NoteTheft tells the device that a node which it trusted has turned out to be stolen. The device
+// drops its open request, and sends a new one at once to the given gateway, which brought the news.
 func (d *Device) NoteTheft(now unit.Instant, gateway int) {
 	d.noteReply(now, gateway, defaultResendDelay) // the thief may have named a long wait
 
