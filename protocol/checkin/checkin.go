@@ -18,7 +18,8 @@ const (
 	MaxHeldFor     = time.Hour
 )
 
-// A Number orders one device's requests: its boot count over a sequence.
+// A Number orders one device's requests. The high 32 bits are its boot count, and the low 32 count
+// requests within that boot.
 type Number uint64
 
 // NewNumber returns the number of the given request of the given boot.
@@ -31,20 +32,20 @@ func (n Number) Boot() uint32 { return uint32(n >> 32) }
 // copy repeats boot counts and report numbers, but never a nonce.
 type Nonce uint32
 
-// A Request tells the cluster a device's state. The device takes the reply to
-// its newest request and no other, which is why a ledger need remember only
-// two plans for it.
+// A Request tells the cluster a device's state. The device accepts a reply only to its newest request.
+// That is why a ledger need remember just two plans for each device: the one that it holds, and the
+// last one sent.
 type Request struct {
 	Number Number
-	// Nonce is the boot's, or zero. It is sent until the boot has had a reply, and
-	// after a request has gone unanswered. Only a request with a nonce is told
-	// that its number cannot be used: any other is taken for a late copy.
+	// Nonce is this boot's nonce, or zero. It is sent until the boot has had a reply, and again after
+	// a request has gone unanswered. If Number cannot be used, a request with a nonce is told so by
+	// [Reply.Restart]. One without is dropped as a late duplicate.
 	Nonce Nonce
 
-	// AckOnly asks for the held plan to be recorded, and for no grant.
+	// AckOnly says that the request only acknowledges the plan named by Version, and asks for no new plan.
 	AckOnly bool
-	// Frozen says that an activation is running. The device then takes no curve
-	// but Holding, unless it is Unanswered.
+	// Frozen says that an activation is running. The device then accepts a plan only if its curve is
+	// Holding, unless Unanswered is set too.
 	Frozen bool
 	// Unanswered says that the running activation has had no response yet, so the
 	// device may still take a share.
@@ -52,30 +53,31 @@ type Request struct {
 	// AskGateways asks where the cluster is to be reached now.
 	AskGateways bool
 
-	// Offer is what the device could hold for the sustain time, were it to
-	// start at the end of a new lease. A switched load offers all or nothing.
+	// Offer is the power that the device could keep up for the sustain time, even if the response
+	// started at the very end of a new lease. An on/off load offers all of its power or none.
 	Offer unit.Watts
 
-	// Version is the newest plan that the device has taken and synced, expired
-	// or not. Naming it is the acknowledgement.
+	// Version is that of the newest plan that the device has taken and synced to disk, expired or not.
+	// Sending it acknowledges that plan.
 	Version plan.Version
 	// Curve is that plan's curve and Left the rest of its lease. Both are zero
 	// once the lease has ended or a reboot has voided it.
 	Curve plan.Curve
 	Left  time.Duration
 
-	// Holding is the plan's curve under which a response is still running or
-	// load is not yet restored. A fallback's is not stated.
+	// Holding is the curve of a response that is still running, or whose load is not yet restored. It
+	// is zero if that response is the fallback's.
 	Holding plan.Curve
 
 	// Reports are the oldest that are not yet saved, in order.
 	Reports []Report
 
-	// Calm is how long the grid has been calm, in whole seconds up to plan.QuietAfter,
-	// or zero. Calm begins with plan.ReleasedAfter above plan.Release, and ends under plan.Near.
+	// Calm is how long frequency has been normal, in whole seconds up to 50 (plan.QuietAfter), or
+	// zero. A calm counts once it has lasted 5 s above 49.85 Hz, and ends at a reading under 49.82 Hz.
+	// From this the cluster learns that homes which it cannot hear are not responding either.
 	Calm time.Duration
-	// HeldFor dates Calm, and is sent only with it: the time from taking the plan
-	// named by Version until the latest reading.
+	// HeldFor says when Calm was measured, and is sent only with it. It is the time from taking the
+	// plan named by Version until the latest reading.
 	HeldFor time.Duration
 }
 
@@ -83,7 +85,7 @@ type Request struct {
 // which may have ended since.
 func (q *Request) Answered() bool { return q.Frozen && !q.Unanswered }
 
-// A Reply answers one request. All that it says is committed.
+// A Reply answers one request. It is sent only once the shard's Raft group has committed what it says.
 type Reply struct {
 	Number Number
 
@@ -91,21 +93,22 @@ type Reply struct {
 	Plan plan.Plan
 	// Confirm asks the device to acknowledge the grant at once.
 	Confirm bool
-	// Recorded is the version whose acknowledgement the ledger now holds.
+	// Recorded is the newest plan version whose acknowledgement the ledger has recorded.
 	Recorded plan.Version
 	// Saved says that the request's reports up to this one are on three disks. It
 	// says nothing of any report that the request did not carry.
 	Saved ReportNumber
-	// LastReport, in answer to a nonce, is the number after which to go on counting reports.
+	// LastReport answers a request that has a nonce. The device must give its later reports higher
+	// numbers than this.
 	LastReport ReportNumber
-	// Restart, unless zero, says that the request was not served, because its
-	// number has been used or is too high. It is the boot count to go on with.
+	// Restart, unless zero, says that the request was not served, because its number has been used or
+	// is too high. It is the boot count that the device must use from now on.
 	Restart uint32
 
 	// Time is the cluster's time at a moment between request and reply, and Era its era.
 	Time unit.UTC
 	Era  Era
-	// Next is when to come back, if there is no news before.
+	// Next is how long until the device should check in again, unless it has news sooner.
 	Next time.Duration
 	// Resend is how long to wait for a reply before a request's first resend.
 	Resend time.Duration
@@ -129,7 +132,7 @@ type ReportID struct {
 
 // A Report is a device's account of one activation.
 type Report struct {
-	// Nonce is that of the boot in which the activation began.
+	// Nonce is the nonce of the boot in which the activation began.
 	Nonce  Nonce
 	Number ReportNumber
 
@@ -147,7 +150,8 @@ type Report struct {
 	// LateStart says that the dip may have begun before the device could see it,
 	// and EarlyEnd that the device lost its power or its sensor before the release.
 	LateStart, EarlyEnd bool
-	// PowerLost says that an early end was not for want of readings, so the dip lasted for all of Duration.
+	// PowerLost says that the early end was a loss of power, and not of readings. So the dip is known
+	// to have lasted for all of Duration.
 	PowerLost bool
 	// ToFull runs from crossing the curve's own threshold until the equipment
 	// delivered what was owed. It is zero if nothing was owed, or delivered.
@@ -159,9 +163,9 @@ type Report struct {
 	// Power is the delivery against the baseline, as points in order of time
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint
-	// Merged, unless zero, says that this stands for so many activations, which the
-	// device had no room to keep apart. Duration and Energy are their sums, and the
-	// dating bounds them all. It belongs to no one event.
+	// Merged, unless zero, is the number of activations that this report stands for, because the
+	// device had no room to keep them apart. Duration and Energy are their sums, and Dating bounds
+	// them all. A merged report belongs to no event.
 	Merged uint32
 }
 

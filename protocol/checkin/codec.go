@@ -11,10 +11,10 @@ import (
 	"prearm/protocol/wire"
 )
 
-// format opens every body that this file writes and reads.
+// format is the first byte of every request and reply that this file encodes.
 const format = byte(FirstProtocol)
 
-// lineForm stands for plan.Line where a step's level would be.
+// lineForm encodes the shape plan.Line, in the field that otherwise holds a step's level.
 const lineForm = uint64(plan.Deepest) + 1
 
 // MaxVersion is the highest version that a request can name.
@@ -143,7 +143,7 @@ func (p *Report) Read(r *wire.Reader) {
 	}
 }
 
-// AppendPlan appends p to b. No plan takes one byte.
+// AppendPlan appends p to b. The zero Plan takes one byte.
 func AppendPlan(b []byte, p plan.Plan) []byte {
 	b = wire.Uint(b, p.Version)
 	if p.Version == 0 {
@@ -169,7 +169,7 @@ func ReadPlan(r *wire.Reader) plan.Plan {
 	return p
 }
 
-// AppendCurve appends c to b. No share takes one byte.
+// AppendCurve appends c to b. The zero Curve takes one byte.
 func AppendCurve(b []byte, c plan.Curve) []byte {
 	b = wire.Uint(b, c.Watts)
 	switch {

@@ -8,11 +8,11 @@ import (
 	"prearm/protocol/wire"
 )
 
-// An Era numbers a stretch over which a shard's time ran without a step. A time
-// that later proves wrong can be corrected if its era is known.
+// An Era numbers a period in which a shard's clock did not jump. A time that later proves wrong can be
+// corrected if its era is known.
 type Era uint32
 
-// A Moment is a time as a shard told it. The zero Moment is unknown.
+// A Moment is a time that a shard gave, with its era. The zero Moment means unknown.
 type Moment struct {
 	Era  Era
 	Time unit.UTC
@@ -27,19 +27,19 @@ const MaxGap = 49 * 24 * time.Hour
 // Dating is what a device knows of when an activation happened, besides its
 // best guess, Report.Crossing.
 type Dating struct {
-	// Era is that of the crossing, and Doubt the most that it can be out by.
-	// Both are zero in a report that has no crossing.
+	// Era is the era of the crossing, and Doubt is the most that the crossing can be out by, either
+	// way. Both are zero in a report that has no crossing.
 	Era   Era
 	Doubt time.Duration
 	// NotBefore and NotAfter bound the crossing of a report that has none,
 	// because the device heard no time during that boot. Either may be unknown.
 	NotBefore, NotAfter Moment
-	// Gap is the time since the crossing of the report numbered one less, or
-	// zero. A device gives it when it knows it better than it knows the date.
+	// Gap is the time from the previous report's crossing to this one's, or zero. A device gives it
+	// when it knows the gap better than it knows the date.
 	Gap time.Duration
 }
 
-// appendDating appends the report's crossing, its dating and its shape.
+// appendDating appends the report's crossing, flags, dating, merge count and depth.
 func (p *Report) appendDating(b []byte) []byte {
 	d := &p.Dating
 	b = wire.Uint(b, p.Crossing)

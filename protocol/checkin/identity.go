@@ -11,9 +11,9 @@ import (
 // A ShardID names a slice of one region. Shards are numbered from 1.
 type ShardID uint16
 
-// A DeviceID is a device's shard in the top 16 bits, over a hash of its name.
-// So a gateway can route a packet without knowing who is enrolled, and enrolling
-// a name again, even after a restore, gives the same keys.
+// A DeviceID has the device's shard in its top 16 bits, and a hash of its name in the other 48. So a
+// gateway can route a packet without knowing who is enrolled, and enrolling a name again, even after a
+// restore, gives the same id.
 type DeviceID uint64
 
 // Shard returns the shard that holds the device's plan.
@@ -70,13 +70,15 @@ func (k *Kind) UnmarshalText(text []byte) error {
 	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
 }
 
-// Stagger returns a time within plan.RestoreWindow. Ids are random, so it spreads
-// out what no shard deals out: the end of a fallback, and of the sustain time.
+// Stagger returns a delay within plan.RestoreWindow (45 s) that is fixed by the id. Ids are hashes, so
+// it spreads evenly over the fleet. It is used where no shard assigns a slot: at the end of a
+// fallback, and of the sustain time.
 func (id DeviceID) Stagger() time.Duration {
 	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
 }
 
-// RestoreDelay returns how long after a release the device keeps its load off, in a plan's slot.
+// RestoreDelay returns how long after a release the device keeps its load off: until the start of the
+// plan's slot, plus an offset within the slot that is fixed by the id.
 func (id DeviceID) RestoreDelay(slot plan.Slot) time.Duration {
 	return slot.Start() + time.Duration(uint64(id)%uint64(plan.SlotLength.Milliseconds()))*time.Millisecond
 }

@@ -28,7 +28,7 @@ func ParseKey(key *[32]byte, text []byte) error {
 	return nil
 }
 
-// Gateways are the numbers of the nodes at which a device is asked to check in.
-// There are as many as a group has seats, which leaves the device a live one for
-// as long as any group has a majority. The zero value says nothing.
+// Gateways are the ids of the nodes at which a device is asked to check in. There are five, as a group
+// has five seats, so three are left after the loss of any two nodes. The zero value asks for no
+// change.
 type Gateways [5]uint16

@@ -8,9 +8,9 @@ import (
 	"prearm/protocol/wire"
 )
 
-// Options end every body, and carry what is seldom sent. Each is a tag and a
-// value with its length, in rising order of tag, and a zero tag ends the list.
-// A reader skips a tag that it does not know, so a new option needs no new format.
+// Every request and reply ends with a list of options, for fields that are seldom sent. Each is a tag,
+// a length and a value. Tags rise, and a zero tag ends the list. A reader skips a tag that it does not
+// know, so a new option needs no new protocol version.
 type optionTag uint8
 
 const endOfOptions = 0

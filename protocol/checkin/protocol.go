@@ -23,7 +23,7 @@ type Protocols []Translator
 // Newest returns the last version.
 func (ps Protocols) Newest() Protocol { return FirstProtocol + Protocol(len(ps)) }
 
-// Encode returns a body that Append wrote in another version, which must not be past the newest.
+// Encode translates a body that Append wrote into the given version, which must not be newer than Newest.
 func (ps Protocols) Encode(body []byte, in Protocol) []byte {
 	if in <= FirstProtocol {
 		return body

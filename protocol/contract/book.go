@@ -23,8 +23,8 @@ func (s Schedule) Without(match func(Block) bool) Schedule {
 	return s
 }
 
-// Book returns the schedule with more blocks. One that starts when a booked one
-// does changes it, and keeps its shares of any regions that it does not name.
+// Book returns the schedule with more blocks. A block with the same start as a booked one replaces it,
+// but keeps the booked shares of any regions that it does not name.
 func (s Schedule) Book(blocks []Block) (Schedule, error) {
 	changed := make(map[unit.UTC]bool)
 	blocks = slices.Clone(blocks)

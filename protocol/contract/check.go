@@ -12,7 +12,7 @@ import (
 
 // Bounds on terms that can be kept.
 const (
-	// MinLease outlasts an election and a resend, so a failover lapses no plan.
+	// MinLease is longer than a Raft election plus a resend, so no plan expires during a failover.
 	MinLease = 5 * time.Second
 	// MaxLease bounds how long a plan that cannot be recalled stays in force.
 	MaxLease   = time.Hour
@@ -22,9 +22,11 @@ const (
 	// MaxShare is far above any reserve, and keeps sums far from overflow.
 	MaxShare = 100_000 * unit.Megawatt
 
-	// DefaultFallback leaves room for a share to be halved later.
+	// DefaultFallback is half of the limit, FallbackPercent, so that a region's share can be halved later.
 	DefaultFallback = 10
-	// DefaultCover is what any local network is taken to bear. MaxCover is ten times a share.
+	// DefaultCover is the percentage of its own share that a region may take on for others, unless the
+	// contract says otherwise. Any local grid is assumed to bear that. MaxCover allows ten times the
+	// share.
 	DefaultCover, MaxCover = 25, 1000
 )
 

@@ -1,4 +1,4 @@
-// Package contract is what the aggregator has sold.
+// Package contract describes what the aggregator has sold: megawatts for each region, a product, and their terms.
 package contract
 
 import (
@@ -67,8 +67,8 @@ type Terms struct {
 type Contract struct {
 	Terms
 	Shares map[string]unit.Watts
-	// Covers bound what each region may take on for others, as a percentage of its
-	// own share. Its local network sets that. Read them through [Contract.Cover].
+	// Covers bound what each region may take on for others, as a percentage of its own share. The
+	// limit comes from the region's local grid. Read them through [Contract.Cover].
 	Covers map[string]int `json:",omitempty"`
 }
 
@@ -80,7 +80,7 @@ func (c Contract) Cover(region string) int {
 	return DefaultCover
 }
 
-// restartTimeout is how long all nodes may be away, for a restart, with no lease ending.
+// restartTimeout is how long all nodes may be down at once, as for a restart, without any lease ending.
 const restartTimeout = 30 * time.Second
 
 // LongestInterval returns the longest time between two check-ins in calm.
@@ -90,8 +90,9 @@ func (t Terms) LongestInterval() time.Duration { return t.CheckIn * 5 / 4 }
 // period shorter. Should the region be cut off, its leases then end over two periods
 // instead of one, and others have twice the time to take its share over.
 //
-// That is needed only where they may take over more than a fifth of the contract,
-// which the default cover never allows. And the shorter lease must still outlast a restart.
+// That is needed only if other regions may take over more than a fifth of the whole contract from this
+// one, which the default cover never allows. It is done only if the shorter lease still outlasts a
+// restart of all nodes (30 s).
 func (c Contract) Staggered(region string) bool {
 	var coverable unit.Watts
 	for other, share := range c.Shares {

@@ -7,10 +7,10 @@ import (
 	"prearm/protocol/plan"
 )
 
-// WidestEnvelope returns an envelope that allows any terms, for a fleet whose
-// usual lease is given. A silence of a third of that lease is just over the
-// longest check-in period, and takes a home away from a thief within one lease.
-// It allows no fallback: each device is given its own at enrolment.
+// WidestEnvelope returns an envelope that allows any terms, for a fleet whose usual lease is given.
+// Its Silence is a third of that lease. That is just over the longest check-in interval, and lets a
+// home get away from a stolen node within one lease. It allows no fallback: each device is given its
+// own at enrolment.
 func WidestEnvelope(lease time.Duration) plan.Envelope {
 	return plan.Envelope{
 		Trigger: plan.Trigger,

@@ -10,7 +10,7 @@ import (
 // MaxBlocks is a week of half hours.
 const MaxBlocks = 7 * 48
 
-// A Schedule is a standing contract, and the blocks of time that differ from it.
+// A Schedule is the standing contract, which applies by default, and the blocks of time that differ from it.
 type Schedule struct {
 	Standing Contract
 	Blocks   []Block // in order of time
@@ -64,9 +64,9 @@ func (s Schedule) Check(regions []string) error {
 	return nil
 }
 
-// CheckFallbacks says whether a region's share ever gets too small for its
-// fallbacks, which are fixed at enrolment. It has handed out the given watts,
-// and the given part of its devices is still to come.
+// CheckFallbacks returns an error if a region's fallbacks could ever exceed 20% of its share.
+// Fallbacks are fixed at enrolment. enrolled is the sum of those handed out so far, and toCome is the
+// fraction of the region's devices that is not yet enrolled.
 func (s Schedule) CheckFallbacks(region string, enrolled unit.Watts, toCome float64) error {
 	least, most := s.Standing.Shares[region], s.Standing.Shares[region]
 	for _, block := range s.Blocks {

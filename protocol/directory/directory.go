@@ -1,6 +1,5 @@
-// Package directory is the off-line authority's signed list of a cluster's
-// nodes: where homes check in, and whose signatures they believe. Nodes pass it
-// on, but cannot change it (promise 9).
+// Package directory is the off-line authority's signed list of a cluster's nodes: where homes check
+// in, and whose signatures they trust. Nodes pass it on, but cannot change it (promise 9).
 package directory
 
 import (
@@ -16,13 +15,13 @@ import (
 // MaxSize bounds a signed directory: some 200 nodes.
 const MaxSize = 16 << 10
 
-// label keeps the authority's signature from being good for anything else.
+// label is signed with the directory, so that the signature is valid for no other kind of message.
 const label = "prearm directory"
 
 // ErrForged is returned for a directory that the authority did not sign.
 var ErrForged = errors.New("the directory does not bear the authority's signature")
 
-// A Node is one gateway, and the key that speaks for it.
+// A Node is one node's addresses, and the public key with which homes check its signatures.
 type Node struct {
 	ID  uint16            `json:"id"`
 	Key checkin.PublicKey `json:"key"`
@@ -33,12 +32,13 @@ type Node struct {
 
 // A Directory is never changed once it is made.
 type Directory struct {
-	// Serial rises with each one that the authority signs. Nobody goes back to a lower.
+	// Serial rises with each directory that the authority signs. Neither a home nor a node accepts a
+	// lower one than it has.
 	Serial uint64
 	// LastTheft is the serial of the last directory that shut out a stolen node, or zero.
 	LastTheft uint64
 	Nodes     []Node
-	// Signed is all of it as bytes, with the signature.
+	// Signed is the encoded directory, followed by its signature.
 	Signed []byte
 }
 
@@ -87,8 +87,8 @@ func (d *Directory) find(match func(Node) bool) *Node {
 	return &d.Nodes[i]
 }
 
-// Fill puts a node in each empty place of gateways. It takes them in turn from a
-// given start, and repeats one only if there are too few.
+// Fill puts a node in each nil element of gateways. It takes the directory's nodes in turn from the
+// index start, and repeats one only if there are too few.
 func (d *Directory) Fill(gateways []*Node, start uint64) {
 	next := int(start % uint64(len(d.Nodes)))
 	for i := range gateways {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// minPieceSize bounds the hellos that one directory can cost.
+	// minPieceSize is the least size in bytes of any piece of a directory but the last. It bounds the
+	// hellos that fetching one can take.
 	minPieceSize = 256
 	// maxUnanswered is how many sends in a row may go unanswered before a device
 	// tries the nodes that it was not asked to use: two rounds of its gateways.
@@ -24,9 +25,9 @@ type Config struct {
 	Device    checkin.DeviceID
 	Key       DeviceKey
 	Authority checkin.PublicKey
-	// Serial is that of the oldest directory to believe.
+	// Serial is the lowest serial number of a directory that the device accepts.
 	Serial uint64
-	// Gateways are where to start; only their addresses are used. There must be one at least.
+	// Gateways are the nodes to try first; only their addresses are used. There must be at least one.
 	Gateways []*directory.Node
 	// Protocols are the later versions of the check-in that the device speaks.
 	Protocols checkin.Protocols
@@ -35,14 +36,14 @@ type Config struct {
 	OpenDirectory func(checkin.PublicKey, []byte) (*directory.Directory, error)
 }
 
-// Kept is what a device should keep on disk, so that the end of a power cut is
-// not a storm of handshakes. Nothing waits for it to be synced.
+// Kept is what a device should keep on disk, so that a whole region need not make handshakes at once
+// after a power cut. Nothing waits for it to be synced.
 type Kept struct {
 	Directory *directory.Directory // nil until the first is fetched
 	Key       TrafficKey           // zero until the first welcome
 }
 
-// LastTheft returns that of the directory, or zero if there is none yet.
+// LastTheft returns the directory's LastTheft, or zero if there is no directory yet.
 func (k Kept) LastTheft() uint64 {
 	if k.Directory == nil {
 		return 0
@@ -50,9 +51,9 @@ func (k Kept) LastTheft() uint64 {
 	return k.Directory.LastTheft
 }
 
-// A Client seals one device's requests and opens what comes back, making a
-// handshake whenever a gateway asks for one. It has no timer: a lost hello is made
-// good by the request's next resend. It is not safe for concurrent use.
+// A Client encrypts one device's requests and decrypts the replies, and makes a handshake whenever a
+// gateway asks for one. It has no timer: if a hello is lost, the request's next resend leads to
+// another. It is not safe for concurrent use.
 type Client struct {
 	key   seal.Key
 	iv    seal.IV
@@ -61,21 +62,21 @@ type Client struct {
 
 	sent       bool             // iv has been used
 	waiting    bool             // for the open request's reply
-	greeted    bool             // a notice has drawn a hello since the last Send
+	greeted    bool             // a notice has been answered with a hello since the last Send
 	protocol   checkin.Protocol // not kept on disk: each boot begins with the first
 	unanswered int
 	gateways   [len(checkin.Gateways{})]*directory.Node
 
 	kept   Kept
 	config *Config
-	// nonce is that of every hello until the next welcome; zero if none is out.
+	// nonce goes in every hello until the next welcome. It is zero while no handshake is under way.
 	nonce Nonce
 	// partial is the start of a newer directory, from the gateway partialFrom.
 	partial     []byte
 	partialFrom int
 }
 
-// NewClient returns a client that goes on from what was kept.
+// NewClient returns a client that starts with the directory and the key in kept, if there are any.
 func NewClient(config *Config, kept Kept) *Client {
 	c := &Client{config: config, protocol: checkin.FirstProtocol}
 	for i := range c.gateways {
@@ -123,7 +124,7 @@ func (c *Client) Send(b []byte, gateway int) []byte {
 	return c.appendAttempt(b, gateway)
 }
 
-// tryOtherNode puts the next node that is not among the gateways in the place of one that is.
+// tryOtherNode replaces one of the device's gateways with a node of the directory that is not among them.
 func (c *Client) tryOtherNode(gateway int) {
 	nodes := c.kept.Directory.Nodes
 	for i := range nodes {
@@ -172,8 +173,8 @@ type Result struct {
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
 	Changed bool
-	// Theft says that a node which the device believed has turned out to be stolen.
-	// The device must be told, and will open a new request.
+	// Theft says that a node which the device trusted has turned out to be stolen. The shell must call
+	// the device's NoteTheft, which opens a new request.
 	Theft bool
 }
 
@@ -223,8 +224,8 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	return Result{Replied: true}
 }
 
-// useGateways takes the gateways that the cluster asks for. Those that the device
-// already has keep their places, so that a gateway's number keeps its meaning.
+// useGateways switches to the gateways that the cluster asks for. Those that the device already has
+// keep their indexes, since the device knows a gateway only by its index.
 func (c *Client) useGateways(asked checkin.Gateways) {
 	chosen := c.kept.Directory.Choose(asked, c.config.Device)
 	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.gateways[:], n) })
@@ -236,7 +237,8 @@ func (c *Client) useGateways(asked checkin.Gateways) {
 	}
 }
 
-// receiveNotice keeps the key in use: the notice may be forged, or from a gateway that lags.
+// receiveNotice answers a notice with a hello. It keeps the key in use, since the notice may be
+// forged, or from a gateway that has yet to get the newest secret.
 func (c *Client) receiveNotice(request []byte, gateway int) Result {
 	open := c.iv.Request()
 	if c.greeted || !c.sent || !bytes.Equal(request, open[:]) {
@@ -278,7 +280,7 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	if !theft {
 		return Result{Changed: true, Send: c.appendHello(nil, gateway)}
 	}
-	// The thief may know the traffic key. The device's next request says hello for another.
+	// The thief may know the traffic key, so drop it. The next Send is then a hello, which asks for another.
 	c.kept.Key = TrafficKey{}
 	c.key = seal.Key{}
 	c.waiting = false

@@ -1,12 +1,13 @@
-// Package handshake gets a device its traffic key, and keeps its list of gateways
-// true. A [Client] is the device's end, and the rest is a gateway's.
+// Package handshake gets a device its traffic key, and keeps its list of gateways up to date. A
+// [Client] is the device's end, and the other functions are the gateway's.
 //
 //	request that the gateway cannot open  ▶  ◀ notice
 //	hello, with an old directory       ▶  ◀ piece of the new one
 //	hello                              ▶  ◀ welcome: the key, sealed to the device and signed by the node
 //
-// A gateway keeps nothing between these, and no answer is longer than what drew it.
-// docs/protocol.md gives the bytes, and journal/keys.md the reasons.
+// A gateway keeps no state between these messages. No answer is longer than the message that it
+// answers, so a gateway cannot amplify a flood. docs/protocol.md gives the bytes, and journal/keys.md
+// the reasons.
 package handshake
 
 import (
@@ -34,7 +35,7 @@ const (
 // directory of six nodes.
 const HelloSize = 600
 
-// These labels keep a ciphertext or a signature from being good for anything else.
+// These labels go into the encryption and the signature, so that neither is valid for any other kind of message.
 const (
 	keyLabel     = "prearm key"
 	welcomeLabel = "prearm welcome"
@@ -43,13 +44,13 @@ const (
 // A Nonce ties an answer to the hello that asked for it.
 type Nonce [16]byte
 
-// A Hello asks for a traffic key. It proves nothing, and need not: only the
-// device can open the answer.
+// A Hello asks for a traffic key. It is not authenticated, and need not be: only the device can
+// decrypt the answer.
 type Hello struct {
 	Device checkin.DeviceID
 	Nonce  Nonce
-	// Serial is that of the device's directory, and Offset is how many bytes of a
-	// newer one it already has from this gateway.
+	// Serial is the serial number of the device's directory. Offset is how many bytes of a newer one
+	// it already has from this gateway.
 	Serial uint64
 	Offset int
 }
@@ -83,8 +84,8 @@ func ParseHello(message []byte) (h Hello, err error) {
 	return h, nil
 }
 
-// AppendNotice appends the answer to a request that could not be opened. Anyone
-// who saw the request could forge it, and gains only that the device says hello.
+// AppendNotice appends the answer to a request that the gateway could not decrypt. Anyone who saw the
+// request could forge a notice, but that only makes the device send a hello.
 func AppendNotice(b []byte, to seal.RequestID) []byte {
 	return append(append(b, kindNotice), to[:]...)
 }

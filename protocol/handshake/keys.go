@@ -26,7 +26,7 @@ func NewDeviceKey() (k DeviceKey) {
 	return k
 }
 
-// Public returns the half that is enrolled.
+// Public returns the public key, which is given to the cluster at enrolment.
 func (k DeviceKey) Public() checkin.PublicKey {
 	return checkin.PublicKey(k.private().PublicKey().Bytes())
 }
@@ -51,7 +51,7 @@ type SigningKey [ed25519.SeedSize]byte
 // Private returns the key in the form that signs.
 func (k SigningKey) Private() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(k[:]) }
 
-// Public returns the half that homes are given.
+// Public returns the public key, with which homes check signatures.
 func (k SigningKey) Public() checkin.PublicKey {
 	return checkin.PublicKey(k.Private().Public().(ed25519.PublicKey))
 }

@@ -11,8 +11,8 @@ const (
 	Nominal unit.Millihertz = 50_000
 	// Release is the level above which an activation ends, after ReleaseDwell.
 	Release unit.Millihertz = 49_850
-	// Near is the level below which a device no longer vouches for calm, since
-	// another's sensor may have read Trigger.
+	// Near is the level below which a device stops reporting calm. It is 20 mHz above Trigger, since
+	// another device's sensor may already have read Trigger.
 	Near unit.Millihertz = 49_820
 	// Trigger is the level below which an activation begins.
 	Trigger unit.Millihertz = 49_800
@@ -25,19 +25,19 @@ const (
 	// ReleaseDwell is how long frequency must stay above Release.
 	ReleaseDwell = time.Second
 
-	// BlindTimeout is how long an activation outlives the last reading. A short
-	// fault should not drop a response, and a dead meter must not hold one.
+	// BlindTimeout is how long an activation goes on after the last reading. A brief sensor fault
+	// should not end a response, and a dead sensor must not keep one going.
 	BlindTimeout = 10 * time.Second
 
-	// RestoreWindow is the longest that load stays off after a response ends.
-	// Spread over it, 105% of the contract comes back at under 2.5% a second.
+	// RestoreWindow is the longest that load stays off after a response ends. Spread over that time,
+	// even 105% of the contract comes back at under 2.5% a second.
 	RestoreWindow = 45 * time.Second
 
-	// ReleasedAfter is how long a device must have read above Release before it
-	// vouches that every other has been released too. A noisy sensor is late.
+	// ReleasedAfter, 5 s, is how long a device must have read above Release before it reports calm. By
+	// then every other device has been released too, even one with a noisy sensor.
 	ReleasedAfter = ReleaseDwell + 4*time.Second
 
-	// QuietAfter is how long it must have done so to vouch that all load is restored.
+	// QuietAfter, 50 s, is how long a calm must have lasted to show that every device has also restored its load.
 	QuietAfter = ReleasedAfter + RestoreWindow
 
 	// RequestLife is the longest that a device resends one request. A lease

@@ -17,14 +17,14 @@ type Envelope struct {
 	Lease, Hold time.Duration
 	// Silence is the longest that the device may be told to stay away.
 	Silence time.Duration
-	// Jump is how far versions may rise at once. The allowance then grows by one
-	// every microsecond, so a server cannot use up a device's versions, and the
-	// next server always has some left.
+	// Jump is how far a plan's version may be above the one that the device booted with. The limit
+	// then rises by one every microsecond. So a stolen node cannot use up a device's versions, and the
+	// true cluster always has a higher one to give.
 	Jump Version
 }
 
-// UsualJump is 2,700 years of renewals, so that a device with an old or blank
-// disk can catch up, and one part in two million of all versions.
+// UsualJump is the default [Envelope.Jump]. It is 2,700 years of renewals, so a device with an old or
+// blank disk can catch up. Yet it is only one part in two million of all versions.
 const UsualJump Version = 1 << 32
 
 // Allows reports whether a plan's terms fit the envelope and the rating.
@@ -35,9 +35,9 @@ func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
 	return p.Curve.Watts <= rating && p.Lease <= e.Lease && p.Sustain <= e.Hold
 }
 
-// ReturnTimeout is the longest that a stolen node can keep a home from the true cluster.
-// The home leaves any node after twice its silence, may just have been told to stay
-// away for one more, and then needs the life of one request to be heard.
+// ReturnTimeout is the longest that a stolen node can keep a home from the true cluster. A home
+// changes gateway after twice Silence. It may just have been told to stay away for one more Silence,
+// and then needs up to RequestLife to be heard.
 func (e *Envelope) ReturnTimeout() time.Duration { return 3*e.Silence + RequestLife }
 
 // HighestVersion returns the highest version that a device may take, given the

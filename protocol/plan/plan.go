@@ -1,5 +1,5 @@
-// Package plan says what a device has been asked to do, and fixes the
-// frequencies and times that devices and coordinators must agree on.
+// Package plan says what a device has been asked to do, and fixes the frequencies and times that
+// devices and nodes must agree on.
 package plan
 
 import (
@@ -21,7 +21,7 @@ type Plan struct {
 	Lease time.Duration
 	// Sustain is the longest that one response under this plan may run.
 	Sustain time.Duration
-	// Restore is when such a response ends after its release. A plan of no watts has none.
+	// Restore says when, after the release, the device hands its equipment back. It is zero in a plan of no watts.
 	Restore Slot
 }
 

@@ -2,16 +2,16 @@ package plan
 
 import "time"
 
-// A Slot says when, after a release, a device restores its load. The shard deals
-// slots out so that each holds the same power, which makes the fleet's return a ramp.
+// A Slot says when, after a release, a device restores its load. The shard assigns slots so that each
+// has about the same power, which makes the fleet's return a ramp.
 type Slot uint8
 
 const (
-	// Slots is how many there are. A power of two, and each fits one byte on the wire.
+	// Slots is the number of slots. It is a power of two, and a slot takes one byte on the wire.
 	Slots = 128
 	// LastSlot ends 44.8 s after the release, within RestoreWindow.
 	LastSlot Slot = Slots - 1
-	// SlotLength is how long each lasts.
+	// SlotLength is how long each slot lasts.
 	SlotLength = 350 * time.Millisecond
 )
 

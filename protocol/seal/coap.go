@@ -18,7 +18,7 @@ var postOptions = message.Options{{ID: message.URIPath, Value: []byte(path)}}
 
 var scratch = sync.Pool{New: func() any { return new([8]message.Option) }}
 
-// An Exchange is what CoAP matches a response to its request by. It is not
+// An Exchange is the message id and token by which CoAP matches a response to its request. It is not
 // authenticated: it only says which device should try to open the reply.
 type Exchange struct {
 	MessageID uint16

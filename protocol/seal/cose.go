@@ -26,9 +26,9 @@ type Key struct{ gcm cipher.AEAD }
 // Expand returns the Key for a traffic key's bytes.
 func Expand(key [32]byte) Key { return Key{must(cipher.NewGCM(must(aes.NewCipher(key[:]))))} }
 
-// An IV is a message's nonce. A reply's is random. A request's is a RequestID and
-// then a count of attempts, which tells a resend from a replay: only the device
-// can seal an attempt that has not been seen.
+// An IV is a message's AES-GCM nonce. A reply's IV is random. A request's is its RequestID, followed
+// by one byte that counts attempts. The count tells a resend from a replay, since only the device can
+// seal an attempt that has not been seen before.
 type IV [12]byte
 
 // A RequestID is the same in every attempt at a request, and binds the reply to it.
@@ -60,8 +60,8 @@ func (iv IV) Next() IV {
 	return iv
 }
 
-// ResendSize is the size in bytes to which a resent request is padded. No reply is
-// longer, so a gateway can answer any resend and still never amplify a replay.
+// ResendSize is the size in bytes to which a resent request is padded. No reply is longer, so a
+// gateway can answer any resend, and a replayed one still cannot amplify a flood.
 const ResendSize = 160
 
 // The fixed parts of a message, in CBOR.

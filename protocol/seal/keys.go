@@ -1,6 +1,6 @@
-// Package seal puts a check-in on the wire: a COSE_Encrypt0 (RFC 9052) under
-// the device's traffic key, inside a CoAP POST (RFC 7252). There is no session,
-// so any gateway can open any packet and a lost node costs no handshakes.
+// Package seal encrypts and authenticates a check-in for the wire: a COSE_Encrypt0 (RFC 9052) under
+// the device's traffic key, inside a CoAP POST (RFC 7252). There is no session, so any gateway can
+// decrypt any packet, and the loss of a node causes no handshakes.
 package seal
 
 import (
@@ -26,7 +26,7 @@ func (s Secret) Fingerprint() []byte {
 	return mac.Sum(nil)[:16]
 }
 
-// A Sender is who sealed a request, and with which of its keys.
+// A Sender is the device that sealed a request, and the epoch of the key that it used.
 type Sender struct {
 	Device checkin.DeviceID
 	Epoch  checkin.Epoch

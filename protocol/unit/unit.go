@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Watts is power. A response is positive: load shed, or charge sent out.
+// Watts is power. A response is positive, whether it sheds load or discharges a battery.
 type Watts int64
 
 // Multiples of a watt.

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 )
 
-// A column is many small numbers of one kind, at a few bits each. It is in
-// Exp-Golomb code, of the order that suits those numbers best. A column that is
-// mostly zeros holds only the others, and the lengths of the runs between them.
+// A column packs many small numbers of one kind into a few bits each. It uses the Exp-Golomb code
+// whose order suits those numbers best. A column that is mostly zeros stores only the other numbers,
+// and the lengths of the runs of zeros between them.
 
 // Column appends the numbers, but not their count. None may be math.MinInt64/2 or
 // less, nor math.MaxInt64/2 or more.
@@ -37,7 +37,7 @@ func Column(b []byte, numbers []int64) []byte {
 	return appendCodes(appendCodes(Uint(b, count), runs), others)
 }
 
-// Column fills numbers with what [Column] wrote of as many.
+// Column reads what the function [Column] wrote. numbers must have the length that it had then.
 func (r *Reader) Column(numbers []int64) {
 	count := int(r.UpTo(uint64(len(numbers))))
 	if count == len(numbers) {
@@ -133,7 +133,7 @@ type codeReader struct {
 	message *Reader
 	order   int
 	bytes   []byte
-	at      int // the next of those
+	at      int // the index of the next byte
 	held    uint64
 	count   int // of the bits held
 }

@@ -52,8 +52,8 @@ func (c *Cluster) Key(id checkin.DeviceID) handshake.TrafficKey {
 	return handshake.TrafficKey{Epoch: c.Secret.Epoch, Value: value}
 }
 
-// Answer does to a device's message what a gateway does. It has serve turn the body
-// of a request into that of its reply, or nil for silence.
+// Answer handles a device's message as a gateway would. serve turns the body of a request into the
+// body of its reply, or returns nil for no reply.
 func (c *Cluster) Answer(message []byte, serve func(checkin.DeviceID, []byte) []byte) ([]byte, error) {
 	if handshake.IsHello(message) {
 		return c.greet(message)

@@ -10,8 +10,8 @@ import (
 // DeviceKey returns a key that follows from a name.
 func DeviceKey(name string) handshake.DeviceKey { return sha256.Sum256([]byte(name)) }
 
-// UnusedKey returns a public key for a device that will never say hello. It
-// costs a hundredth of a true one.
+// UnusedKey returns a stand-in public key, for a device that will never make a handshake. It takes a
+// hundredth of the time of a real one.
 func UnusedKey(name string) checkin.PublicKey { return sha256.Sum256([]byte("unused " + name)) }
 
 // CheckIn carries a request through to its reply, with any handshake that it
