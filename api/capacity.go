@@ -28,8 +28,8 @@ type Region struct {
 	Reserve
 }
 
-// A Reserve sums some shards. Its shares and loans cover all of them; its
-// other figures cover only those that were heard.
+// A Reserve is the sum over some shards: a region's, or the whole fleet's. Its shares and loans cover
+// all of them. Its other figures cover only the shards that answered.
 type Reserve struct {
 	Share      unit.Watts `json:"share_w" doc:"What the contract asks for."`
 	Ordered    unit.Watts `json:"ordered_w" doc:"The share that shards are ordered to fill now. During a change it is the lesser of the old and the new."`
@@ -70,7 +70,7 @@ type Headcount struct {
 	Suspended  int `json:"suspended"`
 }
 
-// LastKnown holds old figures, apart from current ones.
+// LastKnown holds the last figures from shards that did not answer. They are not added to the current ones.
 type LastKnown struct {
 	Age     Seconds    `json:"age_s" doc:"Of the oldest."`
 	Armed   unit.Watts `json:"armed_w"`
@@ -99,8 +99,8 @@ type Loan struct {
 	Watts    unit.Watts `json:"w" doc:"The larger of the two sides' accounts."`
 }
 
-// A Change is a new contract on its way in. Shares shrink first, and grow only
-// when no shard is left to wait for.
+// A Change is a new contract that is being rolled out. Shares that fall are lowered first. Shares that
+// rise are raised only once every shard has done that.
 type Change struct {
 	Since   time.Time         `json:"since"`
 	Waiting []checkin.ShardID `json:"waiting_for_shards"`
@@ -122,7 +122,7 @@ type Warning struct {
 	Remedy   string `json:"remedy"`
 }
 
-// Seconds is a duration, as JSON has it.
+// Seconds is a duration, written in JSON as a number of seconds.
 type Seconds float64
 
 // InSeconds converts d.

@@ -32,7 +32,7 @@ type Cluster struct {
 	Warnings []Warning `json:"warnings"`
 }
 
-// A Node is one coordinator.
+// A Node is one server of the cluster.
 type Node struct {
 	ID           int     `json:"id"`
 	Name         string  `json:"name"`
@@ -88,8 +88,8 @@ type Seat struct {
 	Divergence *Divergence `json:"divergence,omitempty" doc:"When its state was last outvoted, and refilled."`
 }
 
-// A Contract is what has been sold: terms, standing shares, and blocks of time
-// in which other shares apply.
+// A Contract is what has been sold: its terms, the standing shares that apply by default, and blocks
+// of time in which other shares apply.
 type Contract struct {
 	Product  contract.Product      `json:"product" enum:"static,droop"`
 	Lease    Seconds               `json:"lease_s" doc:"How long a plan lives."`
@@ -142,7 +142,8 @@ type Keys struct {
 	Secrets   []Secret          `json:"secrets" doc:"Those that are good now, oldest first."`
 }
 
-// A Secret names one of those from which traffic keys are derived. No route gives its value.
+// A Secret identifies one of the cluster's secrets, from which traffic keys are derived. No route
+// returns its value.
 type Secret struct {
 	Epoch checkin.Epoch `json:"epoch"`
 	Made  time.Time     `json:"made"`
@@ -167,7 +168,7 @@ type AuditEntry struct {
 	Hash   string    `json:"hash" doc:"SHA-256, in hex, of five lines: the hash before, number, time in Unix milliseconds, actor, action."`
 }
 
-// A Problem is an error, as RFC 9457 has it.
+// A Problem is an error in the form of RFC 9457.
 type Problem struct {
 	Title  string  `json:"title"`
 	Status int     `json:"status"`
@@ -212,8 +213,8 @@ func (z Zone) Stops() string {
 // AuditPage is the most entries of the audit log that one call returns.
 const AuditPage = 1000
 
-// Follows reports whether e is whole, and comes straight after previous. The
-// first entry follows the zero AuditEntry.
+// Follows reports whether e has the right hash, and comes straight after previous. The first entry
+// follows the zero AuditEntry.
 func (e AuditEntry) Follows(previous AuditEntry) bool {
 	hash := auditlog.Hash(previous.Hash, e.Number, unit.FromTime(e.Time), e.Actor, e.Action)
 	return e.Number == previous.Number+1 && e.Hash == hash
@@ -232,7 +233,8 @@ func (g Group) CaughtUp() (n int) {
 	return n
 }
 
-// A Clock is how the cluster's time compares with what can check it.
+// A Clock shows how far the cluster's time can be trusted: whether it has jumped, and how it compares
+// with the reference meter's.
 type Clock struct {
 	Stepped    Seconds  `json:"stepped_s" doc:"How far it has leapt in the last hour, unless the meter has confirmed it since."`
 	MeterAhead *Seconds `json:"meter_ahead_s,omitempty" doc:"How far the reference meter's clock is ahead of it, while the meter posts live."`
@@ -244,7 +246,8 @@ type Halt struct {
 	Cause string `json:"cause"`
 }
 
-// A Divergence says that a seat's state differed from the majority's, and was thrown away.
+// A Divergence says that a seat's state differed from the majority's, and was discarded and copied
+// again from its peers.
 type Divergence struct {
 	Count int       `json:"count" doc:"Times since its node started."`
 	Index uint64    `json:"index" doc:"The log entry at which it was last found."`

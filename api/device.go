@@ -75,7 +75,7 @@ func (e Envelope) Plan() plan.Envelope {
 	}
 }
 
-// Handshake returns what the device with the credential and its own key needs to get a traffic key.
+// Handshake returns the configuration for a [handshake.Client], from the credential and the device's own key.
 func (c *Credential) Handshake(key handshake.DeviceKey) *handshake.Config {
 	return &handshake.Config{Device: c.ID, Key: key, Authority: c.Authority, Serial: c.Serial, Gateways: c.Addresses()}
 }
@@ -173,7 +173,7 @@ func DeviceFault(i int, message string) Fault {
 	return Fault{Location: fmt.Sprintf(deviceLocation, i), Message: message}
 }
 
-// Device returns the i of a DeviceFault.
+// Device returns the index that was given to [DeviceFault]. It returns false for any other fault.
 func (f Fault) Device() (i int, ok bool) {
 	_, err := fmt.Sscanf(f.Location, deviceLocation, &i)
 	return i, err == nil
@@ -182,7 +182,8 @@ func (f Fault) Device() (i int, ok bool) {
 // MaxFaults is the most faults in one answer: enough to show what kind of thing is wrong with a file.
 const MaxFaults = 20
 
-// A name goes into CSV files, so it may not start as a spreadsheet's formula does.
+// validDeviceName starts with a letter or a digit. Names go into CSV files, where a spreadsheet would
+// run one that starts with "=" as a formula.
 var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
 
 // CheckApplicants returns the first faults of a list, for a fleet with the given regions.

@@ -29,7 +29,7 @@ type MeterReceipt struct {
 	ClusterTime time.Time `json:"cluster_time,omitzero" required:"false" doc:"When the post arrived, by the cluster's clock."`
 }
 
-// A Recording is a true trace, to take the place of a wrong one.
+// A Recording is a correct trace, which is to replace a wrong period of the reference meter's.
 type Recording struct {
 	Samples []Sample  `json:"samples" doc:"With none, the period is left as a hole."`
 	From    time.Time `json:"from,omitzero" required:"false" doc:"The start of what is replaced; unless given, the first sample."`
@@ -38,14 +38,14 @@ type Recording struct {
 	Reopen  bool      `json:"reopen,omitempty" doc:"Reopen the closed statements within 35 s of the period. Their closed revisions stay as they are."`
 }
 
-// A Replacement is what came of replacing a recording.
+// A Replacement lists the events that were affected by replacing a period of the trace.
 type Replacement struct {
-	// Events are those of the period now. Any that had a statement has a new revision.
+	// Events are the period's events after the replacement. Any that had a statement has a new revision.
 	Events    []Event `json:"events"`
 	Withdrawn []Event `json:"withdrawn"`
 }
 
-// An Event is a stay below 49.85 Hz that touched 49.8 Hz.
+// An Event is a period below 49.85 Hz in which frequency reached 49.8 Hz, as the reference meter recorded it.
 type Event struct {
 	ID       uint64    `json:"id"`
 	Start    time.Time `json:"start" doc:"When frequency fell below 49.85 Hz."`
@@ -140,7 +140,7 @@ type HalfHour struct {
 	Lowest unit.Watts `json:"armed_lowest_w" doc:"The floor was never below this. Zero until the half hour has ended."`
 }
 
-// Period returns what the recording replaces.
+// Period returns the period that the recording replaces.
 func (r Recording) Period() (from, to time.Time) {
 	if n := len(r.Samples); n > 0 {
 		from = r.Samples[0].Time
@@ -149,7 +149,8 @@ func (r Recording) Period() (from, to time.Time) {
 	return cmp.Or(r.From, from), cmp.Or(r.To, to)
 }
 
-// CheckSamples returns the first sample that a meter's trace cannot hold, and why.
+// CheckSamples returns the index of the first sample that is not valid, and why. The error is nil if
+// all are valid.
 func CheckSamples(samples []Sample, now time.Time) (int, error) {
 	var last unit.UTC
 	for i, sample := range samples {

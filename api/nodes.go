@@ -14,13 +14,14 @@ type JoinRequest struct {
 	Stolen   bool   `json:"stolen,omitempty" doc:"The node that is replaced may still be running."`
 }
 
-// An Admission is what a new node's identity is made from.
+// An Admission answers a JoinRequest. The authority makes the new node's identity from it.
 type Admission struct {
 	Node     topology.NodeID   `json:"node"`
 	Topology topology.Topology `json:"topology"`
 }
 
-// A Decision is the operator's word to the seats that are waiting in a census. Each node must be sent it.
+// A Decision is the operator's instruction to replicas that are waiting at their start for other
+// nodes: go on without them. It must be sent to every node.
 type Decision struct {
 	Stopped    []string  `json:"stopped,omitempty" doc:"Nodes that are certainly not running, and are not to be waited for."`
 	AcceptLoss bool      `json:"accept_loss,omitempty" doc:"Go on from the best log left, even if something saved is lost."`
@@ -32,7 +33,7 @@ type DecisionResult struct {
 	Nodes []string `json:"nodes"`
 }
 
-// BackupFinished returns the audit log's words for the backup with the given digest.
+// BackupFinished returns the text of the audit log's entry for the backup with the given digest.
 func BackupFinished(digest string) string { return "finished the backup whose digest is " + digest }
 
 // A Skip names a log entry that a group cannot apply.

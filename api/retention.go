@@ -24,14 +24,14 @@ type Export struct {
 	SHA256 string    `json:"sha256" pattern:"^[0-9a-f]{64}$"`
 }
 
-// An ExportPlan fixes the bytes of an export.
+// An ExportPlan says exactly what an export holds. The same plan gives the same bytes on any node.
 type ExportPlan struct {
 	Since  time.Time  `json:"since,omitzero" required:"false" doc:"Where the last export ended."`
 	Before time.Time  `json:"before"`
 	Shards []ShardCut `json:"shards"`
 }
 
-// A ShardCut is a place in a shard's log.
+// A ShardCut is the index of the last entry in a shard's log that an export covers.
 type ShardCut struct {
 	Shard   checkin.ShardID `json:"shard"`
 	Through uint64          `json:"through" minimum:"1"`
@@ -44,7 +44,7 @@ type NextExport struct {
 	Open uint64      `json:"open_event,omitempty" doc:"An event that is past the period, and holds up what follows until its statement is closed."`
 }
 
-// An ExportReceipt shows that its sender holds an export.
+// An ExportReceipt proves that its sender has a copy of an export, so that the nodes may delete what is in it.
 type ExportReceipt struct {
 	Plan   ExportPlan `json:"plan"`
 	SHA256 string     `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Of the file, as read back from where it is kept."`

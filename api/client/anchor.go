@@ -10,16 +10,16 @@ import (
 	"prearm/protocol/directory"
 )
 
-// An Anchor is what was fixed, off line, when the cluster was founded. A home
-// trusts its credential for good, so a node that has been stolen must not be
-// able to write one of its own choosing.
+// An Anchor is the authority's key and the envelope, which were fixed off line when the cluster was
+// founded. The client checks every credential against it. A home trusts its credential for good, so a
+// stolen node must not be able to issue one of its own choosing.
 type Anchor struct {
 	Authority checkin.PublicKey `json:"authority"`
-	// Envelope is every device's, but for the fallback.
+	// Envelope is the same for every device, except for its Fallback.
 	Envelope api.Envelope `json:"envelope"`
 }
 
-// checkCredentials makes sure that a node has answered applicants truly.
+// checkCredentials checks the credentials that a node returned against the anchor and the signed directory.
 func (c *Client) checkCredentials(ctx context.Context, applicants []api.Applicant, credentials []api.Credential) error {
 	if c.anchor == nil {
 		return nil
@@ -38,7 +38,8 @@ func (c *Client) checkCredentials(ctx context.Context, applicants []api.Applican
 	return nil
 }
 
-// Check says what is wrong with an applicant's credential, given a true directory.
+// Check returns an error if a credential does not match its applicant, the anchor or the directory.
+// The caller must have checked the directory's signature.
 func (a *Anchor) Check(applicant api.Applicant, c *api.Credential, listed *directory.Directory) error {
 	envelope := c.Envelope
 	envelope.Fallback = a.Envelope.Fallback

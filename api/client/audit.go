@@ -34,8 +34,9 @@ func (c *Client) auditPage(ctx context.Context, after uint64) ([]api.AuditEntry,
 	return fetch[[]api.AuditEntry](ctx, c, get(fmt.Sprintf("/v1/audit?after=%d", after)))
 }
 
-// ContinueAudit returns the next page of the audit log, if the cluster's log
-// holds the entry last and goes on unbroken from it. The zero entry asks for the first page.
+// ContinueAudit returns the page of the audit log that follows the entry last. It fails with
+// ErrBrokenChain unless the cluster's log holds that entry, and its hashes chain on from it. The zero
+// entry asks for the first page.
 func (c *Client) ContinueAudit(ctx context.Context, last api.AuditEntry) ([]api.AuditEntry, error) {
 	page, err := c.auditPage(ctx, max(last.Number, 1)-1)
 	if err != nil {
@@ -56,8 +57,8 @@ func (c *Client) ContinueAudit(ctx context.Context, last api.AuditEntry) ([]api.
 	return page, nil
 }
 
-// ReadAudit checks a copy of the audit log, one JSON entry to a line, and visits
-// each entry. It returns the length of the whole lines: a crash may have left half of one more.
+// ReadAudit checks a copy of the audit log, one JSON entry to a line, and visits each entry. It
+// returns the length in bytes of the complete lines, since a crash may have left half of one more.
 func ReadAudit(copied io.Reader, visit func(api.AuditEntry)) (whole int64, err error) {
 	var last api.AuditEntry
 	for lines := bufio.NewReader(copied); ; {

@@ -23,7 +23,7 @@ func fetch[T any](ctx context.Context, c *Client, r request) (T, error) {
 
 func get(path string) request { return request{method: http.MethodGet, path: path} }
 
-// quick is a read that a node answers from what it can see at once.
+// quick returns a GET with a short timeout, for a read that a node can answer at once.
 func quick(path string) request {
 	return request{method: http.MethodGet, path: path, timeout: quickTimeout}
 }

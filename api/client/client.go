@@ -20,10 +20,10 @@ import (
 
 const (
 	connectTimeout = 3 * time.Second
-	// How long a node may take to begin its answer before the next is tried: one
-	// that is paused accepts a request and says nothing.
+	// These are how long a node may take to begin its answer before the next node is tried. A paused
+	// node accepts a request, and then never answers.
 	quickTimeout    = 3 * time.Second
-	failoverTimeout = 10 * time.Second // for the nodes after it, in case all wait for slow disks
+	failoverTimeout = 10 * time.Second // follows a failed quick try, in case every node is waiting for a slow disk
 	defaultTimeout  = 40 * time.Second
 	longTimeout     = 10 * time.Minute
 )
@@ -45,7 +45,7 @@ func New(p Profile) (*Client, error) {
 	return NewWithDialer(p, (&net.Dialer{Timeout: connectTimeout}).DialContext)
 }
 
-// NewWithDialer is New, on a network of the caller's.
+// NewWithDialer is like [New], but opens its connections with dial.
 func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(p.CA)) {
@@ -77,8 +77,8 @@ func (c *Client) WithToken(secret string) *Client {
 	return &Client{nodes: c.nodes, token: secret, anchor: c.anchor, http: c.http}
 }
 
-// Prefer makes c try the i-th node first, counting round the list. Many
-// clients that start together use it to spread their load.
+// Prefer makes c try the i-th node first, modulo the number of nodes. Many clients that start together
+// use it to spread their load.
 func (c *Client) Prefer(i int) { c.current.Store(int64(i % len(c.nodes))) }
 
 // Close drops idle connections.
@@ -88,7 +88,7 @@ type request struct {
 	method, path string
 	body         any
 	timeout      time.Duration // defaultTimeout if zero
-	once         bool          // a repeat would not be harmless
+	once         bool          // not idempotent, so never sent again once it may have arrived
 }
 
 // Call sends in as JSON, unless it is nil, and decodes the answer into out,
@@ -176,7 +176,7 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	}
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set("Content-Type", "application/json")
-	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // a check on the cluster's clocks
+	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // checked before the cluster deletes anything for being old
 	if r.timeout == 0 {
 		r.timeout = defaultTimeout
 	}
@@ -193,11 +193,11 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	}
 	defer body.Close()
 	problem := &api.Problem{Title: resp.Status, Status: resp.StatusCode}
-	_ = json.NewDecoder(body).Decode(problem) // a proxy's error page leaves the status to speak
+	_ = json.NewDecoder(body).Decode(problem) // if this is a proxy's error page, the status is all that we have
 	return nil, problem
 }
 
-// An timedBody is a body that fails when its node falls silent.
+// A timedBody is a response body whose Read fails if the node sends nothing for the timeout.
 type timedBody struct {
 	body    io.ReadCloser
 	timer   *time.Timer

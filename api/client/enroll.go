@@ -12,7 +12,8 @@ import (
 	"prearm/api"
 )
 
-// enrolmentsAtOnce keeps the node busy while this side encodes and decodes.
+// enrolmentsAtOnce is how many requests are in flight, so that the node has work while the client
+// encodes and decodes.
 const enrolmentsAtOnce = 4
 
 // Enroll enrols any number of devices, and returns their credentials in the
@@ -40,7 +41,7 @@ func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress f
 	return credentials, nil
 }
 
-// Vet returns the error that Enroll would meet, and enrols nothing.
+// Vet is a dry run of Enroll: it returns the error that Enroll would, and enrols nothing.
 func (c *Client) Vet(ctx context.Context, devices []api.Applicant, progress func(done int)) error {
 	return inBatches(ctx, devices, progress, func(ctx context.Context, _ int, batch []api.Applicant) error {
 		return c.Call(ctx, http.MethodPost, "/v1/devices?dry_run=true", api.Applications{Devices: batch}, nil)

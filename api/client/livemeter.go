@@ -8,7 +8,7 @@ import (
 	"prearm/api"
 )
 
-// maxRoundTrip is the slowest post by which clocks are compared.
+// maxRoundTrip is the longest that a post may take and still be used to compare the clocks.
 const maxRoundTrip = 500 * time.Millisecond
 
 // A LiveMeter posts a reference meter's samples as they are read. Each post also
@@ -17,12 +17,13 @@ const maxRoundTrip = 500 * time.Millisecond
 type LiveMeter struct {
 	client *Client
 	now    func() time.Time
-	// ahead is how far the meter's clock is ahead of the cluster's. It is the least
-	// difference that a round trip has proved, so a slow post never shifts a true clock.
+	// ahead is how far the meter's clock is ahead of the cluster's. Each round trip gives a range for
+	// it. It changes only if it is outside that range, to the value in the range that is nearest to
+	// zero. So a slow post never shifts a correct clock.
 	ahead time.Duration
 }
 
-// LiveMeter returns a poster for the meter whose samples are dated by now.
+// LiveMeter returns a LiveMeter for a meter whose clock is now.
 func (c *Client) LiveMeter(now func() time.Time) *LiveMeter {
 	return &LiveMeter{client: c, now: now}
 }

@@ -11,7 +11,7 @@ import (
 	"prearm/api"
 )
 
-// traceMargin is how far from an event the trace can affect its statement.
+// traceMargin is how far before or after an event the trace can affect its statement.
 const traceMargin = 35 * time.Second
 
 // PostMeter adds samples, in order of time, to the reference meter's trace.
@@ -27,8 +27,8 @@ func (c *Client) ImportMeter(ctx context.Context, samples []api.Sample) error {
 	return err
 }
 
-// postSamples sends so many at a time, or fewer where the cluster finds that too
-// much work. It returns the last receipt.
+// postSamples sends atOnce samples at a time, and halves that whenever the cluster answers that a
+// request is too large. It returns the last receipt.
 func (c *Client) postSamples(ctx context.Context, path string, samples []api.Sample, atOnce int) (api.MeterReceipt, error) {
 	var receipt api.MeterReceipt
 	for chunk := range slices.Chunk(samples, atOnce) {
@@ -49,10 +49,9 @@ func (c *Client) EventsDuring(ctx context.Context, from, to time.Time) ([]api.Ev
 	return slices.DeleteFunc(events, func(e api.Event) bool { return e.End.Before(from) || e.Start.After(to) }), err
 }
 
-// ReplaceMeter puts a true recording, of any length, in the place of what the
-// meter said of the same period. It then makes a new revision of each statement
-// that was affected. If it fails part of the way, it can be repeated. It
-// needs the authority.
+// ReplaceMeter replaces a period of the meter's trace with a correct recording, of any length. It then
+// makes a new revision of each statement that was affected. If it fails part of the way, it can be
+// repeated. It needs the authority.
 func (c *Client) ReplaceMeter(ctx context.Context, r api.Recording) (api.Replacement, error) {
 	from, to := r.Period()
 	from = from.Add(-traceMargin)

@@ -28,8 +28,8 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil, nil)
 }
 
-// Decide gives the authority's word to the waiting seats of every node within
-// reach. It calls each itself, as no node takes a decision from another.
+// Decide sends a decision to every reachable node. It calls each one directly, since no node accepts a
+// decision from another.
 func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult, error) {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
@@ -79,7 +79,8 @@ func (c *Client) Skip(ctx context.Context, skip api.Skip) error {
 	if err != nil {
 		return err
 	}
-	// Only the group's leader can refuse, and the others would wait for it in vain.
+	// Only the group's leader can refuse. If it does, cancel the other calls, which would wait for it
+	// until they timed out.
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var done atomic.Bool

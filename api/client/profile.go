@@ -40,7 +40,7 @@ func LoadProfile(path string) (Profile, error) {
 	return p, nil
 }
 
-// Save writes the profile, for its owner's eyes only.
+// Save writes the profile. A new file can be read only by its owner.
 func (p Profile) Save(path string) error {
 	text, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {

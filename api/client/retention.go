@@ -37,7 +37,7 @@ func (c *Client) DownloadExport(ctx context.Context, plan api.ExportPlan, w io.W
 	return err
 }
 
-// ConfirmExport has the nodes delete what an export holds, if the receipt's
+// ConfirmExport tells the nodes to delete what an export holds. They do so only if the receipt's
 // checksum is right. It needs the authority.
 func (c *Client) ConfirmExport(ctx context.Context, receipt api.ExportReceipt) (api.Retention, error) {
 	return fetch[api.Retention](ctx, c, request{method: http.MethodPost, path: "/v1/retention/receipts", body: receipt, timeout: longTimeout})

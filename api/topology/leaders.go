@@ -2,8 +2,8 @@ package topology
 
 import "slices"
 
-// FirstChoice returns the seat that should lead a group, when nothing else decides.
-// Each group in turn goes to whichever of its holders has been given the fewest.
+// FirstChoice returns the seat that is preferred as a group's leader. It spreads leaders evenly:
+// taking the groups in order, it gives each to whichever of its nodes leads the fewest so far.
 func (t Topology) FirstChoice(id GroupID) (seat int) {
 	led := make(map[NodeID]int)
 	var choice NodeID

@@ -5,24 +5,23 @@ import (
 	"slices"
 )
 
-// maxMoves bounds the groups that may be short of a seat when one more move is
-// begun, and so the history being copied at once.
+// maxMoves is the most groups that may be short of a seat at once because of moves. It bounds how much
+// history is being copied at a time.
 const maxMoves = 4
 
-// A Survey has an entry for each node that has this very topology, or a later
-// one, on its disk: the groups in which its seat has caught up.
+// A Survey lists, for each node, the groups in which its seat has caught up. It has an entry only for
+// a node that has this topology, or a later one, on its disk.
 type Survey map[NodeID][]GroupID
 
-// Steps returns what can safely be done now to fill vacant seats, empty the
-// draining nodes, bring zones within [Topology.ZoneLimit] and even the load. No
-// step takes a zone past that limit, even if a seat must stay vacant meanwhile.
-// Taking them and asking again, for as long as there are any, ends with no two
-// nodes of one zone more than one seat apart, nor any others that a move could even.
+// Steps returns the steps that can safely be taken now to fill vacant seats, empty the draining nodes,
+// bring zones within [Topology.ZoneLimit] and balance the load. No step takes a zone past that limit,
+// even if a seat must stay vacant meanwhile. Take them and call Steps again until there are none. Then
+// two nodes of one zone differ by at most one seat, and so do any two between which a seat could move.
 //
-// A seat is vacated only while the other four have caught up. It is filled only
-// once all of the group's other holders know it to be vacant: from then on its
-// old holder, even if it is running, has nobody left to vote with. The new
-// holder is then just a node that has lost its disk (promise 6).
+// A seat is vacated only while the other four have caught up. It is filled only once all of the
+// group's other holders know that it is vacant. From then on its old holder is fenced: even if it is
+// still running, no peer will take its votes. To Raft, the new holder is then just a node that has
+// lost its disk (promise 6).
 func (t Topology) Steps(survey Survey) []Step {
 	m := t.newMover(survey)
 	var steps []Step
@@ -50,7 +49,7 @@ func (t Topology) Steps(survey Survey) []Step {
 // AtRest reports whether every seat is where it should be.
 func (t Topology) AtRest() bool { return len(t.Steps(t.perfectSurvey())) == 0 }
 
-// perfectSurvey is that of a cluster in which every seat has caught up.
+// perfectSurvey returns the survey of a cluster in which every seat has caught up.
 func (t Topology) perfectSurvey() Survey {
 	survey := make(Survey)
 	for _, n := range t.Members() {
@@ -114,8 +113,8 @@ func (m mover) crowdedFirst() []GroupID {
 
 func (m mover) caughtUp(id NodeID, g GroupID) bool { return slices.Contains(m.survey[id], g) }
 
-// complete reports whether every seat is held and has caught up. It excuses a
-// draining holder, which may be dead.
+// complete reports whether every seat is held and has caught up. A draining holder need not have
+// caught up, since it may be dead.
 func (m mover) complete(g GroupID, seats Seats) bool {
 	return !slices.ContainsFunc(seats[:], func(id NodeID) bool {
 		return id == Nobody || slices.Contains(m.active, id) && !m.caughtUp(id, g)
@@ -140,7 +139,8 @@ func (m mover) fill(g GroupID, seats Seats) (Step, bool) {
 	return Step{Group: g, Seat: seat, To: successor}, true
 }
 
-// vacate takes a seat from the holder with the most need to leave, of those that have an heir.
+// vacate returns a step that takes a seat from the holder with the highest leavePriority, among those
+// whose seat another node could take. A move for balance alone needs the loads to differ by two seats.
 func (m mover) vacate(g GroupID, seats Seats) (Step, bool) {
 	if !m.complete(g, seats) {
 		return Step{}, false

@@ -65,7 +65,7 @@ type Site struct {
 	Zone string `json:"zone,omitempty"`
 }
 
-// A Node is one coordinator.
+// A Node is one server of the cluster.
 type Node struct {
 	ID NodeID `json:"id"`
 	Site
@@ -85,8 +85,8 @@ type Topology struct {
 	Nodes   []Node   `json:"nodes"` // node n is at n-1; the removed stay
 	Regions []Region `json:"regions"`
 	Groups  []Seats  `json:"groups"` // group g is at g
-	// Taken counts the steps so far. So no topology comes round again, and a
-	// step worked out from an old one can be told.
+	// Taken counts the steps taken so far. It makes each topology differ from all earlier ones, so
+	// that a step worked out from an old one is detected.
 	Taken int `json:"taken"`
 }
 
@@ -146,9 +146,9 @@ func (t *Topology) addRegion(name string, devices int) error {
 	return nil
 }
 
-// assignSeats gives each seat to the least loaded node whose zone has room for it. Zones
-// of different sizes can leave that uneven, so it then takes the steps that a running
-// cluster would.
+// assignSeats gives each seat to the least loaded node whose zone has room for it. Zones of different
+// sizes can leave the load uneven, so it then balances it by the steps that a running cluster would
+// take.
 func (t Topology) assignSeats() (Topology, error) {
 	m := t.newMover(t.perfectSurvey())
 	for g := range t.Groups {

@@ -69,8 +69,8 @@ func (t Topology) activeInterleaved() []NodeID {
 	return ids
 }
 
-// checkZone refuses a node with no zone among nodes that have one. Whoever forgot
-// it would otherwise have made a new zone, in a building that holds another.
+// checkZone refuses a node with no zone among nodes that have one. Otherwise a forgotten zone would
+// count as a separate one, though the node may share a building with others.
 func checkZone(s Site, others []Site) error {
 	if s.Zone != "" {
 		return checkName("zone", s.Zone)
