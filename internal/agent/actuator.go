@@ -9,7 +9,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Reasons to leave equipment alone though it answers.
+// These are the reasons not to command equipment that does answer.
 var (
 	errForeign    = errors.New("something else is controlling the equipment")
 	errOverridden = errors.New("the equipment was taken back during the response")
@@ -22,15 +22,16 @@ type command struct {
 	draw unit.Watts
 }
 
-// An observation is one look at the equipment.
+// An observation is the result of reading the equipment once.
 type observation struct {
 	driver.State
-	failure error // State is not known
-	refusal error // State is known, and the equipment is not ours to command
+	failure error // the read or the last command failed, so State is not known
+	refusal error // State is known, but we must not command the equipment
 }
 
-// An actuator is the only goroutine that talks to the equipment. It renews a
-// hold only on being told again, so a device that hangs lets go like a dead one.
+// An actuator is the only goroutine that talks to the equipment. It renews a command only when the
+// device's goroutine sends it again. So if that goroutine hangs, the revert timer hands the equipment
+// back, as it would if the agent had died.
 type actuator struct {
 	equipment Equipment
 	commands  chan command // the newest only
@@ -64,7 +65,8 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 	}
 }
 
-// send reports whether it had anything to send.
+// send gives the equipment a command if it is new, has failed, or is due for renewal. It reports
+// whether it sent anything.
 func (a *actuator) send(ctx context.Context, c command) bool {
 	if a.refusal != nil {
 		c = command{}
@@ -85,7 +87,7 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	if c.hold {
 		a.failure = a.equipment.Hold(ctx, c.draw, revertTimeout)
 	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertTimeout {
-		a.failure = nil // the timer has done it
+		a.failure = nil // the revert timer has released it by now
 	}
 	if a.failure == nil {
 		a.accepted = now
@@ -114,7 +116,8 @@ func (a *actuator) read(ctx context.Context) observation {
 	return observation{State: state, refusal: a.refusal}
 }
 
-// replace leaves v in a channel of one that has a single sender, in place of anything older.
+// replace puts v in a channel of capacity one, in place of any value that is still there. The channel
+// must have only one sender.
 func replace[T any](c chan T, v T) {
 	select {
 	case <-c:

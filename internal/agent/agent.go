@@ -23,7 +23,7 @@ import (
 
 var errSlowSensor = errors.New("the frequency readings are late")
 
-// A world is all that an agent touches.
+// A world is all of an agent's input and output, so that a test can replace it.
 type world struct {
 	clock      clock.Clock
 	log        *slog.Logger
@@ -57,12 +57,13 @@ type write struct {
 type agent struct {
 	world
 	setup
-	// events are run on the device's goroutine. Each sender waits its turn, so nothing queues.
+	// events are run on the device's goroutine. The channel is unbuffered, so nothing queues.
 	events   chan func(now unit.Instant)
 	writes   chan write // the newest only
 	commands chan command
 	sender   *sender
-	// lines wait for a log that may block. One that finds no room is counted in the next.
+	// lines queues writes to the log, which may block. When it is full a line is dropped, and unlogged
+	// counts it for the next line to report.
 	lines    chan func()
 	unlogged int
 
@@ -70,11 +71,11 @@ type agent struct {
 	request checkin.Request
 	mark    device.Mark
 	wanted  command
-	repeat  bool // the actuator is to be told again, which is what renews a hold
+	repeat  bool // send the command to the actuator again, so that it renews it
 
 	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
-	answered    unit.Instant // when the equipment last did
+	answered    unit.Instant // when the equipment last answered
 	heard       time.Time    // when the cluster last answered
 	checkpoints device.Checkpoints
 	sensorFault error
@@ -158,7 +159,7 @@ func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
 	}
 }
 
-// step does what the device asks for after any event: the equipment first.
+// step does what the device asks for after any event. It commands the equipment first, and then sends and writes.
 func (a *agent) step(ctx context.Context, now unit.Instant) {
 	if late := a.filterTime(now) > maxResponseDelay-a.actuation; late != a.sensorLate {
 		a.sensorLate = late
@@ -184,7 +185,8 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 	a.logChange(now)
 }
 
-// filterTime is how long the last few readings took, or the next is making them take.
+// filterTime returns how long the median would now take to follow a dip: the time that the last three
+// readings took, or longer if the next is late.
 func (a *agent) filterTime(now unit.Instant) time.Duration {
 	return max(a.readings[filterReadings].Sub(a.readings[0]), now.Sub(a.readings[1]))
 }
@@ -208,7 +210,8 @@ func (a *agent) observe(now unit.Instant, o observation) {
 	if o.failure == nil {
 		a.answered = now
 	} else {
-		// The limits go by the last state known, but only what is read counts as delivered.
+		// Judge the owner's limits by the last known state. But count nothing as delivered, since
+		// nothing was read.
 		o.State = a.seen.State
 		o.refusal = a.seen.refusal
 		o.Draw = a.device.Baseline()
@@ -260,7 +263,7 @@ func (a *agent) write(now unit.Instant) {
 	replace(a.writes, write{state.Append(nil), a.mark})
 }
 
-// keepWriting writes the newest state, again and again if the disk fails.
+// keepWriting writes each new state to disk, and retries every second if a write fails.
 func (a *agent) keepWriting(ctx context.Context) {
 	var again <-chan time.Time
 	for w := (write{}); ; {

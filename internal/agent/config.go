@@ -32,7 +32,7 @@ type Sensor interface {
 // Equipment is a battery or a load.
 type Equipment interface {
 	Read(context.Context) (driver.State, error)
-	// Hold asks for a draw, which the equipment itself gives up after revert.
+	// Hold commands a draw. The equipment's own timer must drop the command after revert.
 	Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error
 	Release(context.Context) error
 	io.Closer
@@ -48,8 +48,8 @@ type Config struct {
 	Key string `yaml:"key"`
 	// State is a folder that the agent may write.
 	State string `yaml:"state"`
-	// FixedGateways keeps to the credential's addresses whatever the cluster says,
-	// for a home that reaches it through a tunnel or a relay.
+	// FixedGateways makes the agent use only the credential's addresses, whatever the cluster says. It
+	// is for a home that reaches the cluster through a tunnel or a relay.
 	FixedGateways bool `yaml:"fixed_gateways"`
 
 	Hardware `yaml:",inline"`
@@ -57,7 +57,7 @@ type Config struct {
 	Page     PageConfig `yaml:"page"`
 }
 
-// Hardware is all that a probe vouches for.
+// Hardware is the settings of the sensor and the equipment. After any change to them, the probe must be run again.
 type Hardware struct {
 	// Exactly one of these is set.
 	Battery *modbus.Address `yaml:"battery"`

@@ -13,8 +13,8 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// A folder is the agent's state on disk. The opt-out and the probe's result
-// have files of their own, which a card that has turned read-only still shows.
+// A folder is the agent's state on disk. The opt-out and the probe's result have files of their own,
+// which can still be read if the SD card has turned read-only.
 type folder string
 
 const (
@@ -46,7 +46,7 @@ func (f folder) openState(id checkin.DeviceID) (*flash.Ring, device.State, error
 	return ring, state, nil
 }
 
-// optedOut errs on the owner's side if the disk cannot say.
+// optedOut reports whether the owner has opted out. If the disk cannot say, it assumes so.
 func (f folder) optedOut() bool {
 	_, err := os.Stat(f.path(optOutFile))
 	return !errors.Is(err, fs.ErrNotExist)

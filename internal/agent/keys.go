@@ -53,8 +53,8 @@ func (c Config) loadKey(credential api.Credential) (handshake.DeviceKey, error) 
 	return key, err
 }
 
-// A keysRecord is what the agent has learned from the cluster. It counts only
-// under the credential that it was learned under, so a new one always takes over.
+// A keysRecord is the directory and the traffic key that the agent has fetched. It is ignored if the
+// credential has changed since, so that a new credential always takes effect.
 type keysRecord struct {
 	Credential []byte // its digest
 	Directory  []byte

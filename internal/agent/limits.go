@@ -15,7 +15,7 @@ import (
 // coolingMargin is how far we allow a water tank to cool during a lease and a response.
 const coolingMargin = 5.0 // °C
 
-// Limits are the owner's, and beat any plan (promise 7).
+// Limits are set by the owner, and override any plan (promise 7).
 type Limits struct {
 	// ReservePercent of a battery's capacity is never used.
 	ReservePercent int `yaml:"reserve_percent" json:"reserve_percent,omitempty"`
@@ -41,7 +41,7 @@ func (l Limits) check() error {
 	return nil
 }
 
-// An limitInputs is what the limits are weighed against, beside the equipment's state.
+// limitInputs is what the owner's limits depend on, besides the equipment's state.
 type limitInputs struct {
 	kind           checkin.Kind
 	rating         unit.Watts
@@ -50,7 +50,8 @@ type limitInputs struct {
 	wall           time.Time
 }
 
-// apply returns how far the equipment may be moved and, if it has nothing to offer, why.
+// apply returns the least draw that the owner's limits allow, now and for the sustain time. If that
+// leaves nothing to offer, it also returns why.
 func (l Limits) apply(s driver.State, o limitInputs) (e device.Equipment, why string) {
 	e = device.Equipment{Draw: s.Draw, Least: device.OffLimits, Lasting: device.OffLimits, Idle: s.Idle}
 	var now, lasting bool

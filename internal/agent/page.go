@@ -54,7 +54,7 @@ var pageTemplate = sync.OnceValue(func() *template.Template {
 type page struct {
 	agent    *agent
 	password string
-	// choosing holds a token while an opt-out is changed, so that memory and disk end up agreeing.
+	// choosing is a lock. It is held while the opt-out is changed, so that memory and disk end up agreeing.
 	choosing chan struct{}
 }
 
@@ -72,7 +72,7 @@ func (p *page) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, given, _ := r.BasicAuth()
 		switch {
-		case p.password == "" && !loopback(r.Host): // a web page's own name, pointed at this box
+		case p.password == "" && !loopback(r.Host): // DNS rebinding: another site's name, pointed at this box
 			http.Error(w, "without a password this page answers only to localhost", http.StatusForbidden)
 		case p.password != "" && subtle.ConstantTimeCompare([]byte(given), []byte(p.password)) != 1:
 			w.Header().Set("WWW-Authenticate", `Basic realm="prearm"`)

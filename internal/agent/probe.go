@@ -35,9 +35,10 @@ type Findings struct {
 	Asked     unit.Watts  `json:"asked_w"`
 	Delivered unit.Watts  `json:"delivered_w"`
 	ToFull    api.Seconds `json:"to_full_s"`
-	// SlowestRead is how long a command may have to wait its turn.
+	// SlowestRead is the longest that a read of the equipment took. A command may have to wait that
+	// long behind one.
 	SlowestRead api.Seconds `json:"slowest_read_s"`
-	// Reverted is when the equipment let go by itself, from the last command.
+	// Reverted is how long after the last command the equipment let go by itself.
 	Reverted api.Seconds `json:"reverted_s"`
 
 	// Refusals are the reasons why the equipment cannot keep the promise.
@@ -55,8 +56,9 @@ func (f *Findings) refuse(format string, args ...any) {
 	f.Refusals = append(f.Refusals, fmt.Sprintf(format, args...))
 }
 
-// Probe tries the sensor, and holds the equipment at full response for some
-// 5 s. The findings are kept for Run. An error says that nothing was found out.
+// Probe tests the sensor, and holds the equipment at full response for about 5 s. It saves the
+// findings for Run. An error means that the test could not be made; unfit equipment gives Refusals
+// instead.
 func Probe(ctx context.Context, c Config) (Findings, error) {
 	credential, err := c.loadCredential()
 	if err != nil {
@@ -85,7 +87,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 }
 
 func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api.Applicant, limits Limits) (Findings, error) {
-	// Both at once, as in service, since they may share a bus.
+	// Test the sensor and the equipment at once, as they are used in service, since they may share a bus.
 	f := Findings{Refusals: []string{}}
 	var readings []reading
 	both, ctx := errgroup.WithContext(ctx)
@@ -153,9 +155,9 @@ func watch(ctx context.Context, sensor Sensor) ([]reading, error) {
 	return readings, nil
 }
 
-// judgeSensor goes by the changes in the readings, since a meter that is asked
-// twenty times a second may measure once. It takes the second shortest gap
-// between changes: a quiet grid makes long ones, and one late reading a short one.
+// judgeSensor measures how often the sensor's value changes, since a meter that is read twenty times a
+// second may measure only once. It uses the second shortest gap between changes: a quiet grid makes
+// long gaps, and one late reading makes a single short one.
 func (f *Findings) judgeSensor(readings []reading) {
 	period := readings[len(readings)-1].at.Sub(readings[0].at) / time.Duration(len(readings)-1)
 	f.Rate = float64(time.Second) / float64(max(period, 1))

@@ -42,7 +42,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	case errors.Is(err, flash.ErrInUse):
 		return err
 	case err != nil:
-		// A device that is never synced says nothing, and keeps to its fallback.
+		// Run without a disk. The device then never checks in, and responds by its fallback.
 		fault := fmt.Errorf("%w; mend that and restart the agent", err)
 		w.save = func([]byte) error { return fault }
 	default:

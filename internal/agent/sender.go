@@ -18,8 +18,8 @@ import (
 	"prearm/protocol/seal"
 )
 
-// A transport takes a message to a node. It offers what comes back to accept,
-// until that returns true or ctx ends. A failure is a lost packet.
+// A transport sends a message to a node, by UDP or HTTPS. It passes each answer to accept, until that
+// returns true or ctx ends. It reports no errors: a failure counts as a lost packet.
 type transport func(ctx context.Context, to *directory.Node, message []byte, accept func(answer []byte) bool)
 
 // A delivery is what a message from a node means for the device.
@@ -27,9 +27,10 @@ type delivery struct {
 	checkin.Reply
 	gateway int
 	https   bool
-	// replied says that Reply is the open request's, and theft that a node which the device believed was stolen.
+	// replied says that Reply answers the open request. theft says that a node which the device
+	// trusted has turned out to be stolen.
 	replied, theft bool
-	// lastTheft is that of the directory that the device now holds.
+	// lastTheft is the LastTheft of the directory that the device now holds.
 	lastTheft uint64
 }
 
@@ -38,10 +39,10 @@ type delivery struct {
 type sender struct {
 	world
 	deliver func(context.Context, delivery)
-	// fixed, unless nil, are used whatever the directory says.
+	// fixed, unless nil, are the gateways to use whatever the directory says.
 	fixed   []*directory.Node
 	running sync.WaitGroup
-	unsaved chan struct{} // the client has something new to keep
+	unsaved chan struct{} // signals a new key or directory to save
 
 	mu      sync.Mutex
 	client  *handshake.Client
@@ -50,7 +51,7 @@ type sender struct {
 
 	unanswered int
 	blocked    bool // the last answer came by HTTPS
-	worked     bool // it came by UDP
+	worked     bool // the last answer came by UDP
 }
 
 func newSender(w world, s setup, deliver func(context.Context, delivery)) *sender {
@@ -71,8 +72,9 @@ func (c *sender) open(ctx context.Context, q *checkin.Request) {
 	c.request, c.cancel = context.WithTimeout(ctx, 2*plan.RequestLife)
 }
 
-// send always tries UDP. The first send of a renewal, which can afford to be
-// lost, goes by UDP alone: that is how a blocked path is found to be open again.
+// send always uses UDP, and adds HTTPS if UDP seems to be blocked. The first send of a routine
+// renewal, which can afford to be lost, uses UDP alone. That is how the agent finds that UDP works
+// again.
 func (c *sender) send(ctx context.Context, gateway int, renewal bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,8 +87,8 @@ func (c *sender) send(ctx context.Context, gateway int, renewal bool) {
 	c.unanswered++
 }
 
-// transmit sends one message, with c.mu held. A hello outlives the request: the
-// gateway that answered that may be the very one that the device is to leave.
+// transmit sends one message. c.mu must be held. The wait for a hello's answer outlasts the request,
+// because the request may be answered first, by the very gateway that the device has to leave.
 func (c *sender) transmit(ctx context.Context, way delivery, message []byte) {
 	by, to := c.udp, c.client.Gateway(way.gateway)
 	if way.https {
@@ -105,7 +107,7 @@ func (c *sender) transmit(ctx context.Context, way delivery, message []byte) {
 	})
 }
 
-// receive reports whether a gateway's answer meant anything.
+// receive handles a gateway's answer, and reports whether it was valid and of use.
 func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	c.mu.Lock()
 	result := c.client.Receive(answer, d.gateway, &d.Reply)
@@ -179,9 +181,9 @@ func overUDP(ctx context.Context, to *directory.Node, message []byte, accept fun
 	}
 }
 
-// overHTTPS uses TLS only to get through a firewall. The bytes are the ones
-// that UDP carries in the open, and the seal proves who sent them. So the
-// certificate is not checked, which a box that boots in 1970 could not do.
+// overHTTPS uses TLS only to get through a firewall. It carries the same sealed messages as UDP, which
+// are already encrypted and authenticated. So the certificate is not checked; a box that boots with
+// its clock in 1970 could not check it anyway.
 func overHTTPS() transport {
 	client := &http.Client{
 		Transport: &http.Transport{

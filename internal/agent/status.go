@@ -110,8 +110,8 @@ func (a *agent) notes() []string {
 	return notes
 }
 
-// A summary holds what is worth a line of log when it changes. Renewals are
-// not: a log on the same card would wear it more than the state does.
+// A summary is the part of the status that is logged when it changes. Renewals are not logged: a log
+// on the same SD card would wear it more than the state does.
 type summary struct {
 	mode                         Mode
 	late, silent, unsynced, http bool

@@ -12,7 +12,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A trial is one response, made on purpose.
+// A trial is the probe's test response, which measures the equipment and its revert timer.
 type trial struct {
 	*Findings
 	equipment Equipment
@@ -54,7 +54,7 @@ func (t *trial) firstState(ctx context.Context, enrolled api.Applicant) (driver.
 		state, err := t.read(ctx)
 		idle := enrolled.Kind.Switched() && state.Draw < enrolled.Rating/4
 		if err == nil && !idle || ctx.Err() != nil || time.Since(start) > trialConnectWait {
-			t.SlowestRead = 0 // that one had to connect
+			t.SlowestRead = 0 // the first read included connecting, so it does not count
 			return state, err
 		}
 	}
@@ -86,7 +86,8 @@ func (t *trial) rise(ctx context.Context) error {
 	return nil
 }
 
-// abandon renews the hold once, and then does what a dead agent would.
+// abandon renews the command once and then sends nothing, as a dead agent would. It checks that the
+// revert timer hands the equipment back on time.
 func (t *trial) abandon(ctx context.Context) error {
 	renewed := time.Now()
 	if err := t.hold(ctx); err != nil {

@@ -9,8 +9,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Frequency accepts a reading that a live 50 Hz grid could give. A meter that
-// has lost its voltage says 0, which must not pass for the deepest of dips.
+// Frequency converts a reading, and refuses one outside 45 to 55 Hz. A meter that has lost its voltage
+// reads 0, which must not be taken for a deep dip.
 func Frequency(hz float64) (unit.Millihertz, error) {
 	if hz >= 45 && hz <= 55 {
 		return unit.FromHz(hz), nil

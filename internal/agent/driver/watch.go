@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// stuckTimeout is far longer than a live grid stays within one step of a
-	// sensor fine enough for the product.
+	// stuckTimeout is how long a sensor may give the same value before it counts as stuck. On a live
+	// grid, a sensor that passed the probe changes far sooner.
 	stuckTimeout = 5 * time.Minute
-	// retryDelay spares a sensor that is failing.
+	// retryDelay is the wait after a failed reading, so that a failing sensor is not polled in a tight loop.
 	retryDelay = 100 * time.Millisecond
 )
 

@@ -1,9 +1,9 @@
 // Package flash keeps one small value that changes often, so that a power cut
 // at any instant leaves either the last value saved or the one being saved.
 //
-// Values go one after another round a file of fixed size. So a save waits for one
-// page and no metadata, needs no free space, and never touches the page that
-// holds the value before it. See journal/agent-state-on-flash.md.
+// The file is a ring buffer of fixed size, and each value is written after the last. So a save of a
+// small value writes one page and no metadata, needs no free space, and never touches the page that
+// holds the previous value. See journal/agent-state-on-flash.md.
 package flash
 
 import (
@@ -24,7 +24,8 @@ const (
 	// A record is a checksum of all that follows it, a sequence number, a length and the value.
 	headerSize = 4 + 8 + 4
 
-	// MaxValue leaves room for a record on one side or the other of any record.
+	// MaxValue is the largest value, in bytes. At a quarter of the ring, a new record always fits
+	// before or after the last good one.
 	MaxValue = ringSize/4 - headerSize
 )
 

@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// Above calm, which is clear of any event, one reading in calmInterval is kept.
+	// While frequency is above calm, 49.9 Hz, which is well clear of any event, only one sample is
+	// kept in each calmInterval.
 	calm         unit.Millihertz = 49_900
 	calmInterval                 = time.Second
 
-	// maxSamples is 55 hours of calm. See backlog.shrink for what then happens.
+	// maxSamples bounds the backlog, at 55 hours of calm. backlog.shrink says what is dropped then.
 	maxSamples = 200_000
 )
 
@@ -26,14 +27,14 @@ type sample struct {
 // A backlog turns readings into the samples that are yet to be posted.
 type backlog struct {
 	window  []sample // the last five readings
-	skipped sample   // the newest one filtered, if it was not kept
+	skipped sample   // the newest filtered reading, if it was not kept
 	last    sample   // the newest one kept
 	samples []sample
 	dropped int
 }
 
-// add filters as a device does, or one wild reading would be an event for the
-// whole fleet. The median is dated at the window's middle, so it adds no lag.
+// add takes the median of five readings, as a device does. Otherwise one outlier would make an event
+// for the whole fleet. The median gets the time of the middle reading, so it adds no lag.
 func (b *backlog) add(reading sample) {
 	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmInterval || reading.at < b.window[n-1].at) {
 		b.window = b.window[:0]
@@ -60,7 +61,7 @@ func (b *backlog) add(reading sample) {
 	b.keep(s)
 }
 
-// keep drops what would break the order of time, as after a step back of the clock.
+// keep appends a sample. It drops one that is not later than the last, as after the clock has stepped back.
 func (b *backlog) keep(s sample) {
 	if s.at <= b.last.at {
 		return
@@ -72,7 +73,8 @@ func (b *backlog) keep(s sample) {
 	b.last = s
 }
 
-// shrink gives up the calm between dips, and if that is not enough, the oldest dips.
+// shrink drops the calm samples between dips. If over half of maxSamples are still left, it drops the
+// oldest of those too.
 func (b *backlog) shrink() {
 	kept := b.dips()
 	kept = kept[max(len(kept)-maxSamples/2, 0):]

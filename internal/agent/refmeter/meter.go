@@ -1,5 +1,5 @@
-// Package refmeter is the meter whose trace defines the fleet's events. It
-// keeps what it cannot post: all of it in memory, and the dips on disk too.
+// Package refmeter is the reference meter, whose trace defines the fleet's events. While it cannot
+// reach the cluster it keeps its samples in memory, and the dips on disk too.
 package refmeter
 
 import (
@@ -35,7 +35,7 @@ type Meter struct {
 	backlog backlog
 }
 
-// Run measures and posts until ctx ends. It works on without a disk.
+// Run measures and posts until ctx ends. It goes on even if the disk fails.
 func (m *Meter) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	ring, saved, err := m.restore()
@@ -83,7 +83,8 @@ func (m *Meter) restore() (*flash.Ring, []byte, error) {
 	return ring, saved, nil
 }
 
-// save writes nothing in calm, however long the outage. It returns what the disk holds.
+// save writes the unposted dips to disk, if they have changed. So it writes nothing in calm, however
+// long an outage lasts. It returns what the disk now holds.
 func (m *Meter) save(ring *flash.Ring, saved []byte) ([]byte, error) {
 	var dips []byte
 	m.with(func(b *backlog) { dips = encode(b.dips()) })

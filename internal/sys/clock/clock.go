@@ -37,7 +37,7 @@ func (Runtime) Wall() time.Time { return time.Now() }
 // Sleep reports whether d passed before ctx ended.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	if d <= 0 {
-		// In virtual time, timers that are born due crash Go's race detector.
+		// Under testing/synctest, a timer that is already due when it is made crashes Go's race detector.
 		return ctx.Err() == nil
 	}
 	timer := time.NewTimer(d)
@@ -50,9 +50,9 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// InStep returns a ticker that ticks when c's wall clock reads a multiple of
-// period, and waits for the first such moment. A cluster's chores then fall
-// together, and one wake-up serves them all. A wrong wall clock costs only that.
+// InStep returns a ticker that ticks when c's wall clock reads a multiple of period, and waits for the
+// first such moment. Periodic tasks then run at the same moments, and one wake-up serves them all. A
+// wrong wall clock loses only that saving.
 func InStep(ctx context.Context, c Clock, period time.Duration) *time.Ticker {
 	wall := c.Wall()
 	Sleep(ctx, wall.Truncate(period).Add(period).Sub(wall))

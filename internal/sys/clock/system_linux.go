@@ -18,8 +18,8 @@ func (System) Now() unit.Instant {
 	return unit.Instant(t.Nano())
 }
 
-// Boot names the clock that [System.Now] reads, which lasts until the machine
-// reboots. It returns nil if the kernel does not say.
+// Boot returns an id of the clock that [System.Now] reads, which changes when the machine reboots. It
+// returns nil if the kernel does not say.
 func Boot() []byte {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {

@@ -25,7 +25,7 @@ func MakeDir(disk Disk, dir string) error {
 	return SyncDir(disk, parent)
 }
 
-// SyncDir makes lasting whatever has been made, renamed or removed in a folder.
+// SyncDir syncs a folder, so that files made, renamed or removed in it stay so after a power cut.
 func SyncDir(disk Disk, dir string) error {
 	d, err := disk.OpenDir(dir)
 	if err != nil {
@@ -44,7 +44,7 @@ func Replace(disk Disk, path string, parts ...[]byte) error {
 	}
 	var size int64
 	for _, p := range parts {
-		// WriteAt, because Write is allowed to scribble on its argument.
+		// Use WriteAt, because Write on one of Pebble's files may modify its argument.
 		if _, err = file.WriteAt(p, size); err != nil {
 			break
 		}

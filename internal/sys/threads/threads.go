@@ -19,10 +19,10 @@ const (
 	// lightLoad is the CPU time in a checkInterval that needs only one thread: a fifth of
 	// a core. A busy thread gets more than that even if three others compete for its core.
 	lightLoad = checkInterval / 5
-	// All threads run once the CPU time beyond lightLoad adds up to busyExcess. That is
-	// more than a snapshot takes, and a fully busy thread reaches it in one checkInterval.
+	// All threads are used once the CPU time beyond lightLoad adds up to busyExcess. That is more than
+	// taking a snapshot needs, and a fully busy thread reaches it in one checkInterval.
 	busyExcess = 100 * time.Millisecond
-	// maxExcess bounds the sum, and so how long they go on running: 2 s once the process is idle.
+	// maxExcess caps that sum, so the process goes back to one thread 2 s after it becomes idle.
 	maxExcess = 10 * lightLoad
 )
 

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxCall is the most datagrams in one system call. The calls do not block and
-// keep their processor, so each must be short.
+// maxCall is the most datagrams in one system call. The calls are raw, so Go's scheduler cannot use
+// the thread's processor meanwhile, and each must be short.
 const maxCall = 128
 
 // A socket is kept away from Go's network poller, which would wake a thread
@@ -164,7 +164,7 @@ func (s *socket) Send(batch []Packet) {
 
 func poll(fds []unix.PollFd, wait time.Duration) {
 	timeout := unix.NsecToTimespec(int64(wait))
-	_, _ = unix.Ppoll(fds, &timeout, nil) // the call that follows tells
+	_, _ = unix.Ppoll(fds, &timeout, nil) // any error shows in the call that follows
 }
 
 func (c *call) set(i int, data []byte, addrSize uint32) {

@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// packetsPerCheck is how many packets are sent between looks at the drops. All of
-	// them are sent again, since the count does not say which were lost.
+	// packetsPerCheck is how many packets are sent between two reads of the drop counter. If it has
+	// changed they are all sent again, since it does not say which were lost.
 	packetsPerCheck = 32
 	maxSendTries    = 4
 	// drainDelay lets a tunnel's queue drain. It doubles with each try.
 	drainDelay = 4 * time.Millisecond
-	// Drops that go on for dropRunTimeout are no storm's, and pausing for them would
-	// silence the gateway. They are then let be, until none is seen for dropRunResetDelay.
+	// Drops that go on for dropRunTimeout are not caused by a storm, and pausing for each would
+	// silence the gateway. They are then ignored, until there has been none for dropRunResetDelay.
 	dropRunTimeout, dropRunResetDelay = 10 * time.Second, time.Second
 )
 
@@ -30,13 +30,13 @@ type tunnelConn struct {
 	counter *os.File
 
 	mu          sync.Mutex
-	first, last time.Time // of the drops in the latest spell
+	first, last time.Time // of the latest run of drops
 }
 
-// HeedTunnel makes conn send again what a tunnel drops. A TUN or TAP interface
-// whose reader is behind drops packets and reports success, which would cost each
-// device a resend's wait. It changes nothing unless such an interface has the
-// address of public, a host and port. journal/packet-rate.md has the measurements.
+// HeedTunnel makes conn resend the packets that a tunnel drops. A TUN or TAP interface whose reader is
+// behind drops packets and reports success, so each of those devices would have to time out and
+// resend. HeedTunnel returns conn unchanged unless such an interface has the address public, a host
+// and port. journal/packet-rate.md has the measurements.
 func HeedTunnel(conn Conn, public string) Conn {
 	marks, _ := filepath.Glob("/sys/class/net/*/tun_flags") // the pattern is well formed
 	for _, mark := range marks {
@@ -98,7 +98,7 @@ func (h *tunnelConn) noteDrop() time.Duration {
 }
 
 func (h *tunnelConn) drops() (count dropCount) {
-	_, _ = h.counter.ReadAt(count[:], 0) // it ends early; and if it fails, nothing is sent again
+	_, _ = h.counter.ReadAt(count[:], 0) // a short read is normal; after a failure, nothing is sent again
 	return count
 }
 

@@ -1,5 +1,4 @@
-// Package yamlfile reads the YAML that people write, and words their mistakes
-// in the file's terms and not in Go's.
+// Package yamlfile reads YAML files that people write. Its errors use the file's terms, and not Go's.
 package yamlfile
 
 import (

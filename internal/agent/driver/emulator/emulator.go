@@ -20,7 +20,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A Load is the truth about what emulated equipment draws, which no agent can touch.
+// A Load is what emulated equipment really draws. Tests read it directly, and not through the agent.
 type Load struct {
 	t       testing.TB
 	mu      sync.Mutex

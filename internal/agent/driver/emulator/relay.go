@@ -36,7 +36,7 @@ func NewRelay(t testing.TB) *Relay {
 	return r
 }
 
-// Press is the owner's hand on the switch.
+// Press switches the relay, as its owner would by hand.
 func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
 
 // SetInitialState sets what the relay says that it does when power returns.

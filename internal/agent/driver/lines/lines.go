@@ -22,7 +22,7 @@ import (
 const (
 	// readTimeout bounds one wait for input, so that a silent sensor is noticed and a context is heeded.
 	readTimeout = time.Second
-	// pipeSize is all that a pipe holds, so one read reaches its newest line.
+	// pipeSize is the capacity of a pipe, so one read of this size reaches the newest line.
 	pipeSize = 64 << 10
 	// maxLineSize bounds what is kept of a line that has not ended.
 	maxLineSize = 64
@@ -100,7 +100,7 @@ func open(c Config) (io.ReadCloser, error) {
 	if info, err := os.Stat(c.Path); err == nil && info.Mode()&fs.ModeNamedPipe == 0 {
 		return nil, fmt.Errorf("%s is not a pipe: for a serial port, give its baud", c.Path)
 	}
-	// Holding both ends, we neither wait for a writer nor see the end when one leaves.
+	// Open for writing too. Then the open does not wait for a writer, and a read gets no EOF when one leaves.
 	file, err := os.OpenFile(c.Path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err

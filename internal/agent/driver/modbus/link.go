@@ -1,4 +1,4 @@
-// Package modbus is a Modbus link that mends itself, and a frequency meter on one.
+// Package modbus is a Modbus client that reconnects after errors, and a frequency meter that uses one.
 package modbus
 
 import (
@@ -12,7 +12,7 @@ import (
 	"github.com/simonvetter/modbus"
 )
 
-// timeout is short because a later answer is of no use to a 1 s product.
+// timeout is short because a response must reach full power within 1 s, so a later answer is of no use.
 const timeout = 400 * time.Millisecond
 
 // An Address says where a Modbus server is.
@@ -79,7 +79,7 @@ func (l *Link) Write(address uint16, registers ...uint16) error {
 	return nil
 }
 
-// NoSuchRegister reports whether err is a server's word that it has nothing at an address.
+// NoSuchRegister reports whether err is the server's answer that an address does not exist.
 func NoSuchRegister(err error) bool { return errors.Is(err, modbus.ErrIllegalDataAddress) }
 
 // Close hangs up.

@@ -25,7 +25,7 @@ var errUnknownAction = errors.New("unknown action")
 
 type object = map[string]any
 
-// A sample is one MeterValues message, boiled down.
+// A sample is the part of one MeterValues message that the driver uses.
 type sample struct {
 	at          time.Time
 	transaction int
@@ -33,7 +33,8 @@ type sample struct {
 	energy      *unit.Joules
 }
 
-// answer plays the central system: the least that lets the owner charge as before.
+// answer replies to the charger's calls as its central system. It accepts every session, so that the
+// owner can charge as before.
 func (c *Charger) answer(action string, payload []byte) (any, error) {
 	accepted := object{"status": "Accepted"}
 	switch action {

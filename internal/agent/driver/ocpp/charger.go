@@ -25,9 +25,9 @@ const (
 	subprotocol = "ocpp1.6"
 	profileID   = 4980
 
-	// A profile's timer runs on the charger's wall clock, so one that is further
-	// out than maxSkew is refused. A profile starts backdated by more than
-	// that, so that a slow clock cannot delay the response.
+	// A profile's timer runs on the charger's wall clock, so a charger whose clock is out by more than
+	// maxSkew is refused. A profile's start is backdated by more than that, so that a slow clock
+	// cannot delay the response.
 	maxSkew  = 3 * time.Second
 	backdate = time.Minute
 )
@@ -55,7 +55,8 @@ type Charger struct {
 	samples chan sample // the newest only
 
 	transaction int
-	// namesTransactions says that the charger has named one, so that a sample without means no car.
+	// namesTransactions says that some sample has had a transaction id. A sample without one then
+	// means that no car is charging.
 	namesTransactions bool
 	firstEnergy       *unit.Joules // the meter when we first saw this transaction
 	heldUntil         time.Time    // the end of the last profile that the charger accepted
@@ -100,9 +101,9 @@ func (c *Charger) isCharger(r *http.Request) bool {
 	return path.Base(r.URL.Path) == c.config.Identity
 }
 
-// mayBeWebPage reports whether a request could come from a browser, which always
-// sends its page's origin. Some chargers send this listener's own IP address as
-// theirs, and no page has that origin. A name proves nothing: a page's owner can point it here.
+// mayBeWebPage reports whether a request could come from a browser, which always sends its page's
+// Origin. Some chargers send this listener's own IP address as their Origin, which no page can have. A
+// host name proves nothing, since a page's owner can point it here (DNS rebinding).
 func mayBeWebPage(r *http.Request) bool {
 	if len(r.Header.Values("Origin")) == 0 {
 		return false
@@ -172,7 +173,7 @@ func (c *Charger) sample(ctx context.Context) (sample, error) {
 		return sample{}, err
 	}
 	if !s.configured {
-		// A refusal is no matter if the charger sends these anyway.
+		// A refusal is ignored, since the charger may send these values anyway.
 		if _, err := s.call(ctx, "ChangeConfiguration", object{"key": "MeterValuesSampledData", "value": measurePower + "," + measureEnergy}); err != nil {
 			return sample{}, err
 		}

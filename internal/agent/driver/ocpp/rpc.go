@@ -139,7 +139,7 @@ func (s *session) send(parts ...any) error {
 	return s.socket.Write(ctx, websocket.MessageText, text)
 }
 
-// offer leaves v in a channel of one, in place of anything older.
+// offer puts v in a channel of capacity one, in place of any value that is still there.
 func offer[T any](c chan T, v T) {
 	select {
 	case <-c:

@@ -64,7 +64,8 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	}
 	s := driver.State{Draw: unit.Watts(math.Round(*status.Power))}
 	if !status.Output && status.Timer > 0 {
-		// The whole timer is an upper bound on what is left, and needs no clock.
+		// Use the timer's full length. It is an upper bound on the time left, and does not depend on
+		// the relay's clock.
 		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
 	}
 	r.holding = r.holding && s.Held
@@ -80,7 +81,7 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	return s, nil
 }
 
-// Hold opens the relay until revert has passed. A switch has no use for the power.
+// Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
 	var before struct {
 		On bool `json:"was_on"`

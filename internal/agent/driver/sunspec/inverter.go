@@ -82,8 +82,8 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 // Hold makes the inverter draw the given power, until revert has passed.
 func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration) error {
 	return v.with(func(l *layout) error {
-		// The timer goes first: were we to die between the two writes, no
-		// setpoint would be left without one. Zero seconds would mean for ever.
+		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
+		// no timer. It is at least 1 s, since zero would mean for ever.
 		seconds := uint32(max(1, math.Ceil(revert.Seconds())))
 		if err := v.link.Write(l.control+ctlWSetEnaRvrt, disabled, uint16(seconds>>16), uint16(seconds)); err != nil {
 			return err
@@ -107,8 +107,9 @@ func (v *Inverter) Release(context.Context) error {
 // Close hangs up.
 func (v *Inverter) Close() error { return v.link.Close() }
 
-// with forgets the layout after any error: an inverter that went away may come
-// back with new firmware, and a setpoint must not land in another register.
+// with calls use with the inverter's layout, which it discovers if need be. It forgets the layout
+// after any error: an inverter that went away may come back with new firmware, and a setpoint must not
+// land in another register.
 func (v *Inverter) with(use func(*layout) error) (err error) {
 	l := v.known.Load()
 	if l == nil {
