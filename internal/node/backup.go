@@ -16,8 +16,8 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (digest string, err erro
 	return backup.Write(w, n.cfg.Identity, n.mesh.Time(), func(plain io.Writer) error { return n.writeContents(ctx, plain) })
 }
 
-// writeContents does not stop the groups, so the fleet group goes first: its
-// statements name positions in the shards' logs, which the backup must reach.
+// writeContents writes each group while it runs. The fleet group goes first, because its statements
+// refer to positions in the shards' logs, which the shards' later copies are then sure to include.
 func (n *Node) writeContents(ctx context.Context, w io.Writer) error {
 	out := zip.NewWriter(w)
 	for g := range topology.GroupID(len(n.topology().Groups)) {

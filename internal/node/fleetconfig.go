@@ -17,8 +17,8 @@ import (
 	"prearm/internal/node/nodedir"
 )
 
-// offerMethod carries a fleet config undecoded. Peers' offers are compared as bytes, and one
-// in a later format must get as far as adopt, which says why the node cannot go on.
+// offerMethod sends a peer a fleet config, as undecoded JSON. Offers from different peers are compared
+// as bytes. And a config in a newer format must reach adopt, which says why the node has to stop.
 var offerMethod = rpc.JSON[json.RawMessage, struct{}]("node.config")
 
 // FleetConfig returns the newest fleet config on this node's disk: nil, if the node has
@@ -32,7 +32,7 @@ func (n *Node) FleetConfig() *fleet.Config {
 
 func (n *Node) topology() topology.Topology { return n.fleetConfig.Load().Topology }
 
-// format returns the one that the cluster has committed to, as far as this node knows.
+// format returns the format that the cluster has committed to, as far as this node knows.
 func (n *Node) format() *format.Format {
 	committed, err := n.cfg.Build.Find(n.fleetConfig.Load().Format)
 	if err != nil {
@@ -41,8 +41,8 @@ func (n *Node) format() *format.Format {
 	return committed
 }
 
-// adopt keeps a committed fleet config, if it is newer. It syncs the fleet config before
-// anything acts on it, so a seat that was fenced stays so after a crash.
+// adopt stores a committed fleet config, if it is newer than this node's. It syncs the config before
+// anything acts on it, so that a seat which was taken from a node stays fenced after a crash.
 func (n *Node) adopt(c *fleet.Config) {
 	n.adopting <- struct{}{}
 	defer func() { <-n.adopting }()
@@ -88,9 +88,9 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer json.R
 	return heard, nil
 }
 
-// spreadFleetConfig offers each fleet config once to each process of each peer: one that
-// has restarted may have lost it. So every node has the newest that a quorum
-// within its reach holds, with or without a seat in the fleet group, or a leader.
+// spreadFleetConfig offers each new fleet config to every peer, and again to a peer that has
+// restarted, since it may have lost its disk. So a node gets the newest config that a quorum of
+// reachable peers holds, even if it has no seat in the fleet group, or that group has no leader.
 func (n *Node) spreadFleetConfig() {
 	type delivery struct {
 		config      *fleet.Config

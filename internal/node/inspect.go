@@ -17,9 +17,9 @@ import (
 	"prearm/protocol/wire"
 )
 
-// Inspect visits every report on a stopped node's disk, in its logs or in its
-// archive. One that is in both is visited twice. Archived is its size in the
-// archive, and zero for a visit to a log.
+// Inspect visits every report on a stopped node's disk, in its logs or in its archive. One that is in
+// both is visited twice. visit's archived is the report's size in bytes for a visit to the archive,
+// and zero for a visit to a log.
 func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
 	f := nodedir.At(disk, dir)
 	config, err := f.LoadFleetConfig()

@@ -1,6 +1,5 @@
-// Package node puts one coordinator together: a gateway, seats in some of the Raft
-// groups, and the API. It also makes the folders that a cluster starts from,
-// afresh or from a backup.
+// Package node assembles one server: a gateway, seats in some of the Raft groups, and the operator's
+// API. Start with Node.assemble. Package bootstrap makes the folders that a node starts from.
 package node
 
 import (
@@ -32,7 +31,7 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// A World is all that a node touches, so that a test can run it in memory.
+// A World is all of a node's input and output, so that a test can run it in memory.
 type World struct {
 	Clock clock.Clock
 	// Boot is as in [mesh.Config].
@@ -76,7 +75,7 @@ type Config struct {
 	Intercept     func(topology.GroupID, []byte) []byte
 }
 
-// A Node is one running coordinator.
+// A Node is one running server.
 type Node struct {
 	cfg     Config
 	cluster string
@@ -91,8 +90,8 @@ type Node struct {
 	fleetServer *fleetserver.Server
 	gateway     *gateway.Gateway
 
-	// fleetConfig is the newest on disk, and seated the newest whose seats are held.
-	// With an empty disk, fleet config has version zero and the identity's topology.
+	// fleetConfig is the newest fleet config on disk, and seated is the newest whose seats this node
+	// has opened. With an empty disk, fleetConfig has version zero and the identity's topology.
 	fleetConfig, seated         atomic.Pointer[fleet.Config]
 	adopting                    chan struct{} // a lock that may be held across a sync
 	seatsChanged, configChanged chan struct{}
@@ -240,7 +239,7 @@ func (n *Node) barred() []checkin.DeviceID {
 	return nil
 }
 
-// assemble builds the parts, each on those before it.
+// assemble builds the node's parts. Each depends only on those before it.
 func (n *Node) assemble(socket udp.Conn) {
 	n.host = multiraft.NewHost(multiraft.Config{
 		Mesh: n.mesh, Storage: n.folder.Storage(), Clock: n.cfg.World.Clock,

@@ -14,8 +14,8 @@ import (
 	"prearm/internal/node/fleetserver"
 )
 
-// followFleetConfig holds the seats that the fleet config gives this node, and no others.
-// It alone opens and drops them.
+// followFleetConfig opens and drops seats, so that this node has just those that the fleet config
+// gives it. No other goroutine opens or drops one.
 func (n *Node) followFleetConfig() {
 	for {
 		var err error
@@ -69,7 +69,8 @@ func (n *Node) requestRefill(g topology.GroupID) {
 	}
 }
 
-// refill empties a seat that has stepped aside, and opens it again for its peers to fill.
+// refill wipes a seat that stopped because its state differed from the majority's, and opens it again
+// for its peers to fill.
 func (n *Node) refill(g topology.GroupID) error {
 	if seat := n.host.Replica(g); seat == nil || seat.Status().Phase != multiraft.Stopped {
 		return nil // it has moved meanwhile
@@ -101,7 +102,8 @@ func (n *Node) dropSeat(g topology.GroupID) error {
 	} else {
 		n.shardServer.Release(shard.ID(g))
 	}
-	// The log goes first: history without a log is harmless, and the reverse is not.
+	// Delete the log first. After a crash, an archive without a log is harmless, but a log without its
+	// archive is not.
 	if err := n.host.Drop(g); err != nil {
 		return err
 	}

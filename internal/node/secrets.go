@@ -29,14 +29,15 @@ const (
 	// secretsInterval is how often a node asks again for a secret that it lacks.
 	secretsInterval = 100 * time.Millisecond
 	rotationTimeout = 5 * time.Second
-	// recoveryTimeout is how long after a discard the fleet is taken to be fetching new keys.
+	// recoveryTimeout is how long after all secrets are discarded the gateway expects the whole fleet
+	// to be fetching new keys.
 	recoveryTimeout = 5 * time.Minute
 )
 
-// A secretStore keeps this node's secrets equal to those that the fleet config names:
-// it fetches new ones from peers, and destroys old ones. They are on its disk, so
-// that a restart of every node costs no handshakes, but in a file of their own.
-// While the node leads the fleet group, it also makes the next one.
+// A secretStore keeps this node's secrets equal to those that the fleet config names. It fetches new
+// ones from peers, and destroys old ones. It saves them on disk, in a file of their own, so that a
+// restart of every node causes no handshakes. While the node leads the fleet group, it also makes the
+// next secret.
 type secretStore struct {
 	*Node
 	held []seal.Secret // oldest first
@@ -106,8 +107,8 @@ func (k *secretStore) step() error {
 	return k.lead(c)
 }
 
-// keep holds just the secrets that the fleet config names, out of those held and
-// offered. It syncs them before the gateway may use them.
+// keep retains only the secrets that the fleet config names, out of those held and those offered. It
+// syncs them before the gateway may use them.
 func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 	if c == k.seen && len(offered) == 0 {
 		return nil
@@ -158,9 +159,9 @@ func (k *secretStore) fetch() (offered []seal.Secret) {
 	return offered
 }
 
-// giveSecrets answers only a node that is a member, and that the authority has
-// signed for. This node holds only secrets that its fleet config names, so it knows
-// of every removal that came before any of them.
+// giveSecrets returns this node's secrets to a peer that is a member and is in the signed directory.
+// This node holds only secrets that its fleet config names, so that config shows every removal from
+// before they were made. A removed node therefore never gets a later secret.
 func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ struct{}) ([]seal.Secret, error) {
 	keys := n.gatewayKeys.Load()
 	peer, known := n.topology().Node(from)
@@ -170,8 +171,9 @@ func (n *Node) giveSecrets(_ context.Context, from mesh.NodeID, _ struct{}) ([]s
 	return keys.Secrets, nil
 }
 
-// lead makes a secret or retires the old ones, if either is due. A secret that
-// is committed and then lost with this node is soon replaced by the next leader.
+// lead makes a new secret or retires the old ones, if either is due. If this node dies after
+// committing a secret's fingerprint and before any peer has fetched it, the next leader soon makes
+// another.
 func (k *secretStore) lead(c *fleet.Config) error {
 	known := k.cfg.World.Clock.Now().Sub(k.since)
 	holdsNewest := len(k.held) > 0 && k.held[len(k.held)-1].Epoch == c.Keys.Epoch

@@ -15,10 +15,9 @@ import (
 
 const skipPollInterval = 200 * time.Millisecond
 
-// Skip returns once a halted group has left out an entry. The authority asks
-// every node, as it does for a decision: the one that holds the group's halted
-// leader acts, and each keeps the note for the audit log, whose own group may be
-// the one that is halted.
+// Skip returns once a halted group has left out an entry. The authority calls it on every node, as it
+// does Decide. The node that has the group's halted leader does the skipping. Every node keeps the
+// note until the audit log can take it, since the halted group may be the fleet group itself.
 func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error {
 	for !n.hasSkipped(ctx, group, index) {
 		if err := n.host.Skip(group, index); err != nil && !errors.Is(err, multiraft.ErrNotLeader) {

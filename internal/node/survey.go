@@ -15,13 +15,13 @@ import (
 
 var surveyMethod = rpc.JSON[struct{}, status]("node.survey")
 
-// askTimeout is how long one slow node may hold up a question to all.
+// askTimeout is how long askEach waits for a slow node.
 const askTimeout = time.Second
 
 // A status is what one node says of itself.
 type status struct {
 	apiserver.NodeStatus
-	// Seated is the version of the fleet config whose seats it holds.
+	// Seated is the version of the fleet config whose seats the node has opened.
 	Seated uint64
 }
 
@@ -77,8 +77,8 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 // Decide gives the authority's decision to this node's seats. No node passes a
 // decision on, or a stolen one could have the others accept a loss.
 //
-// The note for the audit log needs the very quorum that the decision is to
-// bring back, so it waits until then.
+// Writing the note to the audit log needs the quorum that the decision is meant to bring back, so the
+// note waits until then.
 func (n *Node) Decide(d multiraft.Decision, note fleet.Command) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
 	n.fleetServer.NoteWhenLeading(note)

@@ -9,17 +9,17 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// A node takes a fleet config from its own seat in the fleet group, or when enough
-// peers offer the very same one. An honest node offers only what was committed,
-// so one honest witness among them is enough.
+// A node takes a fleet config from its own seat in the fleet group, or when three peers offer exactly
+// the same one. An honest node offers only what was committed, so it is enough that one of those
+// witnesses is honest.
 //
-// Any node that the authority has certified can be a witness. So a node that was
-// away while every seat moved needs no chain of fleet configs to know whom to believe.
+// Any node that the authority has certified can be a witness, and not only one with a seat. So a node
+// that was away while every seat moved needs no chain of configs to know whom to trust.
 const (
 	// fleetConfigQuorum is a majority of a group's seats.
 	fleetConfigQuorum = topology.Voters/2 + 1
-	// emptyDiskQuorum is for a node with no fleet config at all: after the loss of
-	// three disks of five, only two can tell the others who the cluster is.
+	// emptyDiskQuorum is the quorum for a node that has no fleet config at all. After the loss of
+	// three disks of five, only two nodes are left to offer one.
 	emptyDiskQuorum = 2
 )
 
@@ -51,14 +51,14 @@ func (w *witnesses) confirm(from mesh.NodeID, offer []byte, held *fleet.Config) 
 	return agreeing >= fleetConfigQuorum
 }
 
-// removalNotices remembers the peers that have said that this node was removed.
-// They refuse its connections, so it cannot learn that from a fleet config.
+// removalNotices remembers the peers that have said that this node was removed. They refuse its
+// connections, so it cannot learn that from a fleet config.
 type removalNotices struct {
 	mu sync.Mutex
 	by map[mesh.NodeID]bool
 }
 
-// confirm records a peer's word, and reports whether a quorum has now given it.
+// confirm records a peer's notice, and reports whether three peers have now given one.
 func (d *removalNotices) confirm(peer mesh.NodeID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()

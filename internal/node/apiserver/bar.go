@@ -7,7 +7,7 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// barRoutes ask nothing of the device's shard, which may be halted.
+// barRoutes adds the routes that bar and unbar a device. They do not call the device's shard, which may be halted.
 func (s *Server) barRoutes() {
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/devices/{id}/bar", id: "bar-device", summary: "Keep a device's check-ins from its shard, which they halt"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {

@@ -35,8 +35,9 @@ type callerKey struct{}
 // caller returns who made the request.
 func caller(ctx context.Context) principal { return ctx.Value(callerKey{}).(principal) }
 
-// authorize looks only at this node's fleet config, so that it needs no quorum. A
-// caller who has both a token and the authority is known by the token, where that is enough.
+// authorize checks the caller's token or certificate. It uses only this node's fleet config, so it
+// needs no quorum. A caller with both a token and the authority acts as the token, if that has the
+// role needed.
 func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.StatusError) {
 	secret, hasToken := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	isAuthority := mesh.HoldsAuthority(r.TLS)
@@ -57,7 +58,7 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 	return principal{}, problem(refusal)
 }
 
-// do has a command committed in the caller's name.
+// do commits a command to the fleet group, in the caller's name.
 func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	who := caller(ctx)
 	if err := s.rateLimits.wait(ctx, who.Role, &c); err != nil {
@@ -67,9 +68,9 @@ func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	return s.cfg.Fleet.Do(ctx, who.Name, c)
 }
 
-// redirectToLeader sends the holder of the authority to the fleet group's leader,
-// unless that is this node. The leader takes no other node's word that a caller
-// holds the authority, or one stolen node could do all that the authority can.
+// redirectToLeader redirects the holder of the authority to the fleet group's leader, unless that is
+// this node. The leader must see the certificate itself. If it trusted another node's claim, one
+// stolen node could do all that the authority can.
 func (s *Server) redirectToLeader(ctx context.Context, w http.ResponseWriter, r *http.Request) (redirected bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, longSummaryTimeout)
 	defer cancel()

@@ -39,7 +39,8 @@ func (s *Server) capacityRoutes() {
 	})
 }
 
-// A reading is a shard's summary. Unless it was heard, the summary is old or empty.
+// A reading is a shard's summary. heard says that the shard answered just now. If it did not, the
+// summary is the last known one, or empty if known is false.
 type reading struct {
 	shard.Summary
 	region       string
@@ -67,7 +68,7 @@ func (s *Server) read(ctx context.Context, t topology.Topology, timeout time.Dur
 	return readings
 }
 
-// capacity reports no floor but those that it reads itself (promise 2).
+// capacity reads every shard now. A shard that does not answer adds nothing to the floor (promise 2).
 func (s *Server) capacity(ctx context.Context) api.Capacity {
 	began := s.now()
 	readings := s.read(ctx, s.cfg.FleetConfig().Topology, summaryTimeout)
@@ -95,7 +96,7 @@ func (s *Server) stream(h huma.Context) {
 		if err != nil || h.Context().Err() != nil {
 			return
 		}
-		text, _ := json.Marshal(c)                                   // it holds nothing that JSON cannot
+		text, _ := json.Marshal(c)                                   // a Capacity always encodes
 		_ = control.SetWriteDeadline(time.Now().Add(defaultTimeout)) // where there are deadlines
 		if _, err := fmt.Fprintf(w, "data: %s\n\n", text); err != nil || control.Flush() != nil {
 			return
@@ -112,7 +113,8 @@ func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capa
 	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range config.Regions() {
 		region := api.Region{Name: name, Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
-		// A new epoch forgets the loans, while plans that rest on them are still in force (promise 5).
+		// After a restore or an accepted loss the loans are forgotten, while plans that rest on them
+		// are still in force. So report the most that they can be (promise 5).
 		if slices.ContainsFunc(readings, func(r reading) bool { return r.region == name && r.Learning }) {
 			region.Borrowed = max(region.Borrowed, rollout.BorrowLimit(name))
 		}
@@ -137,7 +139,7 @@ func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capa
 	return c
 }
 
-// reserve sums the regions that are in.
+// reserve sums the regions for which in returns true.
 func reserve(config *fleet.Config, readings []reading, now unit.UTC, in func(region string) bool, loans []api.Loan) api.Reserve {
 	sum := api.Reserve{ArmedCurve: make([]unit.Watts, plan.Deepest+1), CeilingCurve: make([]unit.Watts, plan.Deepest+1)}
 	for _, name := range config.Regions() {
@@ -206,10 +208,10 @@ func addHeadcount(h *api.Headcount, s *shard.Summary) {
 	h.Suspended += s.Suspended
 }
 
-// loans lists the loans between regions. A loan raises a ceiling, so it is
-// published at the most that either side, heard or not, is known to think it.
-// But lenders may offer more than a region may take, and it never uses the
-// excess, so their word counts only up to its limit.
+// loans lists the loans between regions. The two sides may have different figures for a loan. Since a
+// loan raises a ceiling, the larger is reported, even if it comes from an old summary. But lenders may
+// offer more than a region may borrow, and it never uses the excess, so their figures count only up to
+// its limit.
 func loans(config *fleet.Config, readings []reading) []api.Loan {
 	regions, borrowed := make(map[api.Loan]unit.Watts), make(map[string]unit.Watts)
 	publish := func(loan shard.Loan, watts unit.Watts) {

@@ -57,12 +57,12 @@ func (m metricWriter) clock(c api.Clock) {
 	}
 }
 
-// latestNow is the later of cluster time and this node's clock. Nothing is
-// refused for lying in the future unless both say so.
+// latestNow returns the later of cluster time and this node's wall clock. So a time is refused for
+// being in the future only if both say that it is.
 func (s *Server) latestNow() unit.UTC { return max(s.now(), s.cfg.Clocks().Wall) }
 
-// earliestNow is the earliest time that any clock shows, the caller's among them.
-// Nothing is dropped or deleted for being old unless every one of them says so.
+// earliestNow returns the earliest of cluster time, cluster time without its last jump, the meter's
+// clock and the caller's. So nothing is deleted for being old unless all of them say that it is.
 func (s *Server) earliestNow(ctx context.Context) unit.UTC {
 	clocks, now := s.cfg.Clocks(), s.now()
 	earliest := min(now, now.Add(-clocks.Stepped))

@@ -19,7 +19,8 @@ func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
 		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) { return reply(s.cluster(ctx), nil) })
 
-	// Load balancers and init systems hold no token, and these tell them next to nothing.
+	// These two need no token, since load balancers and init systems have none. They reveal only
+	// whether the node is up and ready.
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if !s.ready(r.Context()) {

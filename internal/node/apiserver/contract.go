@@ -15,7 +15,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// longSummaryTimeout lets a shard get through an election.
+// longSummaryTimeout is the wait for a shard's summary where the call should outlast a Raft election.
 const longSummaryTimeout = 3 * time.Second
 
 func (s *Server) contractRoutes() {
@@ -92,8 +92,9 @@ func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contra
 	}
 }
 
-// checkFallbacks makes do with old summaries, since a contract must be able to
-// shrink while a shard is away, and a shard that is away enrols nobody.
+// checkFallbacks refuses a schedule in which a region's fallbacks would exceed 20% of its share. For a
+// shard that does not answer it uses the last known summary. The contract must be able to shrink
+// during an outage, and such a shard enrols no more devices.
 func (s *Server) checkFallbacks(ctx context.Context, config *fleet.Config, schedule contract.Schedule) error {
 	readings := s.read(ctx, config.Topology, longSummaryTimeout)
 	for _, region := range config.Topology.Regions {
@@ -127,8 +128,8 @@ func contractOf(c contract.Contract) api.Contract {
 	}
 }
 
-// scheduleOf takes what the contract leaves out from the old schedule. A check-in
-// period that was the usual one for the old lease follows the new lease.
+// scheduleOf converts a contract, and fills in what it leaves out from the old schedule. If the old
+// check-in period was the default for the old lease, the new one is the default for the new lease.
 func scheduleOf(c api.Contract, old contract.Schedule) contract.Schedule {
 	was := old.Standing.Terms
 	terms := contract.NewTerms(c.Product, c.Lease.Duration(), c.Sustain.Duration())

@@ -138,7 +138,7 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	return reply(page, nil)
 }
 
-// findDevice needs no index: in each region, a name gives the id.
+// findDevice looks a name up in each of the regions. It needs no index, since a name and a region fix the id.
 func (s *Server) findDevice(ctx context.Context, name string, regions []topology.Region) (api.DevicePage, error) {
 	page := api.DevicePage{Devices: []api.Device{}}
 	for _, region := range regions {

@@ -35,7 +35,7 @@ type enrolmentRequest struct {
 	Body   api.Applications
 }
 
-// An admitted device is what only its shard can say of an applicant.
+// An admitted is what a device's shard returns on enrolling it: its id and its fallback.
 type admitted struct {
 	ID       checkin.DeviceID
 	Fallback api.Curve
@@ -132,7 +132,8 @@ func inParallel(batches map[shard.ID]*shardBatch, do func(shard.ID, *shardBatch)
 	return group.Wait()
 }
 
-// explain turns a shard's refusal, which starts with a name, into a fault of that row.
+// explain turns a shard's refusal, which starts with a device's name, into a fault that gives that
+// device's row in the request.
 func (own *shardBatch) explain(err error) error {
 	if !errors.Is(err, shard.ErrRefused) {
 		return err

@@ -50,7 +50,8 @@ func (s *Server) postMeter(ctx context.Context, in *meterRequest) (*body[api.Met
 		return nil, err
 	}
 	command := fleet.Command{Measure: trace, MustAgree: in.MustAgree}
-	// A larger difference is for the timelines to correct.
+	// Only an offset of up to 2 s is passed on. A larger one means a wrong clock, which the groups'
+	// timelines correct.
 	if limit := unit.MeterTolerance.Milliseconds(); -limit <= in.AheadMS && in.AheadMS <= limit {
 		command.MeterAhead = time.Duration(in.AheadMS) * time.Millisecond
 	}

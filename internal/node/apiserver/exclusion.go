@@ -36,7 +36,8 @@ type exclusionRequest struct {
 }
 
 func (s *Server) exclude(ctx context.Context, in *exclusionRequest) (*struct{}, error) {
-	// The reason goes into CSV files, so it may not start as a spreadsheet's formula does.
+	// The reason goes into CSV files, where a spreadsheet would run it as a formula if it started with
+	// one of =+-@.
 	reason := strings.TrimSpace(in.Body.Reason)
 	if reason == "" || strings.ContainsAny(reason[:1], "=+-@") {
 		return nil, invalid("reason %q: say why, and start with a word", in.Body.Reason)

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// A gate lets a few requests work at once and some more wait. It turns away the rest.
+// A gate limits concurrency. It lets a fixed number of requests run and a fixed number more wait, and
+// refuses the rest.
 type gate struct {
 	name       string
 	working    chan struct{}
@@ -40,7 +41,8 @@ func (g *gate) leave() {
 	<-g.admitted
 }
 
-// A memo shares its latest piece of work among the callers that want the same.
+// A memo caches the result for the latest key. Callers that want that key while it is being computed
+// wait for the same result.
 type memo[K comparable, V any] struct {
 	mu     sync.Mutex
 	key    K
@@ -54,8 +56,8 @@ type work[V any] struct {
 	expires time.Time // zero until done
 }
 
-// get returns what compute gives, or gave at most keep ago. Since others may
-// be waiting for it, compute goes on if its first caller leaves.
+// get returns compute's result for key, or a cached one that is at most keep old. compute goes on even
+// if the caller that started it gives up, since others may be waiting for it.
 func (m *memo[K, V]) get(ctx context.Context, key K, keep time.Duration, compute func(context.Context) (V, error)) (V, error) {
 	m.mu.Lock()
 	w := m.latest

@@ -53,7 +53,8 @@ func (s *Server) rotateKeys(ctx context.Context, in *body[api.Rotation]) (*body[
 	return reply(s.keys())
 }
 
-// directoryWarnings notices a change of nodes that was cut short before the authority signed for it.
+// directoryWarnings warns if the signed directory does not match the topology. That happens if adding
+// or removing a node was cut short before the authority signed.
 func directoryWarnings(c *fleet.Config) []api.Warning {
 	var w warnings
 	listed, err := c.Keys.OpenDirectory()

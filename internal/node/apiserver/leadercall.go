@@ -11,9 +11,10 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// An leaderCall is a change to the roster. Shards take one only from the fleet
-// group's leader, which checks the caller's token, applies the limits and writes
-// the audit log itself. So a stolen node can do no more than a token that it has.
+// A leaderCall is an API call that changes the roster, and so must run on the fleet group's leader.
+// Shards accept such a change only from that leader, which itself checks the caller's token, applies
+// the limits and writes the audit log. So a stolen node can do no more than any token that it has.
+// Messages between nodes call this an errand.
 type leaderCall[In, Out any] struct {
 	name string
 	run  func(*Server, context.Context, In) (Out, error)
@@ -28,7 +29,7 @@ func newLeaderCall[In, Out any](name string, run func(*Server, context.Context, 
 	return leaderCall[In, Out]{name: name, run: run}
 }
 
-// A relayed errand carries the secret of the token that asked for it.
+// A relayed is a leaderCall on its way to the leader, with the secret of the caller's token.
 type relayed struct {
 	Errand string
 	Secret string
@@ -40,7 +41,8 @@ type leaderCallResult[Out any] struct {
 	Problem *huma.ErrorModel `json:",omitempty"`
 }
 
-// send has the leader run the errand. The holder of the authority has been redirected there already.
+// send runs the call on the leader, relaying it if that is another node. The holder of the authority
+// has already been redirected there.
 func (e leaderCall[In, Out]) send(ctx context.Context, s *Server, in In) (Out, error) {
 	who := caller(ctx)
 	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
@@ -65,7 +67,8 @@ func (e leaderCall[In, Out]) send(ctx context.Context, s *Server, in In) (Out, e
 	return result.Output, result.Problem
 }
 
-// ServeRelayed runs an errand that another node has relayed. It trusts nothing in it but the token.
+// ServeRelayed runs a call that another node has relayed. It checks the token itself, and does not
+// trust that node.
 func (s *Server) ServeRelayed(ctx context.Context, request []byte) ([]byte, error) {
 	var r relayed
 	if len(request) > 2*maxBody || json.Unmarshal(request, &r) != nil {

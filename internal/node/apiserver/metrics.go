@@ -28,8 +28,8 @@ func (s *Server) metricsRoutes() {
 		})
 }
 
-// A collector reads the reserve and the cluster at each scrape. It describes
-// nothing beforehand, which Prometheus's library calls unchecked.
+// A collector reads the reserve and the cluster at each scrape. It declares no metrics beforehand,
+// which makes it what Prometheus's library calls an unchecked collector.
 type collector struct{ *Server }
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
@@ -53,7 +53,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// A metricWriter takes metrics. Labels come as a name and a value in turn.
+// A metricWriter sends metrics to a scrape. Its methods take labels as alternating names and values.
 type metricWriter chan<- prometheus.Metric
 
 func (m metricWriter) put(kind prometheus.ValueType, name, help string, value float64, labels []string) {
@@ -109,7 +109,7 @@ func (m metricWriter) cluster(c api.Cluster) {
 	}
 	zones := c.Zones
 	if len(zones) == 0 {
-		zones = []api.Zone{{}} // a series that is absent cannot be told from one that is misspelt
+		zones = []api.Zone{{}} // always export the series: a missing one looks the same as a misspelt query
 	}
 	for _, z := range zones {
 		m.gauge("zone_loss_stops_groups", "Working groups that would stop if the zone were lost now.", float64(len(z.Groups)), "zone", z.Name)
@@ -140,7 +140,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		gauge("borrowed_watts", "Budget covered for other regions.", float64(r.Borrowed))
 		gauge("unheard_shards", "Shards that did not answer.", float64(r.Unknown))
 		if r.Unknown > 0 {
-			continue // a gap in the graph is truer than a part taken for the whole
+			continue // leave a gap in the graph, since a partial sum would pass for the whole
 		}
 		gauge("silent_shards", "Shards that have stopped hearing their devices.", float64(r.Silent))
 		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))

@@ -25,7 +25,7 @@ func (s *Server) claimNames(ctx context.Context, applicants []api.Applicant, not
 	err := s.do(ctx, fleet.Command{Claim: namesOf(applicants), Note: note})
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Ground == fleet.Conflict {
 		if clash := s.vetNames(ctx, applicants); clash != nil {
-			return clash // which says the row
+			return clash // this error names the rows
 		}
 	}
 	return err
@@ -46,8 +46,8 @@ func (s *Server) vetNames(ctx context.Context, applicants []api.Applicant) error
 	return huma.Error409Conflict("a name is taken, so no device was enrolled", details(faults)...)
 }
 
-// explainTaken says why a name belongs to another region. It is not given back when an
-// enrolment fails, since nothing shows that the enrolment cannot still take effect.
+// explainTaken returns the message for a name that belongs to another region. A name stays taken even
+// if its enrolment failed, since that enrolment may yet take effect.
 func (s *Server) explainTaken(ctx context.Context, name, region string) string {
 	owner, _ := s.cfg.FleetConfig().Topology.Region(region)
 	if found, err := s.findDevice(ctx, name, []topology.Region{owner}); err == nil && len(found.Devices) == 0 {

@@ -19,15 +19,15 @@ import (
 	"prearm/protocol/unit"
 )
 
-// NodeAdmin is what the upkeep of a cluster needs of the node that is asked.
+// NodeAdmin is what the routes that administer a cluster need from the node that serves them.
 type NodeAdmin interface {
 	// Cluster returns the id that the nodes' certificates carry.
 	Cluster() string
-	// Decide tells this node's seats. The note enters the audit log once there is a quorum.
+	// Decide passes a decision to this node's seats. The note enters the audit log once there is a quorum.
 	Decide(d multiraft.Decision, note fleet.Command)
-	// Backup returns the digest of what it wrote.
-	// Skip has a halted group leave out an entry, and then keeps the note as Decide does.
+	// Skip makes a halted group leave out a log entry, and then keeps the note as Decide does.
 	Skip(ctx context.Context, group topology.GroupID, index uint64, note fleet.Command) error
+	// Backup writes a backup to w, and returns its digest.
 	Backup(ctx context.Context, w io.Writer) (digest string, err error)
 }
 
@@ -58,7 +58,8 @@ func conflict(format string, args ...any) error {
 	return huma.Error409Conflict(fmt.Sprintf(format, args...))
 }
 
-// reshape commits a change, and works it out again if seats moved meanwhile.
+// reshape commits a change of topology. If another change got in first, it applies this one again to
+// the new topology.
 func (s *Server) reshape(ctx context.Context, why string, change func(topology.Topology) (topology.Topology, error)) (topology.Topology, error) {
 	for {
 		from := s.cfg.FleetConfig().Topology
@@ -73,7 +74,8 @@ func (s *Server) reshape(ctx context.Context, why string, change func(topology.T
 	}
 }
 
-// refuseRunning catches the operator who is wrong about a node being dead.
+// refuseRunning returns an error if any of the named nodes answers. It catches an operator who wrongly
+// thinks that a node is dead.
 func (s *Server) refuseRunning(ctx context.Context, remedy string, names ...string) error {
 	for _, n := range s.cluster(ctx).Nodes {
 		if n.Reachable && slices.Contains(names, n.Name) {
@@ -121,7 +123,8 @@ func (s *Server) drainNode(ctx context.Context, in *nodePath) (*struct{}, error)
 }
 
 func (s *Server) removeNode(ctx context.Context, in *nodePath) (*struct{}, error) {
-	// A node that is asked to remove itself may stop before it answers, and the next is asked.
+	// A node that is already removed is no error. A node that is asked to remove itself may stop
+	// before it answers, and the client then asks the next.
 	t := s.cfg.FleetConfig().Topology
 	if _, err := t.Named(in.Name); err != nil && slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return n.Name == in.Name }) {
 		return nil, nil

@@ -12,15 +12,16 @@ import (
 	"prearm/internal/core/shard"
 )
 
-// The audit log and the roster are kept for good, so what tokens may add to them is bounded.
+// The audit log and the roster of devices are never pruned, so these constants limit what tokens can add to them.
 const (
 	// A node lets the tokens of one role make changesPerSecond, after a burst of
 	// changeBurst. At about 300 bytes each, that is at most 260 MB a day.
 	changesPerSecond = 10
 	changeBurst      = 5000
 
-	// tokenRosterLimit is twice a shard's planned size. The rest, up to
-	// shard.MaxMembers, is kept for the authority, so a thief cannot fill it.
+	// tokenRosterLimit is the most devices that tokens may enrol in one shard: 100,000, twice its
+	// planned size. The rest, up to shard.MaxMembers, is kept for the authority, so a stolen token
+	// cannot fill a shard.
 	tokenRosterLimit = 2 * topology.ShardSize
 )
 
@@ -34,7 +35,8 @@ func newRateLimits() rateLimits {
 	}
 }
 
-// wait waits for room for a command. A meter's readings are bounded by the books themselves.
+// wait blocks until the role's rate limit allows a command. A meter's samples are not limited here,
+// since the fleet group bounds them itself.
 func (a rateLimits) wait(ctx context.Context, role fleet.Role, c *fleet.Command) error {
 	limiter := a[role]
 	if limiter == nil || c.Measure != nil {

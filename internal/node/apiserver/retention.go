@@ -110,7 +110,7 @@ func (s *Server) downloadExport(ctx context.Context, in *body[api.ExportPlan]) (
 	return s.sendFile("export.zip", zipMedia, nil, func(w io.Writer) error { return x.write(ctx, w) }), nil
 }
 
-// confirmExport makes the export again, and deletes nothing unless the caller's is the same.
+// confirmExport makes the export again, and deletes what it holds only if its checksum matches the caller's.
 func (s *Server) confirmExport(ctx context.Context, in *body[api.ExportReceipt]) (*body[api.Retention], error) {
 	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()

@@ -20,7 +20,7 @@ import (
 const (
 	bearer = "token"
 
-	// defaultTimeout outlasts an election or two.
+	// defaultTimeout is long enough for a Raft election or two.
 	defaultTimeout = 10 * time.Second
 	longTimeout    = 10 * time.Minute
 	maxBody        = 16 << 20
@@ -35,8 +35,9 @@ type route struct {
 	timeout time.Duration // defaultTimeout if zero; none if negative
 	gate    *gate         // if set, entered before the body is read
 	media   string        // of an answer that is not JSON
-	// anyNode lets the holder of the authority use the route without the fleet
-	// group's leader. That is so of every GET, unless it is audited.
+	// anyNode says that the holder of the authority is not redirected to the fleet group's leader.
+	// serve sets it for every GET, except one that is audited, which means that it writes to the audit
+	// log.
 	anyNode, audited bool
 }
 
@@ -52,7 +53,7 @@ func (r route) security() []map[string][]string {
 	}
 }
 
-// A body is an input or an output that has nothing else.
+// A body is a request or a response that has only a JSON body.
 type body[T any] struct{ Body T }
 
 func reply[T any](value T, err error) (*body[T], error) {
@@ -64,7 +65,7 @@ func reply[T any](value T, err error) (*body[T], error) {
 
 var errStopping = errors.New("this node is stopping")
 
-// serve adds a route. There is no other way to, so none lacks a role.
+// serve adds a route. Every route under /v1 is added through it, so none can miss the check of the caller's role.
 func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, error)) {
 	method, path, _ := strings.Cut(r.pattern, " ")
 	if method == http.MethodGet && !r.audited {
@@ -138,8 +139,8 @@ func (s *Server) refuse(h huma.Context, refusal huma.StatusError) {
 	_ = huma.WriteErr(s.api, h, refusal.GetStatus(), refusal.Error()) // fails only if the caller has gone
 }
 
-// problem gives an error its status. One that is not the caller's doing means
-// that some group could not be reached.
+// problem gives an error its HTTP status. An error that is not the caller's fault gets 503, since it
+// means that some group could not be reached.
 func problem(err error) huma.StatusError {
 	if status, ok := errors.AsType[huma.StatusError](err); ok {
 		return status
@@ -166,8 +167,7 @@ func invalid(format string, args ...any) error {
 	return huma.Error422UnprocessableEntity(fmt.Sprintf(format, args...))
 }
 
-// now is the cluster's time. A node that has heard too few others to know it
-// labels its answers by its own clock.
+// now returns the cluster's time, or this node's wall clock if it has heard too few peers to know that.
 func (s *Server) now() unit.UTC {
 	if t := s.cfg.Clocks().Cluster; t != 0 {
 		return t

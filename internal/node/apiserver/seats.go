@@ -13,7 +13,7 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// divergenceWarningTimeout is how long the warning of a refilled seat stays up.
+// divergenceWarningTimeout is how long the warning stays up after a seat's state has differed from the majority's.
 const divergenceWarningTimeout = 24 * time.Hour
 
 func (s *Server) skipRoute() {
@@ -40,7 +40,7 @@ func (s *Server) skip(ctx context.Context, in *body[api.Skip]) (*struct{}, error
 	return nil, invalid("there is no group %q: see prearm status", in.Body.Group)
 }
 
-// describeState adds what a seat has found by applying and comparing.
+// describeState adds whether a seat has halted, and how its state has compared with its peers'.
 func describeState(seat *api.Seat, status multiraft.Status) {
 	seat.Agreed = status.Agreed
 	seat.Disputed = status.Disputed

@@ -75,7 +75,7 @@ type NodeStatus struct {
 	Clocks       mesh.Clocks
 }
 
-// Config is the node that a Server speaks for.
+// Config connects a Server to the rest of its node.
 type Config struct {
 	Self   topology.NodeID
 	Shards Shards
@@ -106,7 +106,7 @@ type Server struct {
 	registry *prometheus.Registry
 	settler  *settler.Settler
 
-	// Heavy work is bounded, so that operators cannot slow a storm.
+	// These gates limit heavy requests, so that operators cannot slow the fleet's re-arming.
 	exports, lookups, enrolments, streams *gate
 
 	rateLimits   rateLimits
@@ -154,7 +154,7 @@ func humaConfig() huma.Config {
 		bearer:         {Type: "http", Scheme: "bearer"},
 		authorityActor: {Type: "mutualTLS", Description: "A client certificate made from authority.json. It also opens every other route."},
 	}
-	// A misspelt dry_run must not enrol a fleet.
+	// Refuse unknown parameters, so that a misspelt dry_run cannot enrol a fleet.
 	config.RejectUnknownQueryParameters = true
 	// The library's own routes would need no token, and its docs page loads from elsewhere.
 	config.OpenAPIPath = ""
@@ -180,11 +180,11 @@ func schemaName(t reflect.Type, hint string) string {
 // Handle serves other things, such as the console, on the same port.
 func (s *Server) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
 
-// Metrics takes the node's own collectors.
+// Metrics returns the registry to which the node adds its own collectors.
 func (s *Server) Metrics() prometheus.Registerer { return s.registry }
 
-// ServeHTTP gives a stranger little time to send its body and read the answer.
-// The guard gives more to a caller who has shown a token.
+// ServeHTTP gives a caller 10 s to send its body, and a minute to read the answer. guard extends both
+// once the caller has been authorized.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	now := time.Now()
 	setDeadlines(w, r, now.Add(anonymousBodyTimeout), now.Add(anonymousAnswerTimeout))
@@ -196,7 +196,8 @@ const (
 	anonymousAnswerTimeout = time.Minute
 )
 
-// setDeadlines ignores errors: both HTTP/1 and HTTP/2 have deadlines.
+// setDeadlines sets a request's read and write deadlines. It ignores errors, since both HTTP/1 and
+// HTTP/2 support them.
 func setDeadlines(w http.ResponseWriter, r *http.Request, read, write time.Time) {
 	control := http.NewResponseController(w)
 	if r.ContentLength != 0 { // with no body to read, the deadline would end the request's context

@@ -176,7 +176,7 @@ func (s *Server) chart(ctx context.Context, in *RevisionPath) (settler.Charted, 
 	return s.charted(ctx, &c, r)
 }
 
-// plotPoints is more than a screen is wide.
+// plotPoints is the most points in a series for plotting, which is more than a screen has pixels across.
 const plotPoints = 4000
 
 func (s *Server) series(ctx context.Context, in *RevisionPath) (*body[api.Series], error) {
@@ -256,7 +256,7 @@ func (s *Server) sendFile(name, media string, lacking []shard.ID, write func(io.
 	}}
 }
 
-// A downloader gives up on a reader that has stalled, which would hold a gate shut.
+// A downloader fails a write that stalls for a minute, so that a stalled client cannot keep its place in a gate.
 type downloader struct {
 	w     http.ResponseWriter
 	begun bool

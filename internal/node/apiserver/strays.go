@@ -47,8 +47,8 @@ func (s *Server) strays(ctx context.Context, in *straysQuery) (*body[api.Strays]
 	return reply(strays, ctx.Err())
 }
 
-// findStrays reads as long a stretch at a time as fits in one page, or else a day,
-// since a year of reports would not fit in memory.
+// findStrays visits a shard's activations in a span. A year of reports would not fit in memory, so it
+// reads a stretch at a time: as long a one as fits in one page, but at least a day.
 func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Span, events knownEvents, visit func(api.Activation)) error {
 	stretch := span.To.Sub(span.From)
 	for from := span.From; from <= span.To; {
@@ -74,7 +74,7 @@ func (s *Server) findStrays(ctx context.Context, id shard.ID, span settlement.Sp
 	return nil
 }
 
-// knownEvents are what it takes to say which statement holds a report.
+// knownEvents is what is needed to say which statement holds a report.
 type knownEvents struct {
 	around settlement.Surroundings
 	// closed are the final revisions.
@@ -136,9 +136,9 @@ type closedStatements struct {
 	placers   map[settlement.EventID]*settlement.Placer
 }
 
-// leftOut reports whether the statement of a report's event was closed without it:
-// it was saved later, or it could be placed only by what was learnt later.
-// own are all its device's reports.
+// leftOut reports whether the statement of a report's event was closed without it. That happens if the
+// report was saved later, or could be placed in the event only by later information. own is all of
+// that device's reports.
 func (c closedStatements) leftOut(p *settlement.Placement, own []*shard.Filed) bool {
 	final := c.revisions[p.Event]
 	if final == nil {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// coveredPercent of a share must be armed for the contract to count as met.
+	// coveredPercent is how much of a share must be armed for the contract to count as met.
 	coveredPercent = 97
-	// fallbackPercent of a region's devices without a plan is more than churn.
+	// fallbackPercent is how many of a region's devices may be without a plan before there is a
+	// warning. Fewer is normal churn.
 	fallbackPercent = 5
 )
 

@@ -59,9 +59,9 @@ func absentNodes(g api.Group) []int {
 
 // restartWaitsFor returns the absent nodes that a node would wait for if it restarted now.
 //
-// A seat that starts needs either three running peers, or an answer from every
-// holder (journal/census.md). In a group that is down to three it has neither, and
-// one absent node's return does not help: that node must pass the same census.
+// A seat that starts runs a census, which needs either three running peers or an answer from every
+// holder (journal/census.md). In a group that is down to three seats, a restarted one has neither. The
+// return of just one absent node does not help, since that node must pass the same census.
 func restartWaitsFor(c *api.Cluster, node int) []int {
 	var awaited []int
 	for _, g := range c.Groups {

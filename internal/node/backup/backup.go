@@ -34,7 +34,7 @@ const (
 // cluster's format, which the manifest gives.
 const backupFormat = 3
 
-// A Seal is what can be known of a backup without the authority.
+// A Seal is the signed, unencrypted part of a backup, which can be read without the authority.
 type Seal struct {
 	Format int `json:"format"`
 	// Begun is a time before which everything saved is in the backup.
@@ -183,7 +183,8 @@ func unseal(file io.ReaderAt, size int64, authorityCertificate, backupKey string
 	return seal, members, nil
 }
 
-// AddMember begins a member that is not compressed, which would take a core from the devices.
+// AddMember begins a member of a zip file. It is not compressed, since that would take a core away
+// from serving devices.
 func AddMember(file *zip.Writer, name string) (io.Writer, error) {
 	return file.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
 }

@@ -92,7 +92,7 @@ func (a Authority) BrowserRoot(addresses []string) (string, error) {
 	return a.Root.BrowserRoot(hosts, time.Now())
 }
 
-// Empower returns the profile with the authority's powers added.
+// Empower returns the profile with a client certificate added, which proves that its user holds the authority.
 func (a Authority) Empower(p client.Profile) (client.Profile, error) {
 	if p.CA != a.Root.Certificate {
 		return p, errors.New("the authority is another cluster's: use the authority.json that came with this profile")

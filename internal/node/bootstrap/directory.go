@@ -19,9 +19,8 @@ import (
 	"prearm/protocol/handshake"
 )
 
-// nodeKey returns the key with which a node speaks to homes. A node's number is
-// never used again in one cluster, and a restore makes another cluster, so no two
-// nodes share one.
+// nodeKey derives the key with which a node signs its handshakes with homes. No two nodes get the same
+// key: a node's id is never used again in one cluster, and a restore makes a new cluster id.
 func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
 	key, err := hkdf.Key(sha256.New, a.SigningKey[:], nil, fmt.Sprintf("prearm node %d of %s", id, a.Cluster), len(a.SigningKey))
 	if err != nil {
@@ -34,9 +33,9 @@ func (a Authority) listing(n topology.Node) directory.Node {
 	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API}
 }
 
-// successor returns the directory that follows another, not yet signed. Its
-// serial is the time if that is higher, so that a cluster restored from an old
-// backup outranks whatever was signed since.
+// successor returns the directory that follows another, not yet signed. Its serial is the time in
+// milliseconds, or the last serial plus one if that is higher. So a cluster restored from an old
+// backup has a higher serial than any signed since that backup.
 func successor(before *directory.Directory, nodes []directory.Node) directory.Directory {
 	serial := max(uint64(time.Now().UnixMilli()), before.Serial+1)
 	return directory.Directory{Serial: serial, LastTheft: before.LastTheft, Nodes: nodes}
@@ -77,8 +76,8 @@ func (a Authority) fetchDirectory(ctx context.Context, c *client.Client) (*direc
 // must have the authority's powers. If the node replaces one that was stolen, the
 // secrets are then destroyed. After a failure, admit the same node again.
 //
-// The authority signs only what the operator typed, or what it has signed before:
-// a node's word for an address is not enough.
+// The authority signs only addresses that the operator typed, or that it has signed before. It does
+// not trust an address just because a node gave it.
 func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (api.Admission, error) {
 	before, err := a.fetchDirectory(ctx, c)
 	if err != nil {

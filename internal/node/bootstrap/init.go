@@ -26,9 +26,9 @@ import (
 	"prearm/protocol/plan"
 )
 
-// Init makes a new cluster under dir: a folder for each node, and one for the
-// operator. Only the data folders that it seeds can form the cluster; empty ones
-// never do, or three lost disks would quietly start it again with no history.
+// Init makes a new cluster under dir: a folder for each node, and one for the operator. Only the data
+// folders that Init seeds can form a cluster. Empty ones never do, or after the loss of three disks
+// the cluster would silently start again with no history.
 func Init(spec Spec, dir string) error { return InitOn(vfs.Default, spec, dir) }
 
 // InitOn is Init on the given file system.
@@ -52,7 +52,7 @@ func InitOn(disk vfs.FS, spec Spec, dir string) error {
 	})
 }
 
-// A founding is the folders that a cluster starts from.
+// A founding is all that is needed to write the folders of a new cluster.
 type founding struct {
 	disk      vfs.FS
 	dir       string

@@ -44,7 +44,7 @@ type Recovery struct {
 
 // A RecoveredGroup says how much of one group is kept.
 type RecoveredGroup struct {
-	// Node names the disk that was furthest on, of so many Copies.
+	// Node is the node whose log was the newest, and Copies is how many disks held the group.
 	Node   string
 	Copies int
 	// Until is the cluster's time at the last entry. What was saved later is lost.
@@ -55,8 +55,8 @@ type RecoveredGroup struct {
 	remains *multiraft.Remains
 }
 
-// Complete reports whether nothing saved can be missing: whatever was saved is on
-// three of a group's five disks, so any three include one of those.
+// Complete reports whether all that was saved has been recovered. Whatever was saved is on three of a
+// group's five disks, so any three disks include one of those.
 func (g RecoveredGroup) Complete() bool { return g.Copies > topology.Voters/2 && !g.Cut }
 
 // Recover makes a new cluster under dir from the disks that are left of an old
@@ -75,7 +75,7 @@ func Recover(d Disaster, disk vfs.FS, authority Authority, dir string) (*Recover
 	return r, err
 }
 
-// read takes in each survivor, and calls then while all their archives are open.
+// read reads each survivor's folder, and calls the function then while all of their archives are still open.
 func (r *Recovery) read(survivors []Survivor, authority Authority, seen map[topology.NodeID]bool, then func() error) error {
 	if len(survivors) == 0 {
 		return then()

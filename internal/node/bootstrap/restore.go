@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A Backup is one that has been read through, and found to be as a node wrote it.
+// A Backup is a backup file whose signature and digest have been checked.
 type Backup struct{ *backup.Contents }
 
 // OpenBackup checks a backup's signature, and opens it with the authority's key.
@@ -56,8 +56,8 @@ func (b *Backup) NoteTheft(authority Authority) error {
 // Restore makes a new cluster under dir, as Init does, that starts from the
 // backup. Its nodes need not be those of the old one, nor as many.
 //
-// It keeps the root of trust, so the devices need no
-// change. It has a new cluster id, so no node of the old cluster can join it.
+// It keeps the authority's keys, so the devices need no change. It has a new cluster id, so no node of
+// the old cluster can join it.
 func (b *Backup) Restore(disk vfs.FS, authority Authority, sites []topology.Site, dir string) error {
 	return refound(disk, dir, authority, b.FleetConfig, sites, b.seed)
 }

@@ -10,9 +10,9 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// The audit log is the fleet group's history: one block for each entry, copied
-// to new seats and into backups as a shard's reports are. Where a shard indexes
-// its blocks by minute, these are indexed by the entry's number.
+// The audit log is kept in the fleet group's archive, one block for each entry. So it is copied to new
+// seats and into backups just as a shard's reports are. A shard indexes its blocks by minute, but
+// these are indexed by the entry's number.
 
 var auditMethod = rpc.JSON[AuditQuery, []fleet.AuditEntry]("fleet.audit")
 

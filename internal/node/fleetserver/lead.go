@@ -37,7 +37,8 @@ func (s *Server) whileLeading(ctx context.Context, every time.Duration, step fun
 	}
 }
 
-// advanceConfig takes the fleet config's next step, if one is due.
+// advanceConfig commits the next change to the fleet config that needs no operator, if one is due: a
+// new epoch after an accepted loss, the first config, or the next step of a contract's rollout.
 func (s *Server) advanceConfig(ctx context.Context) error {
 	c := fleet.Command{Actor: Itself}
 	switch config, loss := s.committed(), s.unansweredLoss(ctx); {
@@ -59,8 +60,8 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	return err
 }
 
-// allShrunk waits for every shard, heard or not: the budget of one that cannot
-// be heard is never taken.
+// allShrunk reports whether every shard has lowered its plans to the new contract. A shard that does
+// not answer counts as not having done so, so its share is never given to another.
 func (s *Server) allShrunk(ctx context.Context, config *fleet.Config) bool {
 	var unsettled atomic.Bool
 	s.eachShard(ctx, config, func(_ int, summary *shard.Summary, err error) {
@@ -86,8 +87,8 @@ func (s *Server) eachShard(ctx context.Context, config *fleet.Config, visit func
 	_ = group.Wait() // none fails
 }
 
-// noteClocks commits a command that does nothing but carry the leader's clocks, so
-// that the fleet group's timeline sees a step even when no operator or meter is active.
+// noteClocks commits a command that only carries the leader's clocks. So the fleet group's timeline
+// notices a jump in time even when no operator or meter is active.
 func (s *Server) noteClocks(context.Context) error {
 	if s.committed() == nil {
 		return nil

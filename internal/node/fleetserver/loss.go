@@ -7,8 +7,8 @@ import (
 	"prearm/internal/core/fleet"
 )
 
-// unansweredLoss returns an accepted loss for which no epoch has begun, or nil.
-// The fleet group's own comes first.
+// unansweredLoss returns a loss of data that the operator has accepted, and for which no new epoch has
+// begun yet; or nil. The fleet group's own loss comes before any shard's.
 func (s *Server) unansweredLoss(ctx context.Context) (loss *fleet.Loss) {
 	_ = s.read(ctx, func(state *fleet.State) { // if it fails, so would the command
 		if number := state.UnansweredLoss(); number != 0 {

@@ -26,7 +26,7 @@ func NewMachine(adopt func(*fleet.Config)) multiraft.Machine {
 	return &machine{build: format.Shipped, adopt: adopt, committed: func([]fleet.Outcome) {}}
 }
 
-// An outcome is a command's, with the version of the fleet config as it stood afterwards.
+// An outcome is the result of a command, with the version of the fleet config just after it.
 type outcome struct {
 	Refusal *fleet.Refusal `json:",omitempty"`
 	Version uint64
@@ -37,7 +37,7 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 	auditedBefore := m.state.LastAudit.Number
 	out := outcome{Refusal: m.state.Apply(entry)}
 	if out.Refusal != nil && out.Refusal.Ground == fleet.Unreadable {
-		// Its peers may have carried the command out, so this seat halts.
+		// Halt this seat. Its peers may have applied the command, and skipping it would make the states differ.
 		return applied, fmt.Errorf("%w; is this node older than the others?", out.Refusal)
 	}
 	if err := m.checkFormat(); err != nil {
@@ -78,8 +78,9 @@ func (m *machine) Restore(snapshot []byte) error {
 	return m.checkFormat()
 }
 
-// checkFormat halts the seat, and not the node, at a format that this build lacks. If no
-// build has that format, all five halt before any node has adopted it, and the entry can be skipped.
+// checkFormat returns an error for a format that this build lacks, which halts the seat but not the
+// node. If no build has that format, all five seats halt before any node has adopted it, and the
+// operator can skip the entry.
 func (m *machine) checkFormat() error {
 	if m.state.Config == nil {
 		return nil

@@ -20,8 +20,8 @@ func (s *Server) namesInDoubt(ctx context.Context) (doubted bool) {
 	return doubted
 }
 
-// reclaimNames claims the name of every enrolled device, once the books have
-// gone back to an earlier state. Enrolment waits for it.
+// reclaimNames rebuilds the fleet group's list of device names from the shards' rosters, after a
+// restore or a loss has put it back to an earlier state. Enrolment waits until that is done.
 func (s *Server) reclaimNames(ctx context.Context) error {
 	config := s.committed()
 	if config == nil || !s.namesInDoubt(ctx) {

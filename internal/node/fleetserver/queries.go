@@ -13,7 +13,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A query is put to the books, where the leader holds them.
+// A query is a read of the fleet group's books, which its leader answers.
 type query[Q, A any] struct {
 	method string
 	read   func(*fleet.Books, Q) (A, *fleet.Refusal)
@@ -74,8 +74,8 @@ func (q query[Q, A]) handle(s *Server) {
 	})
 }
 
-// confirmLeading commits an empty entry: a deposed leader does not know that it
-// is, until it fails to.
+// confirmLeading checks that this node still leads, by committing an empty entry. A deposed leader may
+// not know that it is one until a commit fails.
 func (s *Server) confirmLeading() error {
 	group := s.leading()
 	if group == nil {

@@ -1,6 +1,6 @@
-// Package fleetserver is the shell round the fleet group. It takes commands and
-// questions to the group's leader from any node, and where it leads, it moves
-// the contract along.
+// Package fleetserver is the shell round the fleet group's state machine, package fleet. From any
+// node, it forwards commands and queries to the group's leader. On the leader, it also takes the steps
+// that roll out a change of contract.
 package fleetserver
 
 import (
@@ -34,7 +34,7 @@ type Shards interface {
 	Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error)
 }
 
-// Config is a Server's world.
+// Config connects a Server to the rest of its node.
 type Config struct {
 	Host   *multiraft.Host
 	Shards Shards
@@ -101,16 +101,16 @@ const (
 	fleetConfigPollInterval = 2 * time.Millisecond
 )
 
-// A forwarded command carries its token's secret, as proof that an operator
-// asked for it. The leader takes no peer's word for that.
+// A forwarded is a command on its way to the leader. It carries the token's secret as proof that an
+// operator asked for it, since the leader does not trust a peer to have checked.
 type forwarded struct {
 	Command fleet.Command
 	Secret  string
 }
 
-// Do has a command committed. One with no token's Secret can be given only on
-// the leader. An error that is a *fleet.Refusal means that nothing changed;
-// after any other, the command may yet take effect.
+// Do commits a command, from any node. A command without a token's Secret works only on the leader. An
+// error that is a *fleet.Refusal means that nothing changed. After any other, the command may yet take
+// effect.
 func (s *Server) Do(ctx context.Context, actor string, c fleet.Command) error {
 	c.ID = rand.Uint64() | 1
 	c.Actor = actor
@@ -133,8 +133,9 @@ func (s *Server) Do(ctx context.Context, actor string, c fleet.Command) error {
 	return nil
 }
 
-// awaitFleetConfig lets this node's next answer show a change. The fleet config does not
-// come with the outcome, which is the word of only one peer.
+// awaitFleetConfig waits up to 1 s for this node's fleet config to reach a version, so that the caller
+// can read its own write. The config is not sent with the outcome, since a node never takes one from a
+// single peer.
 func (s *Server) awaitFleetConfig(ctx context.Context, version uint64) {
 	ctx, cancel := context.WithTimeout(ctx, fleetConfigWait)
 	defer cancel()
@@ -180,7 +181,7 @@ func (s *Server) commitForwarded(ctx context.Context, f forwarded) (outcome, err
 func (s *Server) commit(c fleet.Command) (outcome, error) {
 	ctx := context.Background()
 	if s.unfounded() || s.unansweredLoss(ctx) != nil || c.Claim != nil && s.namesInDoubt(ctx) {
-		return outcome{}, multiraft.ErrNotLeader // not yet: the asker tries again
+		return outcome{}, multiraft.ErrNotLeader // not ready yet; the caller retries this error
 	}
 	return s.propose(c)
 }
@@ -231,8 +232,8 @@ func (s *Server) committed() (config *fleet.Config) {
 	return config
 }
 
-// unfounded reports whether the log has yet to take the fleet config that init, or a
-// restore, put on this node's disk.
+// unfounded reports whether the fleet config that init or a restore put on this node's disk has yet to
+// be committed to the group's log.
 func (s *Server) unfounded() bool {
 	committed, held := s.committed(), s.cfg.FleetConfig()
 	return committed == nil || held != nil && held.Epoch > committed.Epoch

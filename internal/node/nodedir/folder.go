@@ -34,7 +34,7 @@ const (
 	ArchiveDir      = "archive"
 )
 
-// An Owner says whose a data folder is.
+// An Owner says which cluster and node a data folder belongs to.
 type Owner struct {
 	// Format is the newest that the folder may hold. It is read before anything else.
 	Format  format.Number   `json:"format"`
@@ -58,7 +58,7 @@ type Folder struct {
 // At names the data folder of a node that is not running, and does not lock it.
 func At(disk vfs.FS, dir string) *Folder { return &Folder{Disk: disk, Dir: dir} }
 
-// Owner reads whose the folder is.
+// Owner reads which cluster and node the folder belongs to.
 func (f *Folder) Owner() (found Owner, err error) {
 	err = ReadJSON(f.Disk, f.Path(ownerFile), &found)
 	return found, err
@@ -70,7 +70,7 @@ func Open(disk vfs.FS, dir string, self Owner, build format.Build) (*Folder, err
 	if err := durable.MakeDir(vfsdisk.Of(disk), dir); err != nil {
 		return nil, fmt.Errorf("making the data folder: %w", err)
 	}
-	// Once before the lock, to leave no lock file in a folder that is not ours.
+	// Check before locking as well, so as to leave no lock file in a folder that is not ours.
 	if _, err := f.belongsTo(self, build); err != nil {
 		return nil, err
 	}

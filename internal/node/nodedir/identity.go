@@ -22,7 +22,7 @@ func DataPath(dir, name string) string { return filepath.Join(dir, name, "data")
 // lose. It never changes, and it is secret.
 type Identity struct {
 	Credentials mesh.Credentials `json:"credentials"`
-	// SigningKey speaks to homes, for as long as the directory lists this node.
+	// SigningKey signs this node's handshakes. Homes trust it for as long as the directory lists this node.
 	SigningKey handshake.SigningKey `json:"signing_key"`
 	// BackupRecipient is the public key, in age's form, to which backups are encrypted.
 	BackupRecipient string `json:"backup_recipient"`

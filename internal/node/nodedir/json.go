@@ -41,8 +41,8 @@ func writeJSON(disk vfs.FS, path string, v any) error {
 	return durable.Replace(vfsdisk.Of(disk), path, append(text, '\n'))
 }
 
-// WriteSecret is writeJSON, for its owner's eyes only. Its folder, from
-// durable.MakeDir, already shuts others out.
+// WriteSecret replaces a JSON file durably, and makes it readable only by its owner. Until then its
+// folder, from durable.MakeDir, keeps others out.
 func WriteSecret(disk vfs.FS, path string, v any) error {
 	if err := writeJSON(disk, path, v); err != nil || vfs.Root(disk) != vfs.Root(vfs.Default) {
 		return err
