@@ -100,7 +100,8 @@ func (c *auditCopy) catchUp() error {
 	}
 }
 
-// follow outlasts the cluster's outages, but not a refusal of its token.
+// follow copies new entries every second. It retries while the cluster is unavailable, but stops at
+// any other refusal, a broken chain, or an error in the file.
 func (c *auditCopy) follow() error {
 	for clock.Sleep(c.ctx, auditPollInterval) {
 		err := c.catchUp()

@@ -62,9 +62,9 @@ It is encrypted and signed. Only the holder of authority.json can read or restor
 	})
 }
 
-// checkAudited demands that a copy of the audit log names a backup, and did so
-// before any theft. A thief with a node's identity can sign and date a backup, and
-// with a token can have the log name it. But it cannot date the log's entry.
+// checkAudited checks that a copy of the audit log has an entry for the backup, from before any theft.
+// A thief with a node's identity can sign and backdate a backup, and with a token can get it into the
+// log. But the thief cannot backdate the log's entry.
 func checkAudited(path string, backup *bootstrap.Backup, stolenSince time.Time) error {
 	var named *api.AuditEntry
 	err := readAuditCopy(path, func(e api.AuditEntry) {

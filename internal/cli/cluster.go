@@ -22,7 +22,7 @@ func clusterCommand() *cobra.Command {
 		addCommand(), drainCommand(), removeCommand(), replaceCommand(), commitUpgradeCommand(), decideCommand(), skipCommand(), browserRootCommand())
 }
 
-// joinFlags is what the commands that bring in a node have in common.
+// joinFlags are the flags that cluster add and cluster replace share.
 type joinFlags struct {
 	api.JoinRequest
 	cmd *cobra.Command

@@ -66,7 +66,7 @@ func parseContract(text []byte) (api.Contract, error) {
 	}
 	watts := func(mw float64) unit.Watts {
 		if !(math.Abs(mw) <= 2*contract.MaxShare.MW()) {
-			return 2 * contract.MaxShare // to be refused, where converting it would give anything at all
+			return 2 * contract.MaxShare // the cluster refuses this; converting NaN or a huge value could give any number
 		}
 		return unit.FromMW(mw)
 	}

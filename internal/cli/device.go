@@ -50,11 +50,11 @@ home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a9
 home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
-		applicants, csvInput, err := s.readApplicants(args[0])
+		applicants, input, err := s.readApplicants(args[0])
 		if err != nil {
 			return err
 		}
-		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, csvInput, w) }); err != nil {
+		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, input, w) }); err != nil {
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
@@ -87,7 +87,7 @@ func parseApplicant(cells []string) (api.Applicant, error) {
 
 func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error) {
 	var applicants []api.Applicant
-	csvInput, err := readCSV(path, applicantColumns, func(cells []string) error {
+	input, err := readCSV(path, applicantColumns, func(cells []string) error {
 		a, err := parseApplicant(cells)
 		if err == nil {
 			applicants = append(applicants, a)
@@ -101,11 +101,11 @@ func (s session) readApplicants(path string) ([]api.Applicant, *csvInput, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	csvInput.addDeviceFaults(api.CheckApplicants(applicants, regions), 0)
-	return applicants, csvInput, csvInput.badLinesError("nothing was enrolled")
+	input.addDeviceFaults(api.CheckApplicants(applicants, regions), 0)
+	return applicants, input, input.badLinesError("nothing was enrolled")
 }
 
-// addDeviceFaults takes faults that count rows from first.
+// addDeviceFaults marks the line of each device that has a fault. The faults' indexes count from the row first.
 func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
 	for _, fault := range faults {
 		if row, ok := fault.Device(); ok {
@@ -114,14 +114,14 @@ func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
 	}
 }
 
-func (s session) enroll(applicants []api.Applicant, csvInput *csvInput, w io.Writer) error {
+func (s session) enroll(applicants []api.Applicant, input *csvInput, w io.Writer) error {
 	explain := func(err error, first int, consequence string) error {
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
-			csvInput.addDeviceFaults(problem.Errors, first)
+			input.addDeviceFaults(problem.Errors, first)
 		}
-		return cmp.Or(csvInput.badLinesError(consequence), err)
+		return cmp.Or(input.badLinesError(consequence), err)
 	}
-	// One request is vetted as a whole anyway.
+	// If the list needs several requests, check all of it first. A single request is all or nothing anyway.
 	if len(applicants) > api.MaxEnrolment {
 		checked := s.progress("checked %d of %d")
 		if err := s.Vet(s.ctx, applicants, func(done int) { checked(done, len(applicants)) }); err != nil {

@@ -140,22 +140,22 @@ func readSamples(path string, start time.Time) ([]api.Sample, error) {
 		hint = ""
 	}
 	var samples []api.Sample
-	csvInput, err := readCSV(path, columns, func(cells []string) error {
+	input, err := readCSV(path, columns, func(cells []string) error {
 		sample, err := parseSample(cells, start)
 		if err == nil {
 			samples = append(samples, sample)
 		}
 		return err
 	})
-	if csvInput == nil {
+	if input == nil {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w%s", err, hint)
 	}
 	if i, err := api.CheckSamples(samples, time.Now()); err != nil {
-		csvInput.addBadLine(csvInput.lines[i], err.Error())
+		input.addBadLine(input.lines[i], err.Error())
 	}
-	return samples, csvInput.badLinesError("nothing was imported")
+	return samples, input.badLinesError("nothing was imported")
 }
 
 func eventsCommand() *cobra.Command {

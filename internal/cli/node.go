@@ -143,8 +143,8 @@ func serveProfiles(ctx context.Context, addr string) error {
 	return nil
 }
 
-// An offsetClock is the one seam that a fault has in a node: setting the real
-// clock would move every node on the machine.
+// An offsetClock adds an offset to the wall clock, so that the simulator can skew one node's time.
+// Setting the real clock would move every node on the machine.
 type offsetClock struct {
 	clock.System
 	offset atomic.Int64
@@ -162,7 +162,7 @@ func followOffset(ctx context.Context, path string) *offsetClock {
 	}
 	read()
 	go func() {
-		// In step with the node's beats, it costs no wake-up of its own.
+		// Tick in step with the node's other timers, so that this needs no wake-up of its own.
 		ticker := clock.InStep(ctx, c.System, 100*time.Millisecond)
 		defer ticker.Stop()
 		for ; ctx.Err() == nil; <-ticker.C {

@@ -55,13 +55,13 @@ func remote(cmd *cobra.Command, run func(s session, args []string) error) *cobra
 	return cmd
 }
 
-// needsAuthority is the annotation of a command that no token may give.
+// needsAuthority is the annotation of a command that needs the authority: no token is enough.
 const needsAuthority = "needs-authority"
 
-// authorityOnly returns the annotations of a remote command that no token may give.
+// authorityOnly returns the annotations of a remote command that needs the authority.
 func authorityOnly() map[string]string { return map[string]string{needsAuthority: ""} }
 
-// byAuthority is remote, for a command that no token may give.
+// byAuthority is like remote, for a command that needs the authority.
 func byAuthority(cmd *cobra.Command, run func(s session, args []string) error) *cobra.Command {
 	cmd.Annotations = authorityOnly()
 	return remote(cmd, run)
@@ -124,7 +124,7 @@ func suggest(list func(ctx context.Context, c *client.Client) []string) cobra.Co
 	}
 }
 
-// show prints a result: as JSON if that was asked for, or else as plain lays it out.
+// show prints a result as JSON if --json was given, and otherwise by calling plain.
 func (s session) show(result any, plain func(t table)) error {
 	if s.json {
 		encoder := json.NewEncoder(s.out)
@@ -156,8 +156,8 @@ func when(t time.Time) string {
 	return t.UTC().Format(time.RFC3339)
 }
 
-// progress returns a function to call with how far long work has come. It
-// speaks at most once a second, and so not at all if the work is quick.
+// progress returns a function that prints the progress of long work. It prints at most once a second,
+// and so not at all if the work is quick.
 func (s session) progress(format string) func(args ...any) {
 	last := time.Now()
 	return func(args ...any) {
@@ -168,7 +168,7 @@ func (s session) progress(format string) func(args ...any) {
 	}
 }
 
-// writeWhole makes a file appear only once all of it is on the disk, for its owner's eyes only.
+// writeWhole writes a file atomically: it appears only once all of it is synced. Only its owner can read it.
 func writeWhole(path string, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a plain file, and would be replaced by one: give another name", path)

@@ -85,7 +85,8 @@ func (s session) showRetention(r api.Retention, err error) error {
 	})
 }
 
-// exportName has part of the checksum, so that no export can overwrite another.
+// exportName returns an export's file name. That includes part of the checksum, so that no export can
+// overwrite another.
 func exportName(before time.Time, sum string) string {
 	return fmt.Sprintf("before-%s-%.8s.zip", before.UTC().Format("20060102T150405Z"), sum)
 }

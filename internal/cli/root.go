@@ -1,5 +1,4 @@
-// Package cli is the prearm command. Results go to standard output, and
-// chatter to standard error.
+// Package cli is the prearm command. Results go to standard output, and progress messages to standard error.
 package cli
 
 import (

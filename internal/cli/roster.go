@@ -15,7 +15,7 @@ import (
 
 const (
 	rosterPage = 10_000
-	// revocationsInFlight lets revocations share their commits.
+	// revocationsInFlight is how many revocations are sent at once, so that several can share one Raft commit.
 	revocationsInFlight = 8
 )
 

@@ -139,7 +139,7 @@ func (f *simRunFlags) run(cmd *cobra.Command, args []string) error {
 	f.Chatter = cmd.ErrOrStderr()
 	result, err := run.Play(cmd.Context(), s, f.Options)
 	if cmd.Flags().Changed("chaos") {
-		// Beside the history, which is large and so the first thing to be deleted.
+		// Save the drawn scenario outside history/, which is large and so the first thing to be deleted.
 		err = cmp.Or(err, s.Save(filepath.Join(string(f.Out), "chaos.yaml")))
 	}
 	if err != nil {
@@ -155,7 +155,8 @@ func (f *simRunFlags) run(cmd *cobra.Command, args []string) error {
 	return f.Out.DropCluster()
 }
 
-// judgeRun ends with the wait, which is the number that a run is for.
+// judgeRun checks a run's history and prints the summary. It prints the wait last, since that is the
+// run's main result.
 func judgeRun(cmd *cobra.Command, out run.Folder, expectRecovery bool) error {
 	summary, err := out.Judge()
 	if err != nil {

@@ -70,7 +70,8 @@ func deviceUnbarCommand() *cobra.Command {
 	})
 }
 
-// onDeviceID makes a command of the authority's that takes no name, since only a running shard could look it up.
+// onDeviceID makes a command that needs the authority, and takes a device's id. It cannot take a name,
+// since the shard that would look one up may be halted.
 func onDeviceID(cmd *cobra.Command, run func(session, checkin.DeviceID) error) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	return byAuthority(cmd, func(s session, args []string) error {

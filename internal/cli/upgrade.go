@@ -21,7 +21,8 @@ version. Nothing restarts, and no device loses its plan.`,
 		if err != nil {
 			return err
 		}
-		// The cluster refuses this, and names the node, unless all have it.
+		// Ask for the newest format that any node has. If some node lacks it, the cluster refuses and
+		// names that node.
 		upgrade := api.Upgrade{Format: cluster.Format}
 		for _, n := range cluster.Nodes {
 			upgrade.Format = max(upgrade.Format, n.NewestFormat)
