@@ -122,7 +122,7 @@ func (h Hardware) kind() (checkin.Kind, error) {
 	case charger && !battery && !heater:
 		return checkin.EVCharger, nil
 	}
-	return 0, errors.New("give exactly one of battery, water_heater and ev_charger; run an agent for each, and the meter with --reference")
+	return 0, errors.New("give exactly one of battery, water_heater and ev_charger; run an agent for each, and the meter with prearm-agent meter")
 }
 
 func (c Config) loadCredential() (api.Credential, error) {
