@@ -53,11 +53,6 @@ func (crowd) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (answers shar
 	return answers, nil
 }
 
-// hastyClock runs fast enough that no device meets its rate limit.
-type hastyClock struct{ clock.Runtime }
-
-func (c hastyClock) Now() unit.Instant { return 10 * c.Runtime.Now() }
-
 // BenchmarkCrowd is one request and its reply, among as many devices as a node
 // serves at full size. Their keys do not fit in the processor's caches. Run it with -cpu 1.
 func BenchmarkCrowd(b *testing.B) {
@@ -65,7 +60,7 @@ func BenchmarkCrowd(b *testing.B) {
 	c := crowd{in: make(chan []udp.Packet, devices), answered: make(chan int, devices)}
 	keys := &gateway.Keys{Secrets: []seal.Secret{cluster.Secret}}
 	g := gateway.Open(gateway.Config{
-		Conn: c, Shards: c, Clock: hastyClock{clock.NewRuntime()},
+		Conn: c, Shards: c, Clock: clock.NewRuntime(),
 		Topology: func() topology.Topology { return topology.Topology{} },
 		Peers:    func() []topology.NodeID { return nil },
 		Keys:     func() *gateway.Keys { return keys },
@@ -79,6 +74,7 @@ func BenchmarkCrowd(b *testing.B) {
 	rounds := 1 + (b.N+devices-1)/devices
 	for round := range rounds {
 		b.StopTimer()
+		time.Sleep(200 * time.Millisecond) // which keeps each device within its rate limit
 		packets := make([]udp.Packet, devices)
 		for i, place := range rand.Perm(devices) {
 			r := sealed(ids[place], checkin.Request{Number: checkin.NewNumber(1, uint32(1+round)), Offer: 1000})
@@ -91,7 +87,12 @@ func BenchmarkCrowd(b *testing.B) {
 			c.in <- packets[i : i+perRead]
 		}
 		for left := devices; left > 0; {
-			left -= <-c.answered
+			select {
+			case n := <-c.answered:
+				left -= n
+			case <-time.After(plan.RequestLife):
+				b.Fatalf("%d requests were dropped: the machine is too busy", left)
+			}
 		}
 	}
 }
