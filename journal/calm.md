@@ -1,7 +1,7 @@
 # What calm costs is waking up
 
-**Today** a calm shard commits every 400 ms, and a renewal takes 4 bytes of its log. A node's logs come to 11 GB a day, and by our arithmetic snapshots add 3.
-The target was 15. CPU fell by about 15%, to 0.68 cores on a very busy machine, which [misses the target](#what-cpu-is-left) of 0.4.
+**Today** a calm shard commits every 400 ms, and a renewal takes 4 bytes of its log. A calm node runs Go on [one thread, with relaxed timers](#one-thread-and-relaxed-timers).
+The cluster uses 0.40 to 0.45 cores, which just misses the target of 0.4. A node's logs come to 12.5 GB a day, and by our arithmetic snapshots add 3, which just misses the target of 15.
 
 **Problem.** At 240,000 devices calm is 12,000 renewals a second, and the five nodes together should use under one
 core. The first version used 1.45. A renewal's real work is about 15 µs, so five sixths of that was something else.
@@ -57,7 +57,7 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 | [A slow beat](../internal/node/shardserver/interval.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
 
-240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off; `cost.json` includes it.
+240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off, as it now is in `cost.json`.
 
 | in periods of 10 s, after the first | a node's writes, kB/s | cores, whole cluster |
 |---|---|---|
@@ -65,6 +65,7 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 | 7f382ae | 131, 128, 137 | 0.66, 0.71, 0.63 |
 
 No snapshot falls in so short a run. The shards' come to 38 MB about every 18 minutes, which is 35 kB/s, and makes 14.4 GB a day in all. That is arithmetic, and it leaves little margin.
+A later run on the home network gave 126 to 186 kB/s in 22 periods of 3.2 s, with a mean of 145, and another gave 143 over 14 s. With the snapshots that is 15.5 GB a day.
 These are the bytes that a process writes. The file system's journal adds its own.
 
 **What it costs elsewhere.**
@@ -100,4 +101,31 @@ The rest is tried most easily with a fleet so small that only the fixed cost is 
 
 **Wrong guess.** We thought that half the entries would be half the messages. But Raft tells followers of a commit after 200 ms without an entry, each at a random moment, so the slow beat first made things worse.
 
-One thread and the slack were worth 4 to 8% at full size. We kept neither: one thread stalls on each sync in a storm, and a Go program that uses C cannot set the slack of the runtime's own threads.
+One thread and the slack were worth 4 to 8% at full size. At first we kept neither: one thread stalls on each sync in a storm, and a Go program that uses C cannot set the slack of the runtime's own threads.
+
+## One thread and relaxed timers
+
+A later profile put 16% of calm in Go's scheduler, and 12% in its monitor thread, which polls every 20 µs. Separate runs are too noisy to rank cures, so we switched
+settings in one running cluster, four times in turn: 240,000 devices on the home network, one core a node, ext4, a busy machine.
+
+| threads | timer slack | cores, in periods of 3.2 s | mean | switches of thread a second |
+|---|---|---|---|---|
+| 4 | 50 µs, the kernel's default | 0.50, 0.64, 0.51, 0.55 | 0.55 | 9,800 |
+| 4 | 1 ms | 0.46, 0.59, 0.45, 0.44 | 0.48 | 6,100 |
+| 1 | 50 µs | 0.52, 0.54, 0.50, 0.51 | 0.52 | 8,100 |
+| 1 | 1 ms | 0.45, 0.41, 0.49, 0.45 | 0.45 | 3,600 |
+| 2, and the mesh yields before it writes | 1 ms | 0.45, 0.46, 0.47, 0.46 | 0.46 | 5,300 |
+| **1, and the mesh yields** | **1 ms** | 0.40, 0.43, 0.45, 0.40 | **0.42** | 3,600 |
+
+The yield's gain is within the noise here. We kept it for a steadier count: writes fell from 1,449 a second to 1,085.
+
+Package [`threads`](../internal/sys/threads/threads.go) meets both objections. A node takes all its threads back in a dip, in a storm, or when it uses over a fifth of a core.
+And `prearm node` sets the slack and then executes itself again, so that every thread inherits it. A run of the result gave 0.43 cores. Two more, on cores that
+other clusters shared, gave 0.56 and 0.56, against 0.70 and 0.65 without.
+
+**What it costs.** Every timer may be 1 ms late. Heavy work that no dip announces has one thread for its first 200 to 400 ms, or for 2 s on a node that gets only a quarter of a core.
+The number of threads no longer follows a container's CPU limit if that changes. A reading of capacity takes the same path and beat as before. After a leader was killed in calm, with 12,000 devices,
+the reserve was reported again in 0.6 s; that is one run, with none beside it. [Storms](cost-behind-the-gateway.md#a-second-pass) are no slower, as far as we could measure.
+
+**What remains.** A third is the gateway's, over half of that the kernel's for each packet. Applying and abridging are 19%, waking threads 18%, the mesh 12% and Raft with its syncs 11%.
+We suspected `ledger.Sweep`, but it was 0.2%. No lease lapsed in that run, and a shard in which leases keep lapsing sweeps up to four times a second.

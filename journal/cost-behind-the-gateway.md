@@ -2,6 +2,7 @@
 
 **Today** applying a storm's two requests costs the five replicas about 7 µs a device, where it cost 15. What is left behind the gateway is spread thin:
 applying, writing five logs, TLS, and waking threads. [Calm](calm.md) has a page of its own.
+[A second pass](#a-second-pass) took about a tenth off a storm's CPU. **That misses the target** of 37 µs a device: from 48 on a quiet machine, it would leave about 43.
 
 **Problem.** Five nodes of one core must re-arm 240,000 devices, which leaves some 45 µs for each. `perf` put 47 of 89 behind the gateway.
 
@@ -37,6 +38,35 @@ same in both, and its row shows how much of each gain is the machine's mood: abo
 | Huge pages | A dependent miss took 329 and 389 ns, against 447 and 406. Faulting 128 MB in took 6 ms once and 397 ms once. A run with the heap advised, and one thread, gained nothing | As [before](storm.md#a-second-look-which-found-little) |
 
 **Wrong guess.** We expected the planner, run five times over, to be the cost. It was memory.
+
+## A second pass
+
+A profile of `storm-home` on one core a node, with ext4, has no large item left that is ours:
+
+| the kernel, for devices' packets | the rest of the gateway | applying | Raft, its syncs and the archive | waking threads | the mesh |
+|---|---|---|---|---|---|
+| 30% | 19% | 14% | 15% | 8% | 8% |
+
+| change | before | after |
+|---|---|---|
+| The gateway finds devices in the flat table too. `BenchmarkCrowd`, ns | 3,490, 2,931, 2,614 | 2,619, 2,680, 2,094 |
+| The archive keeps each shelf's mark in memory. `BenchmarkPut`, µs | 21.5, 20.7, 20.1 | 15.9, 18.4, 16.5 |
+| [Relaxed timers](calm.md#one-thread-and-relaxed-timers), on some nodes in one storm and on the others in the next. Cores a node, over 7 s | 0.46, 0.52 | 0.45, 0.46 |
+| Those timers, one thread in calm and the mesh's yield. 60,000 devices, a quarter of a core a node: µs a device | 128, 120, 111 | 109, 107, 108 |
+| The same runs: p99, s | 2.04, 1.77, 1.76 | 1.82, 1.75, 1.96 |
+
+Those six ran in turn at 837c362, on a busy machine. Three more, with all but the timers, took 176, 96 and 113 µs, and 3.39, 1.56 and 1.87 s, which shows the noise.
+
+We have no clean pair at full size. One run, with all but the archive's change, took 56 µs and 2.79 s on a busy machine. Four ran on cores that other clusters shared.
+They took 90 and 97 µs before and 74 and 81 after, but that compares nothing: **when they ended, 23,354 and 1 devices were unfinished before, and 172,960 and 107,248 after.**
+We did not record the other clusters' load. We made the six starved runs to see whether relaxed timers lose a shared core, and they did not show it.
+
+| idea that lost | what we measured |
+|---|---|
+| Fetching a batch's keys ahead of use, which needs `unsafe` | `BenchmarkCrowd` gave 2,677, 2,165 and 2,528 ns, against the "after" above. The wait only moves |
+| Huge pages by `MADV_COLLAPSE`, which no fault has to wait for | Two such nodes used 1.05 times the storm CPU of the three others, and 0.96 times before. Collapsing cost each 1.5 to 2 s |
+
+**What remains.** The last three columns are mostly paid for each entry, so only fewer entries can spare them, and that lengthens the wait of a node with time to spare.
 
 ## Why an uneven fleet took twice as long
 
