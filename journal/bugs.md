@@ -230,7 +230,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 - **Found by** `multiraft.TestALostLeaderIsSoonReplaced`, once in ten runs of the race step; then in 11 of 50,381 kills.
 - **Cause.** Two seats each found themselves the best, and the better one then [sat out its back-off](failover.md).
 - **Fix.** It stands again as soon as the canvass shows that it was foiled. The test and its limit are as they were.
-- **Kept out by** `TestASplitVoteIsNotWaitedOut` and `TestAWinnerThatALateRivalDeposesStandsAgainAtOnce`.
+- **Kept out by** `TestASplitVoteIsNotWaitedOut` and `TestAWinnerThatALateRivalDeposesCampaignsAgainAtOnce`.
 
 ## Three seats cut their logs together
 
@@ -611,7 +611,7 @@ Each entry describes the code as it was at the time. Failures that are still not
   known only to the fleet config, so an expired statement could be reopened. An accepted loss in the fleet group does the same.
 - **Fix.** The books take the last export from such a fleet config. The leader claims every enrolled name again, and enrolment waits for that.
 - **Missed because** nothing was enrolled or exported during a test's backup.
-- **Kept out by** `node.TestARestoreClaimsTheNameOfEveryDevice` and `fleet.TestAnExportThatOnlyTheFleetConfigKnowsOfStillHolds`, which failed before.
+- **Kept out by** `node.TestARestoreClaimsTheNameOfEveryDevice` and `fleet.TestAnExportThatOnlyTheConfigKnowsOfStillHolds`, which failed before.
 
 ## A skipped check-in came back
 
@@ -640,7 +640,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 ## A flapping sensor pushed out real reports
 
 - **Symptom.** A device with no share gives no energy, so a full backlog dropped its oldest report, and kept 1,024 false trips. Now the shortest goes.
-- **Missed because** the test's reports all had energy. **Kept out by** `device.TestAFlappingSensorPushesOutNoRealDip`, which failed before.
+- **Missed because** the test's reports all had energy. **Kept out by** `device.TestAFlappingSensorCostsARealDipNothing`, which failed before.
 
 ## The command line did other than it was told
 
