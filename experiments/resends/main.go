@@ -34,6 +34,7 @@ const (
 	inOrder order = iota
 	reportsFirst
 	acksFirst
+	newestFirst
 )
 
 type policy struct {
@@ -54,6 +55,12 @@ type policy struct {
 	// receipts says that a late gateway answers a copy by naming its delay.
 	receipts bool
 	order    order
+	// steady is how many resends later the wait begins to grow.
+	steady int
+	// quick says that the wait before an extra turn of the first gateway is a quarter as long.
+	quick bool
+	// ackTimer, unless zero, is the longest first wait of an acknowledgement.
+	ackTimer float64
 }
 
 var chosen = policy{name: "chosen", growth: 4.0 / 3, returns: 2, leaveAfter: 0.25, told: true}
@@ -80,6 +87,10 @@ var policies = []policy{
 	but("acknowledgements first", func(p *policy) { p.order = acksFirst }),
 	but("turns at the true rate", func(p *policy) { p.turns = true }),
 	but("told the true rate", func(p *policy) { p.fitted = true }),
+	but("newest first", func(p *policy) { p.order = newestFirst }),
+	but("  and steady waits", func(p *policy) { p.order, p.steady = newestFirst, 3 }),
+	but("  and quick extra turns", func(p *policy) { p.order, p.steady, p.quick = newestFirst, 3, true }),
+	but("  and 1.2 s for an acknowledgement", func(p *policy) { p.order, p.steady, p.quick, p.ackTimer = newestFirst, 3, true, 1.2 }),
 }
 
 var named = []world{

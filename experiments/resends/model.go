@@ -106,7 +106,11 @@ func (s *storm) send(i, exchange, try int, now float64) {
 	}
 	wait := h.timer
 	if try > 0 {
-		wait = min(h.timer*math.Pow(s.growth, float64(try)), max(4*h.timer, 1.6)) * (0.75 + 0.25*s.random.Float64())
+		limit := min(h.timer*math.Pow(s.growth, float64(max(try-s.steady, 0))), max(4*h.timer, 1.6))
+		if s.quick && (try == 1 || try == 3) {
+			limit = max(h.timer/4, 0.3)
+		}
+		wait = limit * (0.75 + 0.25*s.random.Float64())
 	}
 	s.at(now+wait, func(now float64) { s.send(i, exchange, try+1, now) })
 	if to < s.dead || s.lost(i, 0, now) {
@@ -171,6 +175,9 @@ func (s *storm) receive(i, exchange, from int, delay, now float64) {
 	}
 	h.exchange++
 	h.first = from
+	if s.ackTimer > 0 {
+		h.timer = min(h.timer, s.ackTimer)
+	}
 	if s.told {
 		h.timer = min(max(h.timer, delay/2), 3*h.timer)
 	}
@@ -202,8 +209,15 @@ func (s *storm) serve(d *gateway, now float64) {
 	if !d.busy {
 		return
 	}
-	j := (*queue)[0]
-	*queue = (*queue)[1:]
+	var j job
+	if s.order == newestFirst {
+		last := len(*queue) - 1
+		j = (*queue)[last]
+		*queue = (*queue)[:last]
+	} else {
+		j = (*queue)[0]
+		*queue = (*queue)[1:]
+	}
 	s.at(now+d.debt+weight*j.cost, func(now float64) {
 		j.done(now)
 		s.serve(d, now)
