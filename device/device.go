@@ -39,6 +39,8 @@ type Config struct {
 	// Lease and Sustain are the contract's terms, and are used until a plan gives others. The defaults
 	// are a lease of 2 minutes and a sustain time of 15 minutes.
 	Lease, Sustain time.Duration
+	// Actuation is the longest that the equipment takes to obey, or zero if that is not known.
+	Actuation time.Duration
 	// Gateways is how many addresses the shell has for the cluster; at least one.
 	Gateways int
 	// Seed must be a new random number at each boot. It gives the jitter that keeps devices from all
@@ -130,6 +132,7 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 		booted:      now,
 		bootVersion: state.Version,
 	}
+	d.resumption.actuation = config.Actuation
 	d.plan.Lease = config.Lease
 	d.plan.Sustain = min(cmp.Or(state.Sustain, config.Sustain), config.Envelope.Hold)
 	state.Boot++

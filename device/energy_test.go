@@ -58,6 +58,7 @@ func TestACommandThatLandsAfterTheHandBackIsStillDelivery(t *testing.T) {
 		r.command(1000*ms, 410, false)
 		r.command(1050*ms, 300, false)
 		r.command(1100*ms, 0, false)
+		r.take(1100 * ms)
 		r.drawChanged(c.at, c.under)
 		if resumed := r.done || r.overdue(c.at); resumed != c.resumed {
 			t.Errorf("a battery that %s has resumed: %v", c.what, resumed)
@@ -275,5 +276,60 @@ func TestATinyResponseIsReportedToTheMillijoule(t *testing.T) {
 	a.measure(200*ms, 0, 0)
 	if got := a.report(1000 * ms).Energy; got != 2400 {
 		t.Errorf("12 W for 0.2 s is reported as %v J", got)
+	}
+}
+
+// armedBattery returns a battery that covers 1,074 W of its household's load, and holds a plan for 996 W.
+func armedBattery() *rig {
+	r := newRig(1)
+	r.config.Actuation = 220 * time.Millisecond
+	r.natural.Draw = -1074
+	r.boot()
+	r.run(time.Second, plan.Nominal)
+	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 996}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}})
+	return r
+}
+
+// The shell stalls while the first response is on its way, so the battery seems to take over a second. Then a
+// kettle takes just what it was giving, so its hand-back does not show, and the next dip follows that closely.
+func TestAStallDoesNotLeaveABatteryWithAStaleBaseline(t *testing.T) {
+	for calm := time.Duration(0); calm < 1200*time.Millisecond; calm += SamplePeriod {
+		r := armedBattery()
+		for r.Setpoint() == 0 {
+			r.run(SamplePeriod, 49_600)
+		}
+		r.now = r.now.Add(1100 * time.Millisecond)
+		r.run(3*time.Second, 49_600)
+		r.natural.Draw = -2070
+		for r.Setpoint() > 0 {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		r.run(calm, plan.Nominal)
+		for range 7 {
+			r.run(SamplePeriod, 49_600)
+			r.observe()
+		}
+		if r.Setpoint() != 930 || r.Baseline() != -2070 {
+			t.Errorf("in a dip %v after the hand-back it gives %d W against %d W, want 930 W against -2070 W", calm, r.Setpoint(), r.Baseline())
+		}
+	}
+}
+
+// The shell stalls between the reading that ends a response and passing that on. So the
+// battery is still responding at the next look, however long ago the device decided.
+func TestAHandBackIsTimedFromWhenTheShellTakesIt(t *testing.T) {
+	r := armedBattery()
+	r.run(3*time.Second, 49_600)
+	for r.Setpoint() > 0 {
+		r.now = r.now.Add(SamplePeriod)
+		r.Sample(r.now, plan.Nominal)
+	}
+	r.now = r.now.Add(700 * time.Millisecond)
+	r.observe()
+	for range 3 {
+		r.Sample(r.now, 49_600)
+	}
+	if r.Setpoint() != 996 || r.Baseline() != -1074 {
+		t.Errorf("it gives %d W against %d W, want 996 W against -1074 W", r.Setpoint(), r.Baseline())
 	}
 }

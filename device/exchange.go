@@ -62,6 +62,7 @@ const (
 func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway int) {
 	d.meter.expire(now)
 	d.act(now)
+	d.resumption.take(now)
 
 	x := &d.exchange
 	synced := d.disk.synced == d.disk.changes

@@ -15,10 +15,13 @@ import (
 // flight, and the equipment obeys those first.
 type resumption struct {
 	commands  [8]int32     // the last setpoints in watts, newest first
-	commanded unit.Instant // when the newest was given
-	// lag is how long the equipment took to obey the first command of a response.
+	commanded unit.Instant // when the shell took the newest
+	untaken   bool         // it has yet to, so the equipment cannot have begun to obey
+	// The equipment took between leastLag and lag to obey the first command of a response.
+	// They are one reading apart, unless the shell stalled. Then Config.Actuation bounds lag.
+	leastLag, lag time.Duration
+	actuation     time.Duration
 	// While timing is set, that command was given at started and is still on its way.
-	lag     time.Duration
 	started unit.Instant
 	timing  bool
 	done    bool
@@ -33,6 +36,7 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	copy(r.commands[1:], r.commands[:])
 	r.commands[0] = int32(w)
 	r.commanded = now
+	r.untaken = true
 	r.done = false
 	r.shown = false
 	if atRest {
@@ -41,12 +45,24 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	}
 }
 
+// take notes that the shell passes the newest command on. If the shell has
+// stalled, that is long after the reading that caused the command.
+func (r *resumption) take(now unit.Instant) {
+	if !r.untaken {
+		return
+	}
+	if r.timing && r.started == r.commanded {
+		r.started = now
+	}
+	r.commanded = now
+	r.untaken = false
+}
+
 // drawChanged records a new draw, given as the watts by which it is under the baseline. After a
 // hand-back, a draw that matches no recent setpoint to within 1% shows that the equipment has resumed.
 func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	if r.timing {
-		r.lag = now.Sub(r.started)
-		r.timing = false
+		r.timeLag(now)
 	}
 	obeyed := slices.IndexFunc(r.commands[:], func(command int32) bool {
 		w := unit.Watts(command)
@@ -58,6 +74,16 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	case r.handedBack():
 		r.done = true
 		r.shown = true
+	}
+}
+
+// timeLag works out the equipment's lag, at the first reading that shows the response.
+func (r *resumption) timeLag(now unit.Instant) {
+	r.timing = false
+	r.leastLag = max(r.read.Sub(r.started), 0)
+	r.lag = now.Sub(r.started)
+	if r.actuation > 0 {
+		r.lag = min(r.lag, max(r.actuation, r.leastLag)+SamplePeriod)
 	}
 }
 
@@ -74,16 +100,26 @@ func (r *resumption) overdue(now unit.Instant) bool {
 	return r.handedBack() && !r.done && !r.timing && r.hadTimeToObey(now)
 }
 
+// mayHaveResumed reports whether a battery's last reading fell between its least lag
+// and its lag. That draw may be the response's own, or what the home now wants.
+func (r *resumption) mayHaveResumed() bool {
+	return r.handedBack() && !r.done && !r.timing && r.commands[1] > 0 && r.read.Sub(r.commanded) > r.leastLag+SamplePeriod/2
+}
+
 // hadTimeToObey reports whether the newest command is older than the equipment's lag, plus 25 ms for
 // the error in timing that.
 func (r *resumption) hadTimeToObey(at unit.Instant) bool {
-	return at.Sub(r.commanded) > r.lag+SamplePeriod/2
+	return !r.untaken && at.Sub(r.commanded) > r.lag+SamplePeriod/2
+}
+
+// isBattery reports whether the equipment follows a line or exports, which nothing else does.
+func (d *Device) isBattery() bool {
+	return d.response.curve.Shape == plan.Line || d.equipment.Draw < 0
 }
 
 // awaitBattery ends a battery's delivery, in a step, once its hand-back is overdue.
 func (d *Device) awaitBattery(now unit.Instant) {
-	battery := d.response.curve.Shape == plan.Line || d.equipment.Draw < 0 // nothing else follows a line, or exports
-	if !battery || !d.resumption.overdue(now) {
+	if !d.isBattery() || !d.resumption.overdue(now) {
 		return
 	}
 	if delivered := d.delivered(now); d.activated && delivered > 0 {
@@ -107,9 +143,11 @@ func (d *Device) WantsReading() bool {
 	return d.activated && wasCommanded && r.done && !r.readSince()
 }
 
-// awaitsBaseline reports whether a response that is due must wait for the reading that WantsReading asks for.
+// awaitsBaseline reports whether a response that is due must wait for that
+// reading, or first for the hand-back to be overdue.
 func (d *Device) awaitsBaseline(now unit.Instant) bool {
-	return d.WantsReading() && d.activation.age(now) < maxBaselineWait
+	inDoubt := d.WantsReading() || d.isBattery() && d.resumption.mayHaveResumed()
+	return inDoubt && d.activation.age(now) < maxBaselineWait
 }
 
 func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

@@ -101,6 +101,7 @@ func newAgent(w world, s setup) *agent {
 	a.device = device.Boot(device.Config{
 		ID: s.credential.ID, Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
 		Envelope: s.credential.Envelope.Plan(), Gateways: min(len(s.credential.Gateways), len(checkin.Gateways{})), Seed: s.seed,
+		Actuation: s.actuation,
 	}, s.state, w.clock.Now())
 	a.device.NoteDirectory(w.clock.Now(), s.kept.LastTheft())
 	return a

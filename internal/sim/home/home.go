@@ -38,6 +38,9 @@ const (
 	meanOptedIn  = 49 * meanOptedOut
 )
 
+// slowestMillis is the longest that each kind of equipment takes to obey.
+var slowestMillis = map[checkin.Kind]float64{checkin.Battery: 220, checkin.WaterHeater: 160, checkin.EVCharger: 400}
+
 // A Home has one appliance. It moves only when Advance is called.
 type Home struct {
 	Kind   checkin.Kind
@@ -65,17 +68,17 @@ func New(fleet scenario.Fleet, seed uint64, now history.Time) Home {
 	case x < fleet.Mix.Battery:
 		h.Kind, h.Rating = checkin.Battery, d.pick(2500, 3000, 3680)
 		h.appliance = newBattery(d, h.Rating)
-		h.actuator.lag = d.duration(80, 220)
+		h.actuator.lag = d.duration(80, slowestMillis[h.Kind])
 		h.actuator.resume = h.actuator.lag
 	case x < fleet.Mix.Battery+fleet.Mix.WaterHeater:
 		h.Kind, h.Rating = checkin.WaterHeater, d.pick(2000, 3000, 3000)
 		h.appliance = newHeater(d, h.Rating)
-		h.actuator.lag = d.duration(40, 160)
+		h.actuator.lag = d.duration(40, slowestMillis[h.Kind])
 		h.actuator.resume = h.actuator.lag
 	default:
 		h.Kind, h.Rating = checkin.EVCharger, d.pick(3680, 7360, 7360)
 		h.appliance = &charger{power: h.Rating}
-		h.actuator.lag = d.duration(100, 400)
+		h.actuator.lag = d.duration(100, slowestMillis[h.Kind])
 		h.actuator.resume = d.duration(1000, 3000) // the car has to agree
 	}
 	h.optedOut = d.chance(meanOptedOut / (meanOptedIn + meanOptedOut))
@@ -124,6 +127,11 @@ func (h *Home) nextChoice() float64 {
 func (h *Home) Ask(now history.Time, w unit.Watts) {
 	h.baseline = h.currentBaseline()
 	h.actuator.ask(now, w)
+}
+
+// Actuation is the longest that equipment of this kind takes to begin a response. A device is told no more than that.
+func (h *Home) Actuation() time.Duration {
+	return time.Duration(slowestMillis[h.Kind]) * time.Millisecond
 }
 
 // Obeys returns when the equipment will next follow a command, if one is on its way.

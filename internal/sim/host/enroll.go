@@ -75,14 +75,15 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 		m.keys.Serial = c.Serial
 		m.keys.OpenDirectory = openDirectory
 		m.config = device.Config{
-			ID:       c.ID,
-			Rating:   c.Rating,
-			Fallback: c.Fallback.Plan(),
-			Envelope: c.Envelope.Plan(),
-			Lease:    h.config.Scenario.Contract.Lease,
-			Sustain:  h.config.Scenario.Contract.Sustain,
-			Gateways: cmp.Or(len(h.config.Gateways), len(c.Gateways)),
-			Seed:     m.seed,
+			ID:        c.ID,
+			Rating:    c.Rating,
+			Fallback:  c.Fallback.Plan(),
+			Envelope:  c.Envelope.Plan(),
+			Lease:     h.config.Scenario.Contract.Lease,
+			Sustain:   h.config.Scenario.Contract.Sustain,
+			Gateways:  cmp.Or(len(h.config.Gateways), len(c.Gateways)),
+			Seed:      m.seed,
+			Actuation: m.home.Actuation(),
 		}
 	}
 	// A device's place decides its lane and the phase of its readings, which
