@@ -164,12 +164,16 @@ func (d *device) mistakable(r *report) bool {
 }
 
 // capped reports whether a record has all that the home's rating could give in the
-// event (promise 8). Only a faulty sensor keeps an honest home going for longer.
+// event (promise 8). Only a faulty sensor keeps an honest home going for longer,
+// or a release that is over a second late, as a stalled device's is (promise 7 judges that).
 func (d *device) capped(event int, row history.Row) bool {
-	if d.misreadsFrom == forever {
+	stated, rating := d.stated(d.books.Events[event]), float64(d.life.Rating)
+	overran := slices.ContainsFunc(d.activations, func(a activation) bool {
+		return a.meets(stated) && a.to-releaseDwell-actWithin > stated.to
+	})
+	if d.misreadsFrom == forever && !overran {
 		return false
 	}
-	stated, rating := d.stated(d.books.Events[event]), float64(d.life.Rating)
 	least := rating * (min(stated.to, d.Duration) - stated.from + releaseDwell).Seconds()
 	most := math.Ceil(rating * d.longestActivation(stated).Seconds())
 	return least <= row.Energy.Joules() && row.Energy.Joules() <= most

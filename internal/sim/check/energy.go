@@ -17,14 +17,22 @@ import (
 // figure may be from that. A device sees a step in power up to one reading late,
 // later still if its host lags, and its clock may be out by a thousandth.
 func (d *device) joules(s span) (delivered, doubt float64) {
+	late := readingInterval + d.host.Lag
 	var last, steps int32
+	for _, m := range d.during(span{s.from - late, s.from}) {
+		if m.delivered < last {
+			steps += last - m.delivered // a fall just before the span may be seen inside it
+		}
+		last = m.delivered
+	}
+	last = 0
 	for _, m := range d.during(s) {
 		delivered += float64(m.delivered) * (min(m.to, s.to) - max(m.from, s.from)).Seconds()
 		steps += max(m.delivered-last, last-m.delivered)
 		last = m.delivered
 	}
 	steps += last
-	return delivered, float64(steps)*(readingInterval+d.host.Lag).Seconds() + delivered/clockError + 1
+	return delivered, float64(steps)*late.Seconds() + delivered/clockError + 1
 }
 
 // checkEnergy judges one home's record in one event, and adds it to the event's sums.

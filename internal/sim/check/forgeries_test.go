@@ -85,6 +85,12 @@ func claimAll(s *story, joules float64) {
 	}
 }
 
+// fallsAt ends 1 kW that a home was delivering from before the dip.
+func fallsAt(h *home, s float64) {
+	h.facts["still off"] = fact{10.8, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
+	h.facts["resumes"] = power(s, 0)
+}
+
 // Each home delivers 7,950 J in two steps of 1 kW, so its record may be 109 J out.
 var energies = []doctoring{
 	{"every report and record is ten times the truth", "energy", "settled for 79500 J", func(s *story, _ *home) { claimAll(s, 79_500) }},
@@ -92,6 +98,8 @@ var energies = []doctoring{
 	{"one home is a reading out at each step", "", "", func(s *story, h *home) { claim(s, h, 8050) }},
 	{"or more", "energy", "give or take 109", func(s *story, h *home) { claim(s, h, 8060) }},
 	{"or as much less", "energy", "give or take 109", func(s *story, h *home) { claim(s, h, 7840) }},
+	{"a fall 20 ms before the activation is seen a reading late", "", "", func(s *story, h *home) { fallsAt(h, 11.08); claim(s, h, 8090) }},
+	{"but not one 200 ms before it", "energy", "give or take 109", func(s *story, h *home) { fallsAt(h, 10.9); claim(s, h, 8090) }},
 	{"every home is within its doubt, and the event is 2.1% out", "energy", "the event at 10.750 s is settled for 811700 J", func(s *story, _ *home) {
 		s.host.Lag = 100 * time.Millisecond
 		claimAll(s, 8117)
@@ -290,6 +298,16 @@ func sticks(s *story, h *home, settled float64) {
 	s.books.Events[0].Rows[0].Energy = unit.FromJoules(settled)
 }
 
+// stalls makes a home see its release 15 s late. By then it has delivered more than its rating could in the event.
+func stalls(s *story, h *home, settled float64) {
+	for name, f := range h.facts {
+		if f.at >= 19.25 {
+			h.move(name, f.at+15)
+		}
+	}
+	s.books.Events[0].Rows[0].Energy = unit.FromJoules(settled)
+}
+
 // rollBack gives a home at 30 s the disk that it had at 5 s. It then names version 10 again.
 func rollBack(h *home) {
 	h.facts["off"], h.facts["on"] = fact{30, (*history.Lane).Off}, fact{30.2, (*history.Lane).On}
@@ -308,6 +326,12 @@ var faultyHomes = []doctoring{
 	}},
 	{"a sensor sticks in mid-dip, and the record is capped at the rating", "", "", func(s *story, h *home) { sticks(s, h, 19_000) }},
 	{"or under it", "settlement energy", "not what it reported", func(s *story, h *home) { sticks(s, h, 16_000) }},
+	{"a device stalls past its release, and the record is capped", "owner", "still activated", func(s *story, h *home) { stalls(s, h, 19_000) }},
+	{"or cut further", "settlement owner energy", "not what it reported", func(s *story, h *home) { stalls(s, h, 16_000) }},
+	{"a home that released in time is cut to the cap", "settlement energy", "not what it reported", func(s *story, h *home) {
+		claim(s, h, 25_000)
+		s.books.Events[0].Rows[0].Energy = unit.FromJoules(19_000)
+	}},
 	{"an old disk is granted a new version", "", "", func(_ *story, h *home) {
 		rollBack(h)
 		h.facts["a"], h.facts["b"] = got(31.1, granting(3, 21, kilowatt, 120)), holds(31.2, 21, kilowatt)
