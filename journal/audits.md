@@ -17,6 +17,10 @@ Too little was reported each time, so promise 2 held. Writing such faults into t
 - So it does for an era with a wrong clock that no meter confirmed, over a day from each neighbour, in two cases: it has no neighbour on one side, or one is unconfirmed and the two outages add up to over 14 days.
 - The check that no report is paid twice comes just before a statement's closing is committed, and is not part of it. Two statements that share a report can both close if they are closed at the same moment.
 
+**A stalled device** is tested only by `device`'s own tests, since no schedule pauses a host. Two gaps remain after [its fixes](bugs.md#a-stall-made-a-battery-misjudge-its-hand-back), both found by reading.
+A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.
+And the agent dates a command when its main loop hands it on, so a further delay on the link to the equipment is not seen.
+
 ## What each audit found
 
 | commit | seed | found |

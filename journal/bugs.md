@@ -947,3 +947,23 @@ All three tests failed before.
 - **Fix.** Such replicas are emptied in the order of their seats, and each counts the synced logs of those after it as copies.
 - **Missed because** the rule was written for hashes, where at most two can be outvoted.
 - **Kept out by** `multiraft.TestThreeReplicasThatAppliedASkippedEntryAreRefilled`, which failed before.
+
+## A stall made a battery misjudge its hand-back
+
+- **Symptom.** In `upgrade.yaml`, with the host up to 1.1 s late, one record of 480,000 was settled for 15,653 J of 7,485.
+- **Found by** replaying that home from its seed, since the history was gone. Its draw goes from -1,074 W to -2,070 W, and its inverter stops at -3,000 W. Over 8.1 s the old baseline
+  gives the first figure and the new one the second. That its share was about 996 W, so that the hand-back did not show, is inferred.
+- **Cause.** The device times its battery at the start of a response, to know when a hand-back must have been obeyed. A stall made 0.1 s look like 1.1 s, and a dip within that time kept the old baseline.
+- **A second cause** showed when 1,500 batteries were stalled in virtual time: 4 activations of 18,000 reported 0 J of some 6,000. The device timed the hand-back from the reading that caused it, which a stalled
+  shell passes on much later. So it took its own response for the home's baseline.
+- **Fix.** A command is timed from the `Tick` that hands it on. The lag is a range, bounded by what the probe measured (`Config.Actuation`), and a response waits up to 0.2 s while a hand-back is within that range.
+  Of 216,000 activations with stalls of 0.4 to 1.1 s, one was then outside the checker's bound, by 103 J, and [that was the checker's mistake](checker.md#a-stalled-device).
+- **Missed because** a host in virtual time is never late.
+- **Kept out by** `device.TestAStallDoesNotLeaveABatteryWithAStaleBaseline` and `TestAHandBackIsTimedFromWhenTheShellTakesIt`. Without any one of the three changes, one of them fails.
+
+## A household took just as much as a command on its way
+
+- **Symptom.** Seed 6026, in 3 runs of 28 at 9e5584f: a battery on the droop line was settled for 1,410 J too much each time.
+- **Cause.** Its household's load had grown by 1,746 W, and one of its last commands was 1,740 W. So the resumed draw looked like that command, and was paid for the 0.8 s until the release.
+- **Fix.** 457593a had mended it before it was traced: delivery ends when the hand-back is overdue, whatever the draw. There the seed passed 40 runs of 40.
+- **Kept out by** `device.TestACommandThatLandsAfterTheHandBackIsStillDelivery`.

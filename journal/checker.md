@@ -195,3 +195,13 @@ In forgetful 8100189 a sensor stuck at the very moment of a command, which the c
 Without them 440 schedules and 14 runs of real processes kept the series in bounds, and all but one would have with 100 ms less.
 
 **Still loose.** Liars are allowed their ratings in every sum, since promise 8 allows them that.
+
+## A stalled device
+
+A host of 30,000 homes was paused five times for 1.1 s around a dip. That broke `act` and `owner`, rightly, since a paused device neither acts nor lets go. It also broke `settlement` 655 times, wrongly.
+Each record that was shown held its home's rating for 9.498 s, which is the cap of promise 8. The devices had released late, and had gone on delivering after the event, which the statement does not pay for.
+The checker allowed a capped record only to a faulty sensor. It now also allows one if the history shows that the release was over a second late, which `owner` still counts as broken.
+Such a record must still be at the cap, and no more than the home delivered. A home that released in time may not be capped.
+
+A device sees each step in power up to one reading late, but the checker counted only the steps inside an activation. A battery that resumed 50 ms before its activation, and reported 103 J, was held to 0 J, give or take 1.
+A fall within one reading and the host's lag before the start now counts as a step. One that is earlier does not. `check/forgeries_test.go` has both sides of both rules.

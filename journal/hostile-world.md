@@ -33,7 +33,7 @@ Honest devices pay one addition and one branch for each reading. `BenchmarkReadi
 | settlement | [slow replies shifted an event's series](bugs.md#slow-replies-shifted-an-events-series) (4092); [an undated report fitted a later dip](bugs.md#an-undated-report-fitted-a-dip-that-came-after-it) (6093) |
 | the checker | it counted up to a liar's report number, 2^53; and it raised false alarms at a report that was renumbered (1004), a second rollback (1126) and a sensor that never releases (1127, 5008) |
 
-Seed 6026 is open. In one run of ten a battery was settled for 8,253 J and had delivered 6,842, on a droop line. It was not traced.
+In seed 6026 a battery was settled for 8,253 J of 6,842: [its household's load had grown by just as much as a command](bugs.md#a-household-took-just-as-much-as-a-command-on-its-way).
 
 ## At full size
 
