@@ -732,6 +732,14 @@ The first three tests failed before.
 
 All three tests failed before.
 
+## A slow round trip made a home's power seem late
+
+- **Symptom.** The fleet was scored on 14.4 kW as it ramped, when it gave at least 17.6 kW.
+- **Found by** `TestClockSchedules` 2.
+- **Cause.** A home of 3.7 kW had heard the time only over a round trip of 0.8 s, so its date was 0.38 s late. A sensor may be 0.4 s slow, so the date was kept.
+- **Fix.** A late date moves to the middle of what its doubt and the dip's shape both allow. One with little doubt stays.
+- **Missed because** the checker allowed a whole second to a home that had lost power.
+
 ## Reports that could be placed were not
 
 - **Symptom.** A checkpoint of 7 s with no date was taken to fit a dip of 2 s too. And a report 82 mHz too deep was taken to fit a dip with a flat bottom.

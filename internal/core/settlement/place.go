@@ -277,10 +277,14 @@ func (p *Placer) fits(options []option, r *checkin.Report, when Span, date unit.
 			best = (crossing.From + crossing.To) / 2
 		case !byShape.Holds(date):
 			best = byShape.inside(date)
+		case date > byShape.inside(date):
+			// A slow sensor is truly late, but a slow round trip only makes a date seem so.
+			// The middle of what the doubt and the shape both allow is the least wrong.
+			both := Span{date, date}.widened(r.Dating.Doubt).overlap(byShape)
+			best = max((both.From+both.To)/2, byShape.inside(date))
 		default:
-			// No sensor sees a dip before it begins, so a date that says so is early, by
-			// up to its doubt. One that is late stays, since a slow sensor is truly late.
-			best = min(max(date, byShape.inside(date)), date.Add(r.Dating.Doubt))
+			// No sensor sees a dip before it begins, so a date that says so is early, by up to its doubt.
+			best = min(byShape.inside(date), date.Add(r.Dating.Doubt))
 		}
 		options = append(options, option{dip.Event, crossing, best, dip.Replaced})
 	}

@@ -234,7 +234,8 @@ func TestADateIsNotPutBeforeItsDipIfItsDoubtAllows(t *testing.T) {
 	for _, c := range []struct{ date, doubt, want float64 }{
 		{99.65, 0.45, 100},
 		{99.65, 0.1, 99.75},
-		{100.3, 0.45, 100.3}, // a slow sensor is truly late
+		{100.3, 0.05, 100.3},   // a slow sensor is truly late
+		{100.3, 0.45, 100.125}, // either the sensor or the round trip was slow
 	} {
 		if got := place(around, dip.dated(c.date, c.doubt))[0].Crossing; got.Sub(at(c.want)).Abs() > Tick/2 {
 			t.Errorf("a date of %v s, give or take %v, became %v, want %v", c.date, c.doubt, got, at(c.want))
