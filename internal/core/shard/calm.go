@@ -134,8 +134,12 @@ func (s *Shard) closePoll() {
 		slices.Sort(p.lengths)
 		rank := quorum - p.against - 1
 		c.until = p.moments[rank].Add(-noticeDelay)
-		// Just after a storm the honest have all voted, and liars could have a poll to themselves.
-		c.length = min(p.lengths[rank], now.Slow.Sub(c.disturbed)+plan.ReleaseDwell)
+		c.length = p.lengths[rank]
+		sinceAlarm := now.Slow.Sub(c.disturbed)
+		if sinceAlarm < period {
+			// Just after a storm the honest have all voted, and liars could have a poll to themselves.
+			c.length = min(c.length, sinceAlarm+plan.ReleaseDwell)
+		}
 		s.noteCalm(s.ownCalm())
 	}
 	surplus := min(max(p.against-quorum, 0), maxSurplus)

@@ -131,18 +131,16 @@ func TestHandOver(t *testing.T) {
 // though their leases end. The reserve may be short by that much, and no more.
 func TestADipAtAnySecondOfAHandOver(t *testing.T) {
 	depth.SkipUnlessLong(t)
+	first := 104
 	step := 3
 	if depth.Audit() {
+		first = 80
 		step = 1
 	}
-	for second := 80; second <= 134; second += step {
+	for second := first; second <= 134; second += step {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
 			t.Parallel()
 			s := withDip(northCut(t), time.Duration(second)*time.Second)
-			if second < 104 {
-				// Leases end and loads return together, so the ceiling empties twice as fast, as with a short lease.
-				s = s.Scaled(3)
-			}
 			s.Faults[0].For, s.Duration = nil, time.Duration(second+65)*time.Second
 			o := play(t, s, crash)
 			o.demand(t, o.Kept(), "broken: %v", o.Broken())
