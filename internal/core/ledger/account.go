@@ -8,9 +8,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// An Account is what the ledger knows of one device's plans. Two are enough: a
-// device takes only the reply to its newest request, so each request settles
-// the fate of the grant before it.
+// An Account is what the ledger knows of one device's plans. It needs to hold only two. A device accepts only
+// the reply to its newest request, so each request shows whether the previous grant was taken.
 type Account struct {
 	Switched bool
 	kind     checkin.Kind
@@ -27,8 +26,8 @@ type Account struct {
 	// Holding is a response still running, which may be under an older plan.
 	Holding plan.Curve
 	Frozen  bool
-	// Refuted says that it goes on claiming to respond, though the grid has been
-	// quiet since it began. Its offer counts for nothing, and its plan is not renewed.
+	// Refuted says that the device still claims to be responding, though the grid has been quiet since
+	// the claim began. Its offer counts as zero, and its plan is not renewed.
 	Refuted bool
 	// Recalled says that the device has been asked to come back soon.
 	Recalled bool
@@ -37,9 +36,9 @@ type Account struct {
 	// sureUntil, on the fast hand, is the earliest that Held or Sent could
 	// expire. It is zero once the account has left the floor.
 	sureUntil unit.Instant
-	// expires, on the slow hand, is the latest that either could.
+	// expires, on the slow clock, is the latest that Held or Sent could expire.
 	expires unit.Instant
-	// respondingSince, on the slow hand, is when it first claimed to respond; or zero.
+	// respondingSince, on the slow clock, is when the device first claimed to be responding; or zero.
 	respondingSince unit.Instant
 }
 
@@ -47,17 +46,17 @@ type Account struct {
 type Grant struct {
 	plan.Plan
 	at unit.Instant // on the fast hand; zero if this ledger did not send it
-	// ends, on the slow hand, is the latest that its lease could.
+	// ends, on the slow clock, is the latest that the plan's lease could end.
 	ends unit.Instant
 }
 
 type state uint8
 
 const (
-	absent  state = iota // counts for nothing
+	absent  state = iota // in neither the floor nor the ceiling
 	leased               // may hold a valid plan
 	silent               // its lease is over, but a response may have outlived it
-	retired              // has left the ceiling on word of calm, which a faulty sensor could belie
+	retired              // left the ceiling on evidence of calm, but could be responding if its sensor is faulty
 )
 
 // inCeiling reports whether the account's plans are counted as perhaps in force.
@@ -95,17 +94,18 @@ func (a *Account) envelope() plan.Curve {
 	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
 }
 
-// grant notes a plan about to be sent.
+// grant records a plan that is about to be sent.
 func (a *Account) grant(p plan.Plan, now *Clock) {
-	// The lease began with the request, and the device takes its own clock's drift off it.
+	// The lease runs from the request, which was before now, and the device shortens it by its own
+	// clock's drift.
 	a.Sent = Grant{Plan: p, at: now.Fast, ends: now.Slow.Add(p.Lease)}
 	a.expires = max(a.expires, a.Sent.ends)
 	a.allowRestore(p)
-	// Its lease starts with the request, and so after the held plan was sent.
+	// The request came after the held plan was sent, so the new lease cannot have started before that.
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
 }
 
-// shortest and longestOf bound the true length of what a device's clock calls
-// d. Its own margin comes off a lease too, so drift counts twice.
+// shortest and longestOf bound the true length of a time that a device's clock measures as d. The
+// device also takes a margin for drift off its lease, so drift counts twice.
 func shortest(d time.Duration) time.Duration  { return d - 2*plan.Drift(d) }
 func longestOf(d time.Duration) time.Duration { return d + 2*plan.Drift(d) }

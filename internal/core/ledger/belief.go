@@ -5,18 +5,18 @@ import (
 	"prearm/protocol/plan"
 )
 
-// A request is believed only as far as the ledger could have granted what it
-// claims (promise 8). It can keep a curve that is counted, or give it up. It cannot
-// add one, change one's form, or keep one beyond its lease. The exception is a
-// ledger that is learning after a restore, and raises no share meanwhile.
+// The ledger believes a request only as far as it could have granted what the request claims
+// (promise 8). A request can keep a curve that is counted, or give it up. It cannot add one, change
+// its form, or keep it beyond its lease. The exception is a ledger that is learning after a restore,
+// which raises no share meanwhile.
 
-// hear takes in a request, which was made no later than now. It reports whether
-// the request claimed a plan that was never granted.
+// hear updates an account from a request, which was made no later than now. It reports whether the
+// request claimed a plan that was never granted.
 func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	holding := l.believedHolding(a, q.Holding)
 	if !a.inCeiling() && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
-		// Its sensor stuck while it was silent, and its room has gone to another.
-		// The response is counted again, so that nothing more is raised, but is not renewed.
+		// The device's sensor stuck while it was silent, and its room has gone to another device.
+		// Count its response again, so that no more shares are raised, but do not renew it.
 		holding = q.Holding
 		a.Refuted = true
 	}
@@ -45,8 +45,8 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	if a.Held.at == 0 {
 		a.sureUntil = 0
 	} else {
-		// The request may have been any time on its way, so it is dated from when its
-		// plan was sent: the device had held that for q.HeldFor (promise 2).
+		// The request may have been delayed for any time. So date it from when its plan was sent, plus
+		// the q.HeldFor for which the device had held that plan (promise 2).
 		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease))))
 	}
 	a.Sent = a.Held
@@ -67,8 +67,8 @@ func (l *Ledger) counts(a *Account, g *Grant, c plan.Curve) bool {
 	return a.inCeiling() && c == g.Curve && g.ends != 0 && !l.Over(g.ends)
 }
 
-// believedHolding returns what to count for a response that is said to be running.
-// Any curve but one of the account's two plans can only be that of its last request.
+// believedHolding returns the curve to count for a response that a device claims is running. If the
+// claim matches neither of the account's plans, it keeps the response that was counted before.
 func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
 	switch {
 	case claimed.Watts == 0, l.Learning(), l.counts(a, &a.Held, claimed), l.counts(a, &a.Sent, claimed):
@@ -80,12 +80,11 @@ func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
 	}
 }
 
-// judgeResponse sets a device's word that it is responding against the fleet's
-// word that the grid is quiet. A device that is refuted has a stuck sensor, or lies.
+// judgeResponse checks a device's claim to be responding against the fleet's evidence that the grid is
+// quiet, and refutes it if they conflict. A refuted device has a stuck sensor, or lies.
 //
-// The claim is forgotten only once the device has taken a plan that the planner
-// chose. Otherwise it could fall silent on the matter for one request, and then
-// have its frozen plan renewed again.
+// The start of the claim is forgotten only once the device has taken a plan that the planner chose.
+// Otherwise it could drop the claim for one request, and then have its frozen plan renewed again.
 func (l *Ledger) judgeResponse(a *Account, replanned bool) {
 	switch {
 	case !a.Frozen && a.Holding.Watts == 0:
@@ -103,7 +102,7 @@ func (l *Ledger) judgeResponse(a *Account, replanned bool) {
 	}
 	a.Offer = 0
 	if a.Holding.Watts > 0 {
-		// It may truly be delivering, so word of calm must not take it out of the ceiling.
+		// The device may really be delivering, so evidence of calm must not take it out of the ceiling.
 		a.expires = max(a.expires, l.Now.Slow.Add(l.terms.lease))
 	}
 }

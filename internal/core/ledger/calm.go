@@ -10,25 +10,25 @@ import (
 // under it may be running. Frequency is the same across the grid, so other homes
 // can say when none is.
 
-// Calm is word that frequency had recovered at least For before, with
-// no dip begun as of a moment at most Age ago. The zero value is no word.
+// Calm is evidence that the grid was calm: at a moment at most Age ago no dip was running, and
+// frequency had been back to normal for at least For. The zero value is no evidence.
 type Calm struct {
 	Age, For time.Duration
 }
 
 const (
-	// quietGap is a gap in the word of calm that may hide a dip. A device is quiet
-	// again after plan.QuietAfter, and its word may be dated 20 s early.
+	// quietGap is the longest gap in the evidence of calm that cannot hide a dip. After a dip a device
+	// is quiet again in plan.QuietAfter (50 s), and its vote may be dated 20 s early.
 	quietGap = 25 * time.Second
-	// quietMargin passes over the start of a quiet spell, which is dated early.
+	// quietMargin is left out at the start of a quiet spell, since that start may be dated too early.
 	quietMargin = 25 * time.Second
-	// releaseDelay is how long into a calm a silent home is taken to have been
-	// released. The word is already that of the slowest third of the sensors.
+	// releaseDelay, 3 s, is how long into a calm a silent home is taken to have been released. It can
+	// be short, since the evidence already comes from the slowest third of the sensors.
 	releaseDelay = plan.ReleaseDwell + 2*time.Second
 )
 
-// NoteCalm takes in word of calm, and reports whether it was news. Plans that had
-// expired by then leave the ceiling at the next sweep, if their load is restored.
+// NoteCalm records evidence of calm, and reports whether it is newer than what the ledger had. Plans
+// that had expired by then leave the ceiling at the next sweep, if their load is restored.
 func (l *Ledger) NoteCalm(c Calm) (news bool) {
 	if c.For < plan.ReleasedAfter {
 		return false
@@ -59,8 +59,8 @@ func (l *Ledger) ended(a *Account) bool {
 	return l.Over(a.expires) || a.expires <= l.released && a.restoredBy.End() <= l.restored
 }
 
-// stillResponding reports whether the device was last heard responding to a dip
-// that nobody else saw. Word of calm says nothing of when that will end.
+// stillResponding reports whether the device was last heard responding to a dip that nobody else saw.
+// Evidence of calm does not show when that response will end.
 func (a *Account) stillResponding() bool { return a.Refuted && a.Holding.Watts > 0 }
 
 // keepResponseOnly counts a silent account as [Ledger.Flatten] would, for no more than its own watts.
@@ -69,8 +69,8 @@ func (a *Account) keepResponseOnly() {
 	a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
 }
 
-// retire takes an account whose plans have ended out of the ceiling. One that was
-// last heard responding, well into a calm that has not been broken since, is refuted and stays.
+// retire takes an account whose plans have ended out of the ceiling. But if the device was last heard
+// responding more than 15 s into a calm that still lasts, it is refuted, and its response stays counted.
 func (l *Ledger) retire(a *Account) {
 	granted := a.Sent.ends.Add(-a.Sent.Lease)
 	inCalm := a.Sent.ends != 0 && granted > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)

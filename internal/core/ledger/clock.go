@@ -20,19 +20,19 @@ type Stamp struct {
 	Term uint64
 	// Leader is the leader's own clock.
 	Leader Reading
-	// Heard are readings that had reached the leader by then. Should one of
-	// those nodes lead next, even after a restart, its reading bounds how long the gap can be.
+	// Heard are the other nodes' clock readings that had reached the leader by then. If one of those nodes
+	// leads next, even after a restart, its reading bounds the time between the two leaders' entries.
 	Heard []Reading
 }
 
 // maxWitnesses bounds the clocks whose last reading is remembered.
 const maxWitnesses = 16
 
-// A Clock is the ledger's time, which must outlive any one leader's. Nobody
-// knows just how long a failover took, so there are two hands. Between any two
-// entries Fast moves at least as far as true time, and Slow at most as far.
-// The floor expires by Fast and the ceiling by Slow: a failover never
-// lengthens a lease in the one or shortens it in the other.
+// A Clock is the ledger's time, which carries on across leaders. Nobody knows exactly how long a
+// failover took, so it keeps two times, the fast clock and the slow clock. Between any two entries
+// Fast advances at least as far as true time, and Slow at most as far. The floor expires by Fast and
+// the ceiling by Slow, so a failover never lengthens a lease in the floor or shortens one in the
+// ceiling. journal/lease-arithmetic.md calls them its two hands.
 type Clock struct {
 	Fast, Slow unit.Instant
 
@@ -41,14 +41,15 @@ type Clock struct {
 	witnesses []Reading    // least recently heard first
 }
 
-// advance moves to the stamp. Where nothing bounds the gap, Fast leaps by unknown.
+// advance moves both clocks to the stamp. If nothing bounds the time since the last stamp,
+// Fast jumps by unknown.
 func (c *Clock) advance(s Stamp, unknown time.Duration) {
 	if s.Term == c.term {
 		d := max(0, s.Leader.At.Sub(c.last))
 		c.Fast = c.Fast.Add(d + plan.Drift(d))
 		c.Slow = c.Slow.Add(max(0, d-plan.Drift(d)))
 	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.witnesses[i].At {
-		// A clock that has gone back is of a machine restored from an image of its memory.
+		// A clock that has gone back, as on a machine restored from a memory image, is no witness.
 		d := s.Leader.At.Sub(c.witnesses[i].At)
 		c.Fast = c.Fast.Add(min(d+plan.Drift(d), unknown))
 	} else {

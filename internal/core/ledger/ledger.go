@@ -25,8 +25,9 @@ type Ledger struct {
 	Now Clock
 
 	accounts []Account
-	// terms are the present ones. longest also cover earlier terms, until outlived:
-	// the moment on the slow hand by which every response under those has ended.
+	// terms are the current lease and sustain time. longest is the maximum over those and earlier
+	// terms. It applies until outlived: the moment on the slow clock by which every response under
+	// earlier terms has ended.
 	terms, longest times
 	outlived       unit.Instant
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
@@ -34,18 +35,18 @@ type Ledger struct {
 	// quiet is a moment, on the slow hand, when no response was running.
 	// From quietSince until then there was no dip.
 	quiet, quietSince unit.Instant
-	// By released, on the slow hand, every activation had ended. The loads whose
-	// restore delay is at most restored were back on when that was heard.
+	// By released, on the slow clock, every activation had ended. When the ledger learnt that, every
+	// load whose restore delay is at most restored was back on.
 	released unit.Instant
 	restored time.Duration
 	// calmSince is when the calm that ran until released began.
 	calmSince unit.Instant
 	doubts    doubts
-	// Nothing expires before these, so in calm there is seldom a sweep.
+	// Nothing expires before these times, on the fast and the slow clock, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
 }
 
-// times are how long a plan lasts, and a response under it.
+// times are the length of a plan's lease, and the sustain time of a response under it.
 type times struct {
 	lease, sustain time.Duration
 }
@@ -95,7 +96,7 @@ func (l *Ledger) Over(t unit.Instant) bool {
 	return t <= l.quiet || l.outlasted(t)
 }
 
-// outlasted is [Ledger.Over] by the passing of time alone, with no word of calm.
+// outlasted is like [Ledger.Over], but goes by elapsed time alone and ignores evidence of calm.
 func (l *Ledger) outlasted(t unit.Instant) bool { return l.Now.Slow >= l.responsesEnd(t) }
 
 // responsesEnd returns when a response that started at t must have ended.
@@ -134,9 +135,9 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 	return neverGranted
 }
 
-// Room returns the largest share of the given form that a may be granted, if
-// these totals, which leave a out, are to stay under the product's curve of the
-// given size. What a already counts for is always allowed.
+// Room returns the largest share of the given form that the account may be granted. These totals leave
+// the account out, and with the grant they must stay under the product's curve of the given size. What
+// the account already counts for in the ceiling is always allowed.
 func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
 	counted := a.Ceiling()
 	widened := most(counted, form.WithWatts(1))
@@ -163,8 +164,8 @@ func (l *Ledger) Close(i int) {
 	l.add(a, +1)
 }
 
-// WriteOff takes a closed account out of the ceiling too, on the authority's word
-// that no equipment of this fleet holds its plan.
+// WriteOff takes a closed account out of the ceiling too. It is for a device that the authority has
+// disowned, so that no equipment of this fleet holds its plan.
 func (l *Ledger) WriteOff(i int) {
 	a := &l.accounts[i]
 	l.add(a, -1)
@@ -180,10 +181,9 @@ func (l *Ledger) Withdraw(i int) {
 	l.add(a, +1)
 }
 
-// Forget is for a ledger restored from a backup, which cannot know what was
-// granted since. It empties the floor, and learns until every such plan has
-// expired. Those had the backup's terms or later ones, so it takes the longest
-// lease of those; a longer one from before the backup is in the accounts.
+// Forget is for a ledger restored from a backup, which cannot know what was granted since. It empties the
+// floor, and the ledger is then Learning until every such plan has expired. lease is the longest under the
+// backup's terms or any later ones. A longer lease from before the backup is still in the accounts.
 func (l *Ledger) Forget(lease time.Duration) {
 	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
 	l.Sweep()

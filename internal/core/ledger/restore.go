@@ -6,13 +6,13 @@ import (
 	"prearm/protocol/unit"
 )
 
-// After a release, load may return at 2.5% of the contract a second, and 105% over
-// 45 s is 2.33. Random delays would pass that limit in any fleet of a few thousand
-// homes. So each plan names a restore slot, and the ledger keeps the slots even.
-// See journal/restoring.md.
+// After a release, load may return at no more than 2.5% of the contract a second. Spread evenly over
+// 45 s, 105% returns at 2.33% a second, so random delays would break the limit in any fleet of a few
+// thousand homes. Instead each plan names a restore slot, and the ledger keeps the slots even. See
+// journal/restoring.md.
 
-// slotTolerance keeps a large shard's plans still: a device stays in its half of
-// the slots until that half is heavier by one part in this many.
+// slotTolerance keeps a large shard's plans from changing slot needlessly: a device stays in its half
+// of the slots until that half is heavier by one part in this many.
 const slotTolerance = 200
 
 // A slotTree sums planned power over the restore slots. Node 1 is the whole window,
@@ -25,9 +25,9 @@ func (t *slotTree) add(slot plan.Slot, w unit.Watts) {
 	}
 }
 
-// lightest takes the lighter half of the window, then the lighter half of that, and so
-// on. That evens out every stretch of time, even with fewer loads than slots.
-// Between halves that weigh about the same, it follows the preferred slot.
+// lightest returns a lightly loaded slot. It takes the half of the window with less power, then the
+// lighter half of that, and so on. That evens out every stretch of time, even with fewer loads than
+// slots. Between halves that are about equal, it follows the preferred slot.
 func (t *slotTree) lightest(preferred plan.Slot) plan.Slot {
 	node := 1
 	for bit := plan.Slot(plan.Slots / 2); bit > 0; bit /= 2 {
@@ -46,8 +46,8 @@ func (t *slotTree) lightest(preferred plan.Slot) plan.Slot {
 // carDelay is how many slots after its own a charger usually draws again: 2.1 s, since the car has to agree.
 const carDelay = 6
 
-// restoreTotals is the planned power, by when it would return after a release. Chargers
-// are the largest steps, so they are spread by themselves, and the rest fill in between.
+// restoreTotals is the planned power, by when it would return after a release. Chargers are the
+// largest steps, so they are spread evenly among themselves, and the other loads fill in between.
 type restoreTotals struct {
 	chargers slotTree // by their own slots
 	all      slotTree // by when the load is expected back

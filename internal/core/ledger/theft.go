@@ -13,8 +13,8 @@ import (
 // starts at the home's rating, falls to what the home then says it holds, and ends
 // when that is gone. No share is raised into the room that doubts take (promise 5).
 
-// forgedRequestTimeout is how long after the shut-out a request under a stolen key
-// may still reach the shard, from a node's queue. Until then no request lowers a doubt.
+// forgedRequestTimeout is how long after a stolen node is shut out a request under a stolen key may
+// still reach the shard, from a node's queue. Until then no request lowers a doubt.
 const forgedRequestTimeout = 2 * time.Second
 
 // doubts holds the times, on the slow hand, that all of a ledger's doubts share.
@@ -61,7 +61,7 @@ func (l *Ledger) doubtExpired(a *Account) bool {
 	return a.doubt > 0 && l.Over(l.doubts.until)
 }
 
-// roomBesideDoubts cuts the room for a grant by the other accounts' doubts.
+// roomBesideDoubts reduces the room for a grant by the other accounts' doubts.
 // A grant of no more than the home may already have in force adds nothing, and stays allowed.
 func (t *Totals) roomBesideDoubts(a *Account, room unit.Watts) unit.Watts {
 	inForce := max(a.Ceiling().Watts, unit.Watts(a.doubt))

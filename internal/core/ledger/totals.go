@@ -17,16 +17,17 @@ type Totals struct {
 	OfferedSwitched unit.Watts
 	// Fillable is Offered, less the spare power of the devices that are overdue.
 	Fillable unit.Watts
-	// Recalled is the spare power of the devices that were asked back soon.
+	// Recalled is the spare power of the devices that were asked to check in again soon.
 	Recalled unit.Watts
 	// Exposed is the fallbacks of the devices that may be without a plan.
 	Exposed unit.Watts
-	// Fading is their part of the ceiling, which will be free once their leases end.
+	// Fading is those devices' part of the ceiling, which will be free once their leases end.
 	Fading unit.Watts
-	// Retired is what has left the ceiling on word of calm, in the last sustain time.
-	// A home among these whose own sensor read a dip is still responding.
+	// Retired is what has left the ceiling on evidence of calm, in the last sustain time. A home among
+	// these whose own sensor read a dip may still be responding.
 	Retired unit.Watts
-	// Stranded is what the running responses of present devices add to their plans. No cut frees it.
+	// Stranded is how far the running responses of present devices exceed their plans. Cutting plans
+	// cannot free it.
 	Stranded unit.Watts
 	// Doubted is what may be in force beyond the ceiling, after a node was stolen.
 	Doubted unit.Watts
@@ -38,7 +39,7 @@ type Totals struct {
 	restores restoreTotals
 }
 
-// add counts an account in, or with a sign of -1 out again.
+// add adds an account to the totals if sign is +1, and subtracts it if sign is -1.
 func (t *Totals) add(a *Account, sign unit.Watts) {
 	count := func(n *int, is bool) {
 		if is {
