@@ -12,23 +12,23 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Percentages of the budget. Between high and the contract's ceiling there is
-// room to refill a gap while the plans that left it are still in force.
+// The planner's marks, as percentages of the budget. Between high and the contract's ceiling of 105%
+// there is room to refill a gap while the plans that left it are still in force.
 const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
-	high = 103 // over this, nothing is raised by choice
-	// liftedPermille takes the place of low and Aim in a budget that is Lifted.
+	high = 103 // over this, shares are only kept or cut
+	// liftedPermille, 104.9%, replaces low and Aim in a budget that is Lifted.
 	liftedPermille = 1049
 )
 
 const (
-	// deadband, a percentage of a device's offer, is the least change worth an exchange.
+	// deadband, a percentage of a device's offer, is the smallest change of share that is worth a new plan.
 	deadband = 15
-	// leastOffer is the least worth a share, unless there is a gap. A battery that
-	// is running out would otherwise be replanned all the way down to a watt.
+	// leastOffer is the smallest offer that gets a share, unless there is a gap. A battery that is
+	// running out would otherwise be replanned all the way down to a watt.
 	leastOffer unit.Watts = 200
-	// rota is the time in which every switched load has had its turn.
+	// rota is the period of the rotation in which every switched load takes its turn at holding a share.
 	rota = 10 * time.Minute
 	// largeLoss, a percentage of the budget, is a loss that takes a second or two to make up.
 	largeLoss = 2
@@ -48,7 +48,8 @@ type Budget struct {
 	Lifted bool
 	// Unseen is room under the ceiling that is kept for responses which the ledger cannot see.
 	Unseen unit.Watts
-	// Stranded is room that responses hold in a ceiling that must shrink. The plans make way for it.
+	// Stranded is the room that running responses hold in a ceiling that must shrink. Plans are cut to
+	// make up for it.
 	Stranded unit.Watts
 }
 
@@ -57,7 +58,7 @@ func (b Budget) ceiling() unit.Watts {
 	return max(0, b.Limit.Percent(contract.CeilingPercent)-b.Unseen)
 }
 
-// mark returns one of the three percentages above, in watts.
+// mark returns low, Aim or high in watts, adjusted for Stranded and Lifted.
 func (b Budget) mark(percent int) unit.Watts {
 	usual := b.Target.Percent(percent)
 	if b.Stranded > 0 {
@@ -90,7 +91,7 @@ func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now 
 		return a.Held.Curve, true
 	}
 	c = d.fit(d.spare(d.want()))
-	// Twice the gap is asked back, and no more, or a recall would be a storm.
+	// Recall devices only until their spare power is twice the gap. Recalling them all would cause a storm.
 	gap := b.Target - others.Planned.Total - c.Watts
 	return c, c.Watts < a.Offer && others.Recalled < 2*gap && b.Limit > 0
 }
@@ -133,12 +134,13 @@ func (d *decision) want() unit.Watts {
 	}
 	fair := d.fair()
 	switch {
-	case d.a.Holding.Watts > 0: // its share stays in the ceiling, so a cut would free nothing
+	case d.a.Holding.Watts > 0: // its response stays in the ceiling, so a cut would free nothing
 		return keep
 	case offer < leastOffer:
 		return 0
 	case d.overfull() && (d.a.Switched || d.others.Holding > 0 || d.repaying()):
-		// After an event, or for a lender that waits, the first to come must make all the room.
+		// A switched load cannot be cut in part. And after an event, or while a lender waits, the
+		// first devices to check in must free all the room.
 		return 0
 	case d.a.Frozen: // in mid-event a share is raised only to fill a gap
 		return keep
@@ -167,12 +169,12 @@ func (d *decision) fair() unit.Watts {
 	return 0
 }
 
-// overfull reports whether the budget has shrunk from under the plans.
+// overfull reports whether the plans exceed 105% of the target, as they do after the budget has shrunk.
 func (d *decision) overfull() bool {
 	return d.others.Planned.Total+d.keep.Watts > d.Target.Percent(contract.CeilingPercent)
 }
 
-// spare limits a cut to what the floor can do without.
+// spare limits a cut so that it does not take the floor under the low mark.
 func (d *decision) spare(want unit.Watts) unit.Watts {
 	needed := min(d.keep.Watts, d.mark(low)-d.others.Floor.Total)
 	switch {
@@ -199,7 +201,8 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 	case !d.a.Switched:
 		form.Shape = plan.Line
 	case d.keep.Level > 0 && want > d.keep.Watts && d.keep.Level < d.shallowest(want):
-		// Or a load could take a shallow step with one watt, and then grow on it.
+		// Refuse the raise. Otherwise a load could take a shallow step with one watt, and
+		// then grow at that level.
 		return d.keep
 	case d.keep.Level > 0:
 		form.Level = d.flatten(want)

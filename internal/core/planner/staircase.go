@@ -6,12 +6,12 @@ import (
 	"prearm/protocol/unit"
 )
 
-// shallowest returns the first level from which a step keeps the staircase under
-// a line of its own. That leaves the batteries the same room at every level.
+// shallowest returns the first level at which a step of the given watts keeps the switched loads' staircase
+// under a straight line to their total. That leaves the batteries the same room at every level.
 func (d *decision) shallowest(watts unit.Watts) plan.Level {
 	steps := &d.others.Planned.Steps
 	offered := d.others.Offered + d.a.Offer
-	// In parts per thousand, since a product of two powers can overflow.
+	// In parts per thousand, since multiplying two powers can overflow.
 	switched := 1000 * (d.others.OfferedSwitched + d.a.Offer) / offered
 	height := max(d.others.PlannedSwitched+watts, d.Target.Percent(Aim)*switched/1000)
 
@@ -29,7 +29,7 @@ func (d *decision) shallowest(watts unit.Watts) plan.Level {
 // that is deep enough.
 func (d *decision) stair(watts unit.Watts) plan.Curve {
 	steps, first := &d.others.Planned.Steps, d.shallowest(watts)
-	// Ties go by the device's lot and the time, so no home is always first.
+	// Ties are broken by the device's random lot and the time, so that no home is always the first to respond.
 	choices := uint64(plan.Deepest-first) + 1
 	start := uint64(d.lot) + uint64(d.now)/uint64(rota.Milliseconds())
 	best := first + plan.Level(start%choices)
@@ -46,11 +46,11 @@ func (d *decision) stair(watts unit.Watts) plan.Curve {
 	return plan.Curve{}
 }
 
-// flatten returns the step for a load that has one: the same, unless the
-// staircase is too steep. If the budget has shrunk, shedding shares brings the
-// total down but not the slope, and the old budget could never be given up. And
-// in a small region, one large step leaves batteries no room to fill a gap.
-// A shard that is lending must keep the whole slope of its steepest step.
+// flatten returns the level for a load that already has a step: the same level, or a deeper one if the
+// staircase is too steep. That matters in three cases. If the budget has shrunk, dropping shares
+// lowers the total but not the slope, so the old budget could never be given up. In a small region,
+// one large step leaves batteries no room to fill a gap. And a shard that is lending must keep enough
+// budget for the slope of its steepest step.
 func (d *decision) flatten(watts unit.Watts) plan.Level {
 	level := d.keep.Level
 	if d.overfull() {
