@@ -11,10 +11,10 @@ import (
 	"prearm/protocol/wire"
 )
 
-// In calm a request says little that its shard does not know: the next number, the
-// plan that it was last sent, nearly the same offer. So the log keeps only how each
-// differs from what was expected, which is about 4 bytes in place of 31. Every replica
-// rebuilds the very bytes that the device sent, and applies those.
+// Abridging is delta encoding. In calm a request says little that its shard cannot predict: the next
+// number, the plan that it was last sent, nearly the same offer. So the log keeps only the differences
+// from the prediction, about 4 bytes in place of 31. Every replica rebuilds the exact bytes that the
+// device sent, and applies those.
 //
 // A request with a report is never abridged, so a log shows what it has saved
 // without being replayed.
@@ -22,8 +22,8 @@ import (
 const (
 	// maxAbridged bounds the requests that are abridged in one entry.
 	maxAbridged = 1 << 14
-	// An entry is abridged unless its requests came at over calmFactor times the
-	// rate of calm, and are over fewRequests. A storm has no time to spare for it.
+	// An entry is not abridged if it has more than fewRequests plus calmFactor times the number of
+	// requests that calm would bring. That is a storm, which has no CPU time to spare.
 	calmFactor  = 4
 	fewRequests = 64
 )
@@ -56,8 +56,8 @@ func curveOf(watts, form int64) plan.Curve {
 	return plan.Curve{Watts: unit.Watts(watts), Shape: plan.Shape(form & 1), Level: plan.Level(form >> 1)}
 }
 
-// expect returns the likeliest request from a device at a moment on the fast hand. It
-// reads no state but that device's own, so a replica that is wrong about one misreads no other.
+// expect predicts a device's next request, at a moment on the fast clock. It reads only that device's
+// state, so a replica that is wrong about one device still decodes the others correctly.
 func (s *Shard) expect(position int, now unit.Instant) figures {
 	c, a := &s.contacts[position], s.ledger.Account(position)
 	age := now.Sub(a.SentAt())
@@ -75,8 +75,8 @@ func (s *Shard) expect(position int, now unit.Instant) figures {
 	return figuresOf(&q)
 }
 
-// An Order says where each of an entry's answers belongs in the batch that was abridged.
-// The nil Order is that of the batch.
+// An Order says where each of an entry's answers belongs in the batch that was abridged. A nil Order
+// means that nothing was reordered.
 type Order []int
 
 // Restore puts answers back in the order of the requests.
@@ -98,7 +98,7 @@ func (o Order) Restore(answers Answers) Answers {
 // A brief is one request on its way to being abridged.
 type brief struct {
 	place       int // in the batch
-	turn        int // its position in the roster, counted round from the entry's first
+	turn        int // its position in the roster, counted from the entry's starting position and wrapping round
 	differences figures
 }
 
@@ -112,8 +112,8 @@ func (s *Shard) Abridge(e *Entry) Order {
 		return nil
 	}
 
-	// Requests go in order of position, so that the steps between them are small. Whoever
-	// comes first fills the planner's gaps, so each entry starts at another position.
+	// Requests are sorted by position, so that the steps between them are small. The first devices to
+	// be served fill any gap in the budget, so for fairness each entry starts at a different position.
 	first := int(s.index * goldenRatio >> 32 % uint64(len(s.contacts)))
 	now := s.ledger.Now.Fast.Add(elapsed)
 	var whole Batch
@@ -145,7 +145,8 @@ func (s *Shard) Abridge(e *Entry) Order {
 	return order
 }
 
-// differences returns how a request departs from the expected one, if that is enough to rebuild it.
+// differences returns how a request differs from the predicted one, and whether its bytes can be
+// rebuilt from that.
 func (s *Shard) differences(a *arrival, now unit.Instant) (differences figures, ok bool) {
 	q := &s.request
 	if !a.enrolled || q.Decode(a.body) != nil || len(q.Reports) > 0 {
@@ -180,8 +181,8 @@ func appendBriefs(b []byte, briefs []*brief) []byte {
 	return b
 }
 
-// expand rebuilds abridged requests, in the shard's scratch memory. It reports false
-// if they were abridged against another state than this.
+// expand rebuilds abridged requests, in the shard's scratch memory. It reports false if they were
+// abridged against a different state.
 func (s *Shard) expand(abridged []byte) ([]arrival, bool) {
 	s.expanded = s.expanded[:0]
 	if len(abridged) == 0 {
@@ -217,7 +218,7 @@ func (s *Shard) expand(abridged []byte) ([]arrival, bool) {
 		for field := range actual {
 			actual[field] += differences[field*count+i]
 		}
-		// The request goes through its bytes, so that it is checked as any other is.
+		// Encode the request again, so that it is decoded and checked like any other.
 		q, start := actual.request(), len(s.expanded)
 		s.expanded = q.Append(s.expanded)
 		s.arrivals = append(s.arrivals, arrival{id: s.contacts[position].id, body: s.expanded[start:], position: int(position), enrolled: true})

@@ -12,9 +12,9 @@ import (
 	"prearm/protocol/wire"
 )
 
-// A shard integrates its floor entry by entry, which catches the dips that any
-// sampling from outside would miss. It keeps the sums under the time that the cluster
-// showed, and corrects that when they are read, as it does for reports (promise 10).
+// A shard integrates its floor over time at every entry, which catches brief drops that sampling from
+// outside would miss. It keeps the sums by cluster time, and corrects for steps of that clock when
+// they are read, as it does for reports (promise 10).
 
 const (
 	// Period is the time over which armed capacity is paid for.
@@ -34,7 +34,7 @@ type PeriodFloor struct {
 	From unit.UTC
 	// Covered is how much of the period is accounted for.
 	Covered time.Duration
-	// WattMillis is the floor's integral.
+	// WattMillis is the floor's integral over time, in watt-milliseconds.
 	WattMillis int64
 	Lowest     unit.Watts
 }
@@ -54,8 +54,8 @@ type armedSpan struct {
 // availability is every armedSpan, in the order of the log.
 type availability []armedSpan
 
-// note accounts for the time since the last entry. Between entries the floor
-// can only fall, so it was at least what is left of it now.
+// note adds the time since the last entry. Between entries the floor can only fall, so its present
+// value is a lower bound for all of that time.
 func (a *availability) note(t *timeline.Timeline, since time.Duration, floor unit.Watts) {
 	if floor == 0 {
 		return
@@ -85,8 +85,8 @@ func (a *availability) spanAt(era checkin.Era, from unit.UTC, floor unit.Watts) 
 	return &spans[len(spans)-1]
 }
 
-// Availability returns the floor in each period that meets the true times from
-// and to, in order. Periods in which nothing was armed are left out.
+// Availability returns the floor in each period that overlaps the true times from and to, in order.
+// Periods in which nothing was armed are left out.
 func (s *Shard) Availability(from, to unit.UTC) []PeriodFloor {
 	return s.availability.periods(s.timeline.Corrections(), from, to)
 }
@@ -96,14 +96,14 @@ func (a availability) periods(corrections timeline.Corrections, from, to unit.UT
 	for _, span := range a {
 		correction := corrections.Of(span.era)
 		begins, ends := correction.Best(span.from), correction.Best(span.to)
-		// A span that has been moved may lie in two periods. Each gets what surely fell in it.
+		// Once its times are corrected, a span may straddle two periods. Each gets a lower bound on its part.
 		for start := max(PeriodOf(begins), PeriodOf(from)); start < ends && start <= to; start = start.Add(Period) {
 			period, found := periods[start]
 			if !found {
 				period = PeriodFloor{From: start, Lowest: span.lowest}
 			}
 			length := min(ends, start.Add(Period)).Sub(max(begins, start))
-			length = min(length, Period-period.Covered) // time that stepped back unnoticed is not paid for twice
+			length = min(length, Period-period.Covered) // if the clock stepped back unnoticed, do not pay for the time twice
 			period.Covered += length
 			period.WattMillis += span.leastIntegral(length)
 			period.Lowest = min(period.Lowest, span.lowest)

@@ -7,8 +7,8 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// A device sends a request again until it is answered. So if a request meets a
-// bug, the operator must learn whose it was, and be able to keep it out.
+// A device resends a request until it is answered. So if a request makes the shard panic, the operator
+// must learn which device sent it, and be able to bar that device.
 
 // namePanic, when deferred, adds the device that was being served to a panic.
 func namePanic(serving *checkin.DeviceID) {
@@ -17,8 +17,8 @@ func namePanic(serving *checkin.DeviceID) {
 	}
 }
 
-// Without returns the batch with an empty body in place of each request from the
-// given devices, which are in order. Those are answered as Malformed, and change nothing.
+// Without returns the batch with an empty body in place of each request from the given devices, which
+// must be sorted. Those requests are answered as Malformed, and change nothing.
 func (b Batch) Without(barred []checkin.DeviceID) Batch {
 	if len(barred) == 0 {
 		return b

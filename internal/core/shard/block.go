@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// MaxDoubt is the most doubt that a report's date can have and not be vague.
+	// MaxDoubt is the largest uncertainty in a report's date. A report with more, or with no date, is vague.
 	MaxDoubt = 10 * time.Second
-	// maxCarry is how far a device can carry a time before its doubt is MaxDoubt.
+	// maxCarry is how long a device can keep time by its own clock before its doubt reaches MaxDoubt.
 	maxCarry = 6 * time.Hour
 
 	// VagueMinutes is added to the minute in which a vague report was saved, to
@@ -29,8 +29,8 @@ func Vague(r *checkin.Report) bool { return r.Crossing == 0 || r.Dating.Doubt > 
 // which makes a storm a few hundred writes instead of one for each device.
 type Block struct {
 	Data []byte
-	// Minutes are those in which the reports' crossings lie, as they were told,
-	// and for vague reports, the minute of saving plus VagueMinutes.
+	// Minutes are the block's keys in the archive's index: the minute of each report's crossing, as
+	// its device dated it, or for a vague report the minute of saving plus VagueMinutes.
 	Minutes []int64
 }
 
@@ -48,8 +48,8 @@ func (b *Block) add(id checkin.DeviceID, r *checkin.Report, encoded []byte, now 
 	}
 }
 
-// bound gives a report with no date the bounds that its device could not: it
-// came after the enrolment, and before now.
+// bound fills in the missing bounds of a report with no date: the activation came after the device's
+// enrolment, and before now.
 func (s *Shard) bound(r *checkin.Report, position int) {
 	if r.Crossing != 0 {
 		return
@@ -101,8 +101,7 @@ func NewExtractWriter(q Query, x Extract) *ExtractWriter {
 	return w
 }
 
-// Minutes returns the ranges of the index, both ends included, under which lie
-// the blocks to be added.
+// Minutes returns the ranges of the archive's index, both ends included, that hold the blocks to pass to Add.
 func (w *ExtractWriter) Minutes() [][2]int64 {
 	vague := [2]int64{VagueMinutes + firstVagueMinute(&w.timeline, w.query), math.MaxInt64}
 	return append(datedMinutes(&w.timeline, w.query), vague)
@@ -115,7 +114,7 @@ func datedMinutes(t *timeline.Timeline, q Query) (ranges [][2]int64) {
 	return ranges
 }
 
-// firstDatedMinute returns the earliest minute in which a date that q asks for can have been told.
+// firstDatedMinute returns the earliest minute that a device can have put on a report that q asks for.
 func firstDatedMinute(t *timeline.Timeline, q Query) int64 {
 	first := Minute(q.From)
 	for _, r := range datedMinutes(t, q) {
@@ -176,8 +175,8 @@ func DecodeExtract(data []byte) (Extract, error) {
 	return x, r.End()
 }
 
-// correct leaves out a revocation that came after a log entry, and makes the
-// member's times true. Where that is in doubt, it errs towards a longer membership.
+// correct drops a revocation that came after the log entry through, and corrects the member's times
+// for steps of the cluster's clock. Where a time is uncertain, it errs towards a longer membership.
 func (m *Member) correct(t *timeline.Timeline, of func(checkin.Era) timeline.Correction, through uint64) {
 	m.Enrolled = of(t.EraOf(m.Index)).Earliest(m.Enrolled)
 	if m.Revoked == 0 || m.RevokedIndex > through {

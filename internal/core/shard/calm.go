@@ -12,25 +12,27 @@ import (
 	"prearm/protocol/wire"
 )
 
-// A shard polls its devices on whether the grid is calm. The word must be fresh,
-// since each second of its age is a second of hole in a hand-over. It must also
-// be beyond the reach of a few homes that lie or have a stuck sensor (promise 8).
+// Each check-in is a vote on whether the grid is calm, and a shard counts the votes in polls. The result must
+// be fresh, since each second of its age leaves the reserve short for a second in a hand-over. And a few homes
+// that lie or have a stuck sensor must not be able to change it (promise 8).
 //
-// Liars can crowd into one poll, but cannot keep the honest out of it. So a poll
-// goes by its worst votes: as many as a third of those that it expects.
+// Liars can crowd into one poll, but cannot keep honest homes out of it. So the least calm votes
+// decide a poll. Their number, the quorum, is a third of the votes that it expects.
 
 const (
-	// minPollInterval lets every beat close a poll, though beats come a little early or late.
+	// minPollInterval, 75 ms, lets every commit of a hand-over close a poll, even one that
+	// comes a little early.
 	minPollInterval = HandOverCommitInterval * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
-	// maxSurplus bounds the objections that a poll did not need, and leaves to the next.
-	// Without them, chance would leave one of a small shard's polls in 70 to the liars.
+	// maxSurplus bounds the votes against calm, beyond its quorum, that a poll carries over to the
+	// next. With no carry-over, liars would by chance decide one in 70 of a small shard's polls.
 	maxSurplus = 2 * minQuorum
 	// noticeDelay is how much later than a silent home a third of the voters may see a dip.
 	// It is the whole second of promise 1, and covers the dip's time to cross the grid.
 	noticeDelay = time.Second
-	// minSilenceTimeout outlasts a slow commit, however short the check-in period.
+	// minSilenceTimeout keeps one slow commit from making a shard seem silent, however short the
+	// check-in period.
 	minSilenceTimeout = 3 * time.Second
 )
 
@@ -38,7 +40,8 @@ const (
 type poll struct {
 	opened  unit.Instant
 	against int
-	// Each vote for calm has a moment that it was surely cast after, and a length.
+	// For each vote for calm: the earliest moment at which it can have been cast, and how long the
+	// calm had lasted.
 	moments []unit.Instant
 	lengths []time.Duration
 }
@@ -46,17 +49,17 @@ type poll struct {
 // A calm is what a shard's own devices have said of the grid.
 type calm struct {
 	poll poll
-	// The last poll that was carried found length of calm, until this moment on the fast hand.
+	// The last poll that found calm: the grid had been calm for length at the moment until, on the fast clock.
 	until  unit.Instant
 	length time.Duration
 
-	// alarms counts the votes against calm since alarmsSince. When they last came
-	// from a quarter of the devices, the grid was disturbed. Both are on the slow hand.
+	// alarms counts the votes against calm since alarmsSince. disturbed is when that count last
+	// reached a quarter of the devices. Both times are on the slow clock.
 	alarms                 int
 	alarmsSince, disturbed unit.Instant
 
-	// votes counts all votes since votesSince. When they last came from an eighth of
-	// the devices, the shard was heard. Both are on the slow hand.
+	// votes counts all votes since votesSince. heard is when that count last passed an eighth of the
+	// devices. Both times are on the slow clock.
 	votes             int
 	votesSince, heard unit.Instant
 }
@@ -66,8 +69,8 @@ type voter struct {
 	vouched, objected unit.Instant
 }
 
-// vote counts a request. A device may vote each way twice in the time in which an
-// honest one checks in once.
+// vote counts a request as a vote for or against calm. A device may vote each way once in half a
+// check-in period.
 func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	c, now := &s.calm, s.ledger.Now.Fast
 	vouches := q.Calm >= plan.ReleasedAfter
@@ -90,14 +93,16 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 		c.poll.against++
 		c.alarms++
 	case a.HeldSince() != 0:
-		// The plan that it names was sent then, so this holds however long the request travelled.
+		// Date the vote from when the device's plan was sent, so that a delayed request cannot seem
+		// fresher than it is.
 		moment := a.HeldSince().Add(q.HeldFor - plan.Drift(q.HeldFor))
 		c.poll.moments = append(c.poll.moments, min(moment, now))
 		c.poll.lengths = append(c.poll.lengths, q.Calm)
 	}
 }
 
-// countVotes ends an entry.
+// countVotes runs at the end of every entry. It restarts the counts that are too old, and tries to
+// close the poll.
 func (s *Shard) countVotes() {
 	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
 	if now.Sub(c.votesSince) > s.assignment.Terms.CheckIn {
@@ -115,8 +120,9 @@ func (s *Shard) countVotes() {
 	s.closePoll()
 }
 
-// closePoll finds the calm that all but the worst votes vouch for, if the poll has
-// been open for long enough that honest homes would have outvoted it in a dip.
+// closePoll ends the poll once it has twice its quorum of votes, and has been open long enough that in
+// a dip honest homes would have voted against calm. Unless a quorum did, it records the calm that all
+// but the least calm votes confirm.
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
@@ -137,7 +143,8 @@ func (s *Shard) closePoll() {
 		c.length = p.lengths[rank]
 		sinceAlarm := now.Slow.Sub(c.disturbed)
 		if sinceAlarm < period {
-			// Just after a storm the honest have all voted, and liars could have a poll to themselves.
+			// Count no calm from before the last disturbance. Just after a storm the honest homes have
+			// all voted, and liars could have a poll to themselves.
 			c.length = min(c.length, sinceAlarm+plan.ReleaseDwell)
 		}
 		s.noteCalm(s.ownCalm())
@@ -146,7 +153,7 @@ func (s *Shard) closePoll() {
 	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0]}
 }
 
-// ownCalm returns the word of the last poll that was carried.
+// ownCalm returns the result of the last poll that found calm.
 func (s *Shard) ownCalm() ledger.Calm {
 	if s.calm.length < plan.ReleasedAfter {
 		return ledger.Calm{}
@@ -154,7 +161,8 @@ func (s *Shard) ownCalm() ledger.Calm {
 	return ledger.Calm{Age: s.ledger.Now.Fast.Sub(s.calm.until), For: s.calm.length}
 }
 
-// noteCalm passes word to the ledger. In a hand-over it frees the room at once.
+// noteCalm passes evidence of calm to the ledger. In a hand-over it sweeps at once, so that expired
+// plans leave the ceiling sooner.
 func (s *Shard) noteCalm(word ledger.Calm) {
 	news := s.ledger.NoteCalm(word)
 	if news && s.fading() {

@@ -14,35 +14,36 @@ import (
 	"prearm/protocol/wire"
 )
 
-// recallAfter is when a device whose spare power is wanted comes back.
+// recallAfter is how soon a device is asked to check in again when its spare power is wanted.
 const recallAfter = time.Second
 
-// lull is the longest mean time between check-ins that a shard aims for.
+// lull is the longest mean time that a shard wants between one device's check-in and another's. A
+// small shard shortens the period of devices with spare power to achieve it.
 const lull = 50 * time.Millisecond
 
 // fetchAhead is how many devices' state is brought into the cache at once.
 const fetchAhead = 32
 
-// A contact is what it takes to admit a device's next request, and to give its
-// last one the same answer again.
+// A contact is a shard's state for one device: enough to admit its next request, and to repeat the
+// answer to its last.
 type contact struct {
-	id     checkin.DeviceID // as in the roster, which is not in the cache
+	id     checkin.DeviceID // a copy of the roster's, to save a cache miss
 	number checkin.Number
-	// version is the highest that it has been sent or has named, as far as countLimit allows.
+	// version is the highest plan version that the device has been sent or has named, up to countLimit.
 	version plan.Version
-	// granted is the last version that it was sent, however high.
+	// granted is the last version that the device was sent, even if that is over countLimit.
 	granted   plan.Version
 	heard     unit.UTC
 	next      time.Duration
 	rating    unit.Watts    // zero once revoked
-	nonce     checkin.Nonce // of the boot that number belongs to, if it has said
+	nonce     checkin.Nonce // of the boot that number belongs to, if the device has sent it
 	confirm   bool
 	suspended bool
 
 	voter      voter
 	filing     filing
 	breaches   Breaches
-	breachedAt time.Duration // the shard's age at the last
+	breachedAt time.Duration // the shard's age at the last breach
 }
 
 // An arrival is one request of a batch.
@@ -55,7 +56,7 @@ type arrival struct {
 	saved checkin.ReportNumber
 }
 
-// checkIns serves an entry's whole requests, and then those that were abridged.
+// checkIns serves an entry's unabridged requests, and then those that were abridged.
 func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outcome) {
 	if answer {
 		out.Answers = make(Answers, 0, out.Work*3/2)
@@ -90,9 +91,8 @@ func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outc
 	}
 }
 
-// fetch reads the next few requests, and touches what serving them will need.
-// A device's state is never in the cache when it checks in; this way the waits
-// for memory overlap.
+// fetch reads the next few requests, and prefetches their devices' state. That state is never in the
+// processor's cache when a device checks in, and prefetching lets the cache misses overlap.
 func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	for r.More() && len(arrivals) < cap(arrivals) {
 		id, body := readCheckIn(r)
@@ -113,10 +113,10 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 	return arrivals
 }
 
-// touch brings a device's state into the cache.
+// touch prefetches a device's state into the processor's cache.
 func (s *Shard) touch(position int) {
 	c, account := &s.contacts[position], s.ledger.Account(position)
-	// These lie at most a cache line apart, from the start of each to its end.
+	// Read one field in each cache line of the contact and of the account.
 	s.fetched += uint64(c.id) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
 	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.SentAt()) + uint64(s.ledger.SureFor(account))
 }
@@ -134,7 +134,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	case !s.admits(i, q):
 		return Stale
 	}
-	// Even a repeated number has its reports filed: another may have used it first.
+	// File the reports even if the number is a repeat: a different request may have used that number first.
 	from.saved = s.fileReports(from, q.Reports, saved)
 	if q.Number == c.number && c.heard != 0 {
 		return Repeated
@@ -146,7 +146,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	if uint64(q.Version) <= s.countLimit() {
 		c.version = max(c.version, q.Version)
 	} else if a := s.ledger.Account(i); q.Version != a.Held.Version && q.Version != a.Sent.Version {
-		s.noteBreach(i, OverCount) // but only once, for it may have been a stolen node's doing
+		s.noteBreach(i, OverCount) // only when the version is new: a stolen node may have set it
 	}
 	s.serve(from, b)
 	return Accepted
@@ -162,7 +162,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if c.suspended {
 		q.Offer = 0
 	}
-	// After a release, a reboot, a lapse or a recall it may have come with a crowd.
+	// After a release, a reboot, an expired lease or a recall, many devices may check in together.
 	crowded := len(q.Reports) > 0 || q.Left == 0 || a.Recalled
 	draw := newDraw(from.id, c.number)
 	var decide ledger.Decider
@@ -195,13 +195,12 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 // wantsRoom reports whether a change of contract or a loan may be waiting for the ceiling to shrink.
 func (s *Shard) wantsRoom() bool { return !s.shrunk() || s.loans.shortSince != 0 }
 
-// firstCountLimit is the countLimit of a new shard.
+// firstCountLimit is the countLimit of a new shard: about 17 million.
 const firstCountLimit = 1 << 24
 
-// countLimit is the highest boot count that a shard accepts, and the highest
-// version that it counts on from. It rises by one each second, which no honest
-// device keeps up with. So whatever was forged, there is soon a higher number
-// for the true device to go on with.
+// countLimit is the highest boot count that a shard accepts, and the highest plan version that it
+// continues counting from. It rises by one each second, faster than any honest device's counts. So
+// whatever number was forged, the real device soon has a higher one to use.
 func (s *Shard) countLimit() uint64 {
 	return firstCountLimit + uint64(time.Duration(s.ledger.Now.Slow)/time.Second)
 }
@@ -214,9 +213,9 @@ func (s *Shard) admits(position int, q *checkin.Request) bool {
 		s.noteBreach(position, OverCount)
 		return false
 	case c.heard != 0 && boot == c.number.Boot() && q.Nonce != 0 && q.Nonce != c.nonce:
-		return false // another boot had this count before the disk was put back
+		return false // the device's disk was rolled back, and an earlier boot used this count
 	case c.heard != 0 && q.Number == c.number:
-		return q.Version == s.ledger.Account(position).Held.Version // or else it is no copy
+		return q.Version == s.ledger.Account(position).Held.Version // a true resend names the same version
 	default:
 		return q.Number >= c.number
 	}
@@ -235,9 +234,9 @@ func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
 	return clamped
 }
 
-// renewable reports whether a device that has answered this activation may be
-// granted the curve of its response. Once that has stopped it is a plan of no
-// watts, which frees its room for another home.
+// renewable reports whether a device that has already responded in this activation may be granted its
+// response's curve again. Once the response has stopped, that curve has no watts, which frees its room
+// for another home.
 func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 	switch {
 	case a.Holding != s.request.Holding:
@@ -255,24 +254,24 @@ func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 
 func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others *ledger.Totals, b planner.Budget) (plan.Plan, bool) {
 	if s.request.Version == checkin.MaxVersion {
-		return plan.Plan{}, false // it could not acknowledge another
+		return plan.Plan{}, false // there is no higher version to grant
 	}
 	var curve plan.Curve
 	var recall bool
 	switch {
 	case s.request.Answered() && !s.renewable(c, a):
-		return plan.Plan{}, false // it would take no other curve
+		return plan.Plan{}, false // until its release the device accepts no other curve
 	case s.request.Answered():
 		curve = a.Holding
 	case !c.suspended:
 		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
 	}
 	if s.request.Frozen && !s.request.Answered() && s.request.Left == 0 && curve.Watts == 0 && a.Fallback > 0 {
-		return plan.Plan{}, recall // in mid-event its fallback is worth more than no share
+		return plan.Plan{}, recall // during an event its fallback delivers more than a plan of no watts
 	}
 	version := c.nextVersion(s.request.Version)
-	// Each device holds on a little longer than the contract asks, so that if a
-	// dip outlasts them all, load comes back in a ramp, as after a release.
+	// Each device's sustain time is longer than the contract's by its own small amount. If a dip
+	// outlasts them all, load then comes back in a ramp, as it does after a release.
 	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.lease(id, curve), Sustain: s.assignment.Terms.Sustain + id.Stagger()}
 	if curve.Watts > 0 {
 		p.Restore = others.RestoreSlot(a, uint32(id))
@@ -280,9 +279,9 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	return p, recall
 }
 
-// maxVersionLead is how far the last grant may be ahead of the version that a device
-// names, and still be counted on from: eight months of renewals. One that is further
-// ahead answered a forged request, and the device's envelope might refuse its successor.
+// maxVersionLead is how far the last grant's version may be ahead of the one that a device names, for
+// the count to continue from it: eight months of renewals. A grant that is further ahead answered a
+// forged request, and the device's envelope might refuse the next version.
 const maxVersionLead = 1 << 20
 
 // nextVersion returns the version of a new grant, above all earlier ones (promise 3).
@@ -298,7 +297,8 @@ func (c *contact) nextVersion(named plan.Version) plan.Version {
 	return c.granted
 }
 
-// A draw is two random fractions, in 65,536ths, that every replica makes alike for one request.
+// A draw is two pseudo-random fractions, in 65,536ths. It is seeded by the request, so every replica
+// draws the same.
 type draw struct {
 	interval, phase uint16
 }
@@ -312,20 +312,21 @@ func between(least, most time.Duration, fraction uint16) time.Duration {
 	return (least + (most-least)*time.Duration(fraction)>>16).Truncate(time.Millisecond)
 }
 
-// usual returns the time from one check-in to the next in calm.
+// usual returns the time from one check-in to the next in calm: 75% to 125% of the period.
 func (d draw) usual(period time.Duration) time.Duration {
 	return between(period*3/4, period*5/4, d.interval)
 }
 
-// inCrowd puts a device that came with a crowd partway through a usual interval, and
-// returns the rest of it, after a pause for the crowd to clear. That leaves no echo, and
-// no long lull in which a gap could not be filled.
+// inCrowd returns the time to the next check-in for a device that came with many others: a random part
+// of a usual interval, plus a tenth of the period for the crowd to clear. The crowd then does not
+// return together, and there is no long pause in which no device could fill a gap.
 func (d draw) inCrowd(period time.Duration) time.Duration {
 	return (period/10 + d.usual(period) - d.leaseCut(period)).Truncate(time.Millisecond)
 }
 
-// leaseCut puts its lease as far on. Were the region cut off next, all of its leases
-// would otherwise end in one second, too fast for others to take over.
+// leaseCut returns the part of the interval that inCrowd skips, by which the lease is shortened too.
+// Otherwise, if the region were then cut off, all of its leases would end in one second, too fast for
+// others to take over.
 func (d draw) leaseCut(period time.Duration) time.Duration {
 	return between(0, d.usual(period), d.phase)
 }
@@ -336,10 +337,12 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
 
 	if a.Offer > a.Sent.Curve.Watts {
-		// A gap waits for the next device with power to spare, and a small shard has few.
+		// A gap stays open until a device with spare power checks in, so in a small shard those check
+		// in more often.
 		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
 		if s.loans.fleetFading {
-			// A hand-over takes up spare power about as fast as it checks in at the usual pace.
+			// A hand-over needs spare power about as fast as the usual period brings it, so cut the
+			// period to a third.
 			period = min(period, max(2*recallAfter, s.assignment.Terms.CheckIn/3))
 		}
 	}
@@ -353,7 +356,7 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 		c.next = d.usual(period)
 	}
 	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
-		// It has just been released, and its lender may want its share as soon as its load is back on.
+		// The device has just been released, and a lender may want its share as soon as its load is restored.
 		c.next = min(c.next, max(a.RestoredBy().End(), recallAfter))
 	}
 }

@@ -11,22 +11,23 @@ import (
 	"prearm/protocol/wire"
 )
 
-// format opens every entry and snapshot, so that a later one can be told apart.
+// format is the version number at the start of every entry and snapshot.
 const format = 1
 
-// CommitInterval is how often a calm shard commits. Everyone who asks something of it
-// waits for the same moments of cluster time, so that one entry serves them all.
+// CommitInterval is how often a shard commits outside a storm. All callers wait for the same multiples
+// of it in cluster time, so that one entry serves them all.
 const CommitInterval = 200 * time.Millisecond
 
-// CalmCommitInterval takes its place while nothing at all is happening. Each entry costs
-// every replica a page of disk, however little it holds: journal/calm.md.
+// CalmCommitInterval, 400 ms, replaces CommitInterval while no shard is in a dip or has a short
+// check-in period. Each entry costs every replica a page of disk, however little it holds:
+// journal/calm.md.
 const CalmCommitInterval = 2 * CommitInterval
 
-// HandOverCommitInterval takes its place while budget is moving between shards. The wait
-// for a beat comes four times into the lag of a hand-over.
+// HandOverCommitInterval, 100 ms, replaces CommitInterval while budget is moving between shards. Each
+// step of a hand-over waits for a commit four times.
 const HandOverCommitInterval = CommitInterval / 2
 
-// UntilCommit returns the time from now to the next beat.
+// UntilCommit returns the time from now to the next multiple of a commit interval.
 func UntilCommit(now unit.UTC, beat time.Duration) time.Duration { return beat - now.Sub(0)%beat }
 
 // An Entry is one record of a shard's log: all that its leader knew and was
@@ -36,7 +37,7 @@ type Entry struct {
 	Time  unit.UTC
 	// Meter is the reference meter's time at that moment, or zero if it is silent.
 	Meter unit.UTC
-	// Calm is the word of the fleet's devices, with its age as of the stamp.
+	// Calm is the fleet's evidence that the grid is calm, with its age as of the stamp.
 	Calm ledger.Calm
 
 	Assignment Assignment
@@ -118,11 +119,11 @@ func (b Batch) Count() (n int, err error) {
 // A Verdict is what became of one request.
 type Verdict uint8
 
-// The verdicts. Only the first two earn the device a plan, or word that a report is saved.
+// The verdicts. Only with the first two does the device get a plan, or learn that a report is saved.
 const (
 	Accepted  Verdict = iota
 	Repeated          // the device's newest request, seen before
-	Stale             // its number has been used, or is too high; the reply holds only the newest accepted
+	Stale             // its number has been used, or is too high; the reply holds only the newest accepted number
 	Stranger          // not enrolled, or revoked
 	Malformed         // never from an honest gateway
 )

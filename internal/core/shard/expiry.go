@@ -8,7 +8,7 @@ const distantFuture = 1 << 47
 // entry whose minutes all lie in its ranges. The zero Expiry has none.
 type Expiry struct {
 	Through uint64
-	// Dated and Vague are the first minutes of each part of the index that are kept.
+	// Dated and Vague are the first minutes that are kept in the index, for dated and for vague reports.
 	Dated, Vague int64
 }
 
@@ -17,8 +17,8 @@ func (e Expiry) Minutes() [][2]int64 {
 	return [][2]int64{{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}}
 }
 
-// Expiry returns the one that keeps every report that a query from the given time
-// on would read, whatever the clocks did.
+// Expiry returns the Expiry that keeps every report which a query from the given time onwards would
+// read, however the cluster's clock has stepped.
 func (s *Shard) Expiry(before unit.UTC, through uint64) Expiry {
 	t := s.timeline.AsOf(through)
 	later := Query{From: before, To: distantFuture}

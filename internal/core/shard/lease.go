@@ -7,18 +7,18 @@ import (
 	"prearm/protocol/plan"
 )
 
-// shallowLevels are the first sixth of the droop staircase.
+// shallowLevels are the first sixth of the droop staircase: levels 1 to 5.
 const shallowLevels = plan.Deepest / 6
 
 // lease returns the length of a device's lease.
 //
-// In a staggered region half of the devices get one that is a check-in interval shorter,
-// as though they had missed a renewal. Each device's cut is fixed, so a renewal never ends
-// sooner than the plan before it. The intervals vary as true ones do, so the second half's
-// leases start to end just as fast as the first half's stop.
+// In a staggered region half of the devices get a lease that is one check-in interval shorter, as
+// though they had missed a renewal. Each device's cut is fixed, so a renewal never ends sooner than
+// the plan before it. The cuts vary as real intervals do, so if the region is cut off, the longer
+// leases start to end just as the shorter ones finish, at an even rate.
 //
-// The shallow steps of the droop staircase are all in the first half. A lender must keep
-// the slope of its steepest step, and one at level 1 holds thirty times its watts.
+// The shallow steps of the droop staircase all get the shorter lease. A lender must keep enough budget
+// for the slope of its steepest step, and a step at level 1 needs thirty times its watts.
 func (a *Assignment) lease(id checkin.DeviceID, c plan.Curve) time.Duration {
 	if !a.Staggered {
 		return a.Terms.Lease

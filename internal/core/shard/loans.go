@@ -14,20 +14,20 @@ const (
 	lendAfter = 3 * time.Second
 	// lendStep, a percentage of the share, is the least worth lending or recalling.
 	lendStep = 2
-	// fadingPercent of a share, overdue at once, is a hand-over rather than churn.
+	// fadingPercent of a share, overdue at once, means a hand-over and not just a few homes going off line.
 	fadingPercent = 2
 	// transitPercent of the contract may be on its way back to lenders at once. Until a
 	// lender has filled it, nobody holds that part of the reserve.
 	transitPercent = 3
-	// leastTransit lets the largest home through, however small the contract.
+	// leastTransit is the lower bound on that amount, so that even the largest home's share can be recalled.
 	leastTransit = 12 * unit.Kilowatt
-	// unseenHomes and unseenPercent size the room for false responses in silent homes.
+	// unseenHomes and unseenPercent size the room kept for false responses in silent homes: see Shard.unseen.
 	unseenHomes   = 2
 	unseenPercent = 2
 )
 
-// A Neighbour is another shard's committed word. It may be any age: loans need
-// no timer that spans two shards.
+// A Neighbour is part of another shard's committed summary. It may be of any age: loans are safe
+// without a timer that spans two shards.
 type Neighbour struct {
 	Shard    ID
 	Epoch    uint64
@@ -35,7 +35,7 @@ type Neighbour struct {
 	// Share and Fading are as in its summary. Lending says that it has budget on loan.
 	Share, Fading unit.Watts
 	Lending       bool
-	Loans         []Loan // those with the shard that is being told
+	Loans         []Loan // only its loans with the shard that receives this
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
@@ -49,8 +49,8 @@ func (m *Summary) NewsFor(id ID) Neighbour {
 	return n
 }
 
-// loans are one shard's copies of its accounts. A lender learns late of a
-// return, and a borrower late of a loan, so each errs on the side of less.
+// loans holds one shard's copies of its loan accounts. A lender learns late of a return, and a
+// borrower late of a loan, so each errs towards having less budget.
 type loans struct {
 	self     ID
 	accounts []Loan
@@ -90,7 +90,8 @@ func (ls *loans) account(lender, borrower ID) *Loan {
 	return &ls.accounts[i]
 }
 
-// trade takes in the neighbours' word, and moves budget to where it can be filled.
+// trade updates the loans from the neighbours' summaries, and then returns, recalls and lends budget
+// so that it is where devices can fill it.
 func (s *Shard) trade(neighbours []Neighbour) {
 	neighbours = slices.DeleteFunc(slices.Clone(neighbours), func(n Neighbour) bool { return n.Epoch != s.assignment.Epoch })
 	usable := s.loans.borrowed().outstanding
@@ -141,8 +142,8 @@ func (s *Shard) leaving() unit.Watts {
 // fading reports whether so many leases are about to end that the shard is handing over.
 func (s *Shard) fading() bool { return s.ledger.Fading > s.assignment.Share.Percent(fadingPercent) }
 
-// giveBack returns what is not wanted, as far as the ceiling has shrunk. No plan
-// rests on more than was usable before this entry.
+// giveBack returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
+// shrunk to allow it. usable is what was borrowed before this entry: no plan can depend on more.
 func (s *Shard) giveBack(usable unit.Watts) {
 	keep := max(s.borrowing(), min(usable, s.needs()-s.ownBudget()))
 	excess := s.loans.borrowed().outstanding - keep
@@ -171,7 +172,8 @@ func (s *Shard) gap() unit.Watts {
 	return max(0, s.assignment.Share-s.ledger.Fillable)
 }
 
-// step is the least worth lending or recalling.
+// step returns the least amount worth lending or recalling: 2% of the share, or zero if the gap is
+// nothing or all of it.
 func (s *Shard) step() unit.Watts {
 	if gap := s.gap(); gap == 0 || gap == s.assignment.Share {
 		return 0
@@ -179,7 +181,7 @@ func (s *Shard) step() unit.Watts {
 	return s.assignment.Share.Percent(lendStep)
 }
 
-// lendUnfillable lends the gap, watt by watt as the ceiling frees it.
+// lendUnfillable lends a gap that has lasted for lendAfter (3 s), as fast as the ceiling frees the budget.
 func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	gap, now := s.gap(), s.ledger.Now.Slow
 	if gap <= s.step() {
@@ -191,7 +193,7 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	}
 	unlent := gap - s.loans.lent().standing
 	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendAfter && s.mayLend() {
-		// Only what no device here can be using may go (promise 5).
+		// Lend only budget that no device of this shard can be using (promise 5).
 		free := s.ownBudget() - s.needs() - s.unseen()
 		s.lend(min(unlent, free), neighbours)
 	}
@@ -205,7 +207,8 @@ func (s *Shard) unseen() unit.Watts {
 	return min(retired, max(unseenHomes*s.roster.largest, retired.Percent(unseenPercent)))
 }
 
-// mayLend rules out the gap that only seems so while the first devices arrive.
+// mayLend reports whether the shard may lend. A borrower may not. Nor may a new shard, whose gap only
+// means that its devices have yet to check in.
 func (s *Shard) mayLend() bool {
 	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.leastLeaseLeft() - lendAfter)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
@@ -227,7 +230,7 @@ func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
 	}
 }
 
-// appetiteOf returns a neighbour's appetite, less what it has yet to hear that we lent it.
+// appetiteOf returns a neighbour's appetite, less the loans from this shard that it has not heard of yet.
 func (s *Shard) appetiteOf(n Neighbour) unit.Watts {
 	lent := func(accounts []Loan) unit.Watts {
 		for _, l := range accounts {
@@ -247,9 +250,8 @@ func portion(amount, part, whole unit.Watts) unit.Watts {
 	return unit.Watts(quotient)
 }
 
-// recallFillable asks back what the shard's devices could fill, but only as fast
-// as they do fill it. Each borrower has its own part of what may be in transit, so
-// one that is slow holds up no other.
+// recallFillable recalls the lent budget that the shard's devices could fill, but only as fast as they do fill
+// it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other.
 func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	lent := s.loans.lent()
 	wanted := lent.standing - s.gap()
@@ -273,7 +275,8 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	for i := range s.loans.accounts {
 		weights += weight(&s.loans.accounts[i])
 	}
-	// What is over a share that has shrunk must come back at once: the contract waits for it.
+	// If the share has shrunk below what is lent, recall the excess at once: the change of
+	// contract waits for it.
 	overdrawn := max(0, lent.standing-s.assignment.Share)
 	for i := range s.loans.accounts {
 		l := &s.loans.accounts[i]
@@ -292,7 +295,8 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 // ownBudget is the share, less what others may be using of it.
 func (s *Shard) ownBudget() unit.Watts { return max(0, s.assignment.Share-s.loans.lent().outstanding) }
 
-// coverable is the most that the shard may take on for others, and its devices could fill.
+// coverable returns the most that the shard may borrow, limited by its cover and by what
+// its devices could fill.
 func (s *Shard) coverable() unit.Watts {
 	if s.silent() {
 		return 0
@@ -310,7 +314,7 @@ func (s *Shard) appetite() unit.Watts {
 	return max(0, s.coverable()-s.loans.borrowed().outstanding)
 }
 
-// needs is the least budget under whose ceiling the plans fit.
+// needs returns the smallest budget whose 105% ceiling covers the plans in force.
 func (s *Shard) needs() unit.Watts {
 	inForce := s.ledger.Ceiling.Needs(s.assignment.Terms.Product) + s.ledger.Doubted
 	return (inForce*100 + contract.CeilingPercent - 1) / contract.CeilingPercent

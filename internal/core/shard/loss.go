@@ -2,10 +2,9 @@ package shard
 
 import "time"
 
-// NoteLoss says that the shard's log may lack entries that were committed, so
-// devices may hold plans, and neighbours loans, that it knows nothing of. It
-// empties the floor (promise 2) and raises no share (promise 5) until its assignment
-// show that the whole fleet has begun a new epoch for that loss.
+// NoteLoss says that the shard's log may lack entries that were committed, so devices may hold plans,
+// and neighbours loans, that it knows nothing of. It empties the floor (promise 2) and raises no share
+// (promise 5) until its assignment shows that the whole fleet has begun a new epoch for that loss.
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
 		s.loss = number
@@ -16,7 +15,8 @@ func (s *Shard) NoteLoss(number uint64) {
 // awaitsEpoch reports whether there has been a loss for which no epoch has begun.
 func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 
-// forget takes the longest lease that a forgotten plan can have.
+// forget drops the loans, and has the ledger relearn its plans. lease is the longest that a forgotten
+// plan can have.
 func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
 	s.loans = loans{self: s.id}

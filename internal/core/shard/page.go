@@ -21,7 +21,7 @@ var ErrPageFull = errors.New("the page is full")
 
 // A Page counts the blocks that one call has read.
 type Page struct {
-	// More is zero until a block is turned away. The next page starts after it.
+	// More is zero until a block does not fit. It is then the log index after which the next page starts.
 	More  uint64
 	bytes int
 }
@@ -40,7 +40,7 @@ func (p *Page) Add(index uint64, block []byte) error {
 // (promise 8). It holds how much each device has used.
 type Allowance map[checkin.DeviceID]int
 
-// Take returns the reports that still fit, and lets go of the others.
+// Take returns the reports that fit within their devices' allowances, and drops the others.
 func (a Allowance) Take(reports []Filed) []Filed {
 	kept := reports[:0]
 	for _, f := range reports {
@@ -53,5 +53,5 @@ func (a Allowance) Take(reports []Filed) []Filed {
 	return kept
 }
 
-// Exceeded reports whether Take has let go of some of a device's reports.
+// Exceeded reports whether Take has dropped some of a device's reports.
 func (a Allowance) Exceeded(id checkin.DeviceID) bool { return a[id] > allowance }

@@ -9,14 +9,14 @@ import (
 	"prearm/protocol/unit"
 )
 
-// What one device may store (promise 8). A report beyond either bound is not yet
-// saved: the device keeps it, and there is room for it once time has passed.
+// The bounds on what one device may store (promise 8): a quota of bytes, and its total active time. A
+// report beyond either is not saved yet. The device keeps it, and it fits once enough time has passed.
 const (
 	// QuotaBurst is the bytes that a device may store at once. It is more than
 	// the fullest backlog that a device can bring back from years off line.
 	QuotaBurst = 128 << 10
-	// QuotaPerDay is how many bytes of that come back in a day. A year's 300
-	// events, in the greatest detail, need 500.
+	// QuotaPerDay is the rate at which the quota refills, in bytes a day. 300 events a year, reported
+	// in the greatest detail, need 500 bytes a day.
 	QuotaPerDay = 8 << 10
 	// reportOverhead is charged beside a report's own bytes, for the archive's index.
 	reportOverhead = 32
@@ -51,14 +51,14 @@ type filing struct {
 	// newest is the latest run, and earlier are those before it, oldest first.
 	newest  run
 	earlier []run
-	// count is the highest number saved, but rises by at most one with each
-	// report, so that a forged number does not carry it away.
+	// count is the highest report number saved. It rises by at most one with each report, so that a
+	// forged number cannot make it jump.
 	count checkin.ReportNumber
-	// quotaFull is when the device has its whole burst again. It is on the
-	// ledger's slow hand, which no wrong clock can hurry.
+	// quotaFull is when the device's quota will have refilled. It is on the ledger's slow clock, which
+	// a wrong wall clock cannot advance.
 	quotaFull unit.Instant
-	// activeUntil is the shard's age at the device's enrolment, plus the length
-	// of every activation saved since.
+	// activeUntil is the shard's age at the device's enrolment, plus the length of every activation
+	// saved since. It may not pass the shard's age by more than activeTimeSlack.
 	activeUntil time.Duration
 }
 

@@ -120,8 +120,9 @@ func (s *Shard) vet(applicants []Applicant) error {
 	return nil
 }
 
-// fallback gives each device an equal allowance. A switched load cannot shed
-// so little, so they pool theirs, and one in many gets a step on the line.
+// fallback returns a new device's fallback curve. Each device has an equal allowance of watts. A
+// switched load cannot shed so little, so switched loads pool their allowances, and one gets a step
+// whenever the pool covers its rating.
 func (s *Shard) fallback(a Applicant) plan.Curve {
 	r := &s.roster
 	total := s.assignment.Share.Percent(s.assignment.Terms.Fallback)

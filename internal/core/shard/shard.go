@@ -13,9 +13,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// ErrDeposed is the outcome of an entry that was stamped in one term and
-// reached the log in another. Its stamp may be older than the entries before
-// it, so it changes nothing. Nor does one that was abridged against another state.
+// ErrDeposed is the outcome of an entry that was stamped in one term and reached the log in another.
+// Its stamp may be older than the entries before it, so it changes nothing. The same goes for an entry
+// that was abridged against a different state.
 var ErrDeposed = errors.New("the shard's leader changed")
 
 // A Shard is the state that every replica arrives at from the same log.
@@ -33,9 +33,9 @@ type Shard struct {
 	loans        loans
 	reports      uint64
 	availability availability
-	// suspects are the positions of the contacts that have breaches, in the order of their first.
+	// suspects are the positions of the contacts that have breaches, in order of their first breach.
 	suspects  []int
-	suspended int // how many contacts are
+	suspended int // how many contacts are suspended
 	calm      calm
 	// loss is the number of the newest accepted loss of entries, or zero.
 	loss uint64
@@ -100,9 +100,9 @@ func (s *Shard) Apply(index, term uint64, e *Entry, answer bool) (out Outcome) {
 // maxAgeStep bounds what one entry adds to a shard's age, whatever the wall clocks did.
 const maxAgeStep = 30 * 24 * time.Hour
 
-// advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast
-// hand misses the time for which the whole cluster was down, and only cluster
-// time knows that. A wrong clock can thus make the shard too old, but never too young.
+// advance moves the ledger's clock, the timeline and the shard's age on to an entry. The fast clock
+// misses any time for which the whole cluster was down, so the age advances by the larger of its step
+// and cluster time's. A wrong wall clock can thus make the age too high, but never too low.
 func (s *Shard) advance(e *Entry) time.Duration {
 	before, lastEntry, age := s.ledger.Now, s.timeline.Now, s.age
 	s.ledger.Advance(e.Stamp)
@@ -121,7 +121,7 @@ func (s *Shard) advance(e *Entry) time.Duration {
 	return elapsed
 }
 
-// Assignment returns the assignment that the shard keeps to.
+// Assignment returns the shard's current assignment.
 func (s *Shard) Assignment() Assignment { return s.assignment }
 
 // Supersedes reports whether o is newer than old.
@@ -147,18 +147,19 @@ func (s *Shard) applyAssignment(o Assignment) {
 // no ledger has seen.
 func (s *Shard) learning() bool { return s.forgetful() || s.assignment.Hold }
 
-// forgetful reports whether this shard's own devices may.
+// forgetful reports whether this shard's own devices may hold plans that its ledger has not seen.
 func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch() }
 
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()
 	b := planner.Budget{Product: s.assignment.Terms.Product, Target: own + s.borrowing(), Limit: own + s.loans.borrowed().outstanding}
 	b.Lending = s.loans.shortSince != 0
-	// A lender or a new contract that waits for the ceiling to shrink comes first.
+	// Plans are not lifted while a lender or a new contract waits for the ceiling to shrink.
 	b.Lifted = (s.loans.fleetFading || s.restoring()) && b.Limit == b.Target && s.shrunk()
 	b.Unseen = s.unseen()
 	if own == s.assignment.Share {
-		// A shard that lends nothing keeps back only its slack. Two dark homes would leave a small one short.
+		// A shard that lends nothing keeps back at most 2%. Room for two silent homes would leave a
+		// small shard short.
 		b.Unseen = min(b.Unseen, own.Percent(unseenPercent))
 	}
 	if s.learning() {

@@ -81,7 +81,7 @@ func (s *Shard) acquit() {
 	})
 }
 
-// namedSuspects returns the suspects of longest standing.
+// namedSuspects returns the three devices that have been suspects for longest.
 func (s *Shard) namedSuspects() (named []Suspect) {
 	for _, position := range s.suspects[:min(len(s.suspects), maxNamedSuspects)] {
 		m := &s.roster.members[position]

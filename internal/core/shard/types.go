@@ -27,15 +27,16 @@ func Place(name string, shards []ID) checkin.DeviceID {
 	return checkin.DeviceID(home)<<48 | checkin.DeviceID(binary.BigEndian.Uint64(sum[:])>>16)
 }
 
-// Assignment are what the fleet group asks of a shard. The shard keeps to the last
-// ones it committed, so it works on while the fleet group is away.
+// An Assignment is what the fleet group asks of a shard. The shard follows the last one that it
+// committed, so it goes on working while the fleet group is unavailable.
 type Assignment struct {
 	// Revision rises, from 1, with every change; an older assignment is ignored.
 	Revision uint64
 	// Epoch rises after a restore or an accepted loss. The shard then forgets
 	// its loans, and raises no share until it has relearned its plans.
 	Epoch uint64
-	// Hold says that some shard has yet to do so, and that none may raise a share.
+	// Hold says that some shard has yet to relearn its plans, and that no shard may raise
+	// a share until it has.
 	Hold bool
 	// Loss is the number of the shard's newest loss for which an epoch has begun.
 	Loss uint64
@@ -44,9 +45,9 @@ type Assignment struct {
 	LastTheft     uint64
 	ReturnTimeout time.Duration
 	Terms         contract.Terms
-	// Share is the shard's standing part of its region's share.
+	// Share is the shard's part of its region's share, before any loans.
 	Share unit.Watts
-	// Cover is the percentage of that which it may take on for others.
+	// Cover is the most that the shard may borrow, as a percentage of Share.
 	Cover int
 	// Staggered gives half of the devices a shorter lease: see [contract.Contract.Staggered].
 	Staggered bool
@@ -69,7 +70,7 @@ type Member struct {
 	Applicant
 	Fallback plan.Curve
 	Enrolled unit.UTC
-	Revoked  unit.UTC // zero unless it has been
+	Revoked  unit.UTC // zero unless it has been revoked
 	// Index is the log entry that enrolled it, and RevokedIndex the one that revoked it.
 	Index, RevokedIndex uint64
 }
@@ -100,8 +101,8 @@ type Summary struct {
 	Index      uint64
 	Time       unit.UTC
 	Assignment Assignment
-	// Shrunk says that the ceiling and the loans fit within the Assignment, so that
-	// whatever they took from this shard may be given to another.
+	// Shrunk says that the ceiling and the loans fit within the Assignment, so that any share which it
+	// took from this shard may be given to another.
 	Shrunk bool
 	// Learning says that the shard raises no share, after a restore or an accepted loss.
 	Learning bool
@@ -138,7 +139,8 @@ type Summary struct {
 	NamedSuspects []Suspect
 	Suspended     int
 
-	// Calm is the word of the shard's own devices, of which Present may hold a valid plan.
+	// Calm is the evidence of calm from the shard's own devices. Present counts those that
+	// may hold a valid plan.
 	Calm    ledger.Calm
 	Present int
 	// Silent says that hardly any of them has been heard for most of a check-in period.
@@ -149,7 +151,7 @@ type Summary struct {
 // rise, so a message that is lost, late or repeated does no harm.
 type Loan struct {
 	Lender, Borrower ID
-	// Lent and Recalled are the lender's to raise; Returned is the borrower's.
+	// Only the lender raises Lent and Recalled, and only the borrower raises Returned.
 	Lent, Recalled, Returned unit.Watts
 }
 
@@ -182,7 +184,7 @@ type Query struct {
 // replica.
 type Extract struct {
 	Through uint64
-	// Timeline corrects the reports' times. The members' are corrected already.
+	// Timeline corrects the reports' times. The members' times are corrected already.
 	Timeline timeline.Timeline
 	Members  []Member // in order of enrolment
 	Reports  []Filed  // in order of saving
