@@ -2,10 +2,9 @@
 // gateway forwards, when a leader commits, how long a device waits for a reply, and
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
-// Nobody tells it how fast a node is. Batches grow when a disk or a link is slow.
-// When the cores are what is short, batches shrink and take the newest requests, so
-// that homes which are already late wait least. And a resend that comes too soon costs
-// little: the gateway that has the request merges it, and the others defer to that
+// No setting says how fast a node is. Batches grow when a disk or a link is slow. When CPU is the bottleneck,
+// batches shrink and take the newest requests, so that homes which are already late wait least. A resend that
+// comes too soon costs little: the gateway that has the request merges it, and the others defer to that
 // gateway. journal/resends.md and journal/newest-first.md have the measurements.
 package storm
 
@@ -24,16 +23,16 @@ type Node struct {
 	Tunnelled bool
 }
 
-// devicesPerCore takes the node to get one core, however busy the machine is.
+// devicesPerCore assumes that the node gets at least one core, however busy the machine is.
 func (n Node) devicesPerCore() int { return int(float64(n.Devices) / max(n.Cores, 1)) }
 
-// Gateways forward at the same moments of cluster time, so that one entry serves them
-// all: each costs the five replicas some 2 ms of CPU, however little it holds.
+// Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
+// costs the five replicas some 2 ms of CPU, however little it holds.
 const (
-	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' beat.
+	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' commit interval.
 	UrgentInterval = 40 * time.Millisecond
-	// crowdedCore is the number of devices to a core beyond which a node skips every second of
-	// those moments. That spares it a tenth of its work, and so more time than it costs.
+	// crowdedCore is the number of devices to a core beyond which a node forwards every 80 ms instead
+	// of 40 ms. That saves a tenth of its work, which gains more time than the longer interval loses.
 	crowdedCore = 32_000
 	// Span is how long a storm lasts after its latest report.
 	Span = 2 * time.Second
@@ -56,7 +55,8 @@ func (n Node) ForwardInterval() time.Duration {
 	return UrgentInterval
 }
 
-// ForwardDelay returns how much longer a gateway holds a batch, which it began to hold age ago.
+// ForwardDelay returns how much longer a gateway holds a batch that it has held for age: until the
+// next multiple of the interval, or no longer if one has passed meanwhile.
 func ForwardDelay(now unit.UTC, age, interval time.Duration) time.Duration {
 	sinceBeat := now.Sub(0) % interval
 	if age > sinceBeat {
@@ -65,49 +65,51 @@ func ForwardDelay(now unit.UTC, age, interval time.Duration) time.Duration {
 	return interval - sinceBeat
 }
 
-// BatchLimit returns the most requests for a gateway's next batch, while so many of
-// its other batches have replies to send. Together they then hold about MaxBatch, and
-// the rest of a storm stays in the queue, where a newer request can overtake it.
+// BatchLimit returns the most requests for a gateway's next batch, given how many of its other batches
+// have replies to send. Together they then hold about MaxBatch, and the rest of a storm stays in the
+// queue, where a newer request can overtake it.
 func BatchLimit(replying int) int {
 	return max(MaxBatch/(1+replying), MinBatch)
 }
 
-// CommitDelay returns how long a leader rests after a commit that took so long.
-// After a slow one, the gateways just answered are worth waiting for: a batch that
-// missed the next entry would wait out two.
+// CommitDelay returns how long a leader pauses after a commit, given how long the commit took. Entries are at
+// least 20 ms apart. After a slow commit it pauses for an eighth as long, up to 200 ms, so that the gateways
+// just answered can join the next entry. A batch that missed it would wait for two commits.
 func CommitDelay(took time.Duration) time.Duration {
 	return max(UrgentInterval/2-took, min(took/8, shard.CommitInterval))
 }
 
-// A device's first wait for a reply. A shorter one finds a dead gateway or a lost packet
-// sooner. But even a merged copy is a packet, so the wait grows with a node's crowd:
-// by the time for a device's four packets, and by work that the cores share.
+// These set how long a device waits for a reply before its first resend. A shorter wait finds a dead
+// gateway or a lost packet sooner. But even a merged copy costs a packet, so the wait grows with the
+// node's load: by packetsDelay for each of its devices, which covers four packets, and by workDelay
+// for each device to a core.
 const (
 	MinResendDelay = 300 * time.Millisecond
 	maxResendDelay = 4 * time.Second
 
 	packetsDelay = 4 * time.Microsecond
 	workDelay    = 10 * time.Microsecond
-	// tunnelSlowing is how much longer packets take through a TUN or TAP interface.
-	// They then queue before the gateway, where it cannot time them.
+	// tunnelSlowing is how many times longer packets take through a TUN or TAP interface. They then
+	// queue before they reach the gateway, which cannot measure that wait.
 	tunnelSlowing = 3
 )
 
-// ResendDelay returns the wait that a reply names. If committing and sending that
-// reply took longer still, the node is slower than it looks, or a peer is.
+// ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing
+// and sending that reply. If it is longer than the estimate, this node or a peer is slower than
+// expected, and took is used instead.
 func (n Node) ResendDelay(took time.Duration) time.Duration {
 	packets := packetsDelay
 	if n.Tunnelled {
 		packets *= tunnelSlowing
 	}
 	expected := max(packets*time.Duration(n.Devices)+workDelay*time.Duration(n.devicesPerCore()), MinResendDelay)
-	measured := min(took, 3*expected) // an election says little of the next wait
+	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
 	return min(max(expected, measured), maxResendDelay)
 }
 
 const (
-	// lateWait is the wait at a gateway beyond which a resend is more likely due to a
-	// queue than to a loss. Gateways are alike, so each judges the others by itself.
+	// lateWait is the wait at a gateway beyond which a resend is more likely due to a queue than to a
+	// loss. Gateways are alike, so each takes its own wait as an estimate of the others'.
 	lateWait = 250 * time.Millisecond
 	// lastDeferred is the last attempt that is deferred. A gateway may seem well to
 	// its peers, and yet not serve a device.
@@ -116,8 +118,8 @@ const (
 	CrossingWait = 250 * time.Millisecond
 )
 
-// Defers reports whether a gateway leaves a request to the gateway that was asked first,
-// if that is another and is up. The gateway's own oldest request has waited so long.
+// Defers reports whether a gateway leaves a resend to the gateway that was asked first, provided that is
+// another gateway and is up. waited is how long this gateway's own oldest urgent request has waited.
 func Defers(attempt uint8, waited time.Duration) bool {
 	return attempt > 0 && attempt <= lastDeferred && waited > lateWait
 }
