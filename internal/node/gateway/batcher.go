@@ -11,9 +11,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A batcher carries requests to one shard and sends its replies, one batch at a time.
-// Whatever arrives meanwhile makes up the next. So batches grow when the shard's disks
-// or the network are slow. If a batch cannot take all that waits, it takes the newest.
+// A batcher forwards requests to one shard and sends the replies, one batch at a time. Requests that
+// arrive meanwhile make up the next batch, so batches grow when the shard's disks or the network are
+// slow. If more requests wait than a batch may hold, it takes the newest.
 type batcher struct {
 	d    *Gateway
 	id   shard.ID
@@ -31,7 +31,7 @@ type batcher struct {
 	forwarded unit.Instant // when the last batch left
 }
 
-// add queues a request, unless the batcher is full. It needs the gateway's lock.
+// add queues a request, and reports whether there was room. The caller holds the gateway's lock.
 func (l *batcher) add(c *request, body []byte, now unit.Instant) bool {
 	if l.waiting.empty() {
 		l.nudge()
@@ -58,7 +58,8 @@ func (l *batcher) nudge() {
 	}
 }
 
-// longestWait returns how long the batcher has had an urgent request with no reply. It needs the gateway's lock.
+// longestWait returns how long the oldest urgent request has waited for its reply, or zero if none is
+// urgent. The caller holds the gateway's lock.
 func (l *batcher) longestWait(now unit.Instant) time.Duration {
 	return max(l.serving.urgentWait(now), l.waiting.urgentWait(now))
 }
@@ -85,7 +86,8 @@ func (l *batcher) run() {
 	}
 }
 
-// abandon takes the pages that have waited so long that their devices have given up on them.
+// abandon removes and returns the pages that are older than plan.RequestLife (10 s). Their devices
+// have given up on those requests.
 func (l *batcher) abandon() []*page {
 	now := l.d.cfg.Clock.Now()
 	l.d.mu.Lock()
@@ -100,7 +102,8 @@ func (l *batcher) abandon() []*page {
 	return l.waiting.take(0, stale).pages
 }
 
-// next takes the next batch, or says when that is due: zero if nothing waits.
+// next returns the next batch if it is due, or else the time until it is. It returns neither if the
+// queue is empty.
 func (l *batcher) next() ([]*page, time.Duration) {
 	now, clusterTime := l.d.cfg.Clock.Now(), l.d.cfg.Shards.Time()
 	interval := l.d.cfg.Shards.CommitInterval()
@@ -124,7 +127,7 @@ func (l *batcher) next() ([]*page, time.Duration) {
 	return l.serving.pages, 0
 }
 
-// forward returns the shard's answers, or none.
+// forward sends a batch to the shard's leader and returns the answers, or nil if the call failed.
 func (l *batcher) forward(batch []*page) shard.Answers {
 	cfg := &l.d.cfg
 	l.forwarded = cfg.Clock.Now()
@@ -132,7 +135,7 @@ func (l *batcher) forward(batch []*page) shard.Answers {
 	for _, p := range batch {
 		l.bodies = append(l.bodies, p.bodies...)
 	}
-	// Once asked, the shard will do the work, so its answer is waited for.
+	// The timeout is long, because the shard does the work whether or not the gateway waits for it.
 	ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
 	defer cancel()
 	answers, err := cfg.Shards.CheckIn(ctx, l.id, l.bodies)
@@ -142,8 +145,8 @@ func (l *batcher) forward(batch []*page) shard.Answers {
 	return answers
 }
 
-// answer sends a batch's replies. Batchers take turns at that by whole batches. If they
-// shared the cores evenly, a small shard's homes would overtake a large one's.
+// answer sends a batch's replies, holding one core for the whole batch. If batchers shared the cores
+// evenly instead, a small shard's homes would overtake a large one's.
 func (l *batcher) answer(batch []*page, answers shard.Answers) {
 	l.d.replying.Add(1)
 	defer l.d.replying.Add(-1)
@@ -166,11 +169,11 @@ func (l *batcher) answer(batch []*page, answers shard.Answers) {
 		l.d.counts.addAll(&outcomes)
 		l.worker.flush()
 		p.release()
-		runtime.Gosched() // Raft must not wait for a long batch
+		runtime.Gosched() // let Raft's goroutines run during a long batch
 	}
 }
 
-// match pairs requests with the first of the answers, in l.answers, and returns the rest.
+// match pairs each request with the next of the answers, in l.answers. It returns the unused answers.
 func (l *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
 	l.answers = l.answers[:0]
 	l.d.mu.Lock()

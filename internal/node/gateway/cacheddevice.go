@@ -14,45 +14,45 @@ import (
 )
 
 const (
-	// A device may forward a request every askEvery, and askBurst at once.
+	// The rate limit on one device's forwarded requests: 5 a second, in bursts of up to 16.
 	askEvery = 200 * time.Millisecond
 	askBurst = 16
-	// maxReplays is how many copies of each attempt are answered. One is the
-	// device's own, if someone has raced it to the gateway.
+	// maxReplays is how many copies of each attempt are answered again. If an attacker's copy reached
+	// the gateway first, one of them is the device's own.
 	maxReplays = 2
-	// replyLife is how long a reply is kept. By then its device has moved on.
+	// replyLife, 20 s, is how long a cached reply is sent again. By then its device has made a new request.
 	replyLife = 2 * plan.RequestLife
 )
 
 // A cachedDevice is what a gateway remembers of one device. It only saves work: the
 // shard makes every one of these checks again.
 type cachedDevice struct {
-	key   seal.Key // of the epoch, or none
+	key   seal.Key // the expanded traffic key for epoch, or zero
 	epoch checkin.Epoch
 
 	flying bool
-	// attempt is the latest of the newest request to be answered, and replays counts
-	// the copies of it and of earlier ones that have been answered since.
+	// attempt is the highest attempt number of the newest request that has been answered. replays
+	// counts the copies of that attempt, or of earlier ones, that have been answered since.
 	attempt, replays uint8
-	// digest is that of the request which got the reply. A device with an old disk
-	// can send another under the same number, and the reply would not be true of it.
+	// digest is the checksum of the request that reply answers. A device whose disk was rolled back
+	// can send a different request under the same number, and must not get that reply.
 	digest uint32
-	// lastAddr is where a reply last went, and lastSent when.
+	// lastAddr is a hash of the address that a reply last went to, and lastSent is when it went.
 	lastAddr uint32
 	lastSent unit.Instant
 
 	inFlight checkin.Number
-	// newest comes from the shard's answers alone, since only the shard can tell
-	// whether a number is to be believed.
+	// newest is the device's highest request number. It is taken only from the shard's answers, since
+	// only the shard can tell whether a number is valid.
 	newest checkin.Number
-	// credit is when the device will have its whole burst again.
+	// credit is the rate limiter's state: the time at which the device may send a whole burst again.
 	credit   unit.Instant
 	answered unit.Instant
-	reply    keptReply // to newest; empty if another gateway carried that
+	reply    keptReply // the reply to newest; empty if another gateway sent it
 }
 
-// A keptReply has room for any reply of a shard, and no pointer for the
-// garbage collector to follow.
+// A keptReply is a cached reply. It is an array that fits any reply of a shard, so the garbage
+// collector has no pointer to follow.
 type keptReply struct {
 	size uint8
 	data [63]byte
@@ -87,9 +87,9 @@ func (v *cachedDevice) restart(c *request) []byte {
 	return reply.Append(nil)
 }
 
-// repeat decides whether a request that has been answered is answered again. Only
-// the device can seal a later attempt, so that is, from any address and whatever
-// a replayer has used up, unless it has crossed the first reply.
+// repeat decides whether to send the cached reply again. A later attempt gets it, from any address and
+// however many replays there have been, since only the device can seal one. Any other copy counts
+// against maxReplays. A datagram that may have crossed the reply on the way is merged.
 func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
@@ -111,10 +111,10 @@ func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 	return Repeated
 }
 
-// land notes that a forwarded request is no longer in flight.
+// land records that a forwarded request is no longer in flight.
 func (v *cachedDevice) land(c *request) { v.flying = v.flying && v.inFlight != c.number }
 
-// learn takes in the shard's answer to a forwarded request.
+// learn updates the cache entry from the shard's answer to a forwarded request, and returns the outcome.
 func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
 	switch verdict {
 	case shard.Accepted, shard.Repeated:
@@ -132,7 +132,7 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 		if newest.Decode(body) == nil && newest.Number > v.newest {
 			v.newest, v.reply.size = newest.Number, 0
 		}
-		if c.number < v.newest { // this gateway will not forward it again
+		if c.number < v.newest { // refund the rate limit: this request will not be forwarded again
 			v.credit = v.credit.Add(-askEvery)
 		}
 		return Replayed

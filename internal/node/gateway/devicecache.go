@@ -17,16 +17,16 @@ const keyTimeout = 2 * time.Minute
 
 const blockSize = 256
 
-// unknown is the position of a device that has not been here.
+// unknown is the position of a device that is not in the cache.
 const unknown = -1
 
-// A deviceCache holds the devices that have come with a true key.
+// A deviceCache has an entry for each device that has sent this gateway a correctly sealed request.
 type deviceCache struct {
 	// positions is keyed by id XOR salt, so that whoever steals a node's secret
 	// cannot make up ids that collide in it.
 	positions shard.Positions
 	salt      checkin.DeviceID
-	// blocks never move, so a crowd of newcomers costs no copying.
+	// blocks hold the entries. They never move, so adding many devices at once copies nothing.
 	blocks []*[blockSize]cachedDevice
 	// secrets are what the keys were derived from.
 	secrets []seal.Secret
@@ -34,7 +34,7 @@ type deviceCache struct {
 	prefetched uint64 // keeps the compiler from dropping the reads
 }
 
-// useSecrets forgets every key if the secrets have changed: one may have been destroyed.
+// useSecrets drops every cached key if the secrets have changed, since one may have been discarded.
 func (vs *deviceCache) useSecrets(secrets []seal.Secret) {
 	if !slices.Equal(secrets, vs.secrets) {
 		vs.secrets = secrets
@@ -53,8 +53,8 @@ func (vs *deviceCache) find(id checkin.DeviceID) int32 {
 	return unknown
 }
 
-// locate sets the arrivals' positions, and brings their entries into the processor's
-// cache. Each step is taken for all of them, so that their waits for memory overlap.
+// locate sets the arrivals' positions, and prefetches their entries into the processor's cache. Each
+// step runs over all of the arrivals, so that their cache misses overlap.
 func (vs *deviceCache) locate(arrivals []arrival) {
 	for i := range arrivals {
 		vs.prefetched += vs.positions.Prefetch(arrivals[i].sender.Device ^ vs.salt)
@@ -75,7 +75,7 @@ func (vs *deviceCache) prefetch(position int32) {
 	vs.prefetched += uint64(v.epoch) + uint64(v.answered) + uint64(v.reply.data[len(v.reply.data)/2])
 }
 
-// key returns the key that is kept for a request, or none.
+// key returns the cached key for a request's device and epoch, or zero.
 func (vs *deviceCache) key(c *request) seal.Key {
 	if c.position == unknown {
 		return seal.Key{}
@@ -86,7 +86,7 @@ func (vs *deviceCache) key(c *request) seal.Key {
 	return seal.Key{}
 }
 
-// enter returns the cache entry of a request whose seal is good, and keeps its key.
+// enter finds or adds the cache entry for a request whose seal has been verified, and stores its key there.
 func (vs *deviceCache) enter(c *request) *cachedDevice {
 	if c.position == unknown {
 		c.position = vs.find(c.sender.Device) // an earlier copy may have added it

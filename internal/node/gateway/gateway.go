@@ -6,8 +6,8 @@
 //	socket ▶ inbox ▶ workers (open, admit) ▶ a batcher per shard ▶ leader
 //	socket ◀─────────────────────────────── the batcher (seal) ◀───┘
 //
-// Opening is cheap, so a storm queues in the batchers, where copies have been merged.
-// Package storm decides when they forward.
+// Opening a packet is cheap, so a storm queues in the batchers, after duplicates have been merged.
+// Package storm decides when the batchers forward.
 package gateway
 
 import (
@@ -37,10 +37,10 @@ const (
 	// inboxBatches bounds the inbox. It takes a whole storm: the kernel's buffer
 	// is far smaller, and a packet dropped there costs its device a resend.
 	inboxBatches = 4096
-	// maxWorkers is as many as one reader keeps busy.
+	// maxWorkers is the most workers that the one reading goroutine can keep busy.
 	maxWorkers = 8
-	// An emptied socket is left to fill for an eighth of a beat. Waking for each
-	// packet would cost more than all else that is done with it.
+	// After emptying the socket, the reader sleeps for an eighth of the commit interval: 5 ms in a
+	// storm, and up to 50 ms in calm. Waking for each packet would cost more than handling it.
 	napsPerBeat = 8
 )
 
@@ -50,11 +50,11 @@ type Shards interface {
 	// PublicKeys returns the devices' enrolled keys: zero for one that is unknown or revoked.
 	PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error)
 	Time() unit.UTC
-	// CommitInterval returns how often they commit when there is no storm.
+	// CommitInterval returns the time between the shards' commits when there is no storm.
 	CommitInterval() time.Duration
 }
 
-// Config is a Gateway's world. Its functions return what is true now.
+// Config holds a Gateway's dependencies. Its functions return current values.
 type Config struct {
 	// Conn is the gateway's to close.
 	Conn     udp.Conn
@@ -78,21 +78,22 @@ type Gateway struct {
 	cores  int
 	counts counts
 	inbox  chan *delivery
-	// answering holds a token for each core that sends a batcher's replies.
+	// answering is a semaphore with one token for each core. A batcher holds one while it sends replies.
 	answering chan struct{}
 	// replying counts the batchers that hold such a token, or wait for one.
 	replying atomic.Int32
-	// stormUntil is that of the batcher that saw a report last.
+	// stormUntil is the instant at which the storm ends: storm.Span (2 s) after the latest
+	// report to any shard.
 	stormUntil atomic.Int64
 
-	// mu is taken once for a batch of packets, which lets their waits for memory
-	// overlap. It guards the cache and the batchers, and orders the start of a task with Close.
+	// mu guards the cache and the batchers, and keeps a task from starting after Close. It is taken
+	// once for a whole batch of packets, so that their cache misses overlap.
 	mu       sync.Mutex
 	cache    deviceCache
 	batchers map[shard.ID]*batcher
 
 	greetings sync.Map      // shard.ID to chan greeting
-	welcoming chan struct{} // holds a token for each core that makes welcomes, or rests from it
+	welcoming chan struct{} // a semaphore: one token for each core that is making welcomes, or resting after that
 	paced     chan udp.Packet
 
 	ctx   context.Context
@@ -168,7 +169,7 @@ func (d *Gateway) read() {
 	}
 }
 
-// InStorm reports whether a report has come lately.
+// InStorm reports whether a device's report has arrived in the last storm.Span (2 s).
 func (d *Gateway) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
 
 func (d *Gateway) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
@@ -190,8 +191,8 @@ func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
 	return d
 }
 
-// batcher returns the batcher to a shard, and needs d.mu. Only a packet under a true
-// key gets this far, so there are no more batchers than shards.
+// batcher returns a shard's batcher, and starts it on first use. The caller holds d.mu. Only a
+// correctly sealed packet gets this far, so there are no more batchers than shards.
 func (d *Gateway) batcher(id shard.ID) *batcher {
 	l := d.batchers[id]
 	if l == nil {

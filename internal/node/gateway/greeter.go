@@ -21,21 +21,22 @@ import (
 const (
 	// maxHellos bounds one shard's queue. What does not fit is sent again by its device.
 	maxHellos = 512
-	// helloTimeout is how long a hello is worth answering.
+	// helloTimeout is the age beyond which a queued hello is dropped.
 	helloTimeout = 2 * time.Second
-	// welcomeBatch is how many are made between rests: about 5 ms of work.
+	// welcomeBatch is how many welcomes a core makes between rests: about 5 ms of work.
 	welcomeBatch = 32
-	// A core rests this many times as long as it has worked on welcomes. That leaves
-	// check-ins half of it, or seven eighths in a storm. Just after a discard, every check-in
-	// needs a welcome first, so then a storm gets the seven eighths only while it is queueing.
+	// After making welcomes, a core rests for this many times as long as it worked. That leaves
+	// check-ins half of the core in calm, and seven eighths in a storm. Just after the secrets were
+	// discarded every check-in needs a welcome first, so the longer rest then applies only while
+	// check-ins are queueing.
 	usualRest    = 1
 	queueingRest = 7
-	// queueingWait is the wait at which a storm's check-ins count as queueing. With no
-	// queue, one waits for a beat of 40 ms and a commit.
+	// queueingWait is the wait beyond which a storm's check-ins count as queueing. With no queue, a
+	// check-in waits for storm.UrgentInterval (40 ms) and one commit.
 	queueingWait = 150 * time.Millisecond
 
-	// Answers that anyone can draw, such as notices, cost only a packet each. At most a
-	// batch of them goes out in each paceInterval, which is 25,600 a second.
+	// Answers that an unauthenticated sender can trigger, such as notices, are rate limited. At most
+	// batchSize of them go out in each paceInterval, which is 25,600 a second.
 	paceInterval = 5 * time.Millisecond
 	maxPaced     = 4096
 )
@@ -83,8 +84,8 @@ func (d *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.In
 	}
 }
 
-// hellos returns a shard's queue, or nil if there is no such shard. Each has its
-// own, so that one without a leader holds up no other.
+// hellos returns a shard's queue of hellos, or nil if there is no such shard. Each shard has its own
+// queue, so a shard without a leader delays no other.
 func (d *Gateway) hellos(id shard.ID) chan greeting {
 	if queue, ok := d.greetings.Load(id); ok {
 		return queue.(chan greeting)
@@ -101,8 +102,8 @@ func (d *Gateway) hellos(id shard.ID) chan greeting {
 	return queue.(chan greeting)
 }
 
-// invitesHellos reports whether a device of the shard may be asked to renew its
-// key now. It can as well be asked at its next check-in.
+// invitesHellos reports whether a device of the shard may be asked to renew its key now: there is no
+// storm, and the queue of hellos is under a quarter full. If not, a later check-in will do.
 func (d *Gateway) invitesHellos(id shard.ID, now unit.Instant) bool {
 	return !d.inStorm(now) && len(d.hellos(id)) < maxHellos/4
 }
@@ -127,7 +128,8 @@ func (d *Gateway) welcomeAll(id shard.ID, queue chan greeting) {
 	}
 }
 
-// lookUp returns the devices' enrolled keys or, having turned them all away, nil.
+// lookUp returns the devices' enrolled public keys. If the shard does not answer, it turns every hello
+// away and returns nil.
 func (d *Gateway) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
 	devices := make([]checkin.DeviceID, len(batch))
 	for i := range batch {
@@ -177,11 +179,11 @@ func (d *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()
-	clock.Sleep(d.ctx, min(rest, helloTimeout/10)) // more than that was a pause, and not work
+	clock.Sleep(d.ctx, min(rest, helloTimeout/10)) // at most 200 ms: a longer time means that the process was paused
 }
 
-// checkInsQueue reports whether a storm's check-ins are waiting for this node. In a storm
-// of devices with dead keys they are not, since each must first get its welcome.
+// checkInsQueue reports whether an urgent check-in has waited here for longer than queueingWait. When
+// the devices' keys have been discarded none does, since each device is still waiting for its welcome.
 func (d *Gateway) checkInsQueue(now unit.Instant) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -209,7 +211,7 @@ func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKe
 	return message, Welcomed
 }
 
-// sendPaced queues an answer that anyone can draw, and reports whether there was room.
+// sendPaced queues a rate-limited answer, and reports whether there was room.
 func (d *Gateway) sendPaced(to returnPath, message []byte) bool {
 	for _, p := range to.deliver(nil, message) {
 		select {

@@ -10,12 +10,12 @@ import (
 	"prearm/protocol/unit"
 )
 
-// maxPages bounds a queue. Copies are merged, so this holds two requests from
-// every device of a shard; what comes beyond it is dropped.
+// maxPages bounds a queue, at two requests from every device of a shard: 100,000. Duplicates are
+// merged before they are queued. Requests beyond the bound are dropped.
 const maxPages = 2*topology.ShardSize/batchSize + 1
 
-// A page is as many requests as are answered at a time. Pages are used again,
-// since fresh memory costs a storm more than the requests in it.
+// A page holds up to batchSize requests, which are answered together. Pages are pooled, since in a
+// storm allocating one costs more than handling its requests.
 type page struct {
 	requests []request
 	bodies   shard.Batch
@@ -34,7 +34,7 @@ func (p *page) release() {
 // A queue holds requests for one shard.
 type queue struct {
 	pages []*page // oldest first; all but the last are full
-	// urgent is set if a storm waits for any of the requests.
+	// urgent is set if any of the requests came during a storm and is more than a renewal.
 	urgent bool
 	// heldSince is when the oldest request came, or when the queue became urgent if that was later.
 	heldSince unit.Instant
@@ -75,7 +75,7 @@ func (q *queue) take(from, to int) queue {
 	return taken
 }
 
-// urgentWait returns how long a storm has waited for the queue, or zero if none does.
+// urgentWait returns how long the queue's oldest request has waited while urgent, or zero if it is not urgent.
 func (q *queue) urgentWait(now unit.Instant) time.Duration {
 	if !q.urgent {
 		return 0

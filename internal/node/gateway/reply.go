@@ -17,7 +17,8 @@ import (
 type returnPath struct {
 	exchange seal.Exchange
 	addr     netip.AddrPort
-	// web, if set, takes the answer instead of the socket; nil if there is none.
+	// web is set for an HTTPS request, and takes the answer in place of the socket.
+	// Sending nil means no answer.
 	web chan<- []byte
 }
 
@@ -44,7 +45,7 @@ func (to *returnPath) turnAway() {
 type answer struct {
 	to      *request
 	body    []byte
-	outcome Outcome       // once it is sent
+	outcome Outcome       // what to count once it is sent
 	took    time.Duration // since the request was forwarded
 	// first is set if the shard had not seen the request before.
 	first bool
@@ -53,7 +54,7 @@ type answer struct {
 // A replier seals replies, and sends them in batches.
 type replier struct {
 	d *Gateway
-	// What the replies of this batch say; looked up for the first.
+	// These are looked up for the first reply of a batch, and used for all of them.
 	keys           *Keys
 	layout         topology.Topology
 	node           storm.Node
@@ -63,7 +64,7 @@ type replier struct {
 	out          []udp.Packet
 }
 
-// reply adds the gateway's own word to a shard's reply, and seals it.
+// reply adds the gateway's fields to a shard's reply, seals it, and queues it for sending.
 func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	to := a.to
 	var reply checkin.Reply
@@ -88,13 +89,13 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	r.body = reply.Append(r.body[:0])
 	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.d.cfg.Protocols.Encode(r.body, to.protocol))
 	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
-		return Limited // a replay from a forged address draws no more than it carries
+		return Limited // no amplification: a replay from a forged address gets no more bytes than it sent
 	}
 	r.out = to.deliver(r.out, r.sealed)
 	return a.outcome
 }
 
-// flush ends a batch.
+// flush sends the queued replies, and ends the batch.
 func (r *replier) flush() {
 	if len(r.out) > 0 {
 		r.d.cfg.Conn.Send(r.out)

@@ -5,7 +5,7 @@ import "sync/atomic"
 // An Outcome is what became of a packet. Each packet has exactly one.
 type Outcome uint8
 
-// The outcomes. The first four are answered, and the next two draw a notice.
+// The outcomes. The first four get an answer, and the next two a notice that the device needs a new key.
 const (
 	Answered  Outcome = iota // by its shard
 	Repeated                 // by the gateway: as before, or to say that its number has been used
@@ -20,11 +20,11 @@ const (
 	Refused                  // from a stranger or a revoked device
 	Malformed                // not a check-in
 	Overflow                 // a queue was full
-	Unheard                  // its shard did not answer in time
+	Unheard                  // its shard did not answer in time, or the gateway has no secret
 
-	underway // a batcher or the greeter has it
+	underway // queued in a batcher, or for a welcome
 	pending  // the worker has yet to decide
-	outdated // older than the device's newest request, but to be told so
+	outdated // like Replayed, but it has a nonce, so the device is told a new boot count
 )
 
 func (o Outcome) String() string {
@@ -53,7 +53,7 @@ func (c *counts) add(o Outcome, n int) {
 	}
 }
 
-// A tally counts one batch, to spare the shared counters.
+// A tally counts one batch's outcomes, so that the shared counters are updated once for each batch.
 type tally [underway + 1]int
 
 func (c *counts) addAll(t *tally) {

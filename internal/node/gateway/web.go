@@ -39,6 +39,6 @@ func (d *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no reply; send it again, to another node", http.StatusServiceUnavailable)
 	default:
 		w.Header().Set("Content-Type", `application/cose; cose-type="cose-encrypt0"`)
-		_, _ = w.Write(sealed) // a reply that is lost is asked for again
+		_, _ = w.Write(sealed) // if the reply is lost, the device resends its request
 	}
 }

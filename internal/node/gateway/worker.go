@@ -15,14 +15,14 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A request is a request that has been opened, and the way back to its device.
+// A request is what the gateway needs of an opened check-in, and the way back to its device.
 type request struct {
 	sender      seal.Sender
 	number      checkin.Number
 	digest      uint32 // of the body
-	position    int32  // among the cache
+	position    int32  // in the device cache
 	size        int32  // of the sealed request
-	hasNonce    bool   // so it is told if its number cannot be used
+	hasNonce    bool   // if so, the device is told when its number cannot be used
 	askGateways bool
 	reporting   bool
 	renewing    bool // it holds a lease, and neither reports nor acknowledges
@@ -46,7 +46,8 @@ type arrival struct {
 	reply []byte
 }
 
-// A worker takes batches of messages to the batchers, in four steps: parse, look up, open and admit.
+// A worker passes received messages to the batchers, a batch at a time, in four steps: parse, look up,
+// open and admit.
 type worker struct {
 	replier
 	keys    *Keys
@@ -74,8 +75,9 @@ func (c *worker) run() {
 	}
 }
 
-// catchUp takes what waits in the inbox. A batcher does so before each page of replies, so
-// that a storm queues in the batchers, where it is seen, merged and batched. A flood leaves replies a share.
+// catchUp handles up to 8 deliveries from the inbox. A batcher calls it before each page of replies,
+// so that a storm queues in the batchers, where it is timed, merged and batched. The limit keeps a
+// flood from starving the replies.
 func (c *worker) catchUp() {
 	const mostDeliveries = 8
 	for range mostDeliveries {
@@ -103,7 +105,7 @@ func (c *worker) takePackets(d *delivery) {
 	deliveries.Put(d)
 }
 
-// take gives each arrival its outcome, and counts those that are known.
+// take runs the arrivals through the four steps, answers those that need no shard, and counts the outcomes.
 func (c *worker) take(arrivals []arrival, now unit.Instant) {
 	if keys := c.d.cfg.Keys(); keys != c.keys {
 		c.keys = keys
@@ -131,7 +133,7 @@ func (c *worker) take(arrivals []arrival, now unit.Instant) {
 	c.flush()
 }
 
-// parse finds out who claims to have sent a request. It passes a hello on.
+// parse reads who claims to have sent a request. It hands a hello to greet.
 func (c *worker) parse(a *arrival, now unit.Instant) Outcome {
 	switch {
 	case len(c.keys.Secrets) == 0:
@@ -150,8 +152,8 @@ func (c *worker) parse(a *arrival, now unit.Instant) Outcome {
 	return pending
 }
 
-// lookUp finds the keys of devices that have been here lately, and drops the
-// resends that another gateway is to serve. Nothing is believed yet, so it changes nothing.
+// lookUp finds the arrivals' cached keys, and drops the resends that another gateway is to serve. No
+// seal has been checked yet, so it changes no device's entry.
 func (c *worker) lookUp(arrivals []arrival) {
 	peers, now := c.d.cfg.Peers(), c.d.cfg.Clock.Now()
 	c.d.mu.Lock()
@@ -170,7 +172,8 @@ func (c *worker) lookUp(arrivals []arrival) {
 	}
 }
 
-// defers needs d.mu. A post over HTTPS is never deferred, since it says that UDP does not get through.
+// defers reports whether a resend is left to the gateway that was asked first. The caller holds d.mu.
+// A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
 func (d *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
 	l := d.batchers[a.sender.Device.Shard()]
 	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
@@ -242,7 +245,7 @@ func (c *worker) answerAtOnce(a *arrival, now unit.Instant) Outcome {
 	case Repeated:
 		return c.reply(answer{to: &a.request, body: a.reply, outcome: Repeated}, now)
 	case outdated:
-		// A replay looks just the same, so this counts against the gateway's limit and not the device's.
+		// A replay would look the same, so this counts against the gateway's rate limit and not the device's.
 		body := c.d.cfg.Protocols.Encode(a.reply, a.protocol)
 		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), body)) {
 			return Limited
