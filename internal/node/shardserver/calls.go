@@ -21,10 +21,10 @@ import (
 // MaxPage bounds the devices in one call of Enroll or Members.
 const MaxPage = 10_000
 
-// slowestSummary is the longest wait for a shard that is merely slow.
+// slowestSummary is the longest that Summary waits, even for a shard that has a leader and a majority.
 const slowestSummary = 9 * time.Second
 
-// batchTag opens a batch, whose own first byte could pass for the mark of a packed message.
+// batchTag is put before a batch, whose own first byte could be mistaken for the packed marker.
 const batchTag = 0
 
 const (
@@ -61,10 +61,9 @@ func serveCheckIn(ctx context.Context, s *proposer, request []byte) (answers []b
 	return pack(j.answers), nil
 }
 
-// Summary returns a shard's totals as of an entry stamped during the call, so
-// a leader that has been deposed cannot report a floor (promise 2). Once its
-// patience is over it waits on only while the shard has a leader and a
-// majority, whose disks may be slow.
+// Summary returns a shard's totals as of an entry stamped during the call, so a leader that has been deposed
+// cannot report a floor (promise 2). It waits for the given time in any case. After that it waits only while
+// the shard has a leader and a majority, whose disks may be slow, and for 9 s at most.
 func (k *Server) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
 	defer cancel()
@@ -97,7 +96,7 @@ func (k *Server) Vet(ctx context.Context, id shard.ID, applicants []shard.Applic
 	return vetCall.ask(ctx, k, id, applicants)
 }
 
-// Revoke shuts a device out for good, or returns [shard.ErrNotEnrolled].
+// Revoke bars a device permanently, or returns [shard.ErrNotEnrolled].
 func (k *Server) Revoke(ctx context.Context, id checkin.DeviceID) error {
 	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
 	return err
@@ -178,7 +177,7 @@ type page struct {
 	Limit int
 }
 
-// The calls that are seldom made, and so can afford reflection.
+// These calls are rare, so they are encoded as CBOR, by reflection.
 var (
 	summaryCall = call[struct{}, shard.Summary]{
 		method: "shard/summary",
@@ -274,14 +273,14 @@ func (k *Server) handleCalls() {
 	}
 }
 
-// A call puts a question to a shard's leader, which commits an entry and then answers.
+// A call is a typed request to a shard's leader, which commits an entry and then answers.
 type call[Q, A any] struct {
 	method string
-	submit func(*job, Q) // nil if any entry will do
+	submit func(*job, Q) // fills in the job; nil for a call that only reads
 	answer func(*shard.Shard, Q, *result) (A, error)
 }
 
-// A response carries a refusal so that errors.Is still knows it on the other side.
+// A response carries an answer or a refusal, in a form from which the caller rebuilds an error for errors.Is.
 type response[A any] struct {
 	Answer      A
 	Refusal     string
@@ -296,7 +295,7 @@ type refusal struct {
 func (r refusal) Error() string { return r.text }
 func (r refusal) Unwrap() error { return r.kind }
 
-// leaderOf reaches whichever node leads a shard.
+// leaderOf returns a callee that sends to the shard's current leader.
 func (k *Server) leaderOf(id shard.ID) rpc.Callee {
 	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
 		return k.cfg.Host.AskLeader(ctx, topology.GroupID(id), method, request)

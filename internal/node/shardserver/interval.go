@@ -7,9 +7,10 @@ import (
 	"prearm/protocol/unit"
 )
 
-// shortCheckIn is the least check-in period, 20 s, that can bear the slow beat. The ledger
-// takes a lease to end later by the time for which its request was held. When a region is
-// cut off, the reserve is short by that time's part of a check-in period.
+// shortCheckIn, 20 s, is the shortest check-in period under which shards may commit at the slow
+// shard.CalmCommitInterval. The ledger counts a lease as ending later by the time for which its
+// request was held. So when a region is cut off, the reserve is short by that time divided by the
+// check-in period.
 const shortCheckIn = 50 * shard.CalmCommitInterval
 
 // CommitInterval returns how often shards now commit, unless there is a storm. Nodes may
@@ -29,8 +30,8 @@ func (n *news) commitInterval(now unit.Instant) time.Duration {
 	}
 }
 
-// restless reports whether a shard needs the whole cluster to keep the quick beat:
-// a twentieth of its devices are responding, or they check in often.
+// restless reports whether a shard needs the whole cluster to commit every 200 ms instead of 400 ms:
+// over a twentieth of its devices are responding, or their check-in period is under shortCheckIn.
 func restless(s *shard.Summary) bool {
 	return inDip(s) || s.Assignment.Terms.CheckIn < shortCheckIn
 }

@@ -19,8 +19,8 @@ type machine struct {
 	// format is the newest of any entry applied, and so that of a snapshot. It follows
 	// the log, and not the fleet config, so that every replica changes over at one entry.
 	format *format.Format
-	// leads is the term in which this replica last proposed an entry. Entries
-	// of other terms have nobody here waiting for their answers.
+	// leads is the term in which this replica last proposed an entry. For an entry of any other term,
+	// no caller on this node is waiting, so no answers are made.
 	leads *atomic.Uint64
 
 	unpacked []byte // scratch

@@ -18,21 +18,21 @@ import (
 var newsMethod = rpc.CBOR[struct{}, []answer]("shard/news")
 
 const (
-	// newsEvery is how often a node asks every other for news of the shards that it leads.
+	// newsEvery is how often a node asks every other node for the summaries of the shards that it leads.
 	newsEvery = 500 * time.Millisecond
-	// handOverInterval takes its place while any shard is handing over. That shard
-	// commits as often, and nodes ask halfway between, when its news is fresh.
+	// handOverInterval, 100 ms, replaces newsEvery while any shard is handing over. That shard commits
+	// at the same interval, and nodes ask halfway between its commits, when its summary is fresh.
 	handOverInterval = shard.HandOverCommitInterval
-	// newsLife is how long a shard's appetite is believed. A loan to a shard
-	// that has gone silent would be safe, but of no use until it came back.
+	// newsLife, 2 s, is the age beyond which a summary is stale, and its shard's appetite counts as
+	// zero. A loan to a shard that cannot be reached would be safe, but of no use until it came back.
 	newsLife = 4 * newsEvery
 )
 
-// news is the newest summary of each shard that this node has come across.
+// news holds the newest summary of each shard that has reached this node.
 type news struct {
 	mu    sync.Mutex
 	heard map[shard.ID]*bulletin
-	// restlessUntil is when the last word of a restless shard grows old.
+	// restlessUntil is when the last summary of a restless shard becomes stale.
 	restlessUntil unit.Instant
 	// handOverUntil is the same for a shard that is handing over.
 	handOverUntil unit.Instant
@@ -42,12 +42,12 @@ type news struct {
 
 type bulletin struct {
 	shard.Summary
-	// stamped, on this node's clock, is no later than the summary's entry was.
+	// stamped is a time on this node's clock, at or before the stamp of the summary's entry.
 	stamped unit.Instant
 }
 
-// An answer is a bulletin on its way to another node. Nodes ask for news, and are
-// not told it, so that the asker's own clock bounds its age.
+// An answer is a bulletin on its way to another node. Nodes pull news instead of pushing it, so that
+// the asker can bound its age by its own clock.
 type answer struct {
 	Summary shard.Summary
 	Age     time.Duration
@@ -108,7 +108,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	return all
 }
 
-// addNews puts the fleet's word in an entry that is stamped now.
+// addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
 func (s *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = s.k.news.calm(now)
 	interval := newsEvery
@@ -121,7 +121,7 @@ func (s *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	}
 }
 
-// idleTimeout returns how long the seat may go without an entry.
+// idleTimeout returns how long the leader may go without proposing an entry.
 func (s *proposer) idleTimeout() time.Duration {
 	if own, _ := s.k.news.of(s.id); own.HandingOver && s.k.handingOver() {
 		return handOverInterval - s.k.Time().Sub(0)%handOverInterval

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// packed opens a compressed message. No entry, batch or answer starts so.
+	// packed is the first byte of a compressed message. No entry, batch or answer starts with it.
 	packed = 0xff
-	// onePacket is the size below which compressing would spare no packet.
+	// onePacket is about the bytes that fit in one network packet. A smaller message is not compressed.
 	onePacket = 1300
 )
 
-// packingRoom holds buffers for pack, which needs three times the room that it fills.
+// packingRoom pools pack's buffers, which must be about three times the size of the compressed result.
 var packingRoom = sync.Pool{New: func() any { return new([]byte) }}
 
 // pack compresses a message for the network and the log. The requests of one
@@ -37,7 +37,7 @@ func pack(plain []byte) []byte {
 // unpack undoes pack.
 func unpack(message []byte) ([]byte, error) { return unpackInto(new([]byte), message) }
 
-// unpackInto is unpack for a caller that can spare memory. The result points into scratch or message.
+// unpackInto is unpack with a reusable buffer. The result points into scratch or message.
 func unpackInto(scratch *[]byte, message []byte) ([]byte, error) {
 	if len(message) == 0 || message[0] != packed {
 		return message, nil

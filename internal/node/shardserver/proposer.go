@@ -27,9 +27,9 @@ const (
 // ErrBusy says that a shard's queue is full. Asking again later may work.
 var ErrBusy = errors.New("the shard is busy; try again")
 
-// A proposer is this node's place in one shard's group. While it leads, it has one
-// entry in flight: whatever arrives meanwhile makes up the next, so entries
-// grow with the load and a storm costs few more disk syncs than calm does.
+// A proposer turns calls into log entries for one shard. While its node leads, it has one entry in
+// flight. Calls that arrive meanwhile make up the next, so entries grow with the load, and a storm
+// needs few more disk syncs than calm does.
 type proposer struct {
 	k     *Server
 	id    shard.ID
@@ -40,7 +40,7 @@ type proposer struct {
 	leave context.CancelFunc
 	left  <-chan struct{}
 
-	traded  unit.Instant // when an entry last carried the neighbours' word
+	traded  unit.Instant // when an entry last carried the other shards' summaries
 	batch   shard.Batch  // scratch
 	encoded []byte       // scratch
 }
@@ -54,7 +54,7 @@ type job struct {
 	revoke     checkin.DeviceID
 	disown     bool
 	suspension shard.Suspension
-	// A patient job waits for the next beat, unless another comes that does not.
+	// A patient job waits for the next scheduled commit, unless a job that is not patient arrives first.
 	patient bool
 
 	answers shard.Answers
@@ -62,7 +62,8 @@ type job struct {
 	done    chan struct{}
 }
 
-// closes reports whether the job needs the entry's one error to itself.
+// closes reports whether the job must be the last in its entry. A change to the roster can fail, and
+// an entry has only one error.
 func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0 }
 
 // do waits until the job's entry is committed and applied.
@@ -110,7 +111,7 @@ func (s *proposer) run() {
 	}
 }
 
-// await holds a job until others can join it.
+// await delays a job so that others can share its entry, and returns the jobs that it took meanwhile.
 func (s *proposer) await(first *job) []*job {
 	jobs := []*job{first}
 	if first.patient {
@@ -146,7 +147,7 @@ func (s *proposer) commit(jobs []*job) *result {
 	}
 	entry, count := s.entry(term), 0
 	if entry.Time == 0 {
-		return &result{failed: multiraft.ErrNotLeader} // it has not heard enough clocks yet
+		return &result{failed: multiraft.ErrNotLeader} // the node does not know cluster time yet
 	}
 	s.batch = s.batch[:0]
 	for _, j := range jobs {
@@ -179,7 +180,7 @@ func (s *proposer) commit(jobs []*job) *result {
 	return r
 }
 
-// entry begins an entry with what the leader knows now.
+// entry returns a new entry with the leader's clock readings, its news, and any newer assignment.
 func (s *proposer) entry(term uint64) shard.Entry {
 	cfg := &s.k.cfg
 	e := shard.Entry{Stamp: ledger.Stamp{Term: term}}
@@ -188,7 +189,7 @@ func (s *proposer) entry(term uint64) shard.Entry {
 			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Clock: heard.ClockID, At: heard.Reading})
 		}
 	}
-	clocks := cfg.Mesh.Clocks() // after the others' readings, which must not be later than it
+	clocks := cfg.Mesh.Clocks() // read last, so that it is no earlier than the other nodes' readings
 	now := clocks.At
 	e.Time, e.Meter = clocks.Cluster, clocks.Meter
 	e.Stamp.Leader = ledger.Reading{Clock: cfg.Mesh.ClockID(), At: now}

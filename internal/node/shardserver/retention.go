@@ -21,8 +21,8 @@ const (
 	pruneInterval = 15 * time.Second
 )
 
-// An ExpiringQuery asks for the blocks that keeping nothing from before a time
-// would delete, beyond those that have expired already.
+// An ExpiringQuery asks which blocks would be deleted if nothing from before a given time were kept.
+// It leaves out those that have expired already.
 type ExpiringQuery struct {
 	Before  unit.UTC
 	Through uint64
@@ -92,8 +92,8 @@ func (s *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, err
 // prune deletes expired blocks from each seat's shelf. It goes by the fleet config, so
 // a node that was away, or was refilled by one that had not pruned yet, catches up.
 //
-// It acts on the expiry that it saw one interval ago. By then the shard's leader
-// has it too, and leaves those blocks out of the seats' comparison.
+// It acts on the expiry that it saw one pruneInterval (15 s) ago. By then the shard's leader has that
+// expiry too, and leaves those blocks out when it compares the replicas' archives.
 func (k *Server) prune() {
 	seen := map[shard.ID]shard.Expiry{}
 	for clock.Sleep(k.ctx, pruneInterval) {

@@ -1,6 +1,5 @@
-// Package shardserver is the shell around the shards. On the node that leads one, it
-// gathers what is asked of the shard into stamped log entries; on any node, it
-// carries a question to that leader.
+// Package shardserver is the shell around the shards. On the node that leads a shard, it batches calls
+// into stamped log entries. On any node, it forwards a call to that leader.
 package shardserver
 
 import (
@@ -19,7 +18,7 @@ import (
 	"prearm/protocol/checkin"
 )
 
-// Config is a Server's world.
+// Config holds a Server's dependencies.
 type Config struct {
 	Mesh    *mesh.Mesh
 	Host    *multiraft.Host
@@ -28,7 +27,7 @@ type Config struct {
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
 	Assignment func(shard.ID) shard.Assignment
-	// Format returns the one of Build's that the cluster has committed to.
+	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build
 	// Expiry, unless nil, says which of a shard's blocks may be deleted.

@@ -9,12 +9,11 @@ import (
 	"prearm/protocol/unit"
 )
 
-// calm returns the freshest word of calm that enough of the fleet stands behind.
-// Frequency is the same across the grid, so a shard that cannot hear its own
-// devices can still learn that they are not held in a response.
+// calm returns the freshest evidence of calm that enough of the fleet confirms. Frequency is the same across
+// the grid, so a shard that cannot hear its own devices can still learn that their responses have ended.
 //
-// A small shard may be in liars' hands. So the word must come from shards that
-// have a quarter of the devices being heard, and a tenth of all that are enrolled.
+// Liars may control a small shard. So the evidence must come from shards that together have over a
+// quarter of the devices being heard, and a tenth of all that are enrolled.
 func (n *news) calm(now unit.Instant) ledger.Calm {
 	n.mu.Lock()
 	defer n.mu.Unlock()
