@@ -33,7 +33,7 @@ type Account struct {
 	Recalled bool
 	state    state
 
-	// sureUntil, on the fast hand, is the earliest that Held or Sent could
+	// sureUntil, on the fast clock, is the earliest that Held or Sent could
 	// expire. It is zero once the account has left the floor.
 	sureUntil unit.Instant
 	// expires, on the slow clock, is the latest that Held or Sent could expire.
@@ -45,7 +45,7 @@ type Account struct {
 // A Grant is a plan, and when it was first sent.
 type Grant struct {
 	plan.Plan
-	at unit.Instant // on the fast hand; zero if this ledger did not send it
+	at unit.Instant // on the fast clock; zero if this ledger did not send it
 	// ends, on the slow clock, is the latest that the plan's lease could end.
 	ends unit.Instant
 }
@@ -65,7 +65,7 @@ func (a *Account) inCeiling() bool { return a.state == leased || a.state == sile
 // Sure reports whether the device surely holds a valid plan.
 func (a *Account) Sure() bool { return a.sureUntil != 0 }
 
-// HeldSince returns when, on the fast hand, the plan that the device last
+// HeldSince returns when, on the fast clock, the plan that the device last
 // acknowledged was first sent; or zero if that is not known.
 func (a *Account) HeldSince() unit.Instant { return a.Held.at }
 

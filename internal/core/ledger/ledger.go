@@ -32,7 +32,7 @@ type Ledger struct {
 	outlived       unit.Instant
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
-	// quiet is a moment, on the slow hand, when no response was running.
+	// quiet is a moment, on the slow clock, when no response was running.
 	// From quietSince until then there was no dip.
 	quiet, quietSince unit.Instant
 	// By released, on the slow clock, every activation had ended. When the ledger learnt that, every
@@ -90,7 +90,7 @@ func (l *Ledger) Advance(s Stamp) {
 }
 
 // Over reports whether every response has ended that could have started by the
-// given moment on the slow hand. No plan's sustain time is a whole
+// given moment on the slow clock. No plan's sustain time is a whole
 // plan.RestoreWindow longer than the contract's.
 func (l *Ledger) Over(t unit.Instant) bool {
 	return t <= l.quiet || l.outlasted(t)

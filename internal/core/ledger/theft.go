@@ -17,7 +17,7 @@ import (
 // still reach the shard, from a node's queue. Until then no request lowers a doubt.
 const forgedRequestTimeout = 2 * time.Second
 
-// doubts holds the times, on the slow hand, that all of a ledger's doubts share.
+// doubts holds the times, on the slow clock, that all of a ledger's doubts share.
 type doubts struct {
 	// trustFrom is when requests are surely the homes' own again.
 	trustFrom unit.Instant

@@ -36,7 +36,7 @@ const (
 	minSilenceTimeout = 3 * time.Second
 )
 
-// A poll is the votes since it opened. Its times are on the fast hand.
+// A poll is the votes since it opened. Its times are on the fast clock.
 type poll struct {
 	opened  unit.Instant
 	against int
@@ -64,7 +64,7 @@ type calm struct {
 	votesSince, heard unit.Instant
 }
 
-// A voter is when, on the fast hand, a device last voted for calm, and against it.
+// A voter is when, on the fast clock, a device last voted for calm, and against it.
 type voter struct {
 	vouched, objected unit.Instant
 }

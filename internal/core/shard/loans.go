@@ -54,7 +54,7 @@ func (m *Summary) NewsFor(id ID) Neighbour {
 type loans struct {
 	self     ID
 	accounts []Loan
-	// shortSince is when, on the slow hand, the present gap opened; zero if none.
+	// shortSince is when, on the slow clock, the present gap opened; zero if none.
 	shortSince unit.Instant
 	// fleetFading says that fadingPercent of the whole contract is overdue or silent.
 	fleetFading bool

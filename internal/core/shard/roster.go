@@ -29,7 +29,7 @@ type roster struct {
 	// pool is the fallback allowance that switched loads have not yet used.
 	pool    unit.Watts
 	largest unit.Watts // the highest rating
-	// openedAt is when, on the slow hand, the first device was enrolled.
+	// openedAt is when, on the slow clock, the first device was enrolled.
 	openedAt unit.Instant
 }
 
