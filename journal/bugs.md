@@ -975,3 +975,11 @@ All three tests failed before.
 - **Cause.** Its household's load had grown by 1,746 W, and one of its last commands was 1,740 W. So the resumed draw looked like that command, and was paid for the 0.8 s until the release.
 - **Fix.** 457593a had mended it before it was traced: delivery ends when the hand-back is overdue, whatever the draw. There the seed passed 40 runs of 40.
 - **Kept out by** `device.TestACommandThatLandsAfterTheHandBackIsStillDelivery`.
+
+## A decision missed the audit log if another node won the election
+
+- **Symptom.** `apiserver.TestADecisionMadeWithNoQuorumReachesTheAuditLog` failed now and then.
+- **Cause.** Only the nodes that had heard a decision kept its note, and each committed it only while it led.
+- **Fix.** They offer it to the leader, which takes a note that two peers hold. So one stolen node cannot forge one.
+- **Missed because** a node that has been up for longer usually wins the election.
+- **Kept out by** that test, and `fleetserver.TestTheLeaderTakesANoteOnlyFromTwoPeers`.

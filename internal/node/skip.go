@@ -27,7 +27,7 @@ func (n *Node) Skip(ctx context.Context, group topology.GroupID, index uint64, n
 			return fmt.Errorf("a skip takes three of the five seats of %v: %w", group, ctx.Err())
 		}
 	}
-	n.fleetServer.NoteWhenLeading(note)
+	n.fleetServer.NoteOnceQuorate(note)
 	return nil
 }
 

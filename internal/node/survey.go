@@ -81,6 +81,6 @@ func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, err
 // note waits until then.
 func (n *Node) Decide(d multiraft.Decision, note fleet.Command) {
 	n.log.Warn("the operator has decided", "stopped", d.Stopped, "accept_loss", d.AcceptLoss)
-	n.fleetServer.NoteWhenLeading(note)
+	n.fleetServer.NoteOnceQuorate(note)
 	n.host.Decide(d)
 }

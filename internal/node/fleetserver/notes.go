@@ -3,40 +3,112 @@ package fleetserver
 import (
 	"context"
 	"slices"
+	"time"
 
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 )
 
-// maxWaitingNotes bounds the notes that wait for a quorum. Beyond it the oldest
-// go, and are only in the node's own log.
-const maxWaitingNotes = 64
-
-// NoteWhenLeading keeps a note for the audit log until this node leads the fleet
-// group, or some leader has committed a note with the same ID.
-func (s *Server) NoteWhenLeading(note fleet.Command) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.notes = append(s.notes, note)
-	s.notes = s.notes[max(len(s.notes)-maxWaitingNotes, 0):]
+// A note is a line for the audit log about something that the authority told each node directly,
+// because the fleet group had no quorum. The nodes that heard it keep it until a leader has
+// committed it. That leader may be a node that did not hear it, and a stolen node must not be able
+// to write in the authority's name. So the leader takes a note from peers only if two of them hold it.
+type note struct {
+	ID          uint64
+	Actor, Text string
 }
 
-// dropNotes forgets the notes that have been committed.
-func (s *Server) dropNotes(outcomes []fleet.Outcome) {
+const (
+	// maxWaitingNotes bounds the notes that wait for a quorum. Beyond it the oldest
+	// go, and are only in the node's own log.
+	maxWaitingNotes = 64
+	// offerNotesInterval is how often a node offers its waiting notes to the leader.
+	offerNotesInterval = time.Second
+)
+
+// notesMethod offers notes to the leader, which answers with those that it has committed.
+var notesMethod = rpc.JSON[[]note, []note]("fleet.notes")
+
+// NoteOnceQuorate keeps a note for the audit log until some leader has committed a note with the same ID.
+func (s *Server) NoteOnceQuorate(c fleet.Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notes = slices.DeleteFunc(s.notes, func(c fleet.Command) bool {
-		return slices.ContainsFunc(outcomes, func(o fleet.Outcome) bool { return o.ID == c.ID })
+	s.notes = newest(append(s.notes, note{c.ID, c.Actor, c.Note}))
+}
+
+func newest(notes []note) []note { return notes[max(len(notes)-maxWaitingNotes, 0):] }
+
+// dropNotes forgets the notes that this node's seat has seen committed.
+func (s *Server) dropNotes(outcomes []fleet.Outcome) {
+	s.forget(func(n note) bool {
+		return slices.ContainsFunc(outcomes, func(o fleet.Outcome) bool { return o.ID == n.ID })
 	})
 }
 
-func (s *Server) commitNotes(context.Context) error {
+func (s *Server) forget(committed func(note) bool) {
 	s.mu.Lock()
-	notes := slices.Clone(s.notes)
-	s.mu.Unlock()
-	for _, note := range notes {
-		if _, err := s.commit(note); err != nil {
+	defer s.mu.Unlock()
+	s.notes = slices.DeleteFunc(s.notes, committed)
+}
+
+func (s *Server) waitingNotes() []note {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.notes)
+}
+
+// commitOwnNotes is the leader's step.
+func (s *Server) commitOwnNotes(context.Context) error { return s.commitNotes(s.waitingNotes()) }
+
+func (s *Server) commitNotes(notes []note) error {
+	for _, n := range notes {
+		if _, err := s.commit(fleet.Command{ID: n.ID, Actor: n.Actor, Note: n.Text}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// offerNotes offers the waiting notes to the leader, until ctx ends.
+func (s *Server) offerNotes(ctx context.Context) {
+	ticker := time.NewTicker(offerNotesInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if notes := s.waitingNotes(); len(notes) > 0 {
+			committed, _ := notesMethod.Call(ctx, s.askLeader, notes) // after an error, they are offered again
+			s.forget(func(n note) bool { return slices.Contains(committed, n) })
+		}
+	}
+}
+
+// takeNotes serves notesMethod.
+func (s *Server) takeNotes(ctx context.Context, notes []note) ([]note, error) {
+	s.mu.Lock()
+	seconded := s.offers.record(multiraft.Asker(ctx), newest(notes))
+	s.mu.Unlock()
+	return seconded, s.commitNotes(seconded)
+}
+
+// offers holds the notes that each peer last offered.
+type offers map[topology.NodeID][]note
+
+// record takes a peer's offer, and returns those of its notes that another peer has offered too.
+func (o offers) record(peer topology.NodeID, notes []note) (seconded []note) {
+	o[peer] = notes
+	for _, n := range notes {
+		for other, theirs := range o {
+			if other != peer && slices.Contains(theirs, n) {
+				seconded = append(seconded, n)
+				break
+			}
+		}
+	}
+	return seconded
 }

@@ -56,19 +56,22 @@ type Server struct {
 	stop context.CancelFunc
 	done sync.WaitGroup
 
-	mu    sync.Mutex
-	notes []fleet.Command // waiting for this node to lead
+	mu     sync.Mutex
+	notes  []note // waiting to be committed
+	offers offers
 }
 
 // New starts a fleet server that holds no seat yet.
 func New(cfg Config) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{cfg: cfg, stop: stop}
+	s := &Server{cfg: cfg, stop: stop, offers: offers{}}
 	handle(s, commandMethod, s.commitForwarded)
+	handle(s, notesMethod, s.takeNotes)
 	s.handleQueries()
+	s.done.Go(func() { s.offerNotes(ctx) })
 	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.advanceConfig) })
 	s.done.Go(func() { s.whileLeading(ctx, noteClocksInterval, s.noteClocks) })
-	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.commitNotes) })
+	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.commitOwnNotes) })
 	s.done.Go(func() { s.whileLeading(ctx, leaderInterval, s.reclaimNames) })
 	return s
 }
