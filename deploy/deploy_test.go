@@ -57,7 +57,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// eventually tries until there is no error. Its patience is no measure of speed.
+// eventually tries until there is no error. Its timeout is no measure of speed.
 func eventually(t *testing.T, try func() error) {
 	t.Helper()
 	deadline := time.Now().Add(90 * time.Second)

@@ -68,7 +68,8 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 	gateway %= d.config.Gateways
 	othersSilent := r.unanswered > d.config.Gateways
 	if gateway != r.home || othersSilent {
-		r.home, r.since = gateway, now
+		r.home = gateway
+		r.since = now
 	}
 	r.unanswered = 0
 	if resend > 0 {

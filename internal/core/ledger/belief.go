@@ -50,7 +50,9 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 		a.sureUntil = max(a.sureUntil, a.Held.at.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease))))
 	}
 	a.Sent = a.Held
-	a.Offer, a.Holding, a.Frozen = q.Offer, holding, q.Frozen
+	a.Offer = q.Offer
+	a.Holding = holding
+	a.Frozen = q.Frozen
 	if q.Answered() {
 		a.Offer = min(a.Offer, holding.Watts) // it can take on no more until the release
 	}

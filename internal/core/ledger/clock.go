@@ -55,7 +55,8 @@ func (c *Clock) advance(s Stamp, unknown time.Duration) {
 	} else {
 		c.Fast = c.Fast.Add(unknown)
 	}
-	c.term, c.last = s.Term, s.Leader.At
+	c.term = s.Term
+	c.last = s.Leader.At
 	for _, r := range s.Heard {
 		c.witness(r)
 	}

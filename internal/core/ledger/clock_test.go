@@ -28,7 +28,8 @@ func TestTrueTimeLiesBetweenTheHands(t *testing.T) {
 		c.advance(Stamp{Term: term, Leader: read(leader, now)}, unknown)
 		for range 50 {
 			gap := time.Duration(rapid.IntRange(0, 60_000).Draw(t, "gap")) * time.Millisecond
-			if now += gap; rapid.Bool().Draw(t, "failover") {
+			now += gap
+			if rapid.Bool().Draw(t, "failover") {
 				term, leader = term+1, rapid.Uint64Range(0, 19).Draw(t, "leader")
 			}
 			heard := read(rapid.Uint64Range(0, 19).Draw(t, "heard"), now-time.Duration(rapid.IntRange(0, 999).Draw(t, "age"))*time.Millisecond)

@@ -160,7 +160,9 @@ func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, siz
 func (l *Ledger) Close(i int) {
 	a := &l.accounts[i]
 	l.add(a, -1)
-	a.sureUntil, a.Offer, a.Fallback = 0, 0, 0
+	a.sureUntil = 0
+	a.Offer = 0
+	a.Fallback = 0
 	l.add(a, +1)
 }
 
@@ -196,7 +198,8 @@ func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
 // Sweep expires what is due now, without waiting for the next regular pass.
 func (l *Ledger) Sweep() {
 	horizon := l.Now.Fast.Add(sweepEvery)
-	l.dueFast, l.dueSlow = never, never
+	l.dueFast = never
+	l.dueSlow = never
 	for i := range l.accounts {
 		a := &l.accounts[i]
 		if l.due(a, horizon) {

@@ -64,7 +64,8 @@ func (s *Sum) room(form plan.Curve, product contract.Product, size unit.Watts) u
 	}
 	room, steps := size, unit.Watts(0)
 	for level, rise := range s.Steps {
-		if steps += rise; level >= int(form.Level) {
+		steps += rise
+		if level >= int(form.Level) {
 			room = min(room, (size-s.Line)*unit.Watts(level)/deepest-steps)
 		}
 	}

@@ -60,7 +60,9 @@ func Rows(revision *Revision, region string, records []Record) []Row {
 
 func (row *Row) fill(r Record) {
 	main := r.Main()
-	row.Version, row.Share, row.Baseline = new(int64(main.Version)), new(int64(main.Curve.Watts)), new(int64(main.Baseline))
+	row.Version = new(int64(main.Version))
+	row.Share = new(int64(main.Curve.Watts))
+	row.Baseline = new(int64(main.Baseline))
 	row.Crossing, row.ToFull = int64(main.Crossing), new(main.ToFull.Milliseconds())
 
 	var duration, peak int64
@@ -78,7 +80,8 @@ func (row *Row) fill(r Record) {
 		}
 	}
 	row.Reports = strings.Join(numbers, " ")
-	row.Duration, row.Peak = &duration, &peak
+	row.Duration = &duration
+	row.Peak = &peak
 	row.Energy, row.FallbackEnergy = new(energy.Joules()), new(fallbackEnergy.Joules())
 }
 

@@ -120,7 +120,8 @@ func (m *Meter) Contradiction(samples Trace) (Sample, bool) {
 		least, most := plan.Trigger, s.Frequency
 		if around := m.Trace.Around(s.span()); len(around) > 0 {
 			first, last := around[0].Frequency, around[len(around)-1].Frequency
-			least, most = min(first, last), max(first, last)
+			least = min(first, last)
+			most = max(first, last)
 		}
 		if anyHolds(m.Known, s.At) && (s.Frequency < least-maxDisagreement || s.Frequency > most+maxDisagreement) {
 			return s, true

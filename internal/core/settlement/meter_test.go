@@ -176,7 +176,8 @@ func TestTheOrderOfImportsDoesNotMatter(t *testing.T) {
 func TestAnEventKeepsItsIdAsTheTraceComesIn(t *testing.T) {
 	var m Meter
 	for second := range slices.Chunk(dip.sampled(Tick), 20) {
-		if m.Add(second); len(m.Events) > 1 || m.LastID > 1 {
+		m.Add(second)
+		if len(m.Events) > 1 || m.LastID > 1 {
 			t.Fatalf("at %v there are events %v", second[0].At, m.Events)
 		}
 	}
@@ -191,7 +192,8 @@ func TestTwoHalvesOfAnEventBecomeOne(t *testing.T) {
 	if len(m.Events) != 2 {
 		t.Fatalf("with a hole there are %d events, want 2", len(m.Events))
 	}
-	if m.Add(long); len(m.Events) != 1 || m.Events[0].ID != 1 || m.Event(2) != nil {
+	m.Add(long)
+	if len(m.Events) != 1 || m.Events[0].ID != 1 || m.Event(2) != nil {
 		t.Errorf("events = %v, want only the first", m.Events)
 	}
 }

@@ -354,9 +354,11 @@ func (p *Placement) follow(before *Placement) {
 	var gap, doubt time.Duration
 	switch {
 	case r.Dating.Gap > 0 && r.Nonce == b.Nonce && r.Number == b.Number+1:
-		gap, doubt = r.Dating.Gap, plan.Drift(r.Dating.Gap)
+		gap = r.Dating.Gap
+		doubt = plan.Drift(r.Dating.Gap)
 	case r.Crossing != 0 && b.Crossing != 0 && r.Dating.Era == b.Dating.Era:
-		gap, doubt = r.Crossing.Sub(b.Crossing), r.Dating.Doubt+b.Dating.Doubt
+		gap = r.Crossing.Sub(b.Crossing)
+		doubt = r.Dating.Doubt + b.Dating.Doubt
 	default:
 		return
 	}

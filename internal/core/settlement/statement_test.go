@@ -249,7 +249,8 @@ func FuzzReport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte, late int16) {
 		var report checkin.Report
 		r := wire.NewReader(data)
-		if report.Read(&r); r.Failed() {
+		report.Read(&r)
+		if r.Failed() {
 			return
 		}
 		report.Crossing = theDip.Crossing + unit.UTC(late)

@@ -69,7 +69,8 @@ func ReadBlock(data []byte, visit func(checkin.DeviceID, *checkin.Report)) error
 	r := wire.NewReader(data)
 	for r.More() {
 		id := checkin.DeviceID(r.Fixed())
-		if report.Read(&r); !r.Failed() {
+		report.Read(&r)
+		if !r.Failed() {
 			visit(id, &report)
 		}
 	}
@@ -180,7 +181,8 @@ func DecodeExtract(data []byte) (Extract, error) {
 func (m *Member) correct(t *timeline.Timeline, of func(checkin.Era) timeline.Correction, through uint64) {
 	m.Enrolled = of(t.EraOf(m.Index)).Earliest(m.Enrolled)
 	if m.Revoked == 0 || m.RevokedIndex > through {
-		m.Revoked, m.RevokedIndex = 0, 0
+		m.Revoked = 0
+		m.RevokedIndex = 0
 		return
 	}
 	m.Revoked = of(t.EraOf(m.RevokedIndex)).Latest(m.Revoked)

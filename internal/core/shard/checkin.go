@@ -142,7 +142,8 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	if q.Number.Boot() != c.number.Boot() || c.heard == 0 {
 		c.nonce = q.Nonce
 	}
-	c.number, c.heard = q.Number, s.timeline.Now
+	c.number = q.Number
+	c.heard = s.timeline.Now
 	if uint64(q.Version) <= s.countLimit() {
 		c.version = max(c.version, q.Version)
 	} else if a := s.ledger.Account(i); q.Version != a.Held.Version && q.Version != a.Sent.Version {
@@ -225,7 +226,8 @@ func (s *Shard) admits(position int, q *checkin.Request) bool {
 // reports whether it offered more.
 func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
 	if q.Left == 0 || q.Version == 0 {
-		q.Curve, q.Left = plan.Curve{}, 0
+		q.Curve = plan.Curve{}
+		q.Left = 0
 	}
 	clamped = q.Offer > rating
 	q.Offer = min(q.Offer, rating)
@@ -377,7 +379,8 @@ func (s *Shard) reply(to *arrival, v Verdict) checkin.Reply {
 		reply.LastReport = c.filing.count
 	}
 	if a.Sent.Version != a.Held.Version {
-		reply.Plan, reply.Confirm = a.Sent.Plan, c.confirm
+		reply.Plan = a.Sent.Plan
+		reply.Confirm = c.confirm
 	}
 	return reply
 }

@@ -14,7 +14,7 @@ import (
 // format is the version number at the start of every entry and snapshot.
 const format = 1
 
-// CommitInterval is how often a shard commits outside a storm. All callers wait for the same multiples
+// CommitInterval is how often a shard commits in a dip. All callers wait for the same multiples
 // of it in cluster time, so that one entry serves them all.
 const CommitInterval = 200 * time.Millisecond
 
@@ -158,7 +158,8 @@ func (a Answers) Append(v Verdict, reply *checkin.Reply) Answers {
 }
 
 func appendAssignment(b []byte, o Assignment) []byte {
-	if b = wire.Uint(b, o.Revision); o.Revision == 0 {
+	b = wire.Uint(b, o.Revision)
+	if o.Revision == 0 {
 		return b
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
@@ -170,7 +171,8 @@ func appendAssignment(b []byte, o Assignment) []byte {
 }
 
 func readAssignment(r *wire.Reader) (o Assignment) {
-	if o.Revision = r.Uint(); o.Revision == 0 {
+	o.Revision = r.Uint()
+	if o.Revision == 0 {
 		return o
 	}
 	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())

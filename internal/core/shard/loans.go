@@ -85,7 +85,8 @@ func (ls *loans) sum(asLender bool) (b balance) {
 func (ls *loans) account(lender, borrower ID) *Loan {
 	i := slices.IndexFunc(ls.accounts, func(l Loan) bool { return l.Lender == lender && l.Borrower == borrower })
 	if i < 0 {
-		i, ls.accounts = len(ls.accounts), append(ls.accounts, Loan{Lender: lender, Borrower: borrower})
+		i = len(ls.accounts)
+		ls.accounts = append(ls.accounts, Loan{Lender: lender, Borrower: borrower})
 	}
 	return &ls.accounts[i]
 }
@@ -101,7 +102,8 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			if theirs.Lender == s.id {
 				ours.Returned = max(ours.Returned, theirs.Returned)
 			} else {
-				ours.Lent, ours.Recalled = max(ours.Lent, theirs.Lent), max(ours.Recalled, theirs.Recalled)
+				ours.Lent = max(ours.Lent, theirs.Lent)
+				ours.Recalled = max(ours.Recalled, theirs.Recalled)
 			}
 		}
 	}

@@ -127,7 +127,8 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		return false
 	}
 
-	f.activeUntil, f.quotaFull = activeUntil, quotaFull
+	f.activeUntil = activeUntil
+	f.quotaFull = quotaFull
 	f.add(report.ID())
 	into.add(from.id, report, s.encoded, s.timeline.Now)
 	s.reports++

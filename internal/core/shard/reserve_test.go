@@ -73,7 +73,8 @@ func TestATinyRegionRefillsUnderDroop(t *testing.T) {
 			if r.Summary().Offered < r.assignment.Share.Percent(110) {
 				return
 			}
-			if all++; w.deliverable(r) < 97 {
+			all++
+			if w.deliverable(r) < 97 {
 				short++
 			}
 		})
@@ -89,7 +90,8 @@ func TestAFewWattsAreAskedForOnlyInAGap(t *testing.T) {
 	w.drift = 0
 	battery := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return !h.Kind.Switched() && h.plan.Curve.Watts > 0 })]
 	battery.offer = 3
-	if w.run(time.Minute); battery.plan.Curve.Watts != 0 {
+	w.run(time.Minute)
+	if battery.plan.Curve.Watts != 0 {
 		t.Errorf("a battery that has run down holds %v", battery.plan.Curve)
 	}
 	for _, h := range r.homes {
@@ -143,11 +145,13 @@ func TestAFailoverKeepsTheFloorIfTheSuccessorWasHeard(t *testing.T) {
 	w := armed(t, 3, static, 1000)
 	r := w.regions[0]
 	w.failover(r, 500*time.Millisecond, false)
-	if w.run(600 * time.Millisecond); r.floor() < 99 {
+	w.run(600 * time.Millisecond)
+	if r.floor() < 99 {
 		t.Errorf("a successor with a bound reports %.1f%%", r.floor())
 	}
 	w.failover(r, 500*time.Millisecond, true)
-	if w.run(600 * time.Millisecond); r.floor() > 1 {
+	w.run(600 * time.Millisecond)
+	if r.floor() > 1 {
 		t.Errorf("a successor with no bound reports %.1f%%", r.floor())
 	}
 	w.until("counting the devices again", 30*time.Second, func() bool { return r.floor() >= 97 })
@@ -265,7 +269,8 @@ func TestARestoredShardRelearnsItsPlans(t *testing.T) {
 	}
 	r.assignment.Epoch++
 	w.failover(r, 0, true)
-	if w.run(40 * time.Second); r.floor() < 90 {
+	w.run(40 * time.Second)
+	if r.floor() < 90 {
 		t.Errorf("renewing what devices hold keeps only %.1f%%", r.floor())
 	}
 	w.until("learning", 3*time.Minute, func() bool { return !r.Summary().Learning && r.floor() >= 100 })

@@ -97,7 +97,8 @@ func (s *Shard) vet(applicants []Applicant) error {
 			if s.roster.members[i].Revoked != 0 {
 				return fmt.Errorf("%q was revoked; enrol it under a new name, with a new key", a.Name)
 			}
-			old, known = s.roster.members[i].Applicant, true
+			old = s.roster.members[i].Applicant
+			known = true
 		}
 		switch {
 		case a.ID.Shard() != s.id:
@@ -130,7 +131,8 @@ func (s *Shard) fallback(a Applicant) plan.Curve {
 	if !a.Kind.Switched() {
 		return plan.Curve{Shape: plan.Line}.WithWatts(min(allowance, a.Rating, total-r.fallbacks))
 	}
-	if r.pool += allowance; a.Rating > min(r.pool, total-r.fallbacks) {
+	r.pool += allowance
+	if a.Rating > min(r.pool, total-r.fallbacks) {
 		return plan.Curve{}
 	}
 	r.pool -= a.Rating
@@ -143,7 +145,8 @@ func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
 		return ErrNotEnrolled
 	}
 	if m := &s.roster.members[i]; m.Revoked == 0 {
-		m.Revoked, m.RevokedIndex = s.timeline.Now, s.index
+		m.Revoked = s.timeline.Now
+		m.RevokedIndex = s.index
 		s.contacts[i].rating = 0
 		s.roster.revoked++
 		s.roster.fallbacks -= m.Fallback.Watts

@@ -61,7 +61,8 @@ func TestALateAcknowledgementLengthensNothing(t *testing.T) {
 		t.Fatalf("the acknowledgement got %+v", a)
 	}
 	w.now += 20 * time.Second
-	if w.commit(w.regions[0], shard.Entry{}); w.regions[0].floor() != 0 {
+	w.commit(w.regions[0], shard.Entry{})
+	if w.regions[0].floor() != 0 {
 		t.Error("the plan is still reported after its lease")
 	}
 }

@@ -121,7 +121,8 @@ func (w *world) newClock() nodeClock {
 }
 
 func (w *world) redraw(h *home) {
-	switch h.offer = 0; {
+	h.offer = 0
+	switch {
 	case !h.Kind.Switched():
 		h.offer = unit.Watts(w.dice.IntN(4000))
 	case w.dice.IntN(4) == 0:
@@ -212,7 +213,8 @@ func (h *home) number() checkin.Number { return checkin.NewNumber(h.boot, h.sequ
 func (w *world) live(r *region, h *home) {
 	h.armed, h.offered = h.armed+float64(h.curve(w.now).Watts), h.offered+float64(h.offer)
 	if w.drift > 0 && w.dice.Float64() < w.drift {
-		if w.redraw(h); h.offer < h.curve(w.now).Watts {
+		w.redraw(h)
+		if h.offer < h.curve(w.now).Watts {
 			h.open, h.confirm, h.next = nil, false, w.now
 		}
 	}
@@ -233,7 +235,8 @@ func (w *world) live(r *region, h *home) {
 		}
 		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
 	}
-	if h.next = w.now + time.Second + w.upTo(time.Second); !r.cut {
+	h.next = w.now + time.Second + w.upTo(time.Second)
+	if !r.cut {
 		w.send(packet{to: r, home: h, body: h.open})
 	}
 }
@@ -280,7 +283,8 @@ func (w *world) receive(h *home, body []byte) {
 	lease := a.Plan.Lease - plan.Drift(a.Plan.Lease)
 	h.plan, h.expires, h.void = a.Plan, h.opened+lease-lease/1_000_000*time.Duration(h.ppm), false
 	h.taken = w.now
-	if h.confirm = a.Confirm; h.confirm {
+	h.confirm = a.Confirm
+	if h.confirm {
 		h.next = w.now
 	}
 }
@@ -299,7 +303,8 @@ func (w *world) serve(r *region) {
 	answers := w.commit(r, e).Answers
 	for _, p := range r.inbox {
 		verdict, body, rest := answers.Next()
-		if answers = rest; verdict <= shard.Repeated && !r.cut {
+		answers = rest
+		if verdict <= shard.Repeated && !r.cut {
 			w.send(packet{home: p.home, body: body})
 		}
 	}
@@ -385,7 +390,8 @@ func (w *world) until(what string, limit time.Duration, done func() bool) time.D
 	w.t.Helper()
 	start := w.now
 	for !done() {
-		if w.run(tick); w.now-start > limit {
+		w.run(tick)
+		if w.now-start > limit {
 			w.t.Fatalf("%s: not within %v", what, limit)
 		}
 	}

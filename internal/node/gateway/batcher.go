@@ -15,9 +15,9 @@ import (
 // arrive meanwhile make up the next batch, so batches grow when the shard's disks or the network are
 // slow. If more requests wait than a batch may hold, it takes the newest.
 type batcher struct {
-	d    *Gateway
-	id   shard.ID
-	wake chan struct{}
+	gateway *Gateway
+	id      shard.ID
+	wake    chan struct{}
 
 	// The gateway's lock guards these.
 	waiting    queue
@@ -32,46 +32,46 @@ type batcher struct {
 }
 
 // add queues a request, and reports whether there was room. The caller holds the gateway's lock.
-func (l *batcher) add(c *request, body []byte, now unit.Instant) bool {
-	if l.waiting.empty() {
-		l.nudge()
+func (b *batcher) add(c *request, body []byte, now unit.Instant) bool {
+	if b.waiting.empty() {
+		b.nudge()
 	}
-	if !l.waiting.add(c, body, now) {
+	if !b.waiting.add(c, body, now) {
 		return false
 	}
-	if until := now.Add(storm.Span); c.reporting && until > l.stormUntil {
-		l.stormUntil = until
-		l.d.stormUntil.Store(int64(until))
+	if until := now.Add(storm.Span); c.reporting && until > b.stormUntil {
+		b.stormUntil = until
+		b.gateway.stormUntil.Store(int64(until))
 	}
-	if !l.waiting.urgent && !c.renewing && now < l.stormUntil {
-		l.waiting.urgent = true
-		l.waiting.heldSince = now
-		l.nudge()
+	if !b.waiting.urgent && !c.renewing && now < b.stormUntil {
+		b.waiting.urgent = true
+		b.waiting.heldSince = now
+		b.nudge()
 	}
 	return true
 }
 
-func (l *batcher) nudge() {
+func (b *batcher) nudge() {
 	select {
-	case l.wake <- struct{}{}:
+	case b.wake <- struct{}{}:
 	default:
 	}
 }
 
 // longestWait returns how long the oldest urgent request has waited for its reply, or zero if none is
 // urgent. The caller holds the gateway's lock.
-func (l *batcher) longestWait(now unit.Instant) time.Duration {
-	return max(l.serving.urgentWait(now), l.waiting.urgentWait(now))
+func (b *batcher) longestWait(now unit.Instant) time.Duration {
+	return max(b.serving.urgentWait(now), b.waiting.urgentWait(now))
 }
 
-func (l *batcher) run() {
-	for l.d.ctx.Err() == nil {
-		if abandoned := l.abandon(); len(abandoned) > 0 {
-			l.answer(abandoned, nil)
+func (b *batcher) run() {
+	for b.gateway.ctx.Err() == nil {
+		if abandoned := b.abandon(); len(abandoned) > 0 {
+			b.answer(abandoned, nil)
 		}
-		batch, delay := l.next()
+		batch, delay := b.next()
 		if len(batch) > 0 {
-			l.answer(batch, l.forward(batch))
+			b.answer(batch, b.forward(batch))
 			continue
 		}
 		var due <-chan time.Time
@@ -79,66 +79,66 @@ func (l *batcher) run() {
 			due = time.After(delay)
 		}
 		select {
-		case <-l.wake:
+		case <-b.wake:
 		case <-due:
-		case <-l.d.ctx.Done():
+		case <-b.gateway.ctx.Done():
 		}
 	}
 }
 
 // abandon removes and returns the pages that are older than plan.RequestLife (10 s). Their devices
 // have given up on those requests.
-func (l *batcher) abandon() []*page {
-	now := l.d.cfg.Clock.Now()
-	l.d.mu.Lock()
-	defer l.d.mu.Unlock()
+func (b *batcher) abandon() []*page {
+	now := b.gateway.cfg.Clock.Now()
+	b.gateway.mu.Lock()
+	defer b.gateway.mu.Unlock()
 	stale := 0
-	for stale < len(l.waiting.pages) && now.Sub(l.waiting.pages[stale].begun) >= plan.RequestLife {
+	for stale < len(b.waiting.pages) && now.Sub(b.waiting.pages[stale].begun) >= plan.RequestLife {
 		stale++
 	}
 	if stale == 0 {
 		return nil
 	}
-	return l.waiting.take(0, stale).pages
+	return b.waiting.take(0, stale).pages
 }
 
 // next returns the next batch if it is due, or else the time until it is. It returns neither if the
 // queue is empty.
-func (l *batcher) next() ([]*page, time.Duration) {
-	now, clusterTime := l.d.cfg.Clock.Now(), l.d.cfg.Shards.Time()
-	interval := l.d.cfg.Shards.CommitInterval()
-	urgentInterval := l.d.describe(l.d.cfg.Topology()).ForwardInterval()
-	l.d.mu.Lock()
-	defer l.d.mu.Unlock()
-	l.serving = queue{}
-	if l.waiting.empty() {
+func (b *batcher) next() ([]*page, time.Duration) {
+	now, clusterTime := b.gateway.cfg.Clock.Now(), b.gateway.cfg.Shards.Time()
+	interval := b.gateway.cfg.Shards.CommitInterval()
+	urgentInterval := b.gateway.describe(b.gateway.cfg.Topology()).ForwardInterval()
+	b.gateway.mu.Lock()
+	defer b.gateway.mu.Unlock()
+	b.serving = queue{}
+	if b.waiting.empty() {
 		return nil, 0
 	}
-	if l.waiting.urgent {
+	if b.waiting.urgent {
 		interval = urgentInterval
 	}
-	held := now.Sub(max(l.waiting.heldSince, l.forwarded))
+	held := now.Sub(max(b.waiting.heldSince, b.forwarded))
 	if delay := storm.ForwardDelay(clusterTime, held, interval); delay > 0 {
 		return nil, delay
 	}
-	limit := storm.BatchLimit(int(l.d.replying.Load())) / batchSize
-	waiting := len(l.waiting.pages)
-	l.serving = l.waiting.take(max(waiting-limit, 0), waiting)
-	return l.serving.pages, 0
+	limit := storm.BatchLimit(int(b.gateway.replying.Load())) / batchSize
+	waiting := len(b.waiting.pages)
+	b.serving = b.waiting.take(max(waiting-limit, 0), waiting)
+	return b.serving.pages, 0
 }
 
 // forward sends a batch to the shard's leader and returns the answers, or nil if the call failed.
-func (l *batcher) forward(batch []*page) shard.Answers {
-	cfg := &l.d.cfg
-	l.forwarded = cfg.Clock.Now()
-	l.bodies = l.bodies[:0]
+func (b *batcher) forward(batch []*page) shard.Answers {
+	cfg := &b.gateway.cfg
+	b.forwarded = cfg.Clock.Now()
+	b.bodies = b.bodies[:0]
 	for _, p := range batch {
-		l.bodies = append(l.bodies, p.bodies...)
+		b.bodies = append(b.bodies, p.bodies...)
 	}
 	// The timeout is long, because the shard does the work whether or not the gateway waits for it.
-	ctx, cancel := context.WithTimeout(l.d.ctx, plan.RequestLife)
+	ctx, cancel := context.WithTimeout(b.gateway.ctx, plan.RequestLife)
 	defer cancel()
-	answers, err := cfg.Shards.CheckIn(ctx, l.id, l.bodies)
+	answers, err := cfg.Shards.CheckIn(ctx, b.id, b.bodies)
 	if err != nil {
 		return nil
 	}
@@ -147,43 +147,43 @@ func (l *batcher) forward(batch []*page) shard.Answers {
 
 // answer sends a batch's replies, holding one core for the whole batch. If batchers shared the cores
 // evenly instead, a small shard's homes would overtake a large one's.
-func (l *batcher) answer(batch []*page, answers shard.Answers) {
-	l.d.replying.Add(1)
-	defer l.d.replying.Add(-1)
-	l.d.answering <- struct{}{}
-	defer func() { <-l.d.answering }()
+func (b *batcher) answer(batch []*page, answers shard.Answers) {
+	b.gateway.replying.Add(1)
+	defer b.gateway.replying.Add(-1)
+	b.gateway.answering <- struct{}{}
+	defer func() { <-b.gateway.answering }()
 	for _, p := range batch {
-		l.worker.catchUp()
+		b.worker.catchUp()
 		var outcomes tally
-		now := l.d.cfg.Clock.Now()
-		answers = l.match(p.requests, answers, now)
-		for _, a := range l.answers {
+		now := b.gateway.cfg.Clock.Now()
+		answers = b.match(p.requests, answers, now)
+		for _, a := range b.answers {
 			if a.outcome == Answered {
-				a.took = now.Sub(l.forwarded)
-				outcomes[l.worker.reply(a, now)]++
+				a.took = now.Sub(b.forwarded)
+				outcomes[b.worker.reply(a, now)]++
 			} else {
 				outcomes[a.outcome]++
 				a.to.turnAway()
 			}
 		}
-		l.d.counts.addAll(&outcomes)
-		l.worker.flush()
+		b.gateway.counts.addAll(&outcomes)
+		b.worker.flush()
 		p.release()
 		runtime.Gosched() // let Raft's goroutines run during a long batch
 	}
 }
 
 // match pairs each request with the next of the answers, in l.answers. It returns the unused answers.
-func (l *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
-	l.answers = l.answers[:0]
-	l.d.mu.Lock()
-	defer l.d.mu.Unlock()
+func (b *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
+	b.answers = b.answers[:0]
+	b.gateway.mu.Lock()
+	defer b.gateway.mu.Unlock()
 	for i := range requests {
-		l.d.cache.prefetch(requests[i].position)
+		b.gateway.cache.prefetch(requests[i].position)
 	}
 	for i := range requests {
 		c := &requests[i]
-		v := l.d.cache.at(c.position)
+		v := b.gateway.cache.at(c.position)
 		v.land(c)
 		a := answer{to: c, outcome: Unheard}
 		if len(answers) > 0 {
@@ -196,7 +196,7 @@ func (l *batcher) match(requests []request, answers shard.Answers, now unit.Inst
 				a.body = v.restart(c)
 			}
 		}
-		l.answers = append(l.answers, a)
+		b.answers = append(b.answers, a)
 	}
 	return answers
 }

@@ -76,7 +76,8 @@ func (v *cachedDevice) admit(c *request, now unit.Instant) Outcome {
 		return Limited
 	}
 	v.credit = max(v.credit, now).Add(askEvery)
-	v.inFlight, v.flying = c.number, true
+	v.inFlight = c.number
+	v.flying = true
 	return underway
 }
 
@@ -107,7 +108,8 @@ func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 	default:
 		v.replays++
 	}
-	v.lastAddr, v.lastSent = addr, now
+	v.lastAddr = addr
+	v.lastSent = now
 	return Repeated
 }
 
@@ -130,7 +132,8 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 	case shard.Stale:
 		var newest checkin.Reply
 		if newest.Decode(body) == nil && newest.Number > v.newest {
-			v.newest, v.reply.size = newest.Number, 0
+			v.newest = newest.Number
+			v.reply.size = 0
 		}
 		if c.number < v.newest { // refund the rate limit: this request will not be forwarded again
 			v.credit = v.credit.Add(-askEvery)

@@ -134,45 +134,45 @@ func Open(cfg Config) *Gateway {
 }
 
 // Close stops serving. Requests in flight go unanswered, and will be resent.
-func (d *Gateway) Close() {
-	d.mu.Lock()
-	d.stop()
-	d.mu.Unlock()
-	_ = d.cfg.Conn.Close() // nothing is buffered that could be lost
-	d.tasks.Wait()
+func (g *Gateway) Close() {
+	g.mu.Lock()
+	g.stop()
+	g.mu.Unlock()
+	_ = g.cfg.Conn.Close() // nothing is buffered that could be lost
+	g.tasks.Wait()
 }
 
 // read does nothing but empty the socket, so that it keeps up with a burst.
-func (d *Gateway) read() {
+func (g *Gateway) read() {
 	batch := udp.NewBatch(batchSize, seal.MaxDatagram)
-	for d.ctx.Err() == nil {
-		n, err := d.cfg.Conn.Receive(batch, time.Second)
+	for g.ctx.Err() == nil {
+		n, err := g.cfg.Conn.Receive(batch, time.Second)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if n == 0 {
 			continue
 		}
-		now := d.cfg.Clock.Now()
+		now := g.cfg.Clock.Now()
 		select {
-		case d.inbox <- newDelivery(batch[:n], now):
+		case g.inbox <- newDelivery(batch[:n], now):
 		default:
-			d.counts.add(Overflow, n)
+			g.counts.add(Overflow, n)
 		}
 		switch {
 		case n == batchSize:
-		case d.inStorm(now):
+		case g.inStorm(now):
 			time.Sleep(storm.UrgentInterval / napsPerBeat)
 		default:
-			time.Sleep(d.cfg.Shards.CommitInterval() / napsPerBeat)
+			time.Sleep(g.cfg.Shards.CommitInterval() / napsPerBeat)
 		}
 	}
 }
 
 // InStorm reports whether a device's report has arrived in the last storm.Span (2 s).
-func (d *Gateway) InStorm() bool { return d.inStorm(d.cfg.Clock.Now()) }
+func (g *Gateway) InStorm() bool { return g.inStorm(g.cfg.Clock.Now()) }
 
-func (d *Gateway) inStorm(now unit.Instant) bool { return now < unit.Instant(d.stormUntil.Load()) }
+func (g *Gateway) inStorm(now unit.Instant) bool { return now < unit.Instant(g.stormUntil.Load()) }
 
 // newDelivery copies packets into little more memory than they need.
 func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
@@ -193,23 +193,23 @@ func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
 
 // batcher returns a shard's batcher, and starts it on first use. The caller holds d.mu. Only a
 // correctly sealed packet gets this far, so there are no more batchers than shards.
-func (d *Gateway) batcher(id shard.ID) *batcher {
-	l := d.batchers[id]
+func (g *Gateway) batcher(id shard.ID) *batcher {
+	l := g.batchers[id]
 	if l == nil {
-		l = &batcher{d: d, id: id, wake: make(chan struct{}, 1), worker: d.newWorker()}
-		d.batchers[id] = l
-		if d.ctx.Err() == nil {
-			d.tasks.Go(l.run)
+		l = &batcher{gateway: g, id: id, wake: make(chan struct{}, 1), worker: g.newWorker()}
+		g.batchers[id] = l
+		if g.ctx.Err() == nil {
+			g.tasks.Go(l.run)
 		}
 	}
 	return l
 }
 
-func (d *Gateway) forgetIdleKeys() {
-	for clock.Sleep(d.ctx, keyTimeout/2) {
-		idleSince := d.cfg.Clock.Now().Add(-keyTimeout)
-		d.mu.Lock()
-		d.cache.forgetKeys(idleSince)
-		d.mu.Unlock()
+func (g *Gateway) forgetIdleKeys() {
+	for clock.Sleep(g.ctx, keyTimeout/2) {
+		idleSince := g.cfg.Clock.Now().Add(-keyTimeout)
+		g.mu.Lock()
+		g.cache.forgetKeys(idleSince)
+		g.mu.Unlock()
 	}
 }

@@ -61,18 +61,18 @@ type greeting struct {
 }
 
 // greet answers a hello with a piece of the directory, or queues it for a welcome.
-func (d *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.Instant) Outcome {
+func (g *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.Instant) Outcome {
 	hello, err := handshake.ParseHello(message)
 	if err != nil {
 		return Malformed
 	}
 	if hello.Serial < keys.Directory.Serial {
-		if !d.sendPaced(from, hello.AppendPiece(nil, keys.Directory)) {
+		if !g.sendPaced(from, hello.AppendPiece(nil, keys.Directory)) {
 			return Overflow
 		}
 		return Directed
 	}
-	queue := d.hellos(hello.Device.Shard())
+	queue := g.hellos(hello.Device.Shard())
 	if queue == nil {
 		return Refused
 	}
@@ -86,108 +86,108 @@ func (d *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.In
 
 // hellos returns a shard's queue of hellos, or nil if there is no such shard. Each shard has its own
 // queue, so a shard without a leader delays no other.
-func (d *Gateway) hellos(id shard.ID) chan greeting {
-	if queue, ok := d.greetings.Load(id); ok {
+func (g *Gateway) hellos(id shard.ID) chan greeting {
+	if queue, ok := g.greetings.Load(id); ok {
 		return queue.(chan greeting)
 	}
-	if _, exists := d.cfg.Topology().RegionOf(id); !exists {
+	if _, exists := g.cfg.Topology().RegionOf(id); !exists {
 		return nil
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	queue, known := d.greetings.LoadOrStore(id, make(chan greeting, maxHellos))
-	if !known && d.ctx.Err() == nil {
-		d.tasks.Go(func() { d.welcomeAll(id, queue.(chan greeting)) })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	queue, known := g.greetings.LoadOrStore(id, make(chan greeting, maxHellos))
+	if !known && g.ctx.Err() == nil {
+		g.tasks.Go(func() { g.welcomeAll(id, queue.(chan greeting)) })
 	}
 	return queue.(chan greeting)
 }
 
 // invitesHellos reports whether a device of the shard may be asked to renew its key now: there is no
 // storm, and the queue of hellos is under a quarter full. If not, a later check-in will do.
-func (d *Gateway) invitesHellos(id shard.ID, now unit.Instant) bool {
-	return !d.inStorm(now) && len(d.hellos(id)) < maxHellos/4
+func (g *Gateway) invitesHellos(id shard.ID, now unit.Instant) bool {
+	return !g.inStorm(now) && len(g.hellos(id)) < maxHellos/4
 }
 
-func (d *Gateway) welcomeAll(id shard.ID, queue chan greeting) {
+func (g *Gateway) welcomeAll(id shard.ID, queue chan greeting) {
 	var batch []greeting
 	for {
 		select {
 		case first := <-queue:
 			batch = append(batch[:0], first)
-		case <-d.ctx.Done():
+		case <-g.ctx.Done():
 			return
 		}
 		for len(queue) > 0 && len(batch) < maxHellos/4 {
 			batch = append(batch, <-queue)
 		}
-		publicKeys := d.lookUp(id, batch)
+		publicKeys := g.lookUp(id, batch)
 		for start := 0; start < len(publicKeys); start += welcomeBatch {
 			end := min(start+welcomeBatch, len(batch))
-			d.welcome(batch[start:end], publicKeys[start:end])
+			g.welcome(batch[start:end], publicKeys[start:end])
 		}
 	}
 }
 
 // lookUp returns the devices' enrolled public keys. If the shard does not answer, it turns every hello
 // away and returns nil.
-func (d *Gateway) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
+func (g *Gateway) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
 	devices := make([]checkin.DeviceID, len(batch))
 	for i := range batch {
 		devices[i] = batch[i].Device
 	}
-	ctx, cancel := context.WithTimeout(d.ctx, helloTimeout)
+	ctx, cancel := context.WithTimeout(g.ctx, helloTimeout)
 	defer cancel()
-	keys, err := d.cfg.Shards.PublicKeys(ctx, id, devices)
+	keys, err := g.cfg.Shards.PublicKeys(ctx, id, devices)
 	if err == nil && len(keys) == len(batch) {
 		return keys
 	}
 	for i := range batch {
 		batch[i].from.turnAway()
 	}
-	d.counts.add(Unheard, len(batch))
+	g.counts.add(Unheard, len(batch))
 	return nil
 }
 
 // welcome answers a few hellos on one core, and then rests that core.
-func (d *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
+func (g *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	select {
-	case d.welcoming <- struct{}{}:
-		defer func() { <-d.welcoming }()
-	case <-d.ctx.Done():
+	case g.welcoming <- struct{}{}:
+		defer func() { <-g.welcoming }()
+	case <-g.ctx.Done():
 		return
 	}
-	began, keys := d.cfg.Clock.Now(), d.cfg.Keys()
+	began, keys := g.cfg.Clock.Now(), g.cfg.Keys()
 	keyring := seal.NewKeyring(keys.Secrets...)
 	var outcomes tally
 	var packets []udp.Packet
 	for i := range batch {
-		g := &batch[i]
-		message, outcome := g.answer(keys, keyring, publicKeys[i], began)
+		greeting := &batch[i]
+		message, outcome := greeting.answer(keys, keyring, publicKeys[i], began)
 		outcomes[outcome]++
 		if outcome == Welcomed {
-			packets = g.from.deliver(packets, message)
+			packets = greeting.from.deliver(packets, message)
 		} else {
-			g.from.turnAway()
+			greeting.from.turnAway()
 		}
 	}
-	now := d.cfg.Clock.Now()
-	d.counts.addAll(&outcomes)
-	d.cfg.Conn.Send(packets)
+	now := g.cfg.Clock.Now()
+	g.counts.addAll(&outcomes)
+	g.cfg.Conn.Send(packets)
 
 	rest := usualRest * now.Sub(began)
-	if d.inStorm(now) && (now >= keys.RecoveringUntil || d.checkInsQueue(now)) {
+	if g.inStorm(now) && (now >= keys.RecoveringUntil || g.checkInsQueue(now)) {
 		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()
-	clock.Sleep(d.ctx, min(rest, helloTimeout/10)) // at most 200 ms: a longer time means that the process was paused
+	clock.Sleep(g.ctx, min(rest, helloTimeout/10)) // at most 200 ms: a longer time means that the process was paused
 }
 
 // checkInsQueue reports whether an urgent check-in has waited here for longer than queueingWait. When
 // the devices' keys have been discarded none does, since each device is still waiting for its welcome.
-func (d *Gateway) checkInsQueue(now unit.Instant) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, b := range d.batchers {
+func (g *Gateway) checkInsQueue(now unit.Instant) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, b := range g.batchers {
 		if b.longestWait(now) > queueingWait {
 			return true
 		}
@@ -212,10 +212,10 @@ func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKe
 }
 
 // sendPaced queues a rate-limited answer, and reports whether there was room.
-func (d *Gateway) sendPaced(to returnPath, message []byte) bool {
+func (g *Gateway) sendPaced(to returnPath, message []byte) bool {
 	for _, p := range to.deliver(nil, message) {
 		select {
-		case d.paced <- p:
+		case g.paced <- p:
 		default:
 			return false
 		}
@@ -223,19 +223,19 @@ func (d *Gateway) sendPaced(to returnPath, message []byte) bool {
 	return true
 }
 
-func (d *Gateway) pace() {
+func (g *Gateway) pace() {
 	var batch []udp.Packet
 	for {
 		select {
-		case first := <-d.paced:
+		case first := <-g.paced:
 			batch = append(batch[:0], first)
-		case <-d.ctx.Done():
+		case <-g.ctx.Done():
 			return
 		}
-		for len(d.paced) > 0 && len(batch) < batchSize {
-			batch = append(batch, <-d.paced)
+		for len(g.paced) > 0 && len(batch) < batchSize {
+			batch = append(batch, <-g.paced)
 		}
-		d.cfg.Conn.Send(batch)
-		clock.Sleep(d.ctx, paceInterval)
+		g.cfg.Conn.Send(batch)
+		clock.Sleep(g.ctx, paceInterval)
 	}
 }

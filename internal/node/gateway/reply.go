@@ -31,7 +31,8 @@ func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
 	// Growing into the old capacity reuses that packet's memory.
 	out = slices.Grow(out, 1)[:len(out)+1]
 	p := &out[len(out)-1]
-	p.Data, p.Addr = seal.AppendAck(p.Data[:0], to.exchange, answer), to.addr
+	p.Data = seal.AppendAck(p.Data[:0], to.exchange, answer)
+	p.Addr = to.addr
 	return out
 }
 
@@ -53,7 +54,7 @@ type answer struct {
 
 // A replier seals replies, and sends them in batches.
 type replier struct {
-	d *Gateway
+	gateway *Gateway
 	// These are looked up for the first reply of a batch, and used for all of them.
 	keys           *Keys
 	layout         topology.Topology
@@ -73,12 +74,12 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		return Malformed
 	}
 	if r.keys == nil {
-		r.keys = r.d.cfg.Keys()
-		r.layout = r.d.cfg.Topology()
-		if len(r.d.cfg.Protocols) > 0 {
-			r.commonProtocol = r.d.cfg.CommonProtocol()
+		r.keys = r.gateway.cfg.Keys()
+		r.layout = r.gateway.cfg.Topology()
+		if len(r.gateway.cfg.Protocols) > 0 {
+			r.commonProtocol = r.gateway.cfg.CommonProtocol()
 		}
-		r.node = r.d.describe(r.layout)
+		r.node = r.gateway.describe(r.layout)
 	}
 	reply.Resend = r.node.ResendDelay(a.took)
 	reply.Newer = to.protocol < r.commonProtocol
@@ -87,7 +88,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		reply.Gateways = r.layout.Gateways(to.sender.Device)
 	}
 	r.body = reply.Append(r.body[:0])
-	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.d.cfg.Protocols.Encode(r.body, to.protocol))
+	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.gateway.cfg.Protocols.Encode(r.body, to.protocol))
 	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
 		return Limited // no amplification: a replay from a forged address gets no more bytes than it sent
 	}
@@ -98,7 +99,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 // flush sends the queued replies, and ends the batch.
 func (r *replier) flush() {
 	if len(r.out) > 0 {
-		r.d.cfg.Conn.Send(r.out)
+		r.gateway.cfg.Conn.Send(r.out)
 	}
 	r.out = r.out[:0]
 	r.keys = nil
@@ -110,14 +111,14 @@ func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 	if !to.renewing || to.frozen || len(r.keys.Secrets) == 0 || to.sender.Epoch == r.keys.newest().Epoch {
 		return false
 	}
-	return r.d.invitesHellos(to.sender.Device.Shard(), now)
+	return r.gateway.invitesHellos(to.sender.Device.Shard(), now)
 }
 
 // describe returns what the storm policy needs to know of this node.
-func (d *Gateway) describe(t topology.Topology) storm.Node {
-	node := storm.Node{Devices: devicesPerNode(t), Cores: float64(d.cores), Tunnelled: udp.Tunnelled(d.cfg.Conn)}
-	if d.cfg.SpareCores != nil {
-		node.Cores = min(node.Cores, d.cfg.SpareCores())
+func (g *Gateway) describe(t topology.Topology) storm.Node {
+	node := storm.Node{Devices: devicesPerNode(t), Cores: float64(g.cores), Tunnelled: udp.Tunnelled(g.cfg.Conn)}
+	if g.cfg.SpareCores != nil {
+		node.Cores = min(node.Cores, g.cfg.SpareCores())
 	}
 	return node
 }

@@ -38,9 +38,9 @@ func (o Outcome) String() string {
 type Stats [underway]uint64
 
 // Stats returns the counts so far.
-func (d *Gateway) Stats() (s Stats) {
+func (g *Gateway) Stats() (s Stats) {
 	for o := range s {
-		s[o] = d.counts[o].Load()
+		s[o] = g.counts[o].Load()
 	}
 	return s
 }

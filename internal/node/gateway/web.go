@@ -9,7 +9,7 @@ import (
 
 // ServeHTTP takes a sealed check-in as the body of a POST, for homes whose UDP
 // is blocked. Like a datagram that is dropped, a refusal does not say why.
-func (d *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
 		http.Error(w, "POST a sealed check-in", http.StatusMethodNotAllowed)
@@ -18,10 +18,10 @@ func (d *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, outcome := make(chan []byte, 1), Malformed
 	if sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, seal.MaxDatagram)); err == nil {
 		post := []arrival{{request: request{returnPath: returnPath{web: reply}}, sealed: sealed}}
-		d.newWorker().take(post, d.cfg.Clock.Now())
+		g.newWorker().take(post, g.cfg.Clock.Now())
 		outcome = post[0].outcome
 	} else {
-		d.counts.add(Malformed, 1)
+		g.counts.add(Malformed, 1)
 	}
 
 	var sealed []byte
@@ -29,7 +29,7 @@ func (d *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		select {
 		case sealed = <-reply:
 		case <-r.Context().Done():
-		case <-d.ctx.Done():
+		case <-g.ctx.Done():
 		}
 	}
 	switch {

@@ -59,16 +59,16 @@ type worker struct {
 	bodies   []byte
 }
 
-func (d *Gateway) newWorker() *worker {
-	return &worker{replier: replier{d: d}}
+func (g *Gateway) newWorker() *worker {
+	return &worker{replier: replier{gateway: g}}
 }
 
-func (c *worker) run() {
+func (w *worker) run() {
 	for {
 		select {
-		case next := <-c.d.inbox:
-			c.takePackets(next)
-		case <-c.d.ctx.Done():
+		case next := <-w.gateway.inbox:
+			w.takePackets(next)
+		case <-w.gateway.ctx.Done():
 			return
 		}
 		runtime.Gosched() // in a storm a worker never blocks, and Raft must not wait for it
@@ -78,68 +78,68 @@ func (c *worker) run() {
 // catchUp handles up to 8 deliveries from the inbox. A batcher calls it before each page of replies,
 // so that a storm queues in the batchers, where it is timed, merged and batched. The limit keeps a
 // flood from starving the replies.
-func (c *worker) catchUp() {
+func (w *worker) catchUp() {
 	const mostDeliveries = 8
 	for range mostDeliveries {
 		select {
-		case next := <-c.d.inbox:
-			c.takePackets(next)
+		case next := <-w.gateway.inbox:
+			w.takePackets(next)
 		default:
 			return
 		}
 	}
 }
 
-func (c *worker) takePackets(d *delivery) {
-	c.arrivals = c.arrivals[:0]
+func (w *worker) takePackets(d *delivery) {
+	w.arrivals = w.arrivals[:0]
 	for _, p := range d.packets {
 		exchange, sealed, err := seal.ParsePost(p.Data)
 		if err != nil {
-			c.d.counts.add(Malformed, 1)
+			w.gateway.counts.add(Malformed, 1)
 			continue
 		}
 		from := request{returnPath: returnPath{exchange: exchange, addr: p.Addr}}
-		c.arrivals = append(c.arrivals, arrival{request: from, sealed: sealed})
+		w.arrivals = append(w.arrivals, arrival{request: from, sealed: sealed})
 	}
-	c.take(c.arrivals, d.arrived)
+	w.take(w.arrivals, d.arrived)
 	deliveries.Put(d)
 }
 
 // take runs the arrivals through the four steps, answers those that need no shard, and counts the outcomes.
-func (c *worker) take(arrivals []arrival, now unit.Instant) {
-	if keys := c.d.cfg.Keys(); keys != c.keys {
-		c.keys = keys
-		c.keyring = seal.NewKeyring(keys.Secrets...)
+func (w *worker) take(arrivals []arrival, now unit.Instant) {
+	if keys := w.gateway.cfg.Keys(); keys != w.keys {
+		w.keys = keys
+		w.keyring = seal.NewKeyring(keys.Secrets...)
 	}
 	for i := range arrivals {
-		arrivals[i].outcome = c.parse(&arrivals[i], now)
+		arrivals[i].outcome = w.parse(&arrivals[i], now)
 	}
-	c.lookUp(arrivals)
-	c.bodies = c.bodies[:0]
+	w.lookUp(arrivals)
+	w.bodies = w.bodies[:0]
 	for i := range arrivals {
 		if a := &arrivals[i]; a.outcome == pending {
-			a.outcome = c.open(a)
+			a.outcome = w.open(a)
 		}
 	}
-	c.admit(arrivals, now)
+	w.admit(arrivals, now)
 
 	var outcomes tally
 	for i := range arrivals {
 		a := &arrivals[i]
-		a.outcome = c.answerAtOnce(a, now)
+		a.outcome = w.answerAtOnce(a, now)
 		outcomes[a.outcome]++
 	}
-	c.d.counts.addAll(&outcomes)
-	c.flush()
+	w.gateway.counts.addAll(&outcomes)
+	w.flush()
 }
 
 // parse reads who claims to have sent a request. It hands a hello to greet.
-func (c *worker) parse(a *arrival, now unit.Instant) Outcome {
+func (w *worker) parse(a *arrival, now unit.Instant) Outcome {
 	switch {
-	case len(c.keys.Secrets) == 0:
+	case len(w.keys.Secrets) == 0:
 		return Unheard // a notice would only send the device into a handshake
 	case handshake.IsHello(a.sealed):
-		return c.d.greet(a.returnPath, a.sealed, c.keys, now)
+		return w.gateway.greet(a.returnPath, a.sealed, w.keys, now)
 	}
 	envelope, err := seal.ParseRequest(a.sealed)
 	if err != nil {
@@ -154,28 +154,28 @@ func (c *worker) parse(a *arrival, now unit.Instant) Outcome {
 
 // lookUp finds the arrivals' cached keys, and drops the resends that another gateway is to serve. No
 // seal has been checked yet, so it changes no device's entry.
-func (c *worker) lookUp(arrivals []arrival) {
-	peers, now := c.d.cfg.Peers(), c.d.cfg.Clock.Now()
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
-	c.d.cache.useSecrets(c.keys.Secrets)
-	c.d.cache.locate(arrivals)
+func (w *worker) lookUp(arrivals []arrival) {
+	peers, now := w.gateway.cfg.Peers(), w.gateway.cfg.Clock.Now()
+	w.gateway.mu.Lock()
+	defer w.gateway.mu.Unlock()
+	w.gateway.cache.useSecrets(w.keys.Secrets)
+	w.gateway.cache.locate(arrivals)
 	for i := range arrivals {
 		a := &arrivals[i]
 		switch {
 		case a.outcome != pending:
-		case c.d.defers(a, peers, now):
+		case w.gateway.defers(a, peers, now):
 			a.outcome = Deferred
 		default:
-			a.key = c.d.cache.key(&a.request)
+			a.key = w.gateway.cache.key(&a.request)
 		}
 	}
 }
 
 // defers reports whether a resend is left to the gateway that was asked first. The caller holds d.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
-func (d *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
-	l := d.batchers[a.sender.Device.Shard()]
+func (g *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
+	l := g.batchers[a.sender.Device.Shard()]
 	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
 		return false
 	}
@@ -183,25 +183,25 @@ func (d *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) 
 }
 
 // open checks a request's seal, and reads its body.
-func (c *worker) open(a *arrival) Outcome {
+func (w *worker) open(a *arrival) Outcome {
 	if a.key == (seal.Key{}) {
-		key, known := c.keyring.Key(a.sender)
+		key, known := w.keyring.Key(a.sender)
 		if !known {
-			c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
+			w.gateway.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
 			return Expired
 		}
 		a.key = seal.Expand(key)
 	}
-	bodies, err := a.envelope.Open(c.bodies, a.key)
+	bodies, err := a.envelope.Open(w.bodies, a.key)
 	if err != nil {
 		// The device may be honest, with a key that a stolen node gave it.
-		c.d.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
+		w.gateway.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))
 		return Forged
 	}
-	a.body, a.protocol = c.d.cfg.Protocols.Decode(bodies[len(c.bodies):])
-	c.bodies = bodies
+	a.body, a.protocol = w.gateway.cfg.Protocols.Decode(bodies[len(w.bodies):])
+	w.bodies = bodies
 
-	q := &c.request
+	q := &w.request
 	if q.Decode(a.body) != nil {
 		return Malformed
 	}
@@ -216,23 +216,23 @@ func (c *worker) open(a *arrival) Outcome {
 }
 
 // admit queues the requests that the shard has to see.
-func (c *worker) admit(arrivals []arrival, now unit.Instant) {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
-	c.d.cache.useSecrets(c.keys.Secrets)
+func (w *worker) admit(arrivals []arrival, now unit.Instant) {
+	w.gateway.mu.Lock()
+	defer w.gateway.mu.Unlock()
+	w.gateway.cache.useSecrets(w.keys.Secrets)
 	for i := range arrivals {
 		a := &arrivals[i]
 		if a.outcome != pending {
 			continue
 		}
-		v := c.d.cache.enter(&a.request)
+		v := w.gateway.cache.enter(&a.request)
 		a.outcome = v.admit(&a.request, now)
 		switch {
 		case a.outcome == Repeated:
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
 			a.reply = v.restart(&a.request)
-		case a.outcome == underway && !c.d.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now):
+		case a.outcome == underway && !w.gateway.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now):
 			v.land(&a.request)
 			a.outcome = Overflow
 		}
@@ -240,14 +240,14 @@ func (c *worker) admit(arrivals []arrival, now unit.Instant) {
 }
 
 // answerAtOnce replies to a request that needs no shard, and returns the arrival's outcome.
-func (c *worker) answerAtOnce(a *arrival, now unit.Instant) Outcome {
+func (w *worker) answerAtOnce(a *arrival, now unit.Instant) Outcome {
 	switch a.outcome {
 	case Repeated:
-		return c.reply(answer{to: &a.request, body: a.reply, outcome: Repeated}, now)
+		return w.reply(answer{to: &a.request, body: a.reply, outcome: Repeated}, now)
 	case outdated:
 		// A replay would look the same, so this counts against the gateway's rate limit and not the device's.
-		body := c.d.cfg.Protocols.Encode(a.reply, a.protocol)
-		if !c.d.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), body)) {
+		body := w.gateway.cfg.Protocols.Encode(a.reply, a.protocol)
+		if !w.gateway.sendPaced(a.returnPath, seal.AppendReply(nil, a.key, a.iv.Request(), body)) {
 			return Limited
 		}
 		return Repeated

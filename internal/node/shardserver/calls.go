@@ -33,15 +33,15 @@ const (
 )
 
 // CheckIn has a shard commit a batch, and returns its answers.
-func (k *Server) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
-	answers, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(append([]byte{batchTag}, batch...)))
+func (s *Server) CheckIn(ctx context.Context, id shard.ID, batch shard.Batch) (shard.Answers, error) {
+	answers, err := s.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodCheckIn, pack(append([]byte{batchTag}, batch...)))
 	if err != nil {
 		return nil, err
 	}
 	return unpack(answers)
 }
 
-func serveCheckIn(ctx context.Context, s *proposer, request []byte) (answers []byte, err error) {
+func serveCheckIn(ctx context.Context, p *proposer, request []byte) (answers []byte, err error) {
 	if request, err = unpack(request); err != nil {
 		return nil, err
 	}
@@ -52,10 +52,10 @@ func serveCheckIn(ctx context.Context, s *proposer, request []byte) (answers []b
 	if j.count, err = j.batch.Count(); err != nil {
 		return nil, err
 	}
-	if barred := s.k.cfg.Barred; barred != nil {
+	if barred := p.server.cfg.Barred; barred != nil {
 		j.batch = j.batch.Without(barred())
 	}
-	if err := s.do(ctx, &j); err != nil {
+	if err := p.do(ctx, &j); err != nil {
 		return nil, err
 	}
 	return pack(j.answers), nil
@@ -64,97 +64,97 @@ func serveCheckIn(ctx context.Context, s *proposer, request []byte) (answers []b
 // Summary returns a shard's totals as of an entry stamped during the call, so a leader that has been deposed
 // cannot report a floor (promise 2). It waits for the given time in any case. After that it waits only while
 // the shard has a leader and a majority, whose disks may be slow, and for 9 s at most.
-func (k *Server) Summary(ctx context.Context, id shard.ID, patience time.Duration) (shard.Summary, error) {
+func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration) (shard.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
 	defer cancel()
 	go func() {
-		for clock.Sleep(ctx, patience) && k.cfg.Host.Quorate(topology.GroupID(id)) {
-			patience = shard.CommitInterval
+		for clock.Sleep(ctx, timeout) && s.cfg.Host.Quorate(topology.GroupID(id)) {
+			timeout = shard.CommitInterval
 		}
 		cancel()
 	}()
-	asked := k.cfg.Clock.Now()
-	summary, err := summaryCall.ask(ctx, k, id, struct{}{})
+	asked := s.cfg.Clock.Now()
+	summary, err := summaryCall.ask(ctx, s, id, struct{}{})
 	if err == nil {
-		k.news.note(summary, asked)
+		s.news.note(summary, asked)
 	}
 	return summary, err
 }
 
 // Enroll admits all of the applicants or, with [shard.ErrRefused], none.
 // Repeating it changes nothing.
-func (k *Server) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
+func (s *Server) Enroll(ctx context.Context, id shard.ID, applicants []shard.Applicant) ([]shard.Member, error) {
 	if len(applicants) > MaxPage {
 		return nil, fmt.Errorf("%w: %d devices at once; send at most %d", shard.ErrRefused, len(applicants), MaxPage)
 	}
-	return enrollCall.ask(ctx, k, id, applicants)
+	return enrollCall.ask(ctx, s, id, applicants)
 }
 
 // Vet is Enroll without the effect. It lets an enrolment that spans shards be
 // refused before any has changed. It returns how many are not yet members.
-func (k *Server) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
-	return vetCall.ask(ctx, k, id, applicants)
+func (s *Server) Vet(ctx context.Context, id shard.ID, applicants []shard.Applicant) (newcomers int, err error) {
+	return vetCall.ask(ctx, s, id, applicants)
 }
 
 // Revoke bars a device permanently, or returns [shard.ErrNotEnrolled].
-func (k *Server) Revoke(ctx context.Context, id checkin.DeviceID) error {
-	_, err := revokeCall.ask(ctx, k, id.Shard(), id)
+func (s *Server) Revoke(ctx context.Context, id checkin.DeviceID) error {
+	_, err := revokeCall.ask(ctx, s, id.Shard(), id)
 	return err
 }
 
 // Disown is Revoke for a device that was never the fleet's. Its share is free at once.
-func (k *Server) Disown(ctx context.Context, id checkin.DeviceID) error {
-	_, err := disownCall.ask(ctx, k, id.Shard(), id)
+func (s *Server) Disown(ctx context.Context, id checkin.DeviceID) error {
+	_, err := disownCall.ask(ctx, s, id.Shard(), id)
 	return err
 }
 
 // Suspend has a shard suspend a device or bring devices back, or returns [shard.ErrNotEnrolled].
-func (k *Server) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
-	_, err := suspendCall.ask(ctx, k, id, order)
+func (s *Server) Suspend(ctx context.Context, id shard.ID, order shard.Suspension) error {
+	_, err := suspendCall.ask(ctx, s, id, order)
 	return err
 }
 
 // Suspects returns up to limit of a shard's devices that are suspects or suspended.
-func (k *Server) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
-	return suspectsCall.ask(ctx, k, id, min(limit, MaxPage))
+func (s *Server) Suspects(ctx context.Context, id shard.ID, limit int) ([]shard.Device, error) {
+	return suspectsCall.ask(ctx, s, id, min(limit, MaxPage))
 }
 
 // Availability is [shard.Shard.Availability].
-func (k *Server) Availability(ctx context.Context, id shard.ID, from, to unit.UTC) ([]shard.PeriodFloor, error) {
-	return availabilityCall.ask(ctx, k, id, [2]unit.UTC{from, to})
+func (s *Server) Availability(ctx context.Context, id shard.ID, from, to unit.UTC) ([]shard.PeriodFloor, error) {
+	return availabilityCall.ask(ctx, s, id, [2]unit.UTC{from, to})
 }
 
 // Device returns what its shard knows of a device, or [shard.ErrNotEnrolled].
-func (k *Server) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
-	return deviceCall.ask(ctx, k, id.Shard(), id)
+func (s *Server) Device(ctx context.Context, id checkin.DeviceID) (shard.Device, error) {
+	return deviceCall.ask(ctx, s, id.Shard(), id)
 }
 
 // Members returns up to limit devices in order of enrolment, skipping the first after.
-func (k *Server) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
-	return membersCall.ask(ctx, k, id, page{After: after, Limit: min(limit, MaxPage)})
+func (s *Server) Members(ctx context.Context, id shard.ID, after uint64, limit int) ([]shard.Device, error) {
+	return membersCall.ask(ctx, s, id, page{After: after, Limit: min(limit, MaxPage)})
 }
 
 // Extract returns a shard's roster and a page of its saved reports. Unless the query says
 // otherwise, they include all that was saved before the call.
-func (k *Server) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+func (s *Server) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	request, err := cbor.Marshal(q)
 	if err != nil {
 		return shard.Extract{}, err
 	}
-	reply, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExtract, request)
+	reply, err := s.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodExtract, request)
 	if err != nil {
 		return shard.Extract{}, err
 	}
 	return shard.DecodeExtract(reply)
 }
 
-func serveExtract(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
+func serveExtract(ctx context.Context, p *proposer, request []byte) ([]byte, error) {
 	var q shard.Query
 	if err := cbor.Unmarshal(request, &q); err != nil {
 		return nil, err
 	}
 	var barrier job
-	if err := s.do(ctx, &barrier); err != nil {
+	if err := p.do(ctx, &barrier); err != nil {
 		return nil, err
 	}
 	// A later entry may be applied already, but not yet archived.
@@ -162,11 +162,11 @@ func serveExtract(ctx context.Context, s *proposer, request []byte) ([]byte, err
 		q.Through = applied
 	}
 	var begun shard.Extract
-	if err := s.read(ctx, func(state *shard.Shard) { begun = state.BeginExtract(q) }); err != nil {
+	if err := p.read(ctx, func(state *shard.Shard) { begun = state.BeginExtract(q) }); err != nil {
 		return nil, err
 	}
 	w := shard.NewExtractWriter(q, begun)
-	if err := s.shelf.ScanRanges(w.Minutes(), q.After, q.Through, w.Add); err != nil && !errors.Is(err, shard.ErrPageFull) {
+	if err := p.shelf.ScanRanges(w.Minutes(), q.After, q.Through, w.Add); err != nil && !errors.Is(err, shard.ErrPageFull) {
 		return nil, err
 	}
 	return w.Bytes(), nil
@@ -237,38 +237,38 @@ var (
 
 // fromFleetLeader guards a call that changes the roster. The fleet group's leader
 // checks and audits every such change, so no other node has cause to ask.
-func (k *Server) fromFleetLeader(serve func(context.Context, *proposer, []byte) ([]byte, error)) func(context.Context, *proposer, []byte) ([]byte, error) {
-	return func(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
-		if leader, ok := k.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
+func (s *Server) fromFleetLeader(serve func(context.Context, *proposer, []byte) ([]byte, error)) func(context.Context, *proposer, []byte) ([]byte, error) {
+	return func(ctx context.Context, p *proposer, request []byte) ([]byte, error) {
+		if leader, ok := s.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
 			return nil, errors.New("only the fleet group's leader may ask that of a shard")
 		}
-		return serve(ctx, s, request)
+		return serve(ctx, p, request)
 	}
 }
 
-func (k *Server) handleCalls() {
+func (s *Server) handleCalls() {
 	for method, serve := range map[string]func(context.Context, *proposer, []byte) ([]byte, error){
 		methodCheckIn:           serveCheckIn,
 		methodExtract:           serveExtract,
 		expiringMethod.Name:     serveExpiring,
 		methodPublicKeys:        servePublicKeys,
 		summaryCall.method:      summaryCall.serve,
-		enrollCall.method:       k.fromFleetLeader(enrollCall.serve),
+		enrollCall.method:       s.fromFleetLeader(enrollCall.serve),
 		vetCall.method:          vetCall.serve,
-		revokeCall.method:       k.fromFleetLeader(revokeCall.serve),
-		suspendCall.method:      k.fromFleetLeader(suspendCall.serve),
-		disownCall.method:       k.fromFleetLeader(disownCall.serve),
+		revokeCall.method:       s.fromFleetLeader(revokeCall.serve),
+		suspendCall.method:      s.fromFleetLeader(suspendCall.serve),
+		disownCall.method:       s.fromFleetLeader(disownCall.serve),
 		suspectsCall.method:     suspectsCall.serve,
 		availabilityCall.method: availabilityCall.serve,
 		deviceCall.method:       deviceCall.serve,
 		membersCall.method:      membersCall.serve,
 	} {
-		k.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
-			s := k.proposer(shard.ID(id))
-			if s == nil {
+		s.cfg.Host.HandleLeader(method, func(ctx context.Context, id topology.GroupID, request []byte) ([]byte, error) {
+			p := s.proposer(shard.ID(id))
+			if p == nil {
 				return nil, multiraft.ErrNotLeader
 			}
-			return serve(ctx, s, request)
+			return serve(ctx, p, request)
 		})
 	}
 }
@@ -296,9 +296,9 @@ func (r refusal) Error() string { return r.text }
 func (r refusal) Unwrap() error { return r.kind }
 
 // leaderOf returns a callee that sends to the shard's current leader.
-func (k *Server) leaderOf(id shard.ID) rpc.Callee {
+func (s *Server) leaderOf(id shard.ID) rpc.Callee {
 	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
-		return k.cfg.Host.AskLeader(ctx, topology.GroupID(id), method, request)
+		return s.cfg.Host.AskLeader(ctx, topology.GroupID(id), method, request)
 	}
 }
 
@@ -317,17 +317,17 @@ func (c call[Q, A]) ask(ctx context.Context, k *Server, id shard.ID, question Q)
 	return r.Answer, err
 }
 
-func (c call[Q, A]) serve(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
+func (c call[Q, A]) serve(ctx context.Context, p *proposer, request []byte) ([]byte, error) {
 	return c.typed().Serve(request, func(question Q) (r response[A], err error) {
 		var j job
 		if c.submit != nil {
 			c.submit(&j, question)
 		}
-		if err := s.do(ctx, &j); err != nil {
+		if err := p.do(ctx, &j); err != nil {
 			return r, err
 		}
 		var refused error
-		err = s.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) })
+		err = p.read(ctx, func(state *shard.Shard) { r.Answer, refused = c.answer(state, question, j.result) })
 		if refused != nil {
 			r.Refusal = refused.Error()
 			r.NotEnrolled = errors.Is(refused, shard.ErrNotEnrolled)

@@ -15,7 +15,7 @@ const shortCheckIn = 50 * shard.CalmCommitInterval
 
 // CommitInterval returns how often shards now commit, unless there is a storm. Nodes may
 // differ on it for a moment, which costs only some entries.
-func (k *Server) CommitInterval() time.Duration { return k.news.commitInterval(k.cfg.Clock.Now()) }
+func (s *Server) CommitInterval() time.Duration { return s.news.commitInterval(s.cfg.Clock.Now()) }
 
 func (n *news) commitInterval(now unit.Instant) time.Duration {
 	n.mu.Lock()
@@ -39,9 +39,9 @@ func restless(s *shard.Summary) bool {
 func inDip(s *shard.Summary) bool { return s.Responding > s.Present/20 }
 
 // InDip reports whether a twentieth of some shard's devices are responding, so that a storm may come.
-func (k *Server) InDip() bool {
-	now := k.cfg.Clock.Now()
-	k.news.mu.Lock()
-	defer k.news.mu.Unlock()
-	return now < k.news.dipUntil
+func (s *Server) InDip() bool {
+	now := s.cfg.Clock.Now()
+	s.news.mu.Lock()
+	defer s.news.mu.Unlock()
+	return now < s.news.dipUntil
 }

@@ -89,8 +89,8 @@ func (m *machine) Restore(snapshot []byte) error {
 
 // read runs f on the state as it is now, which f must not keep. It fails with
 // [multiraft.ErrNotLeader] if the seat has halted.
-func (s *proposer) read(ctx context.Context, f func(*shard.Shard)) error {
-	return multiraft.Read(ctx, s.group, func(m *machine) { f(m.state) })
+func (p *proposer) read(ctx context.Context, f func(*shard.Shard)) error {
+	return multiraft.Read(ctx, p.group, func(m *machine) { f(m.state) })
 }
 
 // ReportsIn visits every report that a shard's log entry carries. It is for

@@ -55,8 +55,8 @@ type answer struct {
 
 // LastKnown returns the newest summary of a shard that has reached this node.
 // It may be any age, so its floor is not capacity.
-func (k *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
-	b, ok := k.news.of(id)
+func (s *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
+	b, ok := s.news.of(id)
 	return b.Summary, ok
 }
 
@@ -109,41 +109,41 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 }
 
 // addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
-func (s *proposer) addNews(e *shard.Entry, now unit.Instant) {
-	e.Calm = s.k.news.calm(now)
+func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
+	e.Calm = p.server.news.calm(now)
 	interval := newsEvery
-	if s.k.handingOver() {
+	if p.server.handingOver() {
 		interval = handOverInterval / 2
 	}
-	if now.Sub(s.traded) >= interval {
-		s.traded = now
-		e.Neighbours = s.k.news.neighbours(s.id, now)
+	if now.Sub(p.traded) >= interval {
+		p.traded = now
+		e.Neighbours = p.server.news.neighbours(p.id, now)
 	}
 }
 
 // idleTimeout returns how long the leader may go without proposing an entry.
-func (s *proposer) idleTimeout() time.Duration {
-	if own, _ := s.k.news.of(s.id); own.HandingOver && s.k.handingOver() {
-		return handOverInterval - s.k.Time().Sub(0)%handOverInterval
+func (p *proposer) idleTimeout() time.Duration {
+	if own, _ := p.server.news.of(p.id); own.HandingOver && p.server.handingOver() {
+		return handOverInterval - p.server.Time().Sub(0)%handOverInterval
 	}
 	return idle
 }
 
 // handingOver reports whether budget is moving between any shards.
-func (k *Server) handingOver() bool { return k.CommitInterval() == shard.HandOverCommitInterval }
+func (s *Server) handingOver() bool { return s.CommitInterval() == shard.HandOverCommitInterval }
 
-func (k *Server) gatherNews() {
+func (s *Server) gatherNews() {
 	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
 	var asking sync.Map
-	for clock.Sleep(k.ctx, k.untilNews()) {
-		for _, node := range k.cfg.Topology().Members() {
-			if node.ID == k.cfg.Mesh.Self() {
+	for clock.Sleep(s.ctx, s.untilNews()) {
+		for _, node := range s.cfg.Topology().Members() {
+			if node.ID == s.cfg.Mesh.Self() {
 				continue
 			}
 			if _, busy := asking.LoadOrStore(node.ID, true); !busy {
-				k.tasks.Go(func() {
+				s.tasks.Go(func() {
 					defer asking.Delete(node.ID)
-					k.askForNews(node.ID)
+					s.askForNews(node.ID)
 				})
 			}
 		}
@@ -152,36 +152,36 @@ func (k *Server) gatherNews() {
 
 // untilNews returns the time until peers are next asked. In calm all nodes ask at
 // the same moments of the wall clock, which saves wake-ups.
-func (k *Server) untilNews() time.Duration {
-	if k.handingOver() {
-		return handOverInterval - (k.Time().Sub(0)+handOverInterval/2)%handOverInterval
+func (s *Server) untilNews() time.Duration {
+	if s.handingOver() {
+		return handOverInterval - (s.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
-	wall := k.cfg.Clock.Wall()
+	wall := s.cfg.Clock.Wall()
 	return wall.Truncate(newsEvery).Add(newsEvery).Sub(wall)
 }
 
-func (k *Server) askForNews(peer topology.NodeID) {
-	ctx, cancel := context.WithTimeout(k.ctx, newsLife)
+func (s *Server) askForNews(peer topology.NodeID) {
+	ctx, cancel := context.WithTimeout(s.ctx, newsLife)
 	defer cancel()
-	asked := k.cfg.Clock.Now()
-	answers, err := newsMethod.Call(ctx, k.cfg.Mesh.Peer(peer), struct{}{})
+	asked := s.cfg.Clock.Now()
+	answers, err := newsMethod.Call(ctx, s.cfg.Mesh.Peer(peer), struct{}{})
 	if err != nil {
 		return // it is asked again soon
 	}
 	for _, a := range answers {
 		age := max(a.Age, 0)
-		k.news.note(a.Summary, asked.Add(-age-plan.Drift(age)))
+		s.news.note(a.Summary, asked.Add(-age-plan.Drift(age)))
 	}
 }
 
-func (k *Server) tellNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
+func (s *Server) tellNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
 	var led []answer
-	for _, s := range k.held() {
-		if _, leading := s.group.Leading(); !leading {
+	for _, p := range s.held() {
+		if _, leading := p.group.Leading(); !leading {
 			continue
 		}
-		if b, ok := k.news.of(s.id); ok {
-			led = append(led, answer{Summary: b.Summary, Age: k.cfg.Clock.Now().Sub(b.stamped)})
+		if b, ok := s.news.of(p.id); ok {
+			led = append(led, answer{Summary: b.Summary, Age: s.cfg.Clock.Now().Sub(b.stamped)})
 		}
 	}
 	return led, nil

@@ -31,14 +31,14 @@ var ErrBusy = errors.New("the shard is busy; try again")
 // flight. Calls that arrive meanwhile make up the next, so entries grow with the load, and a storm
 // needs few more disk syncs than calm does.
 type proposer struct {
-	k     *Server
-	id    shard.ID
-	shelf *archive.Shelf
-	leads *atomic.Uint64 // shared with its machine
-	group *multiraft.Replica
-	jobs  chan *job
-	leave context.CancelFunc
-	left  <-chan struct{}
+	server *Server
+	id     shard.ID
+	shelf  *archive.Shelf
+	leads  *atomic.Uint64 // shared with its machine
+	group  *multiraft.Replica
+	jobs   chan *job
+	leave  context.CancelFunc
+	left   <-chan struct{}
 
 	traded  unit.Instant // when an entry last carried the other shards' summaries
 	batch   shard.Batch  // scratch
@@ -67,38 +67,38 @@ type job struct {
 func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0 }
 
 // do waits until the job's entry is committed and applied.
-func (s *proposer) do(ctx context.Context, j *job) error {
+func (p *proposer) do(ctx context.Context, j *job) error {
 	j.done = make(chan struct{})
 	select {
-	case s.jobs <- j:
+	case p.jobs <- j:
 	default:
-		s.k.turnedAway.Add(1)
+		p.server.turnedAway.Add(1)
 		return ErrBusy
 	}
 	select {
 	case <-j.done:
 		return j.result.failed
-	case <-s.left:
+	case <-p.left:
 		return multiraft.ErrNotLeader
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (s *proposer) run() {
+func (p *proposer) run() {
 	timer := time.NewTimer(idle)
 	defer timer.Stop()
 	for {
 		var jobs []*job
 		select {
-		case j := <-s.jobs:
-			jobs = s.collect(s.await(j))
+		case j := <-p.jobs:
+			jobs = p.collect(p.await(j))
 		case <-timer.C:
-		case <-s.left:
+		case <-p.left:
 			return
 		}
 		began := time.Now()
-		r := s.commit(jobs)
+		r := p.commit(jobs)
 		took := time.Since(began)
 		answers := r.Answers
 		for _, j := range jobs {
@@ -107,19 +107,19 @@ func (s *proposer) run() {
 			close(j.done)
 		}
 		time.Sleep(storm.CommitDelay(took))
-		timer.Reset(s.idleTimeout())
+		timer.Reset(p.idleTimeout())
 	}
 }
 
 // await delays a job so that others can share its entry, and returns the jobs that it took meanwhile.
-func (s *proposer) await(first *job) []*job {
+func (p *proposer) await(first *job) []*job {
 	jobs := []*job{first}
 	if first.patient {
-		beat := time.NewTimer(shard.UntilCommit(s.k.Time(), s.k.CommitInterval()))
+		beat := time.NewTimer(shard.UntilCommit(p.server.Time(), p.server.CommitInterval()))
 		defer beat.Stop()
 		for due := false; !due && jobs[len(jobs)-1].patient; {
 			select {
-			case j := <-s.jobs:
+			case j := <-p.jobs:
 				jobs = append(jobs, j)
 			case <-beat.C:
 				due = true
@@ -131,39 +131,43 @@ func (s *proposer) await(first *job) []*job {
 }
 
 // collect adds the jobs that are waiting, as far as one entry can take them.
-func (s *proposer) collect(jobs []*job) []*job {
+func (p *proposer) collect(jobs []*job) []*job {
 	size := len(jobs[len(jobs)-1].batch)
-	for len(s.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].closes() {
-		j := <-s.jobs
-		jobs, size = append(jobs, j), size+len(j.batch)
+	for len(p.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].closes() {
+		j := <-p.jobs
+		jobs = append(jobs, j)
+		size = size + len(j.batch)
 	}
 	return jobs
 }
 
-func (s *proposer) commit(jobs []*job) *result {
-	term, leading := s.group.Leading()
+func (p *proposer) commit(jobs []*job) *result {
+	term, leading := p.group.Leading()
 	if !leading {
 		return &result{failed: multiraft.ErrNotLeader}
 	}
-	entry, count := s.entry(term), 0
+	entry, count := p.entry(term), 0
 	if entry.Time == 0 {
 		return &result{failed: multiraft.ErrNotLeader} // the node does not know cluster time yet
 	}
-	s.batch = s.batch[:0]
+	p.batch = p.batch[:0]
 	for _, j := range jobs {
-		s.batch, count = append(s.batch, j.batch...), count+j.count
-		entry.Enroll, entry.Revoke, entry.Suspension = j.enroll, j.revoke, j.suspension // only the last can have any
+		p.batch = append(p.batch, j.batch...)
+		count = count + j.count
+		entry.Enroll = j.enroll
+		entry.Revoke = j.revoke
+		entry.Suspension = j.suspension // only the last can have any
 		entry.Disown = j.disown
 	}
-	entry.CheckIns = s.batch
+	entry.CheckIns = p.batch
 	var order shard.Order
-	if err := s.read(s.k.ctx, func(state *shard.Shard) { order = state.Abridge(&entry) }); err != nil {
+	if err := p.read(p.server.ctx, func(state *shard.Shard) { order = state.Abridge(&entry) }); err != nil {
 		return &result{failed: err}
 	}
 
-	s.leads.Store(term)
-	s.encoded = s.k.cfg.Format().AppendEntry(&entry, s.encoded[:0])
-	applied, err := s.group.Propose(pack(s.encoded)).Wait()
+	p.leads.Store(term)
+	p.encoded = p.server.cfg.Format().AppendEntry(&entry, p.encoded[:0])
+	applied, err := p.group.Propose(pack(p.encoded)).Wait()
 	if err != nil {
 		return &result{failed: err}
 	}
@@ -173,30 +177,31 @@ func (s *proposer) commit(jobs []*job) *result {
 	}
 	if r.failed == nil {
 		r.Answers = order.Restore(r.Answers)
-		s.k.entries.Add(1)
-		s.k.checkIns.Add(uint64(count))
-		s.k.news.note(r.summary, entry.Stamp.Leader.At)
+		p.server.entries.Add(1)
+		p.server.checkIns.Add(uint64(count))
+		p.server.news.note(r.summary, entry.Stamp.Leader.At)
 	}
 	return r
 }
 
 // entry returns a new entry with the leader's clock readings, its news, and any newer assignment.
-func (s *proposer) entry(term uint64) shard.Entry {
-	cfg := &s.k.cfg
+func (p *proposer) entry(term uint64) shard.Entry {
+	cfg := &p.server.cfg
 	e := shard.Entry{Stamp: ledger.Stamp{Term: term}}
-	for _, node := range cfg.Topology().Seats(topology.GroupID(s.id)) {
+	for _, node := range cfg.Topology().Seats(topology.GroupID(p.id)) {
 		if heard, ok := cfg.Mesh.Heard(node); ok && node != cfg.Mesh.Self() {
 			e.Stamp.Heard = append(e.Stamp.Heard, ledger.Reading{Clock: heard.ClockID, At: heard.Reading})
 		}
 	}
 	clocks := cfg.Mesh.Clocks() // read last, so that it is no earlier than the other nodes' readings
 	now := clocks.At
-	e.Time, e.Meter = clocks.Cluster, clocks.Meter
+	e.Time = clocks.Cluster
+	e.Meter = clocks.Meter
 	e.Stamp.Leader = ledger.Reading{Clock: cfg.Mesh.ClockID(), At: now}
-	s.addNews(&e, now)
+	p.addNews(&e, now)
 
-	assignment := cfg.Assignment(s.id)
-	_ = s.read(s.k.ctx, func(state *shard.Shard) { // if it fails, so will the proposal
+	assignment := cfg.Assignment(p.id)
+	_ = p.read(p.server.ctx, func(state *shard.Shard) { // if it fails, so will the proposal
 		if assignment.Supersedes(state.Assignment()) {
 			e.Assignment = assignment
 		}

@@ -15,8 +15,8 @@ const methodPublicKeys = "shard/public-keys"
 // PublicKeys returns the keys that some of a shard's devices were enrolled with:
 // zero for one that is unknown or revoked. It commits nothing, since a stale
 // answer costs no more than a handshake whose check-ins the shard will refuse.
-func (k *Server) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error) {
-	reply, err := k.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodPublicKeys, wire.List(nil, devices, wire.Fixed))
+func (s *Server) PublicKeys(ctx context.Context, id shard.ID, devices []checkin.DeviceID) ([]checkin.PublicKey, error) {
+	reply, err := s.cfg.Host.AskLeader(ctx, topology.GroupID(id), methodPublicKeys, wire.List(nil, devices, wire.Fixed))
 	if err != nil {
 		return nil, err
 	}

@@ -42,24 +42,24 @@ type Expiring struct {
 }
 
 // Expiring returns a page of blocks that are to be exported before they are deleted.
-func (k *Server) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (Expiring, error) {
-	return expiringMethod.Call(ctx, k.leaderOf(id), q)
+func (s *Server) Expiring(ctx context.Context, id shard.ID, q ExpiringQuery) (Expiring, error) {
+	return expiringMethod.Call(ctx, s.leaderOf(id), q)
 }
 
 func serveExpiring(ctx context.Context, s *proposer, request []byte) ([]byte, error) {
 	return expiringMethod.Serve(request, func(q ExpiringQuery) (Expiring, error) { return s.expiring(ctx, q) })
 }
 
-func (s *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, error) {
+func (p *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, error) {
 	var barrier job
-	if err := s.do(ctx, &barrier); err != nil {
+	if err := p.do(ctx, &barrier); err != nil {
 		return Expiring{}, err
 	}
 	if applied := barrier.result.summary.Index; q.Through > applied {
 		return Expiring{}, fmt.Errorf("the log ends at entry %d, not %d: plan the export again", applied, q.Through)
 	}
 	var answer Expiring
-	if err := s.read(ctx, func(state *shard.Shard) { answer.Expiry = state.Expiry(q.Before, q.Through) }); err != nil {
+	if err := p.read(ctx, func(state *shard.Shard) { answer.Expiry = state.Expiry(q.Before, q.Through) }); err != nil {
 		return Expiring{}, err
 	}
 	if q.Needed != nil {
@@ -68,7 +68,7 @@ func (s *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, err
 	}
 	var page shard.Page
 	expiring, expired := answer.Expiry.Minutes(), q.Expired.Minutes()
-	err := s.shelf.Find(expiring, q.After, q.Through, func(b archive.Block) error {
+	err := p.shelf.Find(expiring, q.After, q.Through, func(b archive.Block) error {
 		if len(answer.Blocks) == MaxPage {
 			page.More = b.Index - 1
 			return shard.ErrPageFull
@@ -94,15 +94,15 @@ func (s *proposer) expiring(ctx context.Context, q ExpiringQuery) (Expiring, err
 //
 // It acts on the expiry that it saw one pruneInterval (15 s) ago. By then the shard's leader has that
 // expiry too, and leaves those blocks out when it compares the replicas' archives.
-func (k *Server) prune() {
+func (s *Server) prune() {
 	seen := map[shard.ID]shard.Expiry{}
-	for clock.Sleep(k.ctx, pruneInterval) {
-		for _, s := range k.held() {
-			expiry := seen[s.id]
-			seen[s.id] = k.cfg.Expiry(s.id)
+	for clock.Sleep(s.ctx, pruneInterval) {
+		for _, p := range s.held() {
+			expiry := seen[p.id]
+			seen[p.id] = s.cfg.Expiry(p.id)
 			if expiry.Through != 0 {
 				// A failure of the disk stops the node, and any other can wait for the next round.
-				_, _ = s.shelf.Prune(k.ctx, expiry.Minutes(), expiry.Through)
+				_, _ = p.shelf.Prune(s.ctx, expiry.Minutes(), expiry.Through)
 			}
 		}
 	}

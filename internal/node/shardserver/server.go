@@ -73,60 +73,60 @@ func New(cfg Config) *Server {
 }
 
 // Open takes up this node's seat in a shard's group.
-func (k *Server) Open(id shard.ID) error {
-	shelf, leads := k.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
-	empty := func() multiraft.Machine { return newMachine(id, k.cfg.Build, leads) }
-	group, err := k.cfg.Host.Open(topology.GroupID(id), empty, shelf)
+func (s *Server) Open(id shard.ID) error {
+	shelf, leads := s.cfg.Archive.Shelf(topology.GroupID(id)), new(atomic.Uint64)
+	empty := func() multiraft.Machine { return newMachine(id, s.cfg.Build, leads) }
+	group, err := s.cfg.Host.Open(topology.GroupID(id), empty, shelf)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", id, err)
 	}
-	ctx, leave := context.WithCancel(k.ctx)
-	s := &proposer{k: k, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.proposers[id] = s
-	k.tasks.Go(s.run)
+	ctx, leave := context.WithCancel(s.ctx)
+	p := &proposer{server: s, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.proposers[id] = p
+	s.tasks.Go(p.run)
 	return nil
 }
 
 // Release gives up a seat, and leaves its files as they are.
-func (k *Server) Release(id shard.ID) {
-	k.mu.Lock()
-	s := k.proposers[id]
-	delete(k.proposers, id)
-	k.mu.Unlock()
-	if s != nil {
-		s.leave()
-		k.cfg.Host.Close(topology.GroupID(id))
+func (s *Server) Release(id shard.ID) {
+	s.mu.Lock()
+	p := s.proposers[id]
+	delete(s.proposers, id)
+	s.mu.Unlock()
+	if p != nil {
+		p.leave()
+		s.cfg.Host.Close(topology.GroupID(id))
 	}
 }
 
 // Close gives up every seat.
-func (k *Server) Close() {
-	k.stop()
-	for _, s := range k.held() {
-		k.Release(s.id)
+func (s *Server) Close() {
+	s.stop()
+	for _, p := range s.held() {
+		s.Release(p.id)
 	}
-	k.tasks.Wait()
+	s.tasks.Wait()
 }
 
 // Stats returns the counts so far.
-func (k *Server) Stats() Stats {
-	return Stats{Entries: k.entries.Load(), CheckIns: k.checkIns.Load(), TurnedAway: k.turnedAway.Load()}
+func (s *Server) Stats() Stats {
+	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load()}
 }
 
-func (k *Server) held() []*proposer {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	seats := make([]*proposer, 0, len(k.proposers))
-	for _, s := range k.proposers {
-		seats = append(seats, s)
+func (s *Server) held() []*proposer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seats := make([]*proposer, 0, len(s.proposers))
+	for _, p := range s.proposers {
+		seats = append(seats, p)
 	}
 	return seats
 }
 
-func (k *Server) proposer(id shard.ID) *proposer {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.proposers[id]
+func (s *Server) proposer(id shard.ID) *proposer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.proposers[id]
 }

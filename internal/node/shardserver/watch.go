@@ -47,4 +47,4 @@ func (n *news) calm(now unit.Instant) ledger.Calm {
 }
 
 // Time returns cluster time, or zero if the node does not know it yet.
-func (k *Server) Time() unit.UTC { return k.cfg.Mesh.Time() }
+func (s *Server) Time() unit.UTC { return s.cfg.Mesh.Time() }

@@ -89,7 +89,8 @@ func TestAKilledLeaderLapsesNobody(test *testing.T) {
 			t.Error("that is over 2 s")
 		}
 	}
-	if t.Logf("load came back at %v of the contract a second", s.RestoreRateMax); s.RestoreRateMax == 0 || s.RestoreRateMax > 0.025 {
+	t.Logf("load came back at %v of the contract a second", s.RestoreRateMax)
+	if s.RestoreRateMax == 0 || s.RestoreRateMax > 0.025 {
 		t.Error("that should be at most 0.025")
 	}
 	t.doneWithin30s(s)

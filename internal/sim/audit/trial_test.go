@@ -124,8 +124,8 @@ func (t *trial) killNodes() {
 }
 
 // await reports whether something came true in time.
-func (t *trial) await(patience time.Duration, done func() bool) bool {
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(100 * time.Millisecond) {
+func (t *trial) await(timeout time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return false
 		}

@@ -104,7 +104,8 @@ func (l *lane) depart(f flight) {
 		return
 	}
 	if l.network.gap > 0 && !f.queued {
-		f.lands, f.queued = l.network.turn(l.now), true
+		f.lands = l.network.turn(l.now)
+		f.queued = true
 		if f.lands > l.now {
 			l.launch(f)
 			return

@@ -16,9 +16,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// hear returns the next byte, or the reason that none came within the patience.
-func hear(c net.Conn, patience time.Duration) (string, error) {
-	_ = c.SetReadDeadline(time.Now().Add(patience))
+// hear returns the next byte, or the reason that none came within the timeout.
+func hear(c net.Conn, timeout time.Duration) (string, error) {
+	_ = c.SetReadDeadline(time.Now().Add(timeout))
 	buf := make([]byte, 1)
 	n, err := c.Read(buf)
 	return string(buf[:n]), err

@@ -25,9 +25,9 @@ const (
 )
 
 // AwaitCluster returns once every group has a leader and all its seats.
-func (o *Observer) AwaitCluster(ctx context.Context, patience time.Duration) error {
+func (o *Observer) AwaitCluster(ctx context.Context, timeout time.Duration) error {
 	problem := "no node has answered"
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 		cluster, err := o.client.Cluster(ctx)
 		if err != nil {
 			problem = err.Error()
@@ -38,7 +38,7 @@ func (o *Observer) AwaitCluster(ctx context.Context, patience time.Duration) err
 			return context.Cause(ctx)
 		}
 	}
-	return fmt.Errorf("the cluster has not formed in %v: %s", patience, problem)
+	return fmt.Errorf("the cluster has not formed in %v: %s", timeout, problem)
 }
 
 func unformed(cluster api.Cluster) string {

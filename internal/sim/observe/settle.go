@@ -24,9 +24,9 @@ import (
 var ErrPartial = errors.New("the settlement lacks a shard")
 
 // Settle returns the final settlement, once Watch has returned. It keeps asking
-// for a whole one until its patience has run out.
-func (o *Observer) Settle(ctx context.Context, patience time.Duration) (history.Settlement, error) {
-	for deadline := time.Now().Add(patience); ; {
+// for a whole one until its timeout has run out.
+func (o *Observer) Settle(ctx context.Context, timeout time.Duration) (history.Settlement, error) {
+	for deadline := time.Now().Add(timeout); ; {
 		s, err := o.settle(ctx)
 		if err == nil || time.Now().After(deadline) || !clock.Sleep(ctx, time.Second) {
 			return s, err

@@ -167,7 +167,7 @@ func (c *Cluster) interpose(ctx context.Context, sites []topology.Site, layout s
 func (c *Cluster) Sever(from, to int, lost bool) { c.gates[from][to].Shut(lost) }
 
 // Start starts every node and waits for formed, but not if a node ends first.
-func (c *Cluster) Start(ctx context.Context, formed func(ctx context.Context, patience time.Duration) error) error {
+func (c *Cluster) Start(ctx context.Context, formed func(ctx context.Context, timeout time.Duration) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for _, n := range c.Nodes {

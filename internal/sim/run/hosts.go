@@ -14,8 +14,8 @@ import (
 const (
 	// devicesPerHost keeps each host's heap, and so its pauses, small.
 	devicesPerHost = 60_000
-	// flushPatience is how long after the end a host may take to finish its history.
-	flushPatience = 3 * time.Minute
+	// flushTimeout is how long after the end a host may take to finish its history.
+	flushTimeout = 3 * time.Minute
 )
 
 // A host is a process that plays some of the devices.
@@ -97,7 +97,7 @@ func (hs hosts) begin(zero time.Time) error {
 
 // wait returns when every host has written its history.
 func (hs hosts) wait(ctx context.Context) error {
-	overdue := time.After(flushPatience)
+	overdue := time.After(flushTimeout)
 	for _, h := range hs {
 		select {
 		case <-h.Done():
@@ -105,7 +105,7 @@ func (hs hosts) wait(ctx context.Context) error {
 				return err
 			}
 		case <-overdue:
-			return fmt.Errorf("%s is still running %v after the end: use fewer devices, with --scale", h.name, flushPatience)
+			return fmt.Errorf("%s is still running %v after the end: use fewer devices, with --scale", h.name, flushTimeout)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

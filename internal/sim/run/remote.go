@@ -19,9 +19,9 @@ import (
 	"prearm/internal/sys/clock"
 )
 
-// gatherPatience is how long other machines may take to come up, and to send
+// gatherTimeout is how long other machines may take to come up, and to send
 // their histories.
-const gatherPatience = 20 * time.Minute
+const gatherTimeout = 20 * time.Minute
 
 // Remote says how to conduct a run whose nodes and hosts others start.
 type Remote struct {
@@ -55,7 +55,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 		return err
 	}
 	observer, chatter := observe.New(s, api, r.Chatter), log.New(r.Chatter, "", 0)
-	if err := observer.AwaitCluster(ctx, gatherPatience); err != nil {
+	if err := observer.AwaitCluster(ctx, gatherTimeout); err != nil {
 		return err
 	}
 	collector, err := multihost.Collect(r.Listener, multihost.CollectorConfig{
@@ -125,7 +125,7 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 }
 
 func (r Remote) collect(ctx context.Context, observer *observe.Observer, collector *multihost.Collector, chatter *log.Logger) error {
-	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	chatter.Print("the run is over; waiting for the hosts' histories")
 	if err := errors.Join(observer.Write(r.Out.History(), nil), collector.AwaitHosts(ctx)); err != nil {
@@ -135,7 +135,7 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 		collector.Settle()
 		return nil
 	}
-	settlement, err := observer.Settle(ctx, settlePatience)
+	settlement, err := observer.Settle(ctx, settleTimeout)
 	if err != nil && !errors.Is(err, observe.ErrPartial) {
 		return err
 	}

@@ -23,10 +23,10 @@ const (
 	// notice is how long the hosts are given to learn of time zero.
 	notice = time.Second
 
-	settlePatience = 2 * time.Minute
-	// standingPatience is how long settlement may take before the faults that
+	settleTimeout = 2 * time.Minute
+	// standingTimeout is how long settlement may take before the faults that
 	// the scenario never undid are blamed.
-	standingPatience = 5 * time.Second
+	standingTimeout = 5 * time.Second
 )
 
 // Options say how to play a scenario.
@@ -180,17 +180,17 @@ func (c *conductor) arm(ctx context.Context, background *sync.WaitGroup, fail co
 }
 
 func (c *conductor) settle(ctx context.Context) error {
-	patience := settlePatience
+	timeout := settleTimeout
 	if c.player.Standing() {
-		patience = standingPatience
+		timeout = standingTimeout
 	}
-	settlement, err := c.observer.Settle(ctx, patience)
+	settlement, err := c.observer.Settle(ctx, timeout)
 	if err != nil && ctx.Err() == nil && c.player.Standing() {
 		c.log.Printf("the run is over; undoing its faults to get the settlement (%v)", err)
 		if err := c.player.Heal(); err != nil {
 			return err
 		}
-		settlement, err = c.observer.Settle(ctx, settlePatience)
+		settlement, err = c.observer.Settle(ctx, settleTimeout)
 	}
 	// One that stays partial is for the checker to judge.
 	if err != nil && !errors.Is(err, observe.ErrPartial) {

@@ -77,7 +77,7 @@ func TestFormatOfFolders(t *testing.T) {
 		})
 		t.Run(fmt.Sprint(f.Number, "/upgrade"), func(t *testing.T) {
 			depth.SkipUnlessLong(t)
-			revive(t, unpack(t, recording), on(installing(next.Build), allFive...), on(start, allFive...), spread(patience, allFive...), commitUpgrade)
+			revive(t, unpack(t, recording), on(installing(next.Build), allFive...), on(start, allFive...), spread(settleTimeout, allFive...), commitUpgrade)
 		})
 	}
 }
@@ -150,7 +150,7 @@ func revive(t *testing.T, disk *vfs.MemFS, chores ...chore) {
 		must(t, err, c.connect(disk), o.install(disk))
 		o.backup.Write(readFile(t, disk, backupFile))
 
-		for _, do := range append(chores, spread(patience, allFive...)) {
+		for _, do := range append(chores, spread(settleTimeout, allFive...)) {
 			err = errors.Join(err, do(o))
 		}
 		books, unread := readBooks(o)

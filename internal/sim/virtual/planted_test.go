@@ -62,7 +62,7 @@ var plants = []plant{
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
 		in("internal/node/shardserver:proposer.do", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
-			_ = s.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
+			_ = p.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
 			return nil
 		}`),
 	},

@@ -27,8 +27,8 @@ import (
 	"prearm/internal/sys/udp"
 )
 
-// patience is how long a cluster with no fault may take to form or to settle.
-const patience = 20 * time.Second
+// settleTimeout is how long a cluster with no fault may take to form or to settle.
+const settleTimeout = 20 * time.Second
 
 // firstDay is when every run begins. Virtual time starts in 2000, before which
 // the API takes no date, so clocks and recordings could not be far behind.
@@ -128,7 +128,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	for _, m := range c.machines {
 		err = errors.Join(err, m.Start())
 	}
-	if err := errors.Join(err, observer.AwaitCluster(ctx, patience)); err != nil {
+	if err := errors.Join(err, observer.AwaitCluster(ctx, settleTimeout)); err != nil {
 		return err
 	}
 	devices, err := startDevices(ctx, s, c, record)
@@ -155,8 +155,8 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	}
 
 	// A cluster that has not recovered is still judged: that may say why.
-	unformed := observer.AwaitCluster(ctx, patience)
-	settlement, err := observer.Settle(ctx, patience)
+	unformed := observer.AwaitCluster(ctx, settleTimeout)
+	settlement, err := observer.Settle(ctx, settleTimeout)
 	return errors.Join(unformed, err, c.checkSuspects(ctx, s), history.WriteSettlement(record, settlement), observer.Write(record, c.nodes()))
 }
 

@@ -132,7 +132,8 @@ func (s *socket) drain(batch []Packet) (total int, err error) {
 	for left := len(s.fds); left > 0 && total < len(batch); left-- {
 		s.turn = (s.turn + 1) % len(s.fds)
 		n, errno := s.in.do(unix.SYS_RECVMMSG, s.fds[s.turn].Fd, total, len(batch))
-		if total += n; errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
+		total += n
+		if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
 			err = os.NewSyscallError("recvmmsg", errno)
 		}
 	}

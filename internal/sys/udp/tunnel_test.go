@@ -89,7 +89,8 @@ func TestDropsThatNeverEndCannotSilenceAGateway(t *testing.T) {
 
 		tunnel.stuck = false
 		time.Sleep(2 * dropRunResetDelay)
-		if conn.Send(numbered(1000)); len(tunnel.carried) != 1000 {
+		conn.Send(numbered(1000))
+		if len(tunnel.carried) != 1000 {
 			t.Errorf("in the next storm, %d packets of 1000 came through", len(tunnel.carried))
 		}
 	})

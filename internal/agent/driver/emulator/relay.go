@@ -52,7 +52,8 @@ func (r *Relay) turn(on bool, toggleAfter time.Duration) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	r.on, r.timed = on, toggleAfter
+	r.on = on
+	r.timed = toggleAfter
 	if toggleAfter > 0 {
 		r.timer = time.AfterFunc(toggleAfter, func() { r.Press(!on) })
 	}

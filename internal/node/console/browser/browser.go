@@ -16,9 +16,9 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// patience bounds every step. It is long enough for a slow machine that is
+// stepTimeout bounds every step. It is long enough for a slow machine that is
 // running other tests, and no test measures speed with it.
-const patience = 90 * time.Second
+const stepTimeout = 90 * time.Second
 
 // A Tab is one page. Any step that goes wrong ends the test.
 type Tab struct {
@@ -85,7 +85,7 @@ func (tab *Tab) must(what string, err error) {
 }
 
 func run[T any](tab *Tab, action chromedp.Action[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(tab.ctx, patience)
+	ctx, cancel := context.WithTimeout(tab.ctx, stepTimeout)
 	defer cancel()
 	return chromedp.Run(ctx, action)
 }
@@ -135,7 +135,7 @@ func (tab *Tab) poll(what, function string, args ...string) string {
 
 func (tab *Tab) eventually(what string, done func() bool) {
 	tab.t.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(stepTimeout)
 	for tick := time.Tick(100 * time.Millisecond); !done(); <-tick {
 		if time.Now().After(deadline) {
 			tab.must(what, context.DeadlineExceeded)
