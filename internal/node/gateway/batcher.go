@@ -173,7 +173,7 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 	}
 }
 
-// match pairs each request with the next of the answers, in l.answers. It returns the unused answers.
+// match pairs each request with the next of the answers, in b.answers. It returns the unused answers.
 func (b *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
 	b.answers = b.answers[:0]
 	b.gateway.mu.Lock()

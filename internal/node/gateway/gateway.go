@@ -191,7 +191,7 @@ func newDelivery(batch []udp.Packet, now unit.Instant) *delivery {
 	return d
 }
 
-// batcher returns a shard's batcher, and starts it on first use. The caller holds d.mu. Only a
+// batcher returns a shard's batcher, and starts it on first use. The caller holds g.mu. Only a
 // correctly sealed packet gets this far, so there are no more batchers than shards.
 func (g *Gateway) batcher(id shard.ID) *batcher {
 	l := g.batchers[id]

@@ -172,7 +172,7 @@ func (w *worker) lookUp(arrivals []arrival) {
 	}
 }
 
-// defers reports whether a resend is left to the gateway that was asked first. The caller holds d.mu.
+// defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
 func (g *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
 	l := g.batchers[a.sender.Device.Shard()]
