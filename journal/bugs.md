@@ -983,3 +983,11 @@ All three tests failed before.
 - **Fix.** They offer it to the leader, which takes a note that two peers hold. So one stolen node cannot forge one.
 - **Missed because** a node that has been up for longer usually wins the election.
 - **Kept out by** that test, and `fleetserver.TestTheLeaderTakesANoteOnlyFromTwoPeers`.
+
+## A storm's stragglers made a calm seem shorter
+
+- **Symptom.** After a dip early in a hand-over, the reserve and the silent homes still in force came to only 96.6%, now and then. No promise was broken.
+- **Cause.** The length of a calm was capped by the time since the last alarm, which the late objections of a storm could trip. Silent homes then left the ceiling up to 4 s late.
+- **Fix.** The cap ends after one check-in period, when the honest have their votes back.
+- **Missed because** no test had a dip before the first lease ended. The cause was found by reading, and is borne out by [the runs since](hand-over.md#a-dip-in-the-hand-over).
+- **Kept out by** `TestADipAtAnySecondOfAHandOver` in the audit, but only by chance: no test aims at it.

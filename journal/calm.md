@@ -76,7 +76,7 @@ These are the bytes that a process writes. The file system's journal adds its ow
 - A device takes the middle of a round trip for the moment that it was told, so a longer hold puts its clock ahead, by up to 100 ms more. That is within the doubt that it states.
 - A restart replays two or three times as many check-ins: some 6.5 million on average. On a busy machine a shard of 50,000 devices replayed 2 million in 1.7 s.
   By arithmetic, a node that is killed just before its snapshots replays 12 to 18 million, which is 10 to 15 s of one core, and 2 to 3 s for a full shard. With the census's 1.1 s,
-  97% is then reported within 5 s of a restart of all five only on four cores or more. We have not timed that on real processes.
+  that is too slow for a restart of all five, so [leaders replay first](lease-arithmetic.md#replaying-after-a-restart).
 - A log cannot be read without its snapshot, except for requests with reports, which stay whole. A leader with a corrupt account logs that one device's requests wrongly, until
   the [hashes](state-hashes.md) outvote it. An entry names the index that it was abridged against, and at any other it has no effect.
 - A leader spends about 1 µs on abridging a request, so a storm's entries are left whole. A follower spends nothing more: `BenchmarkCalm` gave 1,014 and 906 ns whole, and 1,024 and 872 abridged.

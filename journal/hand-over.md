@@ -82,7 +82,7 @@ With one sensor in twenty failing during the run, plans in force stayed under 10
 
 A home acknowledges each plan at its next renewal. So the last plan of a silent home was never acknowledged, and promise 2 lets us count only the one before, which ends
 a check-in period sooner. The reserve is whole, but we may not say so. The ledger used to lose a second period, by dating an acknowledgement from when its plan was sent.
-It now adds how long the home says that it has held that plan. With 240,000 devices the report falls to 94.7% while 100.3% is there.
+It now adds how long the home says that it has held that plan. With 240,000 devices the report still falls to 88% while 100.3% is there.
 Acknowledging every plan at once would close the gap, and double the traffic in calm.
 
 ## Giving it back
@@ -100,8 +100,10 @@ A home used to draw its restoring delay itself, so a shard had to assume 45 s fo
 and each account leaves the ceiling at its own moment. We keep within about 6% of the bound. A restored home leaves the ceiling some 4 s late, 2 of them
 allowed for a sensor that is released late; the rest is the lag above, and the room for faulty sensors. So the reserve is short of 97% by no more than *S*, which is what the test demands.
 
-The ceiling empties fastest after a dip just before the leases begin to end, since the last loads then return as the last leases end. With 14,400 homes that left 99.2 to 99.8% by the same count.
-With 4,800 it left 97.0 to 99.2%, so the test plays those seconds with the larger fleet.
+The ceiling empties fastest after a dip just before the leases begin to end, since the last loads then return as the last leases end. With 4,800 homes that left 96.6 to 99.2% by the same count, which fails.
+We first gave those seconds a fleet of 14,400, which only hid the cause. A calm was never taken to be longer than the time since a quarter of the devices had objected, and a storm's stragglers could
+make that 4 s late, for as long as the calm lasted. The cap is only needed until the honest vote again, so it now ends after one check-in period. Dips at 83 and 86 s then left 98.4 to 99.7% in 14 runs.
+Dips from 95 to 104 s gained less, and left 97.7 to 100.1% in 12 runs. The long tests play from 104 s on, and the audit every second from 80.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
 
