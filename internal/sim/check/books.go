@@ -23,7 +23,8 @@ func (w *world) stated(e history.Event) span {
 	return span{w.sinceZero(int64(e.Start)), w.sinceZero(int64(e.End))}
 }
 
-// rowsIn returns the device's records in a statement, and counts them as having an owner.
+// rowsIn returns the device's records in a statement. It also counts them, so that checkEvents can
+// find records of devices that do not exist.
 func (d *device) rowsIn(event history.Event) []history.Row {
 	first, _ := slices.BinarySearchFunc(event.Rows, d.life.ID, func(r history.Row, id uint64) int { return cmp.Compare(r.Device, id) })
 	end := first
@@ -60,7 +61,8 @@ func (d *device) checkSettlement() {
 	d.addUnsettled()
 }
 
-// mayBeIn reports whether a report is a reason for an event's record to say unplaced.
+// mayBeIn reports whether a report justifies an unplaced record in an event: no record holds it, and
+// it could be of that event.
 func (r *report) mayBeIn(event span) bool {
 	return !r.placed && (r.event == noEvent || !r.knowable && r.between.meets(event.widened(actWithin)))
 }
@@ -75,8 +77,8 @@ func (d *device) listings(r *report) (n int) {
 	return n
 }
 
-// namesakes counts the reports that have r's number and pass a test. After a
-// rollback several may, and each listing stands for only one of them.
+// namesakes counts the reports that have r's number and pass a test. After a disk rollback several
+// reports may share a number, and each listing accounts for only one of them.
 func (d *device) namesakes(r *report, test func(*report) bool) (n int) {
 	for i := range d.reports {
 		n += count(d.reports[i].number == r.number && test(&d.reports[i]))
@@ -88,7 +90,7 @@ func inNoRecord(r *report) bool { return !r.placed }
 
 func mustBeListed(r *report) bool { return r.saved() && !r.placed && r.event == noEvent }
 
-// checkFound demands that a saved report is in a record, or that the books say why not.
+// checkFound checks that a saved report is in a record, or that the settlement says why not.
 func (d *device) checkFound(r *report) {
 	promise, from := &d.findings.Settlement, d.activations[r.activation].from
 	switch listings := d.listings(r); {
@@ -108,7 +110,8 @@ func (d *device) checkFound(r *report) {
 	}
 }
 
-// checkRow holds a record to the reports of its event, and returns those that it holds.
+// checkRow checks a record against the device's reports of its event, and returns the
+// reports that the record holds.
 func (d *device) checkRow(event int, row history.Row) []*report {
 	promise, from := &d.findings.Settlement, d.stated(d.books.Events[event]).from
 	needed, allowed := d.reportsFor(event)
@@ -179,9 +182,9 @@ func (d *device) capped(event int, row history.Row) bool {
 	return least <= row.Energy.Joules() && row.Energy.Joules() <= most
 }
 
-// choose finds the reports that add up to a record: all that are needed, and some
-// that are allowed. For a capped record they may add up to more. If there are
-// none, it returns those that are needed.
+// choose searches for the reports that add up to a record: all of the needed ones, and some of the
+// allowed. For a capped record they may add up to more. If no such set exists, it returns the needed
+// ones and false.
 func choose(needed, allowed []*report, row history.Row, capped bool) (held []*report, found bool) {
 	type dead struct {
 		next, reports int
@@ -220,11 +223,11 @@ func choose(needed, allowed []*report, row history.Row, capped bool) (held []*re
 	return held, true
 }
 
-// maxDeadEnds bounds that search. It is enough for 16 doubtful reports in one record.
+// maxDeadEnds bounds the search in choose. It is enough for 16 doubtful reports in one record.
 const maxDeadEnds = 1 << 17
 
-// outcomesOf returns what a record may say that holds this report alone, in a form
-// with the given energy. A share that delivered nothing may be recorded either way.
+// outcomesOf returns the outcomes that are allowed for a record which holds only this report, with the
+// given energy. A share that delivered nothing may be recorded as either delivered or no share.
 func (d *device) outcomesOf(r *report, energy int64, capped bool) (outcomes []history.Outcome) {
 	hadShare := d.activations[r.activation].answer.Watts > 0
 	for _, f := range r.forms {

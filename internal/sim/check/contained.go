@@ -34,8 +34,8 @@ func (d *device) judgeLiar(life *history.Life) {
 	d.checkQuota()
 }
 
-// longestActivation returns for how long an honest home could deliver in an event:
-// until a second after the release, as read by a sensor that is as far out as a sound one may be.
+// longestActivation returns the longest that an honest home could deliver in an event: until a second
+// after the release, as read by a sensor with the largest error that a sound one may have (10 mHz).
 func (w *world) longestActivation(event span) time.Duration {
 	end := min(event.to, w.Duration) + releaseDwell
 	for _, a := range w.latestReleases {

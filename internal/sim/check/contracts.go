@@ -35,9 +35,8 @@ func (w *world) takeContracts() error {
 	return nil
 }
 
-// contractsAt returns the contract that is due, and the one before it if that
-// may still stand: a plan cannot be recalled, so a change is given one lease.
-// Otherwise the two are the same.
+// contractsAt returns the contract that is due at t, and the previous one if that may still apply. A plan
+// cannot be recalled, so a change has one lease to take effect. After that, both results are the same.
 func (w *world) contractsAt(t time.Duration) (due, old *contract) {
 	i := len(w.contracts) - 1
 	for w.contracts[i].from > t {
@@ -65,7 +64,7 @@ func (w *world) everDroop() bool {
 	return slices.ContainsFunc(w.contracts, func(c contract) bool { return c.droop })
 }
 
-// height returns the part of the contract that is sold at a level.
+// height returns the fraction of the contract that is owed at a level.
 func (c *contract) height(level int) float64 {
 	if c.droop {
 		return depth(level)
@@ -73,8 +72,8 @@ func (c *contract) height(level int) float64 {
 	return 1
 }
 
-// changes tells how long each new contract took to come into force. Fitting
-// says, by tick, whether the plans in force kept to the contract that was due.
+// changes measures how long each new contract took to come into force. fitting says, for each tick,
+// whether the plans in force were within the contract that was due.
 func (f *fleet) changes(fitting []bool) (all []Change) {
 	for _, c := range f.contracts[1:] {
 		since := func(holds func(tick int) bool) Millis {

@@ -8,10 +8,9 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// This file holds settled energy to the homes' physics (promise 10). A home's
-// delivery in an event is its true power against its baseline, from the start
-// to the end of each activation. Checks of promises 1 and 7 hold those two
-// moments to the true frequency.
+// This file checks settled energy against the homes' physics (promise 10). A home's delivery in an
+// event is its true power relative to its baseline, from the start to the end of each activation. The
+// checks of promises 1 and 7 compare those two moments with the true frequency.
 
 // joules returns what the home delivered in a span, and how far a sound device's
 // figure may be from that. A device sees a step in power up to one reading late,
@@ -86,7 +85,7 @@ func (d *device) addUnsettled() {
 	}
 }
 
-// whyUnsettled returns why no statement could hold an activation, or nothing if one should.
+// whyUnsettled returns the reason that no statement could hold an activation, or "" if one should have.
 func (d *device) whyUnsettled(activation int) string {
 	a, r := &d.activations[activation], d.reportOf(activation)
 	switch {

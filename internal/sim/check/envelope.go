@@ -6,11 +6,11 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// This file judges promise 9: whatever a server says, a device keeps within its
-// rating and the limits of its credential, and starts nothing above that
-// credential's highest trigger. A grant that it refuses is no offence.
+// This file judges promise 9: whatever a server says, a device keeps within its rating and the limits
+// of its credential, and starts nothing above that credential's highest trigger. A grant that the
+// device refuses breaks no promise.
 
-// checkPlanFits judges a plan that the device has taken.
+// checkPlanFits checks a plan that the device has taken against its rating and its envelope.
 func (d *device) checkPlanFits(g *grant) {
 	promise, at, limits := &d.findings.Envelope, d.now.from, &d.life.Envelope
 	promise.Checked++
@@ -48,7 +48,7 @@ func (d *device) checkPowerFits(r *history.Record) {
 	}
 }
 
-// checkHolds judges how long each response kept the equipment.
+// checkHolds checks that no response held the equipment for longer than the envelope allows.
 func (d *device) checkHolds() {
 	limit := d.life.Envelope.Hold
 	for i, a := range d.activations {
@@ -74,5 +74,6 @@ func (d *device) checkSilence() {
 	d.silentFrom = forever
 }
 
-// allowing returns the true time in which a device must keep a limit that it times by its own clock.
+// allowing returns a limit that a device times by its own clock, plus the tolerance for drift (0.1%)
+// and for acting (1 s).
 func allowing(limit time.Duration) time.Duration { return limit + limit/clockError + actWithin }

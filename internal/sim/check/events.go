@@ -6,15 +6,16 @@ import (
 	"time"
 )
 
-// This file holds the statements' events to those of the true frequency. The
-// other checks of a statement go by its own start and end, so those must be true.
+// This file checks the statements' events against the true frequency. The other checks of a statement
+// rely on its own start and end, so those must be right.
 
 const (
-	// The meter reads whole millihertz, twenty times a second. So a dip that
-	// grazes a level may go either way, as may two that are just 5 s apart.
+	// The meter reads whole millihertz, twenty times a second. So a dip that only just reaches a level
+	// may or may not be an event, and two dips that are just 5 s apart may be one event or two.
 	meterDoubtHz = 0.002
 	meterDoubt   = 100 * time.Millisecond
-	// A glitch that the meter can read only twice is no event. One that it must read three times is.
+	// A glitch that is too short for the meter to read three times is not an event. One that it must
+	// read three times is.
 	readTwice  = 100 * time.Millisecond
 	readThrice = 150 * time.Millisecond
 )
@@ -42,7 +43,7 @@ func (f *fleet) checkEvents() {
 	}
 }
 
-// checkStated demands one statement for an event, which covers all of it.
+// checkStated checks that an event has exactly one statement, which covers all of it.
 func (f *fleet) checkStated(event span) {
 	var statements []span
 	for _, e := range f.books.Events {
@@ -63,7 +64,7 @@ func (f *fleet) checkStated(event span) {
 	}
 }
 
-// checkHappened demands that a statement lies within one of the events that the meter could have seen.
+// checkHappened checks that a statement lies within one of the events that the meter could have seen.
 func (f *fleet) checkHappened(stated span, possible []span) {
 	events := slices.DeleteFunc(slices.Clone(possible), func(event span) bool { return !event.meets(stated) })
 	if stated.to == forever {

@@ -23,7 +23,8 @@ func (d *device) sent(r *history.Record) {
 	switch g := d.grant(r.Version); {
 	case r.Version == d.acked.version:
 	case r.Version == d.oldVersion && d.rolledBackSince(d.ackedAt):
-		// A disk that was rolled back knows no better. It must not act on that version, nor be granted it.
+		// A device whose disk was rolled back may name its old version. It must not act on that
+		// version, nor be granted it.
 	case r.Version < d.acked.version:
 		d.breaks(promise, at, "acknowledged version %d after version %d", r.Version, d.acked.version)
 	case g == nil:
@@ -78,7 +79,8 @@ func (d *device) got(r *history.Record) {
 	}
 }
 
-// granted keeps the grants in the order in which their requests were sent, which replies may not arrive in.
+// granted checks and stores a grant. Grants are kept in the order in which their requests were sent,
+// since replies may arrive out of order.
 func (d *device) granted(g grant) {
 	at, promise := d.now.from, &d.findings.Version
 	i, again := slices.BinarySearchFunc(d.grants, g.request, func(o grant, n int) int { return cmp.Compare(o.request, n) })
@@ -112,7 +114,7 @@ func (d *device) holds(r *history.Record) {
 		d.checkPlanFits(g)
 		d.noteRaise(g)
 		d.drop()
-		// A plan that is taken in mid-dip is a new crossing, but ends or changes no response.
+		// A plan taken during a dip counts as a new crossing, but does not end or change a running response.
 		valid := at < g.expiry
 		if d.now.active && !d.now.started && (valid && g.curve != d.now.owes || valid != d.now.leased) {
 			d.now.settled = at

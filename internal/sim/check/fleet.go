@@ -10,7 +10,7 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// A fleet is every device judged and summed. What is left is to judge the sums.
+// A fleet holds the findings and sums of all devices, for the checks that need the whole fleet.
 type fleet struct {
 	*world
 	totals   *totals
@@ -85,8 +85,8 @@ func (f *fleet) checkCapacity() {
 	}
 }
 
-// checkCovers holds each published loan to the region's cover. Promise 5 lets a
-// loan raise a region's limit, so without this any plans could be excused.
+// checkCovers checks that no published loan exceeds the region's cover. Under promise 5 a loan raises
+// a region's limit, so without this check a false loan could excuse any plans.
 func (f *fleet) checkCovers() {
 	for i, region := range f.Regions {
 		for _, call := range f.calls {
@@ -103,10 +103,10 @@ func (f *fleet) checkCovers() {
 	}
 }
 
-// loans returns a region's published loans at each tick. Between two whole
-// answers they may have been as either says. A loan counts only as far as the other
-// regions are said to lend it. A region that relearns its plans publishes its whole
-// cover with no lender, and that keeps its loans where they were.
+// loans returns a region's published loans at each tick. Between two complete answers, the larger of
+// the two counts. A loan counts only as far as the other regions are reported to lend it. A region
+// that is relearning its plans publishes its whole cover with no lender, and its loans then stay at
+// their last value.
 func (f *fleet) loans(region int) []float64 {
 	loans := make([]float64, f.totals.ticks)
 	raise := func(s span, watts float64) {
@@ -164,7 +164,7 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 	return fitting
 }
 
-// plans are those in force at one tick: in each region, and last in the whole fleet.
+// plans holds the sums of the plans in force at one tick: for each region, and last for the whole fleet.
 type plans struct {
 	*fleet
 	names       []string
@@ -206,7 +206,8 @@ func (p *plans) limit(who int, c *contract, level int) float64 {
 	if who < len(p.Regions) {
 		return ceiling*(c.shares[who]+p.borrowed[who][p.tick])*c.height(level) + p.findings.regions[who].rating
 	}
-	// The regions' allowances may bend the fleet's line, but not raise its end.
+	// The regions' allowances of one rating each apply along the fleet's droop line, but never above
+	// 105% of the contract.
 	return min(ceiling*c.total*c.height(level)+p.ratings, ceiling*c.total)
 }
 
@@ -255,7 +256,7 @@ func (f *fleet) excused(region int) (spans []span) {
 	return spans
 }
 
-// measureRegion also reports whether the region's deliverable power stayed high enough.
+// measureRegion returns a region's figures, and whether its deliverable power stayed within one device of 97%.
 func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 	rating, excused := f.findings.regions[i].rating, f.excused(i)
 	r := Region{Name: f.Regions[i].Name, MW: f.Regions[i].Share.MW(), DeliverableMin: math.Inf(1)}
@@ -282,7 +283,7 @@ func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 		if j == 0 || reported < r.ReportedMin {
 			r.ReportedMin = reported
 		}
-		// A cluster that has fallen silent reports nothing.
+		// Only an answer from the last 5 s counts, so a cluster that has stopped answering ends at zero.
 		if call.from > f.Duration-5*time.Second {
 			r.ReportedEnd = reported
 		}

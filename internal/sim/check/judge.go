@@ -78,13 +78,13 @@ type findings struct {
 
 	lapsed, unleased, unsaved, falseTrips, switchesMax int
 	liars, faultySensors                               int
-	rows                                               int // of statements, that belong to a device
+	rows                                               int // the statements' records that belong to a known device
 }
 
 type regionFindings struct {
 	devices int
 	rating  float64 // the largest
-	liars   float64 // their ratings, summed
+	liars   float64 // the sum of the liars' ratings
 }
 
 type cutFindings struct{ plan, saved []Millis }

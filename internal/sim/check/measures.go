@@ -9,7 +9,7 @@ import (
 
 // This file measures what is asked of the reserve but is not a promise.
 
-// over returns one of the regions' sums for the whole fleet.
+// over returns the total of one of the regions' sums over the whole fleet, at a time.
 func (f *fleet) over(at time.Duration, pick func(*regionTotals) sum) (watts float64) {
 	for i := range f.totals.regions {
 		watts += float64(pick(&f.totals.regions[i])[min(f.totals.tick(at), f.totals.ticks-1)])
@@ -60,7 +60,7 @@ func (f *fleet) dips() []Dip {
 			if due, _ := f.contractsAt(t); f.sold(high, t) == 1 && high < triggerHz-f.margin {
 				dip.OfContract = lesser(dip.OfContract, part(watts, due.total))
 			}
-			// Near the top of the line, a few watts would be a large part of what is owed.
+			// Skip the top quarter of the droop line, where a few watts would be a large part of what is owed.
 			if owing := f.sold(high, t); owing >= 0.25 && high < triggerHz-f.margin && reported > 0 {
 				dip.Delivery = lesser(dip.Delivery, part(watts, reported*owing))
 			}
@@ -107,7 +107,8 @@ func (f *fleet) lastReported(t time.Duration) float64 {
 	return max(last, 0)
 }
 
-// returnRate looks at every 10 s that begins with the frequency at or above a level.
+// returnRate returns the fastest return of load, as a fraction of the contract a second, over every
+// 10 s that begins with the frequency at or above a level.
 func (f *fleet) returnRate(aboveHz float64, pick func(*regionTotals) sum) (fastest float64) {
 	const window = 10 * time.Second
 	for t := time.Duration(0); t+window < f.Duration; t += 10 * tickEvery {
@@ -135,8 +136,9 @@ func (f *fleet) recoveries() []Recovery {
 	return recoveries
 }
 
-// reportedAgain waits for a good answer after the last poor one of the first
-// ten seconds, because an answer may still be good just after a fault.
+// reportedAgain returns the time from a fault until the regions that it concerns are reported at 97%
+// again. A good answer counts only if no poor one follows in the first 10 s, because an answer may
+// still be good just after a fault.
 func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
 	back := forever
 	for _, call := range f.answers(span{from, forever}) {

@@ -11,15 +11,15 @@ import (
 // system could have known that (promise 10). It goes by the truth, and never by
 // the date that a report claims.
 
-// noEvent is the event of a dip that only noise or a faulty sensor could take for one.
+// noEvent stands for the event of an activation that only noise or a faulty sensor caused.
 const noEvent = -1
 
 // A placement says where a report belongs, and where it was found.
 type placement struct {
 	event int // the statement of the event in which it began, or noEvent
-	// knowable says that nothing but that event fits what the system could know.
+	// knowable says that no other event fits what the cluster could know of the report.
 	knowable bool
-	// between runs from the last time heard before it to the first time heard after.
+	// between runs from the last time that the device was told before the activation, to the first after it.
 	between span
 	timed   bool // the device heard the time in the same boot, and could count from it
 	placed  bool // some record holds it
@@ -34,7 +34,8 @@ type dip struct {
 	nadirHz           float64
 }
 
-// findDips lists the dips in order, with one for each event that a storm meets.
+// findDips lists the dips in order. A storm gets one dip for each event that it overlaps,
+// or one with no event.
 func (w *world) findDips() {
 	sure, crossings := w.trace.activations(-w.margin), w.trace.below(triggerHz+w.margin)
 	for _, storm := range w.storms {
@@ -113,9 +114,9 @@ func (d *device) locate() {
 	}
 }
 
-// misleaders returns the activations of a faulty sensor that came after an undated
-// report, in its boot. The system knows how far apart they all are, and so cannot
-// tell which of them to believe.
+// misleaders returns the later activations, in the same boot as an undated report, that a faulty
+// sensor caused. The cluster knows the intervals between all of these, but not which are false, so
+// they can lead it to misplace the report.
 func (d *device) misleaders(r *report) (later []*activation) {
 	if r.timed || d.misreadsFrom == forever {
 		return nil
@@ -130,8 +131,8 @@ func (d *device) misleaders(r *report) (later []*activation) {
 	return later
 }
 
-// misledInto reports whether a faulty sensor could draw a sound report into another
-// event: with the report moved there, every one of its misleaders lies in an event too.
+// misledInto reports whether a faulty sensor could make the cluster place a sound report in another
+// event: with the report moved there, each of its misleaders also lies in some event.
 func (d *device) misledInto(r *report, event span) bool {
 	misleaders, began := d.misleaders(r), d.activations[r.activation].from
 	for _, a := range misleaders {
@@ -143,8 +144,8 @@ func (d *device) misledInto(r *report, event span) bool {
 	return len(misleaders) > 0
 }
 
-// keepOrder returns for each report the first dip that it can be of, given the
-// reports before it; or with a step of -1 the last, given those after it.
+// keepOrder returns, for each report, the first dip that it can belong to, given the reports before
+// it. With a step of -1 it returns the last, given the reports after it.
 func (d *device) keepOrder(step int) []int {
 	dips, bounds := d.dipsInOrder, make([]int, len(d.clues))
 	i, from := 0, 0
@@ -152,7 +153,7 @@ func (d *device) keepOrder(step int) []int {
 		i = len(d.clues) - 1
 		from = len(dips) - 1
 	}
-	var neighbour time.Duration // the length of the last report that was put at from
+	var neighbour time.Duration // the length of the last report that was assigned to the dip at from
 	for ; 0 <= i && i < len(d.clues); i += step {
 		c := &d.clues[i]
 		bounds[i] = from
@@ -204,7 +205,7 @@ func (d *device) lostBefore(t telling, moment time.Duration) bool {
 	return t.at < moment && (t.unsynced || rolledBack)
 }
 
-// sawCalmBefore reports whether a device had surely read a release's worth of calm
+// sawCalmBefore reports whether a device had surely read over a second of calm, enough for a release,
 // between its boot and an activation. If not, it may have joined a dip that was under way.
 func (w *world) sawCalmBefore(a *activation) bool {
 	const enough = releaseDwell + 2*readingInterval
@@ -240,7 +241,8 @@ func (w *world) timeUnknowable(at time.Duration) bool {
 	return meterWrong && len(slices.Compact(wrongClocks)) > 1
 }
 
-// levelShown returns the deepest level that an activation's power bears witness to.
+// levelShown returns the deepest level that the frequency must have reached, to judge by an
+// activation's power.
 func (d *device) levelShown(a *activation) (level int) {
 	for i, m := range d.during(span{a.from, a.recorded}) {
 		switch curve := m.follows; {

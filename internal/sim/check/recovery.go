@@ -2,8 +2,8 @@ package check
 
 import "fmt"
 
-// Unrecovered says in what ways the fleet was not whole when the run ended.
-// They break no promise, but a run that healed in good time should have none.
+// Unrecovered lists the ways in which the fleet had not recovered when the run ended. They break no
+// promise, but a run whose faults were undone in good time should have none.
 func (s *Summary) Unrecovered() (lacks []string) {
 	note := func(count int, what string) {
 		if count > 0 {

@@ -11,7 +11,7 @@ import (
 // A device is one device's life, replayed. One value serves a whole lane, so
 // that its slices are reused.
 type device struct {
-	// world is as the device's sensor shows it. That is truth, until misreadsFrom.
+	// world is the world as the device's sensor shows it. It equals truth until misreadsFrom.
 	*world
 	truth        *world
 	misreadsFrom time.Duration
@@ -44,9 +44,9 @@ type device struct {
 	booted      time.Duration
 	bootVersion uint64
 	silentFrom  time.Duration // its last reply, or forever if it has sent a request since
-	// rollbacks each run from the age of the old disk to the moment that it was put back.
+	// rollbacks has a span for each disk rollback: from when the old disk was current to when it was put back.
 	rollbacks  []span
-	oldVersion uint64 // on the latest of those disks
+	oldVersion uint64 // the newest version on the latest of those disks
 	lapsed     bool
 }
 
@@ -65,25 +65,26 @@ type grant struct {
 	forged        bool          // by a stolen node
 }
 
-// A telling is a reply to the request that was open.
+// A telling is a reply that the device got to its open request.
 type telling struct {
 	at, asked       time.Duration
 	recorded, saved uint64
-	// refusal says that it neither grants nor records anything. Such a reply need not tell the time.
+	// refusal says that the reply neither grants nor records anything. Such a reply need not give the time.
 	refusal bool
-	// unsynced says that the power failed before the disk was sure to have it.
+	// unsynced says that the power failed before the device's disk was sure to have the reply.
 	unsynced bool
 }
 
 type activation struct {
 	span // to is forever while it runs
-	// report is the number that must be saved for it: zero while it runs, or if it may have gone with the power.
+	// report is the report number that must be saved for the activation. It is zero while the
+	// activation runs, or if the report may have been lost in a power cut.
 	report uint64
 	filed  uint64 // the number under which it last went to the device's disk
 	// recorded is how far its report must go: to its end, or its last checkpoint.
 	recorded  time.Duration
 	responded time.Duration // when it reached its own threshold, or forever
-	// The boot that it happened in ran between these.
+	// The boot in which it happened ran from booted to powerLost.
 	booted, powerLost time.Duration
 	cutShort          bool // by a loss of power
 	version           uint64
@@ -98,15 +99,16 @@ type moment struct {
 	on, leased, active bool
 	started            bool // it has responded in this activation, so its lease no longer matters
 	limits             history.Limits
-	// settled is when it last got power, or got other terms in mid-event.
+	// settled is when the device last got power, or a different curve in mid-event. It has a second
+	// from then to act.
 	settled time.Duration
-	// follows is the activation's curve, until load is restored. carried is an
-	// earlier activation's, while the device still gives more than follows asks.
+	// plan is the valid plan's curve. follows is the activation's curve, until load is restored.
+	// carried is an earlier activation's curve, while the device still gives more than follows asks.
 	plan, follows, carried      history.Curve
 	fallback, carriedFallback   bool
 	version                     uint64 // of follows
 	planVersion, carriedVersion uint64
-	owes                        history.Curve // is follows, or that of a plan which it has taken since
+	owes                        history.Curve // follows, or the curve of a plan that it has taken since
 	planned                     int32         // the share of its latest plan, unless that lapsed through no fault of the home
 	asked, delivered, able      int32
 	acked                       int32 // the share of its latest acknowledged plan, if unexpired
@@ -187,7 +189,7 @@ func count(b bool) int {
 	return 0
 }
 
-// advance closes the moments up to t, ending leases on the way.
+// advance appends the moments up to t, splitting them where a lease ends.
 func (d *device) advance(t time.Duration) {
 	for now := &d.now; now.from < t; {
 		now.to = t
@@ -220,9 +222,9 @@ func (d *device) advance(t time.Duration) {
 
 func (d *device) apply(r *history.Record) {
 	switch r.Kind {
-	case history.Introduced, history.Bounded, history.Lies: // are in the life itself
+	case history.Introduced, history.Bounded, history.Lies: // are already in the Life
 	case history.Claimed: // comes only from a liar
-	case history.Misreads: // was looked for first
+	case history.Misreads: // replay has looked for it beforehand
 	case history.RolledBack:
 		d.rolledBack(r)
 	case history.Responds:
@@ -272,15 +274,15 @@ func (d *device) off() {
 	*now = moment{span: now.span, limits: now.limits, able: now.able, acked: now.acked, planned: now.planned, activation: now.activation}
 }
 
-// drop notes that the held plan is held no more.
+// drop records that the device no longer holds its plan.
 func (d *device) drop() {
 	if g := d.grant(d.held.version); g != nil {
 		g.held.to = min(g.held.to, d.now.from)
 	}
 }
 
-// grant returns the plan of that version that reached the device, if any did.
-// A thief may use a version again, so of several it is the one that was held, or else the newest request's.
+// grant returns the plan of that version that reached the device, if any did. A thief may reuse a
+// version. Of several such plans it returns the one that was held, or else that of the newest request.
 func (d *device) grant(version uint64) *grant {
 	var found *grant
 	for i := range slices.Backward(d.grants) {

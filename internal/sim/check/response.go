@@ -59,7 +59,7 @@ func (d *device) countActivation(r *history.Record) {
 func (d *device) checkLease(r *history.Record) {
 	at, promise := d.now.from, &d.findings.Lease
 	promise.Checked++
-	// The device reads the crossing a little after it happens, and either moment will do.
+	// The device reads the crossing a little after it happens. The lease may be valid at either moment.
 	crossed := d.crossing(triggerHz, at)
 	if d.now.active {
 		crossed = d.crossing(thresholdHz(int(r.Curve.Level)), at)
@@ -85,9 +85,9 @@ func (d *device) checkLease(r *history.Record) {
 	}
 }
 
-// crossing returns when the frequency crossed a level that a device read as crossed
-// at a time: the true crossing of the second before, or else that time itself.
-// So noise that trips a device early is no offence, and a slow filter is no excuse.
+// crossing returns when the frequency crossed a level that a device read as crossed at the given time:
+// the true crossing in the second before, or else that time itself. So a device that noise trips early
+// breaks no promise, and a slow filter gains it no time.
 func (w *world) crossing(hz float64, read time.Duration) time.Duration {
 	f := w.trace
 	for i := min(f.after(read), len(f)-1); i > 0 && f[i].At > read-actWithin; i-- {
@@ -123,7 +123,7 @@ func (d *device) responds() {
 	now.started = true
 	g := d.grant(now.version)
 	if g == nil {
-		return // it is on its fallback, or its plan has been found false already
+		return // it is on its fallback, or checkLease has already counted its plan as a breach
 	}
 	d.findings.Lease.Checked++
 	crossed := max(d.crossing(thresholdHz(int(g.curve.Level)), now.from), g.held.from)
@@ -150,8 +150,8 @@ func (d *device) mayAsk() int32 {
 	return max(own, now.carried.Watts)
 }
 
-// stops takes a response out of force. What the device owes stays as it was, and
-// whatever it asks for from now on is over its curve.
+// stops takes a stopped response out of force. What the device owes does not change, and any power
+// that it asks for from now on exceeds its curve.
 func (d *device) stops() {
 	if d.now.asked == 0 {
 		d.now.follows = history.Curve{}
@@ -173,7 +173,7 @@ func (d *device) ended() {
 	a.recorded = now.from
 	a.report = cmp.Or(a.filed, neverFiled)
 	now.active = false
-	// A filter delays what the device sees, so only the middle of the dwell is sure.
+	// A filter delays what the device sees, so check only 0.9 s to 0.5 s before the release.
 	if low, _ := d.trace.extremes(a.to-releaseDwell*9/10, a.to-releaseDwell/2); low < releaseHz-d.margin && a.to-a.from < d.Sustain {
 		d.breaks(&d.findings.Act, a.to, "ended its activation within a second of %.3f Hz", low)
 	}
@@ -203,7 +203,7 @@ func (d *device) power(r *history.Record) {
 	d.restored()
 }
 
-// restored lets go of the curves of responses that are over.
+// restored clears the curves of responses that have ended.
 func (d *device) restored() {
 	now := &d.now
 	if now.asked <= now.follows.Watts {
@@ -229,12 +229,12 @@ func (d *device) during(s span) []moment {
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].from >= s.to })]
 }
 
-// checkActs holds the device to the true frequency, whatever it says it read.
+// checkActs checks the device's responses against the true frequency, whatever it says that it read.
 func (d *device) checkActs() {
 	for _, dip := range d.demands[0] {
 		judged, able, from := false, int32(0), -1
 		for _, m := range d.during(span{dip.crossed, dip.to}) {
-			// What it could not deliver at some point, it need not take up again.
+			// Power that the home could not deliver at some point in the activation is not owed again later.
 			if m.activation != from || !m.active {
 				able = m.able
 				from = m.activation
@@ -285,7 +285,8 @@ func (d *device) acting(m *moment, owing span, able int32) bool {
 	return true
 }
 
-// slack is how far a lane's record of power and ability may lag the truth.
+// slack returns the tolerance in watts for a lane's records of power: 1% of the rating, and on a line
+// also 2% of its watts.
 func (d *device) slack(c history.Curve) int32 {
 	if c.Line {
 		return int32(d.life.Rating/100) + c.Watts/50
@@ -321,7 +322,8 @@ func (d *device) measureAct(a activation) {
 	}
 }
 
-// checkOwner judges each time that a limit bound, and each activation's end.
+// checkOwner checks that the device obeyed each of the owner's limits, and handed the equipment back
+// after each activation.
 func (d *device) checkOwner() {
 	promise := &d.findings.Owner
 	bound, broken := forever, false
@@ -347,8 +349,9 @@ func (d *device) checkOwner() {
 	}
 }
 
-// resumeWithin returns how soon after some limits bind the home must deliver nothing.
-// A device can see every limit coming but an opt-out, and a car cannot be made to charge at once.
+// resumeWithin returns how soon the home must stop delivering once the given limits apply: 1 s, or 4 s
+// for a charger's opt-out. A device can foresee every limit but an opt-out, and a car cannot be made
+// to charge at once.
 func (d *device) resumeWithin(limits history.Limits) time.Duration {
 	if limits == history.OptOut && d.life.Charger {
 		return actWithin + carResumeDelay

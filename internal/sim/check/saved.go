@@ -13,14 +13,15 @@ import (
 // judges the first half of promise 4: saved means synced by three nodes.
 // Promise 6 is these same checks, after faults.
 
-// neverFiled stands for the number of a report that a device owes and has not made.
+// neverFiled stands for the number of a report that a device should have made, and has not.
 const neverFiled = math.MaxUint64
 
 // A report is one that the device has sent.
 type report struct {
 	number     uint64
 	activation int
-	// forms has what it first said, and then any checkpoint that an old disk sent in its place.
+	// forms has the report's first contents, and then any checkpoint that a rolled-back
+	// disk sent in its place.
 	forms []form
 	sent  time.Duration
 	said  time.Duration // when "saved" first left the cluster, or forever
@@ -41,7 +42,8 @@ type filing struct {
 	at         time.Duration
 }
 
-// A carrying says that a request had a report in it. Both are given by their places.
+// A carrying says that a request contained a report. Both are indexes, into device.requests and
+// device.reports.
 type carrying struct{ request, report int }
 
 func (r *report) saved() bool { return r.said < forever }
@@ -101,7 +103,7 @@ func (d *device) reported(r *history.Record) {
 	d.carried = append(d.carried, carrying{len(d.requests) - 1, place})
 }
 
-// toldSaved takes a reply's word that its request's reports are saved, up to a number.
+// toldSaved marks as saved the reports that a request carried, up to the number that its reply confirms.
 func (d *device) toldSaved(request int, number uint64, said time.Duration) {
 	if number > d.highestSent {
 		d.breaks(&d.findings.Saved, d.now.from, "was told that report %d is saved, but has sent only %d", number, d.highestSent)
@@ -148,7 +150,8 @@ func (d *device) withheld(activation int) bool {
 	return len(answered) >= plenty
 }
 
-// awaitsEarlier reports whether a report of an earlier activation is still unsaved, and may stand in this one's way.
+// awaitsEarlier reports whether an earlier activation's report is still unsaved, and so may be holding
+// this one's back.
 func (d *device) awaitsEarlier(activation int) bool {
 	return slices.ContainsFunc(d.reports, func(r report) bool { return r.activation < activation && !r.saved() })
 }
@@ -180,16 +183,16 @@ func (d *device) losePower() {
 	}
 }
 
-// lastCheckpoint returns how much of an activation is sure to be on the device's
-// disk at a time. A checkpoint is due each time that the activation has grown by
-// a fiftieth, within bounds, and is made at the next reading that its host takes.
+// lastCheckpoint returns the time up to which an activation is sure to be on the device's disk, at a
+// given time. A checkpoint is due whenever the activation has grown by a fiftieth, but 200 ms to 8 s
+// after the last. It is made at the next reading that the host takes.
 func (d *device) lastCheckpoint(a *activation, at time.Duration) time.Duration {
 	interval := min(max((at-a.from)/50, minCheckpointInterval), maxCheckpointInterval)
 	last := at - interval - readingInterval - syncWithin - d.host.Lag
 	return min(max(last, a.from), a.to)
 }
 
-// rolledBack forgets what the device's disk has forgotten.
+// rolledBack replays a disk rollback. Unsaved reports that the old disk lacks are no longer required.
 func (d *device) rolledBack(r *history.Record) {
 	diskAt := r.DiskAt.Sub(d.Zero)
 	d.rollbacks = append(d.rollbacks, span{diskAt, d.now.from + 1})
@@ -200,7 +203,7 @@ func (d *device) rolledBack(r *history.Record) {
 		if a.to+syncWithin < diskAt || sent != nil && sent.saved() {
 			continue
 		}
-		a.report = 0 // unless it turns up
+		a.report = 0 // unless the device sends it after all
 		a.recorded = min(a.recorded, d.lastCheckpoint(a, diskAt))
 	}
 }

@@ -42,8 +42,8 @@ func (d *device) addScoreBounds() {
 	d.addExtreme(d.totals.scoredMost, delivered, d.scoreDoubt, slices.Max)
 }
 
-// addAnywhere allows for an undated report of a part of a dip, which nothing can
-// place within its event. Its power may show at any moment there.
+// addAnywhere widens the upper bound for an undated report that covers only part of a dip. Nothing can
+// say when in its event it began, so its power may show at any moment of the event.
 func (d *device) addAnywhere(a *activation, r *report) {
 	if r.event == noEvent {
 		return
@@ -68,7 +68,7 @@ func (s steps) then(at time.Duration, watts int32) steps {
 	return append(s, shareChange{at, watts})
 }
 
-// addExtreme adds, at each tick, an extreme of the power within a doubt of that tick.
+// addExtreme adds to total, at each tick, the minimum or maximum of the power within doubt of that tick.
 func (d *device) addExtreme(total sum, power steps, doubt time.Duration, extreme func([]int32) int32) {
 	var edges []time.Duration // at which a change enters or leaves the window
 	watts := make([]int32, len(power))
@@ -107,8 +107,8 @@ func (f *fleet) checkScores() {
 	}
 }
 
-// scoreFault holds an event's series to what the honest homes delivered around
-// each moment, plus the liars' ratings. It returns what is wrong, or nothing.
+// scoreFault checks an event's series against what the honest homes delivered around each moment, plus
+// the liars' ratings. It returns what is wrong, or "".
 func (f *fleet) scoreFault(event history.Event, liars float64) string {
 	stated, series := f.stated(event), event.Response
 	first := f.sinceZero(int64(series.From))

@@ -9,8 +9,8 @@ type Summary struct {
 	Liars         int      `json:"liars"`
 	FaultySensors int      `json:"faulty_sensors"`
 	Promises      Promises `json:"promises"`
-	// Counts says that the waits count: no promise was broken, and every
-	// region's deliverable power stayed at 97% or within one device of it.
+	// Counts says that the measured waits are valid: no promise was broken, and every region's
+	// deliverable power stayed at 97% or within one device of it.
 	Counts bool `json:"waits_count"`
 
 	ActMS   Spread   `json:"act_ms"`
@@ -18,14 +18,16 @@ type Summary struct {
 	Dips    []Dip    `json:"dips"`
 	Regions []Region `json:"regions"`
 	Fleet   Fleet    `json:"fleet"`
-	// InForceMax is the fleet's, as a part of the contract.
+	// InForceMax is the most that the fleet's plans in force came to, as a part of the contract.
 	InForceMax float64 `json:"in_force_max"`
 
 	// LapsedDevices had power and a way to the cluster when a lease ran out.
 	LapsedDevices int `json:"lapsed_devices"`
-	// UnleasedAtEnd have both when the history ends, and no valid plan.
+	// UnleasedAtEnd counts the devices that have power and a connection when the history
+	// ends, but no valid plan.
 	UnleasedAtEnd int `json:"unleased_at_end"`
-	// UnsavedAtEnd have both, and a report that they have not been told is saved.
+	// UnsavedAtEnd counts those with power and a connection, and a report that they have
+	// not been told is saved.
 	UnsavedAtEnd int `json:"unsaved_at_end"`
 
 	Events          int         `json:"events"`
@@ -37,15 +39,16 @@ type Summary struct {
 	// RestoreRateMax is the fastest that load came back on a 10 s mean, as a
 	// part of the contract a second, once frequency was back above 49.8 Hz.
 	RestoreRateMax float64 `json:"restore_rate_max"`
-	// These are the same at any frequency, so also on the way up the droop line.
+	// These are like RestoreRateMax but at any frequency, so they include the way up the droop line.
+	// The second counts only switched loads.
 	ReturnRateMax         float64 `json:"return_rate_max"`
 	SwitchedReturnRateMax float64 `json:"switched_return_rate_max"`
 	// SwitchesMax is the most often that one switched load was shed in one activation.
 	SwitchesMax int `json:"switches_max"`
 	// FalseTrips are activations that began with the true frequency clear of 49.8 Hz.
 	FalseTrips int `json:"false_trips"`
-	// Duty is, for batteries and for switched loads, the part of what a home
-	// could have served that it was asked to hold.
+	// Duty is, for batteries and for switched loads, a home's share as a fraction of what it could
+	// have delivered.
 	Duty map[string]Duty `json:"duty"`
 
 	Recoveries []Recovery `json:"recoveries"`
@@ -81,13 +84,13 @@ type Tally struct {
 	Unjudged map[string]int `json:"unjudged,omitempty"`
 }
 
-// A Statement sets one event's settled energy against its honest homes' physics.
+// A Statement compares one event's settled energy with what its honest homes truly delivered.
 type Statement struct {
 	AtS        float64 `json:"at_s"`
 	SettledJ   float64 `json:"settled_j"`
 	DeliveredJ float64 `json:"delivered_j"`
-	// UnknownJ is the part of DeliveredJ that no statement could hold, for the
-	// reasons that the tally of energy gives.
+	// UnknownJ is the part of DeliveredJ that no statement could hold, for the reasons that
+	// Promises.Energy.Unjudged gives.
 	UnknownJ float64 `json:"unknown_j"`
 }
 
@@ -153,9 +156,9 @@ type Region struct {
 	InForceMax     float64 `json:"in_force_max"`
 	BorrowedMax    float64 `json:"borrowed_max"`
 	DeliverableEnd float64 `json:"deliverable_end"`
-	// DeviceRating is its largest device's: what it may be short or over by.
+	// DeviceRating is the rating of its largest device, which is the tolerance on its other figures.
 	DeviceRating float64 `json:"device_rating"`
-	// LiarsRating is that of its liars together, which may take shares and deliver nothing (promise 8).
+	// LiarsRating is the sum of its liars' ratings. Liars may take shares and deliver nothing (promise 8).
 	LiarsRating float64 `json:"liars_rating,omitempty"`
 }
 

@@ -7,8 +7,8 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// The terms of the promises, restated from the documents on purpose: were they
-// imported, a wrong constant would pass its own check.
+// The terms of the promises, restated from the documents on purpose. If they were imported, a wrong
+// constant would pass its own check.
 const (
 	triggerHz = 49.8
 	releaseHz = 49.85
@@ -33,17 +33,16 @@ const (
 	diskCount    = 3
 )
 
-// Readings are noisy, so no device can be held to the true frequency exactly.
-// Past sureSigmas, 99.997% of its readings agree with the truth. Past
-// neverSigmas, one in a billion does not.
+// Readings are noisy, so no device can be judged by the true frequency exactly. Once the frequency is
+// sureSigmas past a level, 99.997% of readings are past it too. At neverSigmas, all but one in a billion are.
 const (
 	sureSigmas  = 4
 	neverSigmas = 6
 )
 
-// What the checker allows for, and docs/promises.md justifies.
+// The checker's tolerances, which docs/promises.md justifies.
 const (
-	// clockError is the time in which a device's clock may gain or lose one unit.
+	// A device's clock may gain or lose one part in clockError.
 	clockError = 1000
 	// processClockDoubt is how far apart two processes of one machine may date one moment.
 	processClockDoubt = 250 * time.Microsecond
@@ -52,16 +51,17 @@ const (
 	depthDoubtHz = 0.02
 	// seriesWithin is how early or late a report may show its home's power, on a perfect network.
 	seriesWithin = 250 * time.Millisecond
-	// sensorErrorHz is how far out a sound sensor may be.
+	// sensorErrorHz is the largest error of a sound sensor.
 	sensorErrorHz = 0.01
 	// usable is the part of what homes could give now that they could still promise a lease later.
 	usable = 0.8
 )
 
-// quota returns the bytes that one device may have had archived in a time.
+// quota returns the most bytes that a device may have in an archive, once enrolled for the given time:
+// 128 KiB, and 8 KiB a day.
 func quota(enrolled time.Duration) int { return 128<<10 + int(math.Ceil(enrolled.Hours()/24*(8<<10))) }
 
-// forever is later than any run ends, with room to add to it.
+// forever is a time later than any run ends, small enough that adding to it does not overflow.
 const forever = time.Duration(math.MaxInt64 / 4)
 
 // thresholdHz returns the frequency at which a level begins.
@@ -83,7 +83,8 @@ func owed(c history.Curve, level int) int32 {
 	}
 }
 
-// targetWait returns the p99 wait that the run's kind is allowed.
+// targetWait returns the target for a run's p99 wait: 1 s on a perfect network, otherwise 3 s, or 4 s
+// with 15 nodes or more. A run that kills a node gets a second more.
 func targetWait(run *history.Run) time.Duration {
 	wait := time.Second
 	if run.RTT > 0 {

@@ -22,10 +22,10 @@ import (
 // forgedRequestDelay is how long a forged request may take to reach its shard.
 const forgedRequestDelay = time.Second
 
-// forgeries are the thief's words to one home, and in its name.
+// forgeries are the thief's replies to one home, and its requests in that home's name.
 type forgeries struct {
 	replies []history.ForgedReply
-	// spokenFor has the times of the requests from before the shut-out.
+	// spokenFor has the times of those requests, from before the thief was shut out.
 	spokenFor []time.Duration
 }
 
@@ -109,7 +109,8 @@ func (d *device) addThiefsPower() {
 	}
 }
 
-// noteRaise takes a grant that the device is about to hold.
+// noteRaise records a grant that the device is about to hold, if the cluster raised its share after
+// the thief was shut out.
 func (d *device) noteRaise(g *grant) {
 	if d.Theft == nil || g.forged || g.asked < d.Theft.ShutOut.Sub(d.Zero) {
 		return

@@ -46,7 +46,7 @@ type regionTotals struct {
 	freshAtTrigger, freshAtFull sum
 	// The shares of the latest plans, and what the homes could give.
 	planned, able sum
-	// inForce is what each judged level adds to the one above it.
+	// inForce has a sum for each judged level: what that level adds to the one above it.
 	inForce []sum
 	// thiefs is what a stolen node's plans add to those, at the deepest level.
 	thiefs sum
@@ -54,7 +54,7 @@ type regionTotals struct {
 	acknowledged sum
 }
 
-// deliverable is measured where the product is first owed in full.
+// deliverable returns the deliverable power at the level where the product is first owed in full.
 func (r *regionTotals) deliverable(droop bool) sum {
 	if droop {
 		return r.atFull
@@ -116,7 +116,8 @@ func (t *totals) accumulate() {
 // inForce returns the curves of the plans that are valid or being responded under.
 func (m *moment) inForce() (curves [3]history.Curve) {
 	curves[0] = m.plan
-	// A response that has climbed back over its step would answer a second fall.
+	// A response stays in force after frequency has risen back over its step, since it
+	// would answer a second fall.
 	if !m.fallback && (m.asked > 0 || m.active && m.started) {
 		curves[1] = m.follows
 	}
@@ -200,7 +201,7 @@ func (d *device) addAcknowledged() {
 		// Calls that start later see the new share from their start.
 		later := sort.Search(len(d.calls), func(c int) bool { return d.calls[c].from-doubt >= change.at })
 		total.add(later, int64(change.watts-last))
-		// Those under way see it if it is their largest yet.
+		// Calls that are under way see it only if it is the largest share so far during the call.
 		for c := later - 1; c >= 0 && change.watts > last && d.calls[c].from+d.longestCall+doubt >= change.at; c-- {
 			if d.calls[c].to+doubt < change.at {
 				continue

@@ -9,7 +9,7 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// A span is a stretch of time since the run's zero, with from and without to.
+// A span is a stretch of time since the run's zero. It includes from, and excludes to.
 type span struct{ from, to time.Duration }
 
 func (s span) has(t time.Duration) bool { return s.from <= t && t < s.to }
@@ -77,7 +77,7 @@ func (f trace) readBy(sensor history.Sensor, from time.Duration) trace {
 	return read
 }
 
-// below returns the stays under a frequency, in order.
+// below returns the spans in which the frequency is under a level, in order.
 func (f trace) below(hz float64) (stays []span) {
 	for i := 1; i < len(f); i++ {
 		a, b := f[i-1], f[i]
@@ -94,7 +94,7 @@ func (f trace) below(hz float64) (stays []span) {
 	return stays
 }
 
-// without returns the trace less its glitches: sheer falls that are sheerly undone within the given time.
+// without returns the trace less its glitches: steps down that a step up undoes within the given time.
 func (f trace) without(longest time.Duration) trace {
 	f = slices.Clone(f)
 	for i := 0; i+3 < len(f); i++ {
@@ -107,8 +107,8 @@ func (f trace) without(longest time.Duration) trace {
 	return f
 }
 
-// stays returns the stays under one frequency that touch a lower one, with those
-// that are less than gap apart merged.
+// stays returns the spans in which the frequency is under one level and reaches a lower one. Spans
+// that are less than gap apart are merged.
 func (f trace) stays(under, touch float64, gap time.Duration) []span {
 	stays := slices.DeleteFunc(f.below(under), func(s span) bool {
 		low, _ := f.extremes(s.from, s.to)
@@ -117,8 +117,8 @@ func (f trace) stays(under, touch float64, gap time.Duration) []span {
 	return merged(stays, gap)
 }
 
-// activations returns when a device that read the truth would be activated,
-// were both of its levels higher by margin.
+// activations returns when a device with a perfect sensor would be activated, if its trigger and
+// release levels were both higher by margin.
 func (f trace) activations(margin float64) (spans []span) {
 	crossings := f.below(triggerHz + margin)
 	for _, stay := range merged(f.below(releaseHz+margin), releaseDwell) {
@@ -146,9 +146,9 @@ type demand struct {
 	crossed time.Duration // when the true frequency passed the level
 }
 
-// demands returns when promise 1 binds at a level: from a second after the
-// true crossing, while the frequency is so far under that noise is no excuse.
-// If it sinks slowly, a device has half a second from when it is that far.
+// demands returns when promise 1 applies at a level: from a second after the true crossing, while the
+// frequency is so far under the level that noise cannot hide it. If it sinks slowly, a device has half
+// a second from when it is that far under.
 func (f trace) demands(level int, noise float64) (demands []demand) {
 	stays := f.below(thresholdHz(level))
 	// Thresholds are whole millihertz, and readings are rounded to them.

@@ -11,7 +11,7 @@ type wait struct {
 	done, saved Millis
 	region      int32
 	chatty      bool
-	cutOff      bool // its region was, at some time in the wait
+	cutOff      bool // its region was cut off at some time in the wait
 }
 
 func (d *device) measureWaits() {
@@ -23,11 +23,11 @@ func (d *device) measureWaits() {
 		}
 		d.missedStorms(seen+1, s)
 		seen = s
-		// A device that is slow to see its release, or a host that is, has
-		// started waiting all the same.
+		// The wait starts no later than the storm ends, even if the device or its host was
+		// slow to see the release.
 		from := min(a.to, d.storms[s].to)
 		if from >= d.until || a.cutShort || a.report == 0 && a.to < forever {
-			continue // the history ended first, or the power did
+			continue // the history ended, or the power failed, before the wait began
 		}
 		saved, recorded := d.rearmed(a)
 		if done := max(saved, recorded); !d.heldUpBySensor(i, done) {
@@ -43,8 +43,8 @@ func (d *device) heldUpBySensor(i int, done time.Duration) bool {
 	return slices.ContainsFunc(d.activations[i:], func(a activation) bool { return a.to > d.misreadsFrom && a.from < done })
 }
 
-// missedStorms counts as waiting for ever a device that had power throughout a
-// clear dip, and never noticed it.
+// missedStorms adds an endless wait for each clear dip that the device never noticed, though it had
+// power throughout.
 func (d *device) missedStorms(from, to int) {
 	for s := from; s < to; s++ {
 		storm := d.storms[s]
@@ -65,9 +65,8 @@ func (d *device) addWait(storm int, from, saved, done time.Duration) {
 	d.totals.waiting.add(d.totals.tick(done), -1)
 }
 
-// findReleases lists the true releases. Noise can join two activations on some
-// devices, so one of w.storms may hold several. One that only noise could
-// explain has its own end for a release.
+// findReleases lists the true releases. Noise can join two activations on some devices, so one of w.storms may
+// hold several releases. For a storm that only noise could explain, its own end counts as the release.
 func (w *world) findReleases() {
 	activations := w.trace.activations(0)
 	for _, storm := range w.storms {
@@ -97,8 +96,8 @@ func (w *world) releaseNearest(storm span, own time.Duration) int {
 	return nearest
 }
 
-// rearmed returns when the device was told that an activation's report is
-// saved, and when that its acknowledgement of a fresh plan is recorded.
+// rearmed returns when the device was told that an activation's report is saved, and when it was told
+// that its acknowledgement of a fresh plan is recorded.
 func (d *device) rearmed(a activation) (saved, recorded time.Duration) {
 	saved = forever
 	recorded = forever
@@ -145,7 +144,8 @@ func (d *device) measureCuts() {
 	}
 }
 
-// measureDuty leaves out homes that could serve for less than half of the run.
+// measureDuty measures the home's share as a fraction of what it could deliver. It leaves out homes
+// that could serve for less than half of the run.
 func (d *device) measureDuty() {
 	var held, able float64
 	var could time.Duration
@@ -162,7 +162,7 @@ func (d *device) measureDuty() {
 	}
 }
 
-// rank returns the least value that the given thousandths of a sorted list do not exceed.
+// rank returns a quantile of a sorted list, given in thousandths, by the nearest-rank method.
 func rank[T any](sorted []T, thousandths int) (value T) {
 	if len(sorted) == 0 {
 		return value
@@ -170,7 +170,7 @@ func rank[T any](sorted []T, thousandths int) (value T) {
 	return sorted[max((len(sorted)*thousandths+999)/1000-1, 0)]
 }
 
-// spread sorts its argument.
+// spread returns the p50, p99, p99.9 and maximum of the times. It sorts its argument.
 func spread(times []Millis) Spread {
 	slices.Sort(times)
 	return Spread{rank(times, 500), rank(times, 990), rank(times, 999), rank(times, 1000)}

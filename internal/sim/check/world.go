@@ -11,7 +11,7 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// A world is all of a history but its lanes, with what follows from it. It is
+// A world is everything in a history except the devices' records, plus what is derived from it. It is
 // not changed once read. Its times count from the run's zero.
 type world struct {
 	history.Run
@@ -24,7 +24,7 @@ type world struct {
 
 	contracts []contract // in order
 	trace     trace
-	margin    float64 // hertz by which no reading is ever wrong
+	margin    float64 // the largest error that noise can give a reading, in hertz
 	demands   [deepest + 1][]demand
 	events    []span
 	// unsettled are the times in which a reading may be under the release level.
@@ -116,7 +116,7 @@ func (w *world) derive() error {
 	return nil
 }
 
-// follow works out what a trace asks of a device.
+// follow sets the world's trace, and derives from it the storms and what devices owe at each level.
 func (w *world) follow(f trace) {
 	w.trace = f
 	w.unsettled = f.below(releaseHz + w.margin)
