@@ -1,6 +1,6 @@
-// Package fault plays a scenario's faults against the nodes of a cluster, be
-// they processes or goroutines in virtual time. Faults may overlap: a node is
-// down, paused or cut off for as long as any of them says so.
+// Package fault plays a scenario's faults against the nodes of a cluster, whether they are processes
+// or goroutines in virtual time. Faults may overlap: a node is down, paused or cut off for as long as
+// any of them says so.
 package fault
 
 import (
@@ -16,8 +16,8 @@ import (
 	"prearm/internal/sys/clock"
 )
 
-// A Node is a coordinator as seen from outside. Its methods are called one at
-// a time, but different nodes' are called at once.
+// A Node controls one node from outside. Its methods are called one at a time, but those of different
+// nodes may be called concurrently.
 type Node interface {
 	// Kill returns once the node, which may be paused, has gone.
 	Kill()
@@ -42,12 +42,12 @@ type Cluster struct {
 	Nodes []Node
 	// Leader says, without waiting, which node serves a region's first device.
 	Leader func(region string) int
-	// Sever says whether what one node sends to another is lost.
+	// Sever sets whether what one node sends to another is lost.
 	Sever func(from, to int, lost bool)
 	// Crowd has other processes take a share of a node's cores. It is nil if
 	// nodes have no cores of their own.
 	Crowd func(node int, share float64) error
-	// Report is told of each blow and each undoing, from any goroutine.
+	// Report is called, from any goroutine, whenever a fault strikes a node or is undone.
 	Report func(Blow)
 }
 
@@ -62,8 +62,8 @@ type Blow struct {
 	Undone bool
 }
 
-// maxLead is the longest that time zero is put off so that a rollback can be
-// given a folder of the right age. An older one gets the node's first folder.
+// maxLead is the longest that time zero is delayed so that a rollback can copy a folder of the right
+// age. A rollback to an earlier time gets the node's initial folder.
 const maxLead = 30 * time.Second
 
 // A Player plays one scenario once.
@@ -74,7 +74,7 @@ type Player struct {
 	rng     *rand.Rand
 	steps   []step
 	victims []*victim
-	// struck holds the nodes of each fault that stands, by its position.
+	// struck holds the nodes of each fault that is in effect, by the fault's index.
 	struck map[int][]int
 }
 
@@ -193,7 +193,8 @@ func (p *Player) apply(i int, nodes []int, undo bool) {
 	}
 }
 
-// copy stops one node at a time, so that preparing a fault is not itself an outage.
+// copy copies the disks that a rollback may need. It stops one node at a time, so that preparing a
+// fault is not itself an outage.
 func (p *Player) copy(i int) {
 	var turn chan struct{}
 	for _, n := range p.candidates(p.faults[i]) {
@@ -276,8 +277,8 @@ func (p *Player) resolve(targets scenario.Targets) []int {
 	return slices.Compact(nodes)
 }
 
-// another draws a node that is not taken and, if it can, one that no fault
-// has struck: killing the dead tests nothing.
+// another draws a node that is not in taken. It prefers one that no fault has struck, since killing a
+// dead node tests nothing.
 func (p *Player) another(taken []int) int {
 	trouble := make([]int, len(p.victims))
 	for _, nodes := range p.struck {

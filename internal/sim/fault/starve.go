@@ -9,9 +9,9 @@ import (
 // throttleInterval is how often a starved node with no cores of its own is paused.
 const throttleInterval = 40 * time.Millisecond
 
-// throttleSteps pause a fault's nodes for its share of every interval. That
-// stands in for Cluster.Crowd, which would starve the devices too where they
-// share the nodes' cores, and which means nothing in virtual time.
+// throttleSteps returns steps that pause a fault's nodes for its share of every 40 ms. They stand in
+// for Cluster.Crowd, which cannot be used in virtual time, or where the devices share the nodes' cores
+// and would be starved too.
 func throttleSteps(f scenario.Fault, fault int, end time.Duration) (steps []step) {
 	pause := time.Duration(f.Share * float64(throttleInterval))
 	for at := f.At; at+pause < min(f.Until(), end); at += throttleInterval {
@@ -31,8 +31,8 @@ func (p *Player) throttle(fault int, do func(*victim)) {
 	}
 }
 
-// crowd tells the cluster how much of each node's cores the standing faults
-// take. Where two strike one node, the greater counts.
+// crowd tells the cluster how much of each node's cores the faults in effect take. Where two strike
+// one node, the greater counts.
 func (p *Player) crowd() {
 	shares := make([]float64, len(p.victims))
 	for i, nodes := range p.struck {

@@ -7,14 +7,14 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// A victim is a node, and a count of the faults that stand against it.
+// A victim is a node, and a count of the faults in effect on it.
 type victim struct {
 	node Node
-	// idle is closed when all that has been asked of the node is done. Each
-	// node has its own turn, so a slow one makes no other's fault late.
+	// idle is closed when all of the node's jobs are done. Each node has its own queue of jobs, so a
+	// slow node delays no other's fault.
 	idle chan struct{}
 
-	// The rest belongs to whichever job has the turn.
+	// Only the running job uses the remaining fields.
 	down, paused int
 	ahead        time.Duration
 	err          error
@@ -104,8 +104,8 @@ func (v *victim) undo(f scenario.Fault) error {
 	return nil
 }
 
-// copyDisk holds the node still, so that the copy is of a single moment: the
-// folder that a crash would have left.
+// copyDisk pauses the node while it copies, so that the copy is of a single moment: the folder that a
+// crash would have left.
 func (v *victim) copyDisk(label int) error {
 	if v.running() {
 		v.node.Pause()
