@@ -25,11 +25,11 @@ type Settlement struct {
 type Event struct {
 	Start unit.UTC `json:"start_ms"`
 	End   unit.UTC `json:"end_ms"` // zero if it was still running
-	// Partial says that the statement admitted to lacking a shard.
+	// Partial says that the statement reported a shard as lacking.
 	Partial bool `json:"partial,omitempty"`
 	// Response is what the event was scored by.
 	Response *Response `json:"response,omitempty"`
-	// Rows are as the API gave them, doubles and all.
+	// Rows are exactly as the API gave them, including any duplicates.
 	Rows []Row `json:"-"`
 }
 

@@ -15,8 +15,8 @@ func (l *Lane) Responds(at Time, i int) { l.write(Responds, at, i) }
 // release: the device has handed its equipment back, and may not ask for more.
 func (l *Lane) Stops(at Time, i int) { l.write(Stops, at, i) }
 
-// Said records, straight before Got, that a reply with a new "saved" had already
-// left the cluster the given time ago, when it reached the host's socket.
+// Said records how long ago a reply with a new "saved" reached the host's socket, by when it had
+// surely left the cluster. It comes straight before that reply's Got.
 func (l *Lane) Said(at Time, i int, ago time.Duration) { l.write(Said, at, i, int64(ago)) }
 
 // Filed records the number of the latest activation's report, when the device

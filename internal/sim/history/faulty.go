@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A Sensor is how a faulty one reads.
+// A Sensor describes how a faulty sensor reads.
 type Sensor struct {
 	// Stuck says that it reads exactly Millihertz. Otherwise that is its bias.
 	Stuck      bool

@@ -30,7 +30,7 @@ type Life struct {
 	Records     []Record
 }
 
-// maxLaneDevices keeps a damaged file from asking for any amount of memory.
+// maxLaneDevices keeps a damaged file from making the reader allocate without bound.
 const maxLaneDevices = 1 << 22
 
 // ReadLane calls visit with the life of each device in a lane. Records is only
@@ -137,7 +137,7 @@ func (l *Life) unpack(packed []byte) {
 			r.Limits = Limits(f.next())
 		case Lies:
 			l.Liar = true
-			f.next() // the strategy is there for people
+			f.next() // skip the strategy, which is recorded only for people to read
 			continue
 		case Claimed:
 			r.unpackClaim(&f)

@@ -37,7 +37,8 @@ type Run struct {
 	// Changes are the later contracts, in order.
 	Changes []Change `json:"changes,omitempty"`
 
-	// Frequency is the grid's, joined by straight lines; the ends hold.
+	// Frequency is the grid's, as points joined by straight lines. It is constant before the first and
+	// after the last.
 	Frequency []Point `json:"frequency"`
 	NoiseHz   float64 `json:"noise_hz"`
 	// RTT is the median round trip; zero is a perfect network.
@@ -94,11 +95,11 @@ type Fault struct {
 	Share float64       `json:"share,omitempty"`
 }
 
-// A Node is what one node used, over all of its lives.
+// A Node is what one node used, summed over its restarts.
 type Node struct {
 	CPUSeconds float64 `json:"cpu_s"`
 	PeakRSSMB  float64 `json:"peak_rss_mb"`
-	// Stops has the reason for each time that it ended with no fault to end it.
+	// Stops has the reason for each time that the node exited when no fault had stopped it.
 	Stops []string `json:"stops,omitempty"`
 }
 
@@ -115,8 +116,8 @@ type Host struct {
 	Lanes int `json:"lanes"`
 	// Lag is the most that it ran behind true time, from Zero on.
 	Lag time.Duration `json:"lag_ns"`
-	// Offset is its clock less the runner's, give or take Uncertainty. Both are
-	// zero on the runner's machine.
+	// Offset is the host's clock minus the runner's, give or take Uncertainty. Both are zero on the
+	// runner's machine.
 	Offset      time.Duration `json:"offset_ns"`
 	Uncertainty time.Duration `json:"uncertainty_ns"`
 }
@@ -160,7 +161,7 @@ type Capacity struct {
 	Lent     unit.Watts `json:"lent_w,omitempty"`
 	// Offered is what its devices said that they could deliver.
 	Offered unit.Watts `json:"offered_w,omitempty"`
-	// Partial says that the answer admitted to lacking one of the region's shards.
+	// Partial says that the answer reported one of the region's shards as lacking.
 	Partial bool `json:"partial,omitempty"`
 }
 

@@ -1,7 +1,7 @@
 package history
 
-// A Theft is what a stolen node said in a run, as the thief itself recorded it.
-// It tells the thief's words from the cluster's, which a lane cannot.
+// A Theft is what a stolen node sent in a run, as the thief itself recorded it. The checker needs it
+// to tell the thief's messages from the cluster's, which a lane cannot do.
 type Theft struct {
 	// ShutOut is when the operator's command to replace the node returned.
 	ShutOut  Time            `json:"shut_out"`
