@@ -20,8 +20,8 @@ import (
 // Name returns the name under which a region's n-th device is enrolled, from 0.
 func Name(region string, n int) string { return fmt.Sprintf("%s-%07d", region, n) }
 
-// A member is what a device keeps for life. All of it follows from the
-// scenario's seed and the device's place in the fleet, whoever hosts it.
+// A member is the part of a simulated device that survives a reboot. All of it follows from the
+// scenario's seed and the device's place in the fleet, whichever host plays it.
 type member struct {
 	id       checkin.DeviceID
 	region   int
@@ -40,7 +40,8 @@ func (m *member) draw(purpose uint64) float64 { return fraction(mix(m.seed, purp
 // fraction turns random bits into a number from 0 to 1.
 func fraction(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
 
-// Purposes of draws. Each fault has one of its own, from firstFault up.
+// The purposes of draws, which keep a device's random numbers independent. Each fault has its own,
+// from firstFault up.
 const (
 	clockRate = iota
 	chattiness
@@ -86,8 +87,8 @@ func (h *Host) enroll(ctx context.Context) ([]*member, error) {
 			Actuation: m.home.Actuation(),
 		}
 	}
-	// A device's place decides its lane and the phase of its readings, which
-	// should owe nothing to its region.
+	// Shuffle, because a device's position decides its lane and the phase of its readings, and those
+	// must not depend on its region.
 	random := rand.New(rand.NewPCG(h.config.Scenario.Seed, uint64(h.config.Index)))
 	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members, nil

@@ -16,17 +16,17 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Purposes of draws, far above those of the faults.
+// More purposes of draws, numbered far above those of the faults.
 const (
 	hostility = 1<<32 + iota
 	sensorFailure
 )
 
-// A brokenSensor is one that will fail, at a time since zero.
+// A brokenSensor is a sensor that will fail, at a time counted from time zero.
 type brokenSensor struct {
 	at   time.Duration
 	site int
-	// sensor is how it will read. If it is stuck at 0 Hz, it keeps the value of that moment.
+	// sensor is how it will read. Stuck at 0 Hz means stuck at the true frequency of the moment when it fails.
 	sensor history.Sensor
 }
 
@@ -56,8 +56,8 @@ func (l *lane) drawFlaws(s *site) {
 	}
 }
 
-// drawSensor favours the values at which a device is most likely to misbehave:
-// those that put a calm grid on one of its thresholds, or between two.
+// drawSensor draws a sensor fault. It favours the values at which a device is most likely to
+// misbehave: those that make a calm grid read at one of the device's thresholds, or between two.
 func drawSensor(random *rand.Rand) history.Sensor {
 	stuckAt := []unit.Millihertz{
 		0, 0, 49_000, plan.Full, 49_700, plan.Trigger - 1, plan.Trigger, plan.Release, plan.Release + 1, plan.Nominal, 50_500,
@@ -69,8 +69,8 @@ func drawSensor(random *rand.Rand) history.Sensor {
 	return history.Sensor{Millihertz: biases[random.IntN(len(biases))]}
 }
 
-// breakSensors fails those that are due. Every reading up to now has been
-// taken, so the record's time parts the sound readings from the faulty ones.
+// breakSensors fails the sensors that are due. Every reading up to now has been taken, so the record's
+// time separates the sound readings from the faulty ones.
 func (l *lane) breakSensors() {
 	for len(l.brokenSensors) > 0 && l.world.zero != 0 && l.now.Sub(l.world.zero) >= l.brokenSensors[0].at {
 		s, sensor := &l.sites[l.brokenSensors[0].site], l.brokenSensors[0].sensor
@@ -111,8 +111,8 @@ func (l *lane) rollBack(s *site, to history.Time) {
 	l.record.RolledBack(l.now, s.index, to, state.Version, state.Filed)
 }
 
-// serveLiar is serve for a hostile home. Its device goes on as its cover, but
-// never moves the equipment, and the liar edits and adds to its requests.
+// serveLiar is serve for a hostile home. An honest device runs as the liar's disguise, but never moves
+// the equipment. The liar edits that device's requests, and adds its own.
 func (l *lane) serveLiar(s *site) {
 	now := utc(l.now)
 	if l.world.zero != 0 && l.now >= l.world.zero {
@@ -124,7 +124,7 @@ func (l *lane) serveLiar(s *site) {
 	case send == device.SendNew:
 		s.liar.Cover(&l.request)
 	case s.liar.Due(now):
-		// Each gateway has its own limit on a device's rate, so it uses them all.
+		// Each gateway has its own rate limit for a device, so the liar spreads its requests over all of them.
 		send = device.SendNew
 		gateway = l.random.IntN(s.config.Gateways)
 	}
@@ -140,7 +140,7 @@ func (l *lane) serveLiar(s *site) {
 		l.transmit(s, gateway)
 	}
 	l.persist(s)
-	count(&l.stats.Planned, &s.told.planned, true) // nobody is to wait for it
+	count(&l.stats.Planned, &s.told.planned, true) // count it as planned, so that nobody waits for it
 	s.wake = l.now                                 // it is served at every reading
 }
 

@@ -1,9 +1,8 @@
 // Package host plays a slice of a scenario's devices against a real cluster.
 //
-// Every device runs package device with its own keys, clock, home, disk state
-// and packets. They are dealt into lanes: one goroutine and one socket for a
-// few thousand devices. Whenever a lane runs late, the history shows the
-// devices acting and hearing late, so a slow host can only spoil a result.
+// Every device runs package device with its own keys, clock, home, disk state and packets. Devices are divided
+// into lanes: one goroutine and one socket for up to 5,000 devices. Whenever a lane runs late, the history
+// shows its devices acting and hearing late. So a slow host can make a result worse, but never better.
 package host
 
 import (
@@ -31,7 +30,7 @@ type Enroller interface {
 	Enroll(ctx context.Context, devices []api.Applicant, progress func(done int)) ([]api.Credential, error)
 }
 
-// Config is a host's slice and its world.
+// Config says which devices a host plays, and holds its dependencies.
 type Config struct {
 	Scenario *scenario.Scenario
 	// The host plays every Count-th device, starting from Index.
@@ -47,22 +46,22 @@ type Config struct {
 	Disk Disk
 	// History may be nil, to record nothing.
 	History history.Folder
-	// Grain is the longest that a lane sleeps: 5 ms unless set. A coarser one
-	// makes virtual time cheaper, and the devices that much later.
+	// Grain is the longest that a lane sleeps: 5 ms unless set. A longer one makes virtual time
+	// cheaper, but delays the devices by as much.
 	Grain time.Duration
 	// Lanes, if zero, suits the slice and the machine. With one lane a run in
 	// virtual time is repeatable.
 	Lanes int
-	// PacketRate, unless zero, is the most datagrams a second that leave the
-	// host. Homes have a line each, but these share one, which may drop a burst.
-	// The time that they queue for it is part of their wait.
+	// PacketRate, unless zero, is the most datagrams a second that leave the host. Real homes each
+	// have their own line, but a host's share one, which may drop a burst. The time that they queue
+	// for it counts as part of their wait.
 	PacketRate int
 }
 
 const (
-	// maxLane keeps a whole lane's replies within a socket buffer of 4 MB.
+	// maxLane is the most devices in a lane. A reply to each of them fits in a socket buffer of 4 MB.
 	maxLane = 5000
-	// minLane keeps a small fleet from waking more goroutines than it needs.
+	// minLane is the fewest devices for which another lane is worth its goroutine.
 	minLane = 500
 )
 
@@ -73,12 +72,12 @@ type Host struct {
 	journal     *journal
 	addressBook addressBook
 
-	// One pair of readings ties the monotonic clock to true time.
+	// began and beganAt are one moment, in true time and on the monotonic clock.
 	began   history.Time
 	beganAt unit.Instant
 
 	world    atomic.Pointer[world]
-	writing  sync.Mutex // over changes to world
+	writing  sync.Mutex // serialises changes to world
 	zeroSet  chan struct{}
 	zeroOnce sync.Once
 
@@ -87,7 +86,7 @@ type Host struct {
 	running sync.WaitGroup
 }
 
-// A world is what has been decided since the host started. It is replaced, never changed.
+// A world holds the conditions that can be set while a host runs. It is replaced, never changed.
 type world struct {
 	zero      history.Time // 0 until it is known
 	frequency scenario.Frequency
@@ -217,24 +216,23 @@ func (h *Host) closeLanes() (err error) {
 	return err
 }
 
-// Stats is how a host's devices are doing.
+// Stats are the counts of a host's devices and packets.
 type Stats struct {
 	Devices int
 	// Planned devices have taken a plan since they last booted.
 	Planned, Activated, Rearming int
 	Delivered                    unit.Watts
-	// Sent and Received count datagrams, and Shed those lost because too many
-	// were on their way through the network model.
+	// Sent and Received count datagrams. Shed counts those dropped because the network model was full.
 	Sent, Received, Shed uint64
-	// Hellos counts the messages of handshakes among those that devices sent.
+	// Hellos counts the handshake messages that devices sent.
 	Hellos uint64
 	// Newer counts the replies to devices that have moved on from the first protocol.
 	Newer uint64
-	// Lag is the latest that any reading was taken, from time zero on.
+	// Lag is the longest delay in taking any reading, from time zero on.
 	Lag time.Duration
 }
 
-// Stats returns the totals of a moment ago.
+// Stats returns the totals as of each lane's last burst of work.
 func (h *Host) Stats() (total Stats) {
 	for _, l := range h.lanes {
 		s := l.published()

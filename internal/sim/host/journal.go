@@ -9,7 +9,7 @@ import (
 	"prearm/device"
 )
 
-// A Disk is the file that stands for all of a host's devices' flash.
+// A Disk is the one file that stands in for the flash memory of all of a host's devices.
 type Disk interface {
 	io.Writer
 	io.ReaderAt
@@ -38,7 +38,7 @@ type batch struct {
 
 type write struct {
 	site  int
-	lives int // of the site then; a write is lost if power fails before it is done
+	lives int // the site's lives when it wrote; the write is lost if power fails before it is done
 	mark  device.Mark
 	place extent // within the batch
 }

@@ -14,8 +14,8 @@ import (
 	"prearm/protocol/handshake"
 )
 
-// Key returns a simulated device's own key. It follows from the device's seed, so
-// that a host that is run again enrols the same devices. That is no way to make a real one.
+// Key returns a simulated device's own key. It is derived from the device's seed, so that a host that
+// is run again enrols the same devices. Never make a real device's key this way.
 func Key(seed uint64) handshake.DeviceKey {
 	return sha256.Sum256(fmt.Append(nil, "simulated device ", seed))
 }
@@ -35,7 +35,7 @@ func makeKeys(members []*member, applicants []api.Applicant) {
 	workers.Wait()
 }
 
-// An addressBook holds what many devices would each hold a copy of.
+// An addressBook lets many devices share one copy of their gateways and directory.
 type addressBook struct {
 	firstGateways map[string][]*directory.Node // by their addresses
 	directories   sync.Map                     // by the authority's key and the signed bytes
@@ -84,8 +84,8 @@ func (l *lane) address(s *site, gateway int) netip.AddrPort {
 	return addr
 }
 
-// gatewayAt returns which of a site's gateways has an address. A node with several
-// addresses may answer from another, which is taken for the gateway last tried.
+// gatewayAt returns which of a site's gateways has an address. A node with several addresses may
+// answer from another, and is then assumed to be the gateway that was tried last.
 func (l *lane) gatewayAt(s *site, addr netip.AddrPort) int {
 	for i := range s.config.Gateways {
 		if gateway := (s.gateway + i) % s.config.Gateways; l.address(s, gateway) == addr {
@@ -108,7 +108,7 @@ func (h *Host) Epochs() map[checkin.Epoch]int {
 	return total
 }
 
-// noteKey counts a site's traffic key, if it is of another epoch than the last.
+// noteKey updates the lane's count of devices by epoch, if the site has a traffic key of a new epoch.
 func (l *lane) noteKey(s *site) {
 	key := s.client.Kept().Key
 	if key == (handshake.TrafficKey{}) || s.keyed && s.epoch == key.Epoch {

@@ -22,11 +22,12 @@ import (
 )
 
 const (
-	// phases is how many moments of a sample period have devices reading at them.
+	// phases is how many groups a lane's devices are split into. Each group reads at its own moment of
+	// the sample period.
 	phases    = 50
 	phaseStep = device.SamplePeriod / phases
 
-	// burst is how much of one kind of work a lane does between looks at the clock.
+	// burst is the most packets, or writes, that a lane handles before it reads the clock again.
 	burst = 128
 
 	// bootSpread is the time over which the devices are first switched on.
@@ -48,7 +49,7 @@ type lane struct {
 	now     history.Time
 	world   *world
 	cut     []bool // by region
-	struck  []bool // by fault: whether its outage is in effect
+	struck  []bool // by fault: whether its outage has begun
 	phase   int
 	phaseAt history.Time
 
@@ -58,8 +59,8 @@ type lane struct {
 	in, out  []udp.Packet
 	filling  *batch
 	flushing *batch
-	inFlight bool    // flushing is with the journal
-	synced   []write // of flushing, which the devices have yet to be told of
+	inFlight bool    // the journal is writing the batch in flushing
+	synced   []write // the writes of flushing that are on disk, but not yet confirmed to their devices
 
 	request      checkin.Request
 	reply        checkin.Reply
@@ -163,7 +164,7 @@ func (l *lane) read() {
 	}
 }
 
-// strike brings the cuts and outages up to date.
+// strike applies the network cuts and power outages that are due.
 func (l *lane) strike() {
 	l.world = l.host.world.Load()
 	copy(l.cut, l.world.cut)
@@ -220,7 +221,7 @@ func (l *lane) confirmWrites() {
 	l.synced = l.synced[n:]
 }
 
-// flush hands on what the last burst left for the socket, the disk and Stats.
+// flush sends the queued packets, hands the queued writes to the journal, and publishes the lane's Stats.
 func (l *lane) flush() {
 	l.sendQueued()
 	if !l.inFlight && len(l.synced) == 0 && len(l.filling.writes) > 0 {

@@ -12,10 +12,10 @@ import (
 // of that home from one packet to the next.
 type line struct {
 	seed uint64
-	// slowness is the home's own part of a round trip's logarithm, in standard deviations.
+	// slowness is the home's fixed part of the logarithm of a round trip, in standard deviations.
 	slowness float64
-	// port counts the changes of the home's public port, and nextRebind is when
-	// the next is due. It is zero until the first packet.
+	// port counts the changes of the home's public port, and nextRebind is when the next is due.
+	// nextRebind is zero until the first packet.
 	port       uint8
 	nextRebind history.Time
 }

@@ -12,14 +12,14 @@ import (
 // A network is what lies between a lane's devices and its socket.
 type network struct {
 	scenario.Network
-	sigma  float64 // of the logarithm of a round trip
+	sigma  float64 // the standard deviation of the logarithm of a round trip
 	random *rand.Rand
 
 	flights []flight // a heap, soonest first
 	limit   int
 	spare   [][]byte
 
-	// The lane's part of the host's line takes a datagram every gap.
+	// Under Config.PacketRate, the lane may send one datagram every gap, and the next at free.
 	gap  time.Duration
 	free history.Time
 }
@@ -34,7 +34,7 @@ type flight struct {
 	gateway int16
 	port    uint8 // the home's, when the request left
 	inbound bool
-	queued  bool // it has waited for the host's line
+	queued  bool // it has had its turn under Config.PacketRate
 }
 
 func newNetwork(model scenario.Network, random *rand.Rand, limit int) network {
@@ -46,7 +46,7 @@ func newNetwork(model scenario.Network, random *rand.Rand, limit int) network {
 	return n
 }
 
-// turn takes the next place on the host's line.
+// turn reserves the next time at which Config.PacketRate lets the lane send.
 func (n *network) turn(now history.Time) history.Time {
 	at := max(now, n.free)
 	n.free = at.Add(n.gap)
@@ -77,7 +77,7 @@ func (n *network) launch(f flight) bool {
 	return true
 }
 
-// land returns a flight that is due. Its data lasts until the next launch.
+// land removes and returns a flight that is due. Its data is valid until the next launch.
 func (n *network) land(now history.Time) (flight, bool) {
 	if len(n.flights) == 0 || n.flights[0].lands > now {
 		return flight{}, false

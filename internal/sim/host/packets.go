@@ -9,12 +9,12 @@ import (
 	"prearm/protocol/seal"
 )
 
-// A CoAP token holds the device's place in its lane, in four bytes. Homes share a
-// socket, so a fifth stands for the home's public port: a reply comes back with
-// the token of the copy that it answers.
+// A CoAP token holds the device's position in its lane, in four bytes. Homes share a socket, so a
+// fifth byte stands for the home's public port. A reply carries the token of the copy that it answers,
+// and is lost if that port has changed.
 const tokenSize = 5
 
-// seal turns the lane's request into the site's open one.
+// seal records the request in l.request, and makes it the site's open request.
 func (l *lane) seal(s *site) {
 	l.record.Sent(l.now, s.index, &l.request)
 	s.client.Open(&l.request)

@@ -17,17 +17,18 @@ const physicsStep = time.Second
 
 // A site is one device in its home.
 type site struct {
-	// A calm reading touches only these and the head of the device.
+	// A reading in calm touches only the next few fields and the first fields of device,
+	// which saves cache misses.
 	// wake is when the home is next advanced or, without power, switched on.
 	wake   history.Time
 	booted history.Time   // 0 without power
-	seen   history.Time   // the last time that the device was told
-	rate   float64        // of its clock
+	seen   history.Time   // the latest true time that the device has been shown
+	rate   float64        // the speed of its clock; 1 is exact
 	sensor history.Sensor // zero while it is sound
 	// losesPower says that some fault of the scenario will strike this home.
 	losesPower bool
 	device     device.Device
-	*member    // the rest is touched about once a second
+	*member    // the remaining fields are touched about once a second
 
 	index       int
 	lives       int // how often it has lost power
@@ -39,7 +40,7 @@ type site struct {
 	// diskVersions is nil unless a fault will roll the disk back.
 	diskVersions []diskVersion
 
-	// The open request, and the way of its latest copy.
+	// The open request, and the gateway and one-way delay of its latest copy.
 	client    handshake.Client
 	keyed     bool // it is counted among the lane's epochs
 	epoch     checkin.Epoch
@@ -48,7 +49,7 @@ type site struct {
 	wayBack   time.Duration
 }
 
-// told is what the history and Stats were last told of a site.
+// told is a site's state as last recorded in the history and in Stats, so that only changes are recorded.
 type told struct {
 	planned, activated, rearming bool
 	responds, stops, unfiled     bool // of the latest activation
@@ -118,8 +119,8 @@ func (l *lane) switchOff(s *site, until history.Time) {
 	s.lives++
 }
 
-// sample gives a device the reading that was due at the given time. What it
-// concludes is dated then, and what it does is dated now, which may be later.
+// sample gives a device the reading that was due at the given time. The device's conclusions are dated
+// at that time, and its actions now, which may be later.
 func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 	if s.booted == 0 {
 		if s.wake <= l.now {
@@ -164,9 +165,9 @@ func (l *lane) advance(s *site) {
 	}
 }
 
-// awaitActuator also wakes a responding device for the last readings before its
-// equipment obeys, as if it had watched all along. Otherwise its report would draw
-// a ramp from the command, and claim energy that was never delivered.
+// awaitActuator schedules a site's next wake-up for when its equipment obeys a command. An activated
+// device wakes two readings earlier, as if it had been watching all along. Otherwise its report would
+// draw a ramp from the command, and claim energy that was never delivered.
 func (s *site) awaitActuator(now history.Time) {
 	at, moving := s.home.Obeys()
 	if s.told.activated {
@@ -207,12 +208,13 @@ func (l *lane) command(s *site) {
 	}
 }
 
-// checkpointDue is never true where power never fails, since nothing would read the checkpoint.
+// checkpointDue reports whether the device should write a checkpoint. To save work it is never true in
+// a home that never loses power, where nothing would read one.
 func (s *site) checkpointDue(now unit.Instant) bool {
 	return s.losesPower && s.checkpoints.Due(&s.device, now)
 }
 
-// persist writes what an agent would.
+// persist queues a write of the device's state whenever a real agent would write it.
 func (l *lane) persist(s *site) {
 	now := s.clock(l.now)
 	if _, mark, changed := s.device.Unsynced(); changed || s.checkpointDue(now) {
@@ -261,7 +263,8 @@ func (l *lane) noteActivation(s *site) {
 	count(&l.stats.Activated, &s.told.activated, activated)
 }
 
-// noteStop comes after command, so that the setpoint is on record first.
+// noteStop records that a response has stopped before the release. Call it after command, so that the
+// setpoint is recorded first.
 func (l *lane) noteStop(s *site) {
 	if _, _, running := s.device.Response(); s.told.activated && s.told.responds && !running && !s.told.stops {
 		s.told.stops = true
@@ -269,7 +272,7 @@ func (l *lane) noteStop(s *site) {
 	}
 }
 
-// count keeps total equal to the number of flags that are set.
+// count sets a flag, and keeps total equal to the number of such flags that are set.
 func count(total *int, flag *bool, set bool) {
 	switch {
 	case set && !*flag:
