@@ -36,8 +36,8 @@ func (o *Observer) amend(ctx context.Context) {
 	}
 }
 
-// sell keeps trying. The checker holds the fleet to a contract from when it
-// was due, so one that is never taken fails the run.
+// sell sets a contract, and retries every second. The checker applies a contract from when it was due,
+// so one that the cluster never accepts fails the run.
 func (o *Observer) sell(ctx context.Context, c api.Contract) {
 	for {
 		_, err := o.client.SetContract(ctx, c)

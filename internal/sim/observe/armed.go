@@ -58,7 +58,7 @@ func unformed(cluster api.Cluster) string {
 // A standing is how far the fleet has got towards being armed.
 type standing struct {
 	enrolled, leased int
-	// covered leaves out what a region has over its share.
+	// covered is the armed power, counting no region for more than its share.
 	covered unit.Watts
 	lent    unit.Watts
 }
@@ -72,11 +72,11 @@ func standingOf(c api.Capacity) standing {
 	return s
 }
 
-// AwaitArmed returns once the fleet is armed and steady, or is as near to that
-// as it will get: a contract that cannot be filled is a scenario too.
+// AwaitArmed returns once the fleet is armed and steady, or has stopped making progress. That is no
+// error, since a scenario may have a contract that cannot be filled.
 func (o *Observer) AwaitArmed(ctx context.Context) error {
 	devices, share := o.scenario.Devices(), o.scenario.Share()
-	// Some liars lie from the start, and need never hold a plan.
+	// Some liars lie from the start, and may never hold a plan.
 	honest := devices - int(math.Ceil(o.scenario.Fleet.Hostile.Share*float64(devices)))
 	var now, best standing
 	progressed, unsteady, told := time.Now(), time.Now(), time.Now()

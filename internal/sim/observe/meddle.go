@@ -28,9 +28,8 @@ const (
 	meddleTimeout  = 20 * time.Second
 )
 
-// A meddler is an operator whose requests are well formed, and as costly or odd
-// as the API allows. None changes what is true of the run: its recordings are
-// of earlier years, and its blocks of the next.
+// A meddler is an operator whose requests are well formed, and as costly or odd as the API allows. None of
+// them changes the run's results: its recordings are of earlier dates, and its blocks are a year ahead.
 type meddler struct {
 	*Observer
 	random *rand.Rand

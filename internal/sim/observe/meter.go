@@ -18,13 +18,12 @@ import (
 const (
 	sampleEvery = 50 * time.Millisecond
 	postEvery   = 500 * time.Millisecond
-	// postPatience is how long one node is given, before the next is tried.
+	// postPatience is how long a post waits for one node before the next is tried.
 	postPatience = 2 * time.Second
 )
 
-// A Meter posts the frequency as the reference meter would. What the cluster
-// cannot take now, it is sent later. It also plays the meter's faults, and the
-// operator who then imports the true recording.
+// A Meter posts the frequency as the reference meter would. It resends later what the cluster cannot
+// take now. It also plays the meter's faults, and the operator who then imports the true recording.
 type Meter struct {
 	admin    *client.Client
 	poster   *client.Client // has a token that can only post; nil until that has been made
@@ -53,7 +52,7 @@ func NewMeter(c *client.Client, hz func(time.Time) float64) *Meter {
 	return &Meter{admin: c, hz: hz, unsent: time.Now()}
 }
 
-// schedule tells the meter of its faults. Those that stand at the end of the run end there.
+// schedule tells the meter of its faults. Any that outlast the run end when the run does.
 func (m *Meter) schedule(s *scenario.Scenario, zero time.Time) {
 	var faults []meterFault
 	for _, f := range s.Faults {
@@ -67,7 +66,7 @@ func (m *Meter) schedule(s *scenario.Scenario, zero time.Time) {
 // Run posts until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
 	for clock.Sleep(ctx, postEvery) {
-		// What fails stays to be done.
+		// Whatever fails is tried again at the next post.
 		if now := time.Now(); m.flush(ctx, now) == nil {
 			_ = m.correct(ctx, now, now)
 		}
@@ -116,7 +115,8 @@ func (m *Meter) flush(ctx context.Context, until time.Time) error {
 			m.noteSpoiled(fault)
 		}
 		err := m.post(ctx, samples)
-		// Nobody mends a faulty meter's samples, so those that are refused are lost.
+		// A faulty meter's samples are dropped if they are refused, since nobody would
+		// correct and resend them.
 		if err != nil && (fault == nil || !refused(err)) {
 			return err
 		}
@@ -132,7 +132,7 @@ func (m *Meter) post(ctx context.Context, samples []api.Sample) error {
 	ctx, cancel := context.WithTimeout(ctx, postPatience)
 	defer cancel()
 	if m.poster == nil {
-		// An attempt whose answer was lost may have taken its name.
+		// Use a new name, since an earlier attempt whose answer was lost may have created its token.
 		token, err := m.admin.CreateToken(ctx, fmt.Sprint("meter-", time.Now().UnixMilli()), "meter")
 		if err != nil {
 			return err
@@ -148,7 +148,7 @@ func (m *Meter) post(ctx context.Context, samples []api.Sample) error {
 	return err
 }
 
-// refused reports whether the cluster found fault with the samples themselves.
+// refused reports whether the cluster rejected the samples themselves as invalid.
 func refused(err error) bool {
 	problem, answered := errors.AsType[*api.Problem](err)
 	return answered && problem.Status == http.StatusUnprocessableEntity
@@ -195,7 +195,8 @@ func (m *Meter) correct(ctx context.Context, now, endedBy time.Time) error {
 	return nil
 }
 
-// replace leaves a hole for the part of a period that has yet to happen.
+// replace imports the true recording of a period. It has no samples for any part of the period that is
+// still to come.
 func (m *Meter) replace(ctx context.Context, p period, now time.Time) error {
 	recording := api.Recording{From: p.from.UTC(), To: p.to.UTC(), Reason: "the meter was faulty"}
 	for t := p.from; t.Before(p.to) && t.Before(now); t = t.Add(sampleEvery) {
@@ -205,7 +206,7 @@ func (m *Meter) replace(ctx context.Context, p period, now time.Time) error {
 	defer cancel()
 	_, err := m.admin.ReplaceMeter(ctx, recording)
 	if len(recording.Samples) == 0 && refused(err) {
-		return nil // it is so far ahead that the meter's samples were refused too
+		return nil // the period is so far ahead that the meter's samples were refused too
 	}
 	return err
 }

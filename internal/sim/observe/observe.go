@@ -1,7 +1,6 @@
-// Package observe plays the operator's part in a scenario, through the API
-// alone: it waits until the fleet is armed, is the reference meter, keeps asking
-// for the capacity, and fetches the settlement. So it serves a cluster of
-// processes, of machines or of goroutines in virtual time alike.
+// Package observe plays the operator's part in a scenario, through the API alone. It waits until the
+// fleet is armed, acts as the reference meter, polls the capacity, and fetches the settlement. So it
+// works the same on a cluster of processes, of machines, or of goroutines in virtual time.
 package observe
 
 import (
@@ -41,7 +40,7 @@ type Observer struct {
 	meddled error          // the internal errors that a meddle fault met
 }
 
-// New returns an observer that tells its progress to chatter.
+// New returns an observer that logs its progress to chatter.
 func New(s *scenario.Scenario, c *client.Client, chatter io.Writer) *Observer {
 	o := &Observer{
 		PollEvery: DefaultPoll,
@@ -65,7 +64,7 @@ func (o *Observer) Begin(zero time.Time) {
 	close(o.begun)
 }
 
-// Watch is the meter, amends the contract, commits an upgrade and asks for the capacity until ctx ends.
+// Watch runs the meter, amends the contract, commits an upgrade and polls the capacity until ctx ends.
 func (o *Observer) Watch(ctx context.Context) {
 	var all sync.WaitGroup
 	all.Go(func() { o.meter.Run(ctx) })

@@ -15,12 +15,12 @@ import (
 	"prearm/internal/sys/clock"
 )
 
-// DefaultPoll sees what the reported capacity does in a failover.
+// DefaultPoll is short enough to show what the reported capacity does in a failover.
 const DefaultPoll = 200 * time.Millisecond
 
 const (
 	pollEvery = 200 * time.Millisecond
-	// pollPatience bounds a call, and so the calls that are open at once. It is
+	// pollPatience is the timeout of a call, and so bounds the calls that are open at once. It is
 	// long, because a paused node's late answer is the one most worth checking.
 	pollPatience = 30 * time.Second
 )
@@ -64,13 +64,13 @@ func namesLeader(f scenario.Fault) bool {
 	})
 }
 
-// askLeaders keeps the answer to Leader ready, so that no fault waits for it.
+// askLeaders updates what Leader returns, so that no fault has to wait for the API.
 func (o *Observer) askLeaders(ctx context.Context, node int) {
 	ctx, cancel := context.WithTimeout(ctx, 5*pollEvery)
 	defer cancel()
 	cluster, err := o.client.At(node).Cluster(ctx)
 	if err != nil || cluster.CanLose < 0 {
-		return // a node that is cut off has old news
+		return // a node that is cut off has a stale view
 	}
 	shards := map[string][]shard.ID{}
 	for _, g := range cluster.Groups {

@@ -20,7 +20,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// ErrPartial comes with a settlement that admits to lacking a shard.
+// ErrPartial is returned with a settlement that reports a shard as lacking.
 var ErrPartial = errors.New("the settlement lacks a shard")
 
 // Settle returns the final settlement, once Watch has returned. It keeps asking
