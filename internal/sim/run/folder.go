@@ -40,7 +40,7 @@ func (f Folder) Scenario() string { return f.path(scenarioFile) }
 // Report returns the path of the report.
 func (f Folder) Report() string { return f.path(reportFile) }
 
-// Begin clears away an earlier run, but nothing else, and saves the scenario.
+// Begin deletes an earlier run's files, and no others, and saves the scenario.
 func (f Folder) Begin(s *scenario.Scenario) error {
 	_, notOurs := os.Stat(f.Scenario())
 	for _, name := range []string{clusterDir, logsDir, profilesDir, summaryFile, reportFile, usageFile, costFile, historyDir} {

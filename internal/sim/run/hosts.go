@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// devicesPerHost keeps each host's heap, and so its pauses, small.
+	// devicesPerHost keeps each host's heap, and so its garbage collector's pauses, small.
 	devicesPerHost = 60_000
 	// flushTimeout is how long after the end a host may take to finish its history.
 	flushTimeout = 3 * time.Minute
@@ -75,7 +75,7 @@ func (h host) failure() error {
 	return nil
 }
 
-// guard ends the run if the host fails: there can be no whole history.
+// guard ends the run if the host fails, since the history could not then be complete.
 func (h host) guard(ctx context.Context, fail context.CancelCauseFunc) {
 	select {
 	case <-ctx.Done():

@@ -30,7 +30,7 @@ type Remote struct {
 	// Listener is where the hosts join.
 	Listener net.Listener
 	Hosts    int
-	// Notice is the time from being armed until time zero.
+	// Notice is the time from when the fleet is armed until time zero.
 	Notice time.Duration
 	// Zero, if set, is time zero, so that faults can be scheduled beforehand.
 	Zero time.Time
@@ -43,8 +43,8 @@ type Remote struct {
 	Chatter io.Writer
 }
 
-// Observe conducts the scenario on a cluster that is already there, and
-// gathers the history. It can strike no node: it says when to, and which.
+// Observe runs the scenario on a cluster that is already running, and collects the history. It cannot
+// apply faults to nodes itself, so it prints when to, and to which.
 func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
 	api, err := client.New(r.Profile)
 	if err != nil {
@@ -92,7 +92,7 @@ func (r Remote) timeZero(now time.Time) (time.Time, error) {
 	if left < r.Notice {
 		return now, fmt.Errorf("the fleet was armed %v too late for --zero: give a later time", (r.Notice - left).Round(time.Millisecond))
 	}
-	return now.Add(left), nil // which keeps the monotonic reading
+	return now.Add(left), nil // unlike r.Zero, this has a monotonic clock reading
 }
 
 func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer, announce func() (time.Time, error)) error {

@@ -47,10 +47,10 @@ type Options struct {
 	Chatter io.Writer
 }
 
-// A Result is what a run has to tell beside its history.
+// A Result is what a run produces besides its history.
 type Result struct {
 	Cost Cost
-	// Mishap is a node that crashed or would not stop. The history is whole.
+	// Mishap says that a node crashed or would not stop. The history is still complete.
 	Mishap error
 }
 
@@ -192,7 +192,7 @@ func (c *conductor) settle(ctx context.Context) error {
 		}
 		settlement, err = c.observer.Settle(ctx, settleTimeout)
 	}
-	// One that stays partial is for the checker to judge.
+	// A settlement that stays partial is for the checker to judge.
 	if err != nil && !errors.Is(err, observe.ErrPartial) {
 		return err
 	}

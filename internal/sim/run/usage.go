@@ -18,7 +18,7 @@ import (
 
 const (
 	sampleEvery = 100 * time.Millisecond
-	// stormWindow is how long after a release the nodes' work is put down to the storm.
+	// stormWindow is how long after a release the nodes' work counts as the storm's.
 	stormWindow = 5 * time.Second
 	// stormLead is how early a noisy reading may release a device.
 	stormLead = 300 * time.Millisecond
@@ -69,8 +69,8 @@ type Cost struct {
 	CalmSeconds   float64 `json:"calm_s"`
 	CalmCores     float64 `json:"calm_cores"`
 	CalmWrittenMB float64 `json:"calm_written_mb_per_s"`
-	// The storm is the five seconds after the first release. Calm work goes on
-	// in it: StormMicros includes that, and StormNetMicros has it taken off.
+	// The storm is the five seconds after the first release. The work of calm goes on during it:
+	// StormMicros includes that work, and StormNetMicros subtracts it.
 	StormNetMicros float64 `json:"storm_net_cpu_us_per_device"`
 	StormMicros    float64 `json:"storm_cpu_us_per_device"`
 	StormWrittenMB float64 `json:"storm_written_mb"`
@@ -102,7 +102,7 @@ func (u *usage) between(from, to time.Duration) span {
 	return s
 }
 
-// firstRelease reports false if the scenario has no storm.
+// firstRelease returns the time of the scenario's first release, or false if it has none.
 func firstRelease(s *scenario.Scenario) (time.Duration, bool) {
 	dips := s.Dips()
 	if len(dips) == 0 || dips[0].Release == scenario.Never {
@@ -111,7 +111,7 @@ func firstRelease(s *scenario.Scenario) (time.Duration, bool) {
 	return dips[0].Release, true
 }
 
-// cost sums the samples up. What the run could not show is zero.
+// cost works out the run's Cost from the samples. A figure that the run could not measure is zero.
 func (u *usage) cost(s *scenario.Scenario) Cost {
 	var c Cost
 	if len(u.samples) == 0 {
