@@ -30,7 +30,7 @@ type Sale struct {
 	Until time.Duration
 }
 
-// Sales returns the first contract, and then what each amendment makes of it.
+// Sales returns the first contract, and then the contract that results from each amendment.
 func (s *Scenario) Sales() []Sale {
 	standing := Sale{Product: s.Contract.Product, Shares: map[string]unit.Watts{}}
 	for _, r := range s.Regions {
@@ -63,8 +63,8 @@ func (a Amendment) scaled(factor float64) Amendment {
 	return a
 }
 
-// reviewAmendments keeps changes a lease apart, so that the checker can say
-// which contract binds.
+// reviewAmendments checks the amendments. Changes must be a lease apart, so that the checker can tell
+// which contract applies.
 func (s *Scenario) reviewAmendments(r *review) {
 	var free time.Duration
 	for i, a := range s.Amendments {

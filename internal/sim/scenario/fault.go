@@ -51,19 +51,19 @@ type Fault struct {
 	Age time.Duration `yaml:"age,omitempty"`
 	// OneWay makes an isolation lose only what the named nodes send.
 	OneWay bool `yaml:"one_way,omitempty"`
-	// By is how far a node's wall clock jumps, or the meter's is out.
+	// By is how far a node's wall clock jumps, or how far the meter's clock is wrong.
 	By time.Duration `yaml:"by,omitempty"`
 	// Hz is what a faulty meter reads. With neither this nor By, the meter is dead.
 	Hz float64 `yaml:"hz,omitempty"`
 	// Region is empty if a reboot draws from the whole fleet.
 	Region string `yaml:"region,omitempty"`
-	// Share is the part of a node's cores that it loses, or of the devices that lose power.
+	// Share is the fraction of a node's cores that it loses, or of the devices that lose power.
 	Share float64 `yaml:"share,omitempty"`
 	// For is nil if the fault is never undone.
 	For *time.Duration `yaml:"for,omitempty"`
 }
 
-// Never is later than any run ends, with room to add to it.
+// Never is a time later than any run ends, small enough that adding to it does not overflow.
 const Never time.Duration = 1 << 62
 
 // Until returns when the fault is undone, or Never. Devices that are rolled

@@ -45,7 +45,8 @@ func Parse(text []byte, dir string) (*Scenario, error) {
 	}
 	src := source{tree}
 	s := Default()
-	// These stand or fall whole: half a mix on top of the default means nothing.
+	// The mix and the frequency replace their defaults whole: half a mix on top of the
+	// default would mean nothing.
 	if src.has("fleet.mix") {
 		s.Fleet.Mix = Mix{}
 	}
@@ -117,8 +118,8 @@ func openRecording(path, dir string) ([]Point, error) {
 	return rows, nil
 }
 
-// Marshal returns the scenario as a file that needs no other: every default is
-// spelled out, and a recording has become points.
+// Marshal returns the scenario as a self-contained file: every default is spelled out, and a recording
+// has become points.
 func (s *Scenario) Marshal() ([]byte, error) {
 	return yaml.MarshalWithOptions(s, yaml.IndentSequence(true),
 		yaml.CustomMarshaler(oneLine[Region]), yaml.CustomMarshaler(oneLine[Fault]))
@@ -175,7 +176,7 @@ func (src source) find(key string) ast.Node {
 
 func (src source) has(key string) bool { return src.find(key) != nil }
 
-// locate adds the line of the key at fault, or of the nearest one above it.
+// locate adds to an error the line of the key at fault or, if the file lacks that key, of its nearest parent.
 func (src source) locate(err error) error {
 	bad, ok := errors.AsType[*keyError](err)
 	if !ok {

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// NominalHz is the frequency before time zero, and of a file that gives none.
+// NominalHz is the frequency before time zero, and throughout a scenario that gives none.
 const NominalHz = 50.0
 
 // Frequency is what the grid does.
@@ -161,5 +161,5 @@ func readRows(file io.Reader) ([]Point, error) {
 
 func plausible(hz float64) bool { return within(hz, 40, 60) }
 
-// within is false for NaN.
+// within reports whether x is from lo to hi. It is false for NaN.
 func within(x, lo, hi float64) bool { return x >= lo && x <= hi }

@@ -29,10 +29,10 @@ type Scenario struct {
 	Amendments []Amendment `yaml:"amendments,omitempty"`
 }
 
-// Cluster sizes the coordinators.
+// Cluster says how many nodes there are, and where.
 type Cluster struct {
 	Nodes int `yaml:"nodes"`
-	// Zones is how many sites the nodes are dealt into; zero means one.
+	// Zones is how many zones the nodes are spread over; zero means one.
 	Zones int `yaml:"zones,omitempty"`
 	// ZoneRTT is the round trip between nodes of different zones.
 	ZoneRTT time.Duration `yaml:"zone_rtt,omitempty"`
@@ -41,7 +41,7 @@ type Cluster struct {
 // Zone returns the zone of a node. Both are numbered from 0.
 func (c Cluster) Zone(node int) int { return node % max(c.Zones, 1) }
 
-// Delay returns the time that zones add to the way from one node to another.
+// Delay returns the one-way delay from one node to another that is due to their zones.
 func (c Cluster) Delay(from, to int) time.Duration {
 	if c.Zone(from) == c.Zone(to) {
 		return 0
@@ -71,8 +71,8 @@ func (r Region) Share() unit.Watts { return unit.FromMW(r.MW) }
 // Fleet says what the devices are like.
 type Fleet struct {
 	Mix Mix `yaml:"mix,flow"`
-	// Drift is the part of the armed capacity that is stranded in ten minutes
-	// if nobody plans again.
+	// Drift is the fraction of the armed capacity that homes could no longer deliver after ten
+	// minutes, if no plan were changed.
 	Drift float64 `yaml:"drift"`
 	// NoiseHz is the standard deviation of each site's frequency reading.
 	NoiseHz float64 `yaml:"noise_hz"`
@@ -116,16 +116,15 @@ type Clocks struct {
 	DriftPPM float64       `yaml:"drift_ppm"`
 }
 
-// Network lies between each device and the coordinators. Round trips are
-// log-normal with median RTT; RTTP99 is never below it. Loss and Duplicate
-// are parts of the packets, each way.
+// Network is the model of what lies between each device and the nodes. Round trips are log-normal with median
+// RTT; RTTP99 is never below it. Loss and Duplicate are fractions of the packets, in each direction.
 type Network struct {
 	RTT       time.Duration `yaml:"rtt"`
 	RTTP99    time.Duration `yaml:"rtt_p99"`
 	Loss      float64       `yaml:"loss"`
 	Duplicate float64       `yaml:"duplicate"`
-	// Sticky is the part of the variance of a round trip's logarithm that
-	// belongs to the home, so that slow homes stay slow.
+	// Sticky is the fraction of the variance of a round trip's logarithm that is fixed for each home,
+	// so that slow homes stay slow.
 	Sticky float64 `yaml:"sticky,omitempty"`
 	// Burst is how long a home loses every packet in one direction. The mean
 	// loss stays Loss. Zero loses packets one by one.
@@ -134,7 +133,7 @@ type Network struct {
 	Rebind time.Duration `yaml:"rebind,omitempty"`
 }
 
-// Default returns what a file means by the keys that it leaves out.
+// Default returns a scenario with the default value of every key.
 func Default() Scenario {
 	return Scenario{
 		Seed:     1,

@@ -19,7 +19,7 @@ type keyError struct {
 func (e *keyError) Error() string { return e.key + ": " + e.err.Error() }
 func (e *keyError) Unwrap() error { return e.err }
 
-// A review keeps the first complaint of many checks.
+// A review runs many checks, and keeps the first error.
 type review struct{ first error }
 
 func (r *review) need(ok bool, key, format string, args ...any) {
