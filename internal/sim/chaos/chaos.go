@@ -1,5 +1,5 @@
-// Package chaos draws scenarios in which several things break at once, at the
-// worst moments, and then everything heals. It is pure: a seed is a schedule.
+// Package chaos draws scenarios in which several things break at once, at the worst moments, and then
+// everything heals. It is pure: one seed always gives the same schedule.
 package chaos
 
 import (
@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// maxDamagedDisks is what promise 6 tolerates at once. Nobody outside a
-	// node knows when it has caught up, so a damaged disk counts to the end.
+	// maxDamagedDisks is how many damaged disks promise 6 tolerates at once. A schedule cannot know
+	// when a node has caught up, so a damaged disk counts until the end of the run.
 	maxDamagedDisks = 2
 
-	// recovery is the calm after the last fault is undone or dip released:
-	// every reachable device is done within 30 s.
+	// recovery is the calm that a run allows after the last fault is undone or dip released. Every
+	// reachable device must have recovered within it.
 	recovery = 30 * time.Second
-	// repayment is the calm after homes come back, whose region may have lent
-	// its budget out.
+	// repayment is the longer calm that a run allows after homes come back, since their region may
+	// have to recall budget that it has lent.
 	repayment = 60 * time.Second
 )
 
@@ -89,7 +89,7 @@ func (d *drawing) between(lo, hi time.Duration) time.Duration {
 
 func (d *drawing) oneIn(n int) bool { return d.rng.IntN(n) == 0 }
 
-// last makes the run last until t at least.
+// last lengthens the run, if need be, so that it lasts beyond t.
 func (d *drawing) last(t time.Duration) {
 	d.Duration = max(d.Duration, t.Truncate(time.Second)+time.Second)
 }
@@ -108,7 +108,7 @@ func (d *drawing) homes() {
 	}
 }
 
-// zones deals one cluster in three into sites, any of which it can lose.
+// zones spreads one cluster in three over three zones, any of which it can afford to lose.
 func (d *drawing) zones() {
 	if d.oneIn(3) && d.Cluster.Zones == 0 {
 		d.Cluster.Zones, d.Cluster.ZoneRTT = 3, pick(d.rng, 2*time.Millisecond, 30*time.Millisecond, 80*time.Millisecond)
@@ -131,8 +131,8 @@ func (d *drawing) network() {
 	}
 }
 
-// frequency draws one or two dips. The second often finds the first one's
-// faults still standing and its loads not yet restored.
+// frequency draws one or two dips. The second often comes while the first one's faults are still in
+// effect, and its loads not yet restored.
 func (d *drawing) frequency() {
 	points := []scenario.Point{{At: 0, Hz: scenario.NominalHz}}
 	t := d.between(3*time.Second, 6*time.Second)
@@ -150,8 +150,8 @@ func (d *drawing) frequency() {
 	d.last(t)
 }
 
-// actions draws the mix itself: a run that leaves some kinds of fault out goes
-// deeper with the others.
+// actions draws which kinds of fault the run has. A run that leaves some kinds out tests
+// the others more deeply.
 func (d *drawing) actions() []scenario.Action {
 	all := []scenario.Action{
 		scenario.Kill, scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Isolate,
@@ -201,20 +201,20 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 		calm = repayment
 	case scenario.RebootDevices:
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
-	case scenario.Upgrade: // drawn apart
+	case scenario.Upgrade: // drawn separately, by upgrade
 	}
 	d.Faults = append(d.Faults, f)
 	d.last(f.Until() + calm)
 }
 
-// clockError is seconds to days, in either direction.
+// clockError draws an error of 3 s to 3 days, in either direction.
 func (d *drawing) clockError() time.Duration {
 	size := pick(d.rng, 3*time.Second, 12*time.Second, 40*time.Second, 90*time.Second, time.Hour, 25*time.Hour, 72*time.Hour)
 	return size * pick[time.Duration](d.rng, -1, 1)
 }
 
-// coverDip makes one fault in two begin before the crossing, since what dates
-// a dip does most harm if it is wrong by then. Those often outlast the release.
+// coverDip makes one fault in two begin before the crossing, since a clock or a meter does most harm
+// if it is wrong by then. Such faults often outlast the release.
 func (d *drawing) coverDip(f *scenario.Fault, dip scenario.Dip) {
 	if d.oneIn(2) {
 		f.At = d.between(max(0, dip.Crossing-10*time.Second), dip.Crossing)
@@ -222,7 +222,8 @@ func (d *drawing) coverDip(f *scenario.Fault, dip scenario.Dip) {
 	}
 }
 
-// moment is mostly the peak of the storm, while reports are being saved.
+// moment draws when a fault begins: two times in three at the peak of the storm, while
+// reports are being saved.
 func (d *drawing) moment(dip scenario.Dip) time.Duration {
 	switch d.rng.IntN(6) {
 	case 0:
@@ -233,7 +234,8 @@ func (d *drawing) moment(dip scenario.Dip) time.Duration {
 	return d.between(dip.Release-200*time.Millisecond, dip.Release+1200*time.Millisecond)
 }
 
-// length is shorter than an election, about as long, or longer than a short lease.
+// length draws how long a fault lasts: less than an election (up to 500 ms), about as long (up to
+// 4 s), or longer than a short lease (up to 16 s).
 func (d *drawing) length() time.Duration {
 	return d.between(50*time.Millisecond, pick(d.rng, 500*time.Millisecond, 4*time.Second, 4*time.Second, 16*time.Second))
 }
@@ -270,8 +272,8 @@ func (d *drawing) nodes() scenario.Targets {
 	return targets
 }
 
-// disks picks nodes to damage. A numbered node may be damaged again, but a
-// leader may be another node each time.
+// disks picks nodes whose disks are damaged, at most maxDamagedDisks in a run. A numbered node may be
+// picked again. A leader may not, since it could be a different node the second time.
 func (d *drawing) disks() (scenario.Targets, bool) {
 	var targets scenario.Targets
 	for range 1 + d.rng.IntN(2) {

@@ -10,13 +10,14 @@ import (
 const (
 	// warmUp is how long the fleet must have seen calm before a silent home's share can move.
 	warmUp = 55 * time.Second
-	// longestHandOverLease keeps a schedule that waits for leases to end short.
+	// longestHandOverLease is the longest lease under which a hand-over is drawn. Waiting for longer
+	// leases to end would make the run too long.
 	longestHandOverLease = 30 * time.Second
 )
 
-// handOver stretches the first dip in one schedule of six, so that homes stop and are
-// replaced in it. In one of four it cuts regions off so that their leases end
-// around that dip, and heals them before, during or after it. It draws from dice of its own.
+// handOver stretches the first dip in one schedule of six, so that homes stop and are replaced in it.
+// In one of four it cuts regions off so that their leases end around that dip, and heals them before,
+// during or after it. It has its own random source, so it does not change the other draws.
 func (d drawing) handOver(dice *rand.Rand) {
 	d.rng = dice
 	if d.oneIn(6) {

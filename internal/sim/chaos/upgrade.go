@@ -7,10 +7,10 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// upgrade takes one cluster in five to the next format, a node at a time and in any order.
-// It heeds no other fault, and ends around the first release, so that the commit falls in the
-// storm or among the faults. It draws from dice of its own, and its faults are listed last:
-// a fault's place in the list decides which homes it strikes.
+// upgrade takes one cluster in five to the next format, a node at a time and in any order. It ignores
+// the other faults, and ends around the first release, so that the commit falls in the storm or among
+// those faults. It has its own random source, and its faults are listed last, since a fault's place in
+// the list decides which homes it strikes.
 func (d drawing) upgrade(dice *rand.Rand) {
 	d.rng = dice
 	storms := d.storms()
