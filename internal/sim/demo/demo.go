@@ -42,7 +42,7 @@ type Options struct {
 	Out          io.Writer
 }
 
-// fleet returns the contract of 180 MW in nine regions, cut down to size.
+// fleet returns the scenario of 180 MW in nine regions, scaled to the given number of devices.
 func fleet(devices int) *scenario.Scenario {
 	s := scenario.Default()
 	s.Name = "demo"
@@ -72,7 +72,8 @@ type demo struct {
 	cluster *rig.Cluster
 	client  *client.Client
 	homes   *host.Host
-	// trips takes a press of the button only while no event is being told.
+	// trips receives presses of the trip button. It is unbuffered, so a press is refused while an
+	// event is running.
 	trips chan struct{}
 
 	mu    sync.Mutex

@@ -21,9 +21,9 @@ import (
 	"prearm/internal/sim/rig"
 )
 
-// front returns what a browser talks to. It passes everything on to a node
-// that is up, except the buttons under /demo: so the page outlives any node,
-// there is no certificate to accept, and nodes carry no way to break themselves.
+// front returns the handler that a browser talks to. It serves the buttons under /demo, and proxies
+// everything else to a node that is up. So the page outlives any node, there is no certificate to
+// accept, and nodes contain no code to break themselves.
 func (d *demo) front() (http.Handler, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(d.cluster.Profile.CA)) {
@@ -53,7 +53,8 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 	_ = server.Serve(listener) // only closing ends it
 }
 
-// button checks the token, presses, and answers with the state of the world.
+// button returns a handler that checks the token, calls press, and answers with the state
+// of the nodes and regions.
 func (d *demo) button(press func(*http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var answer any
@@ -95,7 +96,7 @@ func (d *demo) pressTrip(*http.Request) error {
 	}
 }
 
-// pressNode counts nodes from 1, as the console does.
+// pressNode kills or starts a node. It counts nodes from 1, as the console does.
 func (d *demo) pressNode(r *http.Request) error {
 	id, err := strconv.Atoi(r.PathValue("id"))
 	if err != nil || id < 1 || id > len(d.cluster.Nodes) {

@@ -23,7 +23,7 @@ const (
 	responseDelay = 300 * time.Millisecond
 
 	watchEvery = 10 * time.Millisecond
-	// stepPatience bounds each step of the story, which a visitor can hold up.
+	// stepPatience is the timeout of each step of the story, which a visitor's buttons can hold up.
 	stepPatience = 45 * time.Second
 	keptPlays    = 16
 )
@@ -70,7 +70,7 @@ func (d *demo) trip(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A small fleet stands for the whole one, or it would move nothing.
+	// Scale a small fleet up to the whole one, or it would not move the frequency.
 	atFullSize := capacity.Fleet.Armed * WholeFleet / unit.Watts(d.Devices)
 	with := grid.GB().Trip(lostGenerator, grid.Fleet{Watts: atFullSize, Delay: responseDelay})
 	without := grid.GB().Trip(lostGenerator, grid.Fleet{})
@@ -94,7 +94,7 @@ func (d *demo) trip(ctx context.Context) error {
 	return d.tellSettlement(ctx, tripped)
 }
 
-// until shows the homes to done, until it is content.
+// until polls the homes' stats until done returns true, or stepPatience has passed.
 func (d *demo) until(ctx context.Context, what string, done func(host.Stats) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
