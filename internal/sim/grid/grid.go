@@ -21,8 +21,7 @@ type Grid struct {
 	// frequency with the time constant PrimaryLag.
 	Primary    unit.Watts
 	PrimaryLag time.Duration
-	// Replacement power starts ReplaceAfter the loss, and makes all of it good
-	// within ReplaceOver.
+	// Replacement power starts ReplaceAfter the loss, and ramps up to replace all of it over ReplaceOver.
 	ReplaceAfter, ReplaceOver time.Duration
 }
 
