@@ -144,7 +144,7 @@ func (h *heater) limits() history.Limits {
 type charger struct {
 	power   unit.Watts
 	plugged bool
-	// need is the charging still to do, and deadline the time left to do it in.
+	// need is the seconds of charging still to do, and deadline the seconds left to do it in.
 	need, deadline float64
 }
 

@@ -8,7 +8,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// dice are one home's own, so that its life does not depend on who hosts it.
+// dice are one home's own random source, so that its behaviour does not depend on which host plays it.
 type dice struct{ rand.PCG }
 
 func (d *dice) between(lo, hi float64) float64 {
@@ -17,7 +17,7 @@ func (d *dice) between(lo, hi float64) float64 {
 
 func (d *dice) chance(p float64) bool { return d.between(0, 1) < p }
 
-// wait draws the time to an event that has no memory.
+// wait draws an exponentially distributed time with the given mean.
 func (d *dice) wait(mean float64) float64 { return -mean * math.Log1p(-d.between(0, 1)) }
 
 func (d *dice) duration(loMillis, hiMillis float64) time.Duration {

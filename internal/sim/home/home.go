@@ -1,5 +1,5 @@
-// Package home is the physics of simulated homes on a busy evening: a battery,
-// a water heater or a car charger, and an owner with limits and a life.
+// Package home is the physics of simulated homes on a busy evening: a battery, a water heater or a car
+// charger, and an owner who sets limits and uses it.
 package home
 
 import (
@@ -19,8 +19,8 @@ type appliance interface {
 	wants() unit.Watts
 	// run draws the given power for a time.
 	run(draw unit.Watts, seconds float64)
-	// surprise is the next thing that the household does to it. It returns the
-	// time until the one after.
+	// surprise applies the household's next random action, such as a shower. It returns the time until
+	// the one after.
 	surprise(*dice) float64
 	// least returns the lowest draw that it could keep to for hold, after first
 	// being left alone for wait, if there is no surprise.
@@ -29,8 +29,8 @@ type appliance interface {
 }
 
 const (
-	// At naturalDrift homes run at the pace of real ones. TestDrift holds the
-	// scenario's drift to its meaning.
+	// naturalDrift is the scenario's drift at which homes run at the pace of real ones. TestDrift
+	// checks that the drift comes out as the scenario says.
 	naturalDrift = 0.069
 
 	// Owners opt out for half an hour at a time, 2% of the time.
@@ -48,8 +48,8 @@ type Home struct {
 
 	appliance appliance
 	at        history.Time
-	// pace is how fast life goes by, next to a real home's. A response always
-	// takes its toll in real time.
+	// pace is the speed of the household's time, relative to a real home's. During a response the
+	// appliance's charge or temperature always changes in real time.
 	pace                 float64
 	toSurprise, toChoice float64
 	optedOut             bool
@@ -84,7 +84,7 @@ func New(fleet scenario.Fleet, seed uint64, now history.Time) Home {
 	h.optedOut = d.chance(meanOptedOut / (meanOptedIn + meanOptedOut))
 	h.toChoice = h.nextChoice()
 	h.toSurprise = d.between(0, 3*hour)
-	// Eight hours go by first, in ever finer steps, so that the fleet starts steady.
+	// Simulate eight hours first, in ever shorter steps, so that the fleet starts in a steady state.
 	for step := 20 * minute; step > 2*minute; step *= 0.965 {
 		h.live(step, step)
 	}
@@ -103,7 +103,7 @@ func (h *Home) Advance(now history.Time) {
 	h.actuator.advance(now)
 }
 
-// live runs the appliance for one time, and the household for another.
+// live advances the appliance and the household, each by its own number of seconds.
 func (h *Home) live(appliance, household float64) {
 	h.appliance.run(h.draw(), appliance)
 	for h.toSurprise -= household; h.toSurprise < 0; {
@@ -150,7 +150,7 @@ func (h *Home) currentBaseline() unit.Watts {
 func (h *Home) draw() unit.Watts {
 	switch {
 	case h.actuator.applied == 0:
-		return h.currentBaseline() // which stands from the command on
+		return h.currentBaseline() // the baseline is frozen from the moment of the command
 	case h.Kind.Switched():
 		return 0
 	default:
@@ -212,7 +212,7 @@ func (a *actuator) ask(now history.Time, w unit.Watts) {
 	a.asked = w
 	a.askedAt = now
 	if a.moving && a.coming == 0 {
-		a.moving = false // a new response calls off the resuming
+		a.moving = false // a new response cancels the return to normal
 	}
 	a.advance(now)
 }
