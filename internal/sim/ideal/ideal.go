@@ -21,7 +21,7 @@ import (
 
 const (
 	batchSize = 128
-	// resendDelay is the least that a real node ever asks for: there is no queue to outlast.
+	// resendDelay is the least that a real node ever asks for. It suffices here, since nothing queues.
 	resendDelay = 300 * time.Millisecond
 )
 
@@ -93,7 +93,8 @@ func (w *worker) answer(packet []byte, now unit.UTC) (reply []byte, ok bool) {
 	return seal.AppendAck(packet[:0], exchange, w.sealed), true
 }
 
-// agree calls everything saved and recorded, and renews the plan that the device holds.
+// agree returns a reply that confirms every report and acknowledgement, and renews the
+// plan that the device holds.
 func (w *worker) agree(q *checkin.Request, now unit.UTC) checkin.Reply {
 	period := w.terms.CheckIn
 	reply := checkin.Reply{
