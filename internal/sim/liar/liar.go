@@ -1,9 +1,8 @@
-// Package liar is the mind of a hostile home: it holds true keys, knows the
-// protocol and the true frequency, and forges its requests. It is pure, so a
-// seed fixes its lies.
+// Package liar is the logic of a hostile home: it holds valid keys, knows the protocol and the true
+// frequency, and forges its requests. It is pure, so one seed always gives the same lies.
 //
-// A liar runs the shipped device as its cover, and edits what that would send.
-// So every request is well formed and authentic, and reaches a shard.
+// A liar runs the shipped device as its disguise, called its cover, and edits what that would send. So
+// every request is well formed and authentic, and reaches a shard.
 package liar
 
 import (
@@ -17,8 +16,8 @@ import (
 )
 
 const (
-	// floodInterval is about the shortest at which five gateways between them
-	// forward every request of one device.
+	// floodInterval is about the shortest interval at which the rate limits of five gateways still
+	// pass every request of one device.
 	floodInterval = 50 * time.Millisecond
 	// Only the newest request's reply can be opened, so after one request in
 	// listenEvery a liar waits at least listenWait.
@@ -42,7 +41,7 @@ type Config struct {
 type Liar struct {
 	config   Config
 	random   *rand.Rand
-	strategy int // a place in strategies, or colluding
+	strategy int // an index into strategies, or colluding
 	// sleeper says that it tells the truth until Wake, and so is granted real plans first.
 	sleeper bool
 
@@ -59,7 +58,7 @@ type Liar struct {
 	grants    [2]plan.Plan
 	grantedAt unit.UTC
 	era       checkin.Era // of the newest reply
-	// dip is the newest true one, which is still running if it has no length.
+	// dip is when the newest real dip began. It is still running if dipLength is zero.
 	dip       unit.UTC
 	dipLength time.Duration
 }
@@ -80,7 +79,7 @@ func New(config Config) *Liar {
 	return l
 }
 
-// Strategy returns the place of the liar's in Strategies.
+// Strategy returns the index of the liar's strategy in Strategies.
 func (l *Liar) Strategy() int { return l.strategy }
 
 // following returns the strategy of the moment. Colluders all draw the same one.
@@ -92,7 +91,7 @@ func (l *Liar) following() strategy {
 	return strategies[rand.NewPCG(l.config.Plot, round).Uint64()%uint64(len(strategies))]
 }
 
-// Wake ends a sleeper's honesty.
+// Wake makes a sleeper start to lie.
 func (l *Liar) Wake() { l.sleeper = false }
 
 // Watch tells the liar whether a dip is running.

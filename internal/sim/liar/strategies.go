@@ -9,7 +9,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// The most that the codec lets a request say.
+// The largest values that the codec accepts in a request.
 const (
 	maxCount  = 1<<53 - 1
 	maxDate   = unit.UTC(1 << 43)
@@ -28,8 +28,8 @@ func Strategies() (names []string) {
 	return append(names, "collude")
 }
 
-// colluding is the place of "collude" in Strategies: all who follow it take up
-// each of the others at the same moment.
+// colluding is the index of "collude" in Strategies. Colluders all follow the same one of the other
+// strategies, and change to another together every 7 s.
 const colluding = len(strategies)
 
 // A strategy edits a request that acknowledges the newest grant and is otherwise honest.
@@ -92,7 +92,7 @@ func (l *Liar) inflateGrant(q *checkin.Request) {
 	q.Left = maxSpan
 }
 
-// neverAcknowledge keeps two plans in the ceiling and none in the floor.
+// neverAcknowledge never names its newest plan, which keeps two plans in the ceiling and none in the floor.
 func (l *Liar) neverAcknowledge(q *checkin.Request) {
 	old := l.grants[1]
 	q.Version = pick(l, old.Version, 0)
@@ -123,8 +123,8 @@ func (l *Liar) abuseNumbers(q *checkin.Request) {
 	q.Reports = []checkin.Report{report}
 }
 
-// feignReboots comes from a new boot each time, with one dip's report under a
-// new identity, and a plan that no boot could have kept.
+// feignReboots claims a new boot in each request, with the same dip's report under a new identity, and
+// a plan that could not have survived a reboot.
 func (l *Liar) feignReboots(q *checkin.Request) {
 	l.number = checkin.NewNumber(l.number.Boot()+1, 1)
 	l.nonce = checkin.Nonce(l.random.Uint32())
@@ -145,7 +145,8 @@ func (l *Liar) stayFrozen(q *checkin.Request) {
 	q.Unanswered = q.Frozen && l.oneIn(4)
 }
 
-// blinkFrozen is stayFrozen, but now and then says that all is calm, in the hope of being believed afresh.
+// blinkFrozen is stayFrozen, but one request in six claims calm, in the hope that the ledger forgets
+// its claim to be responding.
 func (l *Liar) blinkFrozen(q *checkin.Request) {
 	l.stayFrozen(q)
 	if l.oneIn(6) {
@@ -160,7 +161,7 @@ func (l *Liar) keepHolding(q *checkin.Request) {
 	q.Offer = pick(l, 0, l.config.Rating)
 }
 
-// claimQuiet vouches that no response is running, as of this very moment.
+// claimQuiet claims that no response is running anywhere, as of this very moment.
 func (l *Liar) claimQuiet(q *checkin.Request) {
 	q.Calm = plan.QuietAfter
 	q.HeldFor = checkin.MaxHeldFor
@@ -205,8 +206,8 @@ func (l *Liar) misdateReports(q *checkin.Request) {
 	q.Reports = []checkin.Report{r}
 }
 
-// muddleDating gives a report eras that never were, bounds that are the wrong
-// way round or hold all of time, and a shape that no dip had.
+// muddleDating gives a report eras that do not exist, bounds that are reversed or span all of time,
+// and a shape that no dip had.
 func (l *Liar) muddleDating(r *checkin.Report) {
 	era := func() checkin.Era { return pick(l, 0, l.era, l.era+1, math.MaxUint32) }
 	moment := func() checkin.Moment { return checkin.Moment{Era: era(), Time: pick(l, 0, 1, l.dip, l.now, maxDate)} }
@@ -253,7 +254,7 @@ func (l *Liar) stayInBounds(q *checkin.Request) {
 	}
 }
 
-// babble draws every field from the edges of its range.
+// babble draws every field from the extremes of its range.
 func (l *Liar) babble(q *checkin.Request) {
 	watts := func() unit.Watts { return pick(l, 0, 1, l.config.Rating, l.config.Rating+1, checkin.MaxWatts) }
 	span := func() time.Duration { return pick(l, 0, time.Millisecond, time.Minute, maxSpan) }
