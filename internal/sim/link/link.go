@@ -12,9 +12,8 @@ import (
 
 // A Gate lets through what one node sends to another, or holds it back.
 //
-// TCP sends again whatever a partition loses. So to the two ends a cut is
-// silence, without an error, and what was sent meanwhile arrives late unless
-// they have given up. A shut gate does the same.
+// TCP resends whatever a partition loses. So the two ends see a cut as silence, with no error, and
+// what was sent meanwhile arrives late unless they have given up. A shut gate behaves the same way.
 type Gate struct {
 	// Delay is how long bytes take to get through. Set it before the gate is used.
 	Delay time.Duration
@@ -86,14 +85,14 @@ func join(ctx context.Context, caller net.Conn, target string, out, back *Gate) 
 // maxParcels bounds what is on its way through a gate, as TCP's window would.
 const maxParcels = 1024
 
-// A parcel is the bytes of one read, or with none the end of the stream.
+// A parcel is the bytes of one read. An empty one marks the end of the stream.
 type parcel struct {
 	data []byte
 	due  time.Time
 }
 
-// pour holds back the end of the stream as well: a node that dies behind a
-// partition is not seen to.
+// pour copies one direction of a connection through a gate. It holds back the end of the stream too,
+// so that a node which dies behind a partition is not seen to die.
 func pour(ctx context.Context, to, from net.Conn, gate *Gate) {
 	defer to.Close()
 	parcels := make(chan parcel, maxParcels)
