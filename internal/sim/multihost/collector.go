@@ -25,7 +25,7 @@ import (
 const (
 	// uploadsAtOnce bounds open files. The other uploads wait their turn.
 	uploadsAtOnce = 32
-	// uploadPatience frees the turn of a sender that has stalled.
+	// uploadPatience is the timeout of one upload, so that a stalled sender does not keep its turn.
 	uploadPatience = 5 * time.Minute
 )
 
@@ -70,11 +70,11 @@ func Collect(listener net.Listener, config CollectorConfig) (*Collector, error) 
 	})
 	routes.HandleFunc("PUT /history/{name}", c.receive)
 	c.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
-	go func() { _ = c.server.Serve(tls.NewListener(listener, secure)) }() // Await says who never got through
+	go func() { _ = c.server.Serve(tls.NewListener(listener, secure)) }() // AwaitHosts reports any host that never got through
 	return c, nil
 }
 
-// answer leaves it to the asker to notice a broken connection.
+// answer writes v as JSON. It ignores a broken connection, which the client will notice.
 func answer(w http.ResponseWriter, v any) { _ = json.NewEncoder(w).Encode(v) }
 
 // Close stops serving, once the uploads under way have been answered.
@@ -137,7 +137,7 @@ func (c *Collector) reserve(bytes int64) bool {
 	return true
 }
 
-// store gives the file its name only once it is whole.
+// store writes a temporary file and renames it, so that the name appears only once the file is complete.
 func store(dir, name string, content io.Reader) error {
 	file, err := os.CreateTemp(dir, ".upload-")
 	if err != nil {
@@ -161,7 +161,7 @@ func (c *Collector) AwaitDisks(ctx context.Context) error {
 	return c.await(ctx, "node", diskFile, c.config.Scenario.Cluster.Nodes)
 }
 
-// The names that package history gives.
+// The names of the files that package history writes.
 const (
 	laneFiles = "lane-%04d-*.bin"
 	hostFile  = "host-%04d.json"

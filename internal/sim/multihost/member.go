@@ -21,16 +21,16 @@ import (
 
 const (
 	retryEvery = time.Second
-	// retries lets the machines of a run be started in any order, over minutes.
+	// retries, 10 minutes' worth, lets the machines of a run be started in any order.
 	retries     = 600
 	askPatience = 5 * time.Second
 	// probes is how many round trips are made to find a quick one.
 	probes = 12
 )
 
-// A Member is one machine's line to the collector. It is also that machine's
-// clock, set once by the collector's, so that every host plays the same
-// frequency at the same moment however their wall clocks disagree.
+// A Member is one machine's connection to the collector. It is also that machine's clock, set once
+// from the collector's, so that every host plays the same frequency at the same moment however their
+// wall clocks disagree.
 type Member struct {
 	Scenario *scenario.Scenario
 	Hosts    int
@@ -73,8 +73,8 @@ func (m *Member) Now() unit.Instant { return m.local.Now() }
 // Wall implements clock.Clock.
 func (m *Member) Wall() time.Time { return time.Unix(0, int64(m.Now().Add(m.shift))) }
 
-// measure bounds our clock less the collector's. The collector read its clock
-// somewhere between our two readings, whatever the network did.
+// measure returns bounds on our clock minus the collector's, from the quickest of 12 round trips. The
+// collector read its clock at some moment between our two readings, whatever the network did.
 func (m *Member) measure(ctx context.Context) (least, most time.Duration, err error) {
 	for i := range probes {
 		var r reading
@@ -140,12 +140,12 @@ func (m *Member) RecordOffset(ctx context.Context, dir history.Dir, index int) e
 		return errors.Join(err, fmt.Errorf("%s has no history of host %d", dir, index))
 	}
 	hosts[i].Offset, hosts[i].Uncertainty = (least+most)/2, (most-least+1)/2
-	// Every host ends at once, and one's upload would slow another's probes.
+	// All hosts end together. Wait before uploading, so as not to slow the others' probes.
 	clock.Sleep(ctx, retryEvery)
 	return errors.Join(history.WriteHost(dir, hosts[i]), context.Cause(ctx))
 }
 
-// SendHost uploads a host's history. Its own file goes last, to say that all has.
+// SendHost uploads a host's history. The host's own file goes last, to signal that the rest has arrived.
 func (m *Member) SendHost(ctx context.Context, dir history.Dir, index int) error {
 	lanes, err := dir.Match(fmt.Sprintf(laneFiles, index))
 	for _, name := range append(lanes, fmt.Sprintf(hostFile, index)) {
