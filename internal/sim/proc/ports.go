@@ -8,10 +8,9 @@ import (
 	"os"
 )
 
-// Ports hands out loopback addresses that stay free while their process is
-// down. A port from the kernel would not: any outgoing connection may be given
-// it. So these lie below that range, in blocks that a run claims by listening
-// on the first port.
+// Ports hands out loopback addresses that stay free while their process is down. An ephemeral port
+// would not, since any outgoing connection may be given it. So these lie below the ephemeral range, in
+// blocks of 100 that a run claims by listening on the first port.
 type Ports struct {
 	claims    []net.Listener
 	next, end int

@@ -93,7 +93,7 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
-// Epitaph says how the process ended, and what it said last or panicked with.
+// Epitaph waits for the process to end, and returns its exit status and its panic or last line of log.
 func (p *Process) Epitaph() string {
 	<-p.done
 	log, _ := os.ReadFile(p.log) // without one there is still the status
@@ -107,12 +107,12 @@ func (p *Process) Epitaph() string {
 	return fmt.Sprintf("%v, after %q in %s", p.cmd.ProcessState, last, p.log)
 }
 
-// signal fails only if the process has already ended, which Wait reports.
+// signal ignores errors. It can fail only if the process has already ended, which Wait reports.
 func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
 // Kill ends the process without warning, and returns when it has gone.
 func (p *Process) Kill() {
-	p.Usage() // most of it cannot be read afterwards
+	p.Usage() // read the usage now, since most of it is lost when the process ends
 	p.signal(syscall.SIGKILL)
 	<-p.done
 }
@@ -125,7 +125,7 @@ func (p *Process) Stop(grace time.Duration) error {
 	select {
 	case <-p.done:
 		if status, ok := p.cmd.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signal() == syscall.SIGTERM {
-			return nil // it was too young to have a handler
+			return nil // it had not yet installed its signal handler
 		}
 		return p.err
 	case <-time.After(grace):

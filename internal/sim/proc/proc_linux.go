@@ -44,7 +44,8 @@ func awaitStop(pid int) {
 	}
 }
 
-// usage leaves at zero whatever it cannot read: the process may have just ended.
+// usage returns what a process has used. What cannot be read stays zero, since the process
+// may have just ended.
 func usage(pid int) Usage {
 	var u Usage
 	p, err := procfs.NewProc(pid)
