@@ -115,7 +115,7 @@ func delivered(power check.PowerSeries, mw float64) plot {
 	}
 }
 
-// reserve is in percent of a share, so that regions of any size compare.
+// reserve plots power as a percentage of a share, so that regions of any size can be compared.
 func reserve(power check.PowerSeries, mw float64) plot {
 	part := func(c column) column { return c.times(100 / mw) }
 	return plot{

@@ -1,5 +1,5 @@
-// Package report tells the story of a simulator run in one HTML file that
-// needs no other. It judges nothing: every number in it is the checker's.
+// Package report describes a simulator run in one self-contained HTML file. It judges nothing: every
+// number in it is the checker's.
 package report
 
 import (
@@ -52,7 +52,7 @@ func Write(w io.Writer, run history.Run, summary *check.Summary) error {
 	return nil
 }
 
-// Modules that are joined into one have nothing left to import.
+// imports matches JavaScript's import lines, which are removed when the modules are joined into one script.
 var imports = regexp.MustCompile(`(?m)^import .*\n`)
 
 // An inliner joins files, and keeps the first error.

@@ -95,11 +95,11 @@ func faults(run history.Run) []span {
 	return spans
 }
 
-// count groups thousands.
+// count formats a number with commas between thousands.
 func count(n int) string { return humanize.Comma(int64(n)) }
 
-// percent rounds away from 100%, so that neither a shortfall nor an overshoot
-// is ever flattered.
+// percent formats a fraction, rounding away from 100% so that neither a shortfall nor an overshoot
+// looks smaller than it is.
 func percent(part float64) string {
 	tenths := math.Floor(part*1000 + 1e-6)
 	if part > 1 {
