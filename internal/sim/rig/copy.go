@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// copyFolder is os.CopyFS without the holes. Log segments are mostly space set
-// aside, and the node is held still for as long as the copy takes.
+// copyFolder is like os.CopyFS, but skips the holes in sparse files. Log segments are mostly
+// preallocated space, and the node is paused for as long as the copy takes.
 func copyFolder(to, from string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {

@@ -7,7 +7,7 @@ import (
 	"prearm/internal/sim/proc"
 )
 
-// niceStep is how much less weight Linux's scheduler gives to each step of niceness.
+// niceStep is the factor by which Linux's scheduler lowers a process's weight for each step of niceness.
 const niceStep = 1.25
 
 // A crowd is the busy processes on one node's cores.

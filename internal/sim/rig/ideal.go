@@ -7,8 +7,8 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// BecomeIdeal stops every node, and starts the ideal in its place: on the same
-// port and cores, and open to the same signals.
+// BecomeIdeal stops every node, and starts package ideal in its place, on the same port and cores.
+// Faults can then signal it as they would the node.
 func (c *Cluster) BecomeIdeal(terms scenario.Contract) error {
 	errs := make([]error, len(c.Nodes))
 	var all sync.WaitGroup

@@ -14,7 +14,7 @@ import (
 
 const stopGrace = 15 * time.Second
 
-// A Node is one coordinator through all of its lives. It is a fault.Node.
+// A Node is one node of the cluster, across all of its restarts. It is a fault.Node.
 type Node struct {
 	// Site has its name and addresses.
 	Site topology.Site
@@ -59,7 +59,8 @@ func (n *Node) Start() error {
 	return nil
 }
 
-// process returns the running process, or nil. With last, its end is expected.
+// process returns the running process, or nil. With last set the caller is about to end it, so its end
+// is not recorded in stops.
 func (n *Node) process(last bool) *proc.Process {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -130,8 +131,8 @@ func (n *Node) Resume() {
 	}
 }
 
-// SetClock writes the file from which the node reads how far off its wall
-// clock is: the one seam that a fault has inside a node.
+// SetClock writes the file from which the node reads its wall clock's offset. That is the only hook
+// that a fault has inside a node.
 func (n *Node) SetClock(ahead time.Duration) error {
 	if err := os.WriteFile(n.offsetFile+".new", []byte(ahead.String()), 0o644); err != nil {
 		return err
@@ -160,8 +161,8 @@ func (n *Node) WipeDisk() error {
 	return os.Mkdir(n.data, 0o700)
 }
 
-// Usage returns what the node has used in all its lives. Its writes leave out the
-// sync logs, which only the simulator asks for.
+// Usage returns what the node has used over all of its restarts. Its writes leave out the sync logs,
+// which only the simulator asks for.
 func (n *Node) Usage() proc.Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -169,7 +170,7 @@ func (n *Node) Usage() proc.Usage {
 	for _, p := range n.lives {
 		total = total.Plus(p.Usage())
 	}
-	// On a file system in memory no write counts, so there is nothing to take off.
+	// Writes to a file system in memory are not counted at all, so the difference could be negative.
 	total.Written = max(0, total.Written-sizeOfFiles(n.SyncLogs()))
 	return total
 }

@@ -53,8 +53,8 @@ type Cluster struct {
 	stopLinks context.CancelFunc
 }
 
-// Spec returns what init needs to found the scenario's cluster at the sites,
-// which it puts in the scenario's zones.
+// Spec returns what bootstrap.Init needs to create the scenario's cluster at the sites, which it puts
+// in the scenario's zones.
 func Spec(s *scenario.Scenario, sites []topology.Site) bootstrap.Spec {
 	sites = slices.Clone(sites)
 	if s.Cluster.Zones > 1 {
@@ -78,7 +78,7 @@ func NodeName(n int) string { return fmt.Sprintf("node-%d", n) }
 // ZoneName returns the name of a scenario's n-th zone.
 func ZoneName(n int) string { return fmt.Sprintf("zone-%d", n) }
 
-// New founds a cluster, and starts none of its nodes.
+// New creates a cluster, and starts none of its nodes.
 func New(cfg Config) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{ProfilePath: bootstrap.ProfilePath(cfg.Dir), stopLinks: cancel}
@@ -131,14 +131,14 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 	if c.Empowered, err = authority.Empower(c.Profile); err != nil {
 		return err
 	}
-	// Proxies cost time, so only a run that needs them pays.
+	// Proxies add latency, so only a run that needs them has them.
 	if cfg.Scenario.Uses(scenario.Isolate) || cfg.Scenario.Cluster.ZoneRTT > 0 {
 		return c.interpose(ctx, sites, cfg.Scenario.Cluster)
 	}
 	return nil
 }
 
-// interpose routes each node's calls to each other through a link of their own.
+// interpose routes each node's calls to each other node through a proxy of their own.
 func (c *Cluster) interpose(ctx context.Context, sites []topology.Site, layout scenario.Cluster) error {
 	for from := range sites {
 		c.gates = append(c.gates, make([]link.Gate, len(sites)))
@@ -162,8 +162,7 @@ func (c *Cluster) interpose(ctx context.Context, sites []topology.Site, layout s
 	return nil
 }
 
-// Sever says whether what one node sends to another is lost. The scenario must
-// have an isolate fault.
+// Sever sets whether what one node sends to another is lost. The scenario must have an isolate fault.
 func (c *Cluster) Sever(from, to int, lost bool) { c.gates[from][to].Shut(lost) }
 
 // Start starts every node and waits for formed, but not if a node ends first.
@@ -185,8 +184,8 @@ func (c *Cluster) Start(ctx context.Context, formed func(ctx context.Context, ti
 	return formed(ctx, 2*time.Minute)
 }
 
-// Close stops whatever still runs. It says if any node ever ended by itself,
-// or did not stop cleanly now.
+// Close stops whatever still runs. It returns an error if any node ever exited by itself, or did not
+// stop cleanly now.
 func (c *Cluster) Close() error {
 	errs := make([]error, len(c.Nodes))
 	var all sync.WaitGroup
