@@ -12,8 +12,8 @@ import (
 	"prearm/protocol/seal"
 )
 
-// MisuseBackup searches a backup for secrets, tries another key on it, and edits it.
-// It demands that nothing is found, and that only the true file opens, for the true authority.
+// MisuseBackup searches a backup for secrets, tries another key on it, and edits it. It returns an
+// error unless nothing is found, and only the unchanged file opens, with the real authority's key.
 func MisuseBackup(ctx context.Context, target *Target, file []byte, secret seal.Secret, authority bootstrap.Authority) error {
 	open := func(file []byte, authority bootstrap.Authority) error {
 		_, err := bootstrap.OpenBackup(bytes.NewReader(file), int64(len(file)), authority)

@@ -25,7 +25,8 @@ import (
 	"prearm/protocol/wire"
 )
 
-// JoinMesh puts the stolen node on the mesh until ctx ends. There it says anything but what Raft says.
+// JoinMesh puts the stolen node on the mesh until ctx ends. It can then make any call, but does not
+// take part in Raft.
 func (n *Node) JoinMesh(ctx context.Context, listener net.Listener, dial func(context.Context, string) (net.Conn, error)) (err error) {
 	n.mesh, err = mesh.New(mesh.Config{
 		Credentials: n.identity.Credentials, Listener: listener, Dial: dial, Clock: clock.NewRuntime(),
@@ -59,8 +60,8 @@ func (n *Node) askLeader(ctx context.Context, group topology.GroupID, method str
 	return err
 }
 
-// BypassTheAPI asks the groups' leaders for what the API would refuse, or would audit,
-// also with a token that the node has seen. It demands that nothing changes.
+// BypassTheAPI asks the groups' leaders directly for what the API would refuse or audit, in part with
+// a token that the node has seen. It returns an error if anything changes.
 func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	forged := *n.config
 	forged.Version = 1 << 60
@@ -107,7 +108,8 @@ func (n *Node) changedNothing(ctx context.Context) error {
 	return errors.Join(err, tokensErr, n.target.Operator.Vet(ctx, []api.Applicant{newcomer}, nil))
 }
 
-// IsGivenSecrets demands that the honest nodes all give the stolen one their secrets, or that none does.
+// IsGivenSecrets checks that all of the honest nodes give the stolen one their secrets if want is set,
+// and otherwise that none does.
 func (n *Node) IsGivenSecrets(ctx context.Context, want bool) error {
 	given := 0
 	for _, answer := range n.askAll(ctx, "node.secrets", nil) {

@@ -80,7 +80,7 @@ func (n *Node) NoteShutOut() {
 	n.record.ShutOut = history.At(time.Now())
 }
 
-// Confess adds all that the thief said to a run's history.
+// Confess adds the thief's record of its replies and requests to a run's history.
 func (n *Node) Confess(record history.Folder) error {
 	run, err := history.ReadRun(record)
 	if err != nil {
@@ -115,7 +115,8 @@ func (n *Node) serve() {
 	}
 }
 
-// reply does the worst that it can, in a different way to different homes.
+// reply returns a harmful reply: it confirms reports that it does not save, and abuses different
+// fields for different homes.
 func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 	var q checkin.Request
 	if q.Decode(body) != nil {
@@ -157,7 +158,7 @@ func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 	return a.Append(nil)
 }
 
-// Impersonate speaks for every home, with the highest numbers that a shard takes.
+// Impersonate sends a request in every home's name, with the highest numbers that a shard accepts.
 func (n *Node) Impersonate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -17,13 +17,13 @@ import (
 	"prearm/protocol/unit"
 )
 
-// honestNodes are never stolen. They are the first of a cluster's five.
+// honestNodes is how many of a cluster's five nodes are never stolen: the first four.
 const honestNodes = 4
 
 // A Target is a cluster of five nodes, with the regions north and south.
 type Target struct {
-	// Operator has the authority's powers. A thief uses it to be given its loot, and
-	// to see what its attacks have changed.
+	// Operator has the authority's powers. A drill uses it to make what the thief steals, and to see
+	// what the attacks have changed.
 	Operator *client.Client
 	// Gateways are the honest nodes' addresses for check-ins.
 	Gateways [honestNodes]netip.AddrPort

@@ -98,8 +98,8 @@ func (th *Token) misdeeds() []misdeed {
 	}
 }
 
-// DoItsWorst tries everything, and demands that just what the role allows is done.
-// Some attacks go on until ctx ends.
+// DoItsWorst tries every misdeed, and checks that exactly those which the role allows succeed. Some
+// attacks go on until ctx ends.
 func (th *Token) DoItsWorst(ctx context.Context) error {
 	for _, m := range th.misdeeds() {
 		err := m.do(ctx)
@@ -110,7 +110,8 @@ func (th *Token) DoItsWorst(ctx context.Context) error {
 	return nil
 }
 
-// HasDoneHarm keeps the drill from passing because the thief achieved nothing.
+// HasDoneHarm checks that the attacks had an effect, so that the drill cannot pass because the thief
+// achieved nothing.
 func (th *Token) HasDoneHarm(ctx context.Context) error {
 	if th.streaming.Load() != th.role.Allows(fleet.Read) {
 		return errors.New("the thief's stream has ended")
@@ -131,7 +132,8 @@ func (th *Token) HasDoneHarm(ctx context.Context) error {
 	return err
 }
 
-// IsShutOut demands that within the given time no honest node takes the thief's tokens, and that every misdeed then fails.
+// IsShutOut checks that within the given time no honest node accepts the thief's tokens, and that
+// every misdeed then fails.
 func (th *Token) IsShutOut(ctx context.Context, within time.Duration) error {
 	deadline := time.Now().Add(within)
 	err := th.isRefusedEverywhere(ctx)
