@@ -30,8 +30,8 @@ func RecordDisk(folder history.Folder, n int, fs vfs.FS, data string) error {
 	return errors.Join(err, history.WriteDisk(folder, n, held), history.WriteStored(folder, n, stored))
 }
 
-// CreateLog starts a sync log in dir. Each life of a process has its own,
-// because a kill may tear the last block.
+// CreateLog starts a sync log in dir. Each start of a node has its own log, because a kill may tear
+// the last block.
 func CreateLog(dir string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err

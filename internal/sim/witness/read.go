@@ -72,8 +72,8 @@ func entryFrames(b []byte) (frames [][]byte) {
 	return frames
 }
 
-// reportsIn visits the reports in one entry. An entry that a power cut tore is
-// evidence of nothing, and raft-wal's decoder may panic on it.
+// reportsIn visits the reports in one entry. It ignores an entry that a power cut tore, on which
+// raft-wal's decoder may panic.
 func reportsIn(frame []byte, visit func(checkin.DeviceID, checkin.ReportNumber)) {
 	defer func() { _ = recover() }()
 	var entry raft.Log

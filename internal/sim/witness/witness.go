@@ -1,6 +1,6 @@
-// Package witness records when a node's disk synced each report. It stands
-// between the node and its file system, sees only writes and syncs, and takes
-// nothing on the node's word. The same code serves real and virtual time.
+// Package witness records when a node's disk synced each report. It sits between the node and its file
+// system, sees only writes and syncs, and trusts nothing that the node says. The same code serves real
+// and virtual time.
 //
 // Every report is committed through Raft's log, so only the log's segment files
 // are watched. While the node runs, the witness only copies bytes; [Read] finds
