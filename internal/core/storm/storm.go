@@ -56,7 +56,7 @@ func (n Node) ForwardInterval() time.Duration {
 }
 
 // ForwardDelay returns how much longer a gateway holds a batch that it has held for age: until the
-// next multiple of the interval, or no longer if one has passed meanwhile.
+// next multiple of the interval, or zero if one has passed meanwhile.
 func ForwardDelay(now unit.UTC, age, interval time.Duration) time.Duration {
 	sinceBeat := now.Sub(0) % interval
 	if age > sinceBeat {

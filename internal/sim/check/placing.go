@@ -19,7 +19,8 @@ type placement struct {
 	event int // the statement of the event in which it began, or noEvent
 	// knowable says that no other event fits what the cluster could know of the report.
 	knowable bool
-	// between runs from the last time that the device was told before the activation, to the first after it.
+	// between runs from the last reply that gave the device the time before the activation, to the
+	// first one after it.
 	between span
 	timed   bool // the device heard the time in the same boot, and could count from it
 	placed  bool // some record holds it
