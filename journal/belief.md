@@ -57,7 +57,7 @@ A report beyond the rating is cut to it, not refused: the likeliest cause is a w
 One beyond a quota is not saved *yet*, so an honest home loses nothing. The quota is 128 KiB at once and 8 KiB a day, against 2.4 GB a day before.
 A year's events need 500 bytes a day, and a test brings back a backlog of 1,000 reports without meeting it. Active time is earned by the greater of the
 ledger's clock and cluster time, since only the second knows how long a whole cluster was down, and homes respond meanwhile. Bytes were too, and we thought
-that a wrong clock could only be generous. [That broke the quota](bugs.md#a-wrong-clock-refilled-every-liars-quota), so bytes are earned by the ledger's slow hand.
+that a wrong clock could only be generous. [That broke the quota](bugs.md#a-wrong-clock-refilled-every-liars-quota), so bytes are earned by the ledger's slow clock.
 
 ## After a restore
 

@@ -660,7 +660,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 
 - **Symptom.** `sim run --chaos=9108`: a liar had 140,502 bytes in the archive, where its quota was 131,081.
 - **Cause.** The nodes restarted with every clock 72 h ahead. Quotas refilled by cluster time, so each liar earned 24 KiB at once.
-- **Fix.** Bytes are earned by the ledger's slow hand, which never outruns true time. None are earned while the shard is down; an honest home needs a sixteenth of them.
+- **Fix.** Bytes are earned by the ledger's slow clock, which never outruns true time. None are earned while the shard is down; an honest home needs a sixteenth of them.
 - **Missed because** it was [chosen](belief.md#reports), as harmless, and no test had both a full quota and a wrong clock.
 - **Kept out by** `shard.TestWrongClocksRefillNoQuota`, which failed before.
 

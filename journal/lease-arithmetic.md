@@ -40,8 +40,8 @@ Deadlines are replicated state, so they cannot be in any one node's clock.
 The ledger's clock has a *fast* hand, which never moves less than true time, and a *slow* hand, which never moves more.
 The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
 heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
-that reading, which bounds the gap with no assumption about delay. The fast hand moves by that bound, and the slow hand
-not at all. A leader whose machine has rebooted since has no witness, so the fast hand leaps a whole lease: the third option,
+that reading, which bounds the gap with no assumption about delay. The fast clock moves by that bound, and the slow clock
+not at all. A leader whose machine has rebooted since has no witness, so the fast clock leaps a whole lease: the third option,
 as the special case. So elections prefer a seat that has stayed up. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
 
 **A restart is not a reboot.** Witnesses were at first keyed by process, so restarting all five emptied the floor, though
@@ -52,7 +52,7 @@ On real processes, `scenarios/restart.yaml` at 19,200 devices took 1.4 s after 3
 A reading below its witness, as after restoring an image of a machine's memory, bounds nothing.
 
 **A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then
-append it. The slow hand would count the time between twice. So a stamp names its term, and an entry that reaches the
+append it. The slow clock would count the time between twice. So a stamp names its term, and an entry that reaches the
 log in another term changes nothing.
 
 ## Replaying after a restart

@@ -105,7 +105,7 @@ func (a *Account) grant(p plan.Plan, now *Clock) {
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
 }
 
-// shortest and longestOf bound the true length of a time that a device's clock measures as d. The
+// shortest and longestTrue bound the true length of a time that a device's clock measures as d. The
 // device also takes a margin for drift off its lease, so drift counts twice.
-func shortest(d time.Duration) time.Duration  { return d - 2*plan.Drift(d) }
-func longestOf(d time.Duration) time.Duration { return d + 2*plan.Drift(d) }
+func shortest(d time.Duration) time.Duration    { return d - 2*plan.Drift(d) }
+func longestTrue(d time.Duration) time.Duration { return d + 2*plan.Drift(d) }

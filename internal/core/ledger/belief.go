@@ -56,10 +56,10 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	if q.Answered() {
 		a.Offer = min(a.Offer, holding.Watts) // it can take on no more until the release
 	}
-	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestOf(q.Left)), a.Held.ends))
+	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestTrue(q.Left)), a.Held.ends))
 	a.state = leased
-	l.hearRestore(a)
-	l.judgeResponse(a, replanned)
+	l.updateRestoredBy(a)
+	l.checkResponseClaim(a, replanned)
 	return neverGranted
 }
 
@@ -82,12 +82,12 @@ func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
 	}
 }
 
-// judgeResponse checks a device's claim to be responding against the fleet's evidence that the grid is
+// checkResponseClaim checks a device's claim to be responding against the fleet's evidence that the grid is
 // quiet, and refutes it if they conflict. A refuted device has a stuck sensor, or lies.
 //
 // The start of the claim is forgotten only once the device has taken a plan that the planner chose.
 // Otherwise it could drop the claim for one request, and then have its frozen plan renewed again.
-func (l *Ledger) judgeResponse(a *Account, replanned bool) {
+func (l *Ledger) checkResponseClaim(a *Account, replanned bool) {
 	switch {
 	case !a.Frozen && a.Holding.Watts == 0:
 		a.Refuted = false

@@ -54,7 +54,7 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 // ended reports whether no response can be running under the account's expired plans.
 func (l *Ledger) ended(a *Account) bool {
 	if a.stillResponding() {
-		return l.outlasted(a.expires)
+		return l.sustainEnded(a.expires)
 	}
 	return l.Over(a.expires) || a.expires <= l.released && a.restoredBy.End() <= l.restored
 }
@@ -74,7 +74,7 @@ func (a *Account) keepResponseOnly() {
 func (l *Ledger) retire(a *Account) {
 	granted := a.Sent.ends.Add(-a.Sent.Lease)
 	inCalm := a.Sent.ends != 0 && granted > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
-	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.outlasted(a.expires) {
+	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.sustainEnded(a.expires) {
 		a.Refuted = true
 		a.keepResponseOnly()
 		return

@@ -36,7 +36,7 @@ func TestTrueTimeLiesBetweenTheHands(t *testing.T) {
 			fast, slow := c.Fast, c.Slow
 			c.advance(Stamp{Term: term, Leader: read(leader, now), Heard: []Reading{heard}}, unknown)
 			if c.Fast.Sub(fast) < gap || c.Slow.Sub(slow) > gap {
-				t.Fatalf("in %v the fast hand moved %v and the slow hand %v", gap, c.Fast.Sub(fast), c.Slow.Sub(slow))
+				t.Fatalf("in %v the fast clock moved %v and the slow clock %v", gap, c.Fast.Sub(fast), c.Slow.Sub(slow))
 			}
 		}
 	})
@@ -89,6 +89,6 @@ func TestAClockThatWentBackBoundsNothing(t *testing.T) {
 	before := c.Fast
 	c.advance(Stamp{Term: 2, Leader: Reading{Clock: 1, At: 4000}}, time.Hour)
 	if moved := c.Fast.Sub(before); moved != time.Hour {
-		t.Errorf("the fast hand moved %v", moved)
+		t.Errorf("the fast clock moved %v", moved)
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// sweepEvery is the least time between two passes over the accounts. A lease
+// sweepInterval is the least time between two passes over the accounts. A lease
 // leaves the floor up to that much early, and the ceiling that much late.
-const sweepEvery = 250 * time.Millisecond
+const sweepInterval = 250 * time.Millisecond
 
 const never = unit.Instant(math.MaxInt64)
 
@@ -70,7 +70,7 @@ func (l *Ledger) Allow(t contract.Terms) {
 	if next == l.terms {
 		return
 	}
-	l.outlived = max(l.outlived, l.Now.Slow.Add(longestOf(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
+	l.outlived = max(l.outlived, l.Now.Slow.Add(longestTrue(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
 	l.terms = next
 	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain)}
 }
@@ -93,15 +93,15 @@ func (l *Ledger) Advance(s Stamp) {
 // given moment on the slow clock. No plan's sustain time is a whole
 // plan.RestoreWindow longer than the contract's.
 func (l *Ledger) Over(t unit.Instant) bool {
-	return t <= l.quiet || l.outlasted(t)
+	return t <= l.quiet || l.sustainEnded(t)
 }
 
-// outlasted is like [Ledger.Over], but goes by elapsed time alone and ignores evidence of calm.
-func (l *Ledger) outlasted(t unit.Instant) bool { return l.Now.Slow >= l.responsesEnd(t) }
+// sustainEnded is like [Ledger.Over], but goes by elapsed time alone and ignores evidence of calm.
+func (l *Ledger) sustainEnded(t unit.Instant) bool { return l.Now.Slow >= l.responsesEnd(t) }
 
 // responsesEnd returns when a response that started at t must have ended.
 func (l *Ledger) responsesEnd(t unit.Instant) unit.Instant {
-	return t.Add(longestOf(l.longest.sustain + plan.RestoreWindow))
+	return t.Add(longestTrue(l.longest.sustain + plan.RestoreWindow))
 }
 
 // A Decider chooses a device's next plan, or none. It sees the device's account
@@ -189,7 +189,7 @@ func (l *Ledger) Withdraw(i int) {
 func (l *Ledger) Forget(lease time.Duration) {
 	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
 	l.Sweep()
-	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestOf(lease)))
+	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestTrue(lease)))
 }
 
 // Learning reports whether devices may hold plans that the ledger never saw.
@@ -197,7 +197,7 @@ func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
 
 // Sweep expires what is due now, without waiting for the next regular pass.
 func (l *Ledger) Sweep() {
-	horizon := l.Now.Fast.Add(sweepEvery)
+	horizon := l.Now.Fast.Add(sweepInterval)
 	l.dueFast = never
 	l.dueSlow = never
 	for i := range l.accounts {
@@ -225,7 +225,7 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	case silent:
 		return l.ended(a)
 	case retired:
-		return l.outlasted(a.expires)
+		return l.sustainEnded(a.expires)
 	default:
 		return false
 	}
@@ -244,7 +244,7 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.state == silent && l.ended(a) {
 		l.retire(a)
 	}
-	if a.state == retired && l.outlasted(a.expires) {
+	if a.state == retired && l.sustainEnded(a.expires) {
 		a.state = absent
 	}
 	if l.doubtExpired(a) {
@@ -259,12 +259,12 @@ func (l *Ledger) schedule(a *Account) {
 	}
 	switch a.state {
 	case leased, silent:
-		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepEvery)))
+		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepInterval)))
 	case retired:
-		l.dueSlow = min(l.dueSlow, max(l.responsesEnd(a.expires), l.Now.Slow.Add(sweepEvery)))
+		l.dueSlow = min(l.dueSlow, max(l.responsesEnd(a.expires), l.Now.Slow.Add(sweepInterval)))
 	case absent:
 	}
 	if a.doubt > 0 {
-		l.dueSlow = min(l.dueSlow, max(l.doubts.until, l.Now.Slow.Add(sweepEvery)))
+		l.dueSlow = min(l.dueSlow, max(l.doubts.until, l.Now.Slow.Add(sweepInterval)))
 	}
 }

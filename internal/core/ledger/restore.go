@@ -85,8 +85,8 @@ func (t *Totals) RestoreSlot(a *Account, lot uint32) plan.Slot {
 // RestoredBy returns the latest slot of any response that the device may be giving, or could start.
 func (a *Account) RestoredBy() plan.Slot { return a.restoredBy }
 
-// hearRestore updates restoredBy once a request has settled which plan the device holds.
-func (l *Ledger) hearRestore(a *Account) {
+// updateRestoredBy updates restoredBy once a request has settled which plan the device holds.
+func (l *Ledger) updateRestoredBy(a *Account) {
 	if a.Holding.Watts == 0 {
 		a.restoredBy = 0
 	} else if l.Learning() {

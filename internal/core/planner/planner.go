@@ -25,11 +25,11 @@ const (
 const (
 	// deadband, a percentage of a device's offer, is the smallest change of share that is worth a new plan.
 	deadband = 15
-	// leastOffer is the smallest offer that gets a share, unless there is a gap. A battery that is
+	// minOffer is the smallest offer that gets a share, unless there is a gap. A battery that is
 	// running out would otherwise be replanned all the way down to a watt.
-	leastOffer unit.Watts = 200
-	// rota is the period of the rotation in which every switched load takes its turn at holding a share.
-	rota = 10 * time.Minute
+	minOffer unit.Watts = 200
+	// rotationInterval is the period of the rotation in which every switched load takes its turn at holding a share.
+	rotationInterval = 10 * time.Minute
 	// largeLoss, a percentage of the budget, is a loss that takes a second or two to make up.
 	largeLoss = 2
 )
@@ -136,7 +136,7 @@ func (d *decision) want() unit.Watts {
 	switch {
 	case d.a.Holding.Watts > 0: // its response stays in the ceiling, so a cut would free nothing
 		return keep
-	case offer < leastOffer:
+	case offer < minOffer:
 		return 0
 	case d.overfull() && (d.a.Switched || d.others.Holding > 0 || d.repaying()):
 		// A switched load cannot be cut in part. And after an event, or while a lender waits, the
@@ -161,7 +161,7 @@ func (d *decision) fair() unit.Watts {
 		batteries := d.others.Offered - d.others.OfferedSwitched + offer
 		return min(offer, offer*max(0, aim-d.others.PlannedSwitched)/max(1, batteries))
 	}
-	period := rota.Milliseconds()
+	period := rotationInterval.Milliseconds()
 	turn := (int64(d.lot) + int64(d.now)) % period
 	if turn*int64(d.others.Offered+offer) < period*int64(aim) {
 		return offer
@@ -207,7 +207,7 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 	case d.keep.Level > 0:
 		form.Level = d.flatten(want)
 	default:
-		return d.stair(want)
+		return d.chooseStep(want)
 	}
 	switch room := d.room(form); {
 	case room >= want:

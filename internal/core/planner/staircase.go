@@ -25,13 +25,13 @@ func (d *decision) shallowest(watts unit.Watts) plan.Level {
 	return first
 }
 
-// stair finds a switched load its step on the droop line: the emptiest level
+// chooseStep finds a switched load its step on the droop line: the emptiest level
 // that is deep enough.
-func (d *decision) stair(watts unit.Watts) plan.Curve {
+func (d *decision) chooseStep(watts unit.Watts) plan.Curve {
 	steps, first := &d.others.Planned.Steps, d.shallowest(watts)
 	// Ties are broken by the device's random lot and the time, so that no home is always the first to respond.
 	choices := uint64(plan.Deepest-first) + 1
-	start := uint64(d.lot) + uint64(d.now)/uint64(rota.Milliseconds())
+	start := uint64(d.lot) + uint64(d.now)/uint64(rotationInterval.Milliseconds())
 	best := first + plan.Level(start%choices)
 	for i := range choices {
 		if level := first + plan.Level((start+i)%choices); steps[level] < steps[best] {

@@ -28,19 +28,19 @@ const (
 	fewRequests = 64
 )
 
-// figures are a request's fields as numbers, in the units in which they are sent.
-type figures [12]int64
+// requestFields are a request's fields as numbers, in the units in which they are sent.
+type requestFields [12]int64
 
-func figuresOf(q *checkin.Request) figures {
+func fieldsOf(q *checkin.Request) requestFields {
 	flags := wire.Flags(make([]byte, 0, 1), q.AckOnly, q.AskGateways, q.Frozen, q.Unanswered)[0]
-	return figures{
+	return requestFields{
 		int64(flags), int64(q.Number), int64(q.Nonce), int64(q.Offer), int64(q.Version),
 		int64(q.Curve.Watts), formOf(q.Curve), int64(q.Holding.Watts), formOf(q.Holding),
 		q.Left.Milliseconds(), int64(q.Calm / time.Second), int64(q.HeldFor / checkin.HeldForUnit),
 	}
 }
 
-func (f *figures) request() checkin.Request {
+func (f *requestFields) request() checkin.Request {
 	return checkin.Request{
 		AckOnly: f[0]&1 != 0, AskGateways: f[0]&2 != 0, Frozen: f[0]&4 != 0, Unanswered: f[0]&8 != 0,
 		Number: checkin.Number(f[1]), Nonce: checkin.Nonce(f[2]), Offer: unit.Watts(f[3]), Version: plan.Version(f[4]),
@@ -58,7 +58,7 @@ func curveOf(watts, form int64) plan.Curve {
 
 // expect predicts a device's next request, at a moment on the fast clock. It reads only that device's
 // state, so a replica that is wrong about one device still decodes the others correctly.
-func (s *Shard) expect(position int, now unit.Instant) figures {
+func (s *Shard) expect(position int, now unit.Instant) requestFields {
 	c, a := &s.contacts[position], s.ledger.Account(position)
 	age := now.Sub(a.SentAt())
 	q := checkin.Request{Number: c.number + 1, Offer: a.Offer, Version: a.Sent.Version, Holding: a.Holding}
@@ -72,7 +72,7 @@ func (s *Shard) expect(position int, now unit.Instant) figures {
 	} else {
 		q.AckOnly = true
 	}
-	return figuresOf(&q)
+	return fieldsOf(&q)
 }
 
 // An Order says where each of an entry's answers belongs in the batch that was abridged. A nil Order
@@ -99,7 +99,7 @@ func (o Order) Restore(answers Answers) Answers {
 type brief struct {
 	place       int // in the batch
 	turn        int // its position in the roster, counted from the entry's starting position and wrapping round
-	differences figures
+	differences requestFields
 }
 
 // Abridge moves what it can of an entry's check-ins into Entry.Abridged. The
@@ -118,41 +118,41 @@ func (s *Shard) Abridge(e *Entry) Order {
 	now := s.ledger.Now.Fast.Add(elapsed)
 	var whole Batch
 	order := make(Order, 0, count)
-	briefs := make([]brief, 0, count)
+	deltas := make([]brief, 0, count)
 	var room [fetchAhead]arrival
 	for r := wire.NewReader(e.CheckIns); r.More(); {
 		for _, a := range s.fetch(&r, room[:0]) {
-			place := len(order) + len(briefs)
+			place := len(order) + len(deltas)
 			if differences, ok := s.differences(&a, now); ok {
 				turn := (a.position - first + len(s.contacts)) % len(s.contacts)
-				briefs = append(briefs, brief{place: place, turn: turn, differences: differences})
+				deltas = append(deltas, brief{place: place, turn: turn, differences: differences})
 			} else {
 				whole = whole.Append(a.id, a.body)
 				order = append(order, place)
 			}
 		}
 	}
-	sorted := make([]*brief, len(briefs))
-	for i := range briefs {
-		sorted[i] = &briefs[i]
+	sorted := make([]*brief, len(deltas))
+	for i := range deltas {
+		sorted[i] = &deltas[i]
 	}
 	slices.SortFunc(sorted, func(a, b *brief) int { return (a.turn-b.turn)*maxAbridged + a.place - b.place })
 	for _, b := range sorted {
 		order = append(order, b.place)
 	}
 	e.CheckIns = whole
-	e.Abridged = appendBriefs(wire.Uint(wire.Int(wire.Uint(nil, s.index), now), first), sorted)
+	e.Abridged = appendDeltas(wire.Uint(wire.Int(wire.Uint(nil, s.index), now), first), sorted)
 	return order
 }
 
 // differences returns how a request differs from the predicted one, and whether its bytes can be
 // rebuilt from that.
-func (s *Shard) differences(a *arrival, now unit.Instant) (differences figures, ok bool) {
+func (s *Shard) differences(a *arrival, now unit.Instant) (differences requestFields, ok bool) {
 	q := &s.request
 	if !a.enrolled || q.Decode(a.body) != nil || len(q.Reports) > 0 {
 		return differences, false
 	}
-	actual, expected := figuresOf(q), s.expect(a.position, now)
+	actual, expected := fieldsOf(q), s.expect(a.position, now)
 	for i := range differences {
 		differences[i] = actual[i] - expected[i]
 		if differences[i] <= -1<<60 || differences[i] >= 1<<60 {
@@ -164,16 +164,16 @@ func (s *Shard) differences(a *arrival, now unit.Instant) (differences figures, 
 	return differences, bytes.Equal(s.encoded, a.body)
 }
 
-func appendBriefs(b []byte, briefs []*brief) []byte {
-	column := make([]int64, len(briefs))
+func appendDeltas(b []byte, deltas []*brief) []byte {
+	column := make([]int64, len(deltas))
 	last := 0
-	for i, brief := range briefs {
+	for i, brief := range deltas {
 		column[i] = int64(brief.turn - last)
 		last = brief.turn
 	}
-	b = wire.Column(wire.Uint(b, len(briefs)), column)
-	for field := range len(figures{}) {
-		for i, brief := range briefs {
+	b = wire.Column(wire.Uint(b, len(deltas)), column)
+	for field := range len(requestFields{}) {
+		for i, brief := range deltas {
 			column[i] = brief.differences[field]
 		}
 		b = wire.Column(b, column)
@@ -192,10 +192,10 @@ func (s *Shard) expand(abridged []byte) ([]arrival, bool) {
 	index, now := r.Uint(), unit.Instant(r.Int())
 	position := readPosition(&r, len(s.contacts))
 	count := int(r.UpTo(maxAbridged))
-	size := count * (1 + len(figures{}))
+	size := count * (1 + len(requestFields{}))
 	s.columns = slices.Grow(s.columns[:0], size)
 	columns := s.columns[:size]
-	for field := range 1 + len(figures{}) {
+	for field := range 1 + len(requestFields{}) {
 		r.Column(columns[field*count:][:count])
 	}
 	if r.End() != nil || index != s.index {

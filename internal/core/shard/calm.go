@@ -66,17 +66,17 @@ type calm struct {
 
 // A voter is when, on the fast clock, a device last voted for calm, and against it.
 type voter struct {
-	vouched, objected unit.Instant
+	votedCalmAt, votedAgainstAt unit.Instant
 }
 
 // vote counts a request as a vote for or against calm. A device may vote each way once in half a
 // check-in period.
 func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	c, now := &s.calm, s.ledger.Now.Fast
-	vouches := q.Calm >= plan.ReleasedAfter
-	last := &v.objected
-	if vouches {
-		last = &v.vouched
+	votesCalm := q.Calm >= plan.ReleasedAfter
+	last := &v.votedAgainstAt
+	if votesCalm {
+		last = &v.votedCalmAt
 	}
 	if *last != 0 && now.Sub(*last) < s.assignment.Terms.CheckIn/2 {
 		return
@@ -89,7 +89,7 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 		c.votesSince = c.heard
 	}
 	switch {
-	case !vouches:
+	case !votesCalm:
 		c.poll.against++
 		c.alarms++
 	case a.HeldSince() != 0:

@@ -14,12 +14,12 @@ import (
 	"prearm/protocol/wire"
 )
 
-// recallAfter is how soon a device is asked to check in again when its spare power is wanted.
-const recallAfter = time.Second
+// recallDelay is how soon a device is asked to check in again when its spare power is wanted.
+const recallDelay = time.Second
 
-// lull is the longest mean time that a shard wants between one device's check-in and another's. A
+// maxCheckInGap is the longest mean time that a shard wants between one device's check-in and another's. A
 // small shard shortens the period of devices with spare power to achieve it.
-const lull = 50 * time.Millisecond
+const maxCheckInGap = 50 * time.Millisecond
 
 // fetchAhead is how many devices' state is brought into the cache at once.
 const fetchAhead = 32
@@ -117,7 +117,7 @@ func (s *Shard) fetch(r *wire.Reader, arrivals []arrival) []arrival {
 func (s *Shard) touch(position int) {
 	c, account := &s.contacts[position], s.ledger.Account(position)
 	// Read one field in each cache line of the contact and of the account.
-	s.fetched += uint64(c.id) + uint64(c.voter.vouched) + uint64(c.filing.count) + uint64(c.breachedAt)
+	s.fetched += uint64(c.id) + uint64(c.voter.votedCalmAt) + uint64(c.filing.count) + uint64(c.breachedAt)
 	s.fetched += uint64(account.Fallback) + uint64(account.HeldSince()) + uint64(account.SentAt()) + uint64(s.ledger.SureFor(account))
 }
 
@@ -319,14 +319,14 @@ func (d draw) usual(period time.Duration) time.Duration {
 	return between(period*3/4, period*5/4, d.interval)
 }
 
-// inCrowd returns the time to the next check-in for a device that came with many others: a random part
+// intervalAfterCrowd returns the time to the next check-in for a device that came with many others: a random part
 // of a usual interval, plus a tenth of the period for the crowd to clear. The crowd then does not
 // return together, and there is no long pause in which no device could fill a gap.
-func (d draw) inCrowd(period time.Duration) time.Duration {
+func (d draw) intervalAfterCrowd(period time.Duration) time.Duration {
 	return (period/10 + d.usual(period) - d.leaseCut(period)).Truncate(time.Millisecond)
 }
 
-// leaseCut returns the part of the interval that inCrowd skips, by which the lease is shortened too.
+// leaseCut returns the part of the interval that intervalAfterCrowd skips, by which the lease is shortened too.
 // Otherwise, if the region were then cut off, all of its leases would end in one second, too fast for
 // others to take over.
 func (d draw) leaseCut(period time.Duration) time.Duration {
@@ -341,25 +341,25 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap stays open until a device with spare power checks in, so in a small shard those check
 		// in more often.
-		period = min(period, max(2*recallAfter, time.Duration(len(s.contacts))*lull))
+		period = min(period, max(2*recallDelay, time.Duration(len(s.contacts))*maxCheckInGap))
 		if s.loans.fleetFading {
 			// A hand-over needs spare power about as fast as the usual period brings it, so cut the
 			// period to a third.
-			period = min(period, max(2*recallAfter, s.assignment.Terms.CheckIn/3))
+			period = min(period, max(2*recallDelay, s.assignment.Terms.CheckIn/3))
 		}
 	}
 	switch {
 	case a.Recalled:
-		soon := min(recallAfter, period*3/4)
+		soon := min(recallDelay, period*3/4)
 		c.next = between(soon, soon*5/4, d.interval)
 	case crowded || !a.Sure():
-		c.next = d.inCrowd(period)
+		c.next = d.intervalAfterCrowd(period)
 	default:
 		c.next = d.usual(period)
 	}
 	if reported && a.Holding.Watts > 0 && s.loans.borrowed().outstanding > 0 {
 		// The device has just been released, and a lender may want its share as soon as its load is restored.
-		c.next = min(c.next, max(a.RestoredBy().End(), recallAfter))
+		c.next = min(c.next, max(a.RestoredBy().End(), recallDelay))
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// lendAfter is how long a gap must last before it is lent out.
-	lendAfter = 3 * time.Second
+	// lendDelay is how long a gap must last before it is lent out.
+	lendDelay = 3 * time.Second
 	// lendStep, a percentage of the share, is the least worth lending or recalling.
 	lendStep = 2
 	// fadingPercent of a share, overdue at once, means a hand-over and not just a few homes going off line.
@@ -19,8 +19,8 @@ const (
 	// transitPercent of the contract may be on its way back to lenders at once. Until a
 	// lender has filled it, nobody holds that part of the reserve.
 	transitPercent = 3
-	// leastTransit is the lower bound on that amount, so that even the largest home's share can be recalled.
-	leastTransit = 12 * unit.Kilowatt
+	// minTransit is the lower bound on that amount, so that even the largest home's share can be recalled.
+	minTransit = 12 * unit.Kilowatt
 	// unseenHomes and unseenPercent size the room kept for false responses in silent homes: see Shard.unseen.
 	unseenHomes   = 2
 	unseenPercent = 2
@@ -64,7 +64,7 @@ type loans struct {
 
 type balance struct {
 	outstanding unit.Watts
-	standing    unit.Watts // the part that has not been recalled
+	notRecalled unit.Watts // the part that has not been recalled
 }
 
 func (l Loan) unrecalled() unit.Watts { return l.Lent - max(l.Recalled, l.Returned) }
@@ -76,7 +76,7 @@ func (ls *loans) sum(asLender bool) (b balance) {
 	for _, l := range ls.accounts {
 		if (l.Lender == ls.self) == asLender {
 			b.outstanding += l.Outstanding()
-			b.standing += l.unrecalled()
+			b.notRecalled += l.unrecalled()
 		}
 	}
 	return b
@@ -109,7 +109,7 @@ func (s *Shard) trade(neighbours []Neighbour) {
 	}
 	fleet := s.survey(neighbours)
 	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
-	s.giveBack(usable)
+	s.returnLoans(usable)
 	s.recallFillable(neighbours, fleet)
 	s.lendUnfillable(neighbours)
 }
@@ -144,9 +144,9 @@ func (s *Shard) leaving() unit.Watts {
 // fading reports whether so many leases are about to end that the shard is handing over.
 func (s *Shard) fading() bool { return s.ledger.Fading > s.assignment.Share.Percent(fadingPercent) }
 
-// giveBack returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
+// returnLoans returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
 // shrunk to allow it. usable is what was borrowed before this entry: no plan can depend on more.
-func (s *Shard) giveBack(usable unit.Watts) {
+func (s *Shard) returnLoans(usable unit.Watts) {
 	keep := max(s.borrowing(), min(usable, s.needs()-s.ownBudget()))
 	excess := s.loans.borrowed().outstanding - keep
 	for _, recalledOnly := range []bool{true, false} {
@@ -183,7 +183,7 @@ func (s *Shard) step() unit.Watts {
 	return s.assignment.Share.Percent(lendStep)
 }
 
-// lendUnfillable lends a gap that has lasted for lendAfter (3 s), as fast as the ceiling frees the budget.
+// lendUnfillable lends a gap that has lasted for lendDelay (3 s), as fast as the ceiling frees the budget.
 func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	gap, now := s.gap(), s.ledger.Now.Slow
 	if gap <= s.step() {
@@ -193,8 +193,8 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	if s.loans.shortSince == 0 {
 		s.loans.shortSince = now
 	}
-	unlent := gap - s.loans.lent().standing
-	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendAfter && s.mayLend() {
+	unlent := gap - s.loans.lent().notRecalled
+	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
 		free := s.ownBudget() - s.needs() - s.unseen()
 		s.lend(min(unlent, free), neighbours)
@@ -212,7 +212,7 @@ func (s *Shard) unseen() unit.Watts {
 // mayLend reports whether the shard may lend. A borrower may not. Nor may a new shard, whose gap only
 // means that its devices have yet to check in.
 func (s *Shard) mayLend() bool {
-	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.leastLeaseLeft() - lendAfter)
+	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.leastLeaseLeft() - lendDelay)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 
@@ -256,12 +256,12 @@ func portion(amount, part, whole unit.Watts) unit.Watts {
 // it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other.
 func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	lent := s.loans.lent()
-	wanted := lent.standing - s.gap()
-	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.standing > s.assignment.Share.Percent(lendStep)
-	if wanted <= s.step() && lent.standing <= s.assignment.Share {
+	wanted := lent.notRecalled - s.gap()
+	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.notRecalled > s.assignment.Share.Percent(lendStep)
+	if wanted <= s.step() && lent.notRecalled <= s.assignment.Share {
 		return
 	}
-	transit := max(leastTransit, portion(fleet.shares.Percent(transitPercent), s.assignment.Share, fleet.lendersShares))
+	transit := max(minTransit, portion(fleet.shares.Percent(transitPercent), s.assignment.Share, fleet.lendersShares))
 	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
 
 	weight := func(l *Loan) unit.Watts {
@@ -279,7 +279,7 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	}
 	// If the share has shrunk below what is lent, recall the excess at once: the change of
 	// contract waits for it.
-	overdrawn := max(0, lent.standing-s.assignment.Share)
+	overdrawn := max(0, lent.notRecalled-s.assignment.Share)
 	for i := range s.loans.accounts {
 		l := &s.loans.accounts[i]
 		if weight(l) == 0 {
@@ -307,7 +307,7 @@ func (s *Shard) coverable() unit.Watts {
 }
 
 // borrowing is how much of others' budget the shard means to fill.
-func (s *Shard) borrowing() unit.Watts { return min(s.loans.borrowed().standing, s.coverable()) }
+func (s *Shard) borrowing() unit.Watts { return min(s.loans.borrowed().notRecalled, s.coverable()) }
 
 func (s *Shard) appetite() unit.Watts {
 	if s.learning() || s.loans.lent().outstanding > 0 {
@@ -324,6 +324,6 @@ func (s *Shard) needs() unit.Watts {
 
 func (s *Shard) shrunk() bool {
 	share, borrowed := s.assignment.Share, s.loans.borrowed().outstanding
-	return !s.forgetful() && s.loans.lent().outstanding <= share &&
+	return !s.relearning() && s.loans.lent().outstanding <= share &&
 		borrowed <= share.Percent(s.assignment.Cover) && s.needs() <= s.ownBudget()+borrowed
 }

@@ -152,7 +152,7 @@ func (s *Shard) revoke(id checkin.DeviceID, disown bool) error {
 		s.roster.fallbacks -= m.Fallback.Watts
 		s.ledger.Close(i)
 		s.setSuspended(i, false)
-		s.acquit()
+		s.expireSuspects()
 	}
 	if disown {
 		s.ledger.WriteOff(i)

@@ -115,8 +115,8 @@ func (s *Shard) advance(e *Entry) time.Duration {
 		step = max(step, min(s.timeline.Now, lastEntry.Add(maxAgeStep)).Sub(lastEntry))
 	}
 	s.age += step
-	if s.age/acquitInterval != age/acquitInterval {
-		s.acquit()
+	if s.age/suspectSweepInterval != age/suspectSweepInterval {
+		s.expireSuspects()
 	}
 	return elapsed
 }
@@ -145,10 +145,10 @@ func (s *Shard) applyAssignment(o Assignment) {
 
 // learning reports whether devices, here or in another shard, may hold plans that
 // no ledger has seen.
-func (s *Shard) learning() bool { return s.forgetful() || s.assignment.Hold }
+func (s *Shard) learning() bool { return s.relearning() || s.assignment.Hold }
 
-// forgetful reports whether this shard's own devices may hold plans that its ledger has not seen.
-func (s *Shard) forgetful() bool { return s.ledger.Learning() || s.awaitsEpoch() }
+// relearning reports whether this shard's own devices may hold plans that its ledger has not seen.
+func (s *Shard) relearning() bool { return s.ledger.Learning() || s.awaitsEpoch() }
 
 func (s *Shard) budget() planner.Budget {
 	own := s.ownBudget()

@@ -83,7 +83,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
 	b = wire.Flags(b, c.confirm, c.suspended)
 	b = wire.Uint(b, c.granted)
-	b = wire.Int(wire.Int(b, c.voter.objected), c.voter.vouched)
+	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
 	b = wire.List(b, f.earlier, appendRun)
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
@@ -97,7 +97,7 @@ func readContact(r *wire.Reader) contact {
 	}
 	r.Flags(&c.confirm, &c.suspended)
 	c.granted = plan.Version(r.Uint())
-	c.voter = voter{objected: unit.Instant(r.Int()), vouched: unit.Instant(r.Int())}
+	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
 		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
 		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()),

@@ -43,8 +43,8 @@ func (b Breaches) Names() (names []string) {
 const (
 	// SuspectTimeout is how long a device is a suspect after its last breach.
 	SuspectTimeout = time.Hour
-	// acquitInterval is the time between two passes over the suspects.
-	acquitInterval = time.Minute
+	// suspectSweepInterval is the time between two passes over the suspects.
+	suspectSweepInterval = time.Minute
 	// maxNamedSuspects bounds the suspects that a Summary names.
 	maxNamedSuspects = 3
 )
@@ -68,9 +68,9 @@ func (s *Shard) noteBreach(position int, b Breaches) {
 	c.breachedAt = s.age
 }
 
-// acquit drops the suspects that have kept to the bounds for SuspectTimeout, and
+// expireSuspects drops the suspects that have kept to the bounds for SuspectTimeout, and
 // those that the operator has dealt with.
-func (s *Shard) acquit() {
+func (s *Shard) expireSuspects() {
 	s.suspects = slices.DeleteFunc(s.suspects, func(position int) bool {
 		c := &s.contacts[position]
 		if s.age-c.breachedAt < SuspectTimeout && !c.suspended && c.rating != 0 {
@@ -119,7 +119,7 @@ func (s *Shard) applySuspension(order Suspension) error {
 		return ErrNotEnrolled
 	}
 	s.setSuspended(position, order.Action == Suspend)
-	s.acquit()
+	s.expireSuspects()
 	return nil
 }
 

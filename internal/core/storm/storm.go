@@ -31,9 +31,9 @@ func (n Node) devicesPerCore() int { return int(float64(n.Devices) / max(n.Cores
 const (
 	// UrgentInterval is the time between those moments in a storm. In calm it is the shards' commit interval.
 	UrgentInterval = 40 * time.Millisecond
-	// crowdedCore is the number of devices to a core beyond which a node forwards every 80 ms instead
+	// crowdedDevicesPerCore is the number of devices to a core beyond which a node forwards every 80 ms instead
 	// of 40 ms. That saves a tenth of its work, which gains more time than the longer interval loses.
-	crowdedCore = 32_000
+	crowdedDevicesPerCore = 32_000
 	// Span is how long a storm lasts after its latest report.
 	Span = 2 * time.Second
 	// GatherWait is how long a leader waits for the other gateways' batches.
@@ -49,7 +49,7 @@ const (
 
 // ForwardInterval returns the time between the moments at which the node forwards in a storm.
 func (n Node) ForwardInterval() time.Duration {
-	if n.devicesPerCore() > crowdedCore {
+	if n.devicesPerCore() > crowdedDevicesPerCore {
 		return 2 * UrgentInterval
 	}
 	return UrgentInterval

@@ -34,7 +34,7 @@ type batcher struct {
 // add queues a request, and reports whether there was room. The caller holds the gateway's lock.
 func (b *batcher) add(c *request, body []byte, now unit.Instant) bool {
 	if b.waiting.empty() {
-		b.nudge()
+		b.wakeUp()
 	}
 	if !b.waiting.add(c, body, now) {
 		return false
@@ -46,12 +46,12 @@ func (b *batcher) add(c *request, body []byte, now unit.Instant) bool {
 	if !b.waiting.urgent && !c.renewing && now < b.stormUntil {
 		b.waiting.urgent = true
 		b.waiting.heldSince = now
-		b.nudge()
+		b.wakeUp()
 	}
 	return true
 }
 
-func (b *batcher) nudge() {
+func (b *batcher) wakeUp() {
 	select {
 	case b.wake <- struct{}{}:
 	default:
@@ -153,7 +153,7 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 	b.gateway.answering <- struct{}{}
 	defer func() { <-b.gateway.answering }()
 	for _, p := range batch {
-		b.worker.catchUp()
+		b.worker.drainInbox()
 		var outcomes tally
 		now := b.gateway.cfg.Clock.Now()
 		answers = b.match(p.requests, answers, now)
@@ -163,7 +163,7 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 				outcomes[b.worker.reply(a, now)]++
 			} else {
 				outcomes[a.outcome]++
-				a.to.turnAway()
+				a.to.answerNothing()
 			}
 		}
 		b.gateway.counts.addAll(&outcomes)

@@ -15,13 +15,13 @@ import (
 
 const (
 	// The rate limit on one device's forwarded requests: 5 a second, in bursts of up to 16.
-	askEvery = 200 * time.Millisecond
-	askBurst = 16
+	forwardInterval = 200 * time.Millisecond
+	forwardBurst    = 16
 	// maxReplays is how many copies of each attempt are answered again. If an attacker's copy reached
 	// the gateway first, one of them is the device's own.
 	maxReplays = 2
-	// replyLife, 20 s, is how long a cached reply is sent again. By then its device has made a new request.
-	replyLife = 2 * plan.RequestLife
+	// replyTimeout, 20 s, is how long a cached reply is sent again. By then its device has made a new request.
+	replyTimeout = 2 * plan.RequestLife
 )
 
 // A cachedDevice is what a gateway remembers of one device. It only saves work: the
@@ -30,7 +30,7 @@ type cachedDevice struct {
 	key   seal.Key // the expanded traffic key for epoch, or zero
 	epoch checkin.Epoch
 
-	flying bool
+	hasInFlight bool
 	// attempt is the highest attempt number of the newest request that has been answered. replays
 	// counts the copies of that attempt, or of earlier ones, that have been answered since.
 	attempt, replays uint8
@@ -48,17 +48,17 @@ type cachedDevice struct {
 	// credit is the rate limiter's state: the time at which the device may send a whole burst again.
 	credit   unit.Instant
 	answered unit.Instant
-	reply    keptReply // the reply to newest; empty if another gateway sent it
+	reply    cachedReply // the reply to newest; empty if another gateway sent it
 }
 
-// A keptReply is a cached reply. It is an array that fits any reply of a shard, so the garbage
+// A cachedReply is a cached reply. It is an array that fits any reply of a shard, so the garbage
 // collector has no pointer to follow.
-type keptReply struct {
+type cachedReply struct {
 	size uint8
 	data [63]byte
 }
 
-func (k *keptReply) bytes() []byte { return k.data[:k.size] }
+func (k *cachedReply) bytes() []byte { return k.data[:k.size] }
 
 // admit decides what becomes of a request. Replays are judged before the rate
 // limit, so that they cannot use up the true device's allowance.
@@ -70,14 +70,14 @@ func (v *cachedDevice) admit(c *request, now unit.Instant) Outcome {
 		return Replayed
 	case c.number == v.newest && c.digest == v.digest && v.reply.size > 0:
 		return v.repeat(c, now)
-	case v.flying && c.number == v.inFlight:
+	case v.hasInFlight && c.number == v.inFlight:
 		return Merged
-	case v.credit.Sub(now) > (askBurst-1)*askEvery:
+	case v.credit.Sub(now) > (forwardBurst-1)*forwardInterval:
 		return Limited
 	}
-	v.credit = max(v.credit, now).Add(askEvery)
+	v.credit = max(v.credit, now).Add(forwardInterval)
 	v.inFlight = c.number
-	v.flying = true
+	v.hasInFlight = true
 	return underway
 }
 
@@ -94,7 +94,7 @@ func (v *cachedDevice) restart(c *request) []byte {
 func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 	addr := fingerprint(c.addr)
 	switch {
-	case now.Sub(v.answered) > replyLife:
+	case now.Sub(v.answered) > replyTimeout:
 		return Replayed
 	case c.iv.Attempt() > v.attempt && now.Sub(v.answered) < storm.CrossingWait && c.web == nil:
 		return Merged
@@ -114,7 +114,7 @@ func (v *cachedDevice) repeat(c *request, now unit.Instant) Outcome {
 }
 
 // land records that a forwarded request is no longer in flight.
-func (v *cachedDevice) land(c *request) { v.flying = v.flying && v.inFlight != c.number }
+func (v *cachedDevice) land(c *request) { v.hasInFlight = v.hasInFlight && v.inFlight != c.number }
 
 // learn updates the cache entry from the shard's answer to a forwarded request, and returns the outcome.
 func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
@@ -136,7 +136,7 @@ func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now
 			v.reply.size = 0
 		}
 		if c.number < v.newest { // refund the rate limit: this request will not be forwarded again
-			v.credit = v.credit.Add(-askEvery)
+			v.credit = v.credit.Add(-forwardInterval)
 		}
 		return Replayed
 	case shard.Stranger:

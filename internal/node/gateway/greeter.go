@@ -142,7 +142,7 @@ func (g *Gateway) lookUp(id shard.ID, batch []greeting) []checkin.PublicKey {
 		return keys
 	}
 	for i := range batch {
-		batch[i].from.turnAway()
+		batch[i].from.answerNothing()
 	}
 	g.counts.add(Unheard, len(batch))
 	return nil
@@ -167,7 +167,7 @@ func (g *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 		if outcome == Welcomed {
 			packets = greeting.from.deliver(packets, message)
 		} else {
-			greeting.from.turnAway()
+			greeting.from.answerNothing()
 		}
 	}
 	now := g.cfg.Clock.Now()
@@ -175,16 +175,16 @@ func (g *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	g.cfg.Conn.Send(packets)
 
 	rest := usualRest * now.Sub(began)
-	if g.inStorm(now) && (now >= keys.RecoveringUntil || g.checkInsQueue(now)) {
+	if g.inStorm(now) && (now >= keys.RecoveringUntil || g.checkInsAreQueueing(now)) {
 		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()
 	clock.Sleep(g.ctx, min(rest, helloTimeout/10)) // at most 200 ms: a longer time means that the process was paused
 }
 
-// checkInsQueue reports whether an urgent check-in has waited here for longer than queueingWait. When
+// checkInsAreQueueing reports whether an urgent check-in has waited here for longer than queueingWait. When
 // the devices' keys have been discarded none does, since each device is still waiting for its welcome.
-func (g *Gateway) checkInsQueue(now unit.Instant) bool {
+func (g *Gateway) checkInsAreQueueing(now unit.Instant) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, b := range g.batchers {

@@ -36,7 +36,7 @@ func (to *returnPath) deliver(out []udp.Packet, answer []byte) []udp.Packet {
 	return out
 }
 
-func (to *returnPath) turnAway() {
+func (to *returnPath) answerNothing() {
 	if to.web != nil {
 		to.web <- nil
 	}
@@ -70,7 +70,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	to := a.to
 	var reply checkin.Reply
 	if reply.Decode(a.body) != nil {
-		to.turnAway()
+		to.answerNothing()
 		return Malformed
 	}
 	if r.keys == nil {

@@ -75,12 +75,12 @@ func (w *worker) run() {
 	}
 }
 
-// catchUp handles up to 8 deliveries from the inbox. A batcher calls it before each page of replies,
+// drainInbox handles up to 8 deliveries from the inbox. A batcher calls it before each page of replies,
 // so that a storm queues in the batchers, where it is timed, merged and batched. The limit keeps a
 // flood from starving the replies.
-func (w *worker) catchUp() {
-	const mostDeliveries = 8
-	for range mostDeliveries {
+func (w *worker) drainInbox() {
+	const maxDeliveries = 8
+	for range maxDeliveries {
 		select {
 		case next := <-w.gateway.inbox:
 			w.takePackets(next)

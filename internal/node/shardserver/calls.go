@@ -21,8 +21,8 @@ import (
 // MaxPage bounds the devices in one call of Enroll or Members.
 const MaxPage = 10_000
 
-// slowestSummary is the longest that Summary waits, even for a shard that has a leader and a majority.
-const slowestSummary = 9 * time.Second
+// summaryTimeout is the longest that Summary waits, even for a shard that has a leader and a majority.
+const summaryTimeout = 9 * time.Second
 
 // batchTag is put before a batch, whose own first byte could be mistaken for the packed marker.
 const batchTag = 0
@@ -65,7 +65,7 @@ func serveCheckIn(ctx context.Context, p *proposer, request []byte) (answers []b
 // cannot report a floor (promise 2). It waits for the given time in any case. After that it waits only while
 // the shard has a leader and a majority, whose disks may be slow, and for 9 s at most.
 func (s *Server) Summary(ctx context.Context, id shard.ID, timeout time.Duration) (shard.Summary, error) {
-	ctx, cancel := context.WithTimeout(ctx, slowestSummary)
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	go func() {
 		for clock.Sleep(ctx, timeout) && s.cfg.Host.Quorate(topology.GroupID(id)) {

@@ -23,7 +23,7 @@ func (n *news) commitInterval(now unit.Instant) time.Duration {
 	switch {
 	case now < n.handOverUntil:
 		return shard.HandOverCommitInterval
-	case now < n.restlessUntil:
+	case now < n.fastCommitsUntil:
 		return shard.CommitInterval
 	default:
 		return shard.CalmCommitInterval

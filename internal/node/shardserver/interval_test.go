@@ -27,7 +27,7 @@ func TestOneRestlessShardKeepsTheQuickBeatForAll(t *testing.T) {
 		if other.HandingOver {
 			want = shard.HandOverCommitInterval
 		}
-		if during, after := n.commitInterval(now), n.commitInterval(now.Add(newsLife)); before != shard.CalmCommitInterval || during != want || after != shard.CalmCommitInterval {
+		if during, after := n.commitInterval(now), n.commitInterval(now.Add(newsTimeout)); before != shard.CalmCommitInterval || during != want || after != shard.CalmCommitInterval {
 			t.Errorf("before, during and after %s the beat is %v, %v and %v", name, before, during, after)
 		}
 	}

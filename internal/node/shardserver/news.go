@@ -18,22 +18,22 @@ import (
 var newsMethod = rpc.CBOR[struct{}, []answer]("shard/news")
 
 const (
-	// newsEvery is how often a node asks every other node for the summaries of the shards that it leads.
-	newsEvery = 500 * time.Millisecond
-	// handOverInterval, 100 ms, replaces newsEvery while any shard is handing over. That shard commits
+	// newsInterval is how often a node asks every other node for the summaries of the shards that it leads.
+	newsInterval = 500 * time.Millisecond
+	// handOverInterval, 100 ms, replaces newsInterval while any shard is handing over. That shard commits
 	// at the same interval, and nodes ask halfway between its commits, when its summary is fresh.
 	handOverInterval = shard.HandOverCommitInterval
-	// newsLife, 2 s, is the age beyond which a summary is stale, and its shard's appetite counts as
+	// newsTimeout, 2 s, is the age beyond which a summary is stale, and its shard's appetite counts as
 	// zero. A loan to a shard that cannot be reached would be safe, but of no use until it came back.
-	newsLife = 4 * newsEvery
+	newsTimeout = 4 * newsInterval
 )
 
 // news holds the newest summary of each shard that has reached this node.
 type news struct {
 	mu    sync.Mutex
 	heard map[shard.ID]*bulletin
-	// restlessUntil is when the last summary of a restless shard becomes stale.
-	restlessUntil unit.Instant
+	// fastCommitsUntil is when the last summary of a restless shard becomes stale.
+	fastCommitsUntil unit.Instant
 	// handOverUntil is the same for a shard that is handing over.
 	handOverUntil unit.Instant
 	// dipUntil is the same for a shard that is in a dip.
@@ -80,13 +80,13 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
 		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
 		if s.HandingOver {
-			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsLife))
+			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsTimeout))
 		}
 		if inDip(&s) {
-			n.dipUntil = max(n.dipUntil, stamped.Add(newsLife))
+			n.dipUntil = max(n.dipUntil, stamped.Add(newsTimeout))
 		}
 		if restless(&s) {
-			n.restlessUntil = max(n.restlessUntil, stamped.Add(newsLife))
+			n.fastCommitsUntil = max(n.fastCommitsUntil, stamped.Add(newsTimeout))
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	defer n.mu.Unlock()
 	for id, b := range n.heard {
 		neighbour := b.NewsFor(of)
-		if now.Sub(b.stamped) > newsLife {
+		if now.Sub(b.stamped) > newsTimeout {
 			neighbour.Appetite = 0
 		}
 		if id != of {
@@ -111,12 +111,12 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 // addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
 func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = p.server.news.calm(now)
-	interval := newsEvery
+	interval := newsInterval
 	if p.server.handingOver() {
 		interval = handOverInterval / 2
 	}
-	if now.Sub(p.traded) >= interval {
-		p.traded = now
+	if now.Sub(p.neighboursSentAt) >= interval {
+		p.neighboursSentAt = now
 		e.Neighbours = p.server.news.neighbours(p.id, now)
 	}
 }
@@ -157,11 +157,11 @@ func (s *Server) untilNews() time.Duration {
 		return handOverInterval - (s.Time().Sub(0)+handOverInterval/2)%handOverInterval
 	}
 	wall := s.cfg.Clock.Wall()
-	return wall.Truncate(newsEvery).Add(newsEvery).Sub(wall)
+	return wall.Truncate(newsInterval).Add(newsInterval).Sub(wall)
 }
 
 func (s *Server) askForNews(peer topology.NodeID) {
-	ctx, cancel := context.WithTimeout(s.ctx, newsLife)
+	ctx, cancel := context.WithTimeout(s.ctx, newsTimeout)
 	defer cancel()
 	asked := s.cfg.Clock.Now()
 	answers, err := newsMethod.Call(ctx, s.cfg.Mesh.Peer(peer), struct{}{})
@@ -174,7 +174,7 @@ func (s *Server) askForNews(peer topology.NodeID) {
 	}
 }
 
-func (s *Server) tellNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
+func (s *Server) serveNews(context.Context, topology.NodeID, struct{}) ([]answer, error) {
 	var led []answer
 	for _, p := range s.held() {
 		if _, leading := p.group.Leading(); !leading {

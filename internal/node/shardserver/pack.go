@@ -18,8 +18,8 @@ const (
 	onePacket = 1300
 )
 
-// packingRoom pools pack's buffers, which must be about three times the size of the compressed result.
-var packingRoom = sync.Pool{New: func() any { return new([]byte) }}
+// packBuffers pools pack's buffers, which must be about three times the size of the compressed result.
+var packBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // pack compresses a message for the network and the log. The requests of one
 // moment are much alike, and so are their answers: journal/between-nodes.md.
@@ -28,8 +28,8 @@ func pack(plain []byte) []byte {
 	if len(plain) < onePacket {
 		return bytes.Clone(plain)
 	}
-	room := packingRoom.Get().(*[]byte)
-	defer packingRoom.Put(room)
+	room := packBuffers.Get().(*[]byte)
+	defer packBuffers.Put(room)
 	*room = slices.Grow((*room)[:0], s2.MaxEncodedLen(len(plain)))
 	return append([]byte{packed}, s2.Encode((*room)[:cap(*room)], plain)...)
 }

@@ -40,9 +40,9 @@ type proposer struct {
 	leave  context.CancelFunc
 	left   <-chan struct{}
 
-	traded  unit.Instant // when an entry last carried the other shards' summaries
-	batch   shard.Batch  // scratch
-	encoded []byte       // scratch
+	neighboursSentAt unit.Instant // when an entry last carried the other shards' summaries
+	batch            shard.Batch  // scratch
+	encoded          []byte       // scratch
 }
 
 // A job is a caller's part of an entry. An empty one just waits for a commit,
@@ -62,9 +62,11 @@ type job struct {
 	done    chan struct{}
 }
 
-// closes reports whether the job must be the last in its entry. A change to the roster can fail, and
+// mustBeLast reports whether the job must be the last in its entry. A change to the roster can fail, and
 // an entry has only one error.
-func (j *job) closes() bool { return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0 }
+func (j *job) mustBeLast() bool {
+	return len(j.enroll) > 0 || j.revoke != 0 || j.suspension.Action != 0
+}
 
 // do waits until the job's entry is committed and applied.
 func (p *proposer) do(ctx context.Context, j *job) error {
@@ -133,7 +135,7 @@ func (p *proposer) await(first *job) []*job {
 // collect adds the jobs that are waiting, as far as one entry can take them.
 func (p *proposer) collect(jobs []*job) []*job {
 	size := len(jobs[len(jobs)-1].batch)
-	for len(p.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].closes() {
+	for len(p.jobs) > 0 && size < storm.MaxEntry && !jobs[len(jobs)-1].mustBeLast() {
 		j := <-p.jobs
 		jobs = append(jobs, j)
 		size = size + len(j.batch)

@@ -64,7 +64,7 @@ func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.handleCalls()
-	mesh.Handle(cfg.Mesh, newsMethod, k.tellNews)
+	mesh.Handle(cfg.Mesh, newsMethod, k.serveNews)
 	k.tasks.Go(k.gatherNews)
 	if cfg.Expiry != nil {
 		k.tasks.Go(k.prune)

@@ -33,7 +33,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		"the only one that is left": {shards: []shard.Summary{voice(200, fresh), cut(800)}, want: fresh},
 		"a handful that is left":    {shards: []shard.Summary{voice(20, fresh), cut(980)}},
 		"on its way for a second":   {shards: []shard.Summary{voice(100, fresh)}, after: time.Second, want: ledger.Calm{Age: 2 * time.Second, For: fresh.For}},
-		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsLife + 1},
+		"too long ago":              {shards: []shard.Summary{voice(100, fresh)}, after: newsTimeout + 1},
 	} {
 		n := news{heard: map[shard.ID]*bulletin{}}
 		for i, summary := range c.shards {
@@ -55,7 +55,7 @@ func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
 	if got := n.neighbours(1, 0); len(got) != 1 || got[0].Appetite != 100 || len(got[0].Loans) != 1 {
 		t.Errorf("shard 1 is told %+v", got)
 	}
-	if got := n.neighbours(1, unit.Instant(newsLife+1)); got[0].Appetite != 0 || len(got[0].Loans) != 1 {
+	if got := n.neighbours(1, unit.Instant(newsTimeout+1)); got[0].Appetite != 0 || len(got[0].Loans) != 1 {
 		t.Errorf("after a silence it is told %+v", got)
 	}
 }

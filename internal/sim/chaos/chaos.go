@@ -21,9 +21,9 @@ const (
 	// recovery is the calm that a run allows after the last fault is undone or dip released. Every
 	// reachable device must have recovered within it.
 	recovery = 30 * time.Second
-	// repayment is the longer calm that a run allows after homes come back, since their region may
+	// recoveryAfterLoans is the longer calm that a run allows after homes come back, since their region may
 	// have to recall budget that it has lent.
-	repayment = 60 * time.Second
+	recoveryAfterLoans = 60 * time.Second
 )
 
 // Small returns a scenario for Draw to start from: a few thousand devices,
@@ -194,13 +194,13 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 	case scenario.Meddle:
 		d.coverDip(&f, dip)
 	case scenario.RollbackDevices:
-		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
+		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), recoveryAfterLoans
 		f.Age = d.between(100*time.Millisecond, pick(d.rng, 3*time.Second, f.At+100*time.Millisecond, time.Minute))
 	case scenario.CutRegion:
 		f.Region = d.region()
-		calm = repayment
+		calm = recoveryAfterLoans
 	case scenario.RebootDevices:
-		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), repayment
+		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), recoveryAfterLoans
 	case scenario.Upgrade: // drawn separately, by upgrade
 	}
 	d.Faults = append(d.Faults, f)

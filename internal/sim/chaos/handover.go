@@ -34,7 +34,7 @@ func (d drawing) handOver(dice *rand.Rand) {
 		cut := dip.Crossing - d.between(lease*3/4, lease*5/4)
 		healed := d.between(dip.Crossing-2*time.Second, dip.Release+20*time.Second)
 		d.Faults = append(d.Faults, scenario.Fault{At: cut, Do: scenario.CutRegion, Region: d.Regions[i].Name, For: new(healed - cut)})
-		d.last(max(healed, dip.Release) + repayment)
+		d.last(max(healed, dip.Release) + recoveryAfterLoans)
 	}
 }
 

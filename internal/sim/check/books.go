@@ -77,9 +77,9 @@ func (d *device) listings(r *report) (n int) {
 	return n
 }
 
-// namesakes counts the reports that have r's number and pass a test. After a disk rollback several
+// sameNumber counts the reports that have r's number and pass a test. After a disk rollback several
 // reports may share a number, and each listing accounts for only one of them.
-func (d *device) namesakes(r *report, test func(*report) bool) (n int) {
+func (d *device) sameNumber(r *report, test func(*report) bool) (n int) {
 	for i := range d.reports {
 		n += count(d.reports[i].number == r.number && test(&d.reports[i]))
 	}
@@ -95,14 +95,14 @@ func (d *device) checkFound(r *report) {
 	promise, from := &d.findings.Settlement, d.activations[r.activation].from
 	switch listings := d.listings(r); {
 	case !r.saved():
-	case r.placed && listings > d.namesakes(r, inNoRecord) && (r.event == noEvent || !isEmpty(d.outcomes[r.event])):
+	case r.placed && listings > d.sameNumber(r, inNoRecord) && (r.event == noEvent || !isEmpty(d.outcomes[r.event])):
 		d.breaks(promise, from, "its report %d is in a record, and is also listed as fitting no event", r.number)
 	case r.placed, r.event != noEvent && r.knowable: // checkRow has judged it
 	case r.event != noEvent:
 		if d.outcomes[r.event] == history.Missing {
 			d.breaks(promise, from, "its saved report %d could not be placed, but its event's record says missing", r.number)
 		}
-	case listings >= d.namesakes(r, mustBeListed):
+	case listings >= d.sameNumber(r, mustBeListed):
 	case d.books.MoreUnmatched:
 		promise.cannotJudge("a report is of no event, and the API's list of those was too long to give whole")
 	default:
@@ -151,7 +151,7 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 		switch {
 		case r.event == event && r.knowable:
 			needed = append(needed, r)
-		case r.placed || d.listings(r) >= d.namesakes(r, inNoRecord):
+		case r.placed || d.listings(r) >= d.sameNumber(r, inNoRecord):
 		case r.event == event,
 			r.event == noEvent && d.activations[r.activation].meets(near),
 			(d.mistakable(r) || d.misledInto(r, near)) && r.between.meets(near):

@@ -99,7 +99,7 @@ func (f *fleet) checkHonestPlans(i int) {
 	promise, found, sums := &f.findings.Contained, f.findings.regions[i], &f.totals.regions[i]
 	disturbed := f.disturbed(i)
 	for c, call := range f.calls {
-		if call.from < 0 || call.to >= f.Duration-tickEvery {
+		if call.from < 0 || call.to >= f.Duration-tickInterval {
 			continue
 		}
 		if slices.ContainsFunc(disturbed, span{call.from, call.to + 1}.meets) {

@@ -57,7 +57,7 @@ func (d *device) checkHolds() {
 			if m.activation > i && d.activations[m.activation].responded <= m.from || m.asked == 0 && m.from >= a.to {
 				break
 			}
-			if due := a.responded + allowing(limit); m.asked > 0 && m.to > due {
+			if due := a.responded + withTolerance(limit); m.asked > 0 && m.to > due {
 				d.breaks(&d.findings.Envelope, max(m.from, due), "still held its equipment, where its credential allows %v", limit)
 				break
 			}
@@ -68,12 +68,12 @@ func (d *device) checkHolds() {
 // checkSilence judges the time since the device's last reply, if it has sent nothing since.
 func (d *device) checkSilence() {
 	limit := d.life.Envelope.Silence
-	if d.now.from > d.silentFrom+allowing(limit) {
+	if d.now.from > d.silentFrom+withTolerance(limit) {
 		d.breaks(&d.findings.Envelope, d.now.from, "had been silent since %s, where its credential allows %v", seconds(d.silentFrom), limit)
 	}
 	d.silentFrom = forever
 }
 
-// allowing returns a limit that a device times by its own clock, plus the tolerance for drift (0.1%)
+// withTolerance returns a limit that a device times by its own clock, plus the tolerance for drift (0.1%)
 // and for acting (1 s).
-func allowing(limit time.Duration) time.Duration { return limit + limit/clockError + actWithin }
+func withTolerance(limit time.Duration) time.Duration { return limit + limit/clockError + actWithin }

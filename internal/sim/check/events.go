@@ -30,21 +30,21 @@ func (f *fleet) checkEvents() {
 			continue
 		}
 		promise.Checked++
-		f.checkStated(event)
+		f.checkHasStatement(event)
 	}
 	possible := f.trace.without(readTwice).stays(releaseHz+meterDoubtHz, triggerHz+meterDoubtHz, eventGap+meterDoubt)
 	rows := 0
 	for _, event := range f.books.Events {
 		rows += len(event.Rows)
-		f.checkHappened(f.stated(event), possible)
+		f.checkIsRealEvent(f.stated(event), possible)
 	}
 	if rows > f.findings.rows && promise.Broken == 0 {
 		promise.breaks(func() string { return fmt.Sprintf("%d records are of devices that do not exist", rows-f.findings.rows) })
 	}
 }
 
-// checkStated checks that an event has exactly one statement, which covers all of it.
-func (f *fleet) checkStated(event span) {
+// checkHasStatement checks that an event has exactly one statement, which covers all of it.
+func (f *fleet) checkHasStatement(event span) {
 	var statements []span
 	for _, e := range f.books.Events {
 		if stated := f.stated(e); stated.meets(event) {
@@ -64,8 +64,8 @@ func (f *fleet) checkStated(event span) {
 	}
 }
 
-// checkHappened checks that a statement lies within one of the events that the meter could have seen.
-func (f *fleet) checkHappened(stated span, possible []span) {
+// checkIsRealEvent checks that a statement lies within one of the events that the meter could have seen.
+func (f *fleet) checkIsRealEvent(stated span, possible []span) {
 	events := slices.DeleteFunc(slices.Clone(possible), func(event span) bool { return !event.meets(stated) })
 	if stated.to == forever {
 		stated.to = f.Duration - eventGap // it could not be known to have ended

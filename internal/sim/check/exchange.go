@@ -68,7 +68,7 @@ func (d *device) got(r *history.Record) {
 	asked := d.requests[i].sent
 	if i == len(d.requests)-1 {
 		d.silentFrom = min(d.silentFrom, at)
-		d.told = append(d.told, telling{at: at, asked: asked, recorded: r.Recorded, saved: r.Report, refusal: r.Recorded == 0 && r.Version == 0})
+		d.told = append(d.told, heardReply{at: at, asked: asked, recorded: r.Recorded, saved: r.Report, refusal: r.Recorded == 0 && r.Version == 0})
 	}
 	g := grant{version: r.Version, request: i, curve: r.Curve, asked: asked, expiry: asked + r.Lease, forged: forged}
 	switch {

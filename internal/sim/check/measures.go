@@ -53,7 +53,7 @@ func (f *fleet) dips() []Dip {
 			due, _ := f.contractsAt(call.from)
 			dip.ReportedMin = lesser(dip.ReportedMin, part(armed, due.total))
 		}
-		for t := s.from; t < s.to; t += 5 * tickEvery {
+		for t := s.from; t < s.to; t += 5 * tickInterval {
 			watts := f.over(t, delivered)
 			dip.PeakMW = max(dip.PeakMW, watts/1e6)
 			low, high := f.trace.extremes(t-actWithin, t)
@@ -111,7 +111,7 @@ func (f *fleet) lastReported(t time.Duration) float64 {
 // 10 s that begins with the frequency at or above a level.
 func (f *fleet) returnRate(aboveHz float64, pick func(*regionTotals) sum) (fastest float64) {
 	const window = 10 * time.Second
-	for t := time.Duration(0); t+window < f.Duration; t += 10 * tickEvery {
+	for t := time.Duration(0); t+window < f.Duration; t += 10 * tickInterval {
 		if f.trace.at(t) >= aboveHz {
 			due, _ := f.contractsAt(t)
 			fastest = max(fastest, part((f.over(t, pick)-f.over(t+window, pick))/window.Seconds(), due.total))
@@ -176,7 +176,7 @@ func (f *fleet) cutRecovery(i int) *CutRecovery {
 		}
 	}
 	dips := f.trace.activations(0)
-	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickEvery {
+	for t := c.from; t < min(c.to, f.Duration); t += 10 * tickInterval {
 		r.FleetEnd = f.deliverable(t)
 		if t == c.from || r.FleetEnd < r.FleetMin && !anyHas(dips, t) {
 			r.FleetMin = r.FleetEnd
@@ -211,7 +211,7 @@ func (f *fleet) coverable(c call) float64 {
 }
 
 func (f *fleet) series() Series {
-	step := max((f.Duration / 2000).Truncate(tickEvery), 5*tickEvery)
+	step := max((f.Duration / 2000).Truncate(tickInterval), 5*tickInterval)
 	s := Series{StepS: step.Seconds(), Regions: make([]PowerSeries, len(f.Regions))}
 	latest, next := make([]history.Capacity, len(f.Regions)), 0
 	for t := time.Duration(0); f.totals.tick(t) < f.totals.ticks; t += step {

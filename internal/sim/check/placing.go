@@ -201,7 +201,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 }
 
 // lostBefore reports whether a time that the device heard had gone, with its power or its disk, by a later moment.
-func (d *device) lostBefore(t telling, moment time.Duration) bool {
+func (d *device) lostBefore(t heardReply, moment time.Duration) bool {
 	rolledBack := slices.ContainsFunc(d.rollbacks, func(r span) bool { return r.has(t.at+syncWithin) && r.to <= moment })
 	return t.at < moment && (t.unsynced || rolledBack)
 }

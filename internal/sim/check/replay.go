@@ -26,14 +26,14 @@ type device struct {
 	grants      []grant // the cluster's
 	forged      []grant // a stolen node's
 	reports     []report
-	told        []telling
+	told        []heardReply
 	activations []activation
 	moments     []moment
 	shares      []shareChange
 	clues       []clues
 	outcomes    []history.Outcome // of its records, by event
 	filings     []filing
-	carried     []carrying
+	carried     []reportInRequest
 
 	// The state as of the record being replayed.
 	now         moment
@@ -65,8 +65,8 @@ type grant struct {
 	forged        bool          // by a stolen node
 }
 
-// A telling is a reply that the device got to its open request.
-type telling struct {
+// A heardReply is a reply that the device got to its open request.
+type heardReply struct {
 	at, asked       time.Duration
 	recorded, saved uint64
 	// refusal says that the reply neither grants nor records anything. Such a reply need not give the time.

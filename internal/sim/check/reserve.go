@@ -41,7 +41,7 @@ func (f *fleet) measureFleet(s *Summary) {
 // untilFresh returns the time from the start of a span until a new dip would
 // add 97% of the contract, or the span's length if that moment is not in it.
 func (f *fleet) untilFresh(s span) (took time.Duration, reached bool) {
-	for at := s.from; at < s.to; at += tickEvery {
+	for at := s.from; at < s.to; at += tickInterval {
 		due, _ := f.contractsAt(at)
 		droop := f.droopAt(at)
 		if f.over(at, func(r *regionTotals) sum { return r.fresh(droop) }) >= enough*due.total {

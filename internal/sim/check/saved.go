@@ -42,9 +42,9 @@ type filing struct {
 	at         time.Duration
 }
 
-// A carrying says that a request contained a report. Both are indexes, into device.requests and
+// A reportInRequest says that a request contained a report. Both are indexes, into device.requests and
 // device.reports.
-type carrying struct{ request, report int }
+type reportInRequest struct{ request, report int }
 
 func (r *report) saved() bool { return r.said < forever }
 
@@ -100,7 +100,7 @@ func (d *device) reported(r *history.Record) {
 		d.breaks(&d.findings.Saved, at, "sent a different report under the number %d", r.Report)
 	}
 	place := slices.IndexFunc(d.reports, func(r report) bool { return r.activation == i })
-	d.carried = append(d.carried, carrying{len(d.requests) - 1, place})
+	d.carried = append(d.carried, reportInRequest{len(d.requests) - 1, place})
 }
 
 // toldSaved marks as saved the reports that a request carried, up to the number that its reply confirms.

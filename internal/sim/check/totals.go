@@ -9,8 +9,8 @@ import (
 	"prearm/internal/sim/history"
 )
 
-// tickEvery is how often sums over the fleet are sampled. Each sample is exact.
-const tickEvery = 10 * time.Millisecond
+// tickInterval is how often sums over the fleet are sampled. Each sample is exact.
+const tickInterval = 10 * time.Millisecond
 
 // A sum is a quantity at each tick, or at each call. While devices are being
 // judged, from many goroutines, it holds the changes; accumulate turns them
@@ -72,7 +72,7 @@ func (w *world) judgedLevels() (first, n int) {
 }
 
 func newTotals(w *world) *totals {
-	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickEvery), regions: make([]regionTotals, len(w.Regions))}
+	t := &totals{start: min(w.calls[0].from, 0).Truncate(tickInterval), regions: make([]regionTotals, len(w.Regions))}
 	t.ticks = t.tick(w.Duration)
 	t.waiting = make(sum, t.ticks)
 	t.scoredLeast = make(sum, t.ticks)
@@ -98,9 +98,11 @@ func newTotals(w *world) *totals {
 }
 
 // tick returns the first tick at or after a time.
-func (t *totals) tick(at time.Duration) int { return int(max(at-t.start+tickEvery-1, 0) / tickEvery) }
+func (t *totals) tick(at time.Duration) int {
+	return int(max(at-t.start+tickInterval-1, 0) / tickInterval)
+}
 
-func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(tick)*tickEvery }
+func (t *totals) time(tick int) time.Duration { return t.start + time.Duration(tick)*tickInterval }
 
 func (t *totals) accumulate() {
 	t.waiting.accumulate()

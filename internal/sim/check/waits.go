@@ -134,7 +134,7 @@ func (d *device) measureCuts() {
 				late = max(late, a.report)
 			}
 		}
-		if j := slices.IndexFunc(d.told, func(t telling) bool { return t.saved >= late }); j >= 0 && late > 0 {
+		if j := slices.IndexFunc(d.told, func(t heardReply) bool { return t.saved >= late }); j >= 0 && late > 0 {
 			saved = max(d.told[j].at, c.to)
 		} else if late > 0 {
 			saved = forever

@@ -93,7 +93,7 @@ func readWorld(folder history.Folder) (*world, error) {
 			return nil, fmt.Errorf("settlement.json lacks the power by which event %d was scored", i)
 		}
 	}
-	w.sortBooks()
+	w.sortSettlement()
 	return &w, nil
 }
 
@@ -207,7 +207,7 @@ func compareReports(a, b history.ReportID) int {
 	return cmp.Compare(a.Number, b.Number)
 }
 
-func (w *world) sortBooks() {
+func (w *world) sortSettlement() {
 	var sorting sync.WaitGroup
 	for _, disk := range w.disks {
 		sorting.Go(func() { slices.SortFunc(disk, compareReports) })

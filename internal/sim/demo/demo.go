@@ -80,8 +80,8 @@ type demo struct {
 	plays []play // the last few, for a meter that has fallen behind
 	cut   map[string]bool
 
-	// meddling lets one button at a time act on the nodes.
-	meddling sync.Mutex
+	// nodesMu lets one button at a time act on the nodes.
+	nodesMu sync.Mutex
 }
 
 // Run shows the demo, and leaves no process and no file behind. The end of ctx

@@ -102,8 +102,8 @@ func (d *demo) pressNode(r *http.Request) error {
 	if err != nil || id < 1 || id > len(d.cluster.Nodes) {
 		return fmt.Errorf("there is no node %q", r.PathValue("id"))
 	}
-	d.meddling.Lock()
-	defer d.meddling.Unlock()
+	d.nodesMu.Lock()
+	defer d.nodesMu.Unlock()
 	switch n, action := d.cluster.Nodes[id-1], r.PathValue("action"); {
 	case action == "kill" && n.Up():
 		n.Kill()

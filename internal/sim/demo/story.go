@@ -22,10 +22,10 @@ const (
 	// responseDelay is what the grid model assumes of the fleet.
 	responseDelay = 300 * time.Millisecond
 
-	watchEvery = 10 * time.Millisecond
-	// stepPatience is the timeout of each step of the story, which a visitor's buttons can hold up.
-	stepPatience = 45 * time.Second
-	keptPlays    = 16
+	watchInterval = 10 * time.Millisecond
+	// stepTimeout is the timeout of each step of the story, which a visitor's buttons can hold up.
+	stepTimeout = 45 * time.Second
+	keptPlays   = 16
 )
 
 // A play is a trace, and when it began.
@@ -94,12 +94,12 @@ func (d *demo) trip(ctx context.Context) error {
 	return d.tellSettlement(ctx, tripped)
 }
 
-// until polls the homes' stats until done returns true, or stepPatience has passed.
+// until polls the homes' stats until done returns true, or stepTimeout has passed.
 func (d *demo) until(ctx context.Context, what string, done func(host.Stats) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, stepPatience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for !done(d.homes.Stats()) {
-		if !clock.Sleep(ctx, watchEvery) {
+		if !clock.Sleep(ctx, watchInterval) {
 			return fmt.Errorf("gave up waiting for %s: %w", what, ctx.Err())
 		}
 	}

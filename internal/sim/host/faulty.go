@@ -36,8 +36,8 @@ type diskVersion struct {
 	state extent
 }
 
-// drawFlaws decides whether a site lies, or its sensor will fail, or its disk be rolled back.
-func (l *lane) drawFlaws(s *site) {
+// drawDeviceFaults decides whether a site lies, or its sensor will fail, or its disk be rolled back.
+func (l *lane) drawDeviceFaults(s *site) {
 	played := l.host.config.Scenario
 	switch {
 	case s.draw(hostility) < played.Fleet.Hostile.Share:

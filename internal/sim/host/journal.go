@@ -16,8 +16,8 @@ type Disk interface {
 	Sync() error
 }
 
-// syncTime is the least that a write takes, however fast the host's disk.
-const syncTime = 3 * time.Millisecond
+// minSyncDelay is the least that a write takes, however fast the host's disk.
+const minSyncDelay = 3 * time.Millisecond
 
 // A journal appends the devices' states to the disk, with one sync for all the
 // lanes that are waiting. A device that reboots reads its state back from it.
@@ -67,7 +67,7 @@ func (j *journal) run(ctx context.Context) error {
 		if err := j.commit(group); err != nil {
 			return fmt.Errorf("writing the devices' disk: %w", err)
 		}
-		time.Sleep(syncTime - time.Since(began))
+		time.Sleep(minSyncDelay - time.Since(began))
 		for _, b := range group {
 			b.done <- struct{}{}
 		}

@@ -99,11 +99,11 @@ func (l *lane) gatewayAt(s *site, addr netip.AddrPort) int {
 func (h *Host) Epochs() map[checkin.Epoch]int {
 	total := make(map[checkin.Epoch]int)
 	for _, l := range h.lanes {
-		l.showing.Lock()
+		l.statsMu.Lock()
 		for epoch, devices := range l.epochs {
 			total[epoch] += devices
 		}
-		l.showing.Unlock()
+		l.statsMu.Unlock()
 	}
 	return total
 }
@@ -114,8 +114,8 @@ func (l *lane) noteKey(s *site) {
 	if key == (handshake.TrafficKey{}) || s.keyed && s.epoch == key.Epoch {
 		return
 	}
-	l.showing.Lock()
-	defer l.showing.Unlock()
+	l.statsMu.Lock()
+	defer l.statsMu.Unlock()
 	if s.keyed {
 		l.epochs[s.epoch]--
 	}

@@ -71,7 +71,7 @@ type lane struct {
 	stats   Stats
 	failure error
 
-	showing sync.Mutex
+	statsMu sync.Mutex
 	shown   Stats
 	epochs  map[checkin.Epoch]int
 }
@@ -98,7 +98,7 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 
 	folder := h.config.History
 	if folder == nil {
-		folder = nowhere{}
+		folder = discardFolder{}
 	}
 	var err error
 	if l.record, err = history.NewLane(folder, h.config.Index, index); err != nil {
@@ -230,20 +230,20 @@ func (l *lane) flush() {
 		l.filling.writes = l.filling.writes[:0]
 		l.host.journal.queue <- l.flushing
 	}
-	l.showing.Lock()
-	defer l.showing.Unlock()
+	l.statsMu.Lock()
+	defer l.statsMu.Unlock()
 	l.shown = l.stats
 }
 
 func (l *lane) published() Stats {
-	l.showing.Lock()
-	defer l.showing.Unlock()
+	l.statsMu.Lock()
+	defer l.statsMu.Unlock()
 	return l.shown
 }
 
-// nowhere is the folder of a host that keeps no history.
-type nowhere struct{ history.Folder }
+// discardFolder is the folder of a host that keeps no history.
+type discardFolder struct{ history.Folder }
 
-func (nowhere) Create(string) (io.WriteCloser, error) { return nowhere{}, nil }
-func (nowhere) Write(p []byte) (int, error)           { return len(p), nil }
-func (nowhere) Close() error                          { return nil }
+func (discardFolder) Create(string) (io.WriteCloser, error) { return discardFolder{}, nil }
+func (discardFolder) Write(p []byte) (int, error)           { return len(p), nil }
+func (discardFolder) Close() error                          { return nil }

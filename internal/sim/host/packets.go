@@ -64,10 +64,10 @@ func (l *lane) arrive(p udp.Packet) {
 	}
 	s := &l.sites[i]
 	gateway := l.gatewayAt(s, p.Addr)
-	lands := l.now.Add(s.wayBack)
+	lands := l.now.Add(s.replyDelay)
 	for range l.network.copies(&s.line, toHome, lands) {
 		f := flight{lands: lands, reached: l.now, data: sealed, site: int32(i), gateway: int16(gateway), port: x.Token[tokenSize-1], inbound: true}
-		if s.wayBack > 0 {
+		if s.replyDelay > 0 {
 			l.launch(f)
 		} else {
 			l.deliver(f)
@@ -111,7 +111,7 @@ func (l *lane) depart(f flight) {
 			return
 		}
 	}
-	s.wayBack = f.way
+	s.replyDelay = f.way
 	if len(l.out) == cap(l.out) {
 		l.sendQueued()
 	}

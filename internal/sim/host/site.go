@@ -12,8 +12,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// physicsStep is how often a home is advanced while nothing is asked of it.
-const physicsStep = time.Second
+// physicsInterval is how often a home is advanced while nothing is asked of it.
+const physicsInterval = time.Second
 
 // A site is one device in its home.
 type site struct {
@@ -41,12 +41,12 @@ type site struct {
 	diskVersions []diskVersion
 
 	// The open request, and the gateway and one-way delay of its latest copy.
-	client    handshake.Client
-	keyed     bool // it is counted among the lane's epochs
-	epoch     checkin.Epoch
-	messageID uint16
-	gateway   int
-	wayBack   time.Duration
+	client     handshake.Client
+	keyed      bool // it is counted among the lane's epochs
+	epoch      checkin.Epoch
+	messageID  uint16
+	gateway    int
+	replyDelay time.Duration
 }
 
 // told is a site's state as last recorded in the history and in Stats, so that only changes are recorded.
@@ -76,7 +76,7 @@ func (l *lane) introduce(s *site) {
 	for i, f := range l.host.config.Scenario.Faults {
 		s.losesPower = s.losesPower || f.Do.CutsPower() && s.draw(firstFault+uint64(i)) < f.Share
 	}
-	l.drawFlaws(s)
+	l.drawDeviceFaults(s)
 	l.record.Off(l.now, s.index)
 }
 
@@ -97,7 +97,7 @@ func (l *lane) switchOn(s *site) {
 	s.told.able, s.told.limits = -s.home.Rating, ^history.Limits(0) // so that both are recorded afresh
 	l.advance(s)
 	// Homes that got their power back together should not stay in step.
-	s.wake = l.now.Add(time.Duration(l.random.Int64N(int64(physicsStep))))
+	s.wake = l.now.Add(time.Duration(l.random.Int64N(int64(physicsInterval))))
 	l.serve(s)
 }
 
@@ -144,7 +144,7 @@ func (l *lane) sample(s *site, due history.Time, reading unit.Millihertz) {
 // advance moves the home on, and shows the device its equipment.
 func (l *lane) advance(s *site) {
 	s.home.Advance(l.now)
-	s.wake = l.now.Add(physicsStep)
+	s.wake = l.now.Add(physicsInterval)
 	s.awaitActuator(l.now)
 	s.device.Observe(s.clock(l.now), s.home.Equipment(s.device.Terms()))
 	l.noteActivation(s)

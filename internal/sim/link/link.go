@@ -77,25 +77,25 @@ func join(ctx context.Context, caller net.Conn, target string, out, back *Gate) 
 	}
 	defer context.AfterFunc(ctx, func() { caller.Close(); called.Close() })()
 	var both sync.WaitGroup
-	both.Go(func() { pour(ctx, called, caller, out) })
-	both.Go(func() { pour(ctx, caller, called, back) })
+	both.Go(func() { relay(ctx, called, caller, out) })
+	both.Go(func() { relay(ctx, caller, called, back) })
 	both.Wait()
 }
 
-// maxParcels bounds what is on its way through a gate, as TCP's window would.
-const maxParcels = 1024
+// maxChunks bounds what is on its way through a gate, as TCP's window would.
+const maxChunks = 1024
 
-// A parcel is the bytes of one read. An empty one marks the end of the stream.
-type parcel struct {
+// A chunk is the bytes of one read. An empty one marks the end of the stream.
+type chunk struct {
 	data []byte
 	due  time.Time
 }
 
-// pour copies one direction of a connection through a gate. It holds back the end of the stream too,
+// relay copies one direction of a connection through a gate. It holds back the end of the stream too,
 // so that a node which dies behind a partition is not seen to die.
-func pour(ctx context.Context, to, from net.Conn, gate *Gate) {
+func relay(ctx context.Context, to, from net.Conn, gate *Gate) {
 	defer to.Close()
-	parcels := make(chan parcel, maxParcels)
+	parcels := make(chan chunk, maxChunks)
 	go collect(ctx, from, gate.Delay, parcels)
 	for p := range parcels {
 		time.Sleep(time.Until(p.due))
@@ -108,13 +108,13 @@ func pour(ctx context.Context, to, from net.Conn, gate *Gate) {
 }
 
 // collect reads a stream into parcels until it ends, and then closes the channel.
-func collect(ctx context.Context, from net.Conn, delay time.Duration, parcels chan<- parcel) {
+func collect(ctx context.Context, from net.Conn, delay time.Duration, parcels chan<- chunk) {
 	defer close(parcels)
 	buf := make([]byte, 64<<10)
 	for {
 		n, err := from.Read(buf)
 		select {
-		case parcels <- parcel{data: slices.Clone(buf[:n]), due: time.Now().Add(delay)}:
+		case parcels <- chunk{data: slices.Clone(buf[:n]), due: time.Now().Add(delay)}:
 		case <-ctx.Done():
 			return
 		}

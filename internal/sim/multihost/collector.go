@@ -25,8 +25,8 @@ import (
 const (
 	// uploadsAtOnce bounds open files. The other uploads wait their turn.
 	uploadsAtOnce = 32
-	// uploadPatience is the timeout of one upload, so that a stalled sender does not keep its turn.
-	uploadPatience = 5 * time.Minute
+	// uploadTimeout is the timeout of one upload, so that a stalled sender does not keep its turn.
+	uploadTimeout = 5 * time.Minute
 )
 
 // CollectorConfig describes a run to its collector.
@@ -119,7 +119,7 @@ func (c *Collector) receive(w http.ResponseWriter, r *http.Request) {
 	}
 	c.turns <- struct{}{}
 	defer func() { <-c.turns }()
-	err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadPatience))
+	err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 	if err == nil {
 		err = store(string(c.config.Dir), name, r.Body)
 	}

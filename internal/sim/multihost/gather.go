@@ -49,11 +49,11 @@ func mutualTLS(secret string) (*tls.Config, error) {
 		InsecureSkipVerify: true, // there is no chain to verify; VerifyConnection checks the key itself
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 || !public.Equal(state.PeerCertificates[0].PublicKey) {
-				return errStranger
+				return errWrongSecret
 			}
 			return nil
 		},
 	}, nil
 }
 
-var errStranger = errors.New("the other end has another profile: give every machine the same one")
+var errWrongSecret = errors.New("the other end has another profile: give every machine the same one")

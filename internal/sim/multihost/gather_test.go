@@ -84,7 +84,7 @@ func TestHostsTakeTheObserversTimeAndSendTheirHistories(t *testing.T) {
 
 func TestOnlyThisRunsFilesGetInAndOnlySoMuch(t *testing.T) {
 	c, addr := collect(t)
-	if _, err := Join(t.Context(), addr, "theirs", clock.NewRuntime()); !errors.Is(err, errStranger) {
+	if _, err := Join(t.Context(), addr, "theirs", clock.NewRuntime()); !errors.Is(err, errWrongSecret) {
 		t.Errorf("joined with another secret: %v", err)
 	}
 	trusting := must(mutualTLS("theirs"))

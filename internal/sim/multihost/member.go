@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	retryEvery = time.Second
+	retryInterval = time.Second
 	// retries, 10 minutes' worth, lets the machines of a run be started in any order.
-	retries     = 600
-	askPatience = 5 * time.Second
+	retries        = 600
+	requestTimeout = 5 * time.Second
 	// probes is how many round trips are made to find a quick one.
 	probes = 12
 )
@@ -119,7 +119,7 @@ func (m *Member) await(ctx context.Context, reached func(reading) bool) (r readi
 		if err = m.ask(ctx, "/time", &r); err != nil || reached(r) {
 			return r, err
 		}
-		if !clock.Sleep(ctx, retryEvery) {
+		if !clock.Sleep(ctx, retryInterval) {
 			return r, context.Cause(ctx)
 		}
 	}
@@ -141,7 +141,7 @@ func (m *Member) RecordOffset(ctx context.Context, dir history.Dir, index int) e
 	}
 	hosts[i].Offset, hosts[i].Uncertainty = (least+most)/2, (most-least+1)/2
 	// All hosts end together. Wait before uploading, so as not to slow the others' probes.
-	clock.Sleep(ctx, retryEvery)
+	clock.Sleep(ctx, retryInterval)
 	return errors.Join(history.WriteHost(dir, hosts[i]), context.Cause(ctx))
 }
 
@@ -178,7 +178,7 @@ func (m *Member) send(ctx context.Context, dir history.Dir, name string) error {
 
 func (m *Member) ask(ctx context.Context, path string, out any) error {
 	return persist(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, askPatience)
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		return m.call(ctx, http.MethodGet, path, nil, out)
 	})
@@ -190,7 +190,7 @@ var errRefused = errors.New("the observer refused")
 func persist(ctx context.Context, try func() error) error {
 	for tries := 1; ; tries++ {
 		err := try()
-		if err == nil || tries == retries || errors.Is(err, errRefused) || errors.Is(err, errStranger) || !clock.Sleep(ctx, retryEvery) {
+		if err == nil || tries == retries || errors.Is(err, errRefused) || errors.Is(err, errWrongSecret) || !clock.Sleep(ctx, retryInterval) {
 			return err
 		}
 	}

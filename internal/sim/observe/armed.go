@@ -17,11 +17,11 @@ const (
 
 	// How long to wait for progress: when every device holds a plan but the
 	// contract is not filled, when some hold none, and when some are not enrolled.
-	shortPatience      = 8 * time.Second
-	unleasedPatience   = 30 * time.Second
-	unenrolledPatience = 5 * time.Minute
+	unfilledTimeout   = 8 * time.Second
+	unleasedTimeout   = 30 * time.Second
+	unenrolledTimeout = 5 * time.Minute
 
-	tellEvery = 5 * time.Second
+	progressInterval = 5 * time.Second
 )
 
 // AwaitCluster returns once every group has a leader and all its seats.
@@ -34,7 +34,7 @@ func (o *Observer) AwaitCluster(ctx context.Context, timeout time.Duration) erro
 		} else if problem = unformed(cluster); problem == "" {
 			return nil
 		}
-		if !clock.Sleep(ctx, pollEvery) {
+		if !clock.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
 	}
@@ -63,7 +63,7 @@ type standing struct {
 	lent    unit.Watts
 }
 
-func standingOf(c api.Capacity) standing {
+func armingProgressOf(c api.Capacity) standing {
 	s := standing{enrolled: c.Fleet.Devices.Enrolled, leased: c.Fleet.Devices.Leased}
 	for _, r := range c.Regions {
 		s.covered += min(r.Armed, r.Share)
@@ -80,9 +80,9 @@ func (o *Observer) AwaitArmed(ctx context.Context) error {
 	honest := devices - int(math.Ceil(o.scenario.Fleet.Hostile.Share*float64(devices)))
 	var now, best standing
 	progressed, unsteady, told := time.Now(), time.Now(), time.Now()
-	for clock.Sleep(ctx, pollEvery) {
+	for clock.Sleep(ctx, pollInterval) {
 		if capacity, err := o.client.Capacity(ctx); err == nil {
-			now = standingOf(capacity)
+			now = armingProgressOf(capacity)
 		}
 		if now.enrolled > best.enrolled || now.leased > best.leased || now.covered > best.covered+share/1000 {
 			best = standing{enrolled: max(now.enrolled, best.enrolled), leased: max(now.leased, best.leased), covered: max(now.covered, best.covered)}
@@ -97,12 +97,12 @@ func (o *Observer) AwaitArmed(ctx context.Context) error {
 		case time.Since(unsteady) >= steadyFor:
 			o.log.Printf("armed and steady: %s", state)
 			return nil
-		case best.enrolled < devices && stalled > unenrolledPatience:
-			return fmt.Errorf("no progress for %v: %s; see the hosts' logs", unenrolledPatience, state)
-		case best.enrolled >= devices && (stalled > unleasedPatience || now.leased >= honest && stalled > shortPatience):
+		case best.enrolled < devices && stalled > unenrolledTimeout:
+			return fmt.Errorf("no progress for %v: %s; see the hosts' logs", unenrolledTimeout, state)
+		case best.enrolled >= devices && (stalled > unleasedTimeout || now.leased >= honest && stalled > unfilledTimeout):
 			o.log.Printf("as armed as it will get: %s, %.2f MW lent", state, now.lent.MW())
 			return nil
-		case time.Since(told) > tellEvery:
+		case time.Since(told) > progressInterval:
 			o.log.Printf("arming: %s", state)
 			told = time.Now()
 		}

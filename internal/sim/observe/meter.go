@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	sampleEvery = 50 * time.Millisecond
-	postEvery   = 500 * time.Millisecond
-	// postPatience is how long a post waits for one node before the next is tried.
-	postPatience = 2 * time.Second
+	sampleInterval = 50 * time.Millisecond
+	postInterval   = 500 * time.Millisecond
+	// postTimeout is how long a post waits for one node before the next is tried.
+	postTimeout = 2 * time.Second
 )
 
 // A Meter posts the frequency as the reference meter would. It resends later what the cluster cannot
@@ -65,7 +65,7 @@ func (m *Meter) schedule(s *scenario.Scenario, zero time.Time) {
 
 // Run posts until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for clock.Sleep(ctx, postEvery) {
+	for clock.Sleep(ctx, postInterval) {
 		// Whatever fails is tried again at the next post.
 		if now := time.Now(); m.flush(ctx, now) == nil {
 			_ = m.correct(ctx, now, now)
@@ -107,7 +107,7 @@ func (m *Meter) flush(ctx context.Context, until time.Time) error {
 	for m.unsent.Before(until) {
 		fault, next := m.faultAt(m.unsent), m.unsent
 		var samples []api.Sample
-		for ; next.Before(until) && m.faultAt(next) == fault; next = next.Add(sampleEvery) {
+		for ; next.Before(until) && m.faultAt(next) == fault; next = next.Add(sampleInterval) {
 			samples = append(samples, api.Sample{Time: next.UTC(), Hz: m.hz(next)})
 		}
 		if fault != nil {
@@ -129,7 +129,7 @@ func (m *Meter) post(ctx context.Context, samples []api.Sample) error {
 	if len(samples) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, postPatience)
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	if m.poster == nil {
 		// Use a new name, since an earlier attempt whose answer was lost may have created its token.
@@ -199,10 +199,10 @@ func (m *Meter) correct(ctx context.Context, now, endedBy time.Time) error {
 // still to come.
 func (m *Meter) replace(ctx context.Context, p period, now time.Time) error {
 	recording := api.Recording{From: p.from.UTC(), To: p.to.UTC(), Reason: "the meter was faulty"}
-	for t := p.from; t.Before(p.to) && t.Before(now); t = t.Add(sampleEvery) {
+	for t := p.from; t.Before(p.to) && t.Before(now); t = t.Add(sampleInterval) {
 		recording.Samples = append(recording.Samples, api.Sample{Time: t.UTC(), Hz: m.hz(t)})
 	}
-	ctx, cancel := context.WithTimeout(ctx, postPatience)
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	_, err := m.admin.ReplaceMeter(ctx, recording)
 	if len(recording.Samples) == 0 && refused(err) {

@@ -70,7 +70,7 @@ func (o *Observer) Watch(ctx context.Context) {
 	all.Go(func() { o.meter.Run(ctx) })
 	all.Go(func() { o.poll(ctx, o.PollEvery, o.askCapacity) })
 	if slices.ContainsFunc(o.scenario.Faults, namesLeader) {
-		all.Go(func() { o.poll(ctx, pollEvery, o.askLeaders) })
+		all.Go(func() { o.poll(ctx, pollInterval, o.askLeaders) })
 	}
 	if len(o.scenario.Amendments) > 0 {
 		all.Go(func() { o.amend(ctx) })

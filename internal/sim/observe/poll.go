@@ -19,10 +19,10 @@ import (
 const DefaultPoll = 200 * time.Millisecond
 
 const (
-	pollEvery = 200 * time.Millisecond
-	// pollPatience is the timeout of a call, and so bounds the calls that are open at once. It is
+	pollInterval = 200 * time.Millisecond
+	// pollTimeout is the timeout of a call, and so bounds the calls that are open at once. It is
 	// long, because a paused node's late answer is the one most worth checking.
-	pollPatience = 30 * time.Second
+	pollTimeout = 30 * time.Second
 )
 
 // poll asks each node in turn, never waiting for the last one's answer.
@@ -31,7 +31,7 @@ func (o *Observer) poll(ctx context.Context, every time.Duration, ask func(ctx c
 	defer calls.Wait()
 	for turn := 0; clock.Sleep(ctx, every); turn++ {
 		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, pollPatience)
+			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 			defer cancel()
 			ask(ctx, turn%o.scenario.Cluster.Nodes)
 		})
@@ -66,7 +66,7 @@ func namesLeader(f scenario.Fault) bool {
 
 // askLeaders updates what Leader returns, so that no fault has to wait for the API.
 func (o *Observer) askLeaders(ctx context.Context, node int) {
-	ctx, cancel := context.WithTimeout(ctx, 5*pollEvery)
+	ctx, cancel := context.WithTimeout(ctx, 5*pollInterval)
 	defer cancel()
 	cluster, err := o.client.At(node).Cluster(ctx)
 	if err != nil || cluster.CanLose < 0 {

@@ -23,7 +23,7 @@ func (c *Cluster) Crowd(node int, share float64) error {
 	if share == n.crowd.share {
 		return nil
 	}
-	n.crowd.disperse()
+	n.crowd.stopLoops()
 	n.crowd.share = share
 	for _, core := range n.command.Cores {
 		for _, nice := range nicenesses(share) {
@@ -40,7 +40,7 @@ func (c *Cluster) Crowd(node int, share float64) error {
 	return nil
 }
 
-func (c *crowd) disperse() {
+func (c *crowd) stopLoops() {
 	for _, loop := range c.loops {
 		loop.Kill()
 	}

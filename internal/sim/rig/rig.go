@@ -133,13 +133,13 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 	}
 	// Proxies add latency, so only a run that needs them has them.
 	if cfg.Scenario.Uses(scenario.Isolate) || cfg.Scenario.Cluster.ZoneRTT > 0 {
-		return c.interpose(ctx, sites, cfg.Scenario.Cluster)
+		return c.startProxies(ctx, sites, cfg.Scenario.Cluster)
 	}
 	return nil
 }
 
-// interpose routes each node's calls to each other node through a proxy of their own.
-func (c *Cluster) interpose(ctx context.Context, sites []topology.Site, layout scenario.Cluster) error {
+// startProxies routes each node's calls to each other node through a proxy of their own.
+func (c *Cluster) startProxies(ctx context.Context, sites []topology.Site, layout scenario.Cluster) error {
 	for from := range sites {
 		c.gates = append(c.gates, make([]link.Gate, len(sites)))
 		for to := range sites {
@@ -190,7 +190,7 @@ func (c *Cluster) Close() error {
 	errs := make([]error, len(c.Nodes))
 	var all sync.WaitGroup
 	for i, n := range c.Nodes {
-		n.crowd.disperse()
+		n.crowd.stopLoops()
 		all.Go(func() { errs[i] = n.stop() })
 	}
 	all.Wait()

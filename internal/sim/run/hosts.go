@@ -42,7 +42,7 @@ func shareCores(nodes, each int) (nodeCores [][]int, hostCores []int, err error)
 	return slices.Collect(slices.Chunk(cores[:nodes*each], each)), cores[nodes*each:], nil
 }
 
-func (c *conductor) startHosts() (err error) {
+func (c *runner) startHosts() (err error) {
 	count := c.Hosts
 	if count == 0 {
 		count = (c.scenario.Devices()-1)/devicesPerHost + 1

@@ -17,7 +17,7 @@ import (
 
 // profile fetches every process's CPU profile over the first storm, or over
 // the first seconds of a run that has none, and then its heap profile.
-func (c *conductor) profile(ctx context.Context, zero time.Time) {
+func (c *runner) profile(ctx context.Context, zero time.Time) {
 	release, _ := firstRelease(c.scenario)
 	if !clock.Sleep(ctx, time.Until(zero.Add(release-stormLead))) {
 		return
@@ -44,7 +44,7 @@ func (c *conductor) profile(ctx context.Context, zero time.Time) {
 	all.Wait()
 }
 
-func (c *conductor) fetch(ctx context.Context, url, name string) error {
+func (c *runner) fetch(ctx context.Context, url, name string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err

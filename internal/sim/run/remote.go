@@ -102,7 +102,7 @@ func watch(ctx context.Context, s *scenario.Scenario, observer *observe.Observer
 	defer cancel()
 	target := fault.Cluster{Leader: observer.Leader, Sever: func(int, int, bool) {}, Report: observer.Note}
 	for range s.Cluster.Nodes {
-		target.Nodes = append(target.Nodes, outOfReach{})
+		target.Nodes = append(target.Nodes, remoteNode{})
 	}
 	player, err := fault.NewPlayer(s, target)
 	if err != nil {
@@ -147,15 +147,15 @@ func (r Remote) collect(ctx context.Context, observer *observe.Observer, collect
 	return collector.AwaitDisks(ctx)
 }
 
-// outOfReach is a node on another machine, whose faults are the operator's to apply.
-type outOfReach struct{}
+// remoteNode is a node on another machine, whose faults are the operator's to apply.
+type remoteNode struct{}
 
-func (outOfReach) Kill()                        {}
-func (outOfReach) Start() error                 { return nil }
-func (outOfReach) Upgrade() error               { return nil }
-func (outOfReach) Pause()                       {}
-func (outOfReach) Resume()                      {}
-func (outOfReach) SetClock(time.Duration) error { return nil }
-func (outOfReach) CopyDisk(int) error           { return nil }
-func (outOfReach) RestoreDisk(int) error        { return nil }
-func (outOfReach) WipeDisk() error              { return nil }
+func (remoteNode) Kill()                        {}
+func (remoteNode) Start() error                 { return nil }
+func (remoteNode) Upgrade() error               { return nil }
+func (remoteNode) Pause()                       {}
+func (remoteNode) Resume()                      {}
+func (remoteNode) SetClock(time.Duration) error { return nil }
+func (remoteNode) CopyDisk(int) error           { return nil }
+func (remoteNode) RestoreDisk(int) error        { return nil }
+func (remoteNode) WipeDisk() error              { return nil }

@@ -54,7 +54,7 @@ type Result struct {
 	Mishap error
 }
 
-type conductor struct {
+type runner struct {
 	Options
 	scenario *scenario.Scenario
 	log      *log.Logger
@@ -69,7 +69,7 @@ type conductor struct {
 
 // Play plays the scenario and writes its history. No process is left when it returns.
 func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, error) {
-	c := &conductor{Options: opts, scenario: s, log: log.New(opts.Chatter, "", 0)}
+	c := &runner{Options: opts, scenario: s, log: log.New(opts.Chatter, "", 0)}
 	if err := c.build(); err != nil {
 		return Result{}, err
 	}
@@ -83,7 +83,7 @@ func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, erro
 	return Result{Cost: cost, Mishap: mishap}, errors.Join(c.record(), c.Out.writeJSON(costFile, cost))
 }
 
-func (c *conductor) build() error {
+func (c *runner) build() error {
 	nodeCores, hostCores, err := shareCores(c.scenario.Cluster.Nodes, c.NodeCores)
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (c *conductor) build() error {
 	return err
 }
 
-func (c *conductor) conduct(ctx context.Context) error {
+func (c *runner) conduct(ctx context.Context) error {
 	api, err := client.New(c.cluster.Empowered)
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ func (c *conductor) conduct(ctx context.Context) error {
 }
 
 // play returns at the end of the scenario's time.
-func (c *conductor) play(ctx context.Context) error {
+func (c *runner) play(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
@@ -165,7 +165,7 @@ func (c *conductor) play(ctx context.Context) error {
 }
 
 // arm starts everything, and returns when the fleet is armed and steady.
-func (c *conductor) arm(ctx context.Context, background *sync.WaitGroup, fail context.CancelCauseFunc) error {
+func (c *runner) arm(ctx context.Context, background *sync.WaitGroup, fail context.CancelCauseFunc) error {
 	if err := c.cluster.Start(ctx, c.observer.AwaitCluster); err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func (c *conductor) arm(ctx context.Context, background *sync.WaitGroup, fail co
 	return c.observer.AwaitArmed(ctx)
 }
 
-func (c *conductor) settle(ctx context.Context) error {
+func (c *runner) settle(ctx context.Context) error {
 	timeout := settleTimeout
 	if c.player.Standing() {
 		timeout = standingTimeout
@@ -200,7 +200,7 @@ func (c *conductor) settle(ctx context.Context) error {
 }
 
 // record writes what can be known only once the nodes have stopped.
-func (c *conductor) record() error {
+func (c *runner) record() error {
 	used := make([]history.Node, len(c.cluster.Nodes))
 	errs := make([]error, len(c.cluster.Nodes))
 	var all sync.WaitGroup

@@ -59,7 +59,7 @@ func TestARunClearsAnEarlierRunAndNothingElse(t *testing.T) {
 func TestCalmAndStormAreCostedApart(t *testing.T) {
 	// Three nodes idle at a tenth of a core. At 20 s they spend 2, 2 and 4.3 s more.
 	var u usage
-	for at := time.Duration(0); at <= 50*time.Second; at += sampleEvery {
+	for at := time.Duration(0); at <= 50*time.Second; at += sampleInterval {
 		s := sample{at: at}
 		for _, burst := range []time.Duration{2000, 2000, 4300} {
 			used := proc.Usage{CPU: at / 10, PeakRSS: 100e6, Written: at.Milliseconds() * 1000}

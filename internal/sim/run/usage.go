@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	sampleEvery = 100 * time.Millisecond
+	sampleInterval = 100 * time.Millisecond
 	// stormWindow is how long after a release the nodes' work counts as the storm's.
 	stormWindow = 5 * time.Second
 	// stormLead is how early a noisy reading may release a device.
@@ -33,7 +33,7 @@ type sample struct {
 }
 
 func (u *usage) sample(ctx context.Context, zero time.Time, nodes []*rig.Node, hosts hosts) {
-	for next := zero; clock.Sleep(ctx, time.Until(next)); next = next.Add(sampleEvery) {
+	for next := zero; clock.Sleep(ctx, time.Until(next)); next = next.Add(sampleInterval) {
 		s := sample{at: time.Since(zero)}
 		for _, n := range nodes {
 			s.nodes = append(s.nodes, n.Usage())
@@ -125,7 +125,7 @@ func (u *usage) cost(s *scenario.Scenario) Cost {
 		calmUntil = min(calmUntil, dip.Crossing-stormLead)
 	}
 	for _, f := range s.Faults {
-		calmUntil = min(calmUntil, f.At-sampleEvery)
+		calmUntil = min(calmUntil, f.At-sampleInterval)
 	}
 	if calm := u.between(0, calmUntil); calm.length > 0 {
 		c.CalmSeconds = calm.length.Seconds()
