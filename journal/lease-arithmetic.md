@@ -1,4 +1,4 @@
-# Lease arithmetic: two sums, and a clock with two hands
+# Lease arithmetic: two sums, and two clocks
 
 **Today** each shard's [`ledger`](../internal/core/ledger) keeps a floor of what is surely armed, and a ceiling of what might respond. Leases leave the floor by a clock that
 never runs slow, and the ceiling by one that never runs fast. Both clocks are in the log and carry over a failover, and neither uses a wall clock.
@@ -35,9 +35,9 @@ Deadlines are replicated state, so they cannot be in any one node's clock.
 | One log clock that stops during an election | Safe for the ceiling. It lengthens every lease in the floor by the outage, as etcd's elections once did. |
 | Empty the floor at each failover | Safe and simple. Reported capacity stays low until each device has come back, up to 25 s, against a target of 2 s. |
 | Exchange clock bounds by round trips | Works, but is a second protocol, with state outside the log. |
-| **Two hands, and witnesses in the log** | Chosen. |
+| **Two clocks, and witnesses in the log** | Chosen. |
 
-The ledger's clock has a *fast* hand, which never moves less than true time, and a *slow* hand, which never moves more.
+The ledger has a *fast* clock, which never moves less than true time, and a *slow* clock, which never moves more.
 The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
 heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
 that reading, which bounds the gap with no assumption about delay. The fast clock moves by that bound, and the slow clock

@@ -32,7 +32,7 @@ const maxWitnesses = 16
 // failover took, so it keeps two times, the fast clock and the slow clock. Between any two entries
 // Fast advances at least as far as true time, and Slow at most as far. The floor expires by Fast and
 // the ceiling by Slow, so a failover never lengthens a lease in the floor or shortens one in the
-// ceiling. journal/lease-arithmetic.md calls them its two hands.
+// ceiling. See journal/lease-arithmetic.md.
 type Clock struct {
 	Fast, Slow unit.Instant
 

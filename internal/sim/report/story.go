@@ -37,6 +37,9 @@ func (s story) Checks() []promise {
 		{"settlement", "One record per device per event", p.Settlement},
 		{"overshoot", "Plans in force stay within 105%", p.Overshoot},
 		{"owner", "The owner's limits beat any plan", p.Owner},
+		{"contained", "One home can harm only itself", p.Contained},
+		{"envelope", "No server can push a home beyond its envelope", p.Envelope},
+		{"energy", "A statement's energy is within 2% of what was delivered", p.Energy},
 	}
 }
 
