@@ -173,12 +173,12 @@ func (t *trial) forge(ctx context.Context) {
 
 // impersonate runs node 4 of another cluster with the same names and addresses, while the true one is dead.
 func (t *trial) impersonate(ctx context.Context) {
-	var saved struct{ FleetConfig fleet.Config }
+	var saved struct{ Config fleet.Config }
 	if !t.ok(json.Unmarshal(t.read(t.cluster.Nodes[0].Data(), "fleet-config.json"), &saved)) {
 		return
 	}
 	var sites []topology.Site
-	for _, n := range saved.FleetConfig.Topology.Nodes {
+	for _, n := range saved.Config.Topology.Nodes {
 		sites = append(sites, n.Site)
 	}
 	dir, name := t.TempDir(), rig.NodeName(4)
