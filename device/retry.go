@@ -20,11 +20,8 @@ const (
 	defaultResendDelay = time.Second
 	minResendDelay     = 100 * time.Millisecond
 
-	// While the device is re-arming, its back-off starts steadyResends resends later than usual. Its
-	// second and fourth resends go to the home gateway after a short wait: a quarter of the first
-	// wait, or quickResendDelay if that is longer, but never more than the first wait.
-	steadyResends    = 3
-	quickResendDelay = 300 * time.Millisecond
+	// While the device is re-arming, its back-off starts steadyResends resends later than usual.
+	steadyResends = 3
 	// stormJitter is the most by which a wait is shortened at random while the device is re-arming. At
 	// other times it is a quarter of the wait. In a long outage, the smaller jitter saves as many
 	// resends as steadyResends adds.
@@ -157,11 +154,6 @@ func (d *Device) resendLimit(try int) time.Duration {
 	first := d.retry.first
 	backoffSteps := try
 	if d.exchange.rearming {
-		if try == 1 || try == 3 {
-			// This resend went to another gateway, which either answers at once or leaves the request
-			// to the home gateway. So wait only briefly before asking the home gateway again.
-			return max(first/4, min(first, quickResendDelay))
-		}
 		backoffSteps -= steadyResends
 	}
 	// Each wait is only a third longer than the last. Losses come in bursts of seconds, and a device

@@ -39,13 +39,13 @@ func TestInAStormTheHomeGatewayGetsTwoExtraTurns(t *testing.T) {
 	}
 }
 
-func TestInAStormTheHomeGatewayIsAskedAgainSoonAfterAnother(t *testing.T) {
+func TestInAStormTheFirstFourResendsKeepToTheTimer(t *testing.T) {
 	const resend = 2400 * time.Millisecond
 	for seed := range uint64(20) {
 		times, _ := sendsAfterARelease(seed, resend)
-		for i, limit := range []time.Duration{resend, resend / 4, resend, resend / 4} {
-			if gap := times[i+1] - times[i]; gap < limit*3/4 || gap > limit+SamplePeriod {
-				t.Errorf("resend %d came after %v, want up to %v", i+1, gap, limit)
+		for i := range 4 {
+			if gap := times[i+1] - times[i]; gap < resend-stormJitter || gap > resend+SamplePeriod {
+				t.Errorf("resend %d came after %v, want up to %v", i+1, gap, resend)
 			}
 		}
 	}

@@ -11,7 +11,6 @@ const MAX_RESEND_WAIT = 7000;
 const OUTAGE_INTERVAL = 1600;
 const MIN_RENEWAL_WAIT = 1000;
 const STEADY_RESENDS = 3;
-const QUICK_RESEND_WAIT = 300;
 const STORM_JITTER = 250;
 
 function fromRandomStart(list) {
@@ -120,8 +119,6 @@ class Gateways {
   }
 
   #limit(rearming) {
-    const homeIsNext = rearming && (this.#sends === 1 || this.#sends === 3);
-    if (homeIsNext) return Math.max(this.#resend / 4, Math.min(this.#resend, QUICK_RESEND_WAIT));
     const slowings = rearming ? Math.max(this.#sends - STEADY_RESENDS, 0) : this.#sends;
     return Math.min(this.#resend * (4 / 3) ** slowings, Math.max(4 * this.#resend, OUTAGE_INTERVAL), MAX_RESEND_WAIT);
   }

@@ -153,10 +153,10 @@ test('rule 3: resends go round the five gateways, then all nodes, and wait longe
   assert.equal(atHome().turns(1, { plain: true })[0].wait, 1000);
 });
 
-test('rule 3: in a storm the home gateway is asked again soon after another', () => {
+test('rule 3: in a storm the first four resends keep to the timer', () => {
   const { gateways, turns } = atHome();
   gateways.answered(nodes(1)[0], 2400);
-  const limits = [2400, 600, 2400, 600, 3200];
+  const limits = [2400, 2400, 2400, 2400, 3200];
   turns(5, { rearming: true }).forEach(({ wait }, i) => {
     assert.ok(wait >= limits[i] - 250 && wait <= limits[i] + 1e-6, `wait ${i} is ${wait}`);
   });
