@@ -4,13 +4,24 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**`contained` blames liars for faults that the history lacks.** Harsh schedules cut single links, and slow ones slow the disks, but at 382f8c6 neither wrote that among
-the run's faults. If the reported capacity then sags in a region that has liars, the checker sees no other cause. In harsh 7200022, which failed five times of six,
-the shard granted nothing for two seconds and held two elections, and the sag lasted a second. Harsh 7300091, slow 7300055 and slow 7300064 broke the same case, and were not traced.
-Too little was reported each time, so promise 2 held. Writing such faults into the history mends it, but also excuses most of each such run from this case.
-3ec72a6 and 163e000 have since done so, for links and for disks. The audit has not played these seeds again.
+**Three clock schedules of 494 break promise 10.** Each fails in the same way at 382f8c6, so none is new. To play one, run `TestClockSchedules` with `PREARM_SEEDS=9100296-9100296`.
+They are not among the long run's seeds, since they would fail it.
 
-**Promise 10 has three limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
+- In 9100296 three nodes and the meter are all 20 s slow, which is the time between two dips. A report of 7 s is settled in the earlier event, which lasted 2 s, and its own record says `missing`.
+  That happens to 28 homes of 100. The likely cause: the wrong meter has confirmed the wrong clock, and `Placer.options` takes a confirmed date without looking at the report's length.
+- In 9100319 three nodes are 3 s slow, and half of the homes lose power in a dip. Their reports are dated 3 s before it, and 49 records say `unplaced`, though only one dip fits.
+  `Placer.options` never lets a part of a dip overrule its date. Nothing false is stated, but the energy is not settled. 9100390 has the same kinds of fault and 13 such records, and was not traced.
+
+**The checker can confuse two reports with one number.** In forgetful 9100251 a home's disk was rolled back, and its sensor then failed. It had two reports numbered 2, both of 0 J, and only the second was saved.
+That one was an undated false trip, and was settled in an earlier event that it fits, which [cannot be judged](../docs/promises.md#what-cannot-be-judged).
+The checker matched the record to the first, and found the second in no record. If `reportsFor` puts saved reports first, this history passes. That change is not made.
+
+**`contained` judges little while faults stand.** Harsh 7200022 and 7300091, and slow 7300055 and 7300064, blamed liars for a sag in the reported capacity.
+Their cut links and slow disks were not in the history. Now they are, and each seed passed three times of three. But a fault excuses this case until 30 s after it, which is most of such a run, and so does a rollback of homes' disks.
+
+**Merged reports** are tested only by `device` and `settlement`. No run fills a backlog of 1,024 reports, and the history has no field for one.
+
+**Promise 10 has three more limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
 
 - A record says `missing`, though its report was saved, if an imported recording's clock is over a day out. So it does with a smaller error, if at least as many of the shard's records hold a report as are missing,
   or if the error puts the report in another event.
@@ -20,6 +31,8 @@ Too little was reported each time, so promise 2 held. Writing such faults into t
 **A stalled device** is tested only by `device`'s own tests, since no schedule pauses a host. Two gaps remain after [its fixes](bugs.md#a-stall-made-a-battery-misjudge-its-hand-back), both found by reading.
 A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.
 And the agent dates a command when its main loop hands it on, so a further delay on the link to the equipment is not seen.
+
+**A small region fell short once.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; 28 more runs did not show it again. [Its likely cause](planner.md#tiny-regions) is mended.
 
 ## What each audit found
 
@@ -33,8 +46,9 @@ And the agent dates a command when its main loop hands it on, so a further delay
 | a229329 | 7100000 | Slow 7100055 broke promise 5: [a lender refilled the room that it had kept](bugs.md#a-lender-refilled-the-room-that-it-had-kept-for-a-stuck-home). Forgetful 7100007 settled 4 J for 12, and passed twice after bd7c47d. |
 | 27f322c | 7200000 | Harsh 7200022, above. |
 | 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
+| af2cd89 | 9100000 | The three clock schedules and forgetful 9100251, above. A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
 
-Each of the last three played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the last of them also cut the power of separate machines.
+Each of the three before the last played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
 
 ## A second reader
@@ -43,4 +57,20 @@ The checker and the simulator grew up together, so they could share a mistake. A
 promises 2, 3 and 4 in all 128 histories of real processes, and found none broken. It did fail a history in which a watt had been added, three nodes' syncs dropped, or a statement emptied.
 In runs with no liars its bound on capacity often equalled the reported figure to the watt. It does not place a faulty sensor's reports, nor those that overlapping rollbacks bring back.
 
-**Also open, from the long run at 640010d.** `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; 28 more runs did not show it again. [Its likely cause](planner.md#tiny-regions) is mended.
+For af2cd89 the script was written again, from that page. It read all 22 kinds of record and every table, and found the same three promises kept in the 24 trials.
+For some 62,000 honest homes, the statements' energy was also the sum of their reports to the millijoule. It raised one false alarm, until it stopped letting a rolled-back disk take an acknowledgement back.
+
+## Reading the changed tests
+
+The changes to the checker and to the fault tests between 382f8c6 and 1deba20 were compared with what they replaced, by someone who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 20 seeds a family in CI, not 200 | Harsh 111 and forgetful 29 had once failed, and were lost. They are back, with four from earlier audits. |
+| three replicas are refilled in the order of their seats | Sound, but its test passed with no order at all, which could leave a saved report on two disks. It now fails. |
+| Raft's safeguards are taken out only in the audit | The test of each of the 46 failed without it. |
+| a thief's words are judged apart | Stricter than the deadline that it replaced. Requests in a home's name had no doctored history, and now have three. |
+| early dips in a hand-over got three times the homes | That hid a miss: 96.6% at second 86. The cause was mended and the fleet restored. Seconds 80 to 103 then gave 97.4% or more. |
+| a lender keeps room for two homes or 2%, not both | Two new tests were narrowed with it. The hand-over passed three times of three with its earlier 5% of sensors failing. |
+| the owner's limits, the restore rate and the scored power | Stricter. |
+| a time that a home lost, homes' old disks, a step at the end of a span, a late release, a fall just before an activation | Looser, each for a case that the checker had wrong, and each with a test. Only the old disks excuse much. |

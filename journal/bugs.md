@@ -246,7 +246,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 
 - **Symptom.** With one stolen identity, a forged fleet config reached every node in a second. Its token worked, was in no audit entry, and could not be revoked.
 - **Cause.** A node took any newer fleet config from any peer. Our tests had nodes that crash, and none that lie.
-- **Fix.** [Three peers must offer the same one.](access.md#getting-a-fleet config-to-a-node) Five more cases of believing one peer went with it.
+- **Fix.** [Three peers must offer the same one.](access.md#getting-a-fleet-config-to-a-node) Five more cases of believing one peer went with it.
 - **Kept out by** `node.TestTwoStolenNodesCannotReplaceTheFleetConfig` and its neighbours.
 
 ## An edited backup restored
