@@ -991,3 +991,13 @@ All three tests failed before.
 - **Fix.** The cap ends after one check-in period, when the honest have their votes back.
 - **Missed because** no test had a dip before the first lease ended. The cause was found by reading, and is borne out by [the runs since](hand-over.md#a-dip-in-the-hand-over).
 - **Kept out by** `TestADipAtAnySecondOfAHandOver` in the audit, but only by chance: no test aims at it.
+
+## Clocks that were wrong alike through two outages were believed
+
+- **Symptom.** Clock schedule 9100296: three nodes and the meter were all 20 s slow. Reports of the dip at 70 s were settled in the event at 50 s, and their own records said `missing`.
+- **Cause.** All nodes restarted twice in that time. The eras before and after each held a measured step of 20 s, and so were in doubt. The era between the two outages held none,
+  and the meter had agreed with it, so its dates were taken as sure.
+- **Fix.** An era also gets the errors that a neighbour across an outage may have shared with the meter, if they fit between its two neighbours (`Timeline.carriedInto`). The reports' shapes then choose.
+  An error is carried across one outage only, and only into an era with a confirmed neighbour on each side.
+- **Missed because** it takes a majority and the meter wrong by the same amount, two outages, and a dip between them: 1 clock schedule of 380.
+- **Kept out by** `timeline.TestWhichTimeIsBelieved`, and that seed in `TestClockSchedules`.

@@ -45,6 +45,7 @@ when the meter sides with it, or after an hour with no word from the meter. The 
 the meter's time and the leader's monotonic clock, and the state machine cuts time into *eras*, in each of which the error is constant. A step within a term, or across a
 failover of under 3 s, is measured; an outage is not. Among eras joined by measured steps we believe the time on which cluster and meter agreed, and if they agreed on several, the one that time came back to. Failing that,
 every time that either showed is a candidate, if it puts the era after the one before and before the one after. If none does, any offset that would is a candidate.
+If cluster and meter may have been wrong alike just across an outage, that error is a candidate too, where it fits between the era's neighbours.
 An event that the meter recorded live, and that nobody has replaced, is in the meter's time; otherwise the reports' lengths and order must choose.
 
 An era keeps eight wrong times of the meter. A ninth ends it, with a step of zero, once it is an hour old.
@@ -70,6 +71,7 @@ A timeline only grows at its end, and each part names its log entry, so a revisi
 
 - While cluster time is wrong, blocks begin and end by it, and the audit log is dated by it. Neither is changed afterwards.
 - If nodes and meter are wrong alike, nothing can tell until one is put right. Where nothing shows which of two times was right, armed time goes by the later to be shown.
+- Such an error is carried across one outage only, and only into an era with a confirmed neighbour on each side. Through three outages in a row it can still be believed, and a report misplaced.
 - If all nodes restart with wrong clocks and no meter is live, the step looks like an outage, and armed time stays in the half hours that they showed.
 - With no live meter, a step that never comes back leaves both times as candidates until the next outage. That costs only reports which fit an event under each.
 - A wall clock that creeps, and never steps, is one era. The alarm fires at 2 s, and reports are placed up to 10 s.

@@ -126,8 +126,8 @@ func (t *Timeline) Correction(era checkin.Era) Correction {
 }
 
 // correction works out the correction of the era at an index. It prefers an offset on
-// which the cluster and the meter have agreed. If there is none, it takes those
-// that put the era after the previous one and before the next.
+// which the cluster and the meter have agreed, unless they may have been wrong alike. If there
+// is none, it takes those that put the era after the previous one and before the next.
 func (t *Timeline) correction(own int) Correction {
 	chain := t.chainOf(own)
 	room := t.roomFor(chain)
@@ -146,6 +146,10 @@ func (t *Timeline) correction(own int) Correction {
 		c.Likely = distinct(slices.Concat(c.Likely, slices.DeleteFunc(chain.offsets(), room.excludes)))
 	case len(fitting) > 0 && !agreed:
 		c.Likely = fitting
+	case agreed && room.bounded():
+		before, after := t.carriedInto(chain, room)
+		c.Likely = distinct(slices.Concat(before, c.Likely, after))
+		c.Possible = distinct(slices.Concat(c.Possible, before, after))
 	}
 	if c.Contradicted || !agreed && room.bounded() {
 		c.Range = &room
@@ -153,6 +157,31 @@ func (t *Timeline) correction(own int) Correction {
 		c.Beside = t.beside(chain, room)
 	}
 	return c
+}
+
+// carriedInto returns the errors that a chain may share with the era before it, and with the era after,
+// as offsets that fit its room. Clocks that are wrong alike stay so through an outage, so the meter's
+// agreement on one side of it proves no more than its agreement on the other.
+func (t *Timeline) carriedInto(c chain, room Range) (before, after []time.Duration) {
+	// shared returns a neighbour's possible errors. edge is the chain's era beside it, whose offset is given.
+	shared := func(neighbour, edge int, offset time.Duration) (offsets []time.Duration) {
+		if !t.eras[neighbour].confirmed() || !t.eras[edge].confirmed() {
+			return nil
+		}
+		for _, e := range t.chainOf(neighbour).believed(true) {
+			if !agree(e, 0) && !room.excludes(offset+e) {
+				offsets = append(offsets, offset+e)
+			}
+		}
+		return offsets
+	}
+	if c.first > 0 && !t.eras[c.first].measured {
+		before = shared(c.first-1, c.first, c.cluster[0])
+	}
+	if c.last+1 < len(t.eras) && !t.eras[c.last+1].measured {
+		after = shared(c.last+1, c.last, c.cluster[len(c.cluster)-1])
+	}
+	return before, after
 }
 
 func (r Range) bounded() bool { return r.Least <= r.Most && r.Most <= r.Least+maxRange }

@@ -81,6 +81,22 @@ func TestWhichTimeIsBelieved(t *testing.T) {
 			[]stretch{{}, {meter: -time.Hour}, {outage: true, cluster: -day, meter: -time.Hour}, {outage: true}},
 			[][]time.Duration{{0}, {0}, {day}, {0}},
 		},
+		"both wrong alike through two outages": {
+			[]stretch{{}, {cluster: -5 * m, meter: -5 * m}, {true, -5 * m, -5 * m}, {true, -5 * m, -5 * m}, {}},
+			[][]time.Duration{{0, -5 * m}, {5 * m, 0}, {5 * m, 0}, {0, 5 * m}, {-5 * m, 0}},
+		},
+		"both wrong alike through one outage, and set in the next": {
+			[]stretch{{}, {cluster: -5 * m, meter: -5 * m}, {true, -5 * m, -5 * m}, {outage: true}},
+			[][]time.Duration{{0, -5 * m}, {5 * m, 0}, {5 * m, 0}, {0}},
+		},
+		"both wrong alike from one outage on, and through the next": {
+			[]stretch{{}, {true, 5 * m, 5 * m}, {true, 5 * m, 5 * m}, {}},
+			[][]time.Duration{{0}, {0, -5 * m}, {0, -5 * m}, {5 * m, 0}},
+		},
+		"both wrong alike until an outage, which leaves no room for that error after it": {
+			[]stretch{{}, {cluster: -5 * m, meter: -5 * m}, {outage: true}, {outage: true}},
+			[][]time.Duration{{0, -5 * m}, {5 * m, 0}, {0}, {0}},
+		},
 		"an error that began in an outage does not reach back": {
 			[]stretch{{}, {outage: true, cluster: day}, {}}, [][]time.Duration{{0}, {-day}, {0}},
 		},
