@@ -1001,3 +1001,12 @@ All three tests failed before.
   An error is carried across one outage only, and only into an era with a confirmed neighbour on each side.
 - **Missed because** it takes a majority and the meter wrong by the same amount, two outages, and a dip between them: 1 clock schedule of 380.
 - **Kept out by** `timeline.TestWhichTimeIsBelieved`, and that seed in `TestClockSchedules`.
+
+## A step of 3 s hid in a failover
+
+- **Symptom.** Clock schedule 9100319: 49 records were `unplaced`, all of homes that lost power in mid-dip.
+- **Cause.** Three nodes restarted with clocks 3 s slow. The step was within the doubt of that failover's length, so no era began, and only the meter showed the error.
+  Whole dips were placed by their shape, but a part of a dip was never moved from its date.
+- **Fix.** A part of a dip that fits nothing by its date is tried at each offset of up to 10 s that a clock has shown.
+- **Missed because** it takes a small step, a restart that hides it, and a power cut in the next dip: 1 of the audit's 380 clock schedules.
+- **Kept out by** `settlement.TestAPartOfADipIsPlacedByASmallErrorThatTheMeterShowed`, and that seed in `TestClockSchedules`.
