@@ -4,14 +4,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**Three clock schedules of 494 break promise 10.** Each fails in the same way at 382f8c6, so none is new. To play one, run `TestClockSchedules` with `PREARM_SEEDS=9100296-9100296`.
-They are not among the long run's seeds, since they would fail it.
-
-- In 9100296 three nodes and the meter are all 20 s slow, which is the time between two dips. A report of 7 s is settled in the earlier event, which lasted 2 s, and its own record says `missing`.
-  That happens to 28 homes of 100. The likely cause: the wrong meter has confirmed the wrong clock, and `Placer.options` takes a confirmed date without looking at the report's length.
-- In 9100319 three nodes are 3 s slow, and half of the homes lose power in a dip. Their reports are dated 3 s before it, and 49 records say `unplaced`, though only one dip fits.
-  `Placer.options` never lets a part of a dip overrule its date. Nothing false is stated, but the energy is not settled. 9100390 has the same kinds of fault and 13 such records, and was not traced.
-
 **The checker can confuse two reports with one number.** In forgetful 9100251 a home's disk was rolled back, and its sensor then failed. It had two reports numbered 2, both of 0 J, and only the second was saved.
 That one was an undated false trip, and was settled in an earlier event that it fits, which [cannot be judged](../docs/promises.md#what-cannot-be-judged).
 The checker matched the record to the first, and found the second in no record. If `reportsFor` puts saved reports first, this history passes. That change is not made.
@@ -35,6 +27,9 @@ And the agent dates a command when its main loop hands it on, so a further delay
 **A small region fell short once.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; 28 more runs did not show it again. [Its likely cause](planner.md#tiny-regions) is mended.
 
 ## What each audit found
+
+At af2cd89 three clock schedules of 494 broke promise 10, each as it did at 382f8c6. In 9100296 a majority of the nodes and the meter were all 20 s slow, and 28 homes' reports
+were settled in the wrong event. In 9100319 and 9100390 reports that could have been placed were `unplaced`. [The bugs](bugs.md) has the two fixes, and all three seeds are now in the long run.
 
 | commit | seed | found |
 |---|---|---|
