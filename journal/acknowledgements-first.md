@@ -1,6 +1,6 @@
 # Acknowledgements first
 
-**Today** replies leave in order, and there is one timer: see [resends](resends.md). This design needed to be told the network's rate.
+**Today** a gateway that is behind serves [the newest request first](newest-first.md), of either kind, and there is [one timer](resends.md). This design needed to be told the network's rate.
 
 **Problem.** `growth` took about 5 s against a target of 4, and we had put that down to the machines' network. Their counters said otherwise:
 most nodes had sent their last reply after 3.5 s. But 2% of devices lose a packet of the second exchange, and each then waited
@@ -55,4 +55,4 @@ one in fifteen, p99 went from 7.1 to 7.5 s and p50 from 4.2 to 3.0.
 in the tunnel, where it cannot see them, and in a trial with a slowed socket most devices resent, and p99 was 7 s. And that the tunnel's one thread was the limit. The whole machine
 is 85% busy: the node has 1.4 of its four cores, and carrying its packets takes about 1.6.
 
-[The benchmarks](../docs/benchmarks.md#on-separate-machines) have the full size.
+[The benchmarks](earlier-benchmarks.md#on-separate-machines) have the full size.

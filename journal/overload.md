@@ -1,6 +1,6 @@
 # Overload was a cliff
 
-**Today** a queue is always served in order: it forms [where copies are merged](resends.md), and a batch that has waited over 3 s is dropped. The four threads remain.
+**Today** the queue forms [where copies are merged](resends.md), a gateway that is behind serves [the newest first](newest-first.md), and a request that has waited 10 s is dropped. The four threads remain.
 The loads below have not been measured again since.
 
 **Problem.** We gave each node one core in place of four, took every device's lease away, and released the fleet.
@@ -64,7 +64,7 @@ p99 in ms, 480,000 devices, on 20 cores of a shared Xeon whose speed wandered by
 
 **Chosen:** the second row, except at a [paced](packet-rate.md) socket, where replies are meant to queue. So it does nothing for `growth` on a slow network.
 As committed, and in turn with the code before, it took 6,158 and 6,067 ms against 7,873 and 6,919. At 240,000 devices it took 2,068, 2,211 and 2,456 against 3,816, 2,225 and 2,553, which is
-within the noise; at 120,000, 874 and 948 against 974 and 926. By the medians, the rate at four times the load is now 18% under the best and was 26%: too close to call, though [a quiet machine](../docs/benchmarks.md#overload) later gave 7%. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
+within the noise; at 120,000, 874 and 948 against 974 and 926. By the medians, the rate at four times the load is now 18% under the best and was 26%: too close to call, though [a quiet machine](earlier-benchmarks.md#overload) later gave 7%. It cost [an ordinary storm](storm.md#a-third-look) nothing that we could see.
 
 **A wrong guess.** Dropping late packets spared nearly all of the 531,000, and no time: served last, they had been using an idle gateway, and the last devices now waited out their back-off.
 

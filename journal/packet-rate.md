@@ -30,7 +30,7 @@ p99 of the wait. One run each, with fresh seeds, on three sets of machines that 
 | 2.6 s | 150,000, with slower hosts | 5.0 s |
 | 2.6 s | 200,000, less the arrivals | 5.2 s |
 | 2.5 s | 220,000, less the arrivals; newest first after 300 ms | 5.8 s |
-| 2.5 s | the same; newest first after 2.5 s | [the benchmark](../docs/benchmarks.md#on-separate-machines) |
+| 2.5 s | the same; newest first after 2.5 s | [the benchmark](earlier-benchmarks.md#on-separate-machines) |
 
 Neither cure works alone. A longer timer makes each drop cost more, and pacing lengthens the queue that a short timer resends into.
 

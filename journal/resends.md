@@ -5,10 +5,11 @@ The cluster's rules are [one page](../internal/core/storm/storm.go), and the dev
 
 1. A request's id names the gateway that was asked first. A gateway that is over 250 ms behind **defers** resends to that gateway, if it is well.
 2. In a storm a device's second and fourth resends go back to its first gateway, which merges them.
-3. Replies name the first wait: from the node's devices, its cores and whether it is behind a tunnel, or half the reply's own delay if that is more.
-4. Gateways forward together, every 40 ms. A batcher has one batch in flight and sends its own replies, so batches grow when anything is slow.
+3. Replies name the first wait: from the node's devices, its spare cores and whether it is behind a tunnel, or the time that the reply took if that is more.
+4. Gateways forward together, every 40 or 80 ms. A batcher has one batch in flight and sends its own replies, so batches grow when a disk or a link is slow.
 
-On one core a node, it and [the work behind the gateway](cost-behind-the-gateway.md) took a fifth off the wait and a third off the CPU. **It misses several targets**: [the figures](#the-figures).
+On one core a node, it and [the work behind the gateway](cost-behind-the-gateway.md) took a fifth off the wait and a third off the CPU. [The figures](#the-figures) below are of that time.
+[The newest first](newest-first.md) came later, and [the benchmarks](../docs/benchmarks.md) measure both.
 
 **Problem.** [The first timer](resend-timer.md) had been fitted to one network. A resend went to another gateway, which could not know that it was
 a copy, and committed it again. So a timer too short for the queue doubled the work, and nodes on a slow network needed `--packet-rate`. Round it had
@@ -97,8 +98,8 @@ the batchers were idle for the first 2.7 s, waiting for the simulator. `zone-los
 Waits grow by a third, to 1.6 s. They used to grow by half, to 3 s, so an outage draws 1.8 times the resends. In virtual time, on the home network, 99% are done 2.7 to 3.3 s after
 a cut or a full outage ends (`virtual.TestTheFleetIsDoneSoonAfterAnOutage`). With a limit of 2 s, one run took 4.2. Nodes of one core name a longer wait, and so a limit of 2.7 s.
 
-## What remains
+## What remained
 
 On one core the queue takes about 2 s to drain, and the slowest homes then need most of a second. No one cost is large: the kernel has about half, and the ideal node, which
 stores nothing, spends 31 µs a device where ours spends 55 to 60. Serving reports before acknowledgements is worth 0.1 s in the model, and is not built.
-A starved node still starts with a timer for four cores. The losers that were built are the variants `serve-all`, `fixed-timer` and `no-key-cache`.
+A starved node still started with a timer for four cores. The losers that were built are the variants `serve-all`, `fixed-timer` and `no-key-cache`.

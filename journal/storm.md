@@ -1,6 +1,6 @@
 # Making the storm fast
 
-**Today** the timers and batches are as [resends](resends.md) has them. The sockets and the envelope are as below.
+**Today** the timers and batches are as [resends](resends.md) and [the newest first](newest-first.md) have them. The sockets and the envelope are as below.
 
 **Problem.** The first version that worked had a p99 wait of 1.6 s, on a shared machine, against a target of 1 s.
 
@@ -16,7 +16,7 @@ for thousands of requests, one archive write for an entry, a planner that needs 
 | The timer, not the work | With a kill, p99 was the resend's 1 s plus 0.4 s | See [the timer](resend-timer.md) | 1.4 to 0.8 s |
 | A tail of empty entries | On a home network CPU a device tripled: lanes forwarded a few requests at a time, as fast as shards answered | 10 ms between entries | See the benchmarks |
 
-The gains marked in µs are single runs or Go benchmarks on a shared machine. [The benchmarks](../docs/benchmarks.md)
+The gains marked in µs are single runs or Go benchmarks on a shared machine. [The benchmarks](earlier-benchmarks.md)
 time the sum against the baseline properly.
 
 **A wrong guess.** We thought that one goroutine which did nothing but read would keep a socket from overflowing. With

@@ -1,6 +1,7 @@
-# Benchmarks
+# Earlier benchmarks
 
-This page measured an earlier version, whose nodes still had `--packet-rate`. The newest figures are [in the journal](../journal/resends.md#the-figures).
+**Today**'s figures are in [the benchmarks](../docs/benchmarks.md). This page measured an earlier version, whose nodes still had `--packet-rate`.
+It has the only runs of overload, floods, a long history and other stores.
 
 ## Against the baseline
 
@@ -49,10 +50,10 @@ The faster storm is nearly over when `storm-kill` strikes; see [faults at the tr
 
 ## On separate machines
 
-Virtual machines, an MTU of 1500, and [the procedure for many machines](simulator.md#on-many-machines). Each node had a machine of
+Virtual machines, an MTU of 1500, and [the procedure for many machines](../docs/simulator.md#on-many-machines). Each node had a machine of
 4 cores, and for each node three more such machines played the devices. **All of a machine's packets pass through one thread of a tunnel,
 which uses its cores and carries about 250,000 a second.** Speeds differ between machines by up to a factor of two. So nodes ran with
-[`--packet-rate`](../journal/packet-rate.md): 280,000 for 240,000 devices, and 220,000 for more, with hosts held to 150,000. Without it `storm` took 1,514 ms.
+[`--packet-rate`](packet-rate.md): 280,000 for 240,000 devices, and 220,000 for more, with hosts held to 150,000. Without it `storm` took 1,514 ms.
 
 Every run had a fresh seed, kept every promise, lapsed no lease and re-armed every device. The hosts' worst lag was 45 ms.
 
@@ -67,7 +68,7 @@ Every run had a fresh seed, kept every promise, lapsed no lease and re-armed eve
 
 The first four rows and the starred runs are at 0fd47fe's gateway; the others are at 2901fd9's, which allows for its own pacing.
 
-**Those runs predate [answering acknowledgements first](../journal/acknowledgements-first.md).** With it, on five such machines, one of them slow, `storm` took
+**Those runs predate [answering acknowledgements first](acknowledgements-first.md).** With it, on five such machines, one of them slow, `storm` took
 978, 999 and 1,002 ms, against 993 and 1,031 without. The growth rows were run again at 377bcb1, once each, with the devices on 24 machines of 8 cores:
 
 | | seed | p50, ms | p99, ms | p99.9, ms | slowest device, s | |
@@ -172,7 +173,7 @@ takes 15 core-seconds in under a second; a return takes at most 7 in three, calm
 
 With 60% of the devices in one region (`uneven`), p99 was 658, 628 and 655 ms, and the busiest node used 1.01, 1.03 and
 1.01 times the median's CPU. The smallest region's p99 was 658, 623 and 662 ms, and the quiet devices' 659, 628 and 655.
-[Going straight to the leader](../journal/gateways.md) is less fair, and no faster.
+[Going straight to the leader](gateways.md) is less fair, and no faster.
 
 ### Overload
 
@@ -199,7 +200,7 @@ Two or three of those runs shared the machine, on separate cores. These had it t
 Between the two, a gateway short of cores began to send its replies before it opens more. Part of the gain is a lower best: against 7ba7b54's, the final commit is 15% below.
 
 Every device finished in every run. Once the queue outlasts the resend timer, copies are served as well as requests, and the
-last devices sit in their back-off; after a reboot, each late reply also costs an exchange. This test first found [a cliff](../journal/overload.md);
+last devices sit in their back-off; after a reboot, each late reply also costs an exchange. This test first found [a cliff](overload.md);
 the journal has that, and runs with 480,000 devices.
 
 ### Cost
@@ -208,7 +209,7 @@ the journal has that, and runs with 480,000 devices.
 |---|---|
 | A node's peak memory | 341 to 358 MB† in `storm`, 318 to 324 MB‡ after 100 s of `calm` |
 | Calm, seconds 60 to 100, capacity read once a second | 0.63, 0.67, 0.60 cores‡ in all, with two clusters on the machine at once |
-| Disk writes | 2.25, 2.27, 2.25 MB/s‡ in all: 39 GB a node a day ([why](../journal/renewals.md)) |
+| Disk writes | 2.25, 2.27, 2.25 MB/s‡ in all: 39 GB a node a day ([why](renewals.md)) |
 | Ten minutes with snapshots (`day`, once, on a busy machine) | 0.64 cores, 3.11 MB/s |
 | A device's day, both ways, with IP and UDP headers | 9,700 packets, 0.99 MB (`go test ./internal/sim/virtual -run LittleData -v`) |
 
@@ -235,7 +236,7 @@ With ten consoles' requests and one export after another (`onlookers`), p99 was 
 EPYC, it lapsed no lease, but p99 was 1,256 ms, which is over a storm's target; 7d0ffd4, just before it, took 1,104. On a quiet
 32-core Intel Xeon, at 271e14e, no lease lapsed and p99 was 561, 714 and 620 ms. Six earlier runs were on that machine with its
 processors and disk saturated by other work. No lease lapsed there either, but in four the storm was not over 15 s later,
-and in two deliverable power fell to 74 and 78%. That was before [slow disks](../journal/slow-disks.md) were provided for.
+and in two deliverable power fell to 74 and 78%. That was before [slow disks](slow-disks.md) were provided for.
 `go test ./internal/sim/virtual -run Flood` does the same in small, with replays taken off the wire.
 
 ### Against the floor
