@@ -5,7 +5,7 @@
 1. A gateway whose replies queue for its cores takes smaller batches, and fills them with its **newest** requests.
 2. A node measures the cores that other programs leave it. That, not the cores it can see, sets the wait that it names.
 3. A node with over 32,000 devices to a spare core forwards every 80 ms, not every 40.
-4. In a storm a device's first three resends do not back off, and after trying another gateway it soon tries its own again.
+4. In a storm a device's first three resends do not back off.
 
 Two rules went: a batch is no longer dropped after 3 s plus the last commit's time, only when its devices have given up on it; and the wait
 that a reply names no longer depends on the queue behind it.
@@ -25,7 +25,7 @@ already says which is which, so nothing need be added to the protocol.
 | steady waits | 2.46 | 2.75 | 3.06 | 2.19 | 2.86 | 4.04 | 1.10, 1.52 |
 | quick extra turns | 2.48 | 2.88 | 3.12 | 2.25 | 2.94 | 6.47 | 1.12, 1.71 |
 
-**The model and the machines disagree about the last row**, and we believed the machines: see [growth](#growth). The model's warning stands where the queue is much longer than the timer.
+In the last row a device that has tried another gateway tries its own again after a quarter of the wait. We shipped that against the model's advice, and [took it out again](#growth).
 
 ## On one machine
 
@@ -61,22 +61,25 @@ A third of `growth`: five machines of 4 cores and 800,000 devices, so the same l
 |---|---|---|
 | in order | 5.65 | 5.98 |
 | newest first | 5.57 | 5.92 |
-| and no batch dropped after 3 s, steady waits, and a beat of 80 ms | 4.82 | 5.33 |
-| **and quick extra turns** | 3.61 | 4.76 |
+| **and no batch dropped after 3 s, steady waits, and a beat of 80 ms** | 4.82 | 5.33 |
+| and quick extra turns | 3.61 | 4.76 |
 | and half the timer for an acknowledgement | 3.63 | 4.12 |
 | the same with a beat of 200 ms | 3.62 | 4.36 |
 
 The first two rows had their release 5 s after arming, and the others 19 s. Order alone did nothing here. Two homes in a hundred lose a packet of their report, and their first resend went to another gateway, which was late and
-so deferred it. They then waited a second timer. Now the next resend follows in a quarter of the time. And dropping old batches, which had protected a queue served in order, now hit exactly the requests that had given way.
+so deferred it. They then waited a second timer. Quick extra turns shorten that. And dropping old batches, which had protected a queue served in order, now hit exactly the requests that had given way.
 
 **A wrong guess: a short timer for acknowledgements.** They overtake the backlog, so we capped their wait at 1.2 s, and at a third of the size it was the best row. At full size p99 was
 **6.98 s with the cap and 5.33 without**, on the same 15 machines, though the second build was also a little cheaper. Commits took 0.25 s there, not 0.1, and the slowest machines queued in their tunnels, where nothing overtakes. So it is only the variant `short-ack`. The order that lost is `in-order`.
+
+**A second wrong guess: quick extra turns.** They gained 0.6 s where the queue was about as long as the timer. On slower machines, at full size, it was twice as long, and they filled it with copies:
+p99 was **9.91 s with them and 7.61 without**, and 8.28 for 5725bc2 with its flag. The model had said so. 1deba20 removes them, and its reverse is the variant. A short timer gains a little when it fits, and loses much more when it does not.
 
 **`udp.HeedTunnel` stays.** On separate machines `storm` took 1.27 s with it. Without its resending of drops that was 1.63 s, and without its longer timer 1.51.
 
 ## Why an uneven fleet took twice as long
 
-It was the noise, not the regions. 1.2 million devices on nine machines of 4 cores, on the home network; one run each, in turn, at e1fa09c's rules.
+It was the noise, not the regions. 1.2 million devices on nine machines of 4 cores, on the home network; one run each, in turn, with quick extra turns.
 
 | | p50 | p99 | p99 of the others |
 |---|---|---|---|
@@ -89,3 +92,7 @@ and on these machines carrying is most of the cost. Once the queue outlasts the 
 a fleet that was uneven, noisy and under droop took 7.70 s against 4.76, and every region was as slow as the next. Only a limit before the node, by source address, could spare it those packets.
 
 With 240,000 devices on five one-core nodes, on separate machines, the same three took 2.23, 2.34 and 2.31 s.
+
+## Moving the packages cost nothing
+
+`storm` on four cores, in turn on a quiet machine: p99 was 722, 719 and 711 ms at 631b1cb, before the tree was rearranged, and 756, 687 and 675 at e1e09a2, after.
