@@ -76,6 +76,7 @@ so deferred it. They then waited a second timer. Quick extra turns shorten that.
 p99 was **9.91 s with them and 7.61 without**, and 8.28 for 5725bc2 with its flag. The model had said so. 1deba20 removes them, and its reverse is the variant. A short timer gains a little when it fits, and loses much more when it does not.
 
 **`udp.HeedTunnel` stays.** On separate machines `storm` took 1.27 s with it. Without its resending of drops that was 1.63 s, and without its longer timer 1.51.
+The 1.63 run, and one other of those five, broke the energy promise in the fleet's scored series. That was before d940a76 changed the scoring, and no later run broke it.
 
 ## Why an uneven fleet took twice as long
 
