@@ -4,6 +4,9 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
+**A report can still be settled in the wrong event** if a majority of the nodes and the meter are wrong by the same amount through three outages in a row, since
+[an error is carried across only one](cluster-time.md#what-stays-wrong). This was found by reading, and no schedule has shown it.
+
 **The checker can confuse two reports with one number.** In forgetful 9100251 a home's disk was rolled back, and its sensor then failed. It had two reports numbered 2, both of 0 J, and only the second was saved.
 That one was an undated false trip, and was settled in an earlier event that it fits, which [cannot be judged](../docs/promises.md#what-cannot-be-judged).
 The checker matched the record to the first, and found the second in no record. If `reportsFor` puts saved reports first, this history passes. That change is not made.

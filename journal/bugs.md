@@ -999,7 +999,7 @@ All three tests failed before.
   and the meter had agreed with it, so its dates were taken as sure.
 - **Fix.** An era also gets the errors that a neighbour across an outage may have shared with the meter, if they fit between its two neighbours (`Timeline.carriedInto`). The reports' shapes then choose.
   An error is carried across one outage only, and only into an era with a confirmed neighbour on each side.
-- **Missed because** it takes a majority and the meter wrong by the same amount, two outages, and a dip between them: 1 clock schedule of 380.
+- **Missed because** it takes a majority and the meter wrong by the same amount, two outages, and a dip between them: 1 clock schedule of 494.
 - **Kept out by** `timeline.TestWhichTimeIsBelieved`, and that seed in `TestClockSchedules`.
 
 ## A step of 3 s hid in a failover
