@@ -1007,6 +1007,6 @@ All three tests failed before.
 - **Symptom.** Clock schedule 9100319: 49 records were `unplaced`, all of homes that lost power in mid-dip.
 - **Cause.** Three nodes restarted with clocks 3 s slow. The step was within the doubt of that failover's length, so no era began, and only the meter showed the error.
   Whole dips were placed by their shape, but a part of a dip was never moved from its date.
-- **Fix.** A part of a dip that fits nothing by its date is tried at each offset of up to 10 s that a clock has shown.
+- **A fix that we took back.** a233a32 tried such a part at each offset of up to 10 s that a clock had shown. That also paid stuck sensors' false trips in a real event,
+  if the meter had once been 8 s out and the homes had rebooted. A false payment is worse than a true `unplaced`, so this bug is [still open](audits.md#open).
 - **Missed because** it takes a small step, a restart that hides it, and a power cut in the next dip: 1 of the audit's 380 clock schedules.
-- **Kept out by** `settlement.TestAPartOfADipIsPlacedByASmallErrorThatTheMeterShowed`, and that seed in `TestClockSchedules`.

@@ -74,7 +74,7 @@ A timeline only grows at its end, and each part names its log entry, so a revisi
 - Such an error is carried across one outage only, and only into an era with a confirmed neighbour on each side. Through three outages in a row it can still be believed, and a report misplaced.
 - If all nodes restart with wrong clocks and no meter is live, the step looks like an outage, and armed time stays in the half hours that they showed.
 - With no live meter, a step that never comes back leaves both times as candidates until the next outage. That costs only reports which fit an event under each.
-- A step of about 3 s can hide in a failover that is as long. The era then goes on, and reports are [placed by the difference that the meter showed](placement.md#what-settlement-does).
+- A step of about 3 s can hide in a failover that is as long. The era then goes on, and a report of only a part of a dip [stays `unplaced`](bugs.md#a-step-of-3-s-hid-in-a-failover).
 - A wall clock that creeps, and never steps, is one era. The alarm fires at 2 s, and reports are placed up to 10 s.
 
 ## Clocks that differ by less than the timeline sees

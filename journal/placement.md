@@ -41,7 +41,6 @@ A faulty sensor can make one dip look like another, so times come before shapes.
 If a known gap contradicts two reports' options, those without a good date lose all of theirs, and the passes are made again. A faulty sensor whose story contradicts nothing is believed.
 
 A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
-A part of a dip is moved only by an offset of up to 10 s that the meter or the cluster has shown, and must fit the dip there.
 
 A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of where any clock would put it. A record that holds another report keeps that one's status.
 

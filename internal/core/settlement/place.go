@@ -202,16 +202,9 @@ func (p *Placer) options(r *checkin.Report) []option {
 		return byDate // a faulty sensor's length and depth fit nothing
 	}
 	if r.LateStart || r.EarlyEnd {
-		// A part of a dip fits too many times to be moved freely, so a clock must have shown the offset.
-		// The timeline can miss a step of a few seconds during a failover, which then only the meter shows.
-		return p.byShape(r, withinTolerance(correction.Possible), dateMargin)
+		return nil // a part of a dip fits too many to overrule its date
 	}
 	return p.byShape(r, correction.Likely, Tolerance)
-}
-
-// withinTolerance returns the offsets of at most Tolerance, either way.
-func withinTolerance(offsets []time.Duration) []time.Duration {
-	return slices.DeleteFunc(slices.Clone(offsets), func(offset time.Duration) bool { return offset.Abs() > Tolerance })
 }
 
 // sharpenedDate returns when a report most likely began, within the one event that

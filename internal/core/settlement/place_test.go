@@ -8,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"prearm/internal/core/shard"
-	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -135,38 +134,6 @@ func TestPlacing(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: placed in %v, want %v", name, got, c.want)
-		}
-	}
-}
-
-// A step of a few seconds can hide in a failover. The era then goes on, and only the meter shows the error.
-func TestAPartOfADipIsPlacedByASmallErrorThatTheMeterShowed(t *testing.T) {
-	dip := square{100, 6, 49.6}
-	around := surroundingsOf(dip)
-	for name, c := range map[string]struct {
-		meterAhead, date float64
-		want             EventID
-	}{
-		"the cluster was 3 s slow":       {meterAhead: 3, date: 97, want: 1},
-		"the cluster was 8 s fast":       {meterAhead: -8, date: 108, want: 1},
-		"the meter always agreed":        {meterAhead: 0, date: 97, want: 0},
-		"the meter showed another error": {meterAhead: 3, date: 94, want: 0},
-		"the error is too large":         {meterAhead: 20, date: 80, want: 0},
-	} {
-		var x shard.Extract
-		x.Timeline.Advance(timeline.Reading{Index: 1, Time: at(1), Meter: at(1), Most: timeline.Unknown})
-		x.Timeline.Advance(timeline.Reading{Index: 2, Time: at(2), Meter: at(2 + c.meterAhead), Least: time.Second, Most: time.Second})
-		r := dip.dated(c.date, 0.1)
-		r.Dating.Era = x.Timeline.Era()
-		r.Duration = 1500 * time.Millisecond
-		r.EarlyEnd = true
-
-		p := NewPlacer(around, &x).Place([]*shard.Filed{{Report: r}})[0]
-		if p.Event != c.want {
-			t.Errorf("%s: it is placed in event %d, want %d", name, p.Event, c.want)
-		}
-		if p.Event != 0 && p.Crossing.Sub(at(dip.at)).Abs() > Tick {
-			t.Errorf("%s: it began at %v, want %v", name, p.Crossing, at(dip.at))
 		}
 	}
 }

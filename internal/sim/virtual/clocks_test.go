@@ -171,7 +171,7 @@ func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
 // seldom: many dips of few shapes, clocks that are wrong by just the time between
 // two of them, and restarts that leave no node knowing better.
 func TestClockSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 37, 45, 57, 61, 96, 183, 9100296, 9100319, 9100390) {
+	for _, seed := range seeds(t, 1, 37, 45, 57, 61, 96, 183, 9100296) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o := play(t, parsed(t, clockSchedule(seed)), crash)
