@@ -4,6 +4,31 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
+**The plans in force can pass 105% (promise 5).** In clock 9200590 they came to 59,114 W at 75.2 s, where the limit is 57,750 W. North had been cut off for longer than a lease, and came back in mid-dip, as south began to borrow from it.
+Wrong clocks are not the cause: it still fails with no fault of a node, a clock or the meter, and passes once the homes' power cuts are taken out. The cause is not known.
+
+**Four clock schedules break promise 10.** Each also fails without the two latest fixes to placing, 25cc28d and a233a32.
+
+| seed | what happened | cause |
+|---|---|---|
+| 9200081 | Reports of the dip at 30 s were settled in its twin at 10 s, and 11 records said `missing`. | The nodes were 20 s fast and the meter 20 s slow. `Correction.ByMeter` keeps an offset that the era's neighbours rule out. With that offset dropped the seed passes, but that change is not made. |
+| 9200572 | Reports of the dip at 50 s were settled in its twin at 30 s, and 13 records said `missing`. | Not known. The nodes were 40 s slow and the meter 20 s slow, through three outages. |
+| 9200612 | Reports that could be placed were `unplaced`. | Not known. The nodes and the meter had been a day slow, and then three nodes were 3 s fast. |
+| 9200741 | The fleet was scored on 15,126 W, where its homes gave at least 16,920 W. | Not known. All nodes stepped to 8 s slow and restarted as that dip began. |
+
+Clock schedules have no faulty sensors. With `stuck: {share: 0.1}` added, seeds 9210000 to 9210149 gave two more failures, which those fixes did not cause either.
+In 9210112 the fleet was scored 3% over its bound, and in 9210149 reports that could be placed were `unplaced`.
+
+**Since a233a32 a false trip can be paid as part of an event.** A part of a dip is tried at every offset of up to 10 s that the meter has shown in its era, however long ago, and a part fits almost any dip.
+This scenario broke `settlement` and `energy` with each of seeds 9200000 to 9200003, and passed with each once that change was taken out. One home was paid for 2,524 J in an event in which it gave nothing.
+
+- One region has 100 homes and 0.04 MW, a lease of 12 s, and `stuck: {share: 0.3}`. The run lasts 100 s, with one dip to 49.6 Hz from 70 s to 76.5 s.
+- The meter is 8 s fast from 3 s to 7 s. Every home loses power for a second at 61 s, and again at 66 s.
+
+**Since 25cc28d an era whose clocks were right can take a neighbour's error.** Take an era between two outages, after which the nodes and the meter step 5 min ahead together, and stay so.
+That error always fits the era's room, because the room is worked out from the same error. Called directly, the placer then left a well-dated report unplaced, and put a biased sensor's report in the event 5 min later.
+Before that change it placed both rightly. `Correction.Best` also becomes 5 min, and armed time and sales are dated by it. The doubt ends if the clocks step back while the nodes run. No schedule has shown this.
+
 **A report can still be settled in the wrong event** if a majority of the nodes and the meter are wrong by the same amount through three outages in a row, since
 [an error is carried across only one](cluster-time.md#what-stays-wrong). This was found by reading, and no schedule has shown it.
 
@@ -45,8 +70,9 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 | 27f322c | 7200000 | Harsh 7200022, above. |
 | 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
 | af2cd89 | 9100000 | The three clock schedules and forgetful 9100251, above. A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
+| 44f36cf | 9200000 | Five clock schedules of 1,296, and a wrong answer from each of the two fixes, all [open](#open). Nothing in the 24 trials, or in 645 schedules of the other families. |
 
-Each of the three before the last played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
+The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
 
 ## A second reader
@@ -72,3 +98,12 @@ The changes to the checker and to the fault tests between 382f8c6 and 1deba20 we
 | a lender keeps room for two homes or 2%, not both | Two new tests were narrowed with it. The hand-over passed three times of three with its earlier 5% of sensors failing. |
 | the owner's limits, the restore rate and the scored power | Stricter. |
 | a time that a home lost, homes' old disks, a step at the end of a span, a late release, a fall just before an activation | Looser, each for a case that the checker had wrong, and each with a test. Only the old disks excuse much. |
+
+That reader's own four changes, 74daf9a to 661bf65, were read by another. They only add cases, and loosen nothing.
+
+| change | verdict |
+|---|---|
+| no two replicas count each other as a copy | Sound. The test fails if every seat counts, and if none does. |
+| six more seeds that once failed | Sound. No seed was dropped. |
+| three doctored histories of a thief's requests | Two fail when their rule is taken out. "Nor any once it is shut out" does not: it takes any breach of `overshoot`, and still passes if requests after the shut-out count. Nothing tests that a request excuses a plan only from when it was sent. |
+| the invoicer, `TestAnUpgrade` and the restore rate | Sound, by reading. The invoicer compares sums over the whole run, so it would miss armed time in the wrong half hour, or an excess smaller than its slack of 0.5% to 10%. It does not work in `TestWrongClocks`. |
