@@ -7,7 +7,7 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 **The plans in force can pass 105% (promise 5).** In clock 9200590 they came to 59,114 W at 75.2 s, where the limit is 57,750 W. North had been cut off for longer than a lease, and came back in mid-dip, as south began to borrow from it.
 Wrong clocks are not the cause: it still fails with no fault of a node, a clock or the meter, and passes once the homes' power cuts are taken out. The cause is not known.
 
-**Four clock schedules break promise 10.** Each also fails without the two latest fixes to placing, 25cc28d and a233a32.
+**Four new clock schedules break promise 10.** Each fails at 44f36cf and at 599131d, and also without either of the fixes to placing, 25cc28d and a233a32.
 
 | seed | what happened | cause |
 |---|---|---|
@@ -19,8 +19,8 @@ Wrong clocks are not the cause: it still fails with no fault of a node, a clock 
 Clock schedules have no faulty sensors. With `stuck: {share: 0.1}` added, seeds 9210000 to 9210149 gave two more failures, which those fixes did not cause either.
 In 9210112 the fleet was scored 3% over its bound, and in 9210149 reports that could be placed were `unplaced`.
 
-**Since a233a32 a false trip can be paid as part of an event.** A part of a dip is tried at every offset of up to 10 s that the meter has shown in its era, however long ago, and a part fits almost any dip.
-This scenario broke `settlement` and `energy` with each of seeds 9200000 to 9200003, and passed with each once that change was taken out. One home was paid for 2,524 J in an event in which it gave nothing.
+**Clock 9100319 and 9100390 leave reports `unplaced` that could be placed.** [Their fix](bugs.md#a-step-of-3-s-hid-in-a-failover), a233a32, paid false trips as part of an event, so 599131d took it back, and both fail again.
+The next fix must also pass the scenario below, which is not yet a test. With a233a32 it broke `settlement` and `energy` for each of seeds 9200000 to 9200003, and one home was paid for 2,524 J in an event in which it gave nothing. At 599131d all four pass.
 
 - One region has 100 homes and 0.04 MW, a lease of 12 s, and `stuck: {share: 0.3}`. The run lasts 100 s, with one dip to 49.6 Hz from 70 s to 76.5 s.
 - The meter is 8 s fast from 3 s to 7 s. Every home loses power for a second at 61 s, and again at 66 s.
@@ -57,7 +57,7 @@ And the agent dates a command when its main loop hands it on, so a further delay
 ## What each audit found
 
 At af2cd89 three clock schedules of 494 broke promise 10, each as it did at 382f8c6. In 9100296 a majority of the nodes and the meter were all 20 s slow, and 28 homes' reports
-were settled in the wrong event. In 9100319 and 9100390 reports that could have been placed were `unplaced`. [The bugs](bugs.md) has the two fixes, and all three seeds are now in the long run.
+were settled in the wrong event. In 9100319 and 9100390 reports that could have been placed were `unplaced`. [The first is mended](bugs.md#clocks-that-were-wrong-alike-through-two-outages-were-believed), and its seed is in the long run. The other two are [open](#open).
 
 | commit | seed | found |
 |---|---|---|
@@ -70,7 +70,7 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 | 27f322c | 7200000 | Harsh 7200022, above. |
 | 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
 | af2cd89 | 9100000 | The three clock schedules and forgetful 9100251, above. A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
-| 44f36cf | 9200000 | Five clock schedules of 1,296, and a wrong answer from each of the two fixes, all [open](#open). Nothing in the 24 trials, or in 645 schedules of the other families. |
+| 44f36cf | 9200000 | Five clock schedules of 1,296, and a wrong answer from each of the two fixes to placing. One fix was taken back, and the rest is [open](#open). Nothing in the 24 trials, or in 645 schedules of the other families. |
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
