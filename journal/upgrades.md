@@ -44,6 +44,8 @@ for the simulator's lag. The history was not kept, so the cause is **not known**
 
 In virtual time we played the 168 drawn schedules that have an upgrade among the first seeds of four families, and none failed.
 
+At 6c54dbb, with cores of its own, `scenarios/upgrade.yaml` kept every promise in one run. The reserve was 101.5% at the least, and the p99 waits were 1.55 and 1.40 s.
+
 ## Testing it with no second release
 
 | | |
