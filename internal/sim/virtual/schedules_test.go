@@ -17,12 +17,13 @@ import (
 	"prearm/internal/sys/depth"
 )
 
-// onceFailed are the seeds that have ever failed; the journal says why. A
+// onceFailed are the seeds that failed and were mended; the journal says why. A
 // seed fixes the faults but not the goroutines' turns, so it may not fail twice.
 var onceFailed = []uint64{20, 89, 148, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
 
 // seeds returns those that PREARM_SEEDS names, as FIRST-LAST. Otherwise the quick run
-// has the first few. The long run has 20 and the audit 200, each with all that ever failed.
+// has the first few. The long run has 20 and the audit 200, each with all that failed and were
+// mended. journal/audits.md lists those that still fail.
 func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
 	first, last := uint64(1), depth.Choose(few, 20, 200)
 	if named := os.Getenv("PREARM_SEEDS"); named != "" {

@@ -1,6 +1,6 @@
 // Package depth tells a test how thorough this run is to be. There are three depths:
 //
-//	go test ./...                  quick: a little of everything, in four minutes on two cores
+//	go test ./...                  quick: a little of everything, in under five minutes on two cores
 //	PREARM_LONG=1 go test ./...    long: every case, and a few dozen seeds of each kind
 //	PREARM_AUDIT=1 go test ./...   audit: the long run, with hundreds of seeds
 package depth
