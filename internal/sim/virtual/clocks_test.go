@@ -171,14 +171,11 @@ func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
 // seldom: many dips of few shapes, clocks that are wrong by just the time between
 // two of them, and restarts that leave no node knowing better.
 func TestClockSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 37, 45, 57, 61, 96, 183, 9100296) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			o := play(t, parsed(t, clockSchedule(seed)), crash)
-			o.demand(t, o.Kept(), "broken: %v", o.Broken())
-			t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
-		})
-	}
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		o := play(t, keptOr(t, parsed(t, clockSchedule(seed))), crash)
+		o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
+	})
 }
 
 func clockSchedule(seed uint64) string {

@@ -10,16 +10,12 @@ import (
 // TestForgetfulSchedules sets the checker's idea of where a report can be placed
 // against the system's. One region is cut off through several dips, alike and
 // unlike, while its homes lose power again and again and the nodes' clocks jump.
-// The seeds that are named have each found a bug.
 func TestForgetfulSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 24, 29, 31, 88, 95, 113, 615, 7100007) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			o := play(t, parsed(t, forgetful(seed)), powerLoss)
-			o.demandRecovery(t)
-			t.Logf("%d events, %d records, %d unplaced, %d missing", o.Events, o.Records, o.UnplacedRecords, o.MissingRecords)
-		})
-	}
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		o := play(t, keptOr(t, parsed(t, forgetful(seed))), powerLoss)
+		o.demandRecovery(t)
+		t.Logf("%d events, %d records, %d unplaced, %d missing", o.Events, o.Records, o.UnplacedRecords, o.MissingRecords)
+	})
 }
 
 func forgetful(seed uint64) string {

@@ -57,6 +57,7 @@ func play(t *testing.T, s *scenario.Scenario, how death, chores ...chore) outcom
 // playInZones names the zone of each node, for a scenario that has no zones of its own.
 func playInZones(t *testing.T, s *scenario.Scenario, zoneOf func(node int) string, how death, chores ...chore) (o outcome) {
 	t.Helper()
+	explainReplay(t)
 	var record history.Folder = new(history.Memory)
 	logs, story := io.Discard, new(strings.Builder)
 	if keep := os.Getenv("PREARM_KEEP"); keep != "" {
@@ -81,6 +82,7 @@ func playInZones(t *testing.T, s *scenario.Scenario, zoneOf func(node int) strin
 		}
 		o.snapshots, o.torn = c.snapshots.Load(), c.torn.Load()
 	})
+	logHash(t, record)
 	summary, err := check.Judge(record)
 	if err != nil {
 		t.Fatalf("%v\n%s", errors.Join(mishaps, err), story)

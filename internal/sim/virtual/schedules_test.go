@@ -1,11 +1,8 @@
 package virtual
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -14,44 +11,10 @@ import (
 	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
-	"prearm/internal/sys/depth"
 )
 
-// onceFailed are the seeds that failed and were mended; the journal says why. A
-// seed fixes the faults but not the goroutines' turns, so it may not fail twice.
-var onceFailed = []uint64{20, 89, 148, 151, 784, 1004, 1126, 1127, 1173, 1287, 2208, 4092, 5008, 6093, 7191, 9103, 9620, 203441, 217671}
-
-// seeds returns those that PREARM_SEEDS names, as FIRST-LAST. Otherwise the quick run
-// has the first few. The long run has 20 and the audit 200, each with all that failed and were
-// mended. journal/audits.md lists those that still fail.
-func seeds(t *testing.T, few uint64, onceFailed ...uint64) (seeds []uint64) {
-	first, last := uint64(1), depth.Choose(few, 20, 200)
-	if named := os.Getenv("PREARM_SEEDS"); named != "" {
-		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
-			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
-		}
-		onceFailed = nil
-	} else if !depth.Long() {
-		onceFailed = nil
-	}
-	for seed := first; seed <= last; seed++ {
-		if !slices.Contains(onceFailed, seed) {
-			seeds = append(seeds, seed)
-		}
-	}
-	return append(seeds, onceFailed...)
-}
-
-// schedule draws faults as prearm sim run --chaos does, for a smaller fleet.
-// A seed that once failed is read from a file, so that it keeps its meaning
-// when chaos learns to draw something new.
-func schedule(t *testing.T, seed uint64) (*scenario.Scenario, death) {
-	how := []death{crash, powerLoss, powerLoss, tornWrite}[seed/8%4]
-	saved, err := scenario.Load(fmt.Sprintf("testdata/schedules/%d.yaml", seed))
-	if !errors.Is(err, fs.ErrNotExist) {
-		must(t, err)
-		return saved, how
-	}
+// drawFaults draws as prearm sim run --chaos does, for a smaller fleet.
+func drawFaults(seed uint64) *scenario.Scenario {
 	s := chaos.Small(seed)
 	// Calm costs as much to play as trouble does. One seed in four waits out all of it.
 	s.Name = brief
@@ -59,41 +22,40 @@ func schedule(t *testing.T, seed uint64) (*scenario.Scenario, death) {
 		s.Name = "whole"
 	}
 	s.Regions = []scenario.Region{{Name: "north", Devices: 200, MW: 0.14}, {Name: "south", Devices: 120, MW: 0.07}}
-	return chaos.Draw(s, seed), how
+	return chaos.Draw(s, seed)
+}
+
+// drawDeath says what a kill does to a machine, in the schedule with that seed.
+func drawDeath(seed uint64) death {
+	return []death{crash, powerLoss, powerLoss, tornWrite}[seed/8%4]
 }
 
 func TestFaultSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 3, onceFailed...) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s, how := schedule(t, seed)
-			o := play(t, s, how)
-			o.demandRecovery(t)
-			o.demand(t, o.snapshots > 0, "no snapshot was taken")
-			t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write", s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn)
-		})
-	}
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		s := keptOr(t, drawFaults(seed))
+		o := play(t, s, drawDeath(seed))
+		o.demandRecovery(t)
+		o.demand(t, o.snapshots > 0, "no snapshot was taken")
+		t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write", s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn)
+	})
 }
 
 // TestHarshSchedules adds what the usual schedules are too short or too tidy to
 // meet: budget that is out on loan when the faults strike, and links between
 // nodes that fail one by one, one way, and grow slow.
 func TestHarshSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 86, 111, 140, 528, 597, 617, 7200022, 7300053, 7300091) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 4))
-			s, how := schedule(t, 1<<32+seed)
-			from, until := lendFirst(s, random)
-			o := play(t, s, how, func(o *operator) error {
-				o.harass(random, o.zero.Add(from), o.zero.Add(until))
-				return nil
-			})
-			o.demandRecovery(t)
-			t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write, %v borrowed",
-				s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn, o.Regions[0].BorrowedMax)
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		s := keptOr(t, drawFaults(1<<32+seed))
+		from, until := lendFirst(s, random)
+		o := play(t, s, drawDeath(seed), func(o *operator) error {
+			o.harass(random, o.zero.Add(from), o.zero.Add(until))
+			return nil
 		})
-	}
+		o.demandRecovery(t)
+		t.Logf("%v, %d faults, %d reports saved, %d snapshots, %d deaths in a write, %v borrowed",
+			s.Duration, len(s.Faults), o.Promises.Saved.Checked, o.snapshots, o.torn, o.Regions[0].BorrowedMax)
+	})
 }
 
 // lendFirst puts a schedule off until the south, which is cut off, has lent its

@@ -183,26 +183,23 @@ func (o *operator) slowDisk(n int, sync time.Duration, standing map[int]fault.Bl
 // TestSlowSchedules plays drawn faults on disks whose speed keeps changing, so
 // that nodes die with entries sent but not synced, and in slow elections.
 func TestSlowSchedules(t *testing.T) {
-	for _, seed := range seeds(t, 1, 95, 7100055, 7300055, 7300064) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 5))
-			s, how := schedule(t, 2<<32+seed)
-			var until time.Duration
-			for _, f := range s.Faults {
-				until = max(until, f.Until())
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		s := keptOr(t, drawFaults(2<<32+seed))
+		var until time.Duration
+		for _, f := range s.Faults {
+			until = max(until, f.Until())
+		}
+		play(t, s, drawDeath(seed), func(o *operator) error {
+			standing := map[int]fault.Blow{}
+			for ; time.Since(o.zero) < until; time.Sleep(time.Second) {
+				most := []int{5, 50, 200, 2000}[random.IntN(4)]
+				o.slowDisk(random.IntN(len(o.machines)), time.Duration(random.IntN(most))*time.Millisecond, standing)
 			}
-			play(t, s, how, func(o *operator) error {
-				standing := map[int]fault.Blow{}
-				for ; time.Since(o.zero) < until; time.Sleep(time.Second) {
-					most := []int{5, 50, 200, 2000}[random.IntN(4)]
-					o.slowDisk(random.IntN(len(o.machines)), time.Duration(random.IntN(most))*time.Millisecond, standing)
-				}
-				for n := range standing {
-					o.slowDisk(n, 0, standing)
-				}
-				return nil
-			}, mendDisks).demandRecovery(t)
-		})
-	}
+			for n := range standing {
+				o.slowDisk(n, 0, standing)
+			}
+			return nil
+		}, mendDisks).demandRecovery(t)
+	})
 }

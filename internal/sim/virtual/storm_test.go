@@ -120,29 +120,28 @@ func TestTheFleetIsDoneSoonAfterAnOutage(t *testing.T) {
 
 // TestStormsInDrawnWorlds plays networks, distances and disks that no constant was fitted to.
 func TestStormsInDrawnWorlds(t *testing.T) {
-	for _, seed := range seeds(t, 1, 30) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 14))
-			upTo := func(most time.Duration) time.Duration {
-				return time.Duration(1+random.Int64N(most.Milliseconds())) * time.Millisecond
-			}
-			s := parsed(t, fmt.Sprint("name: drawn-", seed, homeStorm))
-			s.Seed = seed
-			s.Cluster.Zones, s.Cluster.ZoneRTT = 3, upTo(60*time.Millisecond)
-			n := &s.Network
-			n.RTT = upTo(300 * time.Millisecond)
-			n.RTTP99 = n.RTT * time.Duration(2+random.IntN(6))
-			n.Loss, n.Sticky, n.Burst = random.Float64()*0.03, random.Float64(), upTo(3*time.Second)
-			sync := upTo(100 * time.Millisecond)
-			o := play(t, s, crash, slowCase{machines: []int{0, 1, 2, 3, 4}, sync: sync}.strike, at(s.Duration), mendDisks)
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 14))
+		upTo := func(most time.Duration) time.Duration {
+			return time.Duration(1+random.Int64N(most.Milliseconds())) * time.Millisecond
+		}
+		s := parsed(t, fmt.Sprint("name: drawn-", seed, homeStorm))
+		s.Seed = seed
+		s.Cluster.Zones, s.Cluster.ZoneRTT = 3, upTo(60*time.Millisecond)
+		n := &s.Network
+		n.RTT = upTo(300 * time.Millisecond)
+		n.RTTP99 = n.RTT * time.Duration(2+random.IntN(6))
+		n.Loss, n.Sticky, n.Burst = random.Float64()*0.03, random.Float64(), upTo(3*time.Second)
+		s = keptOr(t, s)
+		n = &s.Network
+		sync := upTo(100 * time.Millisecond)
+		o := play(t, s, crash, slowCase{machines: []int{0, 1, 2, 3, 4}, sync: sync}.strike, at(s.Duration), mendDisks)
 
-			// Two slow round trips, a burst, the longest wait for a resend, and two commits that each wait for another.
-			limit := 2*n.RTTP99 + n.Burst + 1600*time.Millisecond + 4*(sync+2*s.Cluster.ZoneRTT)
-			p99 := time.Duration(o.Storms[0].WaitMS.P99) * time.Millisecond
-			t.Logf("p99 %v of %v allowed, on %+v with syncs of %v", p99, limit, *n, sync)
-			o.demandRecovery(t)
-			o.demand(t, p99 <= limit, "that is too long")
-		})
-	}
+		// Two slow round trips, a burst, the longest wait for a resend, and two commits that each wait for another.
+		limit := 2*n.RTTP99 + n.Burst + 1600*time.Millisecond + 4*(sync+2*s.Cluster.ZoneRTT)
+		p99 := time.Duration(o.Storms[0].WaitMS.P99) * time.Millisecond
+		t.Logf("p99 %v of %v allowed, on %+v with syncs of %v", p99, limit, *n, sync)
+		o.demandRecovery(t)
+		o.demand(t, p99 <= limit, "that is too long")
+	})
 }
