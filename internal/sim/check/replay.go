@@ -229,6 +229,7 @@ func (d *device) apply(r *history.Record) {
 		d.rolledBack(r)
 	case history.Responds:
 		d.responds()
+		d.restored() // the new response replaces the last one, though the setpoint may not change
 	case history.Stops:
 		d.stops()
 	case history.Said:

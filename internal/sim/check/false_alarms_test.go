@@ -1,0 +1,59 @@
+package check
+
+import (
+	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// Each group of stories in this file begins with a true history that the checker once failed. The
+// others differ from it a little, and must still fail.
+
+// fallbacksTakeOver has ten loads still off from the first dip when their leases end. In a second dip
+// their fallbacks respond, so the setpoint does not change. Then their room goes to ten other homes.
+func fallbacksTakeOver(s *story, fallback plan.Curve) (late []*home) {
+	secondDip(s, 8)
+	reports := func(h *home, number checkin.Number, holds, answered plan.Version, joules float64) {
+		report := checkin.Report{Number: 2, Version: answered, Crossing: utc(61.1), Energy: unit.FromJoules(joules)}
+		h.facts["report 2"] = sent(69.26, number, holds, report)
+		h.facts["saved 2"] = got(69.45, checkin.Reply{Number: number, Recorded: holds, Saved: 2})
+		s.books.Events[1].Rows[h.ID-1].Energy = report.Energy
+	}
+	late = s.homes[90:]
+	for _, h := range late {
+		h.Fallback, h.Envelope.Fallback = fallback, fallback.Watts
+		reply := granting(3, 20, kilowatt, 30)
+		reply.Saved, reply.Recorded = 1, 10
+		h.facts["fresh grant"] = got(19.45, reply)
+		delete(h.facts, "restored")
+		delete(h.facts, "full 2")
+		h.facts["began 2"], h.facts["responds 2"] = began(61.1, 0, fallback), responds(61.35)
+		reports(h, 5, 20, 0, 8150)
+		s.books.Events[1].Rows[h.ID-1].Outcome = history.Fallback
+	}
+	double := plan.Curve{Watts: 2000}
+	for _, h := range s.homes[:10] {
+		h.facts["asks"], h.facts["raise"] = sent(62.9, 5, 20), got(63, granting(5, 30, double, 120))
+		h.facts["takes"] = holds(63.001, 30, double)
+		reports(h, 6, 30, 20, 7950)
+	}
+	for _, call := range s.calls[49:] {
+		call.Regions[0].Armed = 90_000
+	}
+	return late
+}
+
+var falseAlarms = []doctoring{
+	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
+		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
+	}},
+	{"or it does not respond, so the old plan is still in force", "overshoot", "came to 110000 W", func(s *story, _ *home) {
+		for _, h := range fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5}) {
+			delete(h.facts, "responds 2")
+		}
+	}},
+	{"or it is too small to explain the load that stays off", "overshoot", "came to 110000 W", func(s *story, _ *home) {
+		fallbacksTakeOver(s, plan.Curve{Watts: 999, Level: 5})
+	}},
+}
