@@ -1,6 +1,9 @@
 package check
 
 import (
+	"testing"
+	"time"
+
 	"prearm/internal/sim/history"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -44,6 +47,18 @@ func fallbacksTakeOver(s *story, fallback plan.Curve) (late []*home) {
 	return late
 }
 
+// rounded has a home whose line asks for so little that its setpoint is zero when the contract's sustain
+// time of 3 s ends. It asks for power again at 16 s.
+func rounded(s *story, h *home) {
+	droop(s)
+	s.run.Sustain = 3 * time.Second
+	h.facts["responds"] = responds(11.101)
+	h.facts["nothing"], h.facts["again"] = power(15, 0), power(16, 667)
+	for _, other := range s.homes {
+		other.facts["restored"] = power(20, 0)
+	}
+}
+
 var falseAlarms = []doctoring{
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
@@ -56,4 +71,24 @@ var falseAlarms = []doctoring{
 	{"or it is too small to explain the load that stays off", "overshoot", "came to 110000 W", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 999, Level: 5})
 	}},
+
+	{"a response outlasts the contract's sustain time, as its plan may", "", "", rounded},
+	{"or it has stopped, and starts again", "lease", "asked for 667 W on a curve of 0 W", func(s *story, h *home) {
+		rounded(s, h)
+		h.facts["stops"] = fact{15.001, (*history.Lane).Stops}
+	}},
+}
+
+// No plan's sustain time is over 45 s longer than the contract's.
+func TestAResponseDoesNotStartAgainAfterTheLongestSustainTime(t *testing.T) {
+	for rests, broken := range map[float64]int{59: 0, 59.2: 1} {
+		s := faultless()
+		s.run.Sustain = 3 * time.Second
+		s.run.Frequency = s.run.Frequency[:3] // the dip never ends
+		h := s.homes[0]
+		h.forget(19, 80)
+		h.facts["nothing"], h.facts["again"] = power(rests, 0), power(59.5, 1000)
+		h.facts["responds"] = responds(11.101)
+		expect(t, "breaches of the lease", s.judge(t).Promises.Lease.Broken, broken)
+	}
 }

@@ -209,7 +209,8 @@ func (d *device) restored() {
 	if now.asked <= now.follows.Watts {
 		now.carried = history.Curve{}
 	}
-	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].sustainedFrom() >= d.Sustain) {
+	// A plan's sustain time may be longer than the contract's by as much as the time for restoring.
+	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].responded >= d.Sustain+restoreWithin) {
 		now.follows = history.Curve{}
 	}
 }
