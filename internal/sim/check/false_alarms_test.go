@@ -59,6 +59,16 @@ func rounded(s *story, h *home) {
 	}
 }
 
+// shallowTail has the frequency sag to 49.835 Hz again, some seconds after it rose past 49.85 Hz at 18.25 s.
+// It returns when that stay ends.
+func shallowTail(s *story, gap float64) unit.UTC {
+	falls := 18.25 + gap
+	for _, p := range [][2]float64{{falls, 50}, {falls, 49.835}, {30, 49.835}, {30, 50}} {
+		s.run.Frequency = append(s.run.Frequency, history.Point{At: after(p[0]), Hz: p[1]})
+	}
+	return utc(30)
+}
+
 var falseAlarms = []doctoring{
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
@@ -77,6 +87,10 @@ var falseAlarms = []doctoring{
 		rounded(s, h)
 		h.facts["stops"] = fact{15.001, (*history.Lane).Stops}
 	}},
+
+	{"a shallow stay 4 s after a dip is part of its event", "", "", func(s *story, _ *home) { s.books.Events[0].End = shallowTail(s, 4) }},
+	{"and the statement may not leave it out", "settlement", "stated as only 10.750 s to 18.250 s", func(s *story, _ *home) { shallowTail(s, 4) }},
+	{"one that is 6 s after it is not", "settlement", "longer than its event", func(s *story, _ *home) { s.books.Events[0].End = shallowTail(s, 6) }},
 }
 
 // No plan's sustain time is over 45 s longer than the contract's.

@@ -108,13 +108,12 @@ func (f trace) without(longest time.Duration) trace {
 }
 
 // stays returns the spans in which the frequency is under one level and reaches a lower one. Spans
-// that are less than gap apart are merged.
+// that are less than gap apart count as one, even if only one of them reaches the lower level.
 func (f trace) stays(under, touch float64, gap time.Duration) []span {
-	stays := slices.DeleteFunc(f.below(under), func(s span) bool {
+	return slices.DeleteFunc(merged(f.below(under), gap), func(s span) bool {
 		low, _ := f.extremes(s.from, s.to)
 		return low > touch
 	})
-	return merged(stays, gap)
 }
 
 // activations returns when a device with a perfect sensor would be activated, if its trigger and
