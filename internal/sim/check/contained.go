@@ -128,7 +128,7 @@ func (f *fleet) checkHonestPlans(i int) {
 
 // disturbed returns the times at which a region may be short with no liar to blame.
 func (f *fleet) disturbed(region int) []span {
-	spans := f.excused(region)
+	spans := f.excused(region, 0)
 	for _, fault := range f.Faults {
 		// A home that comes back with an old disk has lost its plan, and says so.
 		oldDisks := fault.Do == "rollback_devices" && (fault.Region == "" || fault.Region == f.Regions[region].Name)

@@ -91,6 +91,12 @@ var falseAlarms = []doctoring{
 	{"a shallow stay 4 s after a dip is part of its event", "", "", func(s *story, _ *home) { s.books.Events[0].End = shallowTail(s, 4) }},
 	{"and the statement may not leave it out", "settlement", "stated as only 10.750 s to 18.250 s", func(s *story, _ *home) { shallowTail(s, 4) }},
 	{"one that is 6 s after it is not", "settlement", "longer than its event", func(s *story, _ *home) { s.books.Events[0].End = shallowTail(s, 6) }},
+
+	{"old disks hide a liar's harm for 30 s, and not for a lease", "contained", "90000 W were reported", func(s *story, h *home) {
+		lie(s, h)
+		s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(25), Until: at(25)}}
+		s.answer(56, 56.1, 90_000)
+	}},
 }
 
 // No plan's sustain time is over 45 s longer than the contract's.

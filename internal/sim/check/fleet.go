@@ -237,8 +237,9 @@ func part(watts, of float64) float64 {
 	return round(watts / of)
 }
 
-// excused returns the only times at which a region's deliverable power is not judged.
-func (f *fleet) excused(region int) (spans []span) {
+// excused returns the only times at which a region's deliverable power is not judged. afterOldDisks is
+// how long that lasts once homes have lost power to come back with old disks.
+func (f *fleet) excused(region int, afterOldDisks time.Duration) (spans []span) {
 	wait := targetWait(&f.Run)
 	for _, s := range f.trace.activations(0) {
 		spans = append(spans, span{s.from, s.to + wait})
@@ -250,6 +251,8 @@ func (f *fleet) excused(region int) (spans []span) {
 				spans = append(spans, span{s.from, s.to + afterCut})
 			case "reboot_devices":
 				spans = append(spans, span{s.from, s.from + f.Lease})
+			case "rollback_devices":
+				spans = append(spans, span{s.from, s.from + afterOldDisks})
 			}
 		}
 	}
@@ -258,7 +261,7 @@ func (f *fleet) excused(region int) (spans []span) {
 
 // measureRegion returns a region's figures, and whether its deliverable power stayed within one device of 97%.
 func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
-	rating, excused := f.findings.regions[i].rating, f.excused(i)
+	rating, excused := f.findings.regions[i].rating, f.excused(i, f.Lease)
 	r := Region{Name: f.Regions[i].Name, MW: f.Regions[i].Share.MW(), DeliverableMin: math.Inf(1)}
 	kept = true
 	for tick := f.totals.tick(0); tick < f.totals.ticks; tick++ {

@@ -87,6 +87,9 @@ func TestOnlyTheNamedTimesExcuseLowPower(t *testing.T) {
 		"a cut and 30 s":            {30.01, 64.9, []history.Fault{cut}, 1},
 		"a cut and 31 s":            {30.01, 66, []history.Fault{cut}, 0.9},
 		"a lease after power loss":  {30.01, 79, []history.Fault{{Do: "reboot_devices", From: at(30)}}, 1},
+		"a lease after old disks":   {30.01, 79, []history.Fault{{Do: "rollback_devices", From: at(30), Until: at(30)}}, 1},
+		"and not before them":       {29.9, 79, []history.Fault{{Do: "rollback_devices", From: at(30), Until: at(30)}}, 0.9},
+		"nor a lease later":         {30.01, 79, []history.Fault{{Do: "rollback_devices", From: at(-42), Until: at(-42)}}, 0.9},
 		"power lost elsewhere":      {30.01, 79, []history.Fault{{Do: "reboot_devices", Region: "south", From: at(30)}}, 0.9},
 	} {
 		s := faultless()
@@ -114,6 +117,14 @@ func TestLapsesAndRecoveries(t *testing.T) {
 	expect(t, "lapsed devices, of those connected,", summary.LapsedDevices, 0)
 	expect(t, "the time to a plan", summary.Recoveries[0].Cut.PlanMS, Spread{0, 0, 151, 151})
 	expect(t, "the time to saved", summary.Recoveries[0].Cut.SavedMS.P50, 150)
+}
+
+func TestAHomeWithAFaultySensorLapsesLikeAnyOther(t *testing.T) {
+	s := faultless()
+	h := s.homes[0]
+	h.arm(kilowatt, 18)
+	h.facts["fails"] = fact{12, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: -10}) }}
+	expect(t, "lapsed devices", s.judge(t).LapsedDevices, 1)
 }
 
 func TestTrackingOfTheDroopLine(t *testing.T) {

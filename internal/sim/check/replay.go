@@ -212,7 +212,7 @@ func (d *device) advance(t time.Duration) {
 			if !d.misled() {
 				now.planned = 0
 			}
-			d.lapsed = d.lapsed || now.from >= 0 && !d.misled() && !d.cutOff(d.life.Region, now.from, afterCut)
+			d.lapsed = d.lapsed || now.from >= 0 && !d.cutOff(d.life.Region, now.from, afterCut)
 		}
 		if d.acked.expiry <= now.from {
 			now.acked = 0
