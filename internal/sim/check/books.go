@@ -143,7 +143,8 @@ func (d *device) checkRow(event int, row history.Row) []*report {
 
 func isEmpty(o history.Outcome) bool { return o == history.Missing || o == history.Unplaced }
 
-// reportsFor returns the reports that an event's record must hold, and the others that it may.
+// reportsFor returns the reports that an event's record must hold, and the others that it may. Of those
+// others the saved ones come first: where a record could hold either of two, only a saved one must be found.
 func (d *device) reportsFor(event int) (needed, allowed []*report) {
 	near := d.stated(d.books.Events[event]).widened(actWithin)
 	for i := range d.reports {
@@ -158,6 +159,7 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 			allowed = append(allowed, r)
 		}
 	}
+	slices.SortStableFunc(allowed, func(a, b *report) int { return count(b.saved()) - count(a.saved()) })
 	return needed, allowed
 }
 

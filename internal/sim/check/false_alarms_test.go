@@ -69,6 +69,27 @@ func shallowTail(s *story, gap float64) unit.UTC {
 	return utc(30)
 }
 
+// onlyTheSecondIsSaved has a home with no share send its report of the dip, which is lost. Its disk is
+// rolled back, and its sensor sticks. That false trip's report has the same number and no date, and is
+// saved. The event's record holds one report, of no energy.
+func onlyTheSecondIsSaved(s *story, h *home, second unit.Millijoules) {
+	h.Fallback = plan.Curve{}
+	h.forget(11.2, 80)
+	h.arm(plan.Curve{}, 120)
+	h.facts["ended"], h.facts["filed"] = fact{19.25, (*history.Lane).Ended}, filed(19.255, 1)
+	h.facts["lost"] = sent(19.26, 3, 10, checkin.Report{Number: 1, Version: 10})
+	rollBack(h)
+	h.facts["fails"] = fact{35, func(l *history.Lane, at history.Time, i int) {
+		l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_700})
+	}}
+	h.facts["trips"], h.facts["filed again"] = began(35.1, 0, h.Fallback), filed(35.2, 1)
+	h.facts["off again"], h.facts["on again"] = fact{40, (*history.Lane).Off}, fact{75, (*history.Lane).On}
+	h.facts["trips again"] = began(75.1, 0, h.Fallback)
+	h.facts["report"] = sent(75.5, 4, 10, checkin.Report{Number: 1, Energy: second})
+	h.facts["saved"] = got(75.6, checkin.Reply{Number: 4, Saved: 1})
+	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1}
+}
+
 var falseAlarms = []doctoring{
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
@@ -96,6 +117,16 @@ var falseAlarms = []doctoring{
 		lie(s, h)
 		s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(25), Until: at(25)}}
 		s.answer(56, 56.1, 90_000)
+	}},
+
+	{"a record holds the saved one of two like reports", "", "", func(s *story, h *home) { onlyTheSecondIsSaved(s, h, 0) }},
+	{"or it can only hold the other", "settlement", "saved report 1 is in no record", func(s *story, h *home) {
+		onlyTheSecondIsSaved(s, h, 1)
+		s.books.Events[0].Rows[0].Outcome = history.NoShare
+	}},
+	{"or it holds neither", "settlement", "saved report 1 is in no record", func(s *story, h *home) {
+		onlyTheSecondIsSaved(s, h, 0)
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
 	}},
 }
 
