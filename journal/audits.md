@@ -4,9 +4,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**The plans in force can pass 105% (promise 5).** In clock 9200590 they came to 59,114 W at 75.2 s, where the limit is 57,750 W. North had been cut off for longer than a lease, and came back in mid-dip, as south began to borrow from it.
-Wrong clocks are not the cause: it still fails with no fault of a node, a clock or the meter, and passes once the homes' power cuts are taken out. The cause is not known.
-
 **Four new clock schedules break promise 10.** Each fails at 44f36cf and at 599131d, and also without either of the fixes to placing, 25cc28d and a233a32.
 
 | seed | what happened | cause |
@@ -31,10 +28,6 @@ Before that change it placed both rightly. `Correction.Best` also becomes 5 min,
 
 **A report can still be settled in the wrong event** if a majority of the nodes and the meter are wrong by the same amount through three outages in a row, since
 [an error is carried across only one](cluster-time.md#what-stays-wrong). This was found by reading, and no schedule has shown it.
-
-**The checker can confuse two reports with one number.** In forgetful 9100251 a home's disk was rolled back, and its sensor then failed. It had two reports numbered 2, both of 0 J, and only the second was saved.
-That one was an undated false trip, and was settled in an earlier event that it fits, which [cannot be judged](../docs/promises.md#what-cannot-be-judged).
-The checker matched the record to the first, and found the second in no record. If `reportsFor` puts saved reports first, this history passes. That change is not made.
 
 **`contained` judges little while faults stand.** Harsh 7200022 and 7300091, and slow 7300055 and 7300064, blamed liars for a sag in the reported capacity.
 Their cut links and slow disks were not in the history. Now they are, and each seed passed three times of three. But a fault excuses this case until 30 s after it, which is most of such a run, and so does a rollback of homes' disks.
@@ -69,7 +62,7 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 | a229329 | 7100000 | Slow 7100055 broke promise 5: [a lender refilled the room that it had kept](bugs.md#a-lender-refilled-the-room-that-it-had-kept-for-a-stuck-home). Forgetful 7100007 settled 4 J for 12, and passed twice after bd7c47d. |
 | 27f322c | 7200000 | Harsh 7200022, above. |
 | 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
-| af2cd89 | 9100000 | The three clock schedules and forgetful 9100251, above. A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
+| af2cd89 | 9100000 | The three clock schedules above, and forgetful 9100251, [a mistake of the checker](checker.md#five-false-alarms). A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
 | 44f36cf | 9200000 | Five clock schedules of 1,296, and a wrong answer from each of the two fixes to placing. One fix was taken back, and the rest is [open](#open). Nothing in the 24 trials, or in 645 schedules of the other families. |
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.

@@ -205,3 +205,15 @@ Such a record must still be at the cap, and no more than the home delivered. A h
 
 A device sees each step in power up to one reading late, but the checker counted only the steps inside an activation. A battery that resumed 50 ms before its activation, and reported 103 J, was held to 0 J, give or take 1.
 A fall within one reading and the host's lag before the start now counts as a step. One that is earlier does not. `check/forgeries_test.go` has both sides of both rules.
+
+## Five false alarms
+
+Each has a true history in `check/false_alarms_test.go` or `check/measures_test.go`, and beside it a doctored one that must still fail.
+
+| seen in | what happened | the mistake |
+|---|---|---|
+| clock 9200590 | The plans in force seemed to reach 107.5%. A heater was still off when its lease ended, and in the next dip its fallback took over at the same watts. | An old response left force only at a record of power, and the setpoint had not changed. We had listed this as a breach of promise 5 with no known cause. |
+| hand-overs 118 and 119 | At 49.79 Hz a line asks for a few watts, which noise rounds to zero. A device asked for 2 W again after the contract's sustain time. | A plan's own sustain time is up to 45 s longer. |
+| a shallow stay 3 s after a dip | The statement covered both, as [the API](../docs/api.md) says. | The checker dropped shallow stays before it merged them. It would also have passed a statement that left the stay out. |
+| homes back with old disks | A region was said to fall to 88%. | They had lost power, and the lease after that is left out of the measure. `lapsed_devices` also left out homes with faulty sensors, and now counts them. |
+| forgetful 9100251 | A rolled-back home had two reports numbered 2, both of 0 J. Only the second was saved. | The record was matched to the first. Saved reports now come first. |
