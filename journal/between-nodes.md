@@ -1,6 +1,6 @@
 # What nodes say to each other
 
-**Today** batches, answers and log entries of 1,300 bytes or more are compressed with S2. In calm, entries are also [abridged](calm.md#from-39-gb-a-day-to-15).
+**Today** batches, answers and log entries of 1,300 bytes or more are compressed with S2.
 The time between entries no longer goes by the number of groups: [`storm`](../internal/core/storm/storm.go) has the present rule.
 
 **Problem.** With 2.4 million devices [the network is the limit](packet-rate.md), and a node's machine carried a million packets where

@@ -1,6 +1,6 @@
 # What calm costs is waking up
 
-**Today** a calm shard commits every 400 ms, and a renewal takes 4 bytes of its log. A calm node runs Go on [one thread, with relaxed timers](#one-thread-and-relaxed-timers).
+**Today** a calm shard commits every 400 ms, and logs each renewal whole. A calm node runs Go on [one thread, with relaxed timers](#one-thread-and-relaxed-timers).
 The cluster uses 0.40 to 0.45 cores, which just misses the target of 0.4. A node's logs come to 12.5 GB a day, and by our arithmetic snapshots add 3, which just misses the target of 15.
 
 **Problem.** At 240,000 devices calm is 12,000 renewals a second, and the five nodes together should use under one
@@ -52,7 +52,7 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 
 | change | what it does |
 |---|---|
-| [Abridged entries](../internal/core/shard/abridge.go) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
+| Abridged entries, [since removed](#why-abridging-lost) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
 | [Padding](../internal/cluster/raftstore/padding.go) | A write ends on a page, so the next does not write that page again |
 | [A slow beat](../internal/node/shardserver/interval.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
@@ -83,6 +83,22 @@ These are the bytes that a process writes. The file system's journal adds its ow
 
 **Not built.** *One log for all of a node's groups* would need five syncs a second at the quick beat. But a refill, a move and a salvage each rest on a group's own folder.
 *Sending entries late to two followers* spares a third of the syncs, and leaves three fresh copies where there were five.
+
+## Why abridging lost
+
+An abridged request could be read only with the state that it was abridged against. So a leader that misapplied one entry went on to log differences from a state
+that no follower had, and all four rebuilt requests that no device had sent. They were wrong alike, refused a report that the leader called saved, and outvoted it. Its refill then destroyed the only copy.
+
+| a leader leaves out one entry's check-ins, just before a dip | runs of 30 that lost a saved report |
+|---|---|
+| abridged, at df663d5 | 9 |
+| whole | 0 |
+
+**Wrong guess.** We wrote above that the hashes would outvote such a leader, as if only it would be wrong. Comparing replicas assumes that they err apart, and abridging made them err together.
+
+A checksum of each rebuilt request would have turned the wrong answer into a halt of four replicas, and cost much of the saving. We did not build it. S2 needs no state, and stays: a renewal takes about 22 bytes.
+The target of 15 GB a day was withdrawn. Snapshots by work went too, since a log's bytes again say how long its replay takes.
+`TestALeaderThatMisappliesAnEntrySpoilsNoOtherReplica` keeps this out, and [the experiments](../experiments/README.md#designs-kept-as-commits) say where the code is.
 
 ## What CPU is left
 

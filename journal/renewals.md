@@ -1,7 +1,6 @@
 # Renewals go through the log
 
-**Today** every renewal is committed to the log, and no leader answers from memory. Renewals have since been [abridged to about 4 bytes each](calm.md#from-39-gb-a-day-to-15),
-which took away most of the disk's cost that is shown below.
+**Today** every renewal is committed to the log, and no leader answers from memory. For a time renewals were abridged to about 4 bytes each, [which lost saved reports](calm.md#why-abridging-lost).
 
 **Problem.** Calm is 12,000 renewals a second, each written to five disks. A leader that held a lease on its leadership
 could answer them from memory.

@@ -82,7 +82,10 @@ func (r *Reader) UpTo(limit uint64) uint64 {
 }
 
 // Int reads a number written by [Int].
-func (r *Reader) Int() int64 { return unzigzag(r.Uint()) }
+func (r *Reader) Int() int64 {
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
 
 // Within reads a number written by [Int], and fails if it is beyond ±limit.
 func (r *Reader) Within(limit int64) int64 {

@@ -6,14 +6,9 @@ import (
 	"prearm/internal/sys/clock"
 )
 
-// replayRatio is how many times a snapshot's size a restart may have to apply. A
-// higher one would write less, and start more slowly: journal/calm.md.
-const replayRatio = 6
-
 // logGrowth is how much log a restart would have to replay.
 type logGrowth struct {
 	bytes, entries atomic.Uint64
-	work, snapshot atomic.Uint64 // the entries' Applied.Work, and the size of the snapshot before them
 	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
@@ -26,9 +21,7 @@ func (g *logGrowth) add(size int) {
 	g.entries.Add(1)
 }
 
-func (g *logGrowth) reset(snapshot []byte) {
-	g.snapshot.Store(uint64(len(snapshot)))
-	g.work.Store(0)
+func (g *logGrowth) reset() {
 	g.bytes.Store(0)
 	g.entries.Store(0)
 	g.overdue.Store(false)
@@ -41,11 +34,7 @@ func (g *logGrowth) due(l limits, seat int) bool {
 	bytes := g.bytes.Load()
 	storm := bytes > g.seen+l.logBytes/64
 	g.seen = bytes
-	full := max(
-		float64(bytes)/float64(l.logBytes),
-		float64(g.entries.Load())/float64(l.logEntries),
-		float64(g.work.Load())/float64(max(l.logBytes, replayRatio*g.snapshot.Load())),
-	)
+	full := max(float64(bytes)/float64(l.logBytes), float64(g.entries.Load())/float64(l.logEntries))
 	return g.overdue.Load() || full >= 4 || full >= 1+float64(seat)/8 && !storm
 }
 

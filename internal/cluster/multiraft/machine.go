@@ -49,8 +49,6 @@ type Applied struct {
 	// Publish, unless nil, is called next. It may write to the disk, and may be
 	// called again when the entry is replayed. It must not Read.
 	Publish func()
-	// Work is the entry's size once unpacked, if that tells better how long a replay would take.
-	Work int
 	// Result goes to the entry's proposer.
 	Result any
 }
@@ -181,7 +179,6 @@ func (rep *Replica) finishApply(entry *raft.Log, a applyResult) {
 	if rep.publish(entry.Index, a.Applied) != nil {
 		return // the disk has failed, and the replica is silent
 	}
-	rep.growth.work.Add(uint64(a.Work))
 	rep.advance(position{Term: entry.Term, Index: entry.Index})
 	rep.answer(entry, a.Result)
 }
@@ -240,7 +237,7 @@ func (rep applier) Snapshot() (raft.FSMSnapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	rep.growth.reset(state)
+	rep.growth.reset()
 	return snapshotBytes(state), nil
 }
 
@@ -255,7 +252,7 @@ func (rep applier) Restore(source io.ReadCloser) error {
 	}
 	at := rep.store.SnapshotPosition()
 	rep.delivered = at.Index
-	rep.growth.reset(state)
+	rep.growth.reset()
 	return rep.replaceMachine(at, state)
 }
 

@@ -77,20 +77,6 @@ func TestSeatsTakeTurnsAtSnapshots(t *testing.T) {
 	}
 }
 
-// Entries that are small on disk may still be long to replay.
-func TestASnapshotIsDueOnceReplayingWouldCostSixOfThem(t *testing.T) {
-	var g logGrowth
-	l := limitsFor(defaultSnapshotEvery)
-	g.reset(make([]byte, 4<<20))
-	for !g.due(l, 0) {
-		g.add(1)
-		g.work.Add(1 << 20)
-	}
-	if got := g.entries.Load(); got != 24 {
-		t.Errorf("a snapshot of 4 MB is due after %d MB of work", got)
-	}
-}
-
 func TestALeadersUnsyncedCopyIsNotCounted(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()

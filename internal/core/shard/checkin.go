@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"prearm/internal/core/ledger"
@@ -56,15 +55,17 @@ type arrival struct {
 	saved checkin.ReportNumber
 }
 
-// checkIns serves an entry's unabridged requests, and then those that were abridged.
-func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outcome) {
+// checkIns serves an entry's requests.
+func (s *Shard) checkIns(batch Batch, answer bool, out *Outcome) {
 	if answer {
-		out.Answers = make(Answers, 0, out.Work*3/2)
+		out.Answers = make(Answers, 0, len(batch)*3/2)
 	}
 	budget, saved := s.budget(), Block{Data: s.filed[:0]}
 	var serving checkin.DeviceID
 	defer namePanic(&serving)
-	serve := func(arrivals []arrival) {
+	var room [fetchAhead]arrival
+	for r := wire.NewReader(batch); r.More(); {
+		arrivals := s.fetch(&r, room[:0])
 		for i := range arrivals {
 			serving = arrivals[i].id
 			verdict := s.checkIn(&arrivals[i], budget, &saved)
@@ -73,16 +74,6 @@ func (s *Shard) checkIns(whole Batch, abridged []arrival, answer bool, out *Outc
 				out.Answers = out.Answers.Append(verdict, &reply)
 			}
 		}
-	}
-	var room [fetchAhead]arrival
-	for r := wire.NewReader(whole); r.More(); {
-		serve(s.fetch(&r, room[:0]))
-	}
-	for arrivals := range slices.Chunk(abridged, fetchAhead) {
-		for i := range arrivals {
-			s.touch(arrivals[i].position)
-		}
-		serve(arrivals)
 	}
 	s.countVotes()
 	s.filed = saved.Data

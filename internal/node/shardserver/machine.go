@@ -53,7 +53,7 @@ func (m *machine) Apply(index, term uint64, data []byte) (multiraft.Applied, err
 	if mine {
 		r.summary = m.state.Summary()
 	}
-	return multiraft.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Work: r.Work, Result: r}, nil
+	return multiraft.Applied{Block: r.Saved.Data, Minutes: r.Saved.Minutes, Result: r}, nil
 }
 
 // decodeEntry returns an entry whose check-ins point into data or scratch, and the format that it is in.

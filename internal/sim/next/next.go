@@ -34,15 +34,14 @@ var Build = append(slices.Clip(format.Shipped), format.Format{
 
 // An entry is a CBOR map, with the check-ins first.
 type entry struct {
-	CheckIns, Abridged []byte
-	Rest               []byte
+	CheckIns []byte
+	Rest     []byte
 }
 
 func appendEntry(e *shard.Entry, b []byte) []byte {
 	rest := *e
 	rest.CheckIns = nil
-	rest.Abridged = nil
-	return appendRecord(b, entry{e.CheckIns, e.Abridged, shipped.AppendEntry(&rest, nil)})
+	return appendRecord(b, entry{e.CheckIns, shipped.AppendEntry(&rest, nil)})
 }
 
 func decodeEntry(b []byte) (shard.Entry, error) {
@@ -52,7 +51,6 @@ func decodeEntry(b []byte) (shard.Entry, error) {
 	}
 	e, err := shipped.DecodeEntry(record.Rest)
 	e.CheckIns = record.CheckIns
-	e.Abridged = record.Abridged
 	return e, err
 }
 

@@ -200,7 +200,7 @@ func TestAHaltedShardStopsNoOther(t *testing.T) {
 	garbleInTheStorm := func(o *operator) error {
 		fits := func(data []byte) bool {
 			entry, err := shard.DecodeEntry(data)
-			return err == nil && entry.Time.Time().Sub(o.zero) > 24800*time.Millisecond && len(entry.CheckIns)+len(entry.Abridged) > 0
+			return err == nil && entry.Time.Time().Sub(o.zero) > 24800*time.Millisecond && len(entry.CheckIns) > 0
 		}
 		return plantBug(once(1, fits, func([]byte) []byte { return []byte("garbage") }), allFive...)(o)
 	}
