@@ -59,7 +59,7 @@ func (s *Shelf) remove(indexes []uint64, minutes [][2]int64) (removed int, err e
 			if b.Within(minutes) {
 				removed++
 				last = index
-				keys = append(keys, s.key(kindBlock, index))
+				keys = append(keys, s.key(kindBlock, index), s.key(kindHash, index))
 				for _, minute := range b.Minutes {
 					keys = append(keys, s.key(kindMinute, ordered(minute), index))
 				}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"prearm/api/topology"
@@ -17,6 +18,7 @@ import (
 // A key is a group, one of these kinds, and big-endian numbers.
 const (
 	kindBlock  = 'b' // index: the block's minutes and bytes
+	kindHash   = 'h' // index: the hash of the block's index, minutes and bytes
 	kindMinute = 'm' // minute, index: nothing
 	kindSynced = 's' // the shelf's mark
 )
@@ -57,7 +59,9 @@ func (s *Shelf) Put(index uint64, block []byte, minutes []int64) error {
 		op := batch.SetDeferred(len(key), len(head)+len(block))
 		copy(op.Key, key)
 		copy(op.Value[copy(op.Value, head):], block)
-		err := op.Finish()
+		hash := xxhash.NewWithSeed(index)
+		_, _ = hash.Write(op.Value) // it never fails
+		err := errors.Join(op.Finish(), batch.Set(s.key(kindHash, index), hash.Sum(nil), nil))
 		for _, minute := range minutes {
 			err = errors.Join(err, batch.Set(s.key(kindMinute, ordered(minute), index), nil, nil))
 		}
@@ -226,6 +230,20 @@ func (s *Shelf) Blocks(after, through uint64, visit func(Block) error) error {
 	})
 }
 
+// Hash returns a hash of the blocks with an index over after and up to through. It reads only
+// the 8 bytes that were stored with each, so it can cover years.
+func (s *Shelf) Hash(after, through uint64) (uint64, error) {
+	all := xxhash.New()
+	if after >= through {
+		return all.Sum64(), nil
+	}
+	err := s.each(s.key(kindHash, after+1), s.key(kindHash, through), func(_ uint64, hash []byte) error {
+		_, err := all.Write(hash)
+		return err
+	})
+	return all.Sum64(), err
+}
+
 // Cut durably removes the blocks after the given index: all of them, for zero.
 func (s *Shelf) Cut(after uint64) error {
 	defer s.lockMark()()
@@ -252,6 +270,7 @@ func (s *Shelf) Cut(after uint64) error {
 		}
 		err = errors.Join(err, minutes.Close(),
 			batch.DeleteRange(s.key(kindBlock, after+1), s.key(kindBlock+1), nil),
+			batch.DeleteRange(s.key(kindHash, after+1), s.key(kindHash+1), nil),
 			batch.Set(s.key(kindSynced), left.encode(), nil))
 		if err != nil {
 			return err

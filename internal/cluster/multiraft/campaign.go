@@ -152,7 +152,6 @@ func (e *elector) requestVote(ctx context.Context, seat int, q voteRequest) (raf
 	if e.rep.raft.Load() == nil || !e.barrier.Load().allow(q) {
 		return raftReply{}, errNoVote
 	}
-	q.loss = e.rep.store.Loss()
 	vote, err := e.rep.ask(ctx, seat, methodVote, q.append)
 	if err != nil {
 		return raftReply{}, errNoVote

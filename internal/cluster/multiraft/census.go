@@ -67,18 +67,22 @@ func (e *elector) censusRound() *voteBarrier {
 			return nil
 		}
 		if s.missingDisks(Decision{Stopped: decision.Stopped}) != nil { // it goes on only because a loss is accepted
-			e.rep.store.NoteLoss(s.numberLoss(decision))
+			loss, ok := s.acceptedLoss(decision)
+			if !ok || e.rep.hearOfLoss(e.rep.ctx, loss) != nil {
+				return nil
+			}
 		}
 	}
 	e.waiting.Store(nil)
 	barrier := s.voteBarrier()
+	barrier.term = max(barrier.term, e.rep.store.Loss().Number)
 	return &barrier
 }
 
 func (s survey) voteBarrier() (b voteBarrier) {
 	for _, a := range s.answers {
 		if a != nil {
-			b.term = max(b.term, a.term, a.last.Term)
+			b.term = max(b.term, a.term, a.last.Term, a.loss.Number)
 			b.last = raftstore.Later(b.last, a.last)
 		}
 	}

@@ -15,15 +15,16 @@ import (
 // An address opens every message between replicas.
 type address struct {
 	group    GroupID
-	from, to int // seats
+	from, to int            // seats
+	loss     raftstore.Loss // the newest that the sender has saved
 }
 
 func (e address) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, e.group), e.from), e.to)
+	return e.loss.Append(wire.Uint(wire.Uint(wire.Uint(b, e.group), e.from), e.to))
 }
 
 func readAddress(r *wire.Reader) address {
-	return address{readGroup(r), int(r.UpTo(topology.Voters - 1)), int(r.UpTo(topology.Voters - 1))}
+	return address{readGroup(r), int(r.UpTo(topology.Voters - 1)), int(r.UpTo(topology.Voters - 1)), raftstore.ReadLoss(r)}
 }
 
 func readGroup(r *wire.Reader) GroupID { return GroupID(r.UpTo(math.MaxUint16)) }
@@ -79,17 +80,16 @@ func decodeRaftReply(b []byte) (raftReply, error) {
 type voteRequest struct {
 	term       uint64
 	last       position
-	loss       uint64 // the newest accepted loss that the candidate knows of
-	preVote    bool   // a pre-vote, which changes nothing
-	leaderLost bool   // a majority has lost the leader, so none need wait for its own timer
+	preVote    bool // a pre-vote, which changes nothing
+	leaderLost bool // a majority has lost the leader, so none need wait for its own timer
 }
 
 func (q voteRequest) append(b []byte) []byte {
-	return wire.Flags(wire.Uint(q.last.Append(wire.Uint(b, q.term)), q.loss), q.preVote, q.leaderLost)
+	return wire.Flags(q.last.Append(wire.Uint(b, q.term)), q.preVote, q.leaderLost)
 }
 
 func readVoteRequest(r *wire.Reader) voteRequest {
-	q := voteRequest{term: r.Uint(), last: raftstore.ReadPosition(r), loss: r.Uint()}
+	q := voteRequest{term: r.Uint(), last: raftstore.ReadPosition(r)}
 	r.Flags(&q.preVote, &q.leaderLost)
 	return q
 }
@@ -98,7 +98,7 @@ func readVoteRequest(r *wire.Reader) voteRequest {
 type peerStatus struct {
 	term              uint64
 	last              position
-	loss              uint64         // the newest accepted loss that it knows of
+	loss              raftstore.Loss // the newest that it has saved
 	seats             topology.Seats // as it knows them
 	passedCensus      bool           // past its own census
 	leading           bool
@@ -109,7 +109,7 @@ type peerStatus struct {
 }
 
 func (s peerStatus) encode() []byte {
-	b := wire.Uint(s.last.Append(wire.Uint(nil, s.term)), s.loss)
+	b := s.loss.Append(s.last.Append(wire.Uint(nil, s.term)))
 	for _, node := range s.seats {
 		b = wire.Uint(b, node)
 	}
@@ -118,7 +118,7 @@ func (s peerStatus) encode() []byte {
 
 func decodePeerStatus(b []byte) (peerStatus, error) {
 	r := wire.NewReader(b)
-	s := peerStatus{term: r.Uint(), last: raftstore.ReadPosition(&r), loss: r.Uint()}
+	s := peerStatus{term: r.Uint(), last: raftstore.ReadPosition(&r), loss: raftstore.ReadLoss(&r)}
 	for i := range s.seats {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}

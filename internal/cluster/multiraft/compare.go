@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
@@ -20,9 +18,10 @@ import (
 
 // Raft keeps the logs equal, but a bug or bad memory can still make the states
 // differ. So in calm a leader puts a checkpoint in the log, at which each replica
-// hashes its state and its newest history, and asks the others for their hashes.
+// hashes its state and its whole history, and asks the others for their hashes.
 // A replica that three others outvote steps aside and is refilled. Without three
 // equal hashes nobody knows which state is right, so nothing is destroyed.
+// A leader refills another replica only from a state that has been compared.
 
 const methodHash = "replica.hash"
 
@@ -37,7 +36,9 @@ type comparison struct {
 	// agreed is the newest checkpoint at which a majority shared this replica's hash.
 	// disputed is the newest at which hashes differed and none had a majority.
 	agreed, disputed atomic.Uint64
-	outvoted         atomic.Bool
+	// checked is the newest at which more replicas had this one's hash than had any other.
+	checked  atomic.Uint64
+	outvoted atomic.Bool
 	// appliedSkipped says that it stepped aside only for having applied entries that were then skipped.
 	appliedSkipped atomic.Bool
 
@@ -88,12 +89,8 @@ func (rep *Replica) proposeCheckpoint() {
 	if _, leading := rep.Leading(); !leading || !rep.enter() {
 		return
 	}
-	// A leader that has seen no checkpoint since it started begins at its snapshot.
-	after := cmp.Or(rep.comparison.checkpoint.Load(), rep.store.SnapshotPosition().Index)
-	if rep.host.Pruned != nil {
-		after = max(after, rep.host.Pruned(rep.id))
-	}
-	go func() { // so that one group's slow disk holds up no other
+	after := rep.host.Pruned(rep.id) // where the history that is compared begins
+	go func() {                      // so that one group's slow disk holds up no other
 		defer rep.work.Done()
 		began := time.Now()
 		_, _ = rep.proposeRecord(rep.leadership.Load(), record{checkpoint, after}).Wait() // if it fails, the next will do
@@ -109,7 +106,7 @@ func (rep *Replica) beginComparison(history span) {
 		return // it is being replayed
 	}
 	c.checkpoint.Store(history.to)
-	if !rep.caughtUp() {
+	if !rep.caughtUp() || rep.host.Pruned(rep.id) > history.from { // it may have deleted some of that history
 		return
 	}
 	var state []byte
@@ -136,24 +133,26 @@ func (rep *Replica) compare(state []byte, history span) {
 	}
 	own := stateHash{history.to, sum}
 	rep.comparison.keep(own)
-	disputed := false
+	var disputed, prevails bool
 	for range hashPolls {
 		if !clock.Sleep(rep.ctx, hashPollInterval) {
 			return
 		}
-		votes := rep.countHashes(own)
-		for sum, seats := range votes {
-			switch {
-			case seats <= maxFaults:
-				continue
-			case sum == own.sum:
-				rep.comparison.agreed.Store(own.index)
-			default:
-				rep.stepAside(own.index)
-			}
+		alike, rivals := rep.countHashes(own)
+		switch {
+		case alike > maxFaults:
+			rep.comparison.agreed.Store(own.index)
+			rep.comparison.checked.Store(own.index)
+			return
+		case rivals > maxFaults:
+			rep.stepAside(own.index, "its state differs from the majority's")
 			return
 		}
-		disputed = disputed || len(votes) > 1
+		disputed = disputed || rivals > 0
+		prevails = alike > rivals
+	}
+	if prevails {
+		rep.comparison.checked.Store(own.index)
 	}
 	if disputed {
 		rep.comparison.disputed.Store(own.index)
@@ -163,18 +162,11 @@ func (rep *Replica) compare(state []byte, history span) {
 }
 
 func (rep *Replica) hash(state []byte, history span) (uint64, error) {
-	digest := xxhash.New()
-	_, _ = digest.Write(state) // it never fails
 	if rep.store.Shelf == nil {
-		return digest.Sum64(), nil
+		return xxhash.Sum64(state), nil
 	}
-	var encoded []byte
-	err := rep.store.Shelf.Blocks(history.from, history.to, func(b archive.Block) error {
-		encoded = historyChunk{blocks: []archive.Block{b}}.append(encoded[:0])
-		_, err := digest.Write(encoded)
-		return err
-	})
-	return digest.Sum64(), err
+	archived, err := rep.store.Shelf.Hash(history.from, history.to)
+	return xxhash.Sum64(state) ^ archived, err
 }
 
 func (c *comparison) keep(h stateHash) {
@@ -184,15 +176,20 @@ func (c *comparison) keep(h stateHash) {
 	c.hashes = c.hashes[max(len(c.hashes)-hashesKept, 0):]
 }
 
-// countHashes returns how many replicas within reach have each sum at a checkpoint.
-func (rep *Replica) countHashes(own stateHash) map[uint64]int {
+// countHashes returns how many replicas within reach have this one's hash, itself included, and
+// the most that share any other hash.
+func (rep *Replica) countHashes(own stateHash) (alike, rivals int) {
 	votes := map[uint64]int{own.sum: 1}
 	for _, a := range rep.askHashes(own.index) {
-		if a.known {
-			votes[a.sum]++
+		if !a.known {
+			continue
+		}
+		votes[a.sum]++
+		if a.sum != own.sum {
+			rivals = max(rivals, votes[a.sum])
 		}
 	}
-	return votes
+	return votes[own.sum], rivals
 }
 
 // A hashAnswer is another replica's hash at a checkpoint, and how far it has got.
@@ -242,16 +239,16 @@ func (rep *Replica) heldFor(seat int) position {
 	return rep.lastApplied()
 }
 
-// stepAside halts a replica whose state is wrong, and has it refilled. Its log is
-// still good, so until then it copies entries and votes.
-func (rep *Replica) stepAside(index uint64) {
+// stepAside halts a replica whose state is wrong, and has it refilled. Until then it
+// copies entries and votes, unless its log was given up.
+func (rep *Replica) stepAside(index uint64, why string) {
 	if rep.comparison.outvoted.Swap(true) {
 		return
 	}
-	rep.halted.Store(&Halt{Index: index, Cause: "its state differs from the majority's, and it waits to be refilled"})
+	rep.halted.Store(&Halt{Index: index, Cause: why + ", and it waits to be refilled"})
 	rep.resign(math.MaxUint64) // it may have confirmed any entry
-	rep.log.Error("this seat's state differs from the majority's; it has stepped aside, and will be refilled",
-		"index", index, "remedy", "see PrearmSeatDiverged in operating.md")
+	rep.log.Error("this seat has stepped aside, and will be refilled",
+		"index", index, "why", why, "remedy", "see PrearmSeatDiverged in operating.md")
 	h := rep.host
 	h.mu.Lock()
 	defer h.mu.Unlock()

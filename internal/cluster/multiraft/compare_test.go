@@ -81,6 +81,43 @@ func TestAHistoryThatDiffersIsFoundThoughTheStatesAreEqual(t *testing.T) {
 	})
 }
 
+func TestOldHistoryIsComparedToo(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		c.mustSave(1, 3)
+		_, followers := c.settle()
+		c.awaitAgreement()
+		c.misled.Store(true)
+		for index := range c.promised() {
+			c.must(c.node(followers[0]).archive.Shelf(group).Put(index, []byte("rot"), nil))
+		}
+		c.awaitAgreement()
+		c.recover()
+	})
+}
+
+// Were the two empty seats filled from the leader, the three would outvote the two that are right.
+func TestNoSeatIsFilledFromALeaderThatIsWrong(t *testing.T) {
+	seldom := tiny
+	seldom.compareInterval = time.Minute
+	inCluster(t, seldom, func(c *cluster) {
+		leader, followers := c.settle()
+		c.mislead(true, leader)
+		c.must(c.poison(leader))
+		c.mustSave(leader, 100)
+		c.wipe(followers[:2]...)
+		c.start(followers[:2]...)
+		time.Sleep(2 * time.Minute)
+		c.mislead(true)
+		c.kill(leader) // as the alarm's remedy says
+		c.mustSave(followers[2], 1)
+		c.recover()
+		c.awaitAgreement()
+		if len(c.poisoned()) != len(everyone) {
+			t.Errorf("only %v hold the true entry", c.poisoned())
+		}
+	})
+}
+
 func TestWithNoMajorityNothingIsThrownAway(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		leader, followers := c.settle()
@@ -111,7 +148,7 @@ func TestASeatIsNotEmptiedWhileItHoldsAThirdCopy(t *testing.T) {
 		c.kill(followers[:2]...)
 		c.mustSave(leader, 1)
 		outvoted := c.node(followers[2]).Replica(group)
-		outvoted.stepAside(1)
+		outvoted.stepAside(1, "it is told to")
 		time.Sleep(time.Minute)
 		c.mustSave(leader, 1)
 		if c.node(followers[2]).Replica(group) != outvoted {

@@ -70,7 +70,8 @@ func (e *elector) surveyPeers(timeout time.Duration, enough func(survey) bool) s
 		a := <-answers
 		s.answers[a.seat] = a.status
 	}
-	rep.store.NoteLoss(s.loss())
+	_ = rep.hearOfLoss(rep.ctx, s.loss()) // if it fails, the replica has halted or stopped
+	s.dropGivenUp()
 	return s
 }
 

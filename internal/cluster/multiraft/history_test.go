@@ -94,7 +94,7 @@ func TestAFollowerCommitsOnlyWhatTheLeaderChecked(t *testing.T) {
 		c.mustSave(f[0], 3)
 		leader := c.node(c.status(f[0]).Leader).Replica(group)
 		req := &raft.AppendEntriesRequest{Term: leader.Status().Term, PrevLogEntry: agreed.Index, PrevLogTerm: agreed.Term, LeaderCommitIndex: leader.Status().Applied}
-		body := appendEntries(address{group, leader.seat, rep.seat}.append(nil), req)
+		body := appendEntries(address{group: group, from: leader.seat, to: rep.seat}.append(nil), req)
 		_, err := c.node(deposed).port.handlers[methodAppend](c.t.Context(), leader.host.self, body)
 		c.must(err)
 		c.recover()

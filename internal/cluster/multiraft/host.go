@@ -48,6 +48,9 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.Intercept == nil {
 		cfg.Intercept = func(_ GroupID, entry []byte) []byte { return entry }
 	}
+	if cfg.Pruned == nil {
+		cfg.Pruned = func(GroupID) uint64 { return 0 }
+	}
 	h := &Host{
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
 		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},

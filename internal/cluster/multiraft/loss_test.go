@@ -1,8 +1,14 @@
 package multiraft
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/raftstore"
 )
 
 // The survivors keep running, so no decision reaches them, and one of them will lead.
@@ -30,7 +36,8 @@ func TestAMachineHearsOfALossBeforeAnyNewEntry(t *testing.T) {
 func TestALossIsRememberedUntilItIsInTheLog(t *testing.T) {
 	inCluster(t, tiny, func(c *cluster) {
 		c.settle()
-		c.node(1).Replica(group).store.NoteLoss(7) // and then every node lost power
+		store := c.node(1).Replica(group).store
+		c.must(store.SaveLoss(raftstore.Loss{Number: 7, Kept: store.Last()}, 0)) // and then every node lost power
 		c.kill(everyone...)
 		c.recover()
 		for _, id := range everyone {
@@ -53,4 +60,77 @@ func TestADecisionThatIsNotNeededIsNoLoss(t *testing.T) {
 			t.Errorf("the machine was told of loss %d", loss)
 		}
 	})
+}
+
+// giveUp has nodes 1 to 3 save entries that 4 and 5 never see. It then wipes 2 and 3, takes node 1
+// away, and accepts the loss.
+func (c *cluster) giveUp(entries int, takeAway func()) {
+	c.mustSave(1, 5)
+	c.settle()
+	kept := c.promised()
+	c.kill(4, 5)
+	c.mustSave(1, entries)
+	takeAway()
+	c.wipe(2, 3)
+	c.mu.Lock()
+	c.saved, c.digests = kept, map[uint64]uint64{}
+	c.mu.Unlock()
+	c.start(2, 3, 4, 5)
+	time.Sleep(3 * time.Second)
+	c.decide(Decision{Stopped: []NodeID{1}, AcceptLoss: true, Time: 1000})
+}
+
+func TestEntriesThatWereGivenUpNeverComeBack(t *testing.T) {
+	for _, lost := range []int{2, 80} { // in the log alone, or in a snapshot too
+		for _, since := range []int{0, 3, 40, 160} {
+			for _, how := range []string{"stopped", "cut off"} {
+				t.Run(fmt.Sprintf("%d lost, %d since, %s", lost, since, how), func(t *testing.T) {
+					inCluster(t, tiny, func(c *cluster) {
+						c.misled.Store(true) // node 1 is to be refilled
+						c.giveUp(lost, func() {
+							if how == "stopped" {
+								c.kill(1)
+							} else {
+								c.net.split(1)
+							}
+						})
+						time.Sleep(100 * time.Millisecond)
+						c.mustSave(4, since)
+						c.recover()
+						if !slices.Equal(c.refilled(), []NodeID{1}) {
+							t.Errorf("%v were refilled:%s", c.refilled(), c)
+						}
+						c.holdsOnly(1, c.promised())
+					})
+				})
+			}
+		}
+	}
+}
+
+// Node 1's log ends before the one that was kept at the second loss, but was given up at the first.
+func TestADiskThatMissedTwoLossesIsEmptied(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.misled.Store(true)
+		c.giveUp(80, func() { c.kill(1) })
+		c.mustSave(4, 5)
+		c.wipe(2, 3)
+		c.start(2, 3)
+		time.Sleep(3 * time.Second)
+		c.decide(Decision{Stopped: []NodeID{1}, AcceptLoss: true, Time: 2000})
+		c.mustSave(4, 160)
+		c.recover()
+		c.holdsOnly(1, c.promised())
+	})
+}
+
+// holdsOnly fails the test if a node's history has any entry but the given ones.
+func (c *cluster) holdsOnly(id NodeID, want map[uint64]string) {
+	c.t.Helper()
+	c.must(c.node(id).archive.Shelf(group).Blocks(0, math.MaxUint64, func(b archive.Block) error {
+		if want[b.Index] != string(b.Data) {
+			return fmt.Errorf("node %d holds %q as entry %d", id, b.Data, b.Index)
+		}
+		return nil
+	}))
 }

@@ -8,6 +8,7 @@
 //   - quick elections when a node is lost (probe.go, election.go, campaign.go);
 //   - commits and timers that suit slow disks (ahead.go, lag.go);
 //   - a way to reach any group's leader from any node (leader.go);
+//   - going on after three disks are lost (loss.go);
 //   - history that is kept apart from snapshots (history.go);
 //   - guards against a state machine that fails (halt.go, skip.go), or that comes
 //     to differ from the others (compare.go).
@@ -55,7 +56,7 @@ type Config struct {
 	// Fatal is called once, on a goroutine of its own, if the disk fails,
 	// stalls or is found corrupt. By then the replica has fallen silent.
 	Fatal func(error)
-	// Refill is called for a replica whose state was outvoted. It must have the replica
+	// Refill is called for a replica that was outvoted or given up. It must have the replica
 	// dropped and opened again, empty, and must return if the node stops.
 	Refill func(GroupID)
 	// Pruned, unless nil, returns the index up to which a group's replicas may delete
@@ -121,7 +122,7 @@ type Decision struct {
 	// lost while stopped nodes and old or empty disks number two at most.
 	Stopped []NodeID `json:"stopped"`
 	// AcceptLoss goes on from the best log left, however many disks are gone.
-	// The stopped nodes must come back empty, if at all.
+	// A stopped node that comes back with entries which that log lacks is emptied.
 	AcceptLoss bool `json:"accept_loss"`
 	// Time tells one decision from another.
 	Time unit.UTC `json:"time"`

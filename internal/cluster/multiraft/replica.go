@@ -110,12 +110,6 @@ func (rep *Replica) startRaft(barrier *voteBarrier) (*raft.Raft, error) {
 	rep.elector.barrier.Store(barrier)
 	// The higher term also stops the replica from acknowledging a deposed leader's entries.
 	rep.store.Votes.SetTerm(barrier.term)
-	if rep.elector.decision().AcceptLoss && rep.store.Shelf != nil {
-		// History fetched ahead of a snapshot may be of entries now given up.
-		if err := rep.store.Shelf.Cut(rep.store.SnapshotPosition().Index); err != nil {
-			return nil, err
-		}
-	}
 	config := &raft.Config{
 		ProtocolVersion:    raft.ProtocolVersionMax,
 		LocalID:            raftstore.ServerID(rep.seat),

@@ -28,6 +28,9 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 		if err := rep.checkFence(e.from, node); err != nil {
 			return nil, err
 		}
+		if err := rep.checkLoss(ctx, e.loss); err != nil && method != methodPeerStatus && method != methodHash {
+			return nil, err // those two change nothing, and a replica that was given up needs them to be emptied
+		}
 		reply, err := handle(rep, ctx, e.from, &r)
 		if err == nil {
 			err = rep.checkFence(e.from, node)
@@ -135,7 +138,7 @@ func (rep *Replica) serveVote(ctx context.Context, from int, r *wire.Reader) ([]
 	if err := r.End(); err != nil {
 		return nil, err
 	}
-	if barrier := rep.elector.barrier.Load(); barrier == nil || !barrier.allow(q) || q.loss < rep.store.Loss() {
+	if barrier := rep.elector.barrier.Load(); barrier == nil || !barrier.allow(q) || q.term <= rep.store.Loss().Number {
 		return nil, errNoVote
 	}
 	var command any = &raft.RequestVoteRequest{

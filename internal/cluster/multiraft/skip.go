@@ -89,7 +89,7 @@ func (rep *Replica) carryOutSkip(skipped span) {
 	rep.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
 	if rep.store.SnapshotPosition().Index >= skipped.from {
 		rep.comparison.appliedSkipped.Store(true)
-		rep.stepAside(skipped.from) // it applied what the others could not, and has no way back
+		rep.stepAside(skipped.from, "its snapshot includes an entry that has been skipped")
 		return
 	}
 	at, snapshot, err := rep.rewind(skipped.from)

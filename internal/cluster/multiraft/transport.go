@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/raftstore"
+	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -38,7 +40,7 @@ func (rep *Replica) call(ctx context.Context, to int, method string, body func([
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := rep.host.Mesh.Call(ctx, node, method, body(address{rep.id, rep.seat, to}.append(nil)))
+	reply, err := rep.host.Mesh.Call(ctx, node, method, body(address{rep.id, rep.seat, to, rep.store.Loss()}.append(nil)))
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +73,7 @@ type transport struct {
 	*elector // asks for votes
 
 	lastAppend [topology.Voters]atomic.Pointer[acceptedAppend]
+	refilling  [topology.Voters]atomic.Bool // the seats that wait for a snapshot
 }
 
 // An acceptedAppend is when an append was sent that a follower accepted.
@@ -145,6 +148,11 @@ func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req 
 	ctx := lead.ctx
 	seat := raftstore.SeatOf(id)
 	at := position{Term: req.LastLogTerm, Index: req.LastLogIndex}
+	t.refilling[seat].Store(true)
+	defer t.refilling[seat].Store(false)
+	if !t.awaitCheck(ctx, at.Index) {
+		return ErrNotLeader
+	}
 	var v raftReply
 	err = t.sendHistory(ctx, seat, at.Index)
 	if err == nil {
@@ -158,6 +166,41 @@ func (t *transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, req 
 	}
 	*resp = raft.InstallSnapshotResponse{Term: v.term, Success: v.ok}
 	return nil
+}
+
+// awaitCheck returns once this leader's state and history have been compared with the others', at an
+// index or later. It reports false if ctx ends first. Otherwise a leader that is wrong could fill two
+// empty seats, and the three would outvote the two that are right.
+//
+// A comparison takes a commit. So if the group cannot commit without the seats that wait, as after
+// an accepted loss, it is enough that no comparison has gone against this replica.
+func (t *transport) awaitCheck(ctx context.Context, index uint64) bool {
+	c := &t.comparison
+	var asked time.Time
+	for c.checked.Load() < index {
+		if c.disputed.Load() <= c.checked.Load() && !t.canCommit() {
+			break
+		}
+		if _, ready := t.Leading(); ready && time.Since(asked) > 2*hashPolls*hashPollInterval {
+			asked = time.Now()
+			t.proposeCheckpoint()
+		}
+		if !clock.Sleep(ctx, probeInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// canCommit reports whether a majority can take entries without being sent a snapshot.
+func (t *transport) canCommit() bool {
+	able := 0
+	for seat, a := range t.surveyPeers(censusTimeout, func(survey) bool { return false }).answers {
+		if a != nil && a.passedCensus && !t.refilling[seat].Load() {
+			able++
+		}
+	}
+	return able > maxFaults
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.inbox }

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/hashicorp/raft"
@@ -68,9 +67,6 @@ func (rep *Replica) skipSnapshotted(req *raft.AppendEntriesRequest) {
 		leadersTerm = req.Entries[covered-1].Term
 	}
 	if leadersTerm != snapshot.Term {
-		if req.Term > snapshot.Term && req.Term >= rep.store.Votes.HardState().Term {
-			rep.fail(fmt.Errorf("entry %d differs from the leader's: the group went on without this disk", snapshot.Index))
-		}
 		return
 	}
 	req.PrevLogEntry = 0

@@ -40,7 +40,7 @@ type Store struct {
 
 	folder Folder
 	guard  Guard
-	loss   atomic.Uint64
+	loss   atomic.Pointer[Loss]
 
 	saving   chan struct{} // held to write a snapshot, or to sync the history
 	mu       sync.Mutex
