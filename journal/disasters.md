@@ -26,6 +26,26 @@ Rebuilding the loans from the other party's books would spare the healthy shards
 **What the checker caught.** The new epoch withdrew the published loan at once, while the borrower's devices held plans at 120% of its share. A region that is
 relearning now publishes the most that it can have borrowed. The same had been true after a restore.
 
+## A disk that was given up comes back
+
+**The problem.** `decide` said that stopped nodes must come back empty, and nothing made them. One that came back took the leader's snapshot, but kept its own archive, since that reached as far.
+The hashes covered only the newest history, and agreed. Once it led, every later report was `missing`, and disks that were refilled from it lost them too.
+
+**Wrong guess.** We had a check that stopped a node whose snapshot differed from the leader's log. It needed the leader still to hold that entry, and the two histories to use different terms. Neither is sure:
+the group's new terms went on from the survivors', which the lost history had used as well.
+
+| option | why not |
+|---|---|
+| Name the stopped seats in the loss, and empty those | A disk that was only unplugged, or an old copy, comes back in a seat that was not named |
+| Empty every disk that has not heard of the loss | A survivor that restarts just then would destroy the only copy |
+| Leave it to hashes of the whole archive | The replica votes, and may lead, until the next comparison |
+| **The loss says where the kept log ended, and every message carries it** | Chosen. It costs 5 bytes a message until there is a loss |
+
+A replica that has not heard of the loss, and whose log goes beyond that end, steps aside. Like any other it is emptied only when three others are further on, so a mistake here stalls a group and destroys nothing.
+Terms also jump to the loss's number, which is a time in milliseconds. Raft's own rules then rank every old log below the new one.
+
+Of 20 drawn schedules (`TestGivenUpSchedules`), 19 failed before, 8 of them with saved reports lost. What the disk held of the lost history is not merged back: its entries have the same indexes as the new ones.
+
 ## Machines that are gone
 
 **The problem.** New nodes are admitted by the fleet group, which had no majority, and a backup needs every leader. So two good disks were useless.

@@ -1,7 +1,7 @@
 # Comparing the replicas' states
 
 **Today.** About once a minute, when none of a node's logs has grown fast for 5 s, a leader puts a *checkpoint* in its log. There each seat hashes
-its snapshot and the history archived since the last checkpoint, and asks the others for theirs. One that three others outvote halts, and is
+its snapshot and all the history that has not expired, and asks the others for theirs. One that three others outvote halts, and is
 emptied and refilled. If no three agree nothing is destroyed, and an alarm is raised.
 
 **The problem.** Raft makes the logs equal. A map's order, a field left out of a snapshot or a flipped bit makes the states differ all the
@@ -13,7 +13,8 @@ same, and nobody would know until that replica led.
 | A sum kept up as each account changes | in every storm | Each new field must remember to join in. |
 | **The snapshot** | see below | Chosen. It is the state by definition, and a field that it leaves out shows once a restored seat acts differently. |
 
-Only the last was built. History is read back from the archive, not summed as it is written, so that is checked too and a storm pays nothing.
+Only the last was built. At first only the newest history was hashed, and [a disk with a wrong past went unseen](disasters.md#a-disk-that-was-given-up-comes-back).
+Now the archive stores a hash beside each block, and a comparison reads those: 8 bytes a block. One running sum would be cheaper still, but replicas delete expired blocks each in their own time.
 
 **Cost,** from benchmarks on a shared machine (`shard.BenchmarkComparison`, `fleet.BenchmarkNames`), at 240,000 devices:
 
@@ -34,5 +35,8 @@ The one exception is for [replicas that applied a skipped entry](bugs.md#three-r
 
 **What it found.** Every test in virtual time compares every 5 s, and fails on any difference. So far there has been none but those that we planted.
 
-**What is left.** A wrong leader answers until the next checkpoint. Old history is not compared again; Pebble's checksums guard it. A leader
-that has just restarted starts the history's span at its snapshot, which can leave a few blocks out.
+**A copy is compared before it is copied.** A wrong leader that filled two empty seats made a majority with them, and the two right replicas were then emptied. So a leader sends a snapshot only after a comparison
+at that index or later, in which its hash was the most common. It starts one at once if need be, which adds half a second to a second to a refill. A comparison needs a commit. So where fewer than three replicas can take
+entries, as after an accepted loss, the leader sends what it has, unless a comparison has gone against it. Two copies could not have said which of them was right.
+
+**What is left.** A wrong leader answers until the next checkpoint. Blocks that are kept from before the newest export are not compared; Pebble's checksums guard them.

@@ -209,9 +209,9 @@ of something saved. prearm status says who waits for whom. If a node will not be
 back soon, make sure that it is off, and not merely paused or cut off, and name it.
 
 Nothing saved is lost while the stopped nodes and the old or empty disks number two
-at most. Beyond that the nodes still wait, unless you add --accept-loss; the stopped
-nodes must then come back with empty data folders, if at all. The fleet then begins a
-new epoch: for about a lease no share is raised and no loan is made.
+at most. Beyond that the nodes still wait, unless you add --accept-loss. The fleet
+then begins a new epoch: for about a lease no share is raised and no loan is made. A
+stopped node that comes back later throws away whatever the others went on without.
 
 If three machines are gone with their identities, see prearm recover.`,
 	}

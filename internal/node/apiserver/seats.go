@@ -71,7 +71,7 @@ func (w *warnings) states(c *api.Cluster, g api.Group) {
 			}
 		}
 		if d := seat.Divergence; d != nil && c.Time.Sub(d.Time) < divergenceWarningTimeout {
-			w.add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",
+			w.add("seat_diverged", api.Degraded, g.Region, "It is refilled by itself. Unless it was given up with --accept-loss, test that machine's memory and disk, and then restart the node; if other nodes do the same, report a bug.",
 				"The state of %v on node %s differed from the majority's at entry %d, and was thrown away.", id, name(seat), d.Index)
 		}
 	}
