@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"prearm/protocol/checkin"
-	"prearm/protocol/unit"
 )
 
 const (
@@ -13,9 +12,6 @@ const (
 	// backlog is full, the reports with the least energy are merged into one. So a flapping sensor
 	// loses only the detail of its own false trips, and no energy goes unreported.
 	MaxBacklog = 1024
-	// detailedReports is how many of the newest unsaved reports keep their power over time. Older ones
-	// keep only their mean power, so a full backlog takes about 70 kB.
-	detailedReports = 32
 	// mayHaveBeenSent is how many of the oldest reports the cluster may already hold. They are never
 	// merged: the cluster would drop the merged report as a duplicate, or count its energy twice.
 	mayHaveBeenSent = maxReceipts + checkin.MaxReports
@@ -30,25 +26,15 @@ func (k *disk) makeRoom() {
 	for len(k.Reports) >= MaxBacklog {
 		k.mergeLeast()
 	}
-	if n := len(k.Reports); n >= detailedReports {
-		flattenPower(&k.Reports[n-detailedReports])
+	// The newest reports keep their power over time, up to the points of one longest report. Older ones
+	// keep only their mean power, so a full backlog takes about 80 kB.
+	points := 0
+	for i := range slices.Backward(k.Reports) {
+		points += len(k.Reports[i].Power)
+		if points > checkin.MaxPoints {
+			k.Reports[i].Flatten()
+		}
 	}
-}
-
-// flattenPower replaces a report's power by one step, which begins when the power did
-// and holds the same energy.
-func flattenPower(r *checkin.Report) {
-	if len(r.Power) < 2 {
-		return
-	}
-	start := r.Power[0].After
-	millis := max((r.Duration - start).Milliseconds(), 1)
-	var peak unit.Watts
-	for _, point := range r.Power {
-		peak = max(peak, point.Watts)
-	}
-	mean := unit.Watts(int64(r.Energy) / millis)
-	r.Power = []checkin.Breakpoint{{After: start, Watts: min(mean, peak)}}
 }
 
 // mergeLeast makes one report of the two that have the least to lose by it.

@@ -34,21 +34,6 @@ func (r *rig) swing(d time.Duration) {
 	r.run(2*time.Second, plan.Nominal)
 }
 
-func TestALongDroopResponseFitsOneReport(t *testing.T) {
-	r := armedRig(1, plan.Curve{Watts: 2000, Shape: plan.Line})
-	r.swing(10 * time.Minute)
-	report := r.request.Reports[0]
-	var drawn float64
-	for i, p := range report.Power[1:] {
-		drawn += float64(p.Watts+report.Power[i].Watts) / 2 * (p.After - report.Power[i].After).Seconds()
-	}
-	const want = 1000 * 600 // half of the share, on average
-	if len(report.Power) != checkin.MaxBreakpoints || math.Abs(report.Energy.Joules()/want-1) > 0.01 || math.Abs(drawn/want-1) > 0.02 {
-		t.Errorf("%d breakpoints enclose %.0f J and the report says %d J; want %d, and both near %d J",
-			len(report.Power), drawn, report.Energy, checkin.MaxBreakpoints, want)
-	}
-}
-
 func TestAPlanOfNoWattsDoesNotCancelAFallbackInMidEvent(t *testing.T) {
 	r := newRig(1)
 	r.config.Fallback = plan.Curve{Watts: 300, Level: 16}

@@ -22,6 +22,8 @@ type exchange struct {
 	holding   plan.Curve
 	// lastReport is the number of the last report that the newest request carried, or zero.
 	lastReport checkin.ReportNumber
+	// partsSent runs to the end of the newest request's part, and partsSaved to the end of the last that was saved.
+	partsSent, partsSaved partProgress
 
 	// accepted says that the cluster is known to accept this boot's request numbers.
 	accepted  bool
@@ -159,17 +161,13 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 		Curve:      d.held(now),
 		Left:       max(d.expires.Sub(now), 0),
 		Holding:    d.holding(),
-		Reports:    reportsThatFit(d.disk.sendable()),
 	}
+	d.addReports(now, q)
 	if !x.accepted {
 		q.Nonce = d.nonce
 	}
 	if d.meter.live(now) && !d.notCalm && !q.AckOnly {
 		d.reportCalm(q)
-	}
-	x.lastReport = 0
-	if n := len(q.Reports); n > 0 {
-		x.lastReport = q.Reports[n-1].Number
 	}
 	x.open = true
 	x.opened = now
@@ -193,29 +191,6 @@ func (d *Device) reportCalm(q *checkin.Request) {
 	q.HeldFor = seen.Sub(d.taken)
 }
 
-// The largest encoded sizes, in bytes, of a request with no report, of a report with no power points,
-// and of one power point.
-const (
-	requestBytes    = 62
-	reportBytes     = 84
-	breakpointBytes = 8
-)
-
-// maxEncodedSize bounds a report's encoded size.
-func maxEncodedSize(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
-
-// reportsThatFit returns as many of the oldest reports as are sure to fit one request.
-func reportsThatFit(reports []checkin.Report) []checkin.Report {
-	room := checkin.MaxBody - requestBytes
-	for i := range reports {
-		room -= maxEncodedSize(&reports[i])
-		if room < 0 || i == checkin.MaxReports {
-			return reports[:i]
-		}
-	}
-	return reports
-}
-
 // Receive takes a reply from the given gateway, and reports whether it answers the open request. Any
 // other reply changes nothing.
 func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
@@ -236,6 +211,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	d.skipReportsTo(a.LastReport)
 
 	saved := d.disk.dropSaved(min(a.Saved, x.lastReport))
+	saved = x.notePartSaved(a) || saved
 	dated := d.learnTime(now, a)
 	refused := a.Plan.Version != 0 && !d.takePlan(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
@@ -246,7 +222,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	// disagree would exchange packets as fast as the network allows.
 	unsaved := len(d.disk.Reports) > 0
 	next := min(a.Next, d.maxCheckInDelay(now))
-	overQuota := x.lastReport != 0 && a.Saved == 0
+	overQuota := x.lastReport != 0 && a.Saved == 0 || x.partsSent.points != 0 && !a.PartSaved
 	x.urgent = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
 	switch {
 	case x.urgent:

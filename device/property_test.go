@@ -224,7 +224,7 @@ func TestOutlineStaysCloseToEveryPoint(t *testing.T) {
 		var o polyline
 		var all []checkin.Breakpoint
 		var p checkin.Breakpoint
-		for _, change := range rapid.SliceOfN(rapid.IntRange(-60, 60), 2, checkin.MaxBreakpoints).Draw(t, "changes") {
+		for _, change := range rapid.SliceOfN(rapid.IntRange(-60, 60), 2, stretchPoints).Draw(t, "changes") {
 			p = checkin.Breakpoint{After: p.After + SamplePeriod, Watts: p.Watts + unit.Watts(change)}
 			all = append(all, p)
 			o.add(p, tolerance)

@@ -27,6 +27,7 @@ type served struct {
 	trips   int              // requests that have reached the shard
 	granted plan.Version     // the highest that it has sent
 	stored  []checkin.Report // in the order of saving
+	parts   []checkin.Report // likewise
 }
 
 func newServed(t *testing.T) *served {
@@ -59,7 +60,11 @@ func (h *served) ask(q checkin.Request) (reply checkin.Reply, answered bool) {
 	must(shard.ReadBlock(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
 		kept := *r
 		kept.Power = append([]checkin.Breakpoint(nil), r.Power...)
-		h.stored = append(h.stored, kept)
+		if kept.Partial {
+			h.parts = append(h.parts, kept)
+		} else {
+			h.stored = append(h.stored, kept)
+		}
 	}))
 	verdict, body, _ := out.Answers.Next()
 	must(reply.Decode(body))
@@ -223,7 +228,7 @@ func TestYearsOffLineCostDetailButNoReport(t *testing.T) {
 	for n := range events {
 		h.now = h.now.Add(24 * time.Hour)
 		h.run(time.Second, plan.Nominal)
-		if n < events-detailedReports {
+		if n < events-32 {
 			h.swing(3 * time.Second)
 		} else {
 			h.swing(5 * time.Minute)

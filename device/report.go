@@ -85,11 +85,21 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 	}
 }
 
-// A polyline compresses a stream of points to its corners, at most 64 of them. Each new point replaces
+// A polyline's points come in stretches. A full stretch is closed once it covers stretchTime. Until then
+// it makes room by dropping corners, so that a noisy power meter cannot use up the device's quota. The
+// last stretch that fits in checkin.MaxPoints is never closed, and is reached after 21 minutes at the soonest.
+const (
+	stretchPoints = 64
+	stretchTime   = 10 * time.Second
+)
+
+// A polyline compresses a stream of points to its corners. Each new point replaces
 // the last one, for as long as a straight line to it from the previous corner passes within tolerance
 // of all the points that were replaced.
 type polyline struct {
 	points []checkin.Breakpoint
+	// closed counts the points of the closed stretches. Those never change, and so can be sent ahead.
+	closed int
 	// shallowest and steepest bound the slope of such a line, in watts per nanosecond.
 	shallowest, steepest float64
 }
@@ -106,15 +116,25 @@ func (o *polyline) add(p checkin.Breakpoint, tolerance float64) {
 	if n > 1 && o.reaches(o.points[n-2], p) {
 		o.points[n-1] = p
 	} else {
-		if n == checkin.MaxBreakpoints {
-			o.dropLeastCorner()
-		}
+		o.makeRoom(p.After)
 		o.points = append(o.points, p)
 		o.shallowest, o.steepest = math.Inf(-1), math.Inf(1)
 	}
 	corner := o.points[len(o.points)-2]
 	o.shallowest = max(o.shallowest, slope(corner, p, -tolerance))
 	o.steepest = min(o.steepest, slope(corner, p, tolerance))
+}
+
+// makeRoom makes room for a point at the given time.
+func (o *polyline) makeRoom(at time.Duration) {
+	open := o.points[o.closed:]
+	switch {
+	case len(open) < stretchPoints:
+	case at-open[0].After >= stretchTime && len(o.points) < checkin.MaxPoints:
+		o.closed = len(o.points)
+	default:
+		o.dropLeastCorner()
+	}
 }
 
 func (o *polyline) reaches(corner, p checkin.Breakpoint) bool {
@@ -126,11 +146,11 @@ func slope(from, to checkin.Breakpoint, extra float64) float64 {
 	return (float64(to.Watts-from.Watts) + extra) / float64(max(to.After-from.After, 1))
 }
 
-// dropLeastCorner removes the corner whose loss changes the energy least. The first three stay,
-// because grid operators score the start of a response.
+// dropLeastCorner removes the open stretch's corner whose loss changes the energy least. The report's
+// first three stay, because grid operators score the start of a response.
 func (o *polyline) dropLeastCorner() {
 	at, least := 0, math.Inf(1)
-	for i := 3; i < len(o.points)-1; i++ {
+	for i := max(3, o.closed); i < len(o.points)-1; i++ {
 		a, b, c := o.points[i-1], o.points[i], o.points[i+1]
 		area := math.Abs(float64(b.After-a.After)*float64(c.Watts-a.Watts) - float64(c.After-a.After)*float64(b.Watts-a.Watts))
 		if area < least {

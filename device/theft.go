@@ -22,7 +22,12 @@ const (
 // keepReceipts remembers reports that the device has been told are saved. To make
 // room, the oldest receipts first keep only their mean power, and then are dropped.
 func (k *disk) keepReceipts(saved []checkin.Report) {
-	k.Receipts = append(k.Receipts, saved...)
+	for _, report := range saved {
+		if len(report.Power) > stretchPoints {
+			report.Flatten() // it would take the room of all the others
+		}
+		k.Receipts = append(k.Receipts, report)
+	}
 	k.Receipts = slices.Delete(k.Receipts, 0, max(len(k.Receipts)-maxReceipts, 0))
 	size := 0
 	for i := range k.Receipts {
@@ -30,7 +35,7 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	}
 	for i := 0; size > receiptBytes; i++ {
 		size -= maxEncodedSize(&k.Receipts[i])
-		flattenPower(&k.Receipts[i])
+		k.Receipts[i].Flatten()
 		size += maxEncodedSize(&k.Receipts[i])
 	}
 }
@@ -46,6 +51,7 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 		return
 	}
 	k.LastTheft = lastTheft
+	d.exchange.partsSent, d.exchange.partsSaved = partProgress{}, partProgress{} // the thief may have said that they were saved
 	if len(k.Receipts) > 0 {
 		// A reply to the open request would seem to cover the receipts, which it does not carry.
 		d.exchange.lastReport = 0

@@ -95,7 +95,7 @@ func TestAfterATheftADeviceStartsAfreshAtTheGatewayThatToldIt(t *testing.T) {
 func TestReceiptsFitOnePageOfFlashAndKeepTheirEnergy(t *testing.T) {
 	const pageLessHeader = 4096 - 16
 	largest := checkin.Report{Nonce: 1, Number: 1 << 52, Crossing: 1 << 42, Duration: time.Hour, Energy: 1 << 30}
-	for i := range checkin.MaxBreakpoints {
+	for i := range stretchPoints {
 		point := checkin.Breakpoint{After: time.Duration(i) * 50 * time.Second, Watts: checkin.MaxWatts - unit.Watts(i)}
 		largest.Power = append(largest.Power, point)
 	}

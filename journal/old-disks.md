@@ -3,7 +3,7 @@
 **Today.** A report is known by its number and a random nonce of the boot that filed it. A shard remembers the last eight runs of
 reports that it has stored for a device, stores whatever is in none of them, and calls saved only the reports of the request that it
 answers. A device whose request number has been used is told which boot count to go on with. Boot counts and versions have a limit that
-rises by one a second. A device keeps 1,024 unsaved reports, and all but the newest 32 give up the shape of their power.
+rises by one a second. A device keeps 1,024 unsaved reports, and the newest keep the shape of their power, up to 8,192 points in all.
 
 **Problem.** A shard kept one number for a device's reports, the highest, and answered "saved up to here". A card put back from an image
 counts from where it was, so ten new reports of ten were thrown away and confirmed. One forged number did the same for ever. The old card's

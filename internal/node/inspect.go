@@ -43,6 +43,9 @@ func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.D
 func inspect(f *nodedir.Folder, build format.Build, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
 	var encoded []byte
 	each := func(device checkin.DeviceID, report *checkin.Report) {
+		if report.Partial {
+			return
+		}
 		encoded = report.Append(wire.Fixed(encoded[:0], device))
 		visit(device, report.Number, len(encoded))
 	}

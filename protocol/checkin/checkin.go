@@ -11,11 +11,10 @@ import (
 
 // Limits that keep a check-in inside one unfragmented datagram.
 const (
-	MaxBody        = 1100 // bytes of an encoded request or reply
-	MaxReports     = 8    // in one request
-	MaxBreakpoints = 64   // in one report
-	MaxWatts       = unit.Megawatt
-	MaxHeldFor     = time.Hour
+	MaxBody    = 1100 // bytes of an encoded request or reply
+	MaxReports = 8    // in one request
+	MaxWatts   = unit.Megawatt
+	MaxHeldFor = time.Hour
 )
 
 // A Number orders one device's requests. The high 32 bits are its boot count, and the low 32 count
@@ -71,6 +70,8 @@ type Request struct {
 
 	// Reports are the oldest that are not yet saved, in order.
 	Reports []Report
+	// Part, unless nil, has points of the next report, which is too long for one request or not finished.
+	Part *Report
 
 	// Calm is how long frequency has been normal, in whole seconds up to 50 (plan.QuietAfter), or
 	// zero. A calm counts once it has lasted 5 s above 49.85 Hz, and ends at a reading under 49.82 Hz.
@@ -98,6 +99,8 @@ type Reply struct {
 	// Saved says that the request's reports up to this one are on three disks. It
 	// says nothing of any report that the request did not carry.
 	Saved ReportNumber
+	// PartSaved says that the request's Part is on three disks.
+	PartSaved bool
 	// LastReport answers a request that has a nonce. The device must give its later reports higher
 	// numbers than this.
 	LastReport ReportNumber
@@ -163,6 +166,10 @@ type Report struct {
 	// Power is the delivery against the baseline, as points in order of time
 	// to be joined by straight lines. Before the first it is zero.
 	Power []Breakpoint
+	// Skipped is how many points come before those in Power. They went ahead in parts.
+	Skipped int
+	// Partial says that this is such a part. Only its identity, date and points are used.
+	Partial bool
 	// Merged, unless zero, is the number of activations that this report stands for, because the
 	// device had no room to keep them apart. Duration and Energy are their sums, and Dating bounds
 	// them all. A merged report belongs to no event.

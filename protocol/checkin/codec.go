@@ -60,7 +60,7 @@ func (q *Request) Decode(body []byte) error {
 	var last ReportNumber
 	for i := range q.Reports {
 		q.Reports[i].Read(&r)
-		if q.Reports[i].Number <= last {
+		if q.Reports[i].Number <= last || q.Reports[i].Partial {
 			r.Fail()
 		}
 		last = q.Reports[i].Number
@@ -72,7 +72,7 @@ func (q *Request) Decode(body []byte) error {
 // Append appends the encoded reply to b.
 func (a *Reply) Append(b []byte) []byte {
 	b = appendNumber(append(b, format), a.Number)
-	b = wire.Flags(b, a.Confirm, a.Newer)
+	b = wire.Flags(b, a.Confirm, a.Newer, a.PartSaved)
 	b = wire.Uint(b, a.Recorded)
 	b = wire.Uint(b, a.Saved)
 	b = wire.Uint(b, a.Time)
@@ -90,7 +90,7 @@ func (a *Reply) Decode(body []byte) error {
 		r.Fail()
 	}
 	*a = Reply{Number: readNumber(&r)}
-	r.Flags(&a.Confirm, &a.Newer)
+	r.Flags(&a.Confirm, &a.Newer, &a.PartSaved)
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
 	a.Time = unit.UTC(r.UpTo(maxUTC))
@@ -114,13 +114,18 @@ func (p *Report) Append(b []byte) []byte {
 	b = wire.Millis(b, p.Duration)
 	b = wire.Int(b, p.Energy)
 	b = wire.Uint(b, len(p.Power))
-	var last time.Duration
+	var before Breakpoint
 	for _, point := range p.Power {
-		after := max(last, point.After.Truncate(time.Millisecond))
-		b = wire.Int(wire.Millis(b, after-last), point.Watts)
-		last = after
+		b = point.Append(b, before)
+		before.After = max(before.After, point.After)
 	}
 	return b
+}
+
+// Append appends the encoded point to b. Its time is written as the whole milliseconds since the point before.
+func (p Breakpoint) Append(b []byte, before Breakpoint) []byte {
+	b = wire.Millis(b, p.After.Truncate(time.Millisecond)-before.After.Truncate(time.Millisecond))
+	return wire.Int(b, p.Watts)
 }
 
 // Read replaces p with the next report in r, reusing the memory of p's power.
@@ -134,7 +139,7 @@ func (p *Report) Read(r *wire.Reader) {
 	p.ToFull = r.Millis()
 	p.Duration = r.Millis()
 	p.Energy = unit.Millijoules(r.Within(1 << 50))
-	n := int(r.UpTo(MaxBreakpoints))
+	n := int(r.UpTo(uint64(min(r.Len(), MaxPoints-p.Skipped))))
 	p.Power = slices.Grow(p.Power[:0], n)[:n]
 	var after time.Duration
 	for i := range p.Power {

@@ -39,11 +39,11 @@ type Dating struct {
 	Gap time.Duration
 }
 
-// appendDating appends the report's crossing, flags, dating, merge count and depth.
+// appendDating appends the report's crossing, flags, dating, merge count, skipped points and depth.
 func (p *Report) appendDating(b []byte) []byte {
 	d := &p.Dating
 	b = wire.Uint(b, p.Crossing)
-	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0)
+	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0, p.Skipped > 0, p.Partial)
 	if p.Crossing != 0 {
 		b = wire.Uint(b, d.Era)
 		b = wire.Uint(b, (d.Doubt+DoubtStep-1)/DoubtStep)
@@ -56,13 +56,16 @@ func (p *Report) appendDating(b []byte) []byte {
 	if p.Merged > 0 {
 		b = wire.Uint(b, p.Merged)
 	}
+	if p.Skipped > 0 {
+		b = wire.Uint(b, p.Skipped)
+	}
 	return wire.Uint(b, p.Depth)
 }
 
 func (p *Report) readDating(r *wire.Reader) {
 	p.Crossing = unit.UTC(r.UpTo(maxUTC))
-	var hasGap, merged bool
-	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged)
+	var hasGap, merged, skips bool
+	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged, &skips, &p.Partial)
 	d := &p.Dating
 	*d = Dating{}
 	if p.Crossing != 0 {
@@ -78,6 +81,10 @@ func (p *Report) readDating(r *wire.Reader) {
 	p.Merged = 0
 	if merged {
 		p.Merged = uint32(r.UpTo(math.MaxUint32))
+	}
+	p.Skipped = 0
+	if skips {
+		p.Skipped = int(r.UpTo(MaxPoints))
 	}
 	p.Depth = unit.Millihertz(r.UpTo(math.MaxUint16))
 }

@@ -19,6 +19,7 @@ const endOfOptions = 0
 const (
 	optionNonce optionTag = 1
 	optionCalm  optionTag = 4
+	optionPart  optionTag = 6
 )
 
 // HeldForUnit is the unit in which Request.HeldFor is sent.
@@ -73,6 +74,9 @@ func (q *Request) appendOptions(b []byte) []byte {
 		value := wire.Uint(make([]byte, 0, 8), min(q.Calm, plan.QuietAfter)/time.Second)
 		b = appendOption(b, optionCalm, wire.Uint(value, min(max(q.HeldFor, 0), MaxHeldFor)/HeldForUnit))
 	}
+	if q.Part != nil {
+		b = appendOption(b, optionPart, q.Part.Append(nil))
+	}
 	return append(b, endOfOptions)
 }
 
@@ -80,6 +84,7 @@ func (q *Request) readOptions(r *wire.Reader) {
 	q.Nonce = 0
 	q.Calm = 0
 	q.HeldFor = 0
+	q.Part = nil
 	options := optionReader{body: r}
 	for options.next() {
 		switch options.tag {
@@ -87,8 +92,18 @@ func (q *Request) readOptions(r *wire.Reader) {
 			q.Nonce = readNonce(&options.value)
 		case optionCalm:
 			q.readCalm(&options.value)
+		case optionPart:
+			q.readPart(&options.value)
 		default: // skipped
 		}
+	}
+}
+
+func (q *Request) readPart(r *wire.Reader) {
+	q.Part = new(Report)
+	q.Part.Read(r)
+	if !q.Part.Partial {
+		r.Fail()
 	}
 }
 

@@ -71,10 +71,10 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 }
 
 func TestTheProtocolDocumentStatesTheConstants(t *testing.T) {
-	stated := []any{160, 600, 16384, 1232, 1100, 8, 64, 500, 50 * time.Second, 45 * time.Second, 10 * time.Second, time.Second}
+	stated := []any{160, 600, 16384, 1232, 1100, 8, 8192, 500, 50 * time.Second, 45 * time.Second, 10 * time.Second, time.Second}
 	actual := []any{
 		seal.ResendSize, handshake.HelloSize, directory.MaxSize,
-		seal.MaxDatagram, checkin.MaxBody, checkin.MaxReports, checkin.MaxBreakpoints, plan.DriftPPM,
+		seal.MaxDatagram, checkin.MaxBody, checkin.MaxReports, checkin.MaxPoints, plan.DriftPPM,
 		plan.QuietAfter, plan.RestoreWindow, plan.RequestLife, plan.ReleaseDwell,
 	}
 	if !reflect.DeepEqual(stated, actual) {

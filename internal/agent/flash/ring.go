@@ -19,7 +19,7 @@ import (
 
 const (
 	pageSize = 4096
-	ringSize = 128 * pageSize
+	ringSize = 256 * pageSize
 
 	// A record is a checksum of all that follows it, a sequence number, a length and the value.
 	headerSize = 4 + 8 + 4

@@ -75,9 +75,7 @@ func (row *Row) fill(r Record) {
 		if report.OnFallback() {
 			fallbackEnergy += report.Energy
 		}
-		for _, point := range report.Power {
-			peak = max(peak, int64(point.Watts))
-		}
+		peak = max(peak, int64(report.Peak()))
 	}
 	row.Reports = strings.Join(numbers, " ")
 	row.Duration = &duration

@@ -52,7 +52,8 @@ type arrival struct {
 	position int // in the roster, if enrolled
 	enrolled bool
 	// saved is the last of its reports that is stored, once it has been served.
-	saved checkin.ReportNumber
+	saved     checkin.ReportNumber
+	partSaved bool
 }
 
 // checkIns serves an entry's requests.
@@ -127,6 +128,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 	}
 	// File the reports even if the number is a repeat: a different request may have used that number first.
 	from.saved = s.fileReports(from, q.Reports, saved)
+	from.partSaved = q.Part != nil && s.filePart(from, q.Part, saved)
 	if q.Number == c.number && c.heard != 0 {
 		return Repeated
 	}
@@ -366,6 +368,7 @@ func (s *Shard) reply(to *arrival, v Verdict) checkin.Reply {
 	}
 	c, a := &s.contacts[i], s.ledger.Account(i)
 	reply := checkin.Reply{Number: c.number, Recorded: a.Held.Version, Saved: to.saved, Time: s.timeline.Now, Era: s.timeline.Era(), Next: c.next}
+	reply.PartSaved = to.partSaved
 	if s.request.Nonce != 0 {
 		reply.LastReport = c.filing.count
 	}

@@ -354,7 +354,7 @@ func TestReportsBeyondTheBoundsAreNotYetSaved(t *testing.T) {
 		// In two days it may store so many of these.
 		least, most int
 	}{
-		"bytes": {checkin.Report{Power: make([]checkin.Breakpoint, checkin.MaxBreakpoints)}, 700, 900},
+		"bytes": {checkin.Report{Power: make([]checkin.Breakpoint, 64)}, 700, 900},
 		"time":  {checkin.Report{Duration: time.Hour}, 47, 48},
 	} {
 		w := newWorld(t, 1, static, 1)
@@ -383,7 +383,7 @@ func TestWrongClocksRefillNoQuota(t *testing.T) {
 	var saved checkin.ReportNumber
 	fillQuota := func() (stored int) {
 		for range 1000 {
-			report := checkin.Report{Number: saved + 1, Power: make([]checkin.Breakpoint, checkin.MaxBreakpoints)}
+			report := checkin.Report{Number: saved + 1, Power: make([]checkin.Breakpoint, 64)}
 			reply, out := l.ask(checkin.Request{Reports: []checkin.Report{report}})
 			saved = max(saved, reply.Saved)
 			stored += len(storedIn(t, out))

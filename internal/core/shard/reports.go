@@ -15,8 +15,8 @@ const (
 	// QuotaBurst is the bytes that a device may store at once. It is more than
 	// the fullest backlog that a device can bring back from years off line.
 	QuotaBurst = 128 << 10
-	// QuotaPerDay is the rate at which the quota refills, in bytes a day. 300 events a year, reported
-	// in the greatest detail, need 500 bytes a day.
+	// QuotaPerDay is the rate at which the quota refills, in bytes a day. That is enough for 300 events
+	// a year, each of them six minutes of the most restless power that a device records.
 	QuotaPerDay = 8 << 10
 	// reportOverhead is charged beside a report's own bytes, for the archive's index.
 	reportOverhead = 32
@@ -60,6 +60,8 @@ type filing struct {
 	// activeUntil is the shard's age at the device's enrolment, plus the length of every activation
 	// saved since. It may not pass the shard's age by more than activeTimeSlack.
 	activeUntil time.Duration
+	// lastPart is the checksum of the last part stored, so that a resend costs no quota.
+	lastPart uint32
 }
 
 // holds reports whether a report is known to be saved.
@@ -118,6 +120,18 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		s.noteBreach(from.position, OverTime)
 		return false
 	}
+	if !s.store(from, report, into) {
+		return false
+	}
+	f.activeUntil = activeUntil
+	f.add(report.ID())
+	s.reports++
+	return true
+}
+
+// store adds a report or a part to a block, and reports whether the device's quota allowed that.
+func (s *Shard) store(from *arrival, report *checkin.Report, into *Block) bool {
+	f := &s.contacts[from.position].filing
 	s.bound(report, from.position)
 	s.encoded = report.Append(s.encoded[:0])
 	now := s.ledger.Now.Slow
@@ -126,12 +140,8 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		s.noteBreach(from.position, OverQuota)
 		return false
 	}
-
-	f.activeUntil = activeUntil
 	f.quotaFull = quotaFull
-	f.add(report.ID())
 	into.add(from.id, report, s.encoded, s.timeline.Now)
-	s.reports++
 	return true
 }
 

@@ -87,6 +87,7 @@ func appendContact(b []byte, c contact) []byte {
 	f := c.filing
 	b = wire.List(b, f.earlier, appendRun)
 	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
+	b = wire.Uint(b, f.lastPart)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
 }
 
@@ -100,7 +101,7 @@ func readContact(r *wire.Reader) contact {
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
 		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
-		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()),
+		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()), lastPart: uint32(r.UpTo(math.MaxUint32)),
 	}
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))
 	c.breachedAt = time.Duration(r.Int())

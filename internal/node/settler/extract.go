@@ -21,7 +21,8 @@ const (
 // is stored. Unless q names one device, it keeps only a [shard.Allowance] of each one's.
 func (s *Settler) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
 	var whole shard.Extract
-	allowance := make(shard.Allowance)
+	// Parts have an allowance of their own, so that they never push out a report.
+	allowance, partsAllowance := make(shard.Allowance), make(shard.Allowance)
 	for {
 		page, err := s.ExtractPage(ctx, id, q)
 		if err != nil {
@@ -29,14 +30,17 @@ func (s *Settler) Extract(ctx context.Context, id shard.ID, q shard.Query) (shar
 		}
 		if q.Device == 0 {
 			page.Reports = allowance.Take(page.Reports)
+			page.Parts = partsAllowance.Take(page.Parts)
 		}
 		if q.After == 0 {
 			whole = page
 		} else {
 			whole.Reports = append(whole.Reports, page.Reports...)
+			whole.Parts = append(whole.Parts, page.Parts...)
 		}
 		if page.More == 0 {
 			whole.Allowance = allowance
+			whole.JoinParts()
 			return whole, nil
 		}
 		q.After = page.More

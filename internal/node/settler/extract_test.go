@@ -28,7 +28,7 @@ const (
 
 func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (shard.Extract, error) {
 	report := checkin.Report{Number: 1, Crossing: floodTime, Duration: time.Minute}
-	for i := range checkin.MaxBreakpoints {
+	for i := range 64 {
 		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * time.Second / 2, Watts: unit.Watts(i % 2 * 5000)})
 	}
 	var flood []byte

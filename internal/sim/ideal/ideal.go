@@ -101,6 +101,7 @@ func (w *worker) agree(q *checkin.Request, now unit.UTC) checkin.Reply {
 		Number: q.Number, Recorded: q.Version, Time: now,
 		Next: period*3/4 + rand.N(period/2), Resend: resendDelay,
 	}
+	reply.PartSaved = q.Part != nil
 	if len(q.Reports) > 0 {
 		reply.Saved = q.Reports[len(q.Reports)-1].Number
 	}

@@ -229,9 +229,10 @@ func (l *Liar) fillDisks(q *checkin.Request) {
 		r := l.plausibleReport()
 		r.Duration = floodInterval / 4
 		l.claimRating(&r)
-		r.Power = make([]checkin.Breakpoint, checkin.MaxBreakpoints)
+		const points = 64
+		r.Power = make([]checkin.Breakpoint, points)
 		for i := range r.Power {
-			r.Power[i].After = r.Duration * time.Duration(i) / checkin.MaxBreakpoints
+			r.Power[i].After = r.Duration * time.Duration(i) / points
 			r.Power[i].Watts = unit.Watts(l.random.IntN(int(l.config.Rating)))
 		}
 		q.Reports = append(q.Reports, r)

@@ -185,7 +185,7 @@ var plants = []plant{
 	},
 	{
 		"there is no quota", "greedy", "contained",
-		in("internal/core/shard:Shard.fileReport", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
+		in("internal/core/shard:Shard.store", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",

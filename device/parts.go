@@ -1,0 +1,113 @@
+package device
+
+import (
+	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
+)
+
+// This file fills a request with reports. The points of a report that is too long for one request go
+// ahead of it in parts. A running activation's parts travel with its renewals, so that the report still
+// takes only one request after the release.
+
+// The largest encoded sizes, in bytes, of a request with no report, of a report with no power points,
+// and of one power point.
+const (
+	requestBytes    = 62
+	reportBytes     = 84
+	breakpointBytes = 8
+)
+
+// maxEncodedSize bounds a report's encoded size.
+func maxEncodedSize(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
+
+// A partProgress counts the first points of one report.
+type partProgress struct {
+	report checkin.ReportID
+	points int
+}
+
+// addReports gives q as many of the oldest reports as fit, or else a part.
+func (d *Device) addReports(now unit.Instant, q *checkin.Request) {
+	reports := d.disk.sendable()
+	switch {
+	case len(reports) > 0 && len(reports[0].Power) > stretchPoints:
+		rest := d.withoutSavedPoints(reports[0])
+		if pointsThatFit(rest.Power) == len(rest.Power) {
+			q.Reports = []checkin.Report{rest}
+		} else {
+			q.Part = asPart(rest)
+		}
+	case len(reports) > 0:
+		q.Reports = reportsThatFit(reports)
+	case len(d.disk.Reports) == 0 && d.activated && d.activation.power.closed > 0:
+		running := d.dated(now, d.disk.Filed+1)
+		running.Power = running.Power[:d.activation.power.closed]
+		if rest := d.withoutSavedPoints(running); len(rest.Power) > 0 {
+			q.Part = asPart(rest)
+		}
+	}
+
+	x := &d.exchange
+	x.lastReport = 0
+	if n := len(q.Reports); n > 0 {
+		x.lastReport = q.Reports[n-1].Number
+	}
+	x.partsSent = partProgress{}
+	if q.Part != nil {
+		x.partsSent = partProgress{q.Part.ID(), q.Part.Skipped + len(q.Part.Power)}
+	}
+}
+
+// withoutSavedPoints returns a report less the points that the cluster has saved from its parts.
+func (d *Device) withoutSavedPoints(r checkin.Report) checkin.Report {
+	if saved := d.exchange.partsSaved; saved.report == r.ID() {
+		r.Skipped = saved.points
+		r.Power = r.Power[saved.points:]
+	}
+	return r
+}
+
+// asPart returns a part with as many of a report's points as fit one request.
+func asPart(r checkin.Report) *checkin.Report {
+	r.Partial = true
+	r.Power = r.Power[:pointsThatFit(r.Power)]
+	return &r
+}
+
+// pointsThatFit returns how many of the first points fit a request that has only their report.
+func pointsThatFit(points []checkin.Breakpoint) int {
+	const partBytes = 6 // for the option's tag and length, and the count of skipped points
+	room := checkin.MaxBody - requestBytes - reportBytes - partBytes
+	var before checkin.Breakpoint
+	var scratch [2 * breakpointBytes]byte
+	for i, point := range points {
+		room -= len(point.Append(scratch[:0], before))
+		if room < 0 {
+			return i
+		}
+		before = point
+	}
+	return len(points)
+}
+
+// reportsThatFit returns as many of the oldest reports as are sure to fit one request. It stops at a
+// long report, which goes in a request of its own.
+func reportsThatFit(reports []checkin.Report) []checkin.Report {
+	room := checkin.MaxBody - requestBytes
+	for i := range reports {
+		room -= maxEncodedSize(&reports[i])
+		if room < 0 || i == checkin.MaxReports || len(reports[i].Power) > stretchPoints {
+			return reports[:i]
+		}
+	}
+	return reports
+}
+
+// notePartSaved takes a reply's word on the request's part, and reports whether it was saved.
+func (x *exchange) notePartSaved(a *checkin.Reply) bool {
+	if !a.PartSaved || x.partsSent.points == 0 {
+		return false
+	}
+	x.partsSaved = x.partsSent
+	return true
+}
