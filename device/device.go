@@ -9,6 +9,7 @@
 //	a frequency reading      Sample
 //	news of the equipment    Observe
 //	a reply, once opened     Receive
+//	a reply that came late   NoteLateReply
 //	a new directory          NoteDirectory
 //	word of a stolen node    NoteTheft
 //	a write is on disk       Synced

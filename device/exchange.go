@@ -13,6 +13,8 @@ type exchange struct {
 	sequence uint32 // of the newest request
 	open     bool   // its reply is still awaited
 	opened   unit.Instant
+	// waitingSince is when the first was opened of the requests that have replaced one another unanswered.
+	waitingSince unit.Instant
 	// next is when to resend the open request, or else to open another.
 	next unit.Instant
 
@@ -146,9 +148,13 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 		// be out of date, and be replaced, before its reply arrived.
 		offer = offer.Percent(fallingOfferPercent)
 	}
-	if x.open && now.Sub(x.opened) >= d.requestLife() {
-		// Send the nonce again. A forged request with a higher number may have made the cluster ignore ours.
+	if life := d.requestLife(); x.open && now.Sub(x.opened) >= life || life > plan.RequestLife {
+		// Send the nonce again. A forged request with a higher number may have made the cluster ignore
+		// ours, and a request with a long life would take too long to find that out.
 		x.accepted = false
+	}
+	if !x.open {
+		x.waitingSince = now
 	}
 	x.sequence++
 	*q = checkin.Request{

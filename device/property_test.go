@@ -132,7 +132,7 @@ func (w *witness) checkSend(send Send, gateway int) {
 	switch {
 	case gateway < 0 || gateway >= w.config.Gateways:
 		w.t.Fatalf("sent to gateway %d", gateway)
-	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > plan.RequestLife:
+	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > plan.SlowRequestLife:
 		w.t.Fatalf("resent a request of %v", w.firstSent[q.Number])
 	case send == SendAgain:
 		return

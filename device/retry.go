@@ -55,7 +55,7 @@ type retry struct {
 	detour     int          // where among the other gateways the resends begin
 	// first is the wait before a request's first resend.
 	first     time.Duration
-	roundTrip time.Duration // from the first sending of the last request that was answered
+	roundTrip time.Duration // from the first sending of the last request that was answered, in time or late
 }
 
 // noteReply makes the gateway that replied the home gateway, ends the back-off, and takes the resend
@@ -167,12 +167,19 @@ func (d *Device) resendLimit(try int) time.Duration {
 
 // requestLife returns how long a request is resent before a new one replaces it. A lease counts from
 // the first send, so an old request would earn a plan that is mostly spent. The life is a quarter of
-// the lease, or twice the last round trip on a slow line, so that a reply has time to come. It is at
-// most half the lease, and at most 10 s.
+// the lease, and at most 10 s. On a slow line it is twice the last round trip, so that a reply has
+// time to come.
 func (d *Device) requestLife() time.Duration {
-	lease := max(d.plan.Lease, contract.MinLease)
-	life := min(max(lease/4, 2*d.retry.roundTrip), lease/2)
-	return min(life, plan.RequestLife)
+	usual := min(max(d.plan.Lease, contract.MinLease)/4, plan.RequestLife)
+	return max(usual, min(2*d.retry.roundTrip, plan.SlowRequestLife))
+}
+
+// NoteLateReply tells the device that a reply has come to a request that it had given up. The reply is
+// of no use, but it shows that the line is slow and not dead, so the open request gets longer to live.
+func (d *Device) NoteLateReply(now unit.Instant) {
+	if x := &d.exchange; x.open {
+		d.retry.roundTrip = max(d.retry.roundTrip, now.Sub(x.waitingSince))
+	}
 }
 
 // leaseSlack returns how long a renewal can be put off: the rest of the lease, less twice the last

@@ -73,7 +73,7 @@ func TestASlowLineGetsTimeForItsReplies(t *testing.T) {
 	short.Lease = 12 * time.Second
 	r.tell(0, checkin.Reply{Plan: short, Next: time.Second})
 	for roundTrip, want := range map[time.Duration]time.Duration{
-		100 * time.Millisecond: 3 * time.Second, 2500 * time.Millisecond: 5 * time.Second, 9 * time.Second: 6 * time.Second,
+		100 * time.Millisecond: 3 * time.Second, 2500 * time.Millisecond: 5 * time.Second, 30 * time.Second: 45 * time.Second,
 	} {
 		r.retry.roundTrip = roundTrip
 		if got := r.requestLife(); got != want {

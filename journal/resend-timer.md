@@ -38,3 +38,15 @@ That held only where packets are cheap. On virtual machines 300 ms was too soon,
 ## Not tried
 
 Sending each first request to two gateways would hide a dead one entirely, for twice the packets in every storm.
+
+## A round trip longer than a request's life
+
+A request is given up after 10 s, and only the reply to the newest counts. The device allowed twice its last round trip, but learnt that only from a reply that counted. So a home whose trips stayed over 10 s never got a plan.
+
+| option | |
+|---|---|
+| each unanswered request lives twice as long as the last | A dead line looks the same as a slow one. After every outage the whole fleet would be answered on requests up to 40 s old, with spent leases and poor dates. Not built. |
+| act on the late reply | The ledger remembers two plans for each home, which is enough only because it does not. |
+| **notice the late reply, and let the open request live longer** | Chosen. The life is twice the round trip, up to 45 s. |
+
+Sixty homes with round trips of 30 s are now all armed and settled (`virtual.TestHomesOnVerySlowLinesAreArmedAndSettled`); before, none was. An ordinary storm on the home network gave the same history as before, byte for byte.

@@ -242,6 +242,9 @@ func (a *agent) receive(now unit.Instant, d delivery) {
 	if d.theft {
 		a.device.NoteTheft(now, d.gateway)
 	}
+	if d.late {
+		a.device.NoteLateReply(now)
+	}
 	if d.replied && a.device.Receive(now, d.gateway, &d.Reply) {
 		a.sender.answered(d)
 		a.heard = a.clock.Wall()

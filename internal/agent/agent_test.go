@@ -231,6 +231,19 @@ func TestADisk(t *testing.T) {
 	})
 }
 
+func TestAHomeWithARoundTripOf30Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.slowness = 30 * time.Second
+		h.start()
+		h.pass(4 * time.Minute)
+		h.grid(dip, 10*time.Second)
+		h.wantDelivering(share, "in the dip")
+		h.grid(calm, 90*time.Second)
+		h.wantReport(share, 11*time.Second, time.Second)
+	})
+}
+
 func TestHTTPS(t *testing.T) {
 	inBubble(t, "is not woken by an election", func(t *testing.T) {
 		h := armedHome(t)

@@ -57,6 +57,7 @@ type facts struct {
 	hellos   int
 
 	noUDP, noHTTPS bool
+	slowness       time.Duration // added to each round trip
 	posts          int
 	last           checkin.Request
 	version        plan.Version
@@ -258,7 +259,7 @@ func (h *home) save(state []byte) error {
 
 // carrier leads to a cluster that grants the same share to any offer that covers it.
 func (h *home) carrier(https bool) transport {
-	return func(_ context.Context, _ *directory.Node, message []byte, accept func([]byte) bool) {
+	return func(ctx context.Context, _ *directory.Node, message []byte, accept func([]byte) bool) {
 		var answer []byte
 		err := h.act(func(f *facts) bool {
 			if https {
@@ -286,7 +287,11 @@ func (h *home) carrier(https bool) transport {
 			}
 			return !blocked
 		})
-		h.pass(20 * time.Millisecond)
+		select {
+		case <-time.After(20*time.Millisecond + h.now().slowness):
+		case <-ctx.Done():
+			return
+		}
 		if err == nil {
 			if accept([]byte("noise")) {
 				h.t.Error("noise was taken for a reply")

@@ -27,15 +27,15 @@ type delivery struct {
 	checkin.Reply
 	gateway int
 	https   bool
-	// replied says that Reply answers the open request. theft says that a node which the device
-	// trusted has turned out to be stolen.
-	replied, theft bool
+	// replied says that Reply answers the open request, and late that the message answered an earlier
+	// one. theft says that a node which the device trusted has turned out to be stolen.
+	replied, late, theft bool
 	// lastTheft is the LastTheft of the directory that the device now holds.
 	lastTheft uint64
 }
 
 // A sender sends the device's one open request. Each send has a goroutine,
-// which ends with the request, so that no lookup or handshake holds up the device.
+// which ends with the next reply, so that no lookup or handshake holds up the device.
 type sender struct {
 	world
 	deliver func(context.Context, delivery)
@@ -46,7 +46,7 @@ type sender struct {
 
 	mu      sync.Mutex
 	client  *handshake.Client
-	request context.Context // ends with the open request
+	request context.Context // ends when a request is answered
 	cancel  context.CancelFunc
 
 	unanswered int
@@ -63,13 +63,15 @@ func newSender(w world, s setup, deliver func(context.Context, delivery)) *sende
 	return c
 }
 
-// open puts a request in place of the one before.
+// open puts a request in place of the one before. It goes on listening for the reply to that one, which
+// would show that the line is slow.
 func (c *sender) open(ctx context.Context, q *checkin.Request) {
-	c.drop()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.client.Open(q)
-	c.request, c.cancel = context.WithTimeout(ctx, 2*plan.RequestLife)
+	if c.request == nil || c.request.Err() != nil {
+		c.request, c.cancel = context.WithCancel(ctx)
+	}
 }
 
 // send always uses UDP, and adds HTTPS if UDP seems to be blocked. The first send of a routine
@@ -97,10 +99,11 @@ func (c *sender) transmit(ctx context.Context, way delivery, message []byte) {
 	if c.fixed != nil {
 		to = c.fixed[way.gateway%len(c.fixed)]
 	}
-	listening, stop := c.request, func() {}
+	until := c.request
 	if handshake.IsHello(message) {
-		listening, stop = context.WithTimeout(ctx, helloTimeout)
+		until = ctx
 	}
+	listening, stop := context.WithTimeout(until, plan.SlowRequestLife)
 	c.running.Go(func() {
 		defer stop()
 		by(listening, to, message, func(answer []byte) bool { return c.receive(ctx, way, answer) })
@@ -120,11 +123,12 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	d.lastTheft = c.client.Kept().LastTheft()
 	c.mu.Unlock()
 	d.replied = result.Replied
+	d.late = result.Late
 	d.theft = result.Theft
-	if result.Replied || result.Changed {
+	if result.Replied || result.Late || result.Changed {
 		c.deliver(ctx, d)
 	}
-	return result.Replied || result.Changed || result.Send != nil
+	return result.Replied || result.Late || result.Changed || result.Send != nil
 }
 
 // keepSaving writes down each new key and directory.
@@ -189,7 +193,7 @@ func overHTTPS() transport {
 		Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			TLSClientConfig:     &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // see above
-			TLSHandshakeTimeout: plan.RequestLife,
+			TLSHandshakeTimeout: plan.SlowRequestLife,
 			MaxIdleConns:        1,
 			IdleConnTimeout:     time.Minute,
 		},

@@ -45,8 +45,6 @@ const (
 	// If the last answer came by UDP it takes twice as many, so that one Raft election
 	// does not make the whole fleet open TLS connections.
 	sendsBeforeHTTPS = 3
-	// helloTimeout is how long the agent listens for the answer to a hello.
-	helloTimeout = 5 * time.Second
 	// writeRetryDelay is the wait before a failed write of the device's state is tried again.
 	writeRetryDelay = time.Second
 )

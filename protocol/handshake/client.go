@@ -18,6 +18,8 @@ const (
 	// maxUnanswered is how many sends in a row may go unanswered before a device
 	// tries the nodes that it was not asked to use: two rounds of its gateways.
 	maxUnanswered = 2 * len(checkin.Gateways{})
+	// maxGivenUp is how many unanswered requests are remembered: 40 s of them, at the shortest life.
+	maxGivenUp = 32
 )
 
 // Config is a device's own key, and what its credential says of the cluster.
@@ -59,6 +61,8 @@ type Client struct {
 	iv    seal.IV
 	body  []byte // of the open request
 	plain []byte
+	// givenUp are the newest requests that were replaced unanswered, since the last reply.
+	givenUp []seal.RequestID
 
 	sent       bool             // iv has been used
 	waiting    bool             // for the open request's reply
@@ -102,6 +106,10 @@ func (c *Client) Protocol() checkin.Protocol { return c.protocol }
 
 // Open makes q the open request, in place of any other.
 func (c *Client) Open(q *checkin.Request) {
+	if c.waiting && c.sent {
+		c.givenUp = append(c.givenUp, c.iv.Request())
+		c.givenUp = slices.Delete(c.givenUp, 0, max(len(c.givenUp)-maxGivenUp, 0))
+	}
 	c.body = q.Append(c.body[:0])
 	c.sent = false
 	c.waiting = true
@@ -169,6 +177,9 @@ func (c *Client) hello() Hello {
 type Result struct {
 	// Replied says that it was the open request's reply, which has been decoded.
 	Replied bool
+	// Late says that it was the reply to a request that had been given up. The shell must call the
+	// device's NoteLateReply.
+	Late bool
 	// Send, unless nil, is to go to the same gateway at once.
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
@@ -202,7 +213,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	}
 	plain, err := seal.OpenReply(c.plain[:0], c.key, c.iv.Request(), message)
 	if err != nil {
-		return Result{}
+		return Result{Late: c.answersGivenUp(message)}
 	}
 	body, in := c.config.Protocols.Decode(plain)
 	if reply.Decode(body) != nil {
@@ -215,6 +226,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	first := c.waiting
 	c.waiting = false
 	c.unanswered = 0
+	c.givenUp = nil
 	switch {
 	case first && reply.Renew:
 		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
@@ -222,6 +234,13 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 		c.useGateways(reply.Gateways)
 	}
 	return Result{Replied: true}
+}
+
+func (c *Client) answersGivenUp(message []byte) bool {
+	return slices.ContainsFunc(c.givenUp, func(request seal.RequestID) bool {
+		_, err := seal.OpenReply(c.plain[:0], c.key, request, message)
+		return err == nil
+	})
 }
 
 // useGateways switches to the gateways that the cluster asks for. Those that the device already has

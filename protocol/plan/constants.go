@@ -40,9 +40,11 @@ const (
 	// QuietAfter, 50 s, is how long a calm must have lasted to show that every device has also restored its load.
 	QuietAfter = ReleasedAfter + RestoreWindow
 
-	// RequestLife is the longest that a device resends one request. A lease
+	// RequestLife is the longest that a device resends one request, unless its line is slow. A lease
 	// counts from the first send, so an old request would earn a stale plan.
 	RequestLife = 10 * time.Second
+	// SlowRequestLife is the longest on a slow line, and so the longest round trip that a device can use.
+	SlowRequestLife = 45 * time.Second
 )
 
 // DriftPPM bounds how fast or slow any monotonic clock runs.

@@ -151,6 +151,9 @@ func (l *lane) deliver(f flight) {
 	if result.Changed {
 		l.serve(s)
 	}
+	if result.Late {
+		s.device.NoteLateReply(s.clock(l.now))
+	}
 	if !result.Replied {
 		return
 	}
