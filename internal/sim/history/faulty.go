@@ -59,3 +59,7 @@ func (l *Lane) Misreads(at Time, i int, s Sensor) {
 func (l *Lane) RolledBack(at Time, i int, diskAt Time, version plan.Version, report checkin.ReportNumber) {
 	l.write(RolledBack, at, i, int64(diskAt), int64(version), int64(report))
 }
+
+// CutOff records that a cut of only some of the region's homes strikes this one. cutAt, which names the
+// cut, is when it begins, counted from time zero.
+func (l *Lane) CutOff(at Time, i int, cutAt time.Duration) { l.write(CutOff, at, i, int64(cutAt)) }

@@ -202,12 +202,13 @@ const (
 	Filed
 	Bounded
 	Stops
+	CutOff
 )
 
 var fieldCount = [...]int{
 	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
 	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
-	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0,
+	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0, CutOff: 1,
 }
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.
@@ -236,4 +237,6 @@ type Record struct {
 	DiskAt Time
 	// Said.
 	Ago time.Duration
+	// CutOff.
+	CutAt time.Duration
 }

@@ -148,6 +148,8 @@ func (l *Life) unpack(packed []byte) {
 			continue
 		case Said:
 			r.Ago = time.Duration(f.next())
+		case CutOff:
+			r.CutAt = time.Duration(f.next())
 		case Filed:
 			r.Report = f.uint()
 		case RolledBack:

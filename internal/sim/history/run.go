@@ -93,6 +93,7 @@ type Fault struct {
 	Hz    float64       `json:"hz,omitempty"`
 	Age   time.Duration `json:"age_ns,omitempty"`
 	Share float64       `json:"share,omitempty"`
+	Lose  string        `json:"lose,omitempty"`
 }
 
 // A Node is what one node used, summed over its restarts.

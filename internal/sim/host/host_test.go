@@ -213,6 +213,26 @@ func TestCutRegionFallsBackAndReportsLate(t *testing.T) {
 	})
 }
 
+func TestACutMayLoseOneDirectionForSomeHomes(t *testing.T) {
+	for lose, heard := range map[scenario.Direction]bool{scenario.Requests: false, scenario.Replies: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := dip()
+			s.Faults = []scenario.Fault{{Do: scenario.CutRegion, Region: "coast", Lose: lose, Share: 0.5}}
+			r := start(t, s)
+			waiting, struck := r.at(40*time.Second).Rearming, 0
+			r.finish(func(life *history.Life) {
+				struck += len(slices.DeleteFunc(life.Records, func(r history.Record) bool { return r.Kind != history.CutOff }))
+			})
+			if waiting != struck || struck < 170 || struck > 230 {
+				t.Errorf("losing %s: %d homes still wait and %d are recorded as cut off, want about 200 of each", lose, waiting, struck)
+			}
+			if saved := int(r.cluster.shard.Summary().Reports); (saved == devices) != heard {
+				t.Errorf("losing %s: %d reports of %d reached the cluster", lose, saved, devices)
+			}
+		})
+	}
+}
+
 func TestReportsSurviveALossOfPower(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, cut, dark := dip(), 10*time.Second, 10*time.Second

@@ -48,8 +48,8 @@ type lane struct {
 	// now is true time, as of the start of the present burst.
 	now     history.Time
 	world   *world
-	cut     []bool // by region
-	struck  []bool // by fault: whether its outage has begun
+	cuts    []int  // the faults that now cut homes off
+	struck  []bool // by fault: whether it has begun
 	phase   int
 	phaseAt history.Time
 
@@ -83,7 +83,6 @@ func newLane(h *Host, index int, members []*member) (*lane, error) {
 		sites:     make([]site, len(members)),
 		random:    rand.New(rand.NewPCG(mix(s.Seed, uint64(h.config.Index)), uint64(index))),
 		now:       h.now(),
-		cut:       make([]bool, len(s.Regions)),
 		struck:    make([]bool, len(s.Faults)),
 		in:        udp.NewBatch(burst, seal.MaxDatagram),
 		out:       udp.NewBatch(burst, seal.MaxDatagram)[:0],
@@ -167,7 +166,7 @@ func (l *lane) read() {
 // strike applies the network cuts and power outages that are due.
 func (l *lane) strike() {
 	l.world = l.host.world.Load()
-	copy(l.cut, l.world.cut)
+	l.cuts = l.cuts[:0]
 	if l.world.mended {
 		l.network.Network = scenario.Network{}
 	}
@@ -178,14 +177,45 @@ func (l *lane) strike() {
 	for i := range s.Faults {
 		f := &s.Faults[i]
 		since := l.now.Sub(l.world.zero)
+		if f.Do == scenario.CutRegion && f.Active(since) {
+			l.cuts = append(l.cuts, i)
+		}
+		if l.struck[i] || since < f.At {
+			continue
+		}
+		l.struck[i] = true
 		switch {
-		case f.Do == scenario.CutRegion && f.Active(since):
-			l.cut[s.Region(f.Region)] = true
-		case f.Do.CutsPower() && !l.struck[i] && since >= f.At:
-			l.struck[i] = true
+		case f.Do.CutsPower():
 			l.outage(f, firstFault+uint64(i))
+		case f.Do == scenario.CutRegion && f.Share > 0:
+			l.recordCut(i)
 		}
 	}
+}
+
+// inCut reports whether the cut that is the scenario's given fault strikes a home.
+func (l *lane) inCut(s *site, fault int) bool {
+	played := l.host.config.Scenario
+	f := &played.Faults[fault]
+	return played.Regions[s.region].Name == f.Region && (f.Share == 0 || s.draw(firstFault+uint64(fault)) < f.Share)
+}
+
+func (l *lane) recordCut(fault int) {
+	for i := range l.sites {
+		if l.inCut(&l.sites[i], fault) {
+			l.record.CutOff(l.now, i, l.host.config.Scenario.Faults[fault].At)
+		}
+	}
+}
+
+// loses reports whether a home's packets are now lost in one direction.
+func (l *lane) loses(s *site, direction scenario.Direction) bool {
+	for _, fault := range l.cuts {
+		if lose := l.host.config.Scenario.Faults[fault].Lose; (lose == "" || lose == direction) && l.inCut(s, fault) {
+			return true
+		}
+	}
+	return l.world.cut[s.region]
 }
 
 func (l *lane) outage(f *scenario.Fault, purpose uint64) {

@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -45,7 +46,7 @@ func (l *lane) post(s *site, gateway int, message []byte) {
 		for range l.network.copies(&s.line, toCluster, l.now) {
 			way := l.network.oneWay(&s.line)
 			f := flight{lands: l.now.Add(way), way: way, data: l.packet, site: int32(s.index), gateway: int16(gateway)}
-			if way > 0 && !l.cut[s.region] {
+			if way > 0 && !l.loses(s, scenario.Requests) {
 				l.launch(f)
 			} else {
 				l.depart(f)
@@ -100,7 +101,7 @@ func (l *lane) land() int {
 // depart queues a datagram for the socket.
 func (l *lane) depart(f flight) {
 	s := &l.sites[f.site]
-	if l.cut[s.region] {
+	if l.loses(s, scenario.Requests) {
 		return
 	}
 	if l.network.gap > 0 && !f.queued {
@@ -131,7 +132,7 @@ func (l *lane) sendQueued() {
 // deliver hands a gateway's message to its device.
 func (l *lane) deliver(f flight) {
 	s := &l.sites[f.site]
-	if s.booted == 0 || l.cut[s.region] {
+	if s.booted == 0 || l.loses(s, scenario.Replies) {
 		return
 	}
 	if f.port != l.network.port(&s.line, l.now) {

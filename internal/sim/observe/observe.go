@@ -137,7 +137,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		if f.Do.OnNodes() {
 			continue
 		}
-		played := history.Fault{Do: string(f.Do), From: run.Zero.Add(f.At), Region: f.Region, By: f.By, Hz: f.Hz, Age: f.Age, Share: f.Share}
+		played := history.Fault{Do: string(f.Do), From: run.Zero.Add(f.At), Region: f.Region, By: f.By, Hz: f.Hz, Age: f.Age, Share: f.Share, Lose: string(f.Lose)}
 		if f.Until() <= s.Duration {
 			played.Until = run.Zero.Add(f.Until())
 		}

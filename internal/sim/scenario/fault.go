@@ -57,11 +57,23 @@ type Fault struct {
 	Hz float64 `yaml:"hz,omitempty"`
 	// Region is empty if a reboot draws from the whole fleet.
 	Region string `yaml:"region,omitempty"`
-	// Share is the fraction of a node's cores that it loses, or of the devices that lose power.
+	// Lose makes a region's cut lose only one direction. It is empty if the cut loses both.
+	Lose Direction `yaml:"lose,omitempty"`
+	// Share is the fraction of a node's cores that it loses, or of the devices that lose power or are
+	// cut off. A cut with no share strikes its whole region.
 	Share float64 `yaml:"share,omitempty"`
 	// For is nil if the fault is never undone.
 	For *time.Duration `yaml:"for,omitempty"`
 }
+
+// A Direction is one of the two ways between homes and nodes.
+type Direction string
+
+// Requests go from homes to nodes, and replies come back.
+const (
+	Requests Direction = "requests"
+	Replies  Direction = "replies"
+)
 
 // Never is a time later than any run ends, small enough that adding to it does not overflow.
 const Never time.Duration = 1 << 62

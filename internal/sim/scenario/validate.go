@@ -112,7 +112,7 @@ var takes = map[Action][]string{
 	Clock:           {"node", "by"},
 	Starve:          {"node", "share"},
 	Upgrade:         {"node"},
-	CutRegion:       {"region"},
+	CutRegion:       {"region", "lose", "share"},
 	RebootDevices:   {"share", "region"},
 	RollbackDevices: {"share", "region", "age"},
 	Meter:           {"by", "hz"},
@@ -134,7 +134,8 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 		{"by", f.By != 0, f.Do != Meter},
 		{"hz", f.Hz != 0, false},
 		{"region", f.Region != "", f.Do == CutRegion},
-		{"share", f.Share != 0, true},
+		{"lose", f.Lose != "", false},
+		{"share", f.Share != 0, f.Do != CutRegion},
 	} {
 		taken := slices.Contains(own, k.name)
 		r.need(taken || !k.given, key+"."+k.name, "%s does not take it; remove it", f.Do)
@@ -143,6 +144,7 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 	r.need(f.Age >= 0, key+".age", "cannot be negative")
 	r.need(f.Hz == 0 || plausible(f.Hz), key+".hz", "%v Hz is not the frequency of a 50 Hz grid", f.Hz)
 	r.need(f.Hz == 0 || f.By == 0, key+".hz", "give the meter either by or hz")
+	r.need(f.Lose == "" || f.Lose == Requests || f.Lose == Replies, key+".lose", "%q is no direction: use %s or %s", f.Lose, Requests, Replies)
 	r.part(f.Share, key+".share")
 	r.need(f.Do != Starve || f.Share <= 0.99, key+".share", "give at most 0.99; to take all of a node's time, use pause")
 	r.need(f.Region == "" || s.Region(f.Region) >= 0, key+".region", "there is no region %q", f.Region)
