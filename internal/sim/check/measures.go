@@ -147,7 +147,7 @@ func (f *fleet) reportedAgain(fault history.Fault, from time.Duration) Millis {
 		}
 		good := true
 		for i, region := range f.Regions {
-			concerned := (fault.Region == "" || fault.Region == region.Name) && !f.cutOff(i, call.from, 0)
+			concerned := (fault.Region == "" || fault.Region == region.Name) && !f.regionCutOff(i, call.from)
 			if concerned && float64(call.regions[i].Armed) < enough*f.share(i, call.from)-f.findings.regions[i].rating {
 				good = false
 			}
@@ -203,7 +203,8 @@ func (f *fleet) coverable(c call) float64 {
 	due, _ := f.contractsAt(c.from)
 	var watts float64
 	for i, region := range f.Regions {
-		if !f.cutOff(i, c.from, 0) {
+		// A region that is cut off in part goes on making offers, from the homes that are not.
+		if !slices.ContainsFunc(f.cuts, func(cut cut) bool { return cut.region == i && !cut.partial && cut.has(c.from) }) {
 			watts += min(float64(c.regions[i].Offered), due.shares[i]*float64(100+region.CoverPercent())/100)
 		}
 	}

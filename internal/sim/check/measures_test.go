@@ -119,6 +119,21 @@ func TestLapsesAndRecoveries(t *testing.T) {
 	expect(t, "the time to saved", summary.Recoveries[0].Cut.SavedMS.P50, 150)
 }
 
+func TestACutOfSomeHomesExcusesNoOthers(t *testing.T) {
+	for recordedCut, lapsed := range map[float64]int{5: 1, 4: 2} {
+		s := faultless()
+		s.run.Faults = []history.Fault{{Do: "cut_region", Region: "north", Lose: "replies", Share: 0.01, From: at(5)}}
+		for _, h := range s.homes[:2] {
+			h.arm(kilowatt, 18)
+			h.forget(19.4, 19.7)
+		}
+		s.homes[0].facts["cut off"] = fact{5, func(l *history.Lane, at history.Time, i int) { l.CutOff(at, i, after(recordedCut)) }}
+		summary := s.judge(t)
+		expect(t, "lapsed devices", summary.LapsedDevices, lapsed)
+		expect(t, "devices with no plan at the end", summary.UnleasedAtEnd, lapsed)
+	}
+}
+
 func TestAHomeWithAFaultySensorLapsesLikeAnyOther(t *testing.T) {
 	s := faultless()
 	h := s.homes[0]

@@ -171,11 +171,22 @@ func (d *device) replay(life *history.Life) {
 	}
 	d.advance(d.until)
 	d.checkSilence()
-	if d.now.on && !d.cutOff(life.Region, d.until, 0) {
+	if d.now.on && !d.cutOff(d.until, 0) {
 		d.findings.unleased += count(!d.now.leased && !d.misled())
 		d.findings.unsaved += count(d.awaitsSaving())
 	}
 	d.findings.lapsed += count(d.lapsed)
+}
+
+// struckBy reports whether a cut strikes this home.
+func (d *device) struckBy(c cut) bool {
+	recorded := func(r history.Record) bool { return r.Kind == history.CutOff && r.CutAt == c.from }
+	return c.region == d.life.Region && (!c.partial || slices.ContainsFunc(d.life.Records, recorded))
+}
+
+// cutOff reports whether the home is cut off, or was a short while ago.
+func (d *device) cutOff(t, while time.Duration) bool {
+	return slices.ContainsFunc(d.cuts, func(c cut) bool { return span{c.from, c.to + while}.has(t) && d.struckBy(c) })
 }
 
 // misled reports whether a faulty sensor has the device in an activation, in
@@ -212,7 +223,7 @@ func (d *device) advance(t time.Duration) {
 			if !d.misled() {
 				now.planned = 0
 			}
-			d.lapsed = d.lapsed || now.from >= 0 && !d.cutOff(d.life.Region, now.from, afterCut)
+			d.lapsed = d.lapsed || now.from >= 0 && !d.cutOff(now.from, afterCut)
 		}
 		if d.acked.expiry <= now.from {
 			now.acked = 0
@@ -224,7 +235,7 @@ func (d *device) apply(r *history.Record) {
 	switch r.Kind {
 	case history.Introduced, history.Bounded, history.Lies: // are already in the Life
 	case history.Claimed: // comes only from a liar
-	case history.Misreads: // replay has looked for it beforehand
+	case history.Misreads, history.CutOff: // are looked for where they matter
 	case history.RolledBack:
 		d.rolledBack(r)
 	case history.Responds:

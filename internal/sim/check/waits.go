@@ -11,7 +11,7 @@ type wait struct {
 	done, saved Millis
 	region      int32
 	chatty      bool
-	cutOff      bool // its region was cut off at some time in the wait
+	cutOff      bool // it was cut off at some time in the wait
 }
 
 func (d *device) measureWaits() {
@@ -58,7 +58,7 @@ func (d *device) missedStorms(from, to int) {
 
 func (d *device) addWait(storm int, from, saved, done time.Duration) {
 	w := wait{from: from, done: millis(done - from), saved: millis(saved - from), region: int32(d.life.Region), chatty: d.life.Chatty}
-	w.cutOff = slices.ContainsFunc(d.cuts, func(c cut) bool { return c.region == d.life.Region && c.meets(span{from, done}) })
+	w.cutOff = slices.ContainsFunc(d.cuts, func(c cut) bool { return c.meets(span{from, done}) && d.struckBy(c) })
 	release := d.releaseNearest(d.storms[storm], from)
 	d.findings.storms[release] = append(d.findings.storms[release], w)
 	d.totals.waiting.add(d.totals.tick(from), 1)
@@ -122,7 +122,7 @@ func (d *device) rearmed(a activation) (saved, recorded time.Duration) {
 func (d *device) measureCuts() {
 	for i, c := range d.cuts {
 		after := d.during(span{c.to, forever})
-		if c.region != d.life.Region || len(after) == 0 || !after[0].on {
+		if !d.struckBy(c) || len(after) == 0 || !after[0].on {
 			continue
 		}
 		leased, saved, late := forever, c.to, uint64(0)

@@ -62,10 +62,12 @@ func (c *call) lentTo(region int) (watts float64) {
 	return watts
 }
 
-// A cut is a time for which a region reached no node.
+// A cut is a time for which a region's homes got no answer from any node, whichever direction was lost.
 type cut struct {
 	span
 	region int
+	// partial says that it struck only the homes whose records say so.
+	partial bool
 }
 
 func readWorld(folder history.Folder) (*world, error) {
@@ -182,7 +184,7 @@ func (w *world) takeCuts() error {
 			if err != nil {
 				return fmt.Errorf("a cut: %w", err)
 			}
-			w.cuts = append(w.cuts, cut{w.lasting(f), i})
+			w.cuts = append(w.cuts, cut{w.lasting(f), i, f.Share > 0})
 		}
 	}
 	return nil
@@ -195,9 +197,9 @@ func (w *world) lasting(f history.Fault) span {
 	return span{f.From.Sub(w.Zero), f.Until.Sub(w.Zero)}
 }
 
-// cutOff reports whether a region is cut, or was a short while ago.
-func (w *world) cutOff(region int, t, while time.Duration) bool {
-	return slices.ContainsFunc(w.cuts, func(c cut) bool { return c.region == region && span{c.from, c.to + while}.has(t) })
+// regionCutOff reports whether some or all of a region's homes are cut off.
+func (w *world) regionCutOff(region int, t time.Duration) bool {
+	return slices.ContainsFunc(w.cuts, func(c cut) bool { return c.region == region && c.has(t) })
 }
 
 func compareReports(a, b history.ReportID) int {
