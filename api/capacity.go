@@ -53,7 +53,7 @@ type Reserve struct {
 	Devices Headcount `json:"devices"`
 	Reports uint64    `json:"reports" doc:"Activation reports ever saved."`
 
-	Silent    int        `json:"silent_shards" doc:"Shards that answered, but have heard hardly any of their devices for most of a check-in period."`
+	Silent    int        `json:"silent_shards" doc:"Shards that answered, but have heard hardly any of their devices for most of a check-in period, or whose plans fail to reach over a third of them."`
 	Unknown   int        `json:"unknown_shards" doc:"Shards that were not heard."`
 	LastKnown *LastKnown `json:"last_known,omitempty" doc:"What the unheard shards last said, if this node knows. It is in no other figure."`
 }

@@ -78,6 +78,32 @@ A home whose sensor fails after it has fallen silent responds unseen, and no wor
 So for that time a lender keeps back 2% of the silent homes' power, and at least two of its largest homes. That costs 0.6% of the contract when 30% is cut off.
 With one sensor in twenty failing during the run, plans in force stayed under 105% in 7 runs of 7. More failures than the room allows for could pass it.
 
+## Homes that do not hear us
+
+A region whose requests arrived, and whose replies did not, was never handed over. Each request was granted a new lease, which the home might have got, so its room was never free.
+Its offer counted as one that could be filled, and its requests as a sign of life. The fleet stayed at 73%, with no alarm.
+
+A request names the last plan that its home took, so it shows whether the grant before it arrived. A home that has missed two in a row is *deaf*. The hard part is to learn that it hears again without giving it more room.
+
+| option | |
+|---|---|
+| Grant it nothing | It can never show that it hears again. |
+| Grant it no watts | If the cut heals in mid-lease, the whole region takes that plan and is disarmed. |
+| A flag in the request, "I heard no reply" | Simple, but every maker's device would have to get it right. Not built. |
+| **Grant it the curve that it holds, for the rest of that lease** | Chosen. A lease runs from the request, so the two end together. Once that lease is over, the grant has no watts. |
+
+The alarm does not wait for the second miss. It is raised when a third of a shard's homes have missed one plan: 10 s and a third of a check-in period into the cut.
+
+**A cut of most of a region** then showed a hole of its own, in both directions. The hand-over got ready early only for a whole shard that was silent. With a fifth of the homes still heard, the others' offers counted
+until just before their leases ended. Now each home is *overdue* by itself, once it is deaf or has not been renewed for two periods, and the two rules for a silent shard's gap and leases are gone.
+
+| least reserve, 4,800 homes, a region of 30% cut | before | after |
+|---|---|---|
+| its replies | 73.2% | 100.0% |
+| the replies to 80% of its homes | 80.1% | 98.2% |
+| the replies to 30% | 96.6% | 100.9% |
+| both directions, for 80% | 94.7% | 100.0% |
+
 ## Reported capacity sags
 
 A home acknowledges each plan at its next renewal. So the last plan of a silent home was never acknowledged, and promise 2 lets us count only the one before, which ends

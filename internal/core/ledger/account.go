@@ -31,7 +31,12 @@ type Account struct {
 	Refuted bool
 	// Recalled says that the device has been asked to come back soon.
 	Recalled bool
-	state    state
+	// missed counts the grants in a row that the device did not take, up to deafAfter.
+	missed uint8
+	// overdue says that the device is deaf, or has not been renewed for two check-in periods. Its plan is
+	// expected to run out, and no larger one would reach it.
+	overdue bool
+	state   state
 
 	// sureUntil, on the fast clock, is the earliest that Held or Sent could
 	// expire. It is zero once the account has left the floor.
@@ -61,6 +66,17 @@ const (
 
 // inCeiling reports whether the account's plans are counted as perhaps in force.
 func (a *Account) inCeiling() bool { return a.state == leased || a.state == silent }
+
+// deafAfter is how many grants in a row a device must miss to count as deaf. It may miss one just because it
+// had news to send before the reply came.
+const deafAfter = 2
+
+// MissedPlan reports whether the device's last request showed that it had not taken the grant before.
+func (a *Account) MissedPlan() bool { return a.missed > 0 }
+
+// Deaf reports whether the device's requests arrive, but our plans do not reach it. Until it takes
+// one, it counts as a silent device does: it is overdue, and keeps its room only until its lease ends.
+func (a *Account) Deaf() bool { return a.missed == deafAfter }
 
 // Sure reports whether the device surely holds a valid plan.
 func (a *Account) Sure() bool { return a.sureUntil != 0 }
@@ -94,6 +110,9 @@ func (a *Account) envelope() plan.Curve {
 	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
 }
 
+// granted returns when, on the slow clock, the newest plan was sent. That is long ago if there is none.
+func (a *Account) granted() unit.Instant { return a.Sent.ends.Add(-a.Sent.Lease) }
+
 // grant records a plan that is about to be sent.
 func (a *Account) grant(p plan.Plan, now *Clock) {
 	// The lease runs from the request, which was before now, and the device shortens it by its own
@@ -103,6 +122,17 @@ func (a *Account) grant(p plan.Plan, now *Clock) {
 	a.allowRestore(p)
 	// The request came after the held plan was sent, so the new lease cannot have started before that.
 	a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
+}
+
+// grantRest records a plan that is about to be sent in answer to a request, and cuts its lease to what
+// the request said was left of the held plan's. A lease runs from the request, so the two end together,
+// and the device takes up no room for longer if the reply does reach it.
+func (a *Account) grantRest(p plan.Plan, left time.Duration, now *Clock) {
+	p.Lease = left
+	a.Sent = Grant{Plan: p, at: now.Fast, ends: a.expires}
+	a.allowRestore(p)
+	// The device takes its margin for drift off the new lease too.
+	a.sureUntil = max(0, a.sureUntil.Add(-plan.Drift(left)))
 }
 
 // shortest and longestTrue bound the true length of a time that a device's clock measures as d. The

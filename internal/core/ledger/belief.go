@@ -23,11 +23,16 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	replanned := false
 	switch q.Version {
 	case a.Held.Version:
+		if a.Sent.Version != a.Held.Version {
+			a.missed = min(a.missed+1, deafAfter)
+		}
 	case a.Sent.Version:
+		a.missed = 0
 		replanned = !a.Frozen
 		a.Held = a.Sent
 		a.sureUntil = 0
 	default:
+		a.missed = 0
 		a.Held = Grant{Plan: plan.Plan{Version: q.Version}}
 		neverGranted = q.Left > 0
 	}
@@ -53,8 +58,11 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	a.Offer = q.Offer
 	a.Holding = holding
 	a.Frozen = q.Frozen
-	if q.Answered() {
+	switch {
+	case q.Answered():
 		a.Offer = min(a.Offer, holding.Watts) // it can take on no more until the release
+	case a.Deaf():
+		a.Offer = min(a.Offer, a.Held.Curve.Watts) // no larger plan would reach it
 	}
 	a.expires = max(l.Now.Slow, min(l.Now.Slow.Add(longestTrue(q.Left)), a.Held.ends))
 	a.state = leased

@@ -72,8 +72,7 @@ func (a *Account) keepResponseOnly() {
 // retire takes an account whose plans have ended out of the ceiling. But if the device was last heard
 // responding more than 15 s into a calm that still lasts, it is refuted, and its response stays counted.
 func (l *Ledger) retire(a *Account) {
-	granted := a.Sent.ends.Add(-a.Sent.Lease)
-	inCalm := a.Sent.ends != 0 && granted > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
+	inCalm := a.Sent.ends != 0 && a.granted() > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
 	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.sustainEnded(a.expires) {
 		a.Refuted = true
 		a.keepResponseOnly()

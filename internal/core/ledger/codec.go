@@ -17,7 +17,7 @@ func (l *Ledger) Append(b []byte) []byte {
 		b = wire.Int(b, *t)
 	}
 	for _, t := range []times{l.terms, l.longest} {
-		b = wire.Int(wire.Int(b, t.lease), t.sustain)
+		b = wire.Int(wire.Int(wire.Int(b, t.lease), t.sustain), t.checkIn)
 	}
 	b = wire.Int(b, l.restored)
 	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.witnesses)
@@ -35,7 +35,7 @@ func (l *Ledger) Read(r *wire.Reader) {
 		*t = unit.Instant(r.Int())
 	}
 	for _, t := range []*times{&l.terms, &l.longest} {
-		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int())}
+		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int()), checkIn: time.Duration(r.Int())}
 	}
 	l.restored = time.Duration(r.Int())
 	l.Now.term, l.Now.witnesses = r.Uint(), readReadings(r)
@@ -57,20 +57,21 @@ func (l *Ledger) instants() []*unit.Instant {
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Frozen, a.Refuted, a.Recalled)
+	b = wire.Flags(b, a.Frozen, a.Refuted, a.Recalled, a.overdue)
 	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
-	b = wire.Uint(b, a.doubt)
+	b = wire.Uint(wire.Uint(b, a.doubt), a.missed)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
 	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Frozen, &a.Refuted, &a.Recalled)
+	r.Flags(&a.Frozen, &a.Refuted, &a.Recalled, &a.overdue)
 	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
 	a.doubt = int32(r.UpTo(uint64(checkin.MaxWatts)))
+	a.missed = uint8(r.UpTo(deafAfter))
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(retired))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())

@@ -25,7 +25,7 @@ type Ledger struct {
 	Now Clock
 
 	accounts []Account
-	// terms are the current lease and sustain time. longest is the maximum over those and earlier
+	// terms are the current times. longest is the maximum over those and earlier
 	// terms. It applies until outlived: the moment on the slow clock by which every response under
 	// earlier terms has ended.
 	terms, longest times
@@ -46,9 +46,9 @@ type Ledger struct {
 	dueFast, dueSlow unit.Instant
 }
 
-// times are the length of a plan's lease, and the sustain time of a response under it.
+// times are the length of a plan's lease, the sustain time of a response under it, and the check-in period.
 type times struct {
-	lease, sustain time.Duration
+	lease, sustain, checkIn time.Duration
 }
 
 // Open adds an account, and returns its position.
@@ -66,13 +66,13 @@ func (l *Ledger) SureFor(a *Account) time.Duration { return max(0, a.sureUntil.S
 
 // Allow must be called before any plan is granted under new terms.
 func (l *Ledger) Allow(t contract.Terms) {
-	next := times{lease: t.Lease, sustain: t.Sustain}
+	next := times{lease: t.Lease, sustain: t.Sustain, checkIn: t.CheckIn}
 	if next == l.terms {
 		return
 	}
 	l.outlived = max(l.outlived, l.Now.Slow.Add(longestTrue(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
 	l.terms = next
-	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain)}
+	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain), checkIn: max(l.longest.checkIn, t.CheckIn)}
 }
 
 // Advance moves time on to a log entry's stamp, and expires what is due.
@@ -123,7 +123,12 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 	if decide != nil {
 		p, recall := decide(a, &l.Totals)
 		a.Recalled = recall
-		if p.Version != 0 {
+		switch {
+		case p.Version == 0:
+		case a.Deaf() && p.Curve.Watts > 0 && !q.Answered() && q.Left < p.Lease:
+			// A running response keeps its room anyway, and a plan of no watts takes none.
+			a.grantRest(p, q.Left, &l.Now)
+		default:
 			a.grant(p, &l.Now)
 		}
 	}
@@ -221,7 +226,7 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	}
 	switch a.state {
 	case leased:
-		return a.expires < l.Now.Slow
+		return a.expires < l.Now.Slow || !a.overdue && l.overdueAt(a) < l.Now.Slow
 	case silent:
 		return l.ended(a)
 	case retired:
@@ -230,6 +235,9 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 		return false
 	}
 }
+
+// overdueAt returns when, on the slow clock, a device is overdue unless it is renewed.
+func (l *Ledger) overdueAt(a *Account) unit.Instant { return a.granted().Add(2 * l.longest.checkIn) }
 
 func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.sureUntil <= horizon {
@@ -241,6 +249,7 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 			a.keepResponseOnly()
 		}
 	}
+	a.overdue = a.state != leased || a.Deaf() || l.overdueAt(a) < l.Now.Slow
 	if a.state == silent && l.ended(a) {
 		l.retire(a)
 	}
@@ -256,6 +265,9 @@ func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 func (l *Ledger) schedule(a *Account) {
 	if a.Sure() {
 		l.dueFast = min(l.dueFast, a.sureUntil)
+	}
+	if !a.overdue && a.state == leased {
+		l.dueSlow = min(l.dueSlow, max(l.overdueAt(a), l.Now.Slow.Add(sweepInterval)))
 	}
 	switch a.state {
 	case leased, silent:

@@ -15,13 +15,13 @@ type Totals struct {
 	PlannedSwitched unit.Watts
 	Offered         unit.Watts
 	OfferedSwitched unit.Watts
-	// Fillable is Offered, less the spare power of the devices that are overdue.
+	// Fillable is Offered, less the offers of the devices that are overdue.
 	Fillable unit.Watts
 	// Recalled is the spare power of the devices that were asked to check in again soon.
 	Recalled unit.Watts
 	// Exposed is the fallbacks of the devices that may be without a plan.
 	Exposed unit.Watts
-	// Fading is those devices' part of the ceiling, which will be free once their leases end.
+	// Fading is the overdue devices' part of the ceiling, which will be free once their leases end.
 	Fading unit.Watts
 	// Retired is what has left the ceiling on evidence of calm, in the last sustain time. A home among
 	// these whose own sensor read a dip may still be responding.
@@ -33,8 +33,10 @@ type Totals struct {
 	Doubted unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
-	// Present devices may hold a valid plan.
+	// Present devices may hold a valid plan, and are not deaf.
 	Present int
+	// MissedPlan counts the devices that asked again without having taken their last grant.
+	MissedPlan int
 
 	restores restoreTotals
 }
@@ -55,6 +57,8 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.Armed, floor.Watts > 0)
 	if !a.Sure() {
 		t.Exposed += sign * a.Fallback
+	}
+	if a.overdue {
 		t.Fading += sign * ceiling.Watts
 	}
 	if a.state == retired {
@@ -66,16 +70,15 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
 	count(&t.Frozen, a.Frozen && !a.Refuted)
 	count(&t.Holding, a.Holding.Watts > 0 && !a.Refuted)
-	count(&t.Present, true)
+	count(&t.Present, !a.Deaf())
+	count(&t.MissedPlan, a.MissedPlan())
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
 	t.Stranded += sign * max(0, a.Holding.Watts-planned.Watts)
 	t.Offered += sign * a.Offer
-	if a.Sure() {
+	if !a.overdue {
 		t.Fillable += sign * a.Offer
-	} else {
-		t.Fillable += sign * planned.Watts
 	}
 	if a.Switched {
 		t.PlannedSwitched += sign * planned.Watts

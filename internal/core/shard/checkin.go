@@ -181,7 +181,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 			s.ledger.Flatten(i)
 		}
 	}
-	if !c.suspended && !q.AckOnly {
+	if !c.suspended && !q.AckOnly && !a.Deaf() {
 		s.vote(&c.voter, q, a)
 	}
 }
@@ -258,6 +258,9 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		return plan.Plan{}, false // until its release the device accepts no other curve
 	case s.request.Answered():
 		curve = a.Holding
+	case a.Deaf():
+		// Offer it only what it has. If it takes that, it has heard us, and is soon planned afresh.
+		curve, recall = a.Held.Curve.WithWatts(a.Offer), true
 	case !c.suspended:
 		curve, recall = planner.Decide(a, others, b, uint32(id), s.timeline.Now)
 	}
@@ -329,7 +332,7 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 // scheduleNext decides when the device is to be heard from again.
 func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
 	period, reported := s.assignment.Terms.CheckIn, len(s.request.Reports) > 0
-	c.confirm = a.Sent.Curve != a.Held.Curve || s.ledger.SureFor(a) < 2*period
+	c.confirm = a.Sent.Curve != a.Held.Curve || a.MissedPlan() || s.ledger.SureFor(a) < 2*period
 
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap stays open until a device with spare power checks in, so in a small shard those check

@@ -51,6 +51,52 @@ func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
 	}
 }
 
+func TestHomesThatHearNoReplyAreHandedOverAndBack(t *testing.T) {
+	for _, percent := range []int{100, 30, 10} {
+		w := newWorld(t, 4, static, 800, 2000, 1200)
+		w.delay, w.loss = 200*time.Millisecond, 0.01
+		w.run(30 * time.Second)
+		north, least := w.regions[0], 200.0
+		watch := func() { least = min(least, w.reserve()) }
+		deafen := func(deaf bool) {
+			for _, h := range north.homes[:len(north.homes)*percent/100] {
+				h.deaf = deaf
+			}
+		}
+		deafen(true)
+		w.run(static.CheckIn, watch)
+		if s := north.Summary(); s.CutOff() != (percent == 100) {
+			t.Errorf("%d%% hear nothing: a check-in period later %d devices are said to have missed a plan", percent, s.MissedPlan)
+		}
+		w.run(2*static.Lease, watch)
+		if own := w.deliverable(north); percent < 100 && own < 97 {
+			t.Errorf("%d%% hear nothing: the north's other homes fill only %.1f%% of its share", percent, own)
+		}
+		deafen(false)
+		w.run(30*time.Second, watch)
+		if least < 97 || north.floor() < 97 {
+			t.Errorf("%d%% hear nothing: the reserve fell to %.1f%%, and the north is back at %.1f%%", percent, least, north.floor())
+		}
+	}
+}
+
+// The replies come back before any lease has ended.
+func TestHomesThatHearNoReplyForAWhileKeepTheirPlans(t *testing.T) {
+	w := armed(t, 1, static, 1000)
+	w.drift = 0
+	r := w.regions[0]
+	least, reported := 200.0, 200.0
+	for _, deaf := range []bool{true, false} {
+		for _, h := range r.homes {
+			h.deaf = deaf
+		}
+		w.run(time.Minute, func() { least, reported = min(least, w.deliverable(r)), min(reported, r.floor()) })
+	}
+	if least < 100 || reported < 97 {
+		t.Errorf("the reserve fell to %.1f%%, and was reported at %.1f%%", least, reported)
+	}
+}
+
 func TestACrowdsLeasesEndEvenly(t *testing.T) {
 	w := newWorld(t, 1, static, 2000)
 	w.run(3 * time.Second)

@@ -121,7 +121,7 @@ type survey struct {
 }
 
 func (s *Shard) survey(neighbours []Neighbour) survey {
-	sum := survey{shares: s.assignment.Share, fading: s.leaving(), lendersShares: s.assignment.Share}
+	sum := survey{shares: s.assignment.Share, fading: s.ledger.Fading, lendersShares: s.assignment.Share}
 	for _, n := range neighbours {
 		sum.shares += n.Share
 		sum.fading += n.Fading
@@ -130,15 +130,6 @@ func (s *Shard) survey(neighbours []Neighbour) survey {
 		}
 	}
 	return sum
-}
-
-// leaving returns the part of the ceiling whose leases are expected to end. In a silent
-// shard that is all of it, so the others get ready long before the first lease ends.
-func (s *Shard) leaving() unit.Watts {
-	if s.silent() {
-		return s.ledger.Ceiling.Total
-	}
-	return s.ledger.Fading
 }
 
 // fading reports whether so many leases are about to end that the shard is handing over.
@@ -165,14 +156,8 @@ func (s *Shard) returnLoans(usable unit.Watts) {
 	}
 }
 
-// gap is the part of its share that the shard's devices cannot fill. The offers of a
-// silent shard's devices count for nothing, since no plan would reach them.
-func (s *Shard) gap() unit.Watts {
-	if s.silent() {
-		return s.assignment.Share
-	}
-	return max(0, s.assignment.Share-s.ledger.Fillable)
-}
+// gap is the part of its share that the shard's devices cannot fill.
+func (s *Shard) gap() unit.Watts { return max(0, s.assignment.Share-s.ledger.Fillable) }
 
 // step returns the least amount worth lending or recalling: 2% of the share, or zero if the gap is
 // nothing or all of it.
@@ -205,8 +190,9 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 // may have failed and started a response before its lease ended (promise 5). No shard can
 // tell which, so it allows for unseenPercent of their power, and at least unseenHomes of the largest.
 func (s *Shard) unseen() unit.Watts {
+	// The faulty ones may be the first to leave the ceiling, so those that are yet to leave count too.
 	retired := s.ledger.Retired
-	return min(retired, max(unseenHomes*s.roster.largest, retired.Percent(unseenPercent)))
+	return min(retired, max(unseenHomes*s.roster.largest, (retired+s.ledger.Fading).Percent(unseenPercent)))
 }
 
 // mayLend reports whether the shard may lend. A borrower may not. Nor may a new shard, whose gap only

@@ -74,6 +74,7 @@ type home struct {
 	ppm            int64 // how fast its clock runs
 	// A void plan was lost in a reboot, but promise 2 goes by its lease. A dark home has no power.
 	void, dark     bool
+	deaf           bool // no reply reaches it
 	lying          bool
 	open           []byte
 	opened, next   time.Duration
@@ -270,7 +271,7 @@ func (w *world) receive(h *home, body []byte) {
 	if err := a.Decode(body); err != nil {
 		w.t.Fatal(err)
 	}
-	if h.open == nil || a.Number != h.number() {
+	if h.deaf || h.open == nil || a.Number != h.number() {
 		return
 	}
 	h.open, h.next = nil, w.now+a.Next

@@ -191,7 +191,7 @@ func addReading(sum *api.Reserve, r *reading, now unit.UTC) {
 	sum.Fallbacks += r.Fallbacks
 	sum.Exposed += r.Exposed
 	sum.Reports += r.Reports
-	if r.Silent {
+	if r.CutOff() {
 		sum.Silent++
 	}
 	addHeadcount(&sum.Devices, &r.Summary)

@@ -142,7 +142,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		if r.Unknown > 0 {
 			continue // leave a gap in the graph, since a partial sum would pass for the whole
 		}
-		gauge("silent_shards", "Shards that have stopped hearing their devices.", float64(r.Silent))
+		gauge("silent_shards", "Shards that have stopped hearing their devices, or are not heard by them.", float64(r.Silent))
 		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))
 		gauge("offered_watts", "What its devices say they could deliver.", float64(r.Offered))
 		gauge("enrolled_devices", "Devices enrolled and not revoked.", float64(r.Devices.Enrolled))

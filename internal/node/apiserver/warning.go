@@ -71,7 +71,7 @@ func (w *warnings) region(r api.Region) {
 	case r.Silent > 0:
 		w.add("region_silent", api.Critical, r.Name,
 			"Check the region's network and power. Other regions take on its share as its leases end, as far as their cover_percent allows.",
-			"%d of the shards of %s have stopped hearing their devices.", r.Silent, r.Name)
+			"%d of the shards of %s have stopped hearing their devices, or are not heard by them.", r.Silent, r.Name)
 	case d.Fallback*100 > d.Enrolled*fallbackPercent:
 		w.add("devices_on_fallback", api.Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",

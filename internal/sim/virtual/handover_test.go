@@ -39,6 +39,12 @@ func withDip(s *scenario.Scenario, crossing time.Duration) *scenario.Scenario {
 	return s
 }
 
+// losing narrows a scenario's first cut to one direction, or to a share of its homes.
+func losing(s *scenario.Scenario, lose scenario.Direction, share float64) *scenario.Scenario {
+	s.Faults[0].Lose, s.Faults[0].Share = lose, share
+	return s
+}
+
 func killing(s *scenario.Scenario, region string, at time.Duration) *scenario.Scenario {
 	kill := scenario.Fault{At: at, Do: scenario.Kill, Node: scenario.Targets{scenario.LeaderOf(region)}, For: new(20 * time.Second)}
 	s.Faults = append(s.Faults, kill)
@@ -103,8 +109,13 @@ func TestHandOver(t *testing.T) {
 			s.Fleet.Stuck.Share = 0.02 // as many as a lender keeps room for
 			return s
 		},
-		"lender-killed":   func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "north", 120*time.Second) },
-		"borrower-killed": func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "central", 120*time.Second) },
+		"replies-lost":      func(t *testing.T) *scenario.Scenario { return losing(northCut(t), scenario.Replies, 0) },
+		"requests-lost":     func(t *testing.T) *scenario.Scenario { return losing(northCut(t), scenario.Requests, 0) },
+		"some-replies-lost": func(t *testing.T) *scenario.Scenario { return losing(northCut(t), scenario.Replies, 0.3) },
+		"most-replies-lost": func(t *testing.T) *scenario.Scenario { return losing(northCut(t), scenario.Replies, 0.8) },
+		"most-homes-cut":    func(t *testing.T) *scenario.Scenario { return losing(northCut(t), "", 0.8) },
+		"lender-killed":     func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "north", 120*time.Second) },
+		"borrower-killed":   func(t *testing.T) *scenario.Scenario { return killing(northCut(t), "central", 120*time.Second) },
 		"borrower-cut-too": func(t *testing.T) *scenario.Scenario {
 			s := shipped(t, "handover-two")
 			s.Faults[1].At, s.Faults[1].For = 140*time.Second, new(150*time.Second)
@@ -205,6 +216,15 @@ frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [45s, 49.6], [45.4s, 50]]}
 
 func TestASilentRegionRaisesAnAlarmWithinACheckInPeriod(t *testing.T) {
 	t.Parallel()
+	raisesAnAlarm(t, "")
+}
+
+func TestARegionThatHearsNoReplyRaisesTheSameAlarm(t *testing.T) {
+	t.Parallel()
+	raisesAnAlarm(t, scenario.Replies)
+}
+
+func raisesAnAlarm(t *testing.T, lose scenario.Direction) {
 	s := parsed(t, `
 name: brief-silence
 duration: 70s
@@ -226,5 +246,5 @@ faults: [{at: 5s, do: cut_region, region: north, for: 22s}]
 			return err
 		}
 	}
-	play(t, s, crash, at(4*time.Second), wantSilent(), at(25*time.Second), wantSilent("north"), at(35*time.Second), wantSilent()).demandRecovery(t)
+	play(t, losing(s, lose, 0), crash, at(4*time.Second), wantSilent(), at(25*time.Second), wantSilent("north"), at(35*time.Second), wantSilent()).demandRecovery(t)
 }
