@@ -1010,3 +1010,11 @@ All three tests failed before.
 - **A fix that we took back.** a233a32 tried such a part at each offset of up to 10 s that a clock had shown. That also paid stuck sensors' false trips in a real event,
   if the meter had once been 8 s out and the homes had rebooted. A false payment is worse than a true `unplaced`, so this bug is [still open](audits.md#open).
 - **Missed because** it takes a small step, a restart that hides it, and a power cut in the next dip: 1 of the audit's 380 clock schedules.
+
+## A shard passed off old calm as fresh
+
+- **Symptom.** With a lease of 12 s, a shard came back from an outage of 45 s in which a dip had begun. On its word of calm a cut-off region lent the shares that its homes were responding with, and 147% was in force.
+- **Cause.** The fast clock is meant to advance at least as far as true time. But across a failover it never moved by more than a lease, which was all that the floor needed. The age of a word of calm was later read off the same clock.
+- **Fix.** The clock moves by the whole bound, when there is one. When there is none, it remembers that, and gives no age for any earlier moment (`Clock.Age`).
+- **Missed because** a word that is 50 s old is dropped anyway, so it takes a lease under 49 s. And with five nodes all shards are down together.
+- **Kept out by** `shard.TestCalmFromBeforeAnOutageIsNotPassedOffAsFresh` and `virtual.TestAShardBringsBackNoOldCalm`.

@@ -35,15 +35,29 @@ const maxWitnesses = 16
 // ceiling. See journal/lease-arithmetic.md.
 type Clock struct {
 	Fast, Slow unit.Instant
+	// lost is what Fast showed after the last gap that nothing bounded. It then leapt by a guess, which
+	// ends every lease but does not say how old an earlier moment is.
+	lost unit.Instant
 
 	term      uint64
 	last      unit.Instant // the leader's reading at the previous entry
 	witnesses []Reading    // least recently heard first
 }
 
+// Age returns the most time that can have passed since a moment on the fast clock, if that is known.
+func (c *Clock) Age(t unit.Instant) (age time.Duration, known bool) {
+	return c.Fast.Sub(t), t >= c.lost
+}
+
+// leap moves Fast over a gap of unknown length.
+func (c *Clock) leap(guess time.Duration) {
+	c.Fast = c.Fast.Add(guess)
+	c.lost = c.Fast
+}
+
 // advance moves both clocks to the stamp. If nothing bounds the time since the last stamp,
-// Fast jumps by unknown.
-func (c *Clock) advance(s Stamp, unknown time.Duration) {
+// Fast leaps by guess.
+func (c *Clock) advance(s Stamp, guess time.Duration) {
 	if s.Term == c.term {
 		d := max(0, s.Leader.At.Sub(c.last))
 		c.Fast = c.Fast.Add(d + plan.Drift(d))
@@ -51,9 +65,9 @@ func (c *Clock) advance(s Stamp, unknown time.Duration) {
 	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.witnesses[i].At {
 		// A clock that has gone back, as on a machine restored from a memory image, is no witness.
 		d := s.Leader.At.Sub(c.witnesses[i].At)
-		c.Fast = c.Fast.Add(min(d+plan.Drift(d), unknown))
+		c.Fast = c.Fast.Add(d + plan.Drift(d))
 	} else {
-		c.Fast = c.Fast.Add(unknown)
+		c.leap(guess)
 	}
 	c.term = s.Term
 	c.last = s.Leader.At

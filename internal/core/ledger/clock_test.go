@@ -12,7 +12,7 @@ import (
 )
 
 func TestTrueTimeLiesBetweenTheHands(t *testing.T) {
-	const unknown = time.Hour
+	const guess = time.Second
 	rapid.Check(t, func(t *rapid.T) {
 		var (
 			c       Clock
@@ -25,7 +25,7 @@ func TestTrueTimeLiesBetweenTheHands(t *testing.T) {
 		read := func(process uint64, at time.Duration) Reading {
 			return Reading{process, unit.Instant(time.Duration(process)*time.Hour + at + at/1_000_000*time.Duration(rates[process]))}
 		}
-		c.advance(Stamp{Term: term, Leader: read(leader, now)}, unknown)
+		c.advance(Stamp{Term: term, Leader: read(leader, now)}, guess)
 		for range 50 {
 			gap := time.Duration(rapid.IntRange(0, 60_000).Draw(t, "gap")) * time.Millisecond
 			now += gap
@@ -34,8 +34,8 @@ func TestTrueTimeLiesBetweenTheHands(t *testing.T) {
 			}
 			heard := read(rapid.Uint64Range(0, 19).Draw(t, "heard"), now-time.Duration(rapid.IntRange(0, 999).Draw(t, "age"))*time.Millisecond)
 			fast, slow := c.Fast, c.Slow
-			c.advance(Stamp{Term: term, Leader: read(leader, now), Heard: []Reading{heard}}, unknown)
-			if c.Fast.Sub(fast) < gap || c.Slow.Sub(slow) > gap {
+			c.advance(Stamp{Term: term, Leader: read(leader, now), Heard: []Reading{heard}}, guess)
+			if age, known := c.Age(fast); known && age < gap || !known && age != guess || c.Slow.Sub(slow) > gap {
 				t.Fatalf("in %v the fast clock moved %v and the slow clock %v", gap, c.Fast.Sub(fast), c.Slow.Sub(slow))
 			}
 		}

@@ -51,7 +51,7 @@ func (l *Ledger) Len() int { return len(l.accounts) }
 
 func (l *Ledger) instants() []*unit.Instant {
 	return []*unit.Instant{
-		&l.Now.Fast, &l.Now.Slow, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
+		&l.Now.Fast, &l.Now.Slow, &l.Now.lost, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
 		&l.dueFast, &l.dueSlow, &l.doubts.trustFrom, &l.doubts.until,
 	}
 }

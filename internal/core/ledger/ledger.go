@@ -192,7 +192,7 @@ func (l *Ledger) Withdraw(i int) {
 // floor, and the ledger is then Learning until every such plan has expired. lease is the longest under the
 // backup's terms or any later ones. A longer lease from before the backup is still in the accounts.
 func (l *Ledger) Forget(lease time.Duration) {
-	l.Now.Fast = l.Now.Fast.Add(l.longest.lease + time.Second)
+	l.Now.leap(l.longest.lease + time.Second)
 	l.Sweep()
 	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestTrue(lease)))
 }

@@ -155,10 +155,11 @@ func (s *Shard) closePoll() {
 
 // ownCalm returns the result of the last poll that found calm.
 func (s *Shard) ownCalm() ledger.Calm {
-	if s.calm.length < plan.ReleasedAfter {
+	age, known := s.ledger.Now.Age(s.calm.until)
+	if !known || s.calm.length < plan.ReleasedAfter {
 		return ledger.Calm{}
 	}
-	return ledger.Calm{Age: s.ledger.Now.Fast.Sub(s.calm.until), For: s.calm.length}
+	return ledger.Calm{Age: age, For: s.calm.length}
 }
 
 // noteCalm passes evidence of calm to the ledger. In a hand-over it sweeps at once, so that expired

@@ -340,3 +340,21 @@ func TestASilentHomeIsReportedUntilItsAcknowledgedPlanEnds(t *testing.T) {
 		t.Errorf("every acknowledged plan is still valid, but %.1f%% is reported", floor)
 	}
 }
+
+// A dip begins while the shard is down, for longer than a lease. Others would lend on its word of calm.
+func TestCalmFromBeforeAnOutageIsNotPassedOffAsFresh(t *testing.T) {
+	const outage = 45 * time.Second
+	terms := contract.NewTerms(contract.Static, 12*time.Second, static.Sustain)
+	for _, rebooted := range []bool{false, true} {
+		w := armed(t, 1, terms, 200)
+		w.run(terms.Lease)
+		r := w.regions[0]
+		w.failover(r, outage, rebooted)
+		w.now += outage
+		w.quiet = false
+		w.commit(r, shard.Entry{})
+		if calm := r.Summary().Calm; calm.For > 0 && calm.Age < outage {
+			t.Errorf("rebooted %v: after the outage the calm is said to be %v old", rebooted, calm.Age)
+		}
+	}
+}

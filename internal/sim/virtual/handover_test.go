@@ -138,6 +138,22 @@ func TestHandOver(t *testing.T) {
 	}
 }
 
+// The south's shard is down when a dip begins and the north is cut off. It comes back with a word of calm
+// from before the dip, on which the north must not lend the shares that its homes are responding with.
+func TestAShardBringsBackNoOldCalm(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: old-calm
+duration: 190s
+cluster: {nodes: 15}
+contract: {lease: 12s, cover_percent: 100}
+regions: [{name: north, devices: 150, mw: 0.09}, {name: south, devices: 300, mw: 0.09}]
+frequency: {points: [[0s, 50], [72s, 50], [73s, 49.6], [130s, 49.6], [131s, 50]]}
+faults: [{at: 60s, do: kill, node: [10, 11, 12], for: 45s}, {at: 70s, do: cut_region, region: north, for: 80s}]
+`), crash).demandRecovery(t)
+}
+
 // The silent homes that answer such a dip stay in force until their load is back on,
 // though their leases end. The reserve may be short by that much, and no more.
 func TestADipAtAnySecondOfAHandOver(t *testing.T) {
