@@ -53,11 +53,11 @@ var plants = []plant{
 	},
 	{
 		"a failover takes no time", "lost-majority", "capacity",
-		in("internal/core/ledger:Clock.advance", "c.Fast.Add(min(d+plan.Drift(d), unknown))", "c.Fast.Add(0 * d)"),
+		in("internal/core/ledger:Clock.advance", "c.Fast.Add(d + plan.Drift(d))\n\t} else {", "c.Fast.Add(0 * d)\n\t} else {"),
 	},
 	{
 		"a restart of every node takes no time", "blackout", "capacity",
-		in("internal/core/ledger:Clock.advance", "c.Fast = c.Fast.Add(unknown)", ""),
+		in("internal/core/ledger:Clock.advance", "c.leap(guess)", ""),
 	},
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
