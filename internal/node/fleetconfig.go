@@ -68,6 +68,15 @@ func (n *Node) adopt(c *fleet.Config) {
 	}
 }
 
+// noteApplied has the node offer a fleet config that its seat has applied.
+func (n *Node) noteApplied(c *fleet.Config) {
+	n.applied.Store(c)
+	select {
+	case n.configChanged <- struct{}{}:
+	default:
+	}
+}
+
 func (n *Node) dialPeers() {
 	nodes := slices.Clone(n.topology().Nodes)
 	for i, peer := range nodes {
@@ -77,7 +86,7 @@ func (n *Node) dialPeers() {
 }
 
 func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer json.RawMessage) (heard struct{}, _ error) {
-	if !n.witnesses.confirm(from, offer, n.fleetConfig.Load()) {
+	if !n.offers.confirm(from, offer, n.fleetConfig.Load()) {
 		return heard, nil
 	}
 	c := new(fleet.Config)
@@ -88,15 +97,11 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer json.R
 	return heard, nil
 }
 
-// spreadFleetConfig offers each new fleet config to every peer, and again to a peer that has
+// spreadFleetConfig offers each new fleet config to every node, this one too, and again to a peer that has
 // restarted, since it may have lost its disk. So a node gets the newest config that a quorum of
 // reachable peers holds, even if it has no seat in the fleet group, or that group has no leader.
 func (n *Node) spreadFleetConfig() {
-	type delivery struct {
-		config      *fleet.Config
-		incarnation uint64
-	}
-	delivered := make(map[mesh.NodeID]delivery)
+	heldSent, appliedSent := deliveries{}, deliveries{}
 	ticker := time.NewTicker(mesh.PingInterval)
 	defer ticker.Stop()
 	for {
@@ -106,21 +111,38 @@ func (n *Node) spreadFleetConfig() {
 		case <-n.configChanged:
 		case <-ticker.C:
 		}
-		c := n.fleetConfig.Load()
-		if c.Version == 0 {
+		held := n.FleetConfig()
+		if held == nil {
 			continue
 		}
-		due := make(map[mesh.NodeID]delivery)
-		for _, peer := range n.reachable() {
-			if heard, _ := n.mesh.Heard(peer); peer != n.self.ID && delivered[peer] != (delivery{c, heard.Incarnation}) {
-				due[peer] = delivery{c, heard.Incarnation}
-			}
+		n.offer(held, heldSent)
+		if applied := n.applied.Load(); applied != nil && applied.Newer(held) {
+			n.offer(applied, appliedSent)
 		}
-		if len(due) > 0 {
-			offer, _ := json.Marshal(c) // it came from JSON
-			for peer := range askEach(n.ctx, n.mesh, slices.Collect(maps.Keys(due)), offerMethod, offer) {
-				delivered[peer] = due[peer]
-			}
+	}
+}
+
+// deliveries holds the fleet config that each node was last offered, and in which of its runs.
+type deliveries map[mesh.NodeID]delivery
+
+type delivery struct {
+	config      *fleet.Config
+	incarnation uint64
+}
+
+// offer sends a fleet config to the nodes within reach that have not been sent it yet.
+func (n *Node) offer(c *fleet.Config, sent deliveries) {
+	due := deliveries{}
+	for _, node := range n.reachable() {
+		if heard, _ := n.mesh.Heard(node); sent[node] != (delivery{c, heard.Incarnation}) {
+			due[node] = delivery{c, heard.Incarnation}
 		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	offer, _ := json.Marshal(c) // it came from JSON
+	for node := range askEach(n.ctx, n.mesh, slices.Collect(maps.Keys(due)), offerMethod, offer) {
+		sent[node] = due[node]
 	}
 }

@@ -93,12 +93,13 @@ type Node struct {
 	// fleetConfig is the newest fleet config on disk, and seated is the newest whose seats this node
 	// has opened. With an empty disk, fleetConfig has version zero and the identity's topology.
 	fleetConfig, seated         atomic.Pointer[fleet.Config]
-	adopting                    chan struct{} // a lock that may be held across a sync
+	applied                     atomic.Pointer[fleet.Config] // the last that this node's seat in the fleet group has applied
+	adopting                    chan struct{}                // a lock that may be held across a sync
 	seatsChanged, configChanged chan struct{}
 	secretsChanged              chan struct{}
 	gatewayKeys                 atomic.Pointer[gateway.Keys]
 	toRefill                    chan topology.GroupID
-	witnesses                   witnesses
+	offers                      offers
 	removalNotices              removalNotices
 
 	ctx     context.Context
@@ -255,7 +256,7 @@ func (n *Node) assemble(socket udp.Conn) {
 	})
 	n.onClose(n.shardServer.Close)
 	n.fleetServer = fleetserver.New(fleetserver.Config{
-		Host: n.host, Shards: n.shardServer, FleetConfig: n.FleetConfig, Adopt: n.adopt, Mesh: n.mesh, Log: n.log,
+		Host: n.host, Shards: n.shardServer, FleetConfig: n.FleetConfig, Applied: n.noteApplied, Mesh: n.mesh, Log: n.log,
 		Shelf: n.archive.Shelf(topology.Fleet), Build: n.cfg.Build,
 	})
 	n.onClose(n.fleetServer.Close)

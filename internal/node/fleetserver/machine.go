@@ -13,17 +13,17 @@ import (
 
 // A machine is one replica of the fleet group's state, as Raft sees it.
 type machine struct {
-	state fleet.State
-	build format.Build
-	adopt func(*fleet.Config)
+	state   fleet.State
+	build   format.Build
+	applied func(*fleet.Config)
 	// committed is told of the latest commands.
 	committed func([]fleet.Outcome)
 }
 
 // NewMachine returns an empty state, for replaying the log of a stopped node.
-// Each fleet config that it meets is given to adopt.
-func NewMachine(adopt func(*fleet.Config)) multiraft.Machine {
-	return &machine{build: format.Shipped, adopt: adopt, committed: func([]fleet.Outcome) {}}
+// Each fleet config that it meets is given to applied.
+func NewMachine(applied func(*fleet.Config)) multiraft.Machine {
+	return &machine{build: format.Shipped, applied: applied, committed: func([]fleet.Outcome) {}}
 }
 
 // An outcome is the result of a command, with the version of the fleet config just after it.
@@ -55,7 +55,7 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 	applied.Publish = func() {
 		m.committed(m.state.Outcomes)
 		if after != before {
-			m.adopt(after)
+			m.applied(after)
 		}
 	}
 	return applied, err
@@ -73,7 +73,7 @@ func (m *machine) Restore(snapshot []byte) error {
 		return err
 	}
 	if m.state.Config != nil {
-		m.adopt(m.state.Config) // which stops the node, if it lacks the format
+		m.applied(m.state.Config)
 	}
 	return m.checkFormat()
 }
