@@ -22,7 +22,7 @@ type Cluster struct {
 	Clock    Clock         `json:"clock"`
 	Node     int           `json:"node" doc:"The node that answered."`
 	Format   int           `json:"format" doc:"Of what nodes store and say. It rises when the operator commits an upgrade."`
-	Epoch    uint64        `json:"epoch" doc:"Rises with each restore from a backup, and each accepted loss."`
+	Epoch    uint64        `json:"epoch" doc:"Rises with each restore from a backup, each accepted loss, and each shard's leader that is outvoted."`
 	KeyEpoch checkin.Epoch `json:"key_epoch"`
 	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
 

@@ -39,4 +39,12 @@ The one exception is for [replicas that applied a skipped entry](bugs.md#three-r
 at that index or later, in which its hash was the most common. It starts one at once if need be, which adds half a second to a second to a refill. A comparison needs a commit. So where fewer than three replicas can take
 entries, as after an accepted loss, the leader sends what it has, unless a comparison has gone against it. Two copies could not have said which of them was right.
 
-**What is left.** A wrong leader answers until the next checkpoint. Blocks that are kept from before the newest export are not compared; Pebble's checksums guard them.
+**A wrong leader's grants are in no other ledger.** With abridging gone, a leader that misapplied one entry no longer lost reports, but 7 or 8 runs of 90 broke promise 5, by 1 to 3%. The next leader filled room that the
+wrong one had given away. So an outvoted leader's resignation now counts as a loss in its shard: the fleet begins a new epoch, and homes that named a plan which the ledger lacked are no longer suspects. No share is raised
+for a lease and a calm, which is a price worth paying for so rare a fault. A shard alone could have relearnt its plans, but not the loans that its leader had offered.
+
+**A fleet config needs three nodes, even from a node's own seat.** A seat that misread one digit of a contract put it in force on its node, and through that node in a shard: 70.7 kW stayed armed on a share of 60.
+The refill changed nothing, since the right config had the same version. We could have mended it afterwards, with a rule for equal versions in the node and another in the shard, and the wrong contract in force until the next comparison.
+Instead a seat now only *offers* its config, as peers already did, and a node takes what three offer. That removes a special case, and costs the leader's node one round trip.
+
+**What is left.** A wrong leader answers until the next comparison, and if it has lost its place by then, nothing is relearnt. Blocks that are kept from before the newest export are not compared; Pebble's checksums guard them.

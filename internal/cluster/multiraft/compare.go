@@ -25,6 +25,9 @@ import (
 
 const methodHash = "replica.hash"
 
+// outvoted stands for the index in the resignation of a leader that was outvoted, and may have confirmed any entry.
+const outvoted = math.MaxUint64
+
 // hashesKept is how many of its newest hashes a replica can tell one that lags.
 const hashesKept = 8
 
@@ -246,7 +249,7 @@ func (rep *Replica) stepAside(index uint64, why string) {
 		return
 	}
 	rep.halted.Store(&Halt{Index: index, Cause: why + ", and it waits to be refilled"})
-	rep.resign(math.MaxUint64) // it may have confirmed any entry
+	rep.resign(outvoted)
 	rep.log.Error("this seat has stepped aside, and will be refilled",
 		"index", index, "why", why, "remedy", "see PrearmSeatDiverged in operating.md")
 	h := rep.host

@@ -35,6 +35,13 @@ type Steady interface {
 	Interval() time.Duration
 }
 
+// A Granting machine's leader gives its clients things that the machine must keep count of.
+type Granting interface {
+	// NoteWrongLeader says that the leader of a term was outvoted, so it may have granted what this
+	// machine did not. The term is above the number of any earlier loss, and below that of any later one.
+	NoteWrongLeader(term uint64)
+}
+
 // A Compressed machine's snapshots may differ between two builds that have the same
 // state. Seats compare what Uncompressed returns instead.
 type Compressed interface {
@@ -132,6 +139,13 @@ func (rep *Replica) applyRecord(entry *raft.Log) error {
 			rep.machine.NoteLoss(r.number)
 			return nil
 		})
+	case r.kind == resignation && r.number == outvoted:
+		if machine, ok := rep.machine.(Granting); ok {
+			return rep.protect(func() error {
+				machine.NoteWrongLeader(entry.Term)
+				return nil
+			})
+		}
 	case r.kind == checkpoint:
 		rep.beginComparison(span{r.number, entry.Index})
 	}

@@ -10,7 +10,8 @@ import (
 // A group that goes on after an accepted loss has forgotten things that others
 // remember: a shard its plans and loans, the fleet group its newest fleet configs. So
 // the whole fleet begins a new epoch, in which every shard forgets its loans, and
-// none raises a share until all have come within their own (promise 5).
+// none raises a share until all have come within their own (promise 5). A shard whose
+// leader was outvoted is in the same position, and reports that as a loss.
 
 // A Loss begins the epoch that follows an accepted loss.
 type Loss struct {
@@ -50,5 +51,5 @@ func (s *State) answerLoss(l *Loss) string {
 	maps.Copy(next.Losses, s.Config.Losses)
 	next.Losses[l.Group] = l.Number
 	s.Config = next
-	return fmt.Sprintf("began epoch %d, because %v went on after an accepted loss", next.Epoch, l.Group)
+	return fmt.Sprintf("began epoch %d, because %v went on after an accepted loss or a leader that was outvoted", next.Epoch, l.Group)
 }

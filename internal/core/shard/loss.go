@@ -20,4 +20,5 @@ func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
 	s.loans = loans{self: s.id}
+	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
 }

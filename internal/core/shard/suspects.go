@@ -81,6 +81,15 @@ func (s *Shard) expireSuspects() {
 	})
 }
 
+// pardon takes some kinds of breach off every suspect's record.
+func (s *Shard) pardon(kinds Breaches) {
+	s.suspects = slices.DeleteFunc(s.suspects, func(position int) bool {
+		c := &s.contacts[position]
+		c.breaches &^= kinds
+		return c.breaches == 0
+	})
+}
+
 // namedSuspects returns the three devices that have been suspects for longest.
 func (s *Shard) namedSuspects() (named []Suspect) {
 	for _, position := range s.suspects[:min(len(s.suspects), maxNamedSuspects)] {

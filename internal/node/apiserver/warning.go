@@ -53,7 +53,7 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 	}
 	if slices.ContainsFunc(c.Shards, func(s api.ShardReading) bool { return s.Learning }) {
 		w.add("restored", api.Notice, "", "Nothing: it ends once every forgotten plan has expired.",
-			"The cluster was restored or accepted a loss, and raises no share until it has relearned its devices' plans.")
+			"The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans.")
 	}
 	return w.worstFirst()
 }

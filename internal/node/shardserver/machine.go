@@ -75,6 +75,9 @@ func (*machine) Interval() time.Duration { return idle }
 
 func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
 
+// NoteWrongLeader implements [multiraft.Granting]. As after a loss, devices may hold plans that the ledger never saw.
+func (m *machine) NoteWrongLeader(term uint64) { m.state.NoteLoss(term) }
+
 func (m *machine) Snapshot() []byte { return m.format.Snapshot(m.state) }
 
 func (m *machine) Restore(snapshot []byte) error {
