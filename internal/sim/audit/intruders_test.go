@@ -209,7 +209,7 @@ func (t *trial) blunder(ctx context.Context) {
 	}
 	devices := func(bad api.Applicant) api.Applications {
 		bad.PublicKey = handshaketest.UnusedKey(bad.Name)
-		return api.Applications{Devices: []api.Applicant{{Name: "innocent", Region: "north", Rating: 100, PublicKey: bad.PublicKey}, bad}}
+		return api.Applications{Devices: []api.Applicant{{Name: "innocent", Region: "north", Rating: 100, PublicKey: handshaketest.UnusedKey("innocent")}, bad}}
 	}
 	samples := func(at time.Duration, hz float64) api.Trace {
 		return api.Trace{Samples: []api.Sample{{Time: time.Now().Add(at), Hz: hz}}}

@@ -99,6 +99,7 @@ func (n *Node) changedNothing(ctx context.Context) error {
 	}
 	newcomer := page.Devices[0].Applicant
 	newcomer.Name = "a-new-home"
+	newcomer.PublicKey = handshaketest.UnusedKey(newcomer.Name)
 	tokens, tokensErr := n.target.Operator.Tokens(ctx)
 	for _, token := range tokens {
 		if token.Name == "ghost" {
