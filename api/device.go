@@ -190,6 +190,7 @@ var validDeviceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:/@-]{0,63}$`)
 func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 	var faults []Fault
 	seen := make(map[string]bool, len(applicants))
+	keyOwners := make(map[checkin.PublicKey]string, len(applicants))
 	for i, a := range applicants {
 		fault := func(format string, args ...any) {
 			faults = append(faults, DeviceFault(i, fmt.Sprintf(format, args...)))
@@ -205,8 +206,11 @@ func CheckApplicants(applicants []Applicant, regions []string) []Fault {
 			fault("%q has no public key: prearm device keygen makes one, on the device", a.Name)
 		case seen[a.Name]:
 			fault("%q is listed twice: give each device its own name", a.Name)
+		case keyOwners[a.PublicKey] != "":
+			fault("%q has the same public key as %q: each device makes its own, with prearm device keygen", a.Name, keyOwners[a.PublicKey])
 		default:
 			seen[a.Name] = true
+			keyOwners[a.PublicKey] = a.Name
 		}
 		if len(faults) == MaxFaults {
 			break

@@ -1,7 +1,7 @@
 # Who may do what
 
-**Today.** Whatever a token can do can be undone, and the rest needs the off-line authority. A node takes a fleet config only from its own
-seat or from three peers. The audit log is a hash chain in the fleet group's history. [The threat model](../docs/security.md) has each claim and its test.
+**Today.** Whatever a token can do can be undone, and the rest needs the off-line authority. A node takes a fleet config only when three
+nodes offer it, [its own seat being one](state-hashes.md). The audit log is a hash chain in the fleet group's history. [The threat model](../docs/security.md) has each claim and its test.
 
 **The problem.** A review stole each secret in turn, against five real nodes. One node's identity put an administrator's token on
 every node within a second, with no audit entry, and it could not be revoked. An `administer` token could add nodes and drain ours. An `operate`

@@ -74,6 +74,9 @@ A name gives an id in each region, so no shard can see that another region has i
 a timeout breaks when a node pauses. Enrolment already commits to the fleet group for the audit log, so that entry now claims the names too.
 At 2.4 million names that adds 16 MB and 0.2 s to a snapshot, and 10,000 more are claimed in 14 ms. A claim stays if its enrolment then fails.
 
+Public keys are claimed in the same entry, since one key could be enrolled under two names. Each is kept with its name, so that an enrolment can still be repeated. That brings a snapshot to 51 MB and 0.56 s,
+and a claim to 44 ms, on a busy machine. Taking the id from the key would have needed no register within a region, but a device is looked up by its name, and two regions would still not see each other.
+
 ## Wild samples
 
 | option | |

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"archive/zip"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -162,7 +163,7 @@ func (o operator) writesDevices(name, text string) {
 		case i == 0:
 			lines[i] += ",public_key"
 		case line != "":
-			lines[i] += "," + strings.Repeat("ab", 32)
+			lines[i] += fmt.Sprintf(",%x", sha256.Sum256([]byte(line)))
 		}
 	}
 	o.writes(name, strings.Join(lines, "\n"))

@@ -32,5 +32,9 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 		if err != nil || taken[key] != "north" {
 			b.Errorf("the name belongs to %q: %v", taken[key], err)
 		}
+		keys, err := nodes[0].fleetServer.KeysTaken(b.Context(), fleet.KeyOwners{fleet.OwnerOf(home.PublicKey, "twin")})
+		if err != nil || len(keys) != 1 {
+			b.Errorf("the public key is free: %v", err)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -67,49 +68,53 @@ func (b *Books) Taken(claim Names) map[NameKey]string {
 	return taken
 }
 
-// claim gives names to regions for good: all of them, or none.
-func (s *State) claim(claim Names) *Refusal {
+// claim gives names to regions, and public keys to names, for good: all of them, or none.
+func (s *State) claim(claim Names, owners KeyOwners) *Refusal {
 	regions := s.Config.Regions()
 	keys := slices.Concat(slices.Collect(maps.Values(claim))...)
 	slices.Sort(keys)
 	switch n := len(keys); {
-	case n > maxClaim || len(slices.Compact(keys)) < n:
+	case n > maxClaim || len(slices.Compact(keys)) < n || len(owners) > n:
 		return refuse(Invalid, "send at most %d names at a time, each once", maxClaim)
 	case slices.ContainsFunc(slices.Collect(maps.Keys(claim)), func(region string) bool { return !slices.Contains(regions, region) }):
 		return refuse(Invalid, "unknown region: use one of %v", regions)
 	case len(s.Taken(claim)) > 0:
 		return refuse(Conflict, "a name belongs to another region: give each device its own")
-	case s.Names.count()+n > maxNames:
+	case len(s.KeysTaken(owners)) > 0:
+		return refuse(Conflict, "a public key belongs to another device: each makes its own")
+	case max(s.Names.count(), len(s.KeyOwners))+n > maxNames:
 		return refuse(Conflict, "the fleet is full at %d names", maxNames)
 	}
-	s.addNames(claim)
+	s.addNames(claim, owners)
 	return nil
 }
 
-func (b *Books) addNames(names Names) {
+func (b *Books) addNames(names Names, owners KeyOwners) {
 	if b.Names == nil {
 		b.Names = make(Names)
 	}
 	for region, keys := range names {
-		b.Names[region] = b.Names[region].with(keys)
+		b.Names[region] = insertSorted(b.Names[region], keys, cmp.Compare)
 	}
+	b.KeyOwners = insertSorted(b.KeyOwners, owners, byPublicKey)
 }
 
-// with adds keys in place. It merges from the end, so that a key moves once.
-func (k NameKeys) with(more NameKeys) NameKeys {
-	more = slices.DeleteFunc(more, func(key NameKey) bool {
-		_, found := slices.BinarySearch(k, key)
+// insertSorted adds to a sorted list, in place, those elements of another that it lacks. It merges
+// from the end, so that an element moves once.
+func insertSorted[S ~[]E, E any](list, more S, compare func(a, b E) int) S {
+	more = slices.DeleteFunc(more, func(e E) bool {
+		_, found := slices.BinarySearchFunc(list, e, compare)
 		return found
 	})
-	end := len(k)
-	k = append(k, more...)
-	for i, key := range slices.Backward(more) {
-		at, _ := slices.BinarySearch(k[:end], key)
-		copy(k[at+i+1:], k[at:end])
-		k[at+i] = key
+	end := len(list)
+	list = append(list, more...)
+	for i, e := range slices.Backward(more) {
+		at, _ := slices.BinarySearchFunc(list[:end], e, compare)
+		copy(list[at+i+1:], list[at:end])
+		list[at+i] = e
 		end = at
 	}
-	return k
+	return list
 }
 
 // MarshalText writes differences, which take about seven bytes a name.

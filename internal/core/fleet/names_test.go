@@ -37,12 +37,13 @@ func TestANameBelongsToTheRegionThatFirstClaimedIt(t *testing.T) {
 func BenchmarkNames(b *testing.B) {
 	g, next := founded(b), 0
 	claim := func() []byte {
-		keys := make(NameKeys, maxClaim)
+		keys, owners := make(NameKeys, maxClaim), make([]KeyOwner, maxClaim)
 		for i := range keys {
 			next++
 			keys[i] = KeyOf(fmt.Sprint(next))
+			owners[i] = KeyOwner{PublicKey: KeyOf(fmt.Sprint(-next)), Name: keys[i]}
 		}
-		return g.entry(Command{Claim: NewNames(map[string]NameKeys{"north": keys})})
+		return g.entry(Command{Claim: NewNames(map[string]NameKeys{"north": keys}), KeyOwners: NewKeyOwners(owners)})
 	}
 	for range 240 {
 		if refusal := g.Apply(claim()); refusal != nil {

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/protocol/handshake/handshaketest"
 	"prearm/protocol/unit"
 )
 
@@ -58,7 +59,7 @@ func TestANameIsEnrolledInOneRegion(t *testing.T) {
 			var lists [2][]api.Applicant
 			for i, region := range []string{"north", "coast"} {
 				lists[i] = applicants(region, 1)
-				lists[i][0].Name = name
+				lists[i][0].Name, lists[i][0].PublicKey = name, handshaketest.UnusedKey(name+region)
 				requests.Go(func() { _, errs[i] = w.At((round+i)%5).Enroll(w.ctx, lists[i], nil) })
 			}
 			requests.Wait()
@@ -73,6 +74,28 @@ func TestANameIsEnrolledInOneRegion(t *testing.T) {
 			w.refused(w.Vet(w.ctx, lists[loser], nil), 409, "is already a name in")
 			must(w.Enroll(w.ctx, lists[1-loser], nil))
 		}
+	})
+}
+
+func TestAPublicKeyIsEnrolledUnderOneName(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		first := applicants("north", 1)
+		twin := func(name, region string) api.Applicant {
+			a := first[0]
+			a.Name, a.Region = name, region
+			return a
+		}
+		_, err := w.Enroll(w.ctx, []api.Applicant{first[0], twin("twin", "coast")}, nil)
+		w.refused(err, 422, "same public key")
+
+		must(w.Enroll(w.ctx, first, nil))
+		for _, region := range []string{"north", "coast"} {
+			second := []api.Applicant{twin("twin", region)}
+			w.refused(w.Vet(w.ctx, second, nil), 409, "public key of another device")
+			_, err := w.Enroll(w.ctx, second, nil)
+			w.refused(err, 409, "public key of another device")
+		}
+		must(w.Enroll(w.ctx, first, nil)) // an enrolment can be repeated
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -20,9 +21,13 @@ func namesOf(applicants []api.Applicant) fleet.Names {
 	return fleet.NewNames(keys)
 }
 
-// claimNames gives the applicants' names to their regions, and notes who asked.
+func ownersOf(applicants []api.Applicant) fleet.KeyOwners {
+	return fleet.NewKeyOwners(each(applicants, func(a api.Applicant) fleet.KeyOwner { return fleet.OwnerOf(a.PublicKey, a.Name) }))
+}
+
+// claimNames gives the applicants' names to their regions and their public keys to them, and notes who asked.
 func (s *Server) claimNames(ctx context.Context, applicants []api.Applicant, note string) error {
-	err := s.do(ctx, fleet.Command{Claim: namesOf(applicants), Note: note})
+	err := s.do(ctx, fleet.Command{Claim: namesOf(applicants), KeyOwners: ownersOf(applicants), Note: note})
 	if refusal, ok := errors.AsType[*fleet.Refusal](err); ok && refusal.Ground == fleet.Conflict {
 		if clash := s.vetNames(ctx, applicants); clash != nil {
 			return clash // this error names the rows
@@ -31,19 +36,28 @@ func (s *Server) claimNames(ctx context.Context, applicants []api.Applicant, not
 	return err
 }
 
-// vetNames refuses the applicants whose names belong to other regions.
+// vetNames refuses the applicants whose names belong to other regions, or whose public keys to other devices.
 func (s *Server) vetNames(ctx context.Context, applicants []api.Applicant) error {
-	taken, err := s.cfg.Fleet.Taken(ctx, namesOf(applicants))
-	if err != nil || len(taken) == 0 {
+	names, err := s.cfg.Fleet.Taken(ctx, namesOf(applicants))
+	if err != nil {
+		return err
+	}
+	keys, err := s.cfg.Fleet.KeysTaken(ctx, ownersOf(applicants))
+	if err != nil || len(names)+len(keys) == 0 {
 		return err
 	}
 	var faults []api.Fault
 	for i, a := range applicants {
-		if region, ok := taken[fleet.KeyOf(a.Name)]; ok && len(faults) < api.MaxFaults {
+		if len(faults) == api.MaxFaults {
+			break
+		}
+		if region, ok := names[fleet.KeyOf(a.Name)]; ok {
 			faults = append(faults, api.DeviceFault(i, s.explainTaken(ctx, a.Name, region)))
+		} else if slices.Contains(keys, fleet.OwnerOf(a.PublicKey, a.Name)) {
+			faults = append(faults, api.DeviceFault(i, fmt.Sprintf("%q has the public key of another device: make a new one, with prearm device keygen", a.Name)))
 		}
 	}
-	return huma.Error409Conflict("a name is taken, so no device was enrolled", details(faults)...)
+	return huma.Error409Conflict("a name or a public key is taken, so no device was enrolled", details(faults)...)
 }
 
 // explainTaken returns the message for a name that belongs to another region. A name stays taken even

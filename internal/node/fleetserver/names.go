@@ -46,11 +46,13 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 		if err != nil || len(devices) == 0 {
 			return err
 		}
-		keys := make(fleet.NameKeys, len(devices))
+		keys, owners := make(fleet.NameKeys, len(devices)), make([]fleet.KeyOwner, len(devices))
 		for i := range devices {
 			keys[i] = fleet.KeyOf(devices[i].Name)
+			owners[i] = fleet.OwnerOf(devices[i].PublicKey, devices[i].Name)
 		}
-		if _, err := s.propose(fleet.Command{Reclaim: fleet.NewNames(map[string]fleet.NameKeys{region: keys})}); err != nil {
+		names := fleet.NewNames(map[string]fleet.NameKeys{region: keys})
+		if _, err := s.propose(fleet.Command{Reclaim: names, KeyOwners: fleet.NewKeyOwners(owners)}); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,7 @@ var (
 	eventsQuery       = query[int, []fleet.Case]{"fleet.events", neverRefused((*fleet.Books).Latest)}
 	periodsQuery      = query[settlement.Span, []fleet.Period]{"fleet.periods", neverRefused((*fleet.Books).Periods)}
 	takenQuery        = query[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", neverRefused((*fleet.Books).Taken)}
+	keysTakenQuery    = query[fleet.KeyOwners, fleet.KeyOwners]{"fleet.keys-taken", neverRefused((*fleet.Books).KeysTaken)}
 	surroundingsQuery = query[settlement.Span, settlement.Surroundings]{"fleet.surroundings", neverRefused((*fleet.Books).Surroundings)}
 	closedQuery       = query[settlement.Span, []settlement.Revision]{"fleet.closed", neverRefused((*fleet.Books).Closed)}
 	expiringQuery     = query[unit.UTC, fleet.Expiring]{"fleet.expiring", neverRefused((*fleet.Books).Expiring)}
@@ -49,6 +50,7 @@ func (s *Server) handleQueries() {
 	handle(s, auditMethod, s.readAudit)
 	frequencyQuery.handle(s)
 	takenQuery.handle(s)
+	keysTakenQuery.handle(s)
 	expiringQuery.handle(s)
 	exportsQuery.handle(s)
 }
@@ -108,6 +110,11 @@ func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
 // Taken is [fleet.Books.Taken].
 func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
 	return takenQuery.ask(ctx, s, claim)
+}
+
+// KeysTaken is [fleet.Books.KeysTaken].
+func (s *Server) KeysTaken(ctx context.Context, claim fleet.KeyOwners) (fleet.KeyOwners, error) {
+	return keysTakenQuery.ask(ctx, s, claim)
 }
 
 // Surroundings returns the events among which the reports of a span are placed.
