@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -158,12 +159,14 @@ func (o operator) enrols() {
 // writesDevices writes a CSV file, with a column of public keys added.
 func (o operator) writesDevices(name, text string) {
 	lines := strings.Split(text, "\n")
+	nameColumn := slices.Index(strings.Split(lines[0], ","), "name")
 	for i, line := range lines {
 		switch {
 		case i == 0:
 			lines[i] += ",public_key"
 		case line != "":
-			lines[i] += fmt.Sprintf(",%x", sha256.Sum256([]byte(line)))
+			cells := strings.Split(line, ",")
+			lines[i] += fmt.Sprintf(",%x", sha256.Sum256([]byte(cells[min(nameColumn, len(cells)-1)])))
 		}
 	}
 	o.writes(name, strings.Join(lines, "\n"))
