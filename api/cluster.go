@@ -36,6 +36,7 @@ type Cluster struct {
 type Node struct {
 	ID           int     `json:"id"`
 	Name         string  `json:"name"`
+	Mesh         string  `json:"mesh"`
 	API          string  `json:"api"`
 	Gateway      string  `json:"gateway"`
 	Zone         string  `json:"zone,omitempty"`

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"time"
 
 	"prearm/api/topology"
@@ -12,6 +13,14 @@ type JoinRequest struct {
 	Cluster  string `json:"cluster" doc:"The cluster's id, as the authority that will make the node's identity has it."`
 	Replaces string `json:"replaces,omitempty" doc:"The name of a dead node, which is shut out for good. Addresses left empty are its own, and so is the zone."`
 	Stolen   bool   `json:"stolen,omitempty" doc:"The node that is replaced may still be running."`
+}
+
+// Describes reports whether a site has the request's name, and each address and zone that the request gives.
+func (r JoinRequest) Describes(s topology.Site) bool {
+	return s == topology.Site{
+		Name: r.Name, Zone: cmp.Or(r.Zone, s.Zone),
+		Mesh: cmp.Or(r.Mesh, s.Mesh), Gateway: cmp.Or(r.Gateway, s.Gateway), API: cmp.Or(r.API, s.API),
+	}
 }
 
 // An Admission answers a JoinRequest. The authority makes the new node's identity from it.

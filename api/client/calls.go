@@ -221,7 +221,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 
 // Keys returns the signed directory, and the epochs of the secrets.
 func (c *Client) Keys(ctx context.Context) (api.Keys, error) {
-	return fetch[api.Keys](ctx, c, get("/v1/keys"))
+	return fetch[api.Keys](ctx, c, quick("/v1/keys"))
 }
 
 // RotateKeys returns once there is a new secret behind the devices' traffic keys.

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -68,9 +69,15 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 }
 
 // At returns a client that calls only the profile's i-th node, and shares c's connections.
-func (c *Client) At(i int) *Client {
-	return &Client{nodes: c.nodes[i : i+1], token: c.token, anchor: c.anchor, http: c.http}
+func (c *Client) At(i int) *Client { return c.Only(c.nodes[i]) }
+
+// Only returns a client that calls only the node whose API is at an address, and shares c's connections.
+func (c *Client) Only(address string) *Client {
+	return &Client{nodes: []string{address}, token: c.token, anchor: c.anchor, http: c.http}
 }
+
+// Addresses returns those of the nodes that c calls.
+func (c *Client) Addresses() []string { return slices.Clone(c.nodes) }
 
 // WithToken returns a client that has another token, and shares c's connections.
 func (c *Client) WithToken(secret string) *Client {

@@ -55,7 +55,7 @@ func (c *Client) callEach(cluster api.Cluster, call func(one *Client) error) []e
 	var calls sync.WaitGroup
 	for i, n := range cluster.Nodes {
 		if n.Reachable {
-			calls.Go(func() { failures[i] = call(&Client{nodes: []string{n.API}, token: c.token, http: c.http}) })
+			calls.Go(func() { failures[i] = call(c.Only(n.API)) })
 		}
 	}
 	calls.Wait()

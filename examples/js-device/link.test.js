@@ -17,8 +17,8 @@ const nodes = (count) => Array.from({ length: count }, (_, i) => ({ number: i + 
 const signed = (seed, prefix, bytes) => join(bytes, crypto.sign(null, join(prefix, bytes), privateKey('ed25519', vector(seed))));
 
 function directory({ serial = 100, lastTheft = 0, count = 5, seed = 'authority_seed' } = {}) {
-  const node = ({ number, udp }) => [uint(number), NODE_KEY, uint(udp.length), Buffer.from(udp), uint(0)];
-  return signed(seed, Buffer.from('prearm directory'), join(uint(serial), uint(lastTheft), uint(count), nodes(count).map(node)));
+  const node = ({ number, udp }) => [uint(number), NODE_KEY, uint(udp.length), Buffer.from(udp), uint(0), uint(0)];
+  return signed(seed, Buffer.from('prearm directory'), join(uint(serial), uint(lastTheft), uint(count), nodes(count).map(node), uint(count)));
 }
 
 class Bench {

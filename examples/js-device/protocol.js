@@ -122,7 +122,9 @@ function openDirectory(authority, bytes) {
   const directory = { serial: read.uint(), lastTheft: read.uint(), nodes: [] };
   for (let count = read.uint(); count > 0; count--) {
     directory.nodes.push({ number: read.uint(), publicKey: read.bytes(32).toString('hex'), udp: read.string(), https: read.string() });
+    read.string(); // its name, which only the authority needs
   }
+  read.uint(); // last_node, likewise
   read.end();
   return directory;
 }

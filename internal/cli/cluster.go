@@ -12,7 +12,6 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
-	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/command"
 )
@@ -83,35 +82,43 @@ func (j *joinFlags) join(s session) error {
 	if err := bootstrap.CheckAbsent(vfs.Default, j.out, j.Name); err != nil {
 		return err
 	}
-	admission, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)
+	change, err := authority.Admit(s.ctx, s.Client, j.JoinRequest, vfs.Default, j.out)
 	if err != nil {
 		return err
 	}
-	added, _ := admission.Topology.Node(admission.Node)
-	editProfile(j.cmd, func(nodes []string) []string {
-		for _, n := range admission.Topology.Nodes {
-			if n.State == topology.Removed && n.Name == j.Replaces || n == added {
-				nodes = without(nodes, n.API)
-			}
-		}
-		return append(nodes, added.API)
-	})
-	return s.show(added, func(t table) {
-		t.line("%s is node %d. Copy its folder to its machine, and start it:", added.Name, added.ID)
-		printStart(t, j.out, added.Name)
+	editProfile(j.cmd, change)
+	return s.show(change, func(t table) {
+		printChange(t, change)
+		t.line("%s is node %d. Copy its folder to its machine, and start it:", j.Name, change.Added.ID)
+		printStart(t, j.out, j.Name)
 	})
 }
 
-func without(list []string, item string) []string {
-	return slices.DeleteFunc(list, func(s string) bool { return s == item })
+func printChange(t table, c bootstrap.Change) {
+	t.line("The authority signed directory %d, and a majority of the nodes hold it. Homes are to use:", c.Serial)
+	t.row("", "node", "name", "gateway", "api")
+	for _, n := range c.Kept {
+		t.row("", n.ID, n.Name, n.UDP, n.HTTPS)
+	}
+	if n := c.Added; n != nil {
+		t.row("added", n.ID, n.Name, n.UDP, n.HTTPS)
+	}
+	if n := c.Removed; n != nil {
+		t.line("They are no longer to use node %d, %s, at %s.", n.ID, n.Name, n.UDP)
+	}
 }
 
 // editProfile keeps the profile's addresses in step with the cluster. The change
 // to the cluster has been made, so failing at this is only worth a warning.
-func editProfile(cmd *cobra.Command, edit func(nodes []string) []string) {
+func editProfile(cmd *cobra.Command, change bootstrap.Change) {
 	profile, err := client.LoadProfile(profilePath(cmd))
 	if err == nil {
-		profile.Nodes = edit(profile.Nodes)
+		if n := change.Removed; n != nil {
+			profile.Nodes = slices.DeleteFunc(profile.Nodes, func(address string) bool { return address == n.HTTPS })
+		}
+		if n := change.Added; n != nil && !slices.Contains(profile.Nodes, n.HTTPS) {
+			profile.Nodes = append(profile.Nodes, n.HTTPS)
+		}
 		err = profile.Save(profilePath(cmd))
 	}
 	if err != nil {
@@ -177,20 +184,17 @@ were given that address go on to their other ones.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return byAuthority(cmd, func(s session, args []string) error {
-		cluster, err := s.Cluster(s.ctx)
-		if err != nil {
-			return err
-		}
 		authority, err := loadAuthority(cmd)
 		if err != nil {
 			return err
 		}
-		if err := authority.Dismiss(s.ctx, s.Client, args[0]); err != nil {
+		change, err := authority.Dismiss(s.ctx, s.Client, args[0])
+		if err != nil {
 			return err
 		}
-		n := nodeNamed(cluster, args[0])
-		editProfile(cmd, func(nodes []string) []string { return without(nodes, n.API) })
-		return s.show(n, func(t table) {
+		editProfile(cmd, change)
+		return s.show(change, func(t table) {
+			printChange(t, change)
 			t.line("%s is removed. Its data folder holds a secret that is good for 12 hours more: wipe it.", args[0])
 		})
 	})

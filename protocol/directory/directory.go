@@ -12,7 +12,7 @@ import (
 	"prearm/protocol/wire"
 )
 
-// MaxSize bounds a signed directory: some 200 nodes.
+// MaxSize bounds a signed directory: some 180 nodes.
 const MaxSize = 16 << 10
 
 // label is signed with the directory, so that the signature is valid for no other kind of message.
@@ -28,6 +28,8 @@ type Node struct {
 	// UDP and HTTPS are addresses, as host:port.
 	UDP   string `json:"udp"`
 	HTTPS string `json:"https"`
+	// Name is what the operator calls it. Only the authority reads it.
+	Name string `json:"name"`
 }
 
 // A Directory is never changed once it is made.
@@ -38,6 +40,8 @@ type Directory struct {
 	// LastTheft is the serial of the last directory that shut out a stolen node, or zero.
 	LastTheft uint64
 	Nodes     []Node
+	// LastNode is the highest id that has ever been listed. Only the authority reads it.
+	LastNode uint16
 	// Signed is the encoded directory, followed by its signature.
 	Signed []byte
 }
@@ -47,6 +51,7 @@ func (d Directory) Sign(authority ed25519.PrivateKey) *Directory {
 	body := wire.Uint(nil, d.Serial)
 	body = wire.Uint(body, d.LastTheft)
 	body = wire.List(body, d.Nodes, appendNode)
+	body = wire.Uint(body, d.LastNode)
 	d.Signed = append(body, ed25519.Sign(authority, append([]byte(label), body...))...)
 	return &d
 }
@@ -63,6 +68,7 @@ func Open(authority checkin.PublicKey, signed []byte) (*Directory, error) {
 	}
 	r := wire.NewReader(body)
 	d := &Directory{Serial: r.Uint(), LastTheft: r.Uint(), Nodes: wire.ReadList(&r, readNode), Signed: slices.Clone(signed)}
+	d.LastNode = uint16(r.UpTo(math.MaxUint16))
 	if r.End() != nil || len(d.Nodes) == 0 {
 		return nil, wire.ErrMalformed
 	}
@@ -77,6 +83,11 @@ func (d *Directory) Node(id uint16) *Node {
 // At returns the node with the given UDP address, or nil.
 func (d *Directory) At(udp string) *Node {
 	return d.find(func(n Node) bool { return n.UDP == udp })
+}
+
+// Named returns the node with the given name, or nil.
+func (d *Directory) Named(name string) *Node {
+	return d.find(func(n Node) bool { return n.Name == name })
 }
 
 func (d *Directory) find(match func(Node) bool) *Node {
@@ -119,7 +130,8 @@ func appendNode(b []byte, n Node) []byte {
 	b = wire.Uint(b, n.ID)
 	b = append(b, n.Key[:]...)
 	b = wire.Bytes(b, n.UDP)
-	return wire.Bytes(b, n.HTTPS)
+	b = wire.Bytes(b, n.HTTPS)
+	return wire.Bytes(b, n.Name)
 }
 
 func readNode(r *wire.Reader) Node {
@@ -127,5 +139,6 @@ func readNode(r *wire.Reader) Node {
 	copy(n.Key[:], r.Take(len(n.Key)))
 	n.UDP = string(r.Bytes())
 	n.HTTPS = string(r.Bytes())
+	n.Name = string(r.Bytes())
 	return n
 }

@@ -18,8 +18,8 @@ func TestTheHandshakeVectorsOfTheProtocolDocument(t *testing.T) {
 	v := readVectors(t)
 	authority, node := handshake.SigningKey(v["authority_seed"]), handshake.SigningKey(v["node_seed"])
 	own := handshake.DeviceKey(v["device_key"])
-	listed := directory.Directory{Serial: 1_767_225_600_000, Nodes: []directory.Node{
-		{ID: 1, Key: node.Public(), UDP: "a.example:5683", HTTPS: "a.example:8443"},
+	listed := directory.Directory{Serial: 1_767_225_600_000, LastNode: 1, Nodes: []directory.Node{
+		{ID: 1, Key: node.Public(), UDP: "a.example:5683", HTTPS: "a.example:8443", Name: "a"},
 	}}.Sign(authority.Private())
 	hello := handshake.Hello{Device: 0x0003a1b2c3d4e5f6, Nonce: handshake.Nonce(v["nonce"]), Serial: listed.Serial}
 	authorityKey, ownKey := authority.Public(), own.Public()

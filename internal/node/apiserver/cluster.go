@@ -58,7 +58,7 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 	for _, n := range config.Topology.Members() {
 		status, reachable := statuses[n.ID]
 		c.Nodes = append(c.Nodes, api.Node{
-			ID: int(n.ID), Name: n.Name, API: n.API, Gateway: n.Gateway, Zone: n.Zone,
+			ID: int(n.ID), Name: n.Name, Mesh: n.Mesh, API: n.API, Gateway: n.Gateway, Zone: n.Zone,
 			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
 		})
 	}

@@ -97,15 +97,16 @@ func (s *Server) addNode(ctx context.Context, in *body[api.JoinRequest]) (*body[
 	if err := s.refuseRunning(ctx, "a new node needs a new name, and only a dead or stolen one is replaced", mustBeStopped...); err != nil {
 		return nil, err
 	}
-	if dead, err := t.Named(n.Replaces); err == nil {
+	dead, err := t.Named(n.Replaces)
+	replacing := err == nil
+	if replacing {
 		n.Mesh, n.Gateway, n.API = cmp.Or(n.Mesh, dead.Mesh), cmp.Or(n.Gateway, dead.Gateway), cmp.Or(n.API, dead.API)
 		n.Zone = cmp.Or(n.Zone, dead.Zone)
 	}
 	// An operator whose first try lost its answer, or the identity, may ask again.
-	if added, err := t.Named(n.Name); err == nil && added.Site == n.Site && n.Replaces == "" {
+	if added, err := t.Named(n.Name); err == nil && !replacing && n.Describes(added.Site) {
 		return reply(api.Admission{Node: added.ID, Topology: t}, s.do(ctx, fleet.Command{Note: fmt.Sprintf("asked again for the identity of node %q", n.Name)}))
 	}
-	var err error
 	if n.Replaces == "" {
 		t, err = s.reshape(ctx, fmt.Sprintf("added node %q", n.Name),
 			func(t topology.Topology) (topology.Topology, error) { return t.Add(n.Site) })

@@ -1,18 +1,12 @@
 package bootstrap
 
 import (
-	"context"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"prearm/api"
-	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/protocol/directory"
@@ -30,7 +24,7 @@ func (a Authority) nodeKey(id topology.NodeID) handshake.SigningKey {
 }
 
 func (a Authority) listing(n topology.Node) directory.Node {
-	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API}
+	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API, Name: n.Name}
 }
 
 // successor returns the directory that follows another, not yet signed. Its serial is the time in
@@ -38,7 +32,11 @@ func (a Authority) listing(n topology.Node) directory.Node {
 // backup has a higher serial than any signed since that backup.
 func successor(before *directory.Directory, nodes []directory.Node) directory.Directory {
 	serial := max(uint64(time.Now().UnixMilli()), before.Serial+1)
-	return directory.Directory{Serial: serial, LastTheft: before.LastTheft, Nodes: nodes}
+	next := directory.Directory{Serial: serial, LastTheft: before.LastTheft, Nodes: nodes, LastNode: before.LastNode}
+	for _, n := range nodes {
+		next.LastNode = max(next.LastNode, n.ID)
+	}
+	return next
 }
 
 func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }
@@ -59,79 +57,8 @@ func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 	for _, n := range c.Topology.Members() {
 		nodes = append(nodes, a.listing(n))
 	}
+	before.LastNode = 0 // a new cluster numbers its nodes afresh
 	keys.Directory = a.sign(successor(before, nodes))
 	keys.LastTheft = before.LastTheft
 	return keys, nil
-}
-
-func (a Authority) fetchDirectory(ctx context.Context, c *client.Client) (*directory.Directory, error) {
-	keys, err := c.Keys(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return directory.Open(a.SigningKey.Public(), keys.Directory)
-}
-
-// Admit adds a node, writes its identity under dir, and signs for it. The client
-// must have the authority's powers. If the node replaces one that was stolen, the
-// secrets are then destroyed. After a failure, admit the same node again.
-//
-// The authority signs only addresses that the operator typed, or that it has signed before. It does
-// not trust an address just because a node gave it.
-func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (api.Admission, error) {
-	before, err := a.fetchDirectory(ctx, c)
-	if err != nil {
-		return api.Admission{}, err
-	}
-	newcomer.Cluster = a.Cluster
-	admission, err := c.AddNode(ctx, newcomer)
-	if err != nil {
-		return admission, err
-	}
-	added, _ := admission.Topology.Node(admission.Node)
-	if !hasTrustedAddresses(added, newcomer, before) {
-		return admission, fmt.Errorf("the cluster puts %s at %s and %s, which the authority has never signed: give its addresses", added.Name, added.Gateway, added.API)
-	}
-	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
-		n, _ := admission.Topology.Node(topology.NodeID(listed.ID))
-		return n.State == topology.Removed || n.ID == added.ID
-	})
-	next := successor(before, append(nodes, a.listing(added)))
-	if newcomer.Stolen {
-		next.LastTheft = next.Serial
-	}
-	err = c.Publish(ctx, a.sign(next))
-	if err == nil {
-		err = a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
-	}
-	if err != nil {
-		return admission, fmt.Errorf("%s was added, but not signed for: %w; finish with prearm cluster add, giving the same name and addresses, and --stolen if you gave that", added.Name, err)
-	}
-	return admission, nil
-}
-
-func hasTrustedAddresses(added topology.Node, typed api.JoinRequest, signed *directory.Directory) bool {
-	gateway := added.Gateway == typed.Gateway || signed.At(added.Gateway) != nil
-	https := added.API == typed.API || slices.ContainsFunc(signed.Nodes, func(n directory.Node) bool { return n.HTTPS == added.API })
-	return gateway && https
-}
-
-// Dismiss removes a drained node, and signs a directory without it. The client
-// must have the authority's powers. After a failure, dismiss the node again.
-func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) error {
-	if err := c.RemoveNode(ctx, name); err != nil {
-		return err
-	}
-	cluster, err := c.Cluster(ctx)
-	if err != nil {
-		return err
-	}
-	before, err := a.fetchDirectory(ctx, c)
-	if err != nil {
-		return err
-	}
-	nodes := slices.DeleteFunc(slices.Clone(before.Nodes), func(listed directory.Node) bool {
-		return !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == int(listed.ID) && n.Name != name })
-	})
-	return c.Publish(ctx, a.sign(successor(before, nodes)))
 }

@@ -152,7 +152,8 @@ func drain(i int) chore {
 func remove(i int) chore {
 	return func(o *operator) error {
 		o.machines[i].doomed.Store(true)
-		return o.authority.Dismiss(o.ctx, o.client, site(i).Name)
+		_, err := o.authority.Dismiss(o.ctx, o.client, site(i).Name)
+		return err
 	}
 }
 

@@ -1,0 +1,257 @@
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/api/topology"
+	"prearm/internal/sys/clock"
+	"prearm/protocol/directory"
+)
+
+// Any node that answers the authority may be stolen (promise 9). So the authority works out each
+// directory from the last one that it signed and from the operator's command, and believes that a
+// step was taken only when a majority of the nodes show it.
+const (
+	// agreementTimeout is how long a majority may take to show a step that one node says it has taken.
+	agreementTimeout  = 5 * time.Second
+	agreementInterval = 100 * time.Millisecond
+)
+
+var errNoMajority = errors.New("no majority of the nodes confirms it: start those that are down or new, and if they all run, treat the node that answered as stolen")
+
+// A Change is a directory that the authority has signed, and how it differs from the last.
+type Change struct {
+	Serial  uint64           `json:"serial"`
+	Kept    []directory.Node `json:"kept"`
+	Added   *directory.Node  `json:"added,omitempty"`
+	Removed *directory.Node  `json:"removed,omitempty"`
+}
+
+// Admit adds a node, signs for it, and writes its identity under dir. The client must have the
+// authority's powers. If the node replaces one that was stolen, the secrets are then destroyed.
+// After a failure, admit the same node again.
+func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
+	last, err := a.lastDirectory(ctx, c)
+	if err != nil {
+		return Change{}, err
+	}
+	change := Change{Kept: except(last.Nodes, newcomer.Name, newcomer.Replaces), Removed: last.Named(newcomer.Replaces)}
+	if signed := cmp.Or(change.Removed, last.Named(newcomer.Name)); signed != nil {
+		newcomer.Gateway = cmp.Or(newcomer.Gateway, signed.UDP)
+		newcomer.API = cmp.Or(newcomer.API, signed.HTTPS)
+	}
+	if newcomer.Gateway == "" || newcomer.API == "" {
+		return Change{}, fmt.Errorf("the authority has signed for no node named %q: check the name, or give the new node's addresses", newcomer.Replaces)
+	}
+	newcomer.Cluster = a.Cluster
+
+	var admission api.Admission
+	nodes := committee{c, change.Kept}
+	err = nodes.take(ctx, func(one *client.Client) (err error) {
+		admission, err = one.AddNode(ctx, newcomer)
+		if err != nil {
+			return err
+		}
+		return a.checkAdmission(admission, newcomer, last)
+	}, func(ctx context.Context, one *client.Client) bool {
+		cluster, err := one.Cluster(ctx)
+		return err == nil && slices.EqualFunc(cluster.Nodes, admission.Topology.Members(), sameNode)
+	})
+	if err != nil {
+		return Change{}, err
+	}
+
+	added, _ := admission.Topology.Node(admission.Node)
+	change.Added = new(a.listing(added))
+	next := successor(last, append(slices.Clone(change.Kept), *change.Added))
+	if newcomer.Stolen {
+		next.LastTheft = next.Serial
+	}
+	change.Serial = next.Serial
+	if err := nodes.publish(ctx, a.sign(next)); err != nil {
+		return Change{}, fmt.Errorf("%s was added, but homes may not have been told: %w; run the same command again", added.Name, err)
+	}
+	return change, a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
+}
+
+// checkAdmission returns an error unless the node that was added is the one that the operator asked for.
+// Its id must be new, since its key is derived from that, unless it is being admitted again unchanged.
+func (a Authority) checkAdmission(admission api.Admission, asked api.JoinRequest, last *directory.Directory) error {
+	added, _ := admission.Topology.Node(admission.Node)
+	listed := last.Named(asked.Name)
+	fresh := uint16(added.ID) > last.LastNode && (listed == nil || asked.Name == asked.Replaces)
+	again := listed != nil && *listed == a.listing(added) && asked.Name != asked.Replaces
+	if added.ID != admission.Node || added.State == topology.Removed || !asked.Describes(added.Site) || !fresh && !again {
+		return fmt.Errorf("a node answered that it had added node %d, %s at %s, which is not what was asked: treat it as stolen", added.ID, added.Name, added.Gateway)
+	}
+	return nil
+}
+
+func sameNode(shown api.Node, n topology.Node) bool {
+	return shown.ID == int(n.ID) && n.Site == topology.Site{Name: shown.Name, Mesh: shown.Mesh, Gateway: shown.Gateway, API: shown.API, Zone: shown.Zone}
+}
+
+// Dismiss removes a drained node, and signs a directory without it. The client
+// must have the authority's powers. After a failure, dismiss the node again.
+func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) (Change, error) {
+	last, err := a.lastDirectory(ctx, c)
+	if err != nil {
+		return Change{}, err
+	}
+	change := Change{Kept: except(last.Nodes, name), Removed: last.Named(name)}
+	nodes := committee{c, change.Kept}
+	err = nodes.take(ctx, func(one *client.Client) error {
+		return one.RemoveNode(ctx, name)
+	}, func(ctx context.Context, one *client.Client) bool {
+		cluster, err := one.Cluster(ctx)
+		return err == nil && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == name })
+	})
+	if err != nil {
+		return Change{}, err
+	}
+	next := successor(last, change.Kept)
+	change.Serial = next.Serial
+	return change, nodes.publish(ctx, a.sign(next))
+}
+
+func except(nodes []directory.Node, names ...string) []directory.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n directory.Node) bool { return slices.Contains(names, n.Name) })
+}
+
+// lastDirectory returns the last directory that the authority signed. A node can offer an older
+// one, so this is the newest that any node offers, and a majority of its own nodes must know of none newer.
+func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (*directory.Directory, error) {
+	var offered []*directory.Directory
+	var failure error
+	for result := range callAll(ctx, c, c.Addresses(), a.fetchDirectory) {
+		if result.err == nil {
+			offered = append(offered, result.value)
+		}
+		failure = cmp.Or(failure, result.err)
+		if len(offered) > len(c.Addresses())/2 {
+			break
+		}
+	}
+	if len(offered) == 0 {
+		return nil, failure
+	}
+	newest := slices.MaxFunc(offered, func(a, b *directory.Directory) int { return cmp.Compare(a.Serial, b.Serial) })
+	noneNewer := func(ctx context.Context, one *client.Client) bool {
+		held, err := a.fetchDirectory(ctx, one)
+		return err == nil && held.Serial <= newest.Serial
+	}
+	if !(committee{c, newest.Nodes}).agree(ctx, noneNewer) {
+		return nil, fmt.Errorf("directory %d may not be the newest, as %w", newest.Serial, errNoMajority)
+	}
+	return newest, nil
+}
+
+func (a Authority) fetchDirectory(ctx context.Context, one *client.Client) (*directory.Directory, error) {
+	keys, err := one.Keys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return directory.Open(a.SigningKey.Public(), keys.Directory)
+}
+
+// A check asks one node whether something is so.
+type check func(ctx context.Context, one *client.Client) bool
+
+// A committee is the nodes of a signed directory, which are called at the addresses that it gives.
+type committee struct {
+	client *client.Client
+	nodes  []directory.Node
+}
+
+func (m committee) publish(ctx context.Context, signed []byte) error {
+	return m.take(ctx, func(one *client.Client) error {
+		return one.Publish(ctx, signed)
+	}, func(ctx context.Context, one *client.Client) bool {
+		keys, err := one.Keys(ctx)
+		return err == nil && slices.Equal(keys.Directory, signed)
+	})
+}
+
+// take asks one node after another to take a step, until a majority show that it is taken. So no one
+// node can fake a step, or hold it up. If none succeeds, take returns a node's refusal if there was one.
+func (m committee) take(ctx context.Context, step func(one *client.Client) error, taken check) error {
+	var refusal, failure error
+	for _, n := range m.nodes {
+		err := step(m.client.Only(n.HTTPS))
+		if err == nil && m.agree(ctx, taken) {
+			return nil
+		}
+		if _, refused := errors.AsType[*api.Problem](err); refused {
+			refusal = err
+		}
+		failure = cmp.Or(err, errNoMajority)
+	}
+	return cmp.Or(refusal, failure)
+}
+
+// agree reports whether a majority of the nodes pass a check within agreementTimeout.
+func (m committee) agree(ctx context.Context, passes check) bool {
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	var addresses []string
+	for _, n := range m.nodes {
+		addresses = append(addresses, n.HTTPS)
+	}
+	poll := func(ctx context.Context, one *client.Client) (struct{}, error) {
+		for !passes(ctx, one) {
+			if !clock.Sleep(ctx, agreementInterval) {
+				return struct{}{}, ctx.Err()
+			}
+		}
+		return struct{}{}, nil
+	}
+	passed := 0
+	for result := range callAll(ctx, m.client, addresses, poll) {
+		if result.err == nil {
+			passed++
+		}
+		if passed > len(m.nodes)/2 {
+			return true
+		}
+	}
+	return false
+}
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+// callAll calls each address at once, and yields the results as they come. When the loop over them
+// ends, the calls that are left are cancelled and waited for.
+func callAll[T any](ctx context.Context, c *client.Client, addresses []string, call func(context.Context, *client.Client) (T, error)) iter.Seq[result[T]] {
+	return func(yield func(result[T]) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan result[T], len(addresses))
+		for _, address := range addresses {
+			calls.Go(func() {
+				value, err := call(ctx, c.Only(address))
+				results <- result[T]{value, err}
+			})
+		}
+		for range addresses {
+			if !yield(<-results) {
+				return
+			}
+		}
+	}
+}
