@@ -35,6 +35,19 @@ type Enrolment struct {
 	Devices []Credential `json:"devices"`
 }
 
+// A TermsRequest names enrolled devices.
+type TermsRequest struct {
+	Devices []checkin.DeviceID `json:"devices"`
+}
+
+// DeviceTerms are the parts of credentials that the cluster chose. A client asks a
+// second node for them, so that it need not trust the node that enrolled the devices.
+type DeviceTerms struct {
+	Lease     Seconds `json:"lease_s"`
+	Sustain   Seconds `json:"sustain_s"`
+	Fallbacks []Curve `json:"fallbacks" doc:"In the order of the request."`
+}
+
 // A Credential is all that a device is given at enrolment. It holds no secret.
 type Credential struct {
 	ID checkin.DeviceID `json:"id"`

@@ -31,7 +31,7 @@ type served struct {
 }
 
 func newServed(t *testing.T) *served {
-	h := &served{rig: newRig(1), t: t, shard: shard.New(1), id: shard.Place("home", []shard.ID{1})}
+	h := &served{rig: newRig(1), t: t, shard: shard.New(1), id: checkin.Place("home", []shard.ID{1})}
 	h.sent = func(Send, int) { h.asking = !h.offline }
 	h.commit(shard.Entry{
 		Assignment: shard.Assignment{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},

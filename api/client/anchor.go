@@ -4,62 +4,104 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
 )
 
-// An Anchor is the authority's key and the envelope, which were fixed off line when the cluster was
-// founded. The client checks every credential against it. A home trusts its credential for good, so a
-// stolen node must not be able to issue one of its own choosing.
+// An Anchor is what was fixed off line when the cluster was founded. A home trusts its credential for
+// good, so a stolen node must not be able to issue one of its own choosing (promise 9). The client
+// checks each field of a credential against the anchor, or else against a second node.
 type Anchor struct {
 	Authority checkin.PublicKey `json:"authority"`
 	// Envelope is the same for every device, except for its Fallback.
 	Envelope api.Envelope `json:"envelope"`
+	// Shards are each region's. They and a device's name give its id.
+	Shards map[string][]checkin.ShardID `json:"shards"`
 }
 
-// checkCredentials checks the credentials that a node returned against the anchor and the signed directory.
-func (c *Client) checkCredentials(ctx context.Context, applicants []api.Applicant, credentials []api.Credential) error {
+// checkCredentials checks the credentials that the node at an address has issued. A client
+// that knows no other node has been told to trust that one, and asks it again.
+func (c *Client) checkCredentials(ctx context.Context, issuer string, applicants []api.Applicant, credentials []api.Credential) error {
 	if c.anchor == nil {
 		return nil
 	}
-	keys, err := c.Keys(ctx)
+	second := c.except(issuer)
+	keys, err := second.Keys(ctx)
 	if err != nil {
 		return err
 	}
 	listed, err := directory.Open(c.anchor.Authority, keys.Directory)
-	for i := 0; err == nil && i < len(credentials); i++ {
-		err = c.anchor.Check(applicants[i], &credentials[i], listed)
-	}
 	if err != nil {
-		return fmt.Errorf("a node's answer is not to be trusted, as %w: enrol again if nodes have just been changed, and otherwise treat that node as stolen", err)
+		return err
+	}
+	var asked api.TermsRequest
+	for _, a := range applicants {
+		shards := c.anchor.Shards[a.Region]
+		if len(shards) == 0 {
+			return untrusted(issuer, fmt.Errorf("there is no region %q", a.Region))
+		}
+		asked.Devices = append(asked.Devices, checkin.Place(a.Name, shards))
+	}
+	terms, err := fetch[api.DeviceTerms](ctx, second, request{method: http.MethodPost, path: "/v1/devices/terms", body: asked})
+	if err != nil {
+		return fmt.Errorf("asking a second node about the new credentials: %w", err)
+	}
+	if len(terms.Fallbacks) != len(credentials) {
+		return untrusted(issuer, errors.New("a second node knows of another number of devices"))
+	}
+	for i := range credentials {
+		want := api.Credential{
+			ID: asked.Devices[i], Applicant: applicants[i], Authority: c.anchor.Authority, Serial: listed.Serial,
+			Fallback: terms.Fallbacks[i], Envelope: c.anchor.Envelope, Lease: terms.Lease, Sustain: terms.Sustain,
+		}
+		want.Envelope.Fallback = want.Fallback.Watts
+		if err := checkCredential(&credentials[i], &want, listed); err != nil {
+			return untrusted(issuer, fmt.Errorf("the credential of %q %w", want.Name, err))
+		}
 	}
 	return nil
 }
 
-// Check returns an error if a credential does not match its applicant, the anchor or the directory.
-// The caller must have checked the directory's signature.
-func (a *Anchor) Check(applicant api.Applicant, c *api.Credential, listed *directory.Directory) error {
-	envelope := c.Envelope
-	envelope.Fallback = a.Envelope.Fallback
-	switch {
-	case c.Applicant != applicant:
-		return errors.New("a credential is for other equipment")
-	case c.Authority != a.Authority || c.Serial > listed.Serial:
-		return errors.New("a credential names another authority or directory")
-	case envelope != a.Envelope || c.Envelope.Fallback > c.Rating:
-		return errors.New("a credential has another envelope")
+func untrusted(issuer string, why error) error {
+	return fmt.Errorf("the answer of the node at %s is not to be trusted, as %w: enrol again if the nodes or the contract have just been changed, and otherwise treat a node as stolen", issuer, why)
+}
+
+// except returns a client for the other nodes, or c itself if it knows no other.
+func (c *Client) except(address string) *Client {
+	i := slices.Index(c.nodes, address)
+	if len(c.nodes) == 1 {
+		return c
 	}
-	seen := make(map[string]bool, len(c.Gateways))
-	for _, gateway := range c.Addresses() {
+	return &Client{nodes: slices.Concat(c.nodes[i+1:], c.nodes[:i]), token: c.token, http: c.http}
+}
+
+// checkCredential compares a credential with what it should be. Its gateways may be any that the directory lists.
+func checkCredential(got, want *api.Credential, listed *directory.Directory) error {
+	switch {
+	case got.ID != want.ID || got.Applicant != want.Applicant:
+		return errors.New("is for other equipment")
+	case got.Authority != want.Authority || got.Serial != want.Serial:
+		return errors.New("names another authority or directory")
+	case got.Envelope != want.Envelope:
+		return errors.New("has another envelope")
+	case got.Fallback != want.Fallback || got.Lease != want.Lease || got.Sustain != want.Sustain:
+		return errors.New("has other terms than a second node gives")
+	case len(got.HTTPS) != len(got.Gateways):
+		return errors.New("lacks an address for HTTPS")
+	}
+	seen := make(map[string]bool, len(got.Gateways))
+	for _, gateway := range got.Addresses() {
 		if n := listed.At(gateway.UDP); n == nil || n.HTTPS != gateway.HTTPS {
-			return fmt.Errorf("the authority has not signed the gateway %s", gateway.UDP)
+			return fmt.Errorf("has the gateway %s, which the authority has not signed", gateway.UDP)
 		}
 		seen[gateway.UDP] = true
 	}
 	if len(seen) < min(len(listed.Nodes), len(checkin.Gateways{})) {
-		return errors.New("a credential has too few gateways")
+		return errors.New("has too few gateways")
 	}
 	return nil
 }

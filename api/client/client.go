@@ -96,6 +96,7 @@ type request struct {
 	body         any
 	timeout      time.Duration // defaultTimeout if zero
 	once         bool          // not idempotent, so never sent again once it may have arrived
+	answeredBy   *string       // if set, takes the address of the node that answers
 }
 
 // Call sends in as JSON, unless it is nil, and decodes the answer into out,
@@ -151,6 +152,9 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 		problem, answered := errors.AsType[*api.Problem](err)
 		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
 			c.Prefer(node)
+			if r.answeredBy != nil {
+				*r.answeredBy = c.nodes[node]
+			}
 			return body, err
 		}
 		if answered || failure == nil {

@@ -22,19 +22,17 @@ const enrolmentsAtOnce = 4
 func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress func(done int)) ([]api.Credential, error) {
 	credentials := make([]api.Credential, len(devices))
 	err := inBatches(ctx, devices, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
-		var out api.Enrolment
-		if err := c.Call(ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: batch}, &out); err != nil {
+		var issuer string
+		out, err := fetch[api.Enrolment](ctx, c, request{method: http.MethodPost, path: "/v1/devices", body: api.Applications{Devices: batch}, answeredBy: &issuer})
+		if err != nil {
 			return err
 		}
 		if len(out.Devices) != len(batch) {
 			return fmt.Errorf("asked to enrol %d devices, and got %d credentials", len(batch), len(out.Devices))
 		}
 		copy(credentials[first:], out.Devices)
-		return nil
+		return c.checkCredentials(ctx, issuer, batch, out.Devices)
 	})
-	if err == nil {
-		err = c.checkCredentials(ctx, devices, credentials)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/host"
@@ -65,7 +64,7 @@ func forge(s *scenario.Scenario, id nodedir.Identity, secret seal.Secret) (packe
 	for _, r := range s.Regions {
 		region, _ := id.Topology.Region(r.Name)
 		for n := range r.Devices {
-			from := seal.Sender{Device: shard.Place(host.Name(r.Name, n), region.Shards), Epoch: secret.Epoch}
+			from := seal.Sender{Device: checkin.Place(host.Name(r.Name, n), region.Shards), Epoch: secret.Epoch}
 			key, _ := keyring.Key(from)
 			sealed := seal.AppendRequest(nil, from, seal.Expand(key), seal.NewIV(0), old.Append(nil))
 			replay, forged := seal.AppendPost(nil, seal.Exchange{}, sealed), seal.AppendPost(nil, seal.Exchange{}, sealed)

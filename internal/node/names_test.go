@@ -13,7 +13,7 @@ import (
 func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
-		home := shard.Applicant{ID: shard.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
+		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
 		_, err := old[0].shardServer.Enroll(b.Context(), 1, []shard.Applicant{home})
 		b.must(err)
 		var file bytes.Buffer

@@ -29,6 +29,7 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
 
@@ -162,7 +163,7 @@ func TestAStolenNodeCanNeitherRevokeADeviceNorAcceptALoss(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		thief := b.impostor("f")
 		leader, _ := nodes[0].host.Leader(1)
-		device, err := cbor.Marshal(shard.Place("home", []shard.ID{1}))
+		device, err := cbor.Marshal(checkin.Place("home", []shard.ID{1}))
 		b.must(err)
 		reply, err := thief.Call(b.Context(), leader, "leader.shard/revoke", wire.Bytes(wire.Uint(nil, 1), device))
 		if err != nil || !bytes.Contains(reply, []byte("only the fleet group's leader")) {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAPanicNamesTheDeviceThatWasBeingServed(t *testing.T) {
-	s, id := New(1), Place("home", []ID{1})
+	s, id := New(1), checkin.Place("home", []ID{1})
 	entry := Entry{Stamp: ledger.Stamp{Term: 1}, Time: 1, Enroll: []Applicant{{ID: id, Name: "home", Rating: 1000}}}
 	s.Apply(1, 1, &entry, false)
 	s.roster.members = nil // as a bug might leave it

@@ -169,7 +169,7 @@ func TestEnrolmentIsAllOrNothing(t *testing.T) {
 	if out := w.commit(r, shard.Entry{Enroll: []shard.Applicant{old.Applicant}}); out.Err != nil || out.Enrolled[0] != old {
 		t.Errorf("enrolling again gave %+v, %v", out.Enrolled, out.Err)
 	}
-	changed, fresh := old.Applicant, shard.Applicant{ID: shard.Place("new", []shard.ID{1}), Name: "new", Rating: 1}
+	changed, fresh := old.Applicant, shard.Applicant{ID: checkin.Place("new", []shard.ID{1}), Name: "new", Rating: 1}
 	changed.Rating++
 	err := w.commit(r, shard.Entry{Enroll: []shard.Applicant{fresh, changed}}).Err
 	if !errors.Is(err, shard.ErrRefused) || !strings.Contains(err.Error(), old.Name) || r.Summary().Enrolled != 1000 {

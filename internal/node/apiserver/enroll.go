@@ -58,6 +58,30 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.En
 	return reply(api.Enrolment{Devices: credentials}, nil)
 }
 
+// deviceTerms reads from the shards themselves, so that it does not depend on the fleet group's leader.
+func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*body[api.DeviceTerms], error) {
+	ids, config := in.Body.Devices, s.cfg.FleetConfig()
+	if len(ids) > api.MaxEnrolment {
+		return nil, invalid("%d devices: ask about %d at most", len(ids), api.MaxEnrolment)
+	}
+	rows := make(map[shard.ID][]int)
+	for row, id := range ids {
+		if _, exists := config.Topology.RegionOf(id.Shard()); !exists {
+			return nil, shard.ErrNotEnrolled
+		}
+		rows[id.Shard()] = append(rows[id.Shard()], row)
+	}
+	ordered := config.Rollout.Ordered.Terms
+	terms := api.DeviceTerms{Lease: api.InSeconds(ordered.Lease), Sustain: api.InSeconds(ordered.Sustain), Fallbacks: make([]api.Curve, len(ids))}
+	return reply(terms, inParallel(rows, func(id shard.ID, own []int) error {
+		fallbacks, err := s.cfg.Shards.Fallbacks(ctx, id, each(own, func(row int) checkin.DeviceID { return ids[row] }))
+		for i := range min(len(own), len(fallbacks)) {
+			terms.Fallbacks[own[i]] = api.CurveOf(fallbacks[i])
+		}
+		return err
+	}))
+}
+
 // admit checks, audits and enrols the applicants. It runs on the fleet group's leader.
 func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, error) {
 	applicants, config := in.Body.Devices, s.cfg.FleetConfig()
@@ -112,7 +136,7 @@ func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.I
 	batches := make(map[shard.ID]*shardBatch)
 	for row, a := range applicants {
 		region, _ := t.Region(a.Region)
-		id := shard.Place(a.Name, region.Shards)
+		id := checkin.Place(a.Name, region.Shards)
 		own := batches[id.Shard()]
 		if own == nil {
 			own = &shardBatch{}
@@ -124,7 +148,7 @@ func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.I
 	return batches
 }
 
-func inParallel(batches map[shard.ID]*shardBatch, do func(shard.ID, *shardBatch) error) error {
+func inParallel[T any](batches map[shard.ID]T, do func(shard.ID, T) error) error {
 	var group errgroup.Group
 	for id, own := range batches {
 		group.Go(func() error { return do(id, own) })

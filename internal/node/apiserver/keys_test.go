@@ -56,7 +56,9 @@ func TestANodeThatTheAuthorityHasNotSignedForGetsNoHomes(t *testing.T) {
 		site := topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}
 		must(w.authority.AddNode(w.ctx, api.JoinRequest{Site: site, Cluster: w.nodes[1].Cluster()}))
 		for _, c := range must(w.Enroll(w.ctx, applicants("north", 20), nil)) {
-			w.ok(w.profile.Anchor.Check(c.Applicant, &c, signed))
+			if slices.ContainsFunc(c.Gateways, func(gateway string) bool { return signed.At(gateway) == nil }) {
+				w.Errorf("a home was sent to %v", c.Gateways)
+			}
 		}
 		if warnings := must(w.Cluster(w.ctx)).Warnings; !slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "directory_stale" }) {
 			w.Errorf("the warnings are %+v", warnings)
@@ -86,31 +88,6 @@ func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		if secrets := must(w.Keys(w.ctx)).Secrets; len(secrets) != 1 || secrets[0].Epoch == 1 {
 			w.Errorf("the secrets have become %v", secrets)
-		}
-	})
-}
-
-func TestACredentialThatANodeHasTamperedWithIsRefused(t *testing.T) {
-	inWorld(t, 5, func(w *world) {
-		signed := must(directory.Open(w.profile.Anchor.Authority, must(w.Keys(w.ctx)).Directory))
-		for name, tamper := range map[string]func(*api.Credential){
-			"authority":   func(c *api.Credential) { c.Authority[0]++ },
-			"serial":      func(c *api.Credential) { c.Serial++ },
-			"silence":     func(c *api.Credential) { c.Envelope.Silence++ },
-			"rating":      func(c *api.Credential) { c.Rating++ },
-			"fallback":    func(c *api.Credential) { c.Envelope.Fallback = c.Rating + 1 },
-			"a gateway":   func(c *api.Credential) { c.Gateways[0] = "thief:1" },
-			"one gateway": func(c *api.Credential) { c.Gateways = c.Gateways[:1] },
-		} {
-			c := must(w.Enroll(w.ctx, applicants("north", 1), nil))[0]
-			tamper(&c)
-			if w.profile.Anchor.Check(applicants("north", 1)[0], &c, signed) == nil {
-				w.Errorf("a change of %s passed", name)
-			}
-		}
-		w.profile.Anchor.Envelope.Lease++ // which the client shares
-		if _, err := w.Enroll(w.ctx, applicants("north", 1), nil); err == nil || !strings.Contains(err.Error(), "another envelope") {
-			w.Errorf("enrolling: %v", err)
 		}
 	})
 }

@@ -31,7 +31,7 @@ import (
 var (
 	cluster = handshaketest.New("a:1", "b:1", "c:1", "d:1", "e:1")
 	ownKey  = handshaketest.DeviceKey("home")
-	home    = shard.Place("home", []shard.ID{1})
+	home    = checkin.Place("home", []shard.ID{1})
 	there   = netip.MustParseAddrPort("192.0.2.1:1000")
 	other   = netip.MustParseAddrPort("192.0.2.2:1000")
 )

@@ -60,7 +60,7 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, a := range devices {
-		id := shard.Place(a.Name, []shard.ID{1})
+		id := checkin.Place(a.Name, []shard.ID{1})
 		out := c.apply(shard.Entry{Enroll: []shard.Applicant{{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating}}})
 		if out.Err != nil {
 			return nil, out.Err

@@ -13,6 +13,7 @@ import (
 	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
 )
 
 // DefaultPoll is short enough to show what the reported capacity does in a failover.
@@ -79,7 +80,7 @@ func (o *Observer) askLeaders(ctx context.Context, node int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, g := range cluster.Groups {
-		if g.Leader != nil && shard.Place(host.Name(g.Region, 0), shards[g.Region]).Shard() == shard.ID(g.ID) {
+		if g.Leader != nil && checkin.Place(host.Name(g.Region, 0), shards[g.Region]).Shard() == shard.ID(g.ID) {
 			o.leaders[g.Region] = *g.Leader - 1 // the API counts nodes from 1
 		}
 	}

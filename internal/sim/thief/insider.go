@@ -71,7 +71,7 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 
 	home := n.homes[0]
 	group := topology.GroupID(home.ID.Shard())
-	junk := shard.Applicant{ID: shard.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
+	junk := shard.Applicant{ID: checkin.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
 	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
 	squat := fleet.Command{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}
 	err = errors.Join(err,
