@@ -41,6 +41,7 @@ func TestAShiftInTheControlRoom(t *testing.T) {
 	s.tripAGenerator()
 	s.lookUpTheDevice(s.downloadTheStatement())
 	s.readTheBooks()
+	s.refuseAStrangersLink()
 	s.killANode()
 	s.loseTheQuorum()
 	s.signInAgain()
@@ -105,6 +106,13 @@ func (s shift) readTheBooks() {
 	s.Await(".events tbody", "provisional")
 	s.Await("#verdict", "^Covered$")
 	s.Photograph("console")
+}
+
+func (s shift) refuseAStrangersLink() {
+	s.Visit(s.demo.URL + "/?mail#token=a-strangers")
+	s.Click("#switch [value=stay]")
+	s.Await("#whereabouts", ".")
+	s.want("the token", s.Eval(`sessionStorage.getItem("prearm.token")`), s.demo.Token)
 }
 
 func (s shift) killANode() {

@@ -4,6 +4,7 @@ const TOKEN = "prearm.token";
 
 export const session = {
   held: () => sessionStorage.getItem(TOKEN) != null,
+  holds: (token) => sessionStorage.getItem(TOKEN) === token,
   begin: (token) => sessionStorage.setItem(TOKEN, token),
   end() {
     sessionStorage.removeItem(TOKEN);

@@ -84,6 +84,13 @@ function updateTop({ capacity, cluster, now }, user) {
     others.slice(0, 5).map((node) => el("a", { href: `https://${node.api}/` }, node.name)));
 }
 
+// Anyone can send a link, so it replaces a sign-in only if the user says so.
+function agreesToSwitch() {
+  const dialog = byID("switch");
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "switch")));
+}
+
 let retry;
 
 byID("leave").addEventListener("click", session.end);
@@ -97,8 +104,8 @@ byID("login").addEventListener("submit", (event) => {
 // A token in the address never reaches a server, and is taken out of the history at once.
 const given = new URLSearchParams(location.hash.slice(1)).get("token");
 if (given) {
-  session.begin(given);
   history.replaceState(null, "", "#/");
+  if (!session.held() || session.holds(given) || (await agreesToSwitch())) session.begin(given);
 }
 await document.fonts.load("1rem Inter"); // plots are drawn in it
 if (session.held()) signIn();
