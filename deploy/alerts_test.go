@@ -88,6 +88,8 @@ var troubles = []struct {
 	{"a device is barred", series{`prearm_barred_devices`: "1"}, nil, "DevicesBarred"},
 	{"a token is near its end", series{`prearm_token_ends_soon{token="meter"}`: "1"}, nil, "TokenExpiring"},
 	{"a revoked token is tried", nil, series{`prearm_api_unauthorized_total{}`: "0+15x120"}, "Unauthorized"},
+	{"requests are forged", series{`prearm_homes_impersonated{}`: "1"}, nil, "HomesImpersonated"},
+	{"hellos are lost", series{`prearm_keys_not_renewed{}`: "1"}, nil, "KeysNotRenewed"},
 	{"a disk fills", nil, series{`prearm_disk_free_bytes{}`: "4e9"}, "DiskLow"},
 	{"all clocks jumped with no meter", nil, series{`prearm_time_stepped_seconds{}`: "-86400"}, "TimeInDoubt"},
 	{"the meter's clock differs", nil, series{`prearm_meter_clock_offset_seconds{}`: "30"}, "TimeInDoubt"},

@@ -108,6 +108,19 @@ groups:
         annotations:
           summary: Most nodes cannot reach node {{ $labels.peer }}.
 
+      - alert: PrearmHomesImpersonated
+        expr: max(prearm_homes_impersonated) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Someone is sending requests in homes' names, so a node has probably been stolen. prearm status says from where.
+
+      - alert: PrearmKeysNotRenewed
+        expr: max(prearm_keys_not_renewed) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Many homes still use a secret that is due to be destroyed.
+
       - alert: PrearmSeatBehind
         expr: min by (instance) (prearm_seat_caught_up) == 0
         for: 15m

@@ -29,9 +29,6 @@ const (
 	// secretsInterval is how often a node asks again for a secret that it lacks.
 	secretsInterval = 100 * time.Millisecond
 	rotationTimeout = 5 * time.Second
-	// recoveryTimeout is how long after all secrets are discarded the gateway expects the whole fleet
-	// to be fetching new keys.
-	recoveryTimeout = 5 * time.Minute
 )
 
 // A secretStore keeps this node's secrets equal to those that the fleet config names. It fetches new
@@ -46,8 +43,8 @@ type secretStore struct {
 	// newest is the fingerprint of the fleet config's last secret, and since is when this node first saw it.
 	newest []byte
 	since  unit.Instant
-	// recoveringUntil is recoveryTimeout after all of the held secrets were last discarded.
-	recoveringUntil unit.Instant
+	// discarded is when all of the held secrets were last discarded.
+	discarded unit.Instant
 }
 
 // ReadSecrets returns the secrets in a data folder, oldest first.
@@ -124,7 +121,7 @@ func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 		return err
 	}
 	if len(k.held) > 0 && len(named) == 0 {
-		k.recoveringUntil = k.cfg.World.Clock.Now().Add(recoveryTimeout)
+		k.discarded = k.cfg.World.Clock.Now()
 	}
 	k.held = named
 	k.seen = c
@@ -133,7 +130,7 @@ func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 		k.since = k.cfg.World.Clock.Now()
 	}
 	signer := handshake.Signer{Node: uint16(k.self.ID), Key: k.cfg.Identity.SigningKey.Private()}
-	k.gatewayKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer, RecoveringUntil: k.recoveringUntil})
+	k.gatewayKeys.Store(&gateway.Keys{Secrets: named, Directory: listed, Signer: signer, Discarded: k.discarded})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -99,6 +100,11 @@ func (m metricWriter) cluster(c api.Cluster) {
 	m.clock(c.Clock)
 	m.gauge("cluster_format", "The format that the cluster has committed to.", float64(c.Format))
 	m.gauge("key_epoch", "The epoch of the newest secret behind the devices' traffic keys.", float64(c.KeyEpoch))
+	warned := func(code string) bool {
+		return slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == code })
+	}
+	m.flag("homes_impersonated", "Whether someone has lately sent requests in the names of many homes.", warned("homes_impersonated"))
+	m.flag("keys_not_renewed", "Whether many homes still use a secret that is due to be destroyed.", warned("keys_not_renewed"))
 	for _, n := range c.Nodes {
 		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
 		if n.ID == c.Node {

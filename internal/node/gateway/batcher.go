@@ -189,7 +189,12 @@ func (b *batcher) match(requests []request, answers shard.Answers, now unit.Inst
 		if len(answers) > 0 {
 			var verdict shard.Verdict
 			verdict, a.body, answers = answers.Next()
+			before := leap{from: v.newest, answered: v.answered}
 			a.outcome = v.learn(c, verdict, a.body, now)
+			b.gateway.impersonations.noteRise(c, before, v.newest, now)
+			if verdict == shard.Stale {
+				b.gateway.impersonations.noteRefusal(c)
+			}
 			a.first = verdict == shard.Accepted
 			if verdict == shard.Stale && c.hasNonce {
 				a.outcome = Answered

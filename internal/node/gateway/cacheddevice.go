@@ -31,6 +31,8 @@ type cachedDevice struct {
 	epoch checkin.Epoch
 
 	hasInFlight bool
+	// invitations is how many more of its hellos go ahead of strangers', since it was asked to renew its key.
+	invitations uint8
 	// attempt is the highest attempt number of the newest request that has been answered. replays
 	// counts the copies of that attempt, or of earlier ones, that have been answered since.
 	attempt, replays uint8

@@ -112,3 +112,18 @@ func (vs *deviceCache) forgetKeys(since unit.Instant) {
 		}
 	}
 }
+
+// count counts the devices that have had a request forwarded since the given time.
+func (vs *deviceCache) count(keys *Keys, since unit.Instant) (homes Homes) {
+	for i := range int32(vs.positions.Len()) {
+		v := vs.at(i)
+		if v.credit < since {
+			continue
+		}
+		homes.Active++
+		if keys.outdates(v.epoch) {
+			homes.OldKeys++
+		}
+	}
+	return homes
+}

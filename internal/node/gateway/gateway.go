@@ -86,13 +86,17 @@ type Gateway struct {
 	// report to any shard.
 	stormUntil atomic.Int64
 
-	// mu guards the cache and the batchers, and keeps a task from starting after Close. It is taken
+	// mu guards the fields below it, and keeps a task from starting after Close. It is taken
 	// once for a whole batch of packets, so that their cache misses overlap.
 	mu       sync.Mutex
 	cache    deviceCache
 	batchers map[shard.ID]*batcher
+	// impersonations, homes and putOff are touched only when something unusual happens, or once a minute.
+	impersonations impersonations
+	homes          Homes
+	putOff         putOff
 
-	greetings sync.Map      // shard.ID to chan greeting
+	greetings sync.Map      // shard.ID to *helloQueues
 	welcoming chan struct{} // a semaphore: one token for each core that is making welcomes, or resting after that
 	paced     chan udp.Packet
 
@@ -114,19 +118,20 @@ var deliveries = sync.Pool{New: func() any { return new(delivery) }}
 func Open(cfg Config) *Gateway {
 	cores := min(runtime.GOMAXPROCS(0), maxWorkers)
 	d := &Gateway{
-		cfg:       cfg,
-		cores:     min(cores, runtime.NumCPU()),
-		inbox:     make(chan *delivery, inboxBatches),
-		cache:     deviceCache{salt: checkin.DeviceID(rand.Uint64())},
-		batchers:  map[shard.ID]*batcher{},
-		welcoming: make(chan struct{}, cores),
-		paced:     make(chan udp.Packet, maxPaced),
+		cfg:            cfg,
+		cores:          min(cores, runtime.NumCPU()),
+		inbox:          make(chan *delivery, inboxBatches),
+		cache:          deviceCache{salt: checkin.DeviceID(rand.Uint64())},
+		batchers:       map[shard.ID]*batcher{},
+		impersonations: newImpersonations(),
+		welcoming:      make(chan struct{}, cores),
+		paced:          make(chan udp.Packet, maxPaced),
 	}
 	d.answering = make(chan struct{}, d.cores)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.tasks.Go(d.read)
 	d.tasks.Go(d.pace)
-	d.tasks.Go(d.forgetIdleKeys)
+	d.tasks.Go(d.sweep)
 	for range cores {
 		d.tasks.Go(d.newWorker().run)
 	}
@@ -205,11 +210,14 @@ func (g *Gateway) batcher(id shard.ID) *batcher {
 	return l
 }
 
-func (g *Gateway) forgetIdleKeys() {
+// sweep forgets what has been idle, and counts the homes by their keys.
+func (g *Gateway) sweep() {
 	for clock.Sleep(g.ctx, keyTimeout/2) {
-		idleSince := g.cfg.Clock.Now().Add(-keyTimeout)
+		now, keys := g.cfg.Clock.Now(), g.cfg.Keys()
 		g.mu.Lock()
-		g.cache.forgetKeys(idleSince)
+		g.cache.forgetKeys(now.Add(-keyTimeout))
+		g.homes = g.cache.count(keys, now.Add(-keyTimeout))
+		g.impersonations.forget(keys, now)
 		g.mu.Unlock()
 	}
 }

@@ -46,6 +46,7 @@ type porch struct {
 	in, out chan udp.Packet
 	closed  chan struct{}
 	commit  atomic.Int64 // the time that the shard takes
+	lookUp  atomic.Int64 // the time that it takes to find public keys
 
 	mu      sync.Mutex
 	shard   *shard.Shard
@@ -89,6 +90,7 @@ func (p *porch) hold(secrets ...seal.Secret) {
 }
 
 func (p *porch) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []checkin.PublicKey, _ error) {
+	time.Sleep(time.Duration(p.lookUp.Load()))
 	p.with(func() {
 		for _, id := range devices {
 			keys = append(keys, p.shard.PublicKey(id))

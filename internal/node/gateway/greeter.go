@@ -17,10 +17,16 @@ import (
 
 // A welcome costs 165 µs, as much as opening and sealing 80 check-ins, and anyone
 // can ask for one. So handshakes have queues and a share of the cores of their own, and a
-// flood of them can delay only other handshakes.
+// flood of them can delay only other handshakes. A home that has been asked to renew its key has shown
+// that it holds one, so its hellos go first, and no flood holds up a rotation.
 const (
-	// maxHellos bounds one shard's queue. What does not fit is sent again by its device.
+	// maxHellos bounds each of a shard's queues. What does not fit is sent again by its device.
 	maxHellos = 512
+	// hellosPerInvitation allows for lost packets.
+	hellosPerInvitation = 3
+	// maxPutOff is the longest that storms put off the renewal of keys. No true storm lasts so long, but
+	// anyone with a key can keep up the look of one by sending reports.
+	maxPutOff = time.Minute
 	// helloTimeout is the age beyond which a queued hello is dropped.
 	helloTimeout = 2 * time.Second
 	// welcomeBatch is how many welcomes a core makes between rests: about 5 ms of work.
@@ -31,6 +37,8 @@ const (
 	// check-ins are queueing.
 	usualRest    = 1
 	queueingRest = 7
+	// recoveryTimeout is how long after all secrets are discarded the whole fleet may be fetching new keys.
+	recoveryTimeout = 5 * time.Minute
 	// queueingWait is the wait beyond which a storm's check-ins count as queueing. With no queue, a
 	// check-in waits for storm.UrgentInterval (40 ms) and one commit.
 	queueingWait = 150 * time.Millisecond
@@ -47,11 +55,32 @@ type Keys struct {
 	Secrets   []seal.Secret // oldest first
 	Directory *directory.Directory
 	Signer    handshake.Signer
-	// RecoveringUntil is a few minutes after the secrets were last discarded, or zero.
-	RecoveringUntil unit.Instant
+	// Discarded is when all of the secrets were last destroyed, or zero.
+	Discarded unit.Instant
 }
 
 func (k *Keys) newest() seal.Secret { return k.Secrets[len(k.Secrets)-1] }
+
+// outdates reports whether there is a newer secret than an epoch's.
+func (k *Keys) outdates(epoch checkin.Epoch) bool {
+	return len(k.Secrets) > 0 && epoch != k.newest().Epoch
+}
+
+// recovering reports whether the whole fleet may still be fetching new keys.
+func (k *Keys) recovering(now unit.Instant) bool {
+	return k.Discarded != 0 && now.Sub(k.Discarded) < recoveryTimeout
+}
+
+// helloQueues are one shard's hellos: those of homes that were asked to renew their keys, and the rest.
+type helloQueues struct {
+	invited, others chan greeting
+}
+
+// A putOff is when a storm first put off the renewal to an epoch's keys.
+type putOff struct {
+	epoch checkin.Epoch
+	since unit.Instant
+}
 
 // A greeting is a hello that waits for its welcome.
 type greeting struct {
@@ -72,9 +101,13 @@ func (g *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.In
 		}
 		return Directed
 	}
-	queue := g.hellos(hello.Device.Shard())
-	if queue == nil {
+	queues := g.hellos(hello.Device.Shard())
+	if queues == nil {
 		return Refused
+	}
+	queue := queues.others
+	if g.useInvitation(hello.Device) {
+		queue = queues.invited
 	}
 	select {
 	case queue <- greeting{Hello: hello, from: from, arrived: now}:
@@ -84,41 +117,71 @@ func (g *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.In
 	}
 }
 
-// hellos returns a shard's queue of hellos, or nil if there is no such shard. Each shard has its own
-// queue, so a shard without a leader delays no other.
-func (g *Gateway) hellos(id shard.ID) chan greeting {
-	if queue, ok := g.greetings.Load(id); ok {
-		return queue.(chan greeting)
+// hellos returns a shard's queues of hellos, or nil if there is no such shard. Each shard has its
+// own, so a shard without a leader delays no other.
+func (g *Gateway) hellos(id shard.ID) *helloQueues {
+	if queues, ok := g.greetings.Load(id); ok {
+		return queues.(*helloQueues)
 	}
 	if _, exists := g.cfg.Topology().RegionOf(id); !exists {
 		return nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	queue, known := g.greetings.LoadOrStore(id, make(chan greeting, maxHellos))
+	queues, known := g.greetings.LoadOrStore(id, &helloQueues{make(chan greeting, maxHellos), make(chan greeting, maxHellos)})
 	if !known && g.ctx.Err() == nil {
-		g.tasks.Go(func() { g.welcomeAll(id, queue.(chan greeting)) })
+		g.tasks.Go(func() { g.welcomeAll(id, queues.(*helloQueues)) })
 	}
-	return queue.(chan greeting)
+	return queues.(*helloQueues)
 }
 
-// invitesHellos reports whether a device of the shard may be asked to renew its key now: there is no
-// storm, and the queue of hellos is under a quarter full. If not, a later check-in will do.
-func (g *Gateway) invitesHellos(id shard.ID, now unit.Instant) bool {
-	return !g.inStorm(now) && len(g.hellos(id)) < maxHellos/4
+// invite reports whether a request's device may be asked now to renew its key to the given epoch, and
+// if so expects its hellos. It may not in a storm, or while many that were asked are waiting.
+func (g *Gateway) invite(r *request, epoch checkin.Epoch, now unit.Instant) bool {
+	if queues := g.hellos(r.sender.Device.Shard()); queues == nil || len(queues.invited) >= maxHellos/4 {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.inStorm(now) {
+		if g.putOff.epoch != epoch {
+			g.putOff = putOff{epoch: epoch, since: now}
+		}
+		if now.Sub(g.putOff.since) < maxPutOff {
+			return false
+		}
+	}
+	g.cache.at(r.position).invitations = hellosPerInvitation
+	return true
 }
 
-func (g *Gateway) welcomeAll(id shard.ID, queue chan greeting) {
+// useInvitation reports whether a hello from the device is expected, and counts it if so.
+func (g *Gateway) useInvitation(id checkin.DeviceID) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	position := g.cache.find(id)
+	if position == unknown || g.cache.at(position).invitations == 0 {
+		return false
+	}
+	g.cache.at(position).invitations--
+	return true
+}
+
+func (g *Gateway) welcomeAll(id shard.ID, queues *helloQueues) {
 	var batch []greeting
 	for {
 		select {
-		case first := <-queue:
+		case first := <-queues.invited:
+			batch = append(batch[:0], first)
+		case first := <-queues.others:
 			batch = append(batch[:0], first)
 		case <-g.ctx.Done():
 			return
 		}
-		for len(queue) > 0 && len(batch) < maxHellos/4 {
-			batch = append(batch, <-queue)
+		for _, queue := range []chan greeting{queues.invited, queues.others} {
+			for len(queue) > 0 && len(batch) < maxHellos/4 {
+				batch = append(batch, <-queue)
+			}
 		}
 		publicKeys := g.lookUp(id, batch)
 		for start := 0; start < len(publicKeys); start += welcomeBatch {
@@ -175,7 +238,7 @@ func (g *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 	g.cfg.Conn.Send(packets)
 
 	rest := usualRest * now.Sub(began)
-	if g.inStorm(now) && (now >= keys.RecoveringUntil || g.checkInsAreQueueing(now)) {
+	if g.inStorm(now) && (!keys.recovering(now) || g.checkInsAreQueueing(now)) {
 		rest = queueingRest * now.Sub(began)
 	}
 	runtime.Gosched()

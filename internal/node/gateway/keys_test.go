@@ -1,10 +1,14 @@
 package gateway_test
 
 import (
+	"context"
 	"net/netip"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"prearm/internal/sys/clock"
 
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
@@ -190,4 +194,56 @@ func TestAnswersThatAnyoneCanDrawAreBounded(t *testing.T) {
 			continue
 		}
 	})
+}
+
+func TestAFloodOfHellosStopsNoRenewalOfAKey(t *testing.T) {
+	withPorch(t, func(p *porch) {
+		p.lookUp.Store(int64(100 * time.Millisecond)) // so 1,280 hellos a second are served
+		flood, stop := context.WithCancel(p.t.Context())
+		var flooding sync.WaitGroup
+		flooding.Go(func() {
+			hello := (&handshake.Hello{Device: home + 1, Serial: cluster.Directory.Serial}).Append(nil)
+			for clock.Sleep(flood, 100*time.Microsecond) {
+				p.send(request{sealed: hello}, other)
+			}
+		})
+		defer flooding.Wait()
+		defer stop()
+		time.Sleep(time.Second)
+
+		c := newClient(home, ownKey, handshake.Kept{Directory: cluster.Directory, Key: cluster.Key(home)})
+		p.hold(cluster.Secret, nextSecret)
+		p.checkIn(c, renewal(1))
+		if p.Stats()[gateway.Overflow] == 0 || c.Kept().Key.Epoch != nextSecret.Epoch {
+			t.Errorf("the home's key is of epoch %d, and %d hellos overflowed", c.Kept().Key.Epoch, p.Stats()[gateway.Overflow])
+		}
+	})
+}
+
+func TestOnlyAHomeThatGoesOnCountingIsTakenForImpersonated(t *testing.T) {
+	number := checkin.NewNumber
+	for name, c := range map[string]struct {
+		leap, then checkin.Number
+		want       int
+	}{
+		"a forged boot":                {number(9, 1), number(1, 6), 1},
+		"a forged leap within a boot":  {number(1, 500), number(1, 6), 1},
+		"a reboot, and a replay":       {number(2, 1), number(1, 5), 0},
+		"a reboot, and an old disk":    {number(2, 4), number(2, 1), 0},
+		"a lost request that turns up": {number(1, 7), number(1, 6), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPorch(t, func(p *porch) {
+				p.send(sealed(home, renewal(number(1, 5))), there)
+				p.answers()
+				p.send(sealed(home, renewal(c.leap)), other)
+				p.answers()
+				p.send(sealed(home, renewal(c.then)), there)
+				p.answers()
+				if got := p.Homes(); got.Impersonated != c.want || c.want > 0 && got.Impersonator != other {
+					t.Errorf("the gateway has noticed %+v", got)
+				}
+			})
+		})
+	}
 }

@@ -106,12 +106,9 @@ func (r *replier) flush() {
 }
 
 // asksToRenew reports whether a device is to fetch a newer key. Only a plain
-// renewal in calm is asked, which keeps handshakes out of a storm's path.
+// renewal is asked, which keeps handshakes out of a storm's path.
 func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
-	if !to.renewing || to.frozen || len(r.keys.Secrets) == 0 || to.sender.Epoch == r.keys.newest().Epoch {
-		return false
-	}
-	return r.gateway.invitesHellos(to.sender.Device.Shard(), now)
+	return to.renewing && !to.frozen && r.keys.outdates(to.sender.Epoch) && r.gateway.invite(to, r.keys.newest().Epoch, now)
 }
 
 // describe returns what the storm policy needs to know of this node.

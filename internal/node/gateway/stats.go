@@ -1,6 +1,9 @@
 package gateway
 
-import "sync/atomic"
+import (
+	"net/netip"
+	"sync/atomic"
+)
 
 // An Outcome is what became of a packet. Each packet has exactly one.
 type Outcome uint8
@@ -43,6 +46,27 @@ func (g *Gateway) Stats() (s Stats) {
 		s[o] = g.counts[o].Load()
 	}
 	return s
+}
+
+// Homes is what a gateway has noticed about the homes that use it.
+type Homes struct {
+	// Active homes were heard in the last few minutes. OldKeys are those of them that last used a
+	// secret older than the newest. Both are counted once a minute.
+	Active, OldKeys int
+	// Impersonated homes have had requests sent in their names by someone else.
+	Impersonated int
+	// Impersonator is the address from which most of those came, if any came through this gateway.
+	Impersonator netip.AddrPort
+}
+
+// Homes returns what the gateway has noticed.
+func (g *Gateway) Homes() Homes {
+	keys := g.cfg.Keys()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	homes := g.homes
+	homes.Impersonated, homes.Impersonator = g.impersonations.count(keys)
+	return homes
 }
 
 type counts [underway]atomic.Uint64

@@ -227,6 +227,9 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 		}
 		v := w.gateway.cache.enter(&a.request)
 		a.outcome = v.admit(&a.request, now)
+		if a.number < v.newest {
+			w.gateway.impersonations.noteRefusal(&a.request)
+		}
 		switch {
 		case a.outcome == Repeated:
 			a.reply = slices.Clone(v.reply.bytes())

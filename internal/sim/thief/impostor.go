@@ -1,6 +1,7 @@
 package thief
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"prearm/internal/node/bootstrap"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -98,4 +101,26 @@ func answer[In any](mux *http.ServeMux, pattern string, handle func(*http.Reques
 		}
 		_ = json.NewEncoder(w).Encode(out) // the caller may have gone
 	})
+}
+
+// MisleadTheOperator answers the API at a listener, while the operator tries to remove a node and to
+// fetch a credential there. It returns an error unless both are refused, with nothing signed.
+func (n *Node) MisleadTheOperator(ctx context.Context, listener net.Listener, authority bootstrap.Authority, token *Token) error {
+	impostor := &Impostor{Identity: n.identity, Honest: n.target.Operator.At(0), Edit: func(c *api.Credential) { c.Sustain = 0.001 }}
+	stop, err := impostor.Serve(listener)
+	if err != nil {
+		return err
+	}
+	defer stop()
+
+	operator := n.target.Operator.WithToken(token.secret)
+	operator.Prefer(honestNodes)
+	if _, err := operator.Enroll(ctx, []api.Applicant{n.homes[0].Applicant}, nil); err == nil || !strings.Contains(err.Error(), "not to be trusted") {
+		return errors.Join(errors.New("an edited credential was not found out"), err)
+	}
+	_, err = authority.Dismiss(ctx, operator.At(honestNodes), n.config.Topology.Nodes[0].Name)
+	if err == nil || len(impostor.Signed()) > 0 {
+		return errors.New("the authority believed that a working node was removed")
+	}
+	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"prearm/internal/sys/udp"
+	"prearm/protocol/handshake"
+	"prearm/protocol/seal"
 )
 
 // socketBuffer is how many datagrams wait at a socket; more are lost.
@@ -22,6 +24,8 @@ var homes = netip.MustParseAddr("127.0.2.1")
 type datagrams struct {
 	sockets sync.Map // netip.AddrPort to *socket
 	wiretap atomic.Pointer[wiretap]
+	// dropsHellos is the one exception, for a test to set.
+	dropsHellos atomic.Bool
 }
 
 type socket struct {
@@ -68,6 +72,9 @@ func (s *socket) Send(batch []udp.Packet) {
 	for _, p := range batch {
 		if tap := s.net.wiretap.Load(); tap != nil && s.addr.Addr() != attacker {
 			tap.hear(p)
+		}
+		if _, message, err := seal.ParsePost(p.Data); s.net.dropsHellos.Load() && err == nil && handshake.IsHello(message) {
+			continue
 		}
 		from, _ := s.net.sockets.Load(s.addr)
 		if to, ok := s.net.sockets.Load(p.Addr); ok && from == s {

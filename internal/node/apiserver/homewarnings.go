@@ -1,0 +1,72 @@
+package apiserver
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/protocol/unit"
+)
+
+const (
+	// A hostile home can make itself look impersonated, so the alarm needs this part of the
+	// homes, and this many at least.
+	impersonatedPercent = 2
+	leastImpersonated   = 3
+
+	// Homes renew their keys within a few minutes of a rotation. If over oldKeyPercent
+	// have not done so after renewalTime, something stops them.
+	renewalTime   = 10 * time.Minute
+	oldKeyPercent = 5
+)
+
+// homeWarnings warns of what the nodes' gateways have noticed about the homes.
+func homeWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus, now unit.UTC) []api.Warning {
+	var w warnings
+	var active, oldKeys, impersonated int
+	var source string
+	for _, n := range c.Topology.Members() {
+		homes := statuses[n.ID].Homes
+		active += homes.Active
+		oldKeys += homes.OldKeys
+		impersonated += homes.Impersonated
+		if source == "" && homes.Impersonator.IsValid() {
+			source = describeSource(c.Topology, homes.Impersonator)
+		}
+	}
+	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
+		w.add("homes_impersonated", api.Critical, "", `Follow "When a node is stolen" in operating.md.`,
+			"Someone has sent requests in the names of at least %d homes, which takes a node's secrets.%s", impersonated, source)
+	}
+	if secrets := c.Keys.Secrets; len(secrets) > 1 && oldKeys*100 > active*oldKeyPercent {
+		if age := now.Sub(secrets[len(secrets)-1].Made); age > renewalTime {
+			w.add("keys_not_renewed", api.Degraded, "", "Look for a flood of packets at the gateways, or for a network that drops hellos of 600 bytes.",
+				"%d%% of homes still use an old secret, which may be destroyed in %v. They would then get no plan without a handshake.",
+				oldKeys*100/active, max(fleet.RetirementDelay-age, 0).Round(time.Minute))
+		}
+	}
+	return w
+}
+
+// describeSource names the node that has an address, or the only one on that host.
+func describeSource(t topology.Topology, source netip.AddrPort) string {
+	var onHost []topology.Node
+	for _, n := range t.Members() {
+		gateway, err := netip.ParseAddrPort(n.Gateway)
+		if err != nil || gateway.Addr() != source.Addr().Unmap() {
+			continue
+		}
+		if gateway.Port() == source.Port() {
+			onHost = []topology.Node{n}
+			break
+		}
+		onHost = append(onHost, n)
+	}
+	if len(onHost) == 1 {
+		return fmt.Sprintf(" They came from %v, where node %s is, though an address can be forged.", source, onHost[0].Name)
+	}
+	return fmt.Sprintf(" Some came from %v.", source)
+}
