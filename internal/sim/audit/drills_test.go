@@ -144,8 +144,10 @@ func TestTheDrillForAStolenNode(test *testing.T) {
 			return err
 		}
 		impersonate := func() error { stolen.Impersonate(); return nil }
+		thiefIsNamed := d.run(`prearm status | grep "names of .* homes.*where node ` + old.Site.Name + ` is"`)
 		err = inOrder(
-			d.everyGroupIsLed, impersonate, func() error { return stolen.BypassTheAPI(d.ctx, d.token) }, d.misuseToken,
+			d.everyGroupIsLed, impersonate, d.insist(thiefIsNamed), func() error { return stolen.BypassTheAPI(d.ctx, d.token) }, d.misuseToken,
+			func() error { return d.floodAndMislead(stolen, old.Site.API) },
 			d.at(responseAt), d.insist(func() error { return stolen.IsGivenSecrets(d.ctx, true) }),
 			step(1), step(2), func() error { stolen.NoteShutOut(); return old.Start() },
 			step(3), d.tokenIsShutOut, d.insist(func() error { return stolen.IsGivenSecrets(d.ctx, false) }),
@@ -248,6 +250,17 @@ func (d *drill) stealNode(n *rig.Node) (*thief.Node, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	return stolen, stolen.JoinMesh(d.ctx, listener, dial)
+}
+
+func (d *drill) floodAndMislead(stolen *thief.Node, address string) error {
+	ctx, stop := context.WithCancel(d.ctx)
+	defer stop()
+	authority, authorityErr := bootstrap.LoadAuthority(vfs.Default, bootstrap.AuthorityPath(d.path("cluster")))
+	listener, listenerErr := net.Listen("tcp", address)
+	if err := errors.Join(authorityErr, listenerErr, stolen.Flood(ctx)); err != nil {
+		return err
+	}
+	return stolen.MisleadTheOperator(ctx, listener, authority, d.token)
 }
 
 func (d *drill) everyGroupIsLed() error {

@@ -227,8 +227,8 @@ func TestTheDrillForAStolenNode(t *testing.T) {
 	d := &drill{Scenario: drillScenario("stolen-node")}
 	// An administrator's token would discard the secrets that the thief has stolen.
 	o := play(t, d.Scenario, crash,
-		d.stealToken(fleet.Operate), at(8*time.Second), d.prepare, d.stealNode, d.impersonate, d.joinMesh, d.bypassTheAPI,
-		at(theftAt+4*time.Second), d.misuseToken,
+		d.stealToken(fleet.Operate), at(8*time.Second), d.prepare, d.stealNode, d.impersonate, thiefIsNamed(2*time.Second), d.joinMesh, d.bypassTheAPI,
+		at(theftAt+4*time.Second), d.misuseToken, d.flood, d.misleadTheOperator,
 		at(responseAt), d.isGivenSecrets(true), d.shutOutNode, d.isGivenSecrets(false), resetTokens, d.tokenIsShutOut, d.undo,
 		d.impersonate, d.armedInTime, d.noteHeard, d.hidePhantoms,
 		at(lastDipAt), d.isGivenSecrets(false), d.impersonate, inForce(drillShare), d.booksAreTrue,

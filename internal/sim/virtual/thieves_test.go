@@ -98,6 +98,21 @@ func (th *thieves) impersonate(*operator) error {
 	return nil
 }
 
+// flood lasts only a few seconds, since handshakes cost as much to play as to make.
+func (th *thieves) flood(o *operator) error {
+	ctx, cancel := context.WithCancel(o.ctx)
+	time.AfterFunc(3*time.Second, cancel)
+	return th.node.Flood(ctx)
+}
+
+func (th *thieves) misleadTheOperator(o *operator) error {
+	listener, err := o.tcp.Host(o.machines[stolenMachine].id).Listen(site(stolenMachine).API)
+	if err != nil {
+		return err
+	}
+	return th.node.MisleadTheOperator(o.ctx, listener, o.authority, th.token)
+}
+
 func (th *thieves) joinMesh(o *operator) error {
 	host := o.tcp.Host(o.machines[stolenMachine].id)
 	listener, err := host.Listen(site(stolenMachine).Mesh)
