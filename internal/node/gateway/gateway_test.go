@@ -39,8 +39,8 @@ var (
 // Of the other nodes, one is up.
 const wellNode, deadNode = 2, 3
 
-// A porch is a gateway between a socket and a shard that are both the test's.
-type porch struct {
+// A bench is a gateway between a socket and a shard that are both the test's.
+type bench struct {
 	*gateway.Gateway
 	t       *testing.T
 	in, out chan udp.Packet
@@ -55,9 +55,9 @@ type porch struct {
 	keys    *gateway.Keys
 }
 
-func withPorch(t *testing.T, test func(*porch)) {
+func withGateway(t *testing.T, test func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &porch{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
+		p := &bench{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
 			Assignment: shard.Assignment{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
 			Enroll:     []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
@@ -65,7 +65,7 @@ func withPorch(t *testing.T, test func(*porch)) {
 		p.hold(cluster.Secret)
 		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}}}}
 		p.Gateway = gateway.Open(gateway.Config{
-			Conn: socket{porch: p}, Shards: p, Clock: clock.NewRuntime(),
+			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },
 			Peers:    func() []topology.NodeID { return []topology.NodeID{wellNode} },
 			Keys: func() (keys *gateway.Keys) {
@@ -78,18 +78,18 @@ func withPorch(t *testing.T, test func(*porch)) {
 	})
 }
 
-func (p *porch) with(change func()) {
+func (p *bench) with(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
 }
 
 // hold gives the gateway its secrets.
-func (p *porch) hold(secrets ...seal.Secret) {
+func (p *bench) hold(secrets ...seal.Secret) {
 	p.with(func() { p.keys = &gateway.Keys{Secrets: secrets, Directory: cluster.Directory, Signer: cluster.Signer} })
 }
 
-func (p *porch) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []checkin.PublicKey, _ error) {
+func (p *bench) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []checkin.PublicKey, _ error) {
 	time.Sleep(time.Duration(p.lookUp.Load()))
 	p.with(func() {
 		for _, id := range devices {
@@ -99,13 +99,13 @@ func (p *porch) PublicKeys(_ context.Context, _ shard.ID, devices []checkin.Devi
 	return keys, nil
 }
 
-func (p *porch) apply(e shard.Entry) shard.Outcome {
+func (p *bench) apply(e shard.Entry) shard.Outcome {
 	p.entries++
 	e.Stamp, e.Time = ledger.Stamp{Term: 1}, p.Time()
 	return p.shard.Apply(p.entries, 1, &e, true)
 }
 
-func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Answers, error) {
+func (p *bench) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Answers, error) {
 	time.Sleep(time.Duration(p.commit.Load()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,11 +115,11 @@ func (p *porch) CheckIn(_ context.Context, _ shard.ID, b shard.Batch) (shard.Ans
 	return p.apply(shard.Entry{CheckIns: b}).Answers, nil
 }
 
-func (p *porch) CommitInterval() time.Duration { return shard.CommitInterval }
+func (p *bench) CommitInterval() time.Duration { return shard.CommitInterval }
 
-func (p *porch) Time() unit.UTC { return unit.FromTime(time.Now()) }
+func (p *bench) Time() unit.UTC { return unit.FromTime(time.Now()) }
 
-type socket struct{ *porch }
+type socket struct{ *bench }
 
 func (s socket) LocalAddr() netip.AddrPort { return netip.AddrPort{} }
 func (s socket) Close() error              { close(s.closed); return nil }
@@ -167,11 +167,11 @@ func (r request) again() request {
 	return r
 }
 
-func (p *porch) send(r request, from netip.AddrPort) {
+func (p *bench) send(r request, from netip.AddrPort) {
 	p.in <- udp.Packet{Data: seal.AppendPost(nil, seal.Exchange{MessageID: 7}, r.sealed), Addr: from}
 }
 
-func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
+func (p *bench) open(r request, sealed []byte) (a checkin.Reply) {
 	p.t.Helper()
 	body, err := seal.OpenReply(nil, r.key, r.iv.Request(), sealed)
 	if err = errors.Join(err, a.Decode(body)); err != nil {
@@ -181,7 +181,7 @@ func (p *porch) open(r request, sealed []byte) (a checkin.Reply) {
 }
 
 // expect lets a calm beat pass, and checks the number of replies to r.
-func (p *porch) expect(r request, n int) (last checkin.Reply) {
+func (p *bench) expect(r request, n int) (last checkin.Reply) {
 	p.t.Helper()
 	time.Sleep(shard.CommitInterval + 40*time.Millisecond)
 	synctest.Wait()
@@ -198,7 +198,7 @@ func (p *porch) expect(r request, n int) (last checkin.Reply) {
 	return last
 }
 
-func (p *porch) counted(o gateway.Outcome, want uint64) {
+func (p *bench) counted(o gateway.Outcome, want uint64) {
 	p.t.Helper()
 	if got := p.Stats()[o]; got != want {
 		p.t.Errorf("%d packets %v, want %d", got, o, want)
@@ -206,7 +206,7 @@ func (p *porch) counted(o gateway.Outcome, want uint64) {
 }
 
 func TestCopiesCostTheShardNothing(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		r := sealed(home, checkin.Request{Number: 1, Offer: 900}).again() // a first attempt is too short to be answered twice
 		for range 20 {
 			p.send(r, there)
@@ -234,7 +234,7 @@ func TestCopiesCostTheShardNothing(t *testing.T) {
 }
 
 func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		first := checkin.Request{Number: checkin.NewNumber(5, 1), Nonce: 1, Reports: []checkin.Report{{Nonce: 1, Number: 1}}}
 		r := sealed(home, first)
 		p.send(r, there)
@@ -254,7 +254,7 @@ func TestADeviceWithAnOldDiskIsToldWhereToGoOn(t *testing.T) {
 }
 
 func TestBadPacketsAreDroppedAndCounted(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		good := sealed(home, checkin.Request{Number: 9})
 		forged := request{sealed: bytes.Clone(good.sealed)}
 		forged.sealed[len(forged.sealed)-1] ^= 1
@@ -274,7 +274,7 @@ func TestBadPacketsAreDroppedAndCounted(t *testing.T) {
 }
 
 func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		// Another gateway has carried the device this far.
 		p.with(func() {
 			p.apply(shard.Entry{CheckIns: shard.Batch{}.Append(home, (&checkin.Request{Number: 100}).Append(nil))})
@@ -292,7 +292,7 @@ func TestReplaysDoNotUseUpADevicesAllowance(t *testing.T) {
 }
 
 func TestAChattyDeviceIsLimited(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		for n := range checkin.Number(50) {
 			p.send(sealed(home, checkin.Request{Number: n + 1}), there)
 			time.Sleep(time.Millisecond) // far too little to earn another
@@ -303,7 +303,7 @@ func TestAChattyDeviceIsLimited(t *testing.T) {
 }
 
 func TestAResendIsServedAfterAnOutage(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		r := sealed(home, checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}})
 		p.with(func() { p.down = true })
 		p.send(r, there)
@@ -318,7 +318,7 @@ func TestAResendIsServedAfterAnOutage(t *testing.T) {
 }
 
 func TestTheSameBytesGoOverHTTP(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		post := func(body []byte) *httptest.ResponseRecorder {
 			w := httptest.NewRecorder()
 			p.ServeHTTP(w, httptest.NewRequestWithContext(p.t.Context(), http.MethodPost, "/c", bytes.NewReader(body)))

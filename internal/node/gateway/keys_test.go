@@ -23,7 +23,7 @@ import (
 var nextSecret = seal.Secret{Epoch: 2, Value: [32]byte{2}}
 
 // answers lets a calm beat pass, and returns the payloads that the gateway has sent.
-func (p *porch) answers() (payloads [][]byte) {
+func (p *bench) answers() (payloads [][]byte) {
 	time.Sleep(shard.CommitInterval + 40*time.Millisecond)
 	for synctest.Wait(); len(p.out) > 0; synctest.Wait() {
 		_, payload, err := seal.ParseAck((<-p.out).Data)
@@ -41,7 +41,7 @@ func newClient(id checkin.DeviceID, key handshake.DeviceKey, kept handshake.Kept
 }
 
 // checkIn returns how many messages the client sent, and whether it got a reply.
-func (p *porch) checkIn(c *handshake.Client, q checkin.Request) (messages int, replied bool) {
+func (p *bench) checkIn(c *handshake.Client, q checkin.Request) (messages int, replied bool) {
 	_, replied = handshaketest.CheckIn(c, q, func(message []byte) []byte {
 		messages++
 		p.send(request{sealed: message}, there)
@@ -58,7 +58,7 @@ func renewal(number checkin.Number) checkin.Request {
 }
 
 func TestOnlyTheEnrolledKeyGetsIn(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		if _, replied := p.checkIn(newClient(home, handshaketest.DeviceKey("thief"), handshake.Kept{}), renewal(1)); replied {
 			t.Error("another key got a reply")
 		}
@@ -73,7 +73,7 @@ func TestOnlyTheEnrolledKeyGetsIn(t *testing.T) {
 }
 
 func TestAKeyIsRenewedOnlyInCalm(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		c := newClient(home, ownKey, handshake.Kept{Directory: cluster.Directory, Key: cluster.Key(home)})
 		p.hold(cluster.Secret, nextSecret)
 		frozen, reporting := renewal(1), renewal(2)
@@ -92,7 +92,7 @@ func TestAKeyIsRenewedOnlyInCalm(t *testing.T) {
 }
 
 func TestADestroyedSecretShutsOutAThiefAndNotTheDevice(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		stolen := handshake.Kept{Directory: cluster.Directory, Key: cluster.Key(home)}
 		p.hold(nextSecret)
 		if _, replied := p.checkIn(newClient(home, handshaketest.DeviceKey("thief"), stolen), renewal(1<<40)); replied {
@@ -106,7 +106,7 @@ func TestADestroyedSecretShutsOutAThiefAndNotTheDevice(t *testing.T) {
 }
 
 func TestAGatewayWithoutASecretSendsNobodyIntoAHandshake(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		p.hold()
 		r := sealed(home, renewal(1))
 		p.send(r, there)
@@ -131,7 +131,7 @@ func TestReplaysDrawNoMoreThanTheyCarry(t *testing.T) {
 		"a hello, for a piece": {request{sealed: hello.Append(nil)}, 50},
 		"a hello, for a key":   {request{sealed: current.Append(nil)}, 50},
 	} {
-		withPorch(t, func(p *porch) {
+		withGateway(t, func(p *bench) {
 			p.send(first, there)
 			p.expect(first, 1)
 			time.Sleep(storm.CrossingWait)
@@ -152,7 +152,7 @@ func TestReplaysDrawNoMoreThanTheyCarry(t *testing.T) {
 }
 
 func TestAReplayerCannotStopAResendFromAnotherPort(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		r := sealed(home, checkin.Request{Number: 1, Offer: 900, Reports: []checkin.Report{{Number: 1}}})
 		p.send(r, there)
 		p.expect(r, 1)
@@ -174,7 +174,7 @@ func TestAReplayerCannotStopAResendFromAnotherPort(t *testing.T) {
 }
 
 func TestAnswersThatAnyoneCanDrawAreBounded(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		hello := handshake.Hello{Device: home}
 		for sent := range 10_000 { // nobody empties the socket
 			p.send(request{sealed: hello.Append(nil)}, other)
@@ -197,7 +197,7 @@ func TestAnswersThatAnyoneCanDrawAreBounded(t *testing.T) {
 }
 
 func TestAFloodOfHellosStopsNoRenewalOfAKey(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		p.lookUp.Store(int64(100 * time.Millisecond)) // so 1,280 hellos a second are served
 		flood, stop := context.WithCancel(p.t.Context())
 		var flooding sync.WaitGroup
@@ -233,7 +233,7 @@ func TestOnlyAHomeThatGoesOnCountingIsTakenForImpersonated(t *testing.T) {
 		"a lost request that turns up": {number(1, 7), number(1, 6), 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withPorch(t, func(p *porch) {
+			withGateway(t, func(p *bench) {
 				p.send(sealed(home, renewal(number(1, 5))), there)
 				p.answers()
 				p.send(sealed(home, renewal(c.leap)), other)

@@ -17,7 +17,7 @@ func report(number checkin.Number) checkin.Request {
 }
 
 // took sends a request just after a beat, and returns how long its reply took.
-func (p *porch) took(q checkin.Request) time.Duration {
+func (p *bench) took(q checkin.Request) time.Duration {
 	time.Sleep(shard.UntilCommit(p.Time(), shard.CommitInterval) + time.Millisecond)
 	began := time.Now()
 	p.send(sealed(home, q), there)
@@ -26,7 +26,7 @@ func (p *porch) took(q checkin.Request) time.Duration {
 }
 
 func TestOnlyWhatAStormWaitsForIsHurried(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		for _, step := range []struct {
 			what    string
 			after   time.Duration
@@ -66,7 +66,7 @@ func TestALateGatewayLeavesAResendToTheGatewayAskedFirst(t *testing.T) {
 		"a first attempt":               {time.Second, wellNode, 0, 0},
 		"the first gateway never helps": {time.Second, wellNode, 7, 0},
 	} {
-		withPorch(t, func(p *porch) {
+		withGateway(t, func(p *bench) {
 			p.commit.Store(int64(c.commit))
 			p.send(sealed(home, report(1)), there)
 			time.Sleep(storm.MinResendDelay)
@@ -84,7 +84,7 @@ func TestALateGatewayLeavesAResendToTheGatewayAskedFirst(t *testing.T) {
 }
 
 func TestAResendThatCrossesItsReplyIsNotAnswered(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		r := sealed(home, report(1))
 		p.send(r, there)
 		<-p.out
@@ -97,7 +97,7 @@ func TestAResendThatCrossesItsReplyIsNotAnswered(t *testing.T) {
 }
 
 func TestABatcherIsBounded(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		const devices = 3 * topology.ShardSize
 		p.commit.Store(int64(time.Minute))
 		for i := range checkin.DeviceID(devices) {
@@ -111,14 +111,14 @@ func TestABatcherIsBounded(t *testing.T) {
 }
 
 // crowd sends a report from each of so many strangers, whom the shard refuses.
-func (p *porch) crowd(devices int) {
+func (p *bench) crowd(devices int) {
 	for i := range checkin.DeviceID(devices) {
 		p.send(sealed(home^(i+1), report(1)), there)
 	}
 }
 
 func TestALateRequestOvertakesABacklog(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		const commit, backlog = time.Second, 4 * storm.MaxBatch
 		p.commit.Store(int64(commit))
 		p.crowd(backlog)
@@ -132,7 +132,7 @@ func TestALateRequestOvertakesABacklog(t *testing.T) {
 }
 
 func TestARequestThatWaitsOutItsLifeIsDroppedAndItsResendServed(t *testing.T) {
-	withPorch(t, func(p *porch) {
+	withGateway(t, func(p *bench) {
 		p.commit.Store(int64(plan.RequestLife + time.Second))
 		p.crowd(1)
 		time.Sleep(time.Second / 2)

@@ -183,8 +183,8 @@ func (t *trial) registrar() clerk {
 	}}
 }
 
-// doorman makes tokens and revokes most. One whose call was left in doubt may go either way.
-func (t *trial) doorman() clerk {
+// tokenAdmin makes tokens and revokes most. One whose call was left in doubt may go either way.
+func (t *trial) tokenAdmin() clerk {
 	valid, made := map[api.Token]bool{}, 0
 	step := func(d *desk) bool {
 		var token api.Token
@@ -203,7 +203,7 @@ func (t *trial) doorman() clerk {
 		time.Sleep(200 * time.Millisecond)
 		return true
 	}
-	return clerk{"doorman", step, func(ctx context.Context, node *client.Client) error {
+	return clerk{"tokenAdmin", step, func(ctx context.Context, node *client.Client) error {
 		cluster, err := node.Cluster(ctx)
 		if err != nil {
 			return err
@@ -225,8 +225,8 @@ func (t *trial) doorman() clerk {
 	}}
 }
 
-// locksmith rotates the keys every few seconds.
-func (t *trial) locksmith() clerk {
+// keyRotator rotates the keys every few seconds.
+func (t *trial) keyRotator() clerk {
 	var keys api.Keys
 	step := func(d *desk) bool {
 		time.Sleep(time.Duration(d.dice.IntN(6000)) * time.Millisecond)
@@ -235,7 +235,7 @@ func (t *trial) locksmith() clerk {
 			return err
 		})
 	}
-	return clerk{"locksmith", step, func(ctx context.Context, node *client.Client) error {
+	return clerk{"keyRotator", step, func(ctx context.Context, node *client.Client) error {
 		now, err := node.Keys(ctx)
 		if err != nil {
 			return err

@@ -22,7 +22,7 @@ func TestPowerLoss(test *testing.T) {
 	for n := range t.victims {
 		t.mount(n)
 	}
-	t.employ(t.registrar(), t.doorman(), t.meterReader(), t.accountant())
+	t.employ(t.registrar(), t.tokenAdmin(), t.meterReader(), t.accountant())
 	t.doneWithin30s(t.play())
 }
 

@@ -35,7 +35,7 @@ func TestIntruders(test *testing.T) {
 	t := newTrial(test, "intruders")
 	tap := t.tap()
 	t.meanwhile = append(t.meanwhile, func(ctx context.Context) { t.flood(ctx, tap) }, t.forge, t.impersonate, t.blunder)
-	t.employ(t.locksmith())
+	t.employ(t.keyRotator())
 	if s := t.play(); s.LapsedDevices > 0 || !s.Counts {
 		t.Errorf("%d devices lapsed, and the regions were %+v", s.LapsedDevices, s.Regions)
 	}

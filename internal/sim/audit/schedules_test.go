@@ -18,7 +18,7 @@ func TestSchedules(t *testing.T) {
 	for _, name := range []string{"flapping", "loans", "regicide", "amnesia", "sleepers", "zones"} {
 		t.Run(name, func(test *testing.T) {
 			t := newTrial(test, name)
-			t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant(), t.invoicer())
+			t.employ(t.registrar(), t.tokenAdmin(), t.keyRotator(), t.meterReader(), t.accountant(), t.invoicer())
 			t.doneWithin30s(t.play())
 		})
 	}
@@ -28,7 +28,7 @@ func TestSchedules(t *testing.T) {
 // work. After the commit, two nodes lose their disks and then all restart.
 func TestAnUpgrade(test *testing.T) {
 	t := newTrial(test, "upgrade")
-	t.employ(t.registrar(), t.doorman(), t.locksmith(), t.meterReader(), t.accountant(), t.invoicer())
+	t.employ(t.registrar(), t.tokenAdmin(), t.keyRotator(), t.meterReader(), t.accountant(), t.invoicer())
 	t.meanwhile = append(t.meanwhile, func(ctx context.Context) {
 		t.until(upgradedBy)
 		cluster, err := t.client.Cluster(ctx)
@@ -45,7 +45,7 @@ const upgradedBy = 29 * time.Second
 // TestLiars has liars and faulty sensors among the homes while nodes fail and operators work.
 func TestLiars(test *testing.T) {
 	t := newTrial(test, "liars")
-	t.employ(t.registrar(), t.doorman(), t.meterReader(), t.accountant())
+	t.employ(t.registrar(), t.tokenAdmin(), t.meterReader(), t.accountant())
 	s := t.play()
 	if s.Promises.Contained.Checked == 0 {
 		t.Error("promise 8 was not put to the test")
@@ -58,7 +58,7 @@ func TestLiars(test *testing.T) {
 // the meter's false events are withdrawn while it would be settling them.
 func TestWrongClocks(test *testing.T) {
 	t := newTrial(test, "clocks")
-	t.employ(t.registrar(), t.doorman())
+	t.employ(t.registrar(), t.tokenAdmin())
 	t.doneWithin30s(t.play())
 }
 
