@@ -70,7 +70,7 @@ var (
 
 func newField(t *testing.T, homes []*home) *field {
 	if _, err := os.Stat(example + "/node_modules/@hpke/core"); err != nil {
-		t.Skip("needs the example's packages: npm install --no-package-lock --prefix examples/js-device")
+		t.Skip("needs the example's packages: npm ci --prefix examples/js-device")
 	}
 	f := &field{t: t, dir: t.TempDir()}
 	f.hz.Store(50_000)

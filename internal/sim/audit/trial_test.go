@@ -193,6 +193,9 @@ func (t *trial) conduct(observer *observe.Observer) {
 	t.must(err)
 	defer func() { t.ok(t.devices.Close()) }()
 	t.must(observer.AwaitArmed(ctx))
+	if testing.Short() {
+		t.Skip("the fleet is armed, and -short goes no further")
+	}
 
 	t.zero = time.Now().Add(player.Lead())
 	observer.Begin(t.zero)

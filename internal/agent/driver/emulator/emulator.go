@@ -101,7 +101,7 @@ func Charger(t testing.TB, addr, identity, password string) *Process {
 	t.Helper()
 	_, noNode := exec.LookPath("node")
 	if _, err := os.Stat(testdata("node_modules/ocpp-rpc")); err != nil || noNode != nil {
-		t.Skip("needs Node.js and ocpp-rpc: npm install --no-package-lock --prefix internal/agent/driver/emulator/testdata")
+		t.Skip("needs Node.js and ocpp-rpc: npm ci --prefix internal/agent/driver/emulator/testdata")
 	}
 	return start(t, "node", testdata("charger.js"), "ws://"+addr, identity, password)
 }
