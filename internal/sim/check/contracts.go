@@ -10,6 +10,7 @@ import (
 
 // A contract is what was sold from one time on.
 type contract struct {
+	index  int // in world.contracts
 	from   time.Duration
 	droop  bool
 	shares []float64 // watts, by region
@@ -25,7 +26,7 @@ func (w *world) takeContracts() error {
 		if len(change.Shares) != len(w.Regions) {
 			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
 		}
-		c := contract{from: change.At, droop: change.Droop}
+		c := contract{index: len(w.contracts), from: change.At, droop: change.Droop}
 		for _, share := range change.Shares {
 			c.shares = append(c.shares, float64(share))
 			c.total = c.total + float64(share)

@@ -13,8 +13,9 @@ import (
 // A fleet holds the findings and sums of all devices, for the checks that need the whole fleet.
 type fleet struct {
 	*world
-	totals   *totals
-	findings *findings
+	totals     *totals
+	findings   *findings
+	outlasting outlasting
 }
 
 func round(x float64) float64 { return math.Round(x*1e4) / 1e4 }
@@ -27,6 +28,7 @@ func (f *fleet) summarise() *Summary {
 		Liars: found.liars, FaultySensors: found.faultySensors,
 		SwitchesMax: found.switchesMax, FalseTrips: found.falseTrips, Duty: map[string]Duty{},
 	}
+	f.findOutlasting()
 	f.checkEvents()
 	f.checkCapacity()
 	f.checkCovers()
@@ -34,10 +36,14 @@ func (f *fleet) summarise() *Summary {
 	f.checkContained()
 	f.checkScores()
 	s.Statements = f.checkStatementsEnergy()
+	var excused [][]span
+	for i := range f.Regions {
+		excused = append(excused, f.excused(i, f.Lease))
+	}
 	whole := true
 	for i, region := range f.Regions {
 		s.Devices += region.Devices
-		r, kept := f.measureRegion(i)
+		r, kept := f.measureRegion(i, excused)
 		s.Regions = append(s.Regions, r)
 		whole = whole && kept
 	}
@@ -93,7 +99,8 @@ func (f *fleet) checkCovers() {
 			f.findings.Overshoot.Checked++
 			due, _ := f.contractsAt(call.to)
 			before, old := f.contractsAt(call.from)
-			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(region.CoverPercent()) / 100
+			share := max(due.shares[i], before.shares[i], old.shares[i], f.shareBeforeDip(i, call.from))
+			limit := share * float64(region.CoverPercent()) / 100
 			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s %s was published as covering %d W for others, where its cover allows %.0f W", seconds(call.from), region.Name, borrowed, limit)
@@ -150,7 +157,7 @@ func (f *fleet) checkOvershoot(s *Summary) (fitting []bool) {
 			if j >= 0 && !over[who] {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s the plans in force in %s came to %.0f W at %.2f Hz, where the limit is %.0f W",
-						seconds(f.totals.time(tick)), p.names[who], watts[j], thresholdHz(p.first+j), p.limit(who, c, p.first+j))
+						seconds(f.totals.time(tick)), p.names[who], watts[j], thresholdHz(p.first+j), p.allowed(who, c, p.first+j))
 				})
 			}
 			over[who] = j >= 0
@@ -214,7 +221,7 @@ func (p *plans) limit(who int, c *contract, level int) float64 {
 // excess returns the first judged level that is over its limit, or -1.
 func (p *plans) excess(who int, c *contract) int {
 	for j, watts := range p.watts[who] {
-		if watts > p.limit(who, c, p.first+j) {
+		if watts > p.allowed(who, c, p.first+j) {
 			return j
 		}
 	}
@@ -259,9 +266,17 @@ func (f *fleet) excused(region int, afterOldDisks time.Duration) (spans []span) 
 	return spans
 }
 
-// measureRegion returns a region's figures, and whether its deliverable power stayed within one device of 97%.
-func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
-	rating, excused := f.findings.regions[i].rating, f.excused(i, f.Lease)
+// shortfall returns how far a region's deliverable power is under 97% of its share, less one device.
+func (f *fleet) shortfall(region, tick int) float64 {
+	t := f.totals.time(tick)
+	watts := float64(f.totals.regions[region].deliverable(f.droopAt(t))[tick])
+	return max(0, enough*f.share(region, t)-f.findings.regions[region].rating-watts)
+}
+
+// measureRegion returns a region's figures, and whether it never had a shortfall that nothing allows.
+// excused is by region.
+func (f *fleet) measureRegion(i int, excused [][]span) (_ Region, kept bool) {
+	rating := f.findings.regions[i].rating
 	r := Region{Name: f.Regions[i].Name, MW: f.Regions[i].Share.MW(), DeliverableMin: math.Inf(1)}
 	kept = true
 	for tick := f.totals.tick(0); tick < f.totals.ticks; tick++ {
@@ -271,9 +286,9 @@ func (f *fleet) measureRegion(i int) (_ Region, kept bool) {
 		if liars := f.findings.regions[i].liars; liars > 0 {
 			r.LiarsRating = part(liars, share)
 		}
-		if !anyHas(excused, t) {
+		if !anyHas(excused[i], t) {
 			r.DeliverableMin = min(r.DeliverableMin, r.DeliverableEnd)
-			kept = kept && watts >= enough*share-rating
+			kept = kept && (f.shortfall(i, tick) == 0 || f.shortByExcess(i, tick, excused))
 		}
 	}
 	if math.IsInf(r.DeliverableMin, 1) {

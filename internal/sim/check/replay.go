@@ -106,7 +106,8 @@ type moment struct {
 	// carried is an earlier activation's curve, while the device still gives more than follows asks.
 	plan, follows, carried      history.Curve
 	fallback, carriedFallback   bool
-	version                     uint64 // of follows
+	carriedFrom                 time.Duration // when that response began
+	version                     uint64        // of follows
 	planVersion, carriedVersion uint64
 	owes                        history.Curve // follows, or the curve of a plan that it has taken since
 	planned                     int32         // the share of its latest plan, unless that lapsed through no fault of the home
@@ -136,6 +137,7 @@ func (d *device) judge(life *history.Life) {
 	d.measureCuts()
 	d.measureDuty()
 	d.addPower()
+	d.addOldResponses()
 	d.addThiefsPower()
 	d.addFreshPower()
 	d.addAcknowledged()

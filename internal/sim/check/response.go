@@ -16,6 +16,7 @@ import (
 func (d *device) began(r *history.Record) {
 	now := &d.now
 	d.checkLease(r)
+	last := now.activation
 	if now.active {
 		now.settled = now.from
 		if now.started {
@@ -35,6 +36,7 @@ func (d *device) began(r *history.Record) {
 		now.carried = now.follows
 		now.carriedFallback = now.fallback
 		now.carriedVersion = now.version
+		now.carriedFrom = d.activations[max(last, 0)].sustainedFrom()
 	}
 	now.follows = r.Curve
 	now.owes = r.Curve

@@ -48,6 +48,8 @@ type regionTotals struct {
 	planned, able sum
 	// inForce has a sum for each judged level: what that level adds to the one above it.
 	inForce []sum
+	// oldResponses has a sum for each judged level, if the contract ever changes: see outlasting.go.
+	oldResponses []sum
 	// thiefs is what a stolen node's plans add to those, at the deepest level.
 	thiefs sum
 	// acknowledged is by call: each device's share at its largest during the call.
@@ -92,6 +94,9 @@ func newTotals(w *world) *totals {
 		r.thiefs = make(sum, t.ticks)
 		for range levels {
 			r.inForce = append(r.inForce, make(sum, t.ticks))
+			if len(w.contracts) > 1 {
+				r.oldResponses = append(r.oldResponses, make(sum, t.ticks))
+			}
 		}
 	}
 	return t
@@ -109,7 +114,7 @@ func (t *totals) accumulate() {
 	t.scoredLeast.accumulate()
 	t.scoredMost.accumulate()
 	for _, r := range t.regions {
-		for _, s := range append([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged, r.thiefs}, r.inForce...) {
+		for _, s := range slices.Concat([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged, r.thiefs}, r.inForce, r.oldResponses) {
 			s.accumulate()
 		}
 	}

@@ -1,0 +1,120 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// halvedInADip halves the share at 12 s, in mid-dip, and a change has a lease of 5 s. Loads are restored one
+// by one from 20 s to 59.6 s. The fifty homes that are restored first get no share at the release.
+func halvedInADip(s *story, _ *home) {
+	s.run.Lease = 5 * time.Second
+	s.run.Changes = []history.Change{{At: after(12), Shares: []unit.Watts{50_000}}}
+	raise(s, 50, plan.Curve{})
+	for _, call := range s.calls {
+		call.Regions[0].Armed = 0
+	}
+}
+
+// movedSouth is halvedInADip with sixty idle homes in the south, whose share rises from nothing by the given
+// watts. So many of them are given a kilowatt at 18 s. They read no dip, since their sensors are stuck.
+func movedSouth(s *story, share unit.Watts, armed int) {
+	halvedInADip(s, nil)
+	s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Devices: 60})
+	s.run.Changes[0].Shares = append(s.run.Changes[0].Shares, share)
+	for i := range 60 {
+		h := &home{Device: s.homes[0].Device, facts: map[string]fact{"able": able(-6, 2000)}}
+		h.ID, h.Region = h.ID+100+checkin.DeviceID(i), 1
+		h.facts["fails"] = fact{1, func(l *history.Lane, at history.Time, i int) {
+			l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 50_000})
+		}}
+		if i < armed {
+			h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(17.8, 1, 0), got(17.9, granting(1, 10, kilowatt, 120)), holds(18, 10, kilowatt)
+		}
+		s.homes = append(s.homes, h)
+		s.books.Events[0].Rows = append(s.books.Events[0].Rows, history.Row{Device: uint64(h.ID)})
+	}
+}
+
+// borrowedUntil is halvedInADip with a loan of 20 kW, which only the old cover allows, in every answer up to a second.
+func borrowedUntil(s *story, second int) {
+	halvedInADip(s, nil)
+	for _, call := range s.calls[:second+1] {
+		call.Regions[0].Borrowed = 20_000
+	}
+}
+
+var changesInADip = []doctoring{
+	{"responses outlast a smaller contract", "", "", halvedInADip},
+	{"or the old plans outlast the last of them", "overshoot", "at 59.600 s the plans in force in north", func(s *story, h *home) {
+		halvedInADip(s, h)
+		raise(s, 50, kilowatt)
+	}},
+	{"or one response lingers, and the old plans with it", "overshoot", "the plans in force in north came to 100000 W", func(s *story, h *home) {
+		halvedInADip(s, h)
+		raise(s, 50, kilowatt)
+		h.forget(19, 80)
+		h.facts["sticks"] = fact{15, func(l *history.Lane, at history.Time, i int) {
+			l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
+		}}
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+	}},
+	{"or homes that do not respond keep their shares beside them", "overshoot", "at 17.000 s the plans in force in north", func(s *story, h *home) {
+		halvedInADip(s, h)
+		for _, idle := range s.homes[:3] {
+			idle.forget(11, 80)
+			idle.facts["sticks"] = fact{1, func(l *history.Lane, at history.Time, i int) {
+				l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 50_000})
+			}}
+			s.books.Events[0].Rows[idle.ID-1] = history.Row{Device: uint64(idle.ID)}
+		}
+	}},
+	{"or the responses began over a lease after the change", "overshoot", "in north came to 100000 W at 49.50 Hz, where the limit is 54500 W", func(s *story, h *home) {
+		halvedInADip(s, h)
+		s.run.Changes[0].At = after(6)
+	}},
+	{"or they are over the old limit too", "overshoot", "at 14.110 s the plans in force in north", func(s *story, h *home) {
+		halvedInADip(s, h)
+		s.run.Regions[0].Share = 93_000
+		takesInMidDip(h, 120)
+		s.run.Regions = append(s.run.Regions, history.Region{Name: "south", Share: 50_000})
+		s.run.Changes[0].Shares = append(s.run.Changes[0].Shares, 50_000)
+		s.run.Duration = 30 * time.Second
+	}},
+	{"a loan under the old cover is kept until a lease after the restoring", "", "", func(s *story, _ *home) { borrowedUntil(s, 70) }},
+	{"or longer", "overshoot", "at 71.000 s north was published as covering", func(s *story, _ *home) { borrowedUntil(s, 71) }},
+	{"or the dip came over a lease after the change", "overshoot", "north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 70)
+		s.run.Changes[0].At = after(5)
+	}},
+	{"the south grows as far as the larger contract has room", "", "", func(s *story, _ *home) { movedSouth(s, 50_000, 5) }},
+	{"or further", "overshoot", "at 18.000 s the plans in force in the fleet", func(s *story, _ *home) { movedSouth(s, 50_000, 6) }},
+}
+
+// The north's responses are 47.5 kW over its new limit, until 39 s. The south owes 97% of its share, less 2 kW.
+func TestARegionMayBeShortByAnothersExcess(t *testing.T) {
+	for name, c := range map[string]struct {
+		share  unit.Watts
+		until  float64
+		counts bool
+	}{
+		"by the excess":             {51_000, 43, true},
+		"by more":                   {51_100, 43, false},
+		"for over a lease after it": {51_000, 44.1, false},
+	} {
+		s := faultless()
+		movedSouth(s, c.share, 0)
+		for _, h := range s.homes[100:151] {
+			h.facts["asks"], h.facts["grant"] = sent(c.until-0.2, 1, 0), got(c.until-0.1, granting(1, 10, kilowatt, 120))
+			h.facts["takes"] = holds(c.until, 10, kilowatt)
+		}
+		summary := s.judge(t)
+		expect(t, "with the south short "+name+", that the promises are kept", summary.Kept(), true)
+		expect(t, "with the south short "+name+", whether waits count", summary.Counts, c.counts)
+	}
+}
