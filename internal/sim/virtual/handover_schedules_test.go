@@ -3,6 +3,7 @@ package virtual
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -23,10 +24,12 @@ func handOverSchedule(seed uint64) string {
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 
 	points := []string{"[0s, 50]"}
+	var dips []int
 	for at := 5 + random.IntN(60); at < calmFrom-5; at += 8 + random.IntN(45) {
 		end := min(at+[]int{2, 6, 6, 15, 30, 45}[random.IntN(6)], calmFrom-1)
 		hz := pick("49.5", "49.6", "49.75", "49.79", "49.81")
 		points = append(points, fmt.Sprintf("[%ds, 50], [%[1]d.5s, %s], [%ds, %[2]s], [%[3]d.5s, 50]", at, hz, end))
+		dips = append(dips, at)
 		at = end
 	}
 
@@ -40,7 +43,9 @@ func handOverSchedule(seed uint64) string {
 		}
 	}
 	cut := func(region string) func() string {
-		return func() string { return "do: cut_region, region: " + region }
+		return func() string {
+			return fmt.Sprintf("do: cut_region, region: %s%s%s", region, pick("", "", ", lose: replies", ", lose: replies", ", lose: requests"), pick("", "", ", share: 0.3", ", share: 0.8"))
+		}
 	}
 	series(30, 70, cut("north"))
 	series(120, 40, cut("south"))
@@ -51,6 +56,22 @@ func handOverSchedule(seed uint64) string {
 		return fmt.Sprintf("do: %s, node: %s", pick("kill", "pause", "isolate"), pick("[0, 1, 2]", "[3, 4]", `"leader:north"`))
 	})
 
+	// Most changes of contract fall in a dip.
+	var amendments []string
+	for at := 0; random.IntN(4) > 0; at += 13 {
+		at += random.IntN(60)
+		if i := slices.IndexFunc(dips, func(start int) bool { return start >= at }); i >= 0 && random.IntN(4) > 0 {
+			at = max(at, dips[i]-4+random.IntN(12))
+		}
+		block := []int{0, 0, 12, 20, 45}[random.IntN(5)]
+		if at+block >= calmFrom {
+			break
+		}
+		amendments = append(amendments, fmt.Sprintf("{at: %ds, for: %ds, mw: {north: %s, south: %s}%s}",
+			at, block, pick("0.035", "0.05", "0.07"), pick("0.025", "0.04", "0.05"), pick("", "", "", ", product: static", ", product: droop")))
+		at += block
+	}
+
 	return fmt.Sprintf(`
 name: hand-over-%d
 seed: %[1]d
@@ -60,6 +81,7 @@ regions: [{name: north, devices: 100, mw: 0.06}, {name: south, devices: 70, mw: 
 network: %s
 frequency: {points: [%s]}
 faults: [%s]
+amendments: [%s]
 `, seed, pick("static", "static", "droop"), pick("15m", "15m", "20s"), pick("25", "100"),
-		pick("{}", "{rtt: 120ms, rtt_p99: 900ms, loss: 0.01}"), strings.Join(points, ", "), strings.Join(faults, ", "))
+		pick("{}", "{rtt: 120ms, rtt_p99: 900ms, loss: 0.01}"), strings.Join(points, ", "), strings.Join(faults, ", "), strings.Join(amendments, ", "))
 }
