@@ -110,7 +110,7 @@ func (d *Device) newsDue(now unit.Instant) unit.Instant {
 	switch {
 	case d.overstated(now):
 		return now
-	case d.holding().Watts == 0 && !covers(held, x.holding):
+	case d.holding().Watts == 0 && !held.Covers(x.holding):
 		// The response that the last request reported has ended, so the ceiling need no longer allow for it.
 		return now
 	case held.Watts > 0 && max(offer-x.offer, x.offer-offer) > max(x.offer, held.Watts)/3:
@@ -123,11 +123,6 @@ func (d *Device) newsDue(now unit.Instant) unit.Instant {
 // overstated reports whether the offer has fallen below what the cluster counts as armed.
 func (d *Device) overstated(now unit.Instant) bool {
 	return fallsShort(d.Offer(now), min(d.held(now).Watts, d.exchange.offer))
-}
-
-// covers reports whether c owes at least as much as other at every frequency.
-func covers(c, other plan.Curve) bool {
-	return other.Watts == 0 || c.Watts >= other.Watts && c.Shape == other.Shape && c.Level <= other.Level
 }
 
 // holding returns the curve of the response that is running or not yet restored. It returns the zero
@@ -245,7 +240,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 }
 
 // takePlan makes a grant the device's plan, and reports whether it did. It refuses a grant whose
-// version is not newer (promise 3), that would end or change a response, or that lies outside the
+// version is not newer (promise 3), that asks for more than a running response gives, or that lies outside the
 // envelope.
 func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 	x, grant := &d.exchange, a.Plan
@@ -271,12 +266,12 @@ func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 }
 
 // mayTakeDuringActivation reports whether a plan with curve c may be taken during an activation. Once
-// the response has begun, c must be that response's curve, or the zero curve if the response has ended
-// or is the fallback's. Before that any curve will do, except a zero curve that would only cancel the
+// the response has begun, c may owe no more than that response delivers, and so nothing if the response has
+// ended or is the fallback's. The response itself goes on unchanged. Before that any curve will do, except a zero curve that would only cancel the
 // fallback.
 func (d *Device) mayTakeDuringActivation(now unit.Instant, c plan.Curve) bool {
 	if d.activation.answered {
-		return c == d.holding()
+		return d.holding().Covers(c)
 	}
 	return c.Watts > 0 || d.leased(now) || d.config.Fallback.Watts == 0
 }

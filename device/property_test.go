@@ -118,7 +118,7 @@ func (w *witness) receive(a *checkin.Reply) {
 		switch b := &w.boot; {
 		case p != a.Plan || a.Number != w.newest || p.Version <= before.Version:
 			w.t.Fatalf("went from %+v to %+v on %+v (promise 3)", before, p, a)
-		case b.answered && p.Curve != b.following && (p.Curve.Watts > 0 || b.delivering > 0 && b.following != w.config.Fallback):
+		case b.answered && (p.Curve.At(plan.Full) > b.following.At(plan.Full) || p.Curve.At(49_700) > b.following.At(49_700)):
 			w.t.Fatalf("took %v in place of %v, with which it has answered", p.Curve, b.following)
 		default:
 			b.held, b.expires, b.awaitsFresh = p, w.firstSent[a.Number].Add(p.Lease), false

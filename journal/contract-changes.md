@@ -1,7 +1,7 @@
 # Changing the contract
 
 **Today** a contract changes in two phases. The fleet group first assigns each region the lesser of its old and new share. Once every shard says that it has shrunk,
-it assigns the new shares in full. So the fleet is short for a few seconds, and is never over both contracts.
+it assigns the new shares in full. If [running responses](#a-change-in-a-long-dip) hold that up, the shares grow by what those leave. So the fleet is short for a few seconds, and is never over both contracts.
 
 ## The problem
 
@@ -43,6 +43,29 @@ A delivery block begins its change at its start time, since growing early would 
 shortfall forfeits a half hour, set a block that raises shares to start a lease before the one that was sold.
 
 A shard that cannot be heard holds up all growth, for as long as it is away. `prearm status` names it. We prefer that to guessing.
+
+## A change in a long dip
+
+No change of contract ends a running response. A block that began in mid-dip used to leave the shrinking region's plans renewed at their old size, and every other region's growth waiting for the last load.
+When the loads came back, the old plans were still in force, at up to twice the new share.
+
+**The plans shrink while the responses run.** A plan outlives its response by up to a lease, and we may not reach the home at the release. So it must fit the new contract by itself.
+
+| a responding home in a region that is over its limit | |
+|---|---|
+| is renewed as it is, and cut at the release | Under droop all responses end at the release, and the old plans are in force until the storm is over. A cut at the release keeps them for a lease. |
+| is not renewed | Built first. Its lease lapses, so a change from static to droop took the reported capacity and the fleet's reserve to 1%, while all of the contract was being delivered. |
+| **is given a smaller plan** | Chosen. A device now takes any plan that its response covers. |
+
+The new shares go to the loads that are restored last. Cutting all evenly would leave the first loads' plans in force beside the later responses, over both the new limit and those responses.
+
+**Others grow by all but the excess.** Each shard says when only responses and loans are left over its assignment, and how much budget they take. Once all say so, the fleet group raises the growing shares by
+what that leaves of the new contract, and does so again as the excess falls. The product changes only at the last step: a static plan beside droop responses would pass both contracts near the trigger. So after a change from droop to static that also shrinks
+a responding region, the fleet stays on the droop line until those loads are restored.
+
+The fleet's reserve counts plans, not responses, so it reads low meanwhile. With a third of the contract moved in mid-dip it is 67% under the static product, and 54% under droop, where responses keep the top of the line steep. The dip itself gets all that was armed.
+
+**The checker** holds a region to the peak of its old responses until its last load is restored. We first counted each only until its own load was back. No system can meet that under droop, where the order of the releases is decided by noise.
 
 ## What is refused
 

@@ -1,7 +1,7 @@
 # Only a running response is frozen
 
 **Today** a home that has not answered a dip may take a share in the middle of it, and a home that has stopped gives its share up. A response that is
-running is renewed as it is, and nothing else.
+running is renewed as it is, unless [the contract has shrunk](contract-changes.md#a-change-in-a-long-dip).
 
 **Problem.** Terms were frozen for everyone from the crossing to the release. Households go on living: cars leave, tanks run cold, owners opt out.
 A dip of 14 minutes ended at 96.9%, and in a measured one of six minutes the reported power fell to 91%.

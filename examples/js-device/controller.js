@@ -1,6 +1,6 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
 const { randomInt } = require('node:crypto');
-const { Plans, sameCurve } = require('./plans');
+const { Plans, covers, sameCurve } = require('./plans');
 const { REPORTS_PER_REQUEST, fits } = require('./protocol');
 const { Reports } = require('./reports');
 const { Responder } = require('./respond');
@@ -163,7 +163,7 @@ class Controller {
   #suitsResponse({ curve }) { // rule 14
     switch (this.#responder.state) {
       case 'unanswered': return curve.w > 0 || this.#plans.valid || this.#plans.fallback.curve.w === 0;
-      case 'running': return sameCurve(curve, this.#responder.holding);
+      case 'running': return covers(this.#responder.holding, curve);
       case 'stopped': return curve.w === 0;
       default: return true;
     }

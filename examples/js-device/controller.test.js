@@ -146,7 +146,7 @@ test('rule 13: the sustain time ends a response, and rule 14 lets no second one 
   assert.deepEqual([bench.watts, bench.request.offer, bench.request.version], [0, 0, 1]);
 });
 
-test('rule 14: a running response takes only its own curve, and one that has not begun begins at once', () => {
+test('rule 14: a running response takes no more than its own curve, and one that has not begun begins at once', () => {
   const running = armed();
   running.run(18_000, DIP);
   running.reply(grant(2, { curve: { w: 2500, level: 0 } }));
@@ -154,6 +154,10 @@ test('rule 14: a running response takes only its own curve, and one that has not
   assert.equal(running.request.version, 1);
   running.reply({ ...grant(3), confirm: true });
   assert.deepEqual([running.request.version, running.request.holding], [3, STEP]);
+  running.reply({ recorded: 3, next: 1000 });
+  running.run(1100, DIP);
+  running.reply({ ...grant(4, { curve: { w: 500, line: true } }), confirm: true });
+  assert.deepEqual([running.request.version, running.request.holding, running.watts], [4, STEP, 2000]);
 
   const waiting = armed({ curve: { w: 0 } });
   waiting.run(18_000, DIP);

@@ -4,6 +4,9 @@ const { NO_CURVE } = require('./wire');
 // threshold is in millihertz, as are all frequencies.
 const threshold = ({ line, level }) => (line || level === 0 ? 49_799 : 49_800 - 10 * level);
 const sameCurve = (a, b) => a.w === b.w && a.line === b.line && a.level === b.level;
+
+/** Whether curve a owes at least as much as b at every frequency, in the sense of rule 14. */
+const covers = (a, b) => b.w === 0 || (a.w >= b.w && ((!a.line && a.level === 0) || (a.line === b.line && (a.line || a.level <= b.level))));
 const toMs = (seconds) => Math.round(seconds * 1000);
 
 class Plans {
@@ -73,4 +76,4 @@ class Plans {
   }
 }
 
-module.exports = { Plans, sameCurve, threshold };
+module.exports = { Plans, covers, sameCurve, threshold };

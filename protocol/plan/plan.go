@@ -81,6 +81,13 @@ func (c Curve) At(f unit.Millihertz) unit.Watts {
 	}
 }
 
+// Covers reports whether c owes at least as much as another curve at every frequency, and is either of
+// the same shape or the static step.
+func (c Curve) Covers(other Curve) bool {
+	static := c.Shape == Step && c.Level == 0
+	return other.Watts == 0 || c.Watts >= other.Watts && (static || c.Shape == other.Shape && c.Level <= other.Level)
+}
+
 func (c Curve) String() string {
 	switch {
 	case c.Watts == 0:

@@ -149,6 +149,26 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 					whole = g.Config.Rollout.Due
 				}
 			},
+			"hear and shrink part of the way": func(t *rapid.T) {
+				i := anyShard.Draw(t, "shard")
+				told[i] = g.Config.Assignment(shard.ID(i + 1))
+				move(i, func(now, ordered unit.Watts) unit.Watts { return min(now, (now+ordered)/2) })
+			},
+			"grow by all but the excess": func(*rapid.T) {
+				summaries := make([]shard.Summary, len(told))
+				for i := range told {
+					summaries[i] = shard.Summary{Assignment: told[i], PlansFit: true}
+					for l, f := range levels {
+						if over := inForce[i][l] - owes(told[i].Terms.Product, told[i].Share, f); over > 0 {
+							summaries[i].Excess = max(summaries[i].Excess, 1+over*1e6/owes(told[i].Terms.Product, 1e6, f))
+						}
+					}
+				}
+				if step := g.Config.NextStep(summaries); step != nil {
+					g.must(Command{Advance: step})
+					whole = g.Config.Rollout.Due
+				}
+			},
 			"": func(t *rapid.T) {
 				limit := g.Config.Rollout.Limit
 				for l, f := range levels {

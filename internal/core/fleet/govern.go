@@ -58,7 +58,7 @@ func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refu
 	}
 	s.Config = s.Config.next()
 	s.Config.Schedule = schedule
-	s.advance(0)
+	s.advance(&Advance{})
 	return action, nil
 }
 
@@ -72,17 +72,21 @@ func describeSchedule(s contract.Schedule) string {
 	return text.String()
 }
 
-func (s *State) advance(shrunk uint64) string {
+func (s *State) advance(step *Advance) string {
 	switch rollout := s.Config.Rollout; {
 	case s.Config.Overdue(s.Time):
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.begin(s.Config.Schedule.At(s.Time), s.Time)
 		s.sell(s.Config.Rollout)
 		return "began a scheduled change to " + describe(s.Config.Rollout.Due)
-	case rollout.Shrinking && shrunk == rollout.Revision:
+	case rollout.Shrinking && step.Shrunk == rollout.Revision:
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.finish()
 		return "ordered " + describe(rollout.Due) + " in full"
+	case step.PlansFit == rollout.Revision && step.Excess >= 0 && rollout.room(step.Excess) > 0:
+		s.Config = s.Config.next()
+		s.Config.Rollout = rollout.grow(rollout.room(step.Excess))
+		return fmt.Sprintf("ordered %s, while running responses and loans take %g MW more", describe(s.Config.Rollout.Ordered), step.Excess.MW())
 	}
 	return ""
 }

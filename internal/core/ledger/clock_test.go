@@ -67,7 +67,7 @@ func TestRoomKeepsASumUnderTheDroopLine(t *testing.T) {
 		var taken []plan.Curve
 		limit := plan.Curve{Watts: 60_000, Shape: plan.Line}
 		for _, c := range rapid.SliceOfN(curves, 0, 60).Draw(t, "curves") {
-			c = c.WithWatts(min(c.Watts, sum.room(c, contract.Droop, limit.Watts)))
+			c = c.WithWatts(min(c.Watts, sum.Room(c, contract.Droop, limit.Watts)))
 			sum.add(c, +1)
 			taken = append(taken, c)
 		}

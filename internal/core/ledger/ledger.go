@@ -146,7 +146,7 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
 	counted := a.Ceiling()
 	widened := most(counted, form.WithWatts(1))
-	room := t.Ceiling.room(widened, product, size)
+	room := t.Ceiling.Room(widened, product, size)
 	if t.Doubted > 0 {
 		room = t.roomBesideDoubts(a, room)
 	}

@@ -53,9 +53,9 @@ func (s *Sum) Needs(product contract.Product) unit.Watts {
 	return s.Line + slope
 }
 
-// room returns the most watts of the given form that can join the sum and
+// Room returns the most watts of the given form that can join the sum and
 // leave it under the product's curve of the given size.
-func (s *Sum) room(form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
+func (s *Sum) Room(form plan.Curve, product contract.Product, size unit.Watts) unit.Watts {
 	switch {
 	case product == contract.Static:
 		return size - s.Total
@@ -70,6 +70,22 @@ func (s *Sum) room(form plan.Curve, product contract.Product, size unit.Watts) u
 		}
 	}
 	return room
+}
+
+// Within reports whether the sum is, at each level, under the product's curve of the given size or no more than
+// another sum.
+func (s *Sum) Within(product contract.Product, size unit.Watts, other *Sum) bool {
+	limit := plan.Curve{Watts: size}
+	if product == contract.Droop {
+		limit.Shape = plan.Line
+	}
+	others := other.Profile()
+	for level, watts := range s.Profile() {
+		if watts > max(others[level], limit.At(plan.Level(level).Frequency())) {
+			return false
+		}
+	}
+	return true
 }
 
 // most returns a curve that is nowhere under a or b.

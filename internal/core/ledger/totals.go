@@ -1,6 +1,9 @@
 package ledger
 
-import "prearm/protocol/unit"
+import (
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
 
 // Totals are sums over accounts, kept up to date so that no decision needs to
 // look at more than one device.
@@ -9,6 +12,9 @@ type Totals struct {
 	Floor Sum
 	// Ceiling is what might respond. It limits what may be granted.
 	Ceiling Sum
+	// Responses is the part of the ceiling that no new plan can lower: that of the devices whose load is off, and
+	// of the silent ones whose leases have ended, since they may be responding.
+	Responses Sum
 	// Planned is the newest plans sent, as far as devices can deliver them.
 	Planned Sum
 
@@ -26,8 +32,7 @@ type Totals struct {
 	// Retired is what has left the ceiling on evidence of calm, in the last sustain time. A home among
 	// these whose own sensor read a dip may still be responding.
 	Retired unit.Watts
-	// Stranded is how far the running responses of present devices exceed their plans. Cutting plans
-	// cannot free it.
+	// Stranded is how far Responses exceeds those devices' plans.
 	Stranded unit.Watts
 	// Doubted is what may be in force beyond the ceiling, after a node was stolen.
 	Doubted unit.Watts
@@ -39,6 +44,16 @@ type Totals struct {
 	MissedPlan int
 
 	restores restoreTotals
+	// responsesBySlot is Responses, by the restore slot in which each will have ended.
+	responsesBySlot [plan.Slots]unit.Watts
+}
+
+// ResponsesFrom returns how much of Responses may still be running when a restore slot begins.
+func (t *Totals) ResponsesFrom(slot plan.Slot) (sum unit.Watts) {
+	for _, watts := range t.responsesBySlot[slot:] {
+		sum += watts
+	}
+	return sum
 }
 
 // add adds an account to the totals if sign is +1, and subtracts it if sign is -1.
@@ -63,6 +78,13 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	}
 	if a.state == retired {
 		t.Retired += sign * a.envelope().Watts
+	}
+	if a.state == silent || a.state == leased && a.Holding.Watts > 0 {
+		t.Responses.add(ceiling, sign)
+		t.responsesBySlot[a.restoredBy] += sign * ceiling.Watts
+	}
+	if a.state == silent {
+		t.Stranded += sign * ceiling.Watts
 	}
 	if a.state != leased {
 		return

@@ -48,6 +48,8 @@ type Budget struct {
 	Lifted bool
 	// Unseen is room under the ceiling that is kept for responses which the ledger cannot see.
 	Unseen unit.Watts
+	// Over says that the ceiling is over Limit, and must shrink.
+	Over bool
 	// Stranded is the room that running responses hold in a ceiling that must shrink. Plans are cut to
 	// make up for it.
 	Stranded unit.Watts
@@ -90,7 +92,11 @@ func Decide(a *ledger.Account, others *ledger.Totals, b Budget, lot uint32, now 
 	if d.waitsItsTurn() {
 		return a.Held.Curve, true
 	}
-	c = d.fit(d.spare(d.want()))
+	if b.Over && a.Holding.Watts > 0 {
+		c = BesideResponse(a, others, b)
+	} else {
+		c = d.fit(d.spare(d.want()))
+	}
 	// Recall devices only until their spare power is twice the gap. Recalling them all would cause a storm.
 	gap := b.Target - others.Planned.Total - c.Watts
 	return c, c.Watts < a.Offer && others.Recalled < 2*gap && b.Limit > 0
@@ -170,8 +176,13 @@ func (d *decision) fair() unit.Watts {
 }
 
 // overfull reports whether the plans exceed 105% of the target, as they do after the budget has shrunk.
+// In a dip the responses beyond their plans count too, since they are as good a reserve.
 func (d *decision) overfull() bool {
-	return d.others.Planned.Total+d.keep.Watts > d.Target.Percent(contract.CeilingPercent)
+	planned := d.others.Planned.Total + d.keep.Watts
+	if d.a.Frozen {
+		planned += d.Stranded
+	}
+	return planned > d.Target.Percent(contract.CeilingPercent)
 }
 
 // spare limits a cut so that it does not take the floor under the low mark.

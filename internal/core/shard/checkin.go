@@ -230,9 +230,9 @@ func clampRequest(q *checkin.Request, rating unit.Watts) (clamped bool) {
 }
 
 // renewable reports whether a device that has already responded in this activation may be granted its
-// response's curve again. Once the response has stopped, that curve has no watts, which frees its room
+// response's curve again, or a part of it. Once the response has stopped, that curve has no watts, which frees its room
 // for another home.
-func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
+func (s *Shard) renewable(c *contact, a *ledger.Account, b planner.Budget) bool {
 	switch {
 	case a.Holding != s.request.Holding:
 		return false
@@ -240,7 +240,7 @@ func (s *Shard) renewable(c *contact, a *ledger.Account) bool {
 		return true
 	case a.Refuted || c.suspended:
 		return false
-	case a.HeldSince() != 0 && a.Holding == a.Held.Curve:
+	case b.Over, a.HeldSince() != 0 && a.Holding == a.Held.Curve:
 		return true
 	default: // a response that was only learnt after a restore may be a lie
 		return planner.Suits(a.Holding, a.Switched, s.assignment.Terms.Product)
@@ -254,8 +254,10 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 	var curve plan.Curve
 	var recall bool
 	switch {
-	case s.request.Answered() && !s.renewable(c, a):
-		return plan.Plan{}, false // until its release the device accepts no other curve
+	case s.request.Answered() && !s.renewable(c, a, b):
+		return plan.Plan{}, false // until its release the device takes no more than its response gives
+	case s.request.Answered() && b.Over:
+		curve = planner.BesideResponse(a, others, b)
 	case s.request.Answered():
 		curve = a.Holding
 	case a.Deaf():

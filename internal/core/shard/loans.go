@@ -313,3 +313,19 @@ func (s *Shard) shrunk() bool {
 	return !s.relearning() && s.loans.lent().outstanding <= share &&
 		borrowed <= share.Percent(s.assignment.Cover) && s.needs() <= s.ownBudget()+borrowed
 }
+
+// plansFit reports whether the shard has cut its plans as far as it can. Only running responses may still be
+// over its budget.
+func (s *Shard) plansFit() bool {
+	l, budget := &s.ledger, s.ownBudget()+s.loans.borrowed().outstanding
+	if s.relearning() {
+		return false
+	}
+	return s.needs() <= budget || l.Doubted == 0 && l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
+}
+
+// excess returns how much more than its share the shard has in use or on loan. That cannot rise under one assignment.
+func (s *Shard) excess() unit.Watts {
+	overdrawn := max(0, s.loans.lent().outstanding-s.assignment.Share)
+	return overdrawn + max(0, s.needs()-s.ownBudget()-s.loans.borrowed().outstanding)
+}

@@ -47,7 +47,7 @@ func reserveWarnings(c *api.Capacity, readings []reading, lease time.Duration) [
 		severity, remedy := api.Notice, "Nothing: shares grow once every shard has shrunk."
 		if c.Time.Sub(c.Change.Since) > 2*lease {
 			severity = api.Degraded
-			remedy = "Bring back those shards or their devices, or wait for their responses to end. No share grows until then."
+			remedy = "Bring back those shards or their devices, or wait for their responses to end. Until then, shares grow only by what those responses leave."
 		}
 		w.add("contract_changing", severity, "", remedy, "The contract is changing, and waits for shards %v.", c.Change.Waiting)
 	}

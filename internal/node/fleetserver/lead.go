@@ -3,7 +3,6 @@ package fleetserver
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,8 +50,11 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 		}
 	case config.Overdue(s.cfg.Mesh.Time()):
 		c.Advance = &fleet.Advance{}
-	case config.Rollout.Shrinking && s.allShrunk(ctx, config):
-		c.Advance = &fleet.Advance{Shrunk: config.Rollout.Revision}
+	case config.Rollout.Shrinking:
+		c.Advance = s.nextStep(ctx, config)
+		if c.Advance == nil {
+			return nil
+		}
 	default:
 		return nil
 	}
@@ -60,16 +62,16 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	return err
 }
 
-// allShrunk reports whether every shard has lowered its plans to the new contract. A shard that does
-// not answer counts as not having done so, so its share is never given to another.
-func (s *Server) allShrunk(ctx context.Context, config *fleet.Config) bool {
-	var unsettled atomic.Bool
-	s.eachShard(ctx, config, func(_ int, summary *shard.Summary, err error) {
-		if err != nil || !config.Shrunk(summary) {
-			unsettled.Store(true)
+// nextStep asks every shard how far it has come down to the new contract, and returns what that allows. A
+// shard that does not answer allows nothing, so its share is never given to another.
+func (s *Server) nextStep(ctx context.Context, config *fleet.Config) *fleet.Advance {
+	summaries := make([]shard.Summary, len(config.Topology.Shards()))
+	s.eachShard(ctx, config, func(i int, summary *shard.Summary, err error) {
+		if err == nil {
+			summaries[i] = *summary
 		}
 	})
-	return !unsettled.Load()
+	return config.NextStep(summaries)
 }
 
 func (s *Server) eachShard(ctx context.Context, config *fleet.Config, visit func(int, *shard.Summary, error)) {

@@ -54,6 +54,49 @@ func refused(reason string, spoil func(*api.Contract)) chore {
 	}
 }
 
+// A dip lasts from 11 s to 99 s, and a block begins in it. The north's responses outlast its smaller share.
+func TestABlockBeginsInALongDip(t *testing.T) {
+	for name, block := range map[string]string{
+		"swapped": "mw: {north: 0.09, south: 0.18}",
+		"larger":  "mw: {north: 0.15, south: 0.18}",
+		"droop":   "mw: {north: 0.12}, product: droop",
+	} {
+		for _, product := range []string{"static", "droop"} {
+			t.Run(product+", "+name, func(t *testing.T) {
+				if name != "larger" || product != "static" {
+					depth.SkipUnlessLong(t)
+				}
+				t.Parallel()
+				o := play(t, parsed(t, fmt.Sprintf(`
+name: block-in-a-dip-%s-%s
+duration: 170s
+contract: {product: %s, lease: 24s}
+regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 400, mw: 0.09}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.7], [90s, 49.7], [100s, 50]]}
+amendments: [{at: 20s, for: 10m, %s}]`, product, name, product, block)), crash)
+				o.demandRecovery(t)
+				o.demand(t, o.Counts, "a region was short by more than the north's responses explain")
+				o.demand(t, o.LapsedDevices == 0, "%d leases lapsed", o.LapsedDevices)
+				t.Logf("%+v", o.Fleet)
+			})
+		}
+	}
+}
+
+// The north cannot be told of the release, so the plans that it was given in the dip must fit the block.
+func TestABlockBeginsInADipThatEndsInACut(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: block-and-cut
+duration: 125s
+contract: {lease: 24s}
+regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 400, mw: 0.09}]
+frequency: {points: [[0s, 50], [2s, 50], [3s, 49.7], [40s, 49.7], [41s, 50]]}
+amendments: [{at: 5s, for: 10m, mw: {north: 0.09, south: 0.18}}]
+faults: [{at: 40s, do: cut_region, region: north, for: 30s}]`), crash).demandRecovery(t)
+}
+
 // The south's homes can give about 0.43 MW, and the north may cover 0.19 MW.
 func TestARegionThatHasSoldTooMuch(t *testing.T) {
 	depth.SkipUnlessLong(t)

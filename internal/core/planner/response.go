@@ -1,0 +1,45 @@
+package planner
+
+import (
+	"prearm/internal/core/ledger"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+)
+
+// BesideResponse returns the next curve of a device whose load is off, in a shard that is over its limit. The
+// response goes on whatever its plan says. But the plan stays in force once the load is restored, perhaps
+// when we cannot reach it, so the plans must fit the limit by themselves (promise 5).
+//
+// The shares go to the loads that are restored last. The sum in force then falls with the
+// responses until it reaches the limit, and no further.
+func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Curve {
+	c := a.Holding.WithWatts(min(a.Offer, a.Holding.Watts))
+	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+a.Holding.Watts > b.ceiling() {
+		return plan.Curve{}
+	}
+	if b.Product == contract.Droop {
+		d := decision{a: a, others: others, Budget: b}
+		c = d.underLine(c)
+	}
+	if !a.Holding.Covers(c) {
+		return plan.Curve{} // it would need more room, and the device would refuse it
+	}
+	return c
+}
+
+// underLine cuts a battery's curve down, or moves a switched load's step deeper, until it fits under the droop
+// line beside the other plans.
+func (d *decision) underLine(c plan.Curve) plan.Curve {
+	planned := d.others.Planned
+	planned.Steps[0] = 0 // these are left from the static product, and are being replaced in the same way
+	if !d.a.Switched {
+		line := plan.Curve{Shape: plan.Line}
+		return line.WithWatts(min(c.Watts, planned.Room(line, d.Product, d.ceiling())))
+	}
+	for c.Level = max(c.Level, d.shallowest(c.Watts)); c.Level <= plan.Deepest; c.Level++ {
+		if planned.Room(c, d.Product, d.ceiling()) >= c.Watts {
+			return c
+		}
+	}
+	return plan.Curve{}
+}
