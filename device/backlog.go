@@ -42,7 +42,7 @@ func (k *disk) mergeLeast() {
 	least := k.cheapestToMerge(-1)
 	next := k.cheapestToMerge(least)
 	earlier, later := min(least, next), max(least, next)
-	k.waiting = slices.DeleteFunc(k.waiting, func(w waitingReport) bool {
+	k.waiting = slices.DeleteFunc(k.waiting, func(w reportCrossing) bool {
 		return w.number == k.Reports[earlier].Number || w.number == k.Reports[later].Number
 	})
 	k.Reports[earlier] = merge(&k.Reports[earlier], &k.Reports[later])

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"slices"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -11,8 +12,11 @@ import (
 // This file dates each report in cluster time, as closely as the device can (promise 10). A report is
 // held back if a later reply could date it better.
 
-// A waitingReport is a report whose date the next fix will improve.
-type waitingReport struct {
+// maxCrossings is how many of a boot's latest reports can be dated again.
+const maxCrossings = 64
+
+// A reportCrossing says when a report's activation began, by the device's own clock.
+type reportCrossing struct {
 	number  checkin.ReportNumber
 	crossed unit.Instant
 }
@@ -26,8 +30,13 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	report := a.report(now)
 	report.Nonce = d.nonce
 	report.Number = number
+	for _, fix := range c.earlier {
+		if fix.reaches(a.crossed) {
+			addDate(&report, fix.extrapolate(a.crossed))
+		}
+	}
 	if c.best.known() {
-		setDate(&report, c.best.extrapolate(a.crossed))
+		addDate(&report, c.best.extrapolate(a.crossed))
 	} else {
 		report.Dating.NotBefore = c.earliest(a.crossed)
 	}
@@ -39,10 +48,20 @@ func (d *Device) dated(now unit.Instant, number checkin.ReportNumber) checkin.Re
 	return report
 }
 
-func setDate(r *checkin.Report, crossing timeFix) {
+// addDate makes a fix of the crossing the report's date. The date that it had is combined
+// with that if it is of the same era, and otherwise joins the other dates.
+func addDate(r *checkin.Report, crossing timeFix) {
+	others := r.Dating.Others
+	switch old := r.Date(); {
+	case r.Crossing == 0:
+	case old.Era == crossing.Era:
+		crossing = timeFix{crossing.at, old.Moment, old.Doubt}.combine(crossing)
+	default:
+		others = slices.Concat(others[max(len(others)+1-checkin.MaxOtherDates, 0):], []checkin.Date{old})
+	}
 	doubt := (crossing.doubt + checkin.DoubtStep - 1).Truncate(checkin.DoubtStep)
 	r.Crossing = crossing.Time
-	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Gap: r.Dating.Gap}
+	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Others: others, Gap: r.Dating.Gap}
 }
 
 // noteFiled records the crossing of the report that has just been filed. The next report's Gap counts
@@ -52,8 +71,9 @@ func (d *Device) noteFiled(now unit.Instant, number checkin.ReportNumber) {
 	k.Passed = d.calendar.earliest(now)
 	k.lastCrossed = crossed
 	k.lastEra = d.calendar.best.Era
+	k.noteCrossing(number, crossed)
 	if d.calendar.stale(crossed) {
-		k.waiting = append(k.waiting, waitingReport{number, crossed})
+		k.waiting = append(k.waiting, reportCrossing{number, crossed})
 	}
 }
 
@@ -83,7 +103,7 @@ func (k *disk) sendable() []checkin.Report {
 	return k.Reports
 }
 
-// learnTime takes the time in a reply, and reports whether any report has stopped waiting.
+// learnTime takes the time in a reply, and reports whether any report has a new date or has stopped waiting.
 func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	k, c := &d.disk, &d.calendar
 	known := c.best.known()
@@ -101,11 +121,10 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 		if !waits && unbounded(r) {
 			crossed = earlierBoot
 			waits = true
-			k.waiting = append(k.waiting, waitingReport{r.Number, crossed})
+			k.waiting = append(k.waiting, reportCrossing{r.Number, crossed})
 		}
 		if waits && crossed != earlierBoot {
-			before := timeFix{crossed, checkin.Moment{Era: r.Dating.Era, Time: r.Crossing}, r.Dating.Doubt}
-			setDate(r, before.combine(c.best.extrapolate(crossed)))
+			addDate(r, c.best.extrapolate(crossed))
 		} else if waits {
 			// The report is from an earlier boot, so its activation had ended before this boot began.
 			r.Dating.NotAfter = c.best.extrapolate(c.booted).latest()
@@ -119,5 +138,50 @@ func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
 	if len(waiting) > 0 || d.activated && !known {
 		k.changes++
 	}
-	return len(k.sendable()) > ready
+	datedAgain := d.dateInPresentEra()
+	return datedAgain || len(k.sendable()) > ready
+}
+
+// dateInPresentEra adds a date to each unsaved report of this boot that has none in the era of the
+// latest reply, and reports whether there was any.
+func (d *Device) dateInPresentEra() (added bool) {
+	k, best := &d.disk, d.calendar.best
+	for i := range k.Reports {
+		r := &k.Reports[i]
+		if r.Crossing == 0 || r.Dating.Era == best.Era {
+			continue
+		}
+		if crossed, known := d.crossingOf(r); known {
+			addDate(r, best.extrapolate(crossed))
+			added = true
+		}
+	}
+	if added {
+		k.changes++
+	}
+	return added
+}
+
+// canDateAgain reports whether there are reports, and a reply could give each another date.
+func (d *Device) canDateAgain(reports []checkin.Report) bool {
+	for i := range reports {
+		if _, known := d.crossingOf(&reports[i]); !known {
+			return false
+		}
+	}
+	return len(reports) > 0
+}
+
+// noteCrossing remembers when a report's activation began, and forgets the oldest beyond maxCrossings.
+func (k *disk) noteCrossing(number checkin.ReportNumber, crossed unit.Instant) {
+	k.crossings = append(k.crossings[max(len(k.crossings)+1-maxCrossings, 0):], reportCrossing{number, crossed})
+}
+
+// crossingOf returns when a dated report's activation began, if that was in this boot and is remembered.
+func (d *Device) crossingOf(r *checkin.Report) (unit.Instant, bool) {
+	i := slices.IndexFunc(d.disk.crossings, func(c reportCrossing) bool { return c.number == r.Number })
+	if i < 0 || r.Nonce != d.nonce || r.Crossing == 0 {
+		return 0, false
+	}
+	return d.disk.crossings[i].crossed, true
 }

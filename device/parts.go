@@ -10,15 +10,18 @@ import (
 // takes only one request after the release.
 
 // The largest encoded sizes, in bytes, of a request with no report, of a report with no power points,
-// and of one power point.
+// of one power point, and of one further date.
 const (
 	requestBytes    = 62
 	reportBytes     = 84
 	breakpointBytes = 8
+	otherDateBytes  = 17
 )
 
 // maxEncodedSize bounds a report's encoded size.
-func maxEncodedSize(r *checkin.Report) int { return reportBytes + breakpointBytes*len(r.Power) }
+func maxEncodedSize(r *checkin.Report) int {
+	return reportBytes + breakpointBytes*len(r.Power) + otherDateBytes*len(r.Dating.Others)
+}
 
 // A partProgress counts the first points of one report.
 type partProgress struct {
@@ -32,7 +35,7 @@ func (d *Device) addReports(now unit.Instant, q *checkin.Request) {
 	switch {
 	case len(reports) > 0 && len(reports[0].Power) > stretchPoints:
 		rest := d.withoutSavedPoints(reports[0])
-		if pointsThatFit(rest.Power) == len(rest.Power) {
+		if pointsThatFit(&rest) == len(rest.Power) {
 			q.Reports = []checkin.Report{rest}
 		} else {
 			q.Part = asPart(rest)
@@ -46,6 +49,8 @@ func (d *Device) addReports(now unit.Instant, q *checkin.Request) {
 			q.Part = asPart(rest)
 		}
 	}
+
+	q.CanDateAgain = d.canDateAgain(q.Reports)
 
 	x := &d.exchange
 	x.lastReport = 0
@@ -70,24 +75,24 @@ func (d *Device) withoutSavedPoints(r checkin.Report) checkin.Report {
 // asPart returns a part with as many of a report's points as fit one request.
 func asPart(r checkin.Report) *checkin.Report {
 	r.Partial = true
-	r.Power = r.Power[:pointsThatFit(r.Power)]
+	r.Power = r.Power[:pointsThatFit(&r)]
 	return &r
 }
 
-// pointsThatFit returns how many of the first points fit a request that has only their report.
-func pointsThatFit(points []checkin.Breakpoint) int {
+// pointsThatFit returns how many of a report's first points fit a request that has only that report.
+func pointsThatFit(r *checkin.Report) int {
 	const partBytes = 6 // for the option's tag and length, and the count of skipped points
-	room := checkin.MaxBody - requestBytes - reportBytes - partBytes
+	room := checkin.MaxBody - requestBytes - reportBytes - otherDateBytes*len(r.Dating.Others) - partBytes
 	var before checkin.Breakpoint
 	var scratch [2 * breakpointBytes]byte
-	for i, point := range points {
+	for i, point := range r.Power {
 		room -= len(point.Append(scratch[:0], before))
 		if room < 0 {
 			return i
 		}
 		before = point
 	}
-	return len(points)
+	return len(r.Power)
 }
 
 // reportsThatFit returns as many of the oldest reports as are sure to fit one request. It stops at a

@@ -42,9 +42,10 @@ type disk struct {
 	// skipTo is the last report that the cluster has said it holds from earlier boots.
 	skipTo checkin.ReportNumber
 
-	waiting     []waitingReport
-	lastCrossed unit.Instant // of the newest report of this boot, or never
-	lastEra     checkin.Era  // of its date
+	// crossings are those of this boot's latest reports, and waiting those of the reports whose date the next fix will improve.
+	crossings, waiting []reportCrossing
+	lastCrossed        unit.Instant // of the newest report of this boot, or never
+	lastEra            checkin.Era  // of its date
 }
 
 // Unsynced returns the state if it has changed since the last call. Encode it before calling the

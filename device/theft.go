@@ -33,7 +33,7 @@ func (k *disk) keepReceipts(saved []checkin.Report) {
 	for i := range k.Receipts {
 		size += maxEncodedSize(&k.Receipts[i])
 	}
-	for i := 0; size > receiptBytes; i++ {
+	for i := 0; size > receiptBytes && i < len(k.Receipts); i++ {
 		size -= maxEncodedSize(&k.Receipts[i])
 		k.Receipts[i].Flatten()
 		size += maxEncodedSize(&k.Receipts[i])

@@ -56,10 +56,11 @@ func main() {
 	s.Seed = *seed
 	cores := [][]int{{0, 1, 2, 3}, {4, 5, 6, 7}, {8, 9, 10, 11}, {12, 13, 14, 15}, {16, 17, 18, 19}}
 	cluster := must(rig.New(rig.Config{Scenario: s, Program: *program, Dir: *dir + "/cluster", Logs: *dir, Cores: cores}))
-	c := must(client.New(cluster.Profile))
+	c := must(client.New(cluster.Empowered))
 	observer := observe.New(s, c, io.Discard)
 	must(0, cluster.Start(ctx, observer.AwaitCluster))
 
+	must(0, c.TrustClock(ctx, api.TrustWall))
 	began := time.Now()
 	var crossings []time.Time
 	for i := range *events {

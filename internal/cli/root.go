@@ -15,7 +15,7 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Running a cluster", initCommand(), nodeCommand(), clusterCommand(), backupCommand(), restoreCommand(), recoverCommand(),
 		retentionCommand(), tokenCommand(), auditCommand())
 	command.AddSection(root, "Running the reserve", statusCommand(), contractCommand(), deviceCommand(), keysCommand())
-	command.AddSection(root, "Getting paid", meterCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
+	command.AddSection(root, "Getting paid", meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand())
 	return root
 }
 

@@ -150,6 +150,7 @@ func printStatement(t table, st api.Statement) {
 		state += ", and the event has been withdrawn"
 	}
 	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
+	t.line("%s", clockTrusted[st.Clock])
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",
 		100*st.Score.Error, st.Score.K, 100*st.Lenient.Error, st.Lenient.K)

@@ -126,7 +126,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 
 // empowerForMeterFaults adds the authority's powers if the observer will have to replace a recording.
 func empowerForMeterFaults(cmd *cobra.Command, s *scenario.Scenario, profile client.Profile) (client.Profile, error) {
-	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Meter }) {
+	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.OnMeter() }) {
 		return profile, nil
 	}
 	authority, err := loadAuthority(cmd)

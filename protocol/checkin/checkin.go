@@ -70,6 +70,9 @@ type Request struct {
 
 	// Reports are the oldest that are not yet saved, in order.
 	Reports []Report
+	// CanDateAgain says that the device can date each of those reports in the era of the reply. If the
+	// nodes have rebooted since their dates were given, the shard leaves them unsaved until it has.
+	CanDateAgain bool
 	// Part, unless nil, has points of the next report, which is too long for one request or not finished.
 	Part *Report
 

@@ -8,8 +8,8 @@ import (
 	"prearm/protocol/wire"
 )
 
-// An Era numbers a period in which a shard's clock did not jump. A time that later proves wrong can be
-// corrected if its era is known.
+// An Era names the clock by which a shard gave a time. The cluster measures each such clock against the
+// reference meter's, so a time is of use only with its era. Eras have no order, and none is zero.
 type Era uint32
 
 // A Moment is a time that a shard gave, with its era. The zero Moment means unknown.
@@ -21,6 +21,15 @@ type Moment struct {
 // DoubtStep is the unit in which Dating.Doubt is sent: one byte holds 1.27 s.
 const DoubtStep = 10 * time.Millisecond
 
+// MaxOtherDates is the most that Dating.Others holds.
+const MaxOtherDates = 5
+
+// A Date is a time in one era, and the most that it can be out by, either way.
+type Date struct {
+	Moment
+	Doubt time.Duration
+}
+
 // MaxGap is the longest Dating.Gap that can be sent.
 const MaxGap = 49 * 24 * time.Hour
 
@@ -31,6 +40,8 @@ type Dating struct {
 	// way. Both are zero in a report that has no crossing.
 	Era   Era
 	Doubt time.Duration
+	// Others date the same crossing in earlier eras. A device cannot know which clocks the meter has read, so it gives each that it can.
+	Others []Date
 	// NotBefore and NotAfter bound the crossing of a report that has none,
 	// because the device heard no time during that boot. Either may be unknown.
 	NotBefore, NotAfter Moment
@@ -43,12 +54,16 @@ type Dating struct {
 func (p *Report) appendDating(b []byte) []byte {
 	d := &p.Dating
 	b = wire.Uint(b, p.Crossing)
-	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0, p.Skipped > 0, p.Partial)
+	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0, p.Skipped > 0, p.Partial, len(d.Others) > 0)
 	if p.Crossing != 0 {
-		b = wire.Uint(b, d.Era)
-		b = wire.Uint(b, (d.Doubt+DoubtStep-1)/DoubtStep)
+		b = appendDoubt(wire.Uint(b, d.Era), d.Doubt)
 	} else {
 		b = d.NotAfter.Append(d.NotBefore.Append(b))
+	}
+	if len(d.Others) > 0 {
+		b = wire.List(b, d.Others, func(b []byte, other Date) []byte {
+			return appendDoubt(wire.Int(wire.Uint(b, other.Era), other.Time-p.Crossing), other.Doubt)
+		})
 	}
 	if d.Gap > 0 {
 		b = wire.Millis(b, max(d.Gap, time.Millisecond))
@@ -64,16 +79,19 @@ func (p *Report) appendDating(b []byte) []byte {
 
 func (p *Report) readDating(r *wire.Reader) {
 	p.Crossing = unit.UTC(r.UpTo(maxUTC))
-	var hasGap, merged, skips bool
-	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged, &skips, &p.Partial)
+	var hasGap, merged, skips, hasOthers bool
+	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged, &skips, &p.Partial, &hasOthers)
 	d := &p.Dating
 	*d = Dating{}
 	if p.Crossing != 0 {
 		d.Era = Era(r.UpTo(math.MaxUint32))
-		d.Doubt = time.Duration(r.UpTo(math.MaxUint32)) * DoubtStep
+		d.Doubt = readDoubt(r)
 	} else {
 		d.NotBefore = ReadMoment(r)
 		d.NotAfter = ReadMoment(r)
+	}
+	if hasOthers {
+		p.readOtherDates(r)
 	}
 	if hasGap {
 		d.Gap = r.Millis()
@@ -88,6 +106,27 @@ func (p *Report) readDating(r *wire.Reader) {
 	}
 	p.Depth = unit.Millihertz(r.UpTo(math.MaxUint16))
 }
+
+func (p *Report) readOtherDates(r *wire.Reader) {
+	for range r.UpTo(MaxOtherDates) {
+		other := Date{Moment{Era(r.UpTo(math.MaxUint32)), p.Crossing + unit.UTC(r.Within(maxUTC))}, readDoubt(r)}
+		if p.Crossing == 0 || other.Time <= 0 || other.Time > maxUTC {
+			r.Fail()
+		}
+		p.Dating.Others = append(p.Dating.Others, other)
+	}
+}
+
+func appendDoubt(b []byte, doubt time.Duration) []byte {
+	return wire.Uint(b, (doubt+DoubtStep-1)/DoubtStep)
+}
+
+func readDoubt(r *wire.Reader) time.Duration {
+	return time.Duration(r.UpTo(math.MaxUint32)) * DoubtStep
+}
+
+// Date returns the report's crossing, with its era and its doubt.
+func (p *Report) Date() Date { return Date{Moment{p.Dating.Era, p.Crossing}, p.Dating.Doubt} }
 
 // Append appends the encoded moment to b.
 func (m Moment) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, m.Era), m.Time) }

@@ -33,15 +33,15 @@ func Millis(b []byte, d time.Duration) []byte { return Uint(b, max(d, 0).Millise
 // Bytes appends p after its length.
 func Bytes[T ~[]byte | ~string](b []byte, p T) []byte { return append(Uint(b, len(p)), p...) }
 
-// Flags appends up to seven booleans as one byte, the first in the lowest bit.
+// Flags appends up to fourteen booleans as one uint, the first in the lowest bit. The first seven take one byte.
 func Flags(b []byte, flags ...bool) []byte {
-	var bits byte
+	var bits uint16
 	for i, set := range flags {
 		if set {
 			bits |= 1 << i
 		}
 	}
-	return append(b, bits)
+	return Uint(b, bits)
 }
 
 // A Reader takes values from the front of a message. After the first fault it
@@ -115,10 +115,10 @@ func (r *Reader) Count() int { return int(r.UpTo(uint64(r.Len()))) }
 // Bytes reads a string written by [Bytes]. The result points into the message.
 func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
 
-// Flags reads a byte written by [Flags]. It ignores bits that it was not
+// Flags reads what was written by [Flags]. It ignores bits that it was not
 // asked for, which leaves them free for later use.
 func (r *Reader) Flags(flags ...*bool) {
-	bits := r.UpTo(0x7f)
+	bits := r.UpTo(1<<14 - 1)
 	for i, flag := range flags {
 		*flag = bits&(1<<i) != 0
 	}

@@ -1,9 +1,12 @@
 package refmeter
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"prearm/api"
+	"prearm/api/client"
 	"prearm/internal/agent/flash"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -20,8 +23,9 @@ const (
 )
 
 type sample struct {
-	at unit.UTC
-	f  unit.Millihertz
+	run uint64
+	at  unit.UTC
+	f   unit.Millihertz
 }
 
 // A backlog turns readings into the samples that are yet to be posted.
@@ -30,13 +34,15 @@ type backlog struct {
 	skipped sample   // the newest filtered reading, if it was not kept
 	last    sample   // the newest one kept
 	samples []sample
+	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
+	trips   map[uint64][]api.Trip
 	dropped int
 }
 
 // add takes the median of five readings, as a device does. Otherwise one outlier would make an event
 // for the whole fleet. The median gets the time of the middle reading, so it adds no lag.
 func (b *backlog) add(reading sample) {
-	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmInterval || reading.at < b.window[n-1].at) {
+	if n := len(b.window); n > 0 && (reading.at.Sub(b.window[n-1].at) > calmInterval || reading.run != b.window[n-1].run) {
 		b.window = b.window[:0]
 	}
 	b.window = append(b.window, reading)
@@ -48,10 +54,12 @@ func (b *backlog) add(reading sample) {
 		values[i] = r.f
 	}
 	slices.Sort(values[:])
-	s := sample{b.window[2].at, values[2]}
+	s := sample{reading.run, b.window[2].at, values[2]}
 	b.window = slices.Delete(b.window, 0, 1)
 
 	switch {
+	case s.run != b.last.run:
+		b.skipped = s
 	case s.f <= calm:
 		b.keep(b.skipped) // so that the line into the dip starts in the right place
 	case b.last.f > calm && s.at.Sub(b.last.at) < calmInterval:
@@ -61,9 +69,9 @@ func (b *backlog) add(reading sample) {
 	b.keep(s)
 }
 
-// keep appends a sample. It drops one that is not later than the last, as after the clock has stepped back.
+// keep appends a sample. It drops one that is not later than the last of the same run.
 func (b *backlog) keep(s sample) {
-	if s.at <= b.last.at {
+	if s.run == b.last.run && s.at <= b.last.at {
 		return
 	}
 	if len(b.samples) == maxSamples {
@@ -92,33 +100,149 @@ func (b *backlog) dips() (dips []sample) {
 	return dips
 }
 
-// posted forgets the samples up to a time.
-func (b *backlog) posted(through unit.UTC) {
-	b.samples = slices.DeleteFunc(b.samples, func(s sample) bool { return s.at <= through })
+// inDip reports whether any of the latest readings is not calm.
+func (b *backlog) inDip() bool {
+	return slices.ContainsFunc(b.window, func(s sample) bool { return s.f <= calm })
 }
 
-// encode writes as many of the first samples as a flash ring holds: some 25 minutes of dips.
-func encode(samples []sample) []byte {
-	const longest = 2 * 10
-	var b []byte
-	var last sample
-	for _, s := range samples {
-		if len(b)+longest > flash.MaxValue {
+// addTrips keeps a run's trips, and forgets those of earlier runs that have no samples left to post.
+func (b *backlog) addTrips(run uint64, trips []api.Trip) {
+	if b.trips == nil {
+		b.trips = make(map[uint64][]api.Trip)
+	}
+	b.trips[run] = client.KeepTrips(b.trips[run], trips)
+	maps.DeleteFunc(b.trips, func(other uint64, _ []api.Trip) bool {
+		return other != run && !slices.ContainsFunc(b.samples, func(s sample) bool { return s.run == other })
+	})
+}
+
+// A stretch is consecutive samples of one run, and trips of that run.
+type stretch struct {
+	samples []sample
+	trips   []api.Trip
+}
+
+func (s stretch) run() uint64 { return s.samples[0].run }
+
+func (s stretch) trace() api.Trace {
+	trace := api.Trace{Run: s.run(), Trips: s.trips}
+	for _, sample := range s.samples {
+		trace.Samples = append(trace.Samples, api.Sample{Time: sample.at.Time(), Hz: sample.f.Hz()})
+	}
+	return trace
+}
+
+// byRun cuts samples wherever their run changes.
+func byRun(samples []sample) (stretches []stretch) {
+	for len(samples) > 0 {
+		end := slices.IndexFunc(samples, func(s sample) bool { return s.run != samples[0].run })
+		if end < 0 {
+			end = len(samples)
+		}
+		stretches = append(stretches, stretch{samples: samples[:end]})
+		samples = samples[end:]
+	}
+	return stretches
+}
+
+// batches returns a copy of what each run would post next.
+func (b *backlog) batches() []stretch {
+	batches := byRun(b.samples)
+	for i, s := range batches {
+		batches[i] = stretch{slices.Clone(s.samples[:min(len(s.samples), batchSize)]), slices.Clone(b.trips[s.run()])}
+	}
+	return batches
+}
+
+// posted forgets a batch, and the samples before it.
+func (b *backlog) posted(batch stretch) {
+	last := batch.samples[len(batch.samples)-1]
+	for i, s := range slices.Backward(b.samples) {
+		if s.run == last.run && s.at <= last.at {
+			b.samples = slices.Delete(b.samples, 0, i+1)
 			break
 		}
-		b = wire.Int(wire.Uint(b, s.at-last.at), s.f-last.f)
-		last = s
+	}
+	if len(batch.trips) > 0 {
+		newest := slices.MaxFunc(batch.trips, func(a, b api.Trip) int { return a.Sent.Compare(b.Sent) })
+		b.trips[last.run] = slices.DeleteFunc(b.trips[last.run], func(t api.Trip) bool { return !t.Sent.After(newest.Sent) })
+	}
+}
+
+// worthSaving returns the dips, and with each run's dips one trip to each clock: the last before they
+// ended, or else the first after. That does not change while frequency is calm.
+func (b *backlog) worthSaving() []stretch {
+	stretches := byRun(b.dips())
+	for i, s := range stretches {
+		end := s.samples[len(s.samples)-1].at.Time()
+		nearest := make(map[string]api.Trip)
+		for _, trip := range b.trips[s.run()] {
+			if _, found := nearest[trip.Clock]; !found || !trip.Sent.After(end) {
+				nearest[trip.Clock] = trip
+			}
+		}
+		for _, clock := range slices.Sorted(maps.Keys(nearest)) {
+			stretches[i].trips = append(stretches[i].trips, nearest[clock])
+		}
+	}
+	return stretches
+}
+
+func (b *backlog) restore(s stretch) {
+	for _, sample := range s.samples {
+		b.keep(sample)
+	}
+	b.addTrips(s.run(), s.trips)
+}
+
+// encode writes as much as a flash ring holds, oldest first: some 25 minutes of dips.
+func encode(stretches []stretch) []byte {
+	const longestSample = 2 * 10
+	var b []byte
+	for _, s := range stretches {
+		head := wire.List(wire.Uint(nil, s.run()), s.trips, appendTrip)
+		var body []byte
+		var last sample
+		for _, sample := range s.samples {
+			if len(b)+len(head)+len(body)+2*longestSample > flash.MaxValue {
+				break
+			}
+			body = wire.Int(wire.Uint(body, sample.at-last.at), sample.f-last.f)
+			last = sample
+		}
+		if len(body) == 0 {
+			break
+		}
+		b = wire.Bytes(append(b, head...), body)
 	}
 	return b
 }
 
-func decode(b []byte) (samples []sample, err error) {
-	var s sample
+func appendTrip(b []byte, t api.Trip) []byte {
+	b = wire.Uint(wire.Bytes(b, []byte(t.Clock)), t.Millis)
+	return wire.Uint(wire.Uint(b, unit.FromTime(t.Sent)), t.Took)
+}
+
+func readTrip(r *wire.Reader) api.Trip {
+	reading := api.Reading{Clock: string(r.Bytes()), Millis: int64(r.UpTo(1 << 43))}
+	return api.Trip{Reading: reading, Sent: unit.UTC(r.UpTo(1 << 43)).Time(), Took: int64(r.UpTo(1000))}
+}
+
+func decode(b []byte) (stretches []stretch, err error) {
 	r := wire.NewReader(b)
 	for r.More() {
-		s.at += unit.UTC(r.UpTo(1 << 43))
-		s.f += unit.Millihertz(r.Within(60_000))
-		samples = append(samples, s)
+		last := sample{run: r.Uint()}
+		s := stretch{trips: wire.ReadList(&r, readTrip)}
+		body := wire.NewReader(r.Bytes())
+		for body.More() {
+			last.at += unit.UTC(body.UpTo(1 << 43))
+			last.f += unit.Millihertz(body.Within(60_000))
+			s.samples = append(s.samples, last)
+		}
+		if body.End() != nil || len(s.samples) == 0 {
+			r.Fail()
+		}
+		stretches = append(stretches, s)
 	}
-	return samples, r.End()
+	return stretches, r.End()
 }

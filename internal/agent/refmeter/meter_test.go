@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,13 +17,73 @@ import (
 	"prearm/protocol/unit"
 )
 
+func low(s api.Sample) bool { return s.Hz < 49.9 }
+
+// oneNode reads the clock of a node that booted at the given time.
+func oneNode(booted time.Time) func(context.Context, func() time.Time) []api.Trip {
+	return func(_ context.Context, now func() time.Time) []api.Trip {
+		return []api.Trip{{Reading: api.Reading{Clock: "a", Millis: time.Since(booted).Milliseconds()}, Sent: now()}}
+	}
+}
+
+// The meter starts a day fast, so the cluster refuses its samples. Its clock is set in the middle of a dip.
+func TestAStepOfTheWallClockBeginsANewRunAfterTheDip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		zero := time.Now()
+		m := &Meter{ReadClocks: oneNode(zero), State: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+		m.Wall = func() time.Time {
+			if time.Since(zero) < 12*time.Second {
+				return time.Now().Add(24 * time.Hour)
+			}
+			return time.Now()
+		}
+		m.Read = func(context.Context) (unit.Millihertz, error) {
+			time.Sleep(50 * time.Millisecond)
+			if at := time.Since(zero); at >= 10*time.Second && at < 15*time.Second {
+				return 49_600, nil
+			}
+			return 50_000, nil
+		}
+		var taken []api.Trace
+		var lastRefused api.Trace
+		m.Post = func(_ context.Context, post api.Trace) error {
+			if post.Samples[0].Time.After(time.Now()) {
+				lastRefused = post
+				return &api.Problem{Status: http.StatusUnprocessableEntity}
+			}
+			taken = append(taken, post)
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		if err := m.Run(ctx); err != nil {
+			t.Fatal(err)
+		}
+
+		if dip := slices.DeleteFunc(lastRefused.Samples, func(s api.Sample) bool { return !low(s) }); len(dip) != 100 {
+			t.Errorf("the first run has %d of the dip's 100 samples", len(dip))
+		}
+		if len(taken) < 10 || len(m.backlog.samples) > 2 {
+			t.Fatalf("%d posts were taken, and %d samples still wait", len(taken), len(m.backlog.samples))
+		}
+		for _, post := range taken {
+			for _, trip := range post.Trips {
+				if post.Run == lastRefused.Run || trip.Sent.Sub(zero).Milliseconds() != trip.Millis {
+					t.Errorf("run %d, after run %d, has the trip %v", post.Run, lastRefused.Run, trip)
+				}
+			}
+		}
+	})
+}
+
 func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		zero, state := time.Now(), t.TempDir()
 		var reachable atomic.Bool
 		var trace []api.Sample
+		var dipTrips []api.Trip
 		start := func() (stop func()) {
-			m := &Meter{State: state, Log: slog.New(slog.DiscardHandler)}
+			m := &Meter{Wall: time.Now, ReadClocks: oneNode(zero), State: state, Log: slog.New(slog.DiscardHandler)}
 			m.Read = func(context.Context) (unit.Millihertz, error) {
 				time.Sleep(50 * time.Millisecond)
 				switch at := time.Since(zero); {
@@ -32,11 +94,14 @@ func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 				}
 				return 50_000, nil
 			}
-			m.Post = func(_ context.Context, samples []api.Sample) error {
+			m.Post = func(_ context.Context, post api.Trace) error {
 				if !reachable.Load() {
 					return errors.New("no node answered")
 				}
-				trace = append(trace, samples...)
+				trace = append(trace, post.Samples...)
+				if slices.ContainsFunc(post.Samples, low) {
+					dipTrips = post.Trips
+				}
 				return nil
 			}
 			ctx, cancel := context.WithCancel(t.Context())
@@ -61,7 +126,9 @@ func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		stop()
 
-		low := func(s api.Sample) bool { return s.Hz < 49.9 }
+		if len(dipTrips) != 1 || dipTrips[0].Sent.Sub(zero) != 30*time.Second || dipTrips[0].Millis != 30_000 {
+			t.Errorf("the dip came with the trips %v, want the one at its end", dipTrips)
+		}
 		first := slices.IndexFunc(trace, low)
 		if first < 1 || len(trace) < first+201 || slices.ContainsFunc(trace[first+200:], low) || !low(trace[first+199]) {
 			t.Fatalf("want one dip of 200 samples, got %v", trace)
@@ -78,7 +145,7 @@ func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 	var b backlog
 	for i := range maxSamples + 1 {
-		s := sample{unit.UTC(1000 * (i + 1)), 50_000}
+		s := sample{1, unit.UTC(1000 * (i + 1)), 50_000}
 		if i == 10 {
 			s.f = 49_700
 		}
@@ -90,10 +157,11 @@ func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(encode([]sample{{1_767_225_600_000, 49_990}, {1_767_225_600_050, 49_700}}))
+	samples := []sample{{7, 1_767_225_600_000, 49_990}, {7, 1_767_225_600_050, 49_700}}
+	f.Add(encode([]stretch{{samples, []api.Trip{{Reading: api.Reading{Clock: "a", Millis: 5}, Sent: samples[0].at.Time(), Took: 3}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if samples, err := decode(b); err == nil && len(b) < 10_000 {
-			if again, err := decode(encode(samples)); err != nil || !slices.Equal(again, samples) {
+			if again, err := decode(encode(samples)); err != nil || !reflect.DeepEqual(again, samples) {
 				t.Errorf("%v became %v, %v", samples, again, err)
 			}
 		}

@@ -45,6 +45,7 @@ func (tr Trace) later(d time.Duration) Trace {
 
 func metered(traces ...Trace) *Meter {
 	var m Meter
+	m.TrustWall = true // the tests' reports are dated by the trace
 	for _, tr := range traces {
 		m.Add(tr)
 	}

@@ -127,7 +127,7 @@ func (s *Shard) checkIn(from *arrival, b planner.Budget, saved *Block) Verdict {
 		return Stale
 	}
 	// File the reports even if the number is a repeat: a different request may have used that number first.
-	from.saved = s.fileReports(from, q.Reports, saved)
+	from.saved = s.fileReports(from, q, saved)
 	from.partSaved = q.Part != nil && s.filePart(from, q.Part, saved)
 	if q.Number == c.number && c.heard != 0 {
 		return Repeated

@@ -95,12 +95,13 @@ func (f *filing) add(id checkin.ReportID) {
 }
 
 // fileReports stores those of a request's reports that are new, in order, until
-// one is beyond the device's bounds. It returns the number of the last that is
+// one awaits a new date or is beyond the device's bounds. It returns the number of the last that is
 // now stored, which is all that the reply may call saved (promise 4).
-func (s *Shard) fileReports(from *arrival, reports []checkin.Report, into *Block) (saved checkin.ReportNumber) {
-	for i := range reports {
-		report := &reports[i]
-		if !s.contacts[from.position].filing.holds(report.ID()) && !s.fileReport(from, report, into) {
+func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (saved checkin.ReportNumber) {
+	for i := range q.Reports {
+		report := &q.Reports[i]
+		held := s.contacts[from.position].filing.holds(report.ID())
+		if !held && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
 			break
 		}
 		saved = report.Number
@@ -141,7 +142,7 @@ func (s *Shard) store(from *arrival, report *checkin.Report, into *Block) bool {
 		return false
 	}
 	f.quotaFull = quotaFull
-	into.add(from.id, report, s.encoded, s.timeline.Now)
+	into.add(from.id, report, s.encoded, &s.timeline)
 	return true
 }
 

@@ -31,7 +31,9 @@ func (w *world) ask(q checkin.Request) (shard.Verdict, checkin.Reply, shard.Outc
 
 func TestARequestIsServedOnce(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
-	first := checkin.Request{Number: 5, Offer: 2000, Reports: []checkin.Report{{Number: 1, Crossing: 61_000}}}
+	_, told, _ := w.ask(checkin.Request{Number: 4, AckOnly: true})
+	dated := checkin.Report{Number: 1, Crossing: 61_000, Dating: checkin.Dating{Era: told.Era}}
+	first := checkin.Request{Number: 5, Offer: 2000, Reports: []checkin.Report{dated}}
 	_, granted, out := w.ask(first)
 	if granted.Saved != 1 || granted.Plan.Curve.Watts != 2000 || !granted.Confirm || !cmp.Equal(out.Saved.Minutes, []int64{1}) {
 		t.Fatalf("got %+v, and saved %+v", granted, out.Saved)

@@ -17,6 +17,7 @@ func (s *Shard) Snapshot() []byte {
 	b := append(make([]byte, 0, 1024+192*len(s.contacts)), format)
 	b = wire.Uint(wire.Uint(wire.Uint(b, s.id), s.index), s.reports)
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
+	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetFading, s.loans.recalling)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
@@ -36,6 +37,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.index, s.reports = r.Uint(), r.Uint()
 	s.timeline.Read(&r)
 	s.roster.openedAt = unit.Instant(r.Int())
+	s.reboots = reboots{index: r.Uint(), clocks: wire.ReadList(&r, (*wire.Reader).Fixed)}
 	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.calm.read(&r)
 	s.loss = r.Uint()

@@ -3,13 +3,67 @@ package apiserver
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"prearm/api"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
 )
+
+func (s *Server) clockRoutes() {
+	serve(s, route{role: fleet.Meter, pattern: "GET /v1/clock", id: "read-clock", summary: "Read this node's monotonic clock, which needs no quorum"}, s.readClock)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/clock/links", id: "link-clock", summary: "State how far cluster time was from the trace"}, s.linkClock)
+	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/clock/trust", id: "trust-clock", summary: "Say whether there is a live meter"},
+		func(ctx context.Context, in *body[api.ClockTrust]) (*struct{}, error) {
+			return nil, s.do(ctx, fleet.Command{TrustWall: new(in.Body.Trust == api.TrustWall)})
+		})
+}
+
+func (s *Server) readClock(context.Context, *struct{}) (*body[api.NodeClock], error) {
+	clocks := s.cfg.Clocks()
+	answer := api.NodeClock{Reading: api.Reading{Clock: strconv.FormatUint(clocks.Clock, 16), Millis: int64(timeline.MillisOf(clocks.At))}}
+	for _, node := range s.cfg.FleetConfig().Topology.Members() {
+		answer.Nodes = append(answer.Nodes, node.API)
+	}
+	return reply(answer, nil)
+}
+
+// tiesOf returns what each of a live meter's round trips proves.
+func tiesOf(trace api.Trace) ([]timeline.Tie, error) {
+	if trace.Run == 0 && len(trace.Trips) > 0 {
+		return nil, invalid("there are trips, but no run: say which clock dated them")
+	}
+	var ties []timeline.Tie
+	for _, trip := range trace.Trips {
+		clock, err := strconv.ParseUint(trip.Clock, 16, 64)
+		if err != nil {
+			return nil, invalid("%q is no clock: give what the node answered", trip.Clock)
+		}
+		sent := unit.FromTime(trip.Sent)
+		if sent <= 0 || sent > unit.LastUTC {
+			return nil, invalid("a trip was sent at %v: date it by the clock of the samples", trip.Sent)
+		}
+		// The node read its clock during the trip. Each of the three figures was rounded down by up to 1 ms.
+		reading := timeline.Millis(trip.Millis)
+		zero := timeline.Range{From: sent - unit.UTC(reading) - 1, To: sent - unit.UTC(reading) + unit.UTC(trip.Took) + 2}
+		ties = append(ties, timeline.Tie{Clock: clock, From: reading, To: reading, Zero: zero})
+	}
+	return ties, nil
+}
+
+func (s *Server) linkClock(ctx context.Context, in *body[api.ClockLink]) (*struct{}, error) {
+	l := in.Body
+	if err := checkReason(l.Reason); err != nil {
+		return nil, err
+	}
+	told := timeline.Range{From: unit.FromTime(l.From), To: unit.FromTime(l.To)}
+	link := timeline.Link{Told: told, Ahead: timeline.Millis(l.Ahead.Duration().Milliseconds())}
+	return nil, s.do(ctx, fleet.Command{Link: &fleet.Link{Link: link, Remove: l.Remove, Reason: l.Reason}})
+}
 
 func clockOf(c mesh.Clocks) api.Clock {
 	clock := api.Clock{Stepped: api.InSeconds(c.Stepped.Round(time.Millisecond))}

@@ -197,7 +197,6 @@ func TestAReportIsNotPaidInTwoClosedStatements(t *testing.T) {
 				w.clock.Jump(-apart)
 				time.Sleep(10 * time.Second)
 				w.checkIn(h)
-				w.confirmClocks()
 				if s := must(w.Settle(w.ctx, 1)); s.Activations != 1 {
 					w.Fatalf("the first event's totals are %+v", s.Totals)
 				}
@@ -228,9 +227,10 @@ func TestAReportIsNotMissingForARecordingWhoseClockWasWrong(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
 				homes := w.armedFleet()
 				w.restartAfter(3*time.Minute, 0) // so that the homes were enrolled by either clock
-				w.confirmClocks()
+				w.meterLive()
 				crossing := time.Now()
 				time.Sleep(14 * time.Second)
+				w.live(homes, time.Second)
 				for _, h := range homes[2:] {
 					w.checkIn(h, h.report(1, crossing))
 				}
@@ -259,7 +259,7 @@ func TestAReportBetweenTwoLongOutagesIsNotMissing(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
 				homes := w.armedFleet()
 				if confirmed {
-					w.confirmClocks()
+					w.meterLive()
 				}
 				w.restartAfter(outage, wrong)
 				crossing := time.Now().Add(2 * time.Second)
@@ -271,7 +271,7 @@ func TestAReportBetweenTwoLongOutagesIsNotMissing(t *testing.T) {
 				}
 				w.restartAfter(outage, -wrong)
 				if confirmed {
-					w.confirmClocks()
+					w.meterLive()
 				}
 				w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
 				if s := must(w.Settle(w.ctx, 1)); s.Missing != 1 || s.Unplaced != len(homes)-1 {

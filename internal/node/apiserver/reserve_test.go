@@ -21,6 +21,7 @@ import (
 
 func (w *world) armedFleet() []*home {
 	w.Helper()
+	w.ok(w.authority.TrustClock(w.ctx, api.TrustWall)) // there is no live meter, unless a test calls meterLive
 	homes := slices.Concat(w.homes("north", 6), w.homes("coast", 3))
 	w.await("the fleet is armed", func() bool {
 		w.live(homes, time.Second)

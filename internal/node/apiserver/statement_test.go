@@ -34,6 +34,7 @@ func (h *home) report(number checkin.ReportNumber, crossing time.Time) checkin.R
 	r.Power = []checkin.Breakpoint{{After: 300 * time.Millisecond}, {After: 600 * time.Millisecond, Watts: h.plan.Curve.Watts}}
 	if !crossing.IsZero() {
 		r.Crossing = unit.FromTime(crossing)
+		r.Dating.Era = h.era
 	}
 	return r
 }

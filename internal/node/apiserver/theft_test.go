@@ -189,6 +189,7 @@ func TestANodesCertificateIsNotTheAuthority(t *testing.T) {
 
 func TestAStatementThatWasClosedTooSoonCanBeReopened(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
 		homes := w.homes("coast", 1)
 		w.live(homes, 4*time.Second)
 		crossing := w.dip()

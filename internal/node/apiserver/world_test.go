@@ -189,6 +189,7 @@ type home struct {
 	number  checkin.Number
 	plan    plan.Plan
 	expires time.Time
+	era     checkin.Era // of its last reply
 }
 
 func applicants(region string, n int) []api.Applicant {
@@ -239,6 +240,7 @@ func (w *world) exchange(h *home, q checkin.Request) checkin.Reply {
 	if !ok {
 		w.Fatalf("%s got no reply", h.Name)
 	}
+	h.era = reply.Era
 	return reply
 }
 

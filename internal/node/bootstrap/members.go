@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -193,7 +192,7 @@ func (m committee) take(ctx context.Context, step func(one *client.Client) error
 		if err == nil && m.agree(ctx, taken) {
 			return nil
 		}
-		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Status != http.StatusServiceUnavailable {
+		if _, refused := errors.AsType[*api.Problem](err); refused {
 			refusal = err
 		}
 		failure = cmp.Or(err, errNoMajority)

@@ -41,7 +41,7 @@ func (s *Settler) CheckPaidOnce(ctx context.Context, r *settlement.Revision) err
 // checkCut is CheckPaidOnce for one shard. It replays only the closed statements
 // that could have placed one of the revision's reports, which is usually none.
 func (s *Settler) checkCut(ctx context.Context, r *settlement.Revision, cut settlement.Cut, closed []settlement.Revision) error {
-	own := s.readPortion(ctx, r, cut, true)
+	own := s.readPortion(ctx, r, cut)
 	if own.err != nil || len(own.records) == 0 {
 		return own.err
 	}
@@ -69,7 +69,7 @@ func (s *Settler) checkCut(ctx context.Context, r *settlement.Revision, cut sett
 		if !other.MayHold(otherCut, &x) {
 			continue
 		}
-		theirs := s.readPortion(ctx, other, otherCut, true)
+		theirs := s.readPortion(ctx, other, otherCut)
 		if theirs.err != nil {
 			return theirs.err
 		}

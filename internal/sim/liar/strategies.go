@@ -215,6 +215,9 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 		Era: era(), Doubt: pick(l, 0, time.Minute, maxSpan), NotBefore: moment(), NotAfter: moment(),
 		Gap: pick(l, 0, time.Millisecond, checkin.MaxGap),
 	}
+	if r.Crossing != 0 && l.oneIn(2) {
+		r.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: era(), Time: pick(l, 1, max(l.dip, 1), maxDate)}, Doubt: pick(l, 0, maxSpan)}}
+	}
 	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
 	r.PowerLost = r.EarlyEnd != r.LateStart
@@ -263,6 +266,7 @@ func (l *Liar) babble(q *checkin.Request) {
 		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
 	}
 	q.AckOnly, q.Frozen, q.Unanswered, q.AskGateways = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.CanDateAgain = q.AckOnly && q.Frozen
 	q.Calm, q.HeldFor = span(), span()
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
 	q.Nonce = pick(l, q.Nonce, q.Nonce, q.Nonce, math.MaxUint32)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,23 +20,29 @@ import (
 const (
 	sampleInterval = 50 * time.Millisecond
 	postInterval   = 500 * time.Millisecond
+	tripInterval   = time.Second
+	// A meter saves the samples of a dip, which are those at or below savedBelowHz. A reboot loses the others.
+	savedBelowHz = 49.9
 	// postTimeout is how long a post waits for one node before the next is tried.
 	postTimeout = 2 * time.Second
 )
 
-// A Meter posts the frequency as the reference meter would. It resends later what the cluster cannot
-// take now. It also plays the meter's faults, and the operator who then imports the true recording.
+// A Meter posts the frequency, and reads the nodes' clocks, as the reference meter would. It resends later what
+// the cluster cannot take now. It also plays the meter's faults, and the operator who then imports the true recording.
 type Meter struct {
 	admin    *client.Client
-	poster   *client.Client // has a token that can only post; nil until that has been made
-	live     *client.LiveMeter
+	poster   atomic.Pointer[client.Client] // has a token that can only post; nil until that has been made
 	failures int
 	hz       func(time.Time) float64
+	began    time.Time
 	unsent   time.Time
 
 	faults atomic.Pointer[[]meterFault] // nil until time zero is known
 	// spoiled are the periods whose true recording is yet to be imported.
 	spoiled []period
+
+	mu    sync.Mutex
+	trips map[uint64][]api.Trip // by run; yet to be posted
 }
 
 // A period includes its start and not its end.
@@ -42,22 +50,40 @@ type period struct{ from, to time.Time }
 
 type meterFault struct {
 	period
-	by time.Duration
-	hz float64
+	by      time.Duration
+	hz      float64
+	reboots bool
+}
+
+// A meterState is how the meter is at some moment.
+type meterState struct {
+	boot  int         // how often it has rebooted
+	fault *meterFault // nil if it is sound
+}
+
+func (s meterState) dead() bool { return s.fault != nil && s.fault.by == 0 && s.fault.hz == 0 }
+
+// ahead returns how far the meter's clock is wrong.
+func (s meterState) ahead() time.Duration {
+	if s.fault == nil {
+		return 0
+	}
+	return s.fault.by
 }
 
 // NewMeter returns a meter whose trace begins now. It posts with a token of its
 // own, and uses c only to make that and to import recordings.
 func NewMeter(c *client.Client, hz func(time.Time) float64) *Meter {
-	return &Meter{admin: c, hz: hz, unsent: time.Now()}
+	now := time.Now()
+	return &Meter{admin: c, hz: hz, began: now, unsent: now, trips: map[uint64][]api.Trip{}}
 }
 
 // schedule tells the meter of its faults. Any that outlast the run end when the run does.
 func (m *Meter) schedule(s *scenario.Scenario, zero time.Time) {
 	var faults []meterFault
 	for _, f := range s.Faults {
-		if f.Do == scenario.Meter {
-			faults = append(faults, meterFault{period{zero.Add(f.At), zero.Add(min(f.Until(), s.Duration))}, f.By, f.Hz})
+		if f.Do.OnMeter() {
+			faults = append(faults, meterFault{period{zero.Add(f.At), zero.Add(min(f.Until(), s.Duration))}, f.By, f.Hz, f.Do == scenario.RebootMeter})
 		}
 	}
 	m.faults.Store(&faults)
@@ -65,11 +91,31 @@ func (m *Meter) schedule(s *scenario.Scenario, zero time.Time) {
 
 // Run posts until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() { m.readClocks(ctx) })
 	for clock.Sleep(ctx, postInterval) {
 		// Whatever fails is tried again at the next post.
 		if now := time.Now(); m.flush(ctx, now) == nil {
 			_ = m.correct(ctx, now, now)
 		}
+	}
+}
+
+func (m *Meter) readClocks(ctx context.Context) {
+	var reader *client.ClockReader
+	for clock.Sleep(ctx, tripInterval) {
+		poster, state := m.poster.Load(), m.stateAt(time.Now())
+		if poster == nil || state.dead() {
+			continue
+		}
+		if reader == nil {
+			reader = poster.ClockReader()
+		}
+		trips := reader.Read(ctx, func() time.Time { return m.dated(time.Now(), state) })
+		m.mu.Lock()
+		m.trips[m.runOf(state)] = client.KeepTrips(m.trips[m.runOf(state)], trips)
+		m.mu.Unlock()
 	}
 }
 
@@ -81,106 +127,137 @@ func (m *Meter) finish(ctx context.Context, end time.Time) error {
 	return m.correct(ctx, m.unsent, end.Add(scenario.Never))
 }
 
-// faultAt returns the fault that holds at t, or nil. Of several, the last listed counts.
-func (m *Meter) faultAt(t time.Time) *meterFault {
-	if faults := m.faults.Load(); faults != nil {
-		for i, f := range slices.Backward(*faults) {
-			if !t.Before(f.from) && t.Before(f.to) {
-				return &(*faults)[i]
-			}
+// stateAt returns how the meter is at t. Of several faults a reboot counts, or else the last listed.
+func (m *Meter) stateAt(t time.Time) (state meterState) {
+	faults := m.faults.Load()
+	if faults == nil {
+		return state
+	}
+	for i, f := range *faults {
+		if f.reboots && !t.Before(f.from) {
+			state.boot++
+		}
+		if !t.Before(f.from) && t.Before(f.to) && (state.fault == nil || !state.fault.reboots) {
+			state.fault = &(*faults)[i]
 		}
 	}
-	return nil
+	return state
 }
 
-// now reads the meter's clock.
-func (m *Meter) now() time.Time {
-	now := time.Now()
-	if fault := m.faultAt(now); fault != nil {
-		return now.Add(fault.by)
-	}
-	return now
+// runOf numbers the meter's clock, which differs with each boot, and with each error that it has.
+func (m *Meter) runOf(s meterState) uint64 {
+	return 1 + uint64(crc32.ChecksumIEEE(fmt.Append(nil, m.began.UnixNano(), s.boot, s.ahead())))
 }
 
-// flush posts the samples up to a time, in one request for each stretch that has one fault or none.
+// dated returns what the meter's clock shows at t. It counts by the monotonic clock, as a real meter's does.
+func (m *Meter) dated(t time.Time, s meterState) time.Time {
+	return m.began.Add(t.Sub(m.began) + s.ahead()).UTC()
+}
+
+// flush posts the samples up to a time, in one request for each stretch in which the meter's state is the same.
 func (m *Meter) flush(ctx context.Context, until time.Time) error {
 	for m.unsent.Before(until) {
-		fault, next := m.faultAt(m.unsent), m.unsent
-		var samples []api.Sample
-		for ; next.Before(until) && m.faultAt(next) == fault; next = next.Add(sampleInterval) {
-			samples = append(samples, api.Sample{Time: next.UTC(), Hz: m.hz(next)})
+		state, stretch := m.stateAt(m.unsent), period{m.unsent, m.unsent}
+		for stretch.to.Before(until) && m.stateAt(stretch.to) == state {
+			stretch.to = stretch.to.Add(sampleInterval)
 		}
-		if fault != nil {
-			samples = fault.spoil(samples)
-			m.noteSpoiled(fault)
+		if f := state.fault; f != nil {
+			m.noteSpoiled(f.period, f.by)
 		}
-		err := m.post(ctx, samples)
-		// A faulty meter's samples are dropped if they are refused, since nobody would
-		// correct and resend them.
-		if err != nil && (fault == nil || !refused(err)) {
+		if err := m.send(ctx, stretch, state); err != nil {
 			return err
 		}
-		m.unsent = next
+		m.unsent = stretch.to
 	}
 	return nil
 }
 
-func (m *Meter) post(ctx context.Context, samples []api.Sample) error {
-	if len(samples) == 0 {
+// send posts what the meter read in a stretch, unless it has lost that.
+func (m *Meter) send(ctx context.Context, stretch period, state meterState) error {
+	if state.dead() {
 		return nil
 	}
+	var samples []api.Sample
+	for t := stretch.from; t.Before(stretch.to); t = t.Add(sampleInterval) {
+		sample := api.Sample{Time: m.dated(t, state), Hz: m.hz(t)}
+		if state.fault != nil && state.fault.hz != 0 {
+			sample.Hz = state.fault.hz
+		}
+		samples = append(samples, sample)
+	}
+	hasDip := slices.ContainsFunc(samples, func(s api.Sample) bool { return s.Hz <= savedBelowHz })
+	if state.boot < m.stateAt(time.Now()).boot && !hasDip {
+		m.noteSpoiled(stretch, 0)
+		return nil
+	}
+	switch err := m.post(ctx, m.runOf(state), samples); {
+	case state.fault != nil && (refused(err, http.StatusUnprocessableEntity) || refused(err, http.StatusConflict)):
+		return nil // nobody would correct and resend a faulty meter's samples
+	case refused(err, http.StatusConflict):
+		// The meter's clock was fast. The operator takes out what it posted, as the refusal asks.
+		return errors.Join(m.replaceSpoiled(ctx, stretch.to), m.post(ctx, m.runOf(state), samples))
+	default:
+		return err
+	}
+}
+
+func (m *Meter) post(ctx context.Context, run uint64, samples []api.Sample) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	if m.poster == nil {
+	if m.poster.Load() == nil {
 		// Use a new name, since an earlier attempt whose answer was lost may have created its token.
 		token, err := m.admin.CreateToken(ctx, fmt.Sprint("meter-", time.Now().UnixMilli()), "meter")
 		if err != nil {
 			return err
 		}
-		m.poster = m.admin.WithToken(token.Secret)
-		m.live = m.poster.LiveMeter(m.now)
+		m.poster.Store(m.admin.WithToken(token.Secret))
 	}
-	err := m.live.Post(ctx, samples)
+	m.mu.Lock()
+	trips := m.trips[run]
+	delete(m.trips, run)
+	m.mu.Unlock()
+
+	err := m.poster.Load().PostLive(ctx, api.Trace{Samples: samples, Run: run, Trips: trips})
 	if err != nil {
 		m.failures++
-		m.poster.Prefer(m.failures) // a node that is cut off may not know the token
+		m.poster.Load().Prefer(m.failures) // a node that is cut off may not know the token
+		m.mu.Lock()
+		m.trips[run] = client.KeepTrips(trips, m.trips[run])
+		m.mu.Unlock()
 	}
 	return err
 }
 
-// refused reports whether the cluster rejected the samples themselves as invalid.
-func refused(err error) bool {
+// refused reports whether the cluster answered with the given status.
+func refused(err error, status int) bool {
 	problem, answered := errors.AsType[*api.Problem](err)
-	return answered && problem.Status == http.StatusUnprocessableEntity
+	return answered && problem.Status == status
 }
 
-// spoil returns what the faulty meter posts in place of true samples.
-func (f *meterFault) spoil(samples []api.Sample) []api.Sample {
-	if f.by == 0 && f.hz == 0 {
-		return nil // it is dead
-	}
-	for i := range samples {
-		samples[i].Time = samples[i].Time.Add(f.by)
-		if f.hz != 0 {
-			samples[i].Hz = f.hz
-		}
-	}
-	return samples
-}
-
-// noteSpoiled notes the fault's own period, and the one to which its clock dates the samples.
-func (m *Meter) noteSpoiled(f *meterFault) {
-	for _, p := range []period{f.period, {f.from.Add(f.by), f.to.Add(f.by)}} {
+// noteSpoiled notes a period, and the one to which a clock that is so far ahead dates its samples.
+func (m *Meter) noteSpoiled(own period, ahead time.Duration) {
+	for _, p := range []period{own, {own.from.Add(ahead), own.to.Add(ahead)}} {
 		if !slices.Contains(m.spoiled, p) {
 			m.spoiled = append(m.spoiled, p)
 		}
 	}
 }
 
+// replaceSpoiled imports the true recording, which reaches up to now, of every spoiled period. They stay
+// on the list, since a post that is still on its way may spoil their later parts again.
+func (m *Meter) replaceSpoiled(ctx context.Context, now time.Time) error {
+	for _, p := range m.spoiled {
+		if err := m.replace(ctx, p, now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // correct imports the true recording, which reaches up to now, of each spoiled
 // period that has ended by the given time. It waits until the meter is sound.
 func (m *Meter) correct(ctx context.Context, now, endedBy time.Time) error {
-	if m.faultAt(now) != nil {
+	if m.stateAt(now).fault != nil {
 		return nil
 	}
 	for i, p := range slices.Backward(m.spoiled) {
@@ -205,7 +282,7 @@ func (m *Meter) replace(ctx context.Context, p period, now time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	_, err := m.admin.ReplaceMeter(ctx, recording)
-	if len(recording.Samples) == 0 && refused(err) {
+	if len(recording.Samples) == 0 && refused(err, http.StatusUnprocessableEntity) {
 		return nil // the period is so far ahead that the meter's samples were refused too
 	}
 	return err

@@ -32,12 +32,18 @@ const (
 
 // The faults of the reference meter and the operator. The observer plays these.
 const (
-	Meter  Action = "meter"
-	Meddle Action = "meddle"
+	Meter       Action = "meter"
+	RebootMeter Action = "reboot_meter"
+	Meddle      Action = "meddle"
 )
 
 // OnNodes reports whether the fault strikes nodes rather than devices, the meter or the operator.
-func (a Action) OnNodes() bool { return a != CutRegion && a != Meter && a != Meddle && !a.CutsPower() }
+func (a Action) OnNodes() bool {
+	return a != CutRegion && !a.OnMeter() && a != Meddle && !a.CutsPower()
+}
+
+// OnMeter reports whether the fault strikes the reference meter.
+func (a Action) OnMeter() bool { return a == Meter || a == RebootMeter }
 
 // CutsPower reports whether the fault switches devices off.
 func (a Action) CutsPower() bool { return a == RebootDevices || a == RollbackDevices }

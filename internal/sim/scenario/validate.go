@@ -116,6 +116,7 @@ var takes = map[Action][]string{
 	RebootDevices:   {"share", "region"},
 	RollbackDevices: {"share", "region", "age"},
 	Meter:           {"by", "hz"},
+	RebootMeter:     {},
 	Meddle:          {},
 }
 
