@@ -30,18 +30,6 @@ func relearns(s *story) {
 	}
 }
 
-func wrongTime(meter history.Fault, clocks ...int) func(*story, *home) {
-	return func(s *story, h *home) {
-		meter.Do = "meter"
-		meter.From = at(-10)
-		s.run.Faults = []history.Fault{meter, {Do: "clock", From: at(-10), Nodes: clocks, By: time.Hour}}
-		secondDip(s, 8)
-		undated(s, h, 50)
-		h.facts["off for good"] = fact{55, (*history.Lane).Off}
-		unplace(s, 0, 1)
-	}
-}
-
 var falseBooks = []doctoring{
 	{"the event starts late, so that every report is a stray", "settlement", "stated as only 13.750 s", func(s *story, _ *home) {
 		event := &s.books.Events[0]
@@ -87,9 +75,6 @@ var falseBooks = []doctoring{
 		}
 		s.books.Events[0].Rows[0] = history.Row{Device: 1}
 	}},
-	{"two clocks and the meter's are wrong, so a report is unplaced", "", "", wrongTime(history.Fault{By: time.Hour}, 0, 1)},
-	{"or only one clock and the meter's", "settlement energy", couldBePlaced, wrongTime(history.Fault{By: time.Hour}, 0)},
-	{"or two clocks and the meter's frequency", "settlement energy", couldBePlaced, wrongTime(history.Fault{Hz: 49.7}, 0, 1)},
 }
 
 var falseResponses = []doctoring{

@@ -176,7 +176,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 	r.between = span{-forever, forever}
 	doubt := forever
 	for _, t := range d.told {
-		if t.refusal || d.timeUnknowable(t.at) {
+		if t.refusal || !d.isClue(t, a.from) {
 			continue
 		}
 		remembered := t.at >= a.booted || !t.unsynced && !d.forgot(t.at+syncWithin)
@@ -221,25 +221,6 @@ func (w *world) sawCalmBefore(a *activation) bool {
 		}
 	}
 	return a.from-calmFrom > enough
-}
-
-// timeUnknowable reports whether both of the cluster's sources of time were wrong.
-// One wrong clock is outvoted among the three nodes that any reply needs, and a
-// meter that reads the wrong frequency still tells the time.
-func (w *world) timeUnknowable(at time.Duration) bool {
-	var meterWrong bool
-	var wrongClocks []int
-	for _, f := range w.Faults {
-		switch {
-		case !w.lasting(f).has(at):
-		case f.Do == "meter" && f.Hz == 0:
-			meterWrong = true
-		case f.Do == "clock":
-			wrongClocks = append(wrongClocks, f.Nodes...)
-		}
-	}
-	slices.Sort(wrongClocks)
-	return meterWrong && len(slices.Compact(wrongClocks)) > 1
 }
 
 // levelShown returns the deepest level that the frequency must have reached, to judge by an

@@ -32,6 +32,7 @@ type world struct {
 	// storms are the widest activations that noise could explain.
 	storms      []span
 	dipsInOrder []dip
+	meterBoots  []meterBoot
 	// latestReleases are the activations of a sensor that reads sensorErrorHz low.
 	latestReleases []span
 	// releases are the true frequency's, in order. Waits are reported by these.
@@ -113,6 +114,7 @@ func (w *world) derive() error {
 	w.sortForgeries()
 	w.findReleases()
 	w.findDips()
+	w.findMeterBoots()
 	w.scoreDoubt = w.datingDoubt()
 	w.latestReleases = w.trace.activations(sensorErrorHz)
 	return nil

@@ -45,7 +45,9 @@ type Run struct {
 	RTT time.Duration `json:"rtt_ns"`
 
 	Faults []Fault `json:"faults"`
-	Nodes  []Node  `json:"nodes"`
+	// Reboots says that a node which a fault stops comes back with a new monotonic clock.
+	Reboots bool   `json:"reboots,omitempty"`
+	Nodes   []Node `json:"nodes"`
 	// Theft is nil unless a node was stolen.
 	Theft *Theft `json:"theft,omitempty"`
 }

@@ -23,6 +23,8 @@ import (
 type Observer struct {
 	// PollEvery is the time between questions about capacity.
 	PollEvery time.Duration
+	// Reboots says that a node which a fault stops loses power, and with it its monotonic clock.
+	Reboots bool
 
 	scenario *scenario.Scenario
 	client   *client.Client
@@ -122,7 +124,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 	run := history.Run{
 		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
-		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Nodes: nodes, Changes: changes(s),
+		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s),
 	}
 	for _, r := range s.Regions {
 		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share(), Cover: &s.Contract.Cover})

@@ -120,6 +120,7 @@ func must(t *testing.T, errs ...error) {
 
 func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record history.Folder, story io.Writer, chores []chore) error {
 	observer := observe.New(s, c.client, story)
+	observer.Reboots = c.death.silent
 	// The player knows only the first machines. If a newcomer leads, one of them is struck.
 	leader := func(region string) int { return observer.Leader(region) % s.Cluster.Nodes }
 	target := fault.Cluster{Leader: leader, Sever: c.sever, Report: observer.Note}

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"prearm/internal/sim/history"
+)
+
+// This file works out, from the faults alone, which replies are clues to when an activation happened
+// (promise 10). The time in a reply is one if its leader, in that boot, could be reached for 5 s by the
+// live meter, in the meter's boot that saw the dip. Wall clocks play no part, right or wrong.
+
+// reachedFor is how long the meter must be able to reach a node, to read its clock.
+const reachedFor = 5 * time.Second
+
+// A meterBoot is a time for which the meter kept one monotonic clock, from the first moment that it was live
+// to the last. It counts as having seen a dip in between, even one that the operator had to import.
+type meterBoot struct {
+	span
+	// unread are the boots of nodes whose clocks it could not read.
+	unread []span
+}
+
+// findMeterBoots lists the meter's boots.
+func (w *world) findMeterBoots() {
+	always := span{-forever, w.Duration}
+	// A meter that reads the wrong frequency still reads the nodes' clocks.
+	notLive := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.Hz == 0 })
+	w.meterBoots = nil
+	for _, boot := range always.less(w.faultSpans(func(f history.Fault) bool { return f.Do == "reboot_meter" })) {
+		live := boot.less(notLive)
+		if len(live) == 0 {
+			continue
+		}
+		var unread []span
+		for node := range w.nodeCount() {
+			away := w.faultSpans(func(f history.Fault) bool { return slices.Contains(f.Nodes, node) && (stops(f) || f.Do == "pause") })
+			reached := boot.less(slices.Concat(notLive, away))
+			reached = slices.DeleteFunc(reached, func(s span) bool { return s.to-s.from < reachedFor })
+			for _, nodeBoot := range w.bootsOf(node) {
+				if !slices.ContainsFunc(reached, func(s span) bool { return s.from < nodeBoot.to && nodeBoot.from < s.to }) {
+					unread = append(unread, nodeBoot)
+				}
+			}
+		}
+		w.meterBoots = append(w.meterBoots, meterBoot{span{live[0].from, live[len(live)-1].to}, unread})
+	}
+}
+
+// isClue reports whether a reply that was heard at some time is a clue to an activation that began
+// at another. The faults do not say which node led, so the meter must have read each that was up.
+func (w *world) isClue(heard heardReply, began time.Duration) bool {
+	i := slices.IndexFunc(w.meterBoots, func(b meterBoot) bool { return b.has(min(began, w.Duration-1)) })
+	return i >= 0 && !slices.ContainsFunc(w.meterBoots[i].unread, span{heard.asked, heard.at + 1}.meets)
+}
+
+// bootsOf returns the times for which a node kept one monotonic clock.
+func (w *world) bootsOf(node int) []span {
+	return span{-forever, forever}.less(w.faultSpans(func(f history.Fault) bool {
+		return w.Reboots && stops(f) && slices.Contains(f.Nodes, node)
+	}))
+}
+
+// stops reports whether a fault ends its nodes' processes.
+func stops(f history.Fault) bool {
+	return slices.Contains([]string{"kill", "wipe", "rollback", "upgrade"}, f.Do)
+}
+
+// nodeCount counts the nodes, as far as the history shows. There are at least five.
+func (w *world) nodeCount() int { return max(len(w.Nodes), 5) }
+
+func (w *world) faultSpans(wanted func(history.Fault) bool) (spans []span) {
+	for _, f := range w.Faults {
+		if wanted(f) {
+			spans = append(spans, w.lasting(f))
+		}
+	}
+	return spans
+}
+
+// less returns what is left of a span outside the gaps. A gap of no length still cuts it in two.
+func (s span) less(gaps []span) (left []span) {
+	slices.SortFunc(gaps, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, gap := range gaps {
+		if end := min(gap.from, s.to); s.from < end {
+			left = append(left, span{s.from, end})
+		}
+		s.from = max(s.from, gap.to)
+	}
+	if s.from < s.to {
+		left = append(left, s)
+	}
+	return left
+}
