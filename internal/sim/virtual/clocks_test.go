@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
 )
@@ -176,6 +177,64 @@ func TestClockSchedules(t *testing.T) {
 		o.demand(t, o.Kept(), "broken: %v", o.Broken())
 		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
 	})
+}
+
+// TestClockSchedulesWithReboots takes away every monotonic clock in turn. The nodes lose power
+// where they would have crashed, and the meter reboots. A tenth of the sensors fail, too.
+func TestClockSchedulesWithReboots(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		s := parsed(t, clockSchedule(seed))
+		s.Name = fmt.Sprint("reboots-", seed)
+		s.Fleet.Stuck.Share = 0.1
+		random := rand.New(rand.NewPCG(seed, 6))
+		upTo := func(ms int) time.Duration { return time.Duration(random.IntN(ms)) * time.Millisecond }
+		for at := upTo(85_000); at < 85*time.Second; at += upTo(90_000) {
+			dead := min(upTo([]int{2000, 30_000}[random.IntN(2)]), 86*time.Second-at)
+			s.Faults = append(s.Faults, scenario.Fault{At: at, Do: scenario.RebootMeter, For: &dead})
+			at += dead
+		}
+		o := play(t, keptOr(t, s), powerLoss)
+		o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		t.Logf("%d records, %d unplaced, %d missing", o.Records, o.UnplacedRecords, o.MissingRecords)
+	})
+}
+
+// The meter is 8 s fast for a moment, and homes with faulty sensors lose power just before a dip. An error
+// that the meter once had must not move their false trips into the event.
+func TestAWrongMeterPaysNoFalseTrip(t *testing.T) {
+	const text = `{name: false-trips-%d, seed: %[1]d, duration: 100s, contract: {lease: 12s}, fleet: {stuck: {share: 0.3}},
+		regions: [{name: north, devices: 100, mw: 0.04}], frequency: {points: [[0s, 50], [70s, 50], [70.5s, 49.6], [76s, 49.6], [76.5s, 50]]},
+		faults: [{at: 3s, for: 4s, do: meter, by: 8s}, {at: 61s, for: 1s, do: reboot_devices, share: 1}, {at: 66s, for: 1s, do: reboot_devices, share: 1}]}`
+	for _, seed := range []int{9200000, 9200001, 9200002, 9200003}[:depth.Choose(1, 4, 4)] {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(text, seed)), crash)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		})
+	}
+}
+
+// The meter is dead, and nodes and homes have power only round one of two like dips. In one world that is
+// the first. In the other it is the second, and the nodes' clocks are 20 s slow. Every clock reads
+// the same in both, so the only answer that is true in both is that the reports are unplaced.
+func TestReportsAreUnplacedInTwoWorldsThatLookTheSame(t *testing.T) {
+	const text = `{name: two-worlds-%d, seed: 1, duration: 120s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
+		frequency: {points: [[0s, 50], [35s, 50], [35.5s, 49.6], [38s, 49.6], [38.5s, 50], [55s, 50], [55.5s, 49.6], [58s, 49.6], [58.5s, 50]]},
+		faults: [{at: 5s, for: 85s, do: meter}, %s]}`
+	dark := func(from, to int) string {
+		return fmt.Sprintf(`{at: %ds, for: %ds, do: kill, node: all}, {at: %[1]ds, for: %[2]ds, do: reboot_devices, share: 1}`, from, to-from)
+	}
+	for world, faults := range []string{
+		dark(10, 20) + ", " + dark(45, 75),
+		dark(10, 40) + ", " + dark(65, 75) + ", {at: 11s, for: 60s, do: clock, node: all, by: -20s}",
+	} {
+		t.Run(fmt.Sprint(world), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(text, world, faults)), powerLoss)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+			o.demand(t, o.Records == 120 && o.UnplacedRecords == 120, "%d of %d records are unplaced, want all 120", o.UnplacedRecords, o.Records)
+		})
+	}
 }
 
 func clockSchedule(seed uint64) string {

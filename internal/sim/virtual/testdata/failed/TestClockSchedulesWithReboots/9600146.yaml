@@ -1,0 +1,33 @@
+name: reboots-9600146
+seed: 9600146
+duration: 1m50s
+cluster: {nodes: 5}
+contract: {product: static, lease: 12s, sustain: 15m0s, cover_percent: 25}
+regions:
+  - {name: north, devices: 60, mw: 0.035}
+  - {name: south, devices: 40, mw: 0.02}
+fleet:
+  mix: {battery: 0.4, water_heater: 0.35, ev_charger: 0.25}
+  drift: 0.15
+  noise_hz: 0.005
+  chatty: {share: 0.0, factor: 1}
+  clock: {skew: 0s, drift_ppm: 400.0}
+  stuck: {share: 0.1}
+network: {rtt: 0s, rtt_p99: 0s, loss: 0.0, duplicate: 0.0}
+frequency:
+  points: [[0s, 50.0], [10s, 50.0], [10.5s, 49.6], [12s, 49.6], [12.5s, 50.0], [30s, 50.0], [30.5s, 49.75], [32s, 49.75], [32.5s, 50.0], [50s, 50.0], [50.5s, 49.75], [52s, 49.75], [52.5s, 50.0], [1m10s, 50.0], [1m10.5s, 49.75], [1m12s, 49.75], [1m12.5s, 50.0]]
+faults:
+  - {at: 16.791s, do: clock, node: [3, 4], by: -20s, for: 29s}
+  - {at: 1m7.595s, do: clock, node: [3, 4], by: 40s, for: 19s}
+  - {at: 33.258s, do: kill, node: all, for: 3s}
+  - {at: 1m8.365s, do: kill, node: all, for: 3s}
+  - {at: 1m16.251s, do: kill, node: [3, 4], for: 1s}
+  - {at: 10.166s, do: meter, for: 27s}
+  - {at: 1m9.197s, do: meter, by: 20s, for: 17s}
+  - {at: 21.392s, do: cut_region, region: north, for: 37s}
+  - {at: 14.502s, do: reboot_devices, share: 0.5, for: 4s}
+  - {at: 33.118s, do: reboot_devices, share: 0.5, for: 3s}
+  - {at: 42.247s, do: reboot_devices, share: 0.5, for: 7s}
+  - {at: 1m11.744s, do: reboot_devices, share: 0.5, for: 2s}
+  - {at: 1m21.431s, do: reboot_devices, share: 0.5, for: 4s}
+  - {at: 1m11.734s, do: reboot_meter, for: 1.795s}
