@@ -71,7 +71,8 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 		}
 	}
 	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	d.upgrade(rand.New(rand.NewPCG(seed, 0x75706772))) // "upgr"
+	d.upgrade(rand.New(rand.NewPCG(seed, 0x75706772)))     // "upgr"
+	d.rebootMeter(rand.New(rand.NewPCG(seed, 0x626f6f74))) // "boot"
 	return &s
 }
 
@@ -201,7 +202,7 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 		calm = recoveryAfterLoans
 	case scenario.RebootDevices:
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), recoveryAfterLoans
-	case scenario.Upgrade: // drawn separately, by upgrade
+	case scenario.Upgrade, scenario.RebootMeter: // each is drawn separately
 	}
 	d.Faults = append(d.Faults, f)
 	d.last(f.Until() + calm)

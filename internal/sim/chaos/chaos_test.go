@@ -49,7 +49,7 @@ func TestSchedulesStayWithinThePromisesAndHeal(t *testing.T) {
 	if len(worlds) != 5 || slices.Min(slices.Collect(maps.Values(worlds))) < seeds/10 {
 		t.Errorf("of %d schedules, too few have one of these: %v", seeds, worlds)
 	}
-	if len(seen) != 13 || overlapping < seeds*3/4 {
+	if len(seen) != 14 || overlapping < seeds*3/4 {
 		t.Errorf("drew %v, overlapping in %d of %d schedules", seen, overlapping, seeds)
 	}
 }
