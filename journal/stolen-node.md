@@ -35,7 +35,8 @@ One request in a home's name, with a high number, makes the true gateways refuse
 
 The gateway watches, and not the shard, because it sees the sender's address, and because a thief who writes to every gateway keeps the true requests from ever reaching the shard.
 **What failed:** the alarm first came back after the node was replaced, as other gateways met old forgeries for the first time. A leap now counts only if the home was answered since the secrets were last destroyed.
-A thief who forges requests for under 2% of the homes, or who raises each number by eight or less, raises no alarm.
+It also went off after an outage, when requests that had queued were refused behind their homes' later ones. So a request that has waited proves nothing, and a number may rise by one a second.
+A thief who forges requests for under 2% of the homes, or who raises each number by only a little, raises no alarm.
 
 ## Floods
 

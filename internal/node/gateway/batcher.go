@@ -156,7 +156,7 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 		b.worker.drainInbox()
 		var outcomes tally
 		now := b.gateway.cfg.Clock.Now()
-		answers = b.match(p.requests, answers, now)
+		answers = b.match(p, answers, now)
 		for _, a := range b.answers {
 			if a.outcome == Answered {
 				a.took = now.Sub(b.forwarded)
@@ -174,7 +174,8 @@ func (b *batcher) answer(batch []*page, answers shard.Answers) {
 }
 
 // match pairs each request with the next of the answers, in b.answers. It returns the unused answers.
-func (b *batcher) match(requests []request, answers shard.Answers, now unit.Instant) shard.Answers {
+func (b *batcher) match(p *page, answers shard.Answers, now unit.Instant) shard.Answers {
+	requests := p.requests
 	b.answers = b.answers[:0]
 	b.gateway.mu.Lock()
 	defer b.gateway.mu.Unlock()
@@ -192,7 +193,7 @@ func (b *batcher) match(requests []request, answers shard.Answers, now unit.Inst
 			before := leap{from: v.newest, answered: v.answered}
 			a.outcome = v.learn(c, verdict, a.body, now)
 			b.gateway.impersonations.noteRise(c, before, v.newest, now)
-			if verdict == shard.Stale {
+			if verdict == shard.Stale && now.Sub(p.begun) < maxProofAge {
 				b.gateway.impersonations.noteRefusal(c)
 			}
 			a.first = verdict == shard.Accepted

@@ -13,8 +13,11 @@ import (
 // home's own are refused as old. By itself that looks like a reboot. What gives it away is that the home
 // goes on counting from where it was, which neither a reboot nor a replay of old requests can show.
 const (
-	// maxStep is the most that a home's request number rises between two that its gateway hears, unless it leaps.
+	// A home's request number has leapt if it has risen by over maxStep, and one more for each second
+	// that has passed. In an outage an honest home goes on counting, but more slowly than that.
 	maxStep = 8
+	// maxProofAge is how long a refused request may have waited here, and still show where its home is now.
+	maxProofAge = time.Second
 	// impersonationMemory is how long a home counts as impersonated, if the secrets are not destroyed first.
 	impersonationMemory = time.Hour
 	// maxImpersonated bounds the homes that are remembered so. It is far more than raises the alarm.
@@ -43,7 +46,8 @@ func newImpersonations() impersonations {
 // noteRise takes note that a home's newest number has risen, by the shard's answer to a request.
 // Only the first of several leaps is kept, since that is where the true home is.
 func (w *impersonations) noteRise(r *request, l leap, to checkin.Number, now unit.Instant) {
-	if l.from == 0 || to-l.from <= maxStep || now.Sub(l.answered) > keyTimeout {
+	passed := now.Sub(l.answered)
+	if l.from == 0 || passed > keyTimeout || to-l.from <= maxStep+checkin.Number(passed/time.Second) {
 		return
 	}
 	if _, known := w.leaps[r.sender.Device]; known {
