@@ -73,6 +73,8 @@ func Draw(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	d.upgrade(rand.New(rand.NewPCG(seed, 0x75706772)))     // "upgr"
 	d.rebootMeter(rand.New(rand.NewPCG(seed, 0x626f6f74))) // "boot"
+	d.narrowCuts(rand.New(rand.NewPCG(seed, 0x63757473)))  // "cuts"
+	d.amend(rand.New(rand.NewPCG(seed, 0x616d656e)))       // "amen"
 	return &s
 }
 

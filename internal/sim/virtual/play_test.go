@@ -25,6 +25,7 @@ import (
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
+	"prearm/protocol/plan"
 )
 
 // settleTimeout is how long a cluster with no fault may take to form or to settle.
@@ -174,6 +175,10 @@ func awaitEnd(ctx context.Context, s *scenario.Scenario, c *cluster, devices *ho
 	var last time.Duration
 	for _, dip := range s.Dips() {
 		last = max(last, dip.Release+3*time.Second)
+	}
+	for _, a := range s.Amendments {
+		// The end of a change is judged once its lease and any running responses are over.
+		last = max(last+plan.RestoreWindow, a.At+a.For+s.Contract.Lease)
 	}
 	for _, f := range s.Faults {
 		last = max(last, f.Until())

@@ -66,6 +66,9 @@ func lendFirst(s *scenario.Scenario, random *rand.Rand) (from, until time.Durati
 	for i := range s.Frequency.Points[1:] {
 		s.Frequency.Points[1+i].At += delay
 	}
+	for i := range s.Amendments {
+		s.Amendments[i].At += delay
+	}
 	until = delay + time.Duration(random.IntN(25_000))*time.Millisecond
 	cut := scenario.Fault{At: delay / 2, Do: scenario.CutRegion, Region: "south", For: new(until - delay/2)}
 	for i := range s.Faults {
