@@ -104,10 +104,11 @@ func (k *disk) sendable() []checkin.Report {
 }
 
 // learnTime takes the time in a reply, and reports whether any report has a new date or has stopped waiting.
-func (d *Device) learnTime(now unit.Instant, a *checkin.Reply) bool {
+func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	k, c := &d.disk, &d.calendar
 	known := c.best.known()
-	good := c.learn(d.exchange.opened, now, checkin.Moment{Era: a.Era, Time: a.Time})
+	x := &d.exchange
+	good := c.learn(x.opened, max(x.opened, x.sentTo[gateway%len(x.sentTo)]), now, checkin.Moment{Era: a.Era, Time: a.Time})
 	if !c.best.known() {
 		return false
 	}

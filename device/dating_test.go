@@ -147,3 +147,19 @@ func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
 		t.Error("it was sent without waiting for a better fix")
 	}
 }
+
+// The first sending is lost, and a second later another gateway answers the resend at once. No other reply comes.
+func TestAReplyToAResendIsDatedFromThatResend(t *testing.T) {
+	r := &timedRig{rig: newRig(1)}
+	r.boot()
+	var gateways []int
+	r.sent = func(_ Send, gateway int) { gateways = append(gateways, gateway) }
+	for len(gateways) < 2 {
+		r.run(SamplePeriod, plan.Nominal)
+	}
+	r.Receive(r.now, gateways[1], &checkin.Reply{Number: r.request.Number, Time: r.trueTime(), Era: 3, Next: time.Minute})
+	fix := r.calendar.best.extrapolate(r.now)
+	if out := fix.Time.Sub(r.trueTime()).Abs(); out > SamplePeriod || fix.doubt < defaultResendDelay*3/4 {
+		t.Errorf("the time is %v out, and in doubt by %v; want it right, but in doubt as far back as the first sending", out, fix.doubt)
+	}
+}

@@ -167,7 +167,7 @@ func TestCalendarKeepsItsBestFix(t *testing.T) {
 		{"but it is once the clock has had time to drift", 4e6, 4e6 + 2000, 4e6 + 6500, 5500},
 		{"and so is one that shows cluster time to have stepped", 4e6 + 3000, 4e6 + 9000, 4e6 + 96_000, 90_000},
 	} {
-		c.learn(at(step.sent), at(step.got), checkin.Moment{Time: step.said})
+		c.learn(at(step.sent), at(step.sent), at(step.got), checkin.Moment{Time: step.said})
 		if c.best.extrapolate(0).Time != step.zero {
 			t.Errorf("%s: instant zero is dated %d, want %d", step.why, c.best.extrapolate(0).Time, step.zero)
 		}

@@ -13,6 +13,8 @@ type exchange struct {
 	sequence uint32 // of the newest request
 	open     bool   // its reply is still awaited
 	opened   unit.Instant
+	// sentTo is when the open request first went to each gateway, or zero.
+	sentTo [len(checkin.Gateways{})]unit.Instant
 	// waitingSince is when the first was opened of the requests that have replaced one another unanswered.
 	waitingSince unit.Instant
 	// next is when to resend the open request, or else to open another.
@@ -87,6 +89,9 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 		var wait time.Duration
 		gateway, wait = d.route(now, routine)
 		x.next = now.Add(wait)
+		if first := &x.sentTo[gateway%len(x.sentTo)]; *first == 0 {
+			*first = now
+		}
 	}
 
 	d.due = never
@@ -172,6 +177,7 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 	}
 	x.open = true
 	x.opened = now
+	clear(x.sentTo[:])
 	x.committed = q.Answered()
 	x.offer = q.Offer
 	x.holding = q.Holding
@@ -213,7 +219,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 
 	saved := d.disk.dropSaved(min(a.Saved, x.lastReport))
 	saved = x.notePartSaved(a) || saved
-	dated := d.learnTime(now, a)
+	dated := d.learnTime(now, gateway, a)
 	refused := a.Plan.Version != 0 && !d.takePlan(now, a)
 	if x.fresh != 0 && a.Recorded >= x.fresh && len(d.disk.Reports) == 0 {
 		x.rearming = false

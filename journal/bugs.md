@@ -1018,3 +1018,11 @@ All three tests failed before.
 - **Fix.** The clock moves by the whole bound, when there is one. When there is none, it remembers that, and gives no age for any earlier moment (`Clock.Age`).
 - **Missed because** a word that is 50 s old is dropped anyway, so it takes a lease under 49 s. And with five nodes all shards are down together.
 - **Kept out by** `shard.TestCalmFromBeforeAnOutageIsNotPassedOffAsFresh` and `virtual.TestAShardBringsBackNoOldCalm`.
+
+## A reply to a resend was dated from the first sending
+
+- **Symptom.** Hand-over schedule 1151: for a moment the fleet was scored on 3% less power than it gave.
+- **Cause.** A heater booted in mid-dip. Its first request was lost, and the resend was answered. Then it was cut off and lost power, so that was the only time that it heard. It took the middle of both sendings, which put its report 0.42 s late.
+- **Fix.** A device takes the middle of the trip to the gateway that answered. Its doubt still reaches back to the first sending, since two of its gateways may be one node.
+- **Missed because** a later reply nearly always corrects the date.
+- **Kept out by** `device.TestAReplyToAResendIsDatedFromThatResend`, and that seed.
