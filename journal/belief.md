@@ -1,7 +1,7 @@
 # What a shard believes
 
 **Today.** A request can keep a curve that the ledger counts for it, or give it up. It cannot add one, change one's form, or keep one
-beyond its lease. A device that says it is responding while the fleet says that the grid is quiet is *refuted*. The vote on that counts
+beyond its lease. A device that says it is responding while the fleet says that the grid is quiet has a *false response*. The vote on that counts
 devices. Reports are cut to the rating, and each device has a quota of bytes and of active time. Whoever breaks a bound is named.
 
 **Problem.** The ledger took any version that it did not know for one that a restore had forgotten, with whatever curve came with it.
@@ -30,16 +30,16 @@ Learning must still believe, or promise 5 would not hold after a restore. It rai
 |---|---|
 | Renew a frozen plan only for the sustain time | 15 minutes of a jammed contract, and a liar starts again |
 | Renew no frozen plan while the last vote says quiet | the vote lags, so honest homes are refused in the first seconds of every dip |
-| **Refute a claim once the grid has been quiet since it was made** | chosen: no honest home is ever refused |
+| **Call a claim false once the grid has been quiet since it was made** | chosen: no honest home is ever refused |
 
-Refuting takes one check-in after the vote, and then the plan runs out its lease. So a stuck home delays a change of contract about as long
+That takes one check-in after the vote, and then the plan runs out its lease. So a stuck home delays a change of contract about as long
 as one that has lost power. It may truly be delivering, so its response stays in the ceiling with its own curve. Only when a change or a loan
 is waiting is it counted at the deepest level instead, where it takes its own watts and no more. Counting it so always would be simpler, but many
 stuck homes would then put the shallow levels over 105%.
 
 Two holes turned up on the way. A liar could drop its claim for one request and start afresh, so a claim is forgotten only when the device has
 taken a plan that the planner chose. And a home cut off from one dip to the next seems to have responded all through the calm between, so only
-claims made within the present quiet spell are refuted.
+claims made within the present quiet spell are called false.
 
 ## The vote
 

@@ -330,7 +330,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 - **Symptom.** With one home reading 49.7 Hz, a change to droop had not ended after ten leases, and another region stayed at 68%.
 - **Cause.** A frozen plan was renewed for as long as its device said that it was frozen.
 - **Missed because** all simulated sensors read the same grid, so every activation ended.
-- **Fix.** [The claim is refuted](belief.md#a-stuck-sensor) once the fleet has been quiet since it was made.
+- **Fix.** [The claim is called false](belief.md#a-stuck-sensor) once the fleet has been quiet since it was made.
 - **Kept out by** `shard.TestNoHomeHoldsUpAChangeOfContract`.
 
 ## A plan that was never granted was believed

@@ -1,8 +1,8 @@
 # A hand-over with no hole
 
 **Today** a silent region lends each watt of its share about 2 s after the lease that held it has ended, and the others arm it at their next
-check-in. From the moment that the silence shows, everyone plans for 104.9%, which pays for that lag, and homes with power to spare check in three times as often.
-Where much may move, [leases end at half the pace](#staggered-leases). The share comes back only as fast as the region refills it.
+check-in. Once its homes are overdue, everyone plans for 104.9%, which pays for that lag, and homes with power to spare check in three times as often.
+Where much may move, [leases end at half the pace](#staggered-leases). The share comes back only as fast as the region refills it. The policy is [on one page](../internal/core/handover/handover.go).
 
 **Problem.** With the largest region cut off, the fleet fell to 71% of the contract and stayed at 88%, while 1.9 times the contract was on offer.
 The measure of the reserve left cuts out, so we had written this down as a limit.
@@ -132,6 +132,16 @@ make that 4 s late, for as long as the calm lasted. The cap is only needed until
 Dips from 95 to 104 s gained less, and left 97.7 to 100.1% in 12 runs. The long tests play from 104 s on, and the audit every second from 80.
 
 Silent homes could be restored first, in 12 s. But a home cannot know how many others are silent, and if all were, load would return at 8% a second.
+
+## Three rules that went
+
+| rule | why it is needless |
+|---|---|
+| A silent shard's gap is its whole share. | Its homes become overdue one by one, within two check-in periods, and the first lease ends no sooner than that. |
+| All of a silent shard's ceiling is about to leave. | The same. |
+| Responses beyond their plans are made up for only if under a twentieth of the homes have their load off. | It waited for an event's responses to end. Those homes now [get smaller plans at once](contract-changes.md#a-change-in-a-long-dip). |
+
+The other rules were measured [above](#the-arithmetic), and stay. So does the third rule for a silent shard, that it borrows nothing: a loan that it took just after its own cut would lie unfilled until its homes were overdue.
 
 ## What we got wrong
 

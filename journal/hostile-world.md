@@ -62,7 +62,7 @@ Some of the review's bugs got tests that use what the fix added, and so cannot b
 | a date that is carried for a month gains no doubt | `device.TestAMonthOfflineLeavesAnHonestDate` |
 | every number up to the highest counts as saved | `device.TestAnOldOrBlankDiskRecoversByItself`, `TestTheTrueDeviceOutlivesAForgedRequest` |
 | a device drops its 65th report | `device.TestYearsOffLineCostDetailButNoReport` |
-| a stuck sensor is never refuted | `shard.TestNoHomeHoldsUpAChangeOfContract` |
+| a stuck sensor is never found out | `shard.TestNoHomeHoldsUpAChangeOfContract` |
 | a plan that was never granted is believed | `shard.TestOnlyWhatWasGrantedIsBelieved` |
 | a report is not cut to the rating | `shard.TestAReportIsCutToTheRating` |
 | there is no quota | `shard.TestReportsBeyondTheBoundsAreNotYetSaved` |

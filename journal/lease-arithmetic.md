@@ -41,7 +41,7 @@ The ledger has a *fast* clock, which never moves less than true time, and a *slo
 The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
 heard of each peer's clock. A peer that then leads knows that the last entry was stamped *after* its own clock showed
 that reading, which bounds the gap with no assumption about delay. The fast clock moves by that bound, and the slow clock
-not at all. A leader whose machine has rebooted since has no witness, so the fast clock leaps a whole lease: the third option,
+not at all. A leader whose machine has rebooted since has no such reading, so the fast clock leaps a whole lease: the third option,
 as the special case. So elections prefer a seat that has stayed up. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
 
 **A restart is not a reboot.** Witnesses were at first keyed by process, so restarting all five emptied the floor, though

@@ -26,7 +26,7 @@ what it had promised offered less every second, and the floor fell with it.
 With 4,800 devices the dip of 14 minutes now gets 101.3% throughout, delivered and reported. The recording of August 2019 gets 101.4%.
 
 **A stuck sensor** is always in mid-event, so it may be given a share and respond at once. That is real power within the ceiling, and it is
-[refuted](belief.md#a-stuck-sensor) at its next check-in. **A fallback** that has not begun gives way to a share, but not to a plan of no watts.
+[found to be false](belief.md#a-stuck-sensor) at its next check-in. **A fallback** that has not begun gives way to a share, but not to a plan of no watts.
 
 **The checker** had to learn that a response can end for good, or no replacement would fit under 105%. We first let a plan of no watts mean that. A test showed
 that it would excuse a step which only rests, so the history now has a `stops` record, after which any power is a breach.

@@ -80,26 +80,5 @@ func (c Contract) Cover(region string) int {
 	return DefaultCover
 }
 
-// restartTimeout is how long all nodes may be down at once, as for a restart, without any lease ending.
-const restartTimeout = 30 * time.Second
-
 // LongestInterval returns the longest time between two check-ins in calm.
 func (t Terms) LongestInterval() time.Duration { return t.CheckIn * 5 / 4 }
-
-// Staggered reports whether half of a region's devices get a lease that is one check-in
-// period shorter. Should the region be cut off, its leases then end over two periods
-// instead of one, and others have twice the time to take its share over.
-//
-// That is needed only if other regions may take over more than a fifth of the whole contract from this
-// one, which the default cover never allows. It is done only if the shorter lease still outlasts a
-// restart of all nodes (30 s).
-func (c Contract) Staggered(region string) bool {
-	var coverable unit.Watts
-	for other, share := range c.Shares {
-		if other != region {
-			coverable += share.Percent(c.Cover(other))
-		}
-	}
-	leastLeft := c.Lease - 2*c.LongestInterval()
-	return leastLeft >= restartTimeout && min(coverable, c.Shares[region]) > c.Total()/5
-}

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/format"
+	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -103,6 +104,6 @@ func (c *Config) Assignment(id shard.ID) shard.Assignment {
 		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
 		LastTheft: c.Keys.LastTheft, ReturnTimeout: c.Envelope.ReturnTimeout(),
 		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
-		Staggered: c.Rollout.Ordered.Staggered(region.Name),
+		Staggered: handover.Staggered(c.Rollout.Ordered, region.Name),
 	}
 }

@@ -74,7 +74,7 @@ func describeSchedule(s contract.Schedule) string {
 
 func (s *State) advance(step *Advance) string {
 	switch rollout := s.Config.Rollout; {
-	case s.Config.Overdue(s.Time):
+	case s.Config.ChangeDue(s.Time):
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.begin(s.Config.Schedule.At(s.Time), s.Time)
 		s.sell(s.Config.Rollout)

@@ -119,5 +119,5 @@ func (c *Config) isCurrent(s *shard.Summary) bool {
 	return s.Assignment.Epoch == c.Epoch && s.Assignment.Revision == c.Rollout.Revision
 }
 
-// Overdue reports whether the schedule asks for a change that has not begun.
-func (c *Config) Overdue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }
+// ChangeDue reports whether the schedule asks for a change that has not begun.
+func (c *Config) ChangeDue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -15,8 +16,8 @@ type Account struct {
 	kind     checkin.Kind
 	// restoredBy is the latest restore slot of Held, Sent and Holding.
 	restoredBy plan.Slot
-	// doubt is the most watts that a stolen node may have left in force: see theft.go.
-	doubt    int32
+	// hidden is the most watts that a stolen node may have left in force: see theft.go.
+	hidden   int32
 	Fallback unit.Watts
 
 	Offer unit.Watts
@@ -26,12 +27,12 @@ type Account struct {
 	// Holding is a response still running, which may be under an older plan.
 	Holding plan.Curve
 	Frozen  bool
-	// Refuted says that the device still claims to be responding, though the grid has been quiet since
+	// FalseResponse says that the device still claims to be responding, though the grid has been quiet since
 	// the claim began. Its offer counts as zero, and its plan is not renewed.
-	Refuted bool
+	FalseResponse bool
 	// Recalled says that the device has been asked to come back soon.
 	Recalled bool
-	// missed counts the grants in a row that the device did not take, up to deafAfter.
+	// missed counts the grants in a row that the device did not take, up to handover.DeafAfter.
 	missed uint8
 	// overdue says that the device is deaf, or has not been renewed for two check-in periods. Its plan is
 	// expected to run out, and no larger one would reach it.
@@ -60,23 +61,19 @@ type state uint8
 const (
 	absent  state = iota // in neither the floor nor the ceiling
 	leased               // may hold a valid plan
-	silent               // its lease is over, but a response may have outlived it
+	expired              // its lease is over, but a response may have outlived it
 	retired              // left the ceiling on evidence of calm, but could be responding if its sensor is faulty
 )
 
 // inCeiling reports whether the account's plans are counted as perhaps in force.
-func (a *Account) inCeiling() bool { return a.state == leased || a.state == silent }
-
-// deafAfter is how many grants in a row a device must miss to count as deaf. It may miss one just because it
-// had news to send before the reply came.
-const deafAfter = 2
+func (a *Account) inCeiling() bool { return a.state == leased || a.state == expired }
 
 // MissedPlan reports whether the device's last request showed that it had not taken the grant before.
 func (a *Account) MissedPlan() bool { return a.missed > 0 }
 
 // Deaf reports whether the device's requests arrive, but our plans do not reach it. Until it takes
 // one, it counts as a silent device does: it is overdue, and keeps its room only until its lease ends.
-func (a *Account) Deaf() bool { return a.missed == deafAfter }
+func (a *Account) Deaf() bool { return a.missed == handover.DeafAfter }
 
 // Sure reports whether the device surely holds a valid plan.
 func (a *Account) Sure() bool { return a.sureUntil != 0 }
@@ -102,11 +99,11 @@ func (a *Account) Ceiling() plan.Curve {
 	if !a.inCeiling() {
 		return plan.Curve{}
 	}
-	return a.envelope()
+	return a.widest()
 }
 
-// envelope returns a curve that covers both of its plans and its response.
-func (a *Account) envelope() plan.Curve {
+// widest returns a curve that covers both of its plans and its response.
+func (a *Account) widest() plan.Curve {
 	return most(most(a.Held.Curve, a.Sent.Curve), a.Holding)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"prearm/internal/core/handover"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
@@ -18,13 +19,13 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 		// The device's sensor stuck while it was silent, and its room has gone to another device.
 		// Count its response again, so that no more shares are raised, but do not renew it.
 		holding = q.Holding
-		a.Refuted = true
+		a.FalseResponse = true
 	}
 	replanned := false
 	switch q.Version {
 	case a.Held.Version:
 		if a.Sent.Version != a.Held.Version {
-			a.missed = min(a.missed+1, deafAfter)
+			a.missed = min(a.missed+1, handover.DeafAfter)
 		}
 	case a.Sent.Version:
 		a.missed = 0
@@ -91,23 +92,23 @@ func (l *Ledger) believedHolding(a *Account, claimed plan.Curve) plan.Curve {
 }
 
 // checkResponseClaim checks a device's claim to be responding against the fleet's evidence that the grid is
-// quiet, and refutes it if they conflict. A refuted device has a stuck sensor, or lies.
+// quiet, and marks it as false if they conflict. Such a device has a stuck sensor, or lies.
 //
 // The start of the claim is forgotten only once the device has taken a plan that the planner chose.
 // Otherwise it could drop the claim for one request, and then have its frozen plan renewed again.
 func (l *Ledger) checkResponseClaim(a *Account, replanned bool) {
 	switch {
 	case !a.Frozen && a.Holding.Watts == 0:
-		a.Refuted = false
+		a.FalseResponse = false
 		if replanned {
 			a.respondingSince = 0
 		}
 	case a.respondingSince == 0, a.respondingSince < l.quietSince:
 		a.respondingSince = l.Now.Slow
 	case a.respondingSince <= l.quiet:
-		a.Refuted = true
+		a.FalseResponse = true
 	}
-	if !a.Refuted {
+	if !a.FalseResponse {
 		return
 	}
 	a.Offer = 0
@@ -117,12 +118,12 @@ func (l *Ledger) checkResponseClaim(a *Account, replanned bool) {
 	}
 }
 
-// Flatten counts a refuted device's response at the deepest level only, once its
+// Flatten counts a false response at the deepest level only, once its
 // plans have ended. It then takes no more room than its own watts. Under droop a
 // step at level 1 takes thirty times that, and one at level 0 takes it all.
 func (l *Ledger) Flatten(i int) {
 	a := &l.accounts[i]
-	if !a.Refuted || a.Held.Curve.Watts > 0 || a.Sent.Curve.Watts > 0 {
+	if !a.FalseResponse || a.Held.Curve.Watts > 0 || a.Sent.Curve.Watts > 0 {
 		return
 	}
 	l.add(a, -1)

@@ -61,20 +61,20 @@ func (l *Ledger) ended(a *Account) bool {
 
 // stillResponding reports whether the device was last heard responding to a dip that nobody else saw.
 // Evidence of calm does not show when that response will end.
-func (a *Account) stillResponding() bool { return a.Refuted && a.Holding.Watts > 0 }
+func (a *Account) stillResponding() bool { return a.FalseResponse && a.Holding.Watts > 0 }
 
-// keepResponseOnly counts a silent account as [Ledger.Flatten] would, for no more than its own watts.
+// keepResponseOnly counts an expired account as [Ledger.Flatten] would, for no more than its own watts.
 func (a *Account) keepResponseOnly() {
 	a.Held.Curve, a.Sent.Curve = plan.Curve{}, plan.Curve{}
 	a.Holding = plan.Curve{Watts: a.Holding.Watts, Level: plan.Deepest}
 }
 
 // retire takes an account whose plans have ended out of the ceiling. But if the device was last heard
-// responding more than 15 s into a calm that still lasts, it is refuted, and its response stays counted.
+// responding more than 15 s into a calm that still lasts, that response is false, and stays counted.
 func (l *Ledger) retire(a *Account) {
 	inCalm := a.Sent.ends != 0 && a.granted() > l.calmSince.Add(plan.ReleasedAfter+plan.RequestLife)
 	if a.Frozen && a.Holding.Watts > 0 && inCalm && !l.sustainEnded(a.expires) {
-		a.Refuted = true
+		a.FalseResponse = true
 		a.keepResponseOnly()
 		return
 	}

@@ -25,8 +25,8 @@ type Stamp struct {
 	Heard []Reading
 }
 
-// maxWitnesses bounds the clocks whose last reading is remembered.
-const maxWitnesses = 16
+// maxClocks bounds the clocks whose last reading is remembered.
+const maxClocks = 16
 
 // A Clock is the ledger's time, which carries on across leaders. Nobody knows exactly how long a
 // failover took, so it keeps two times, the fast clock and the slow clock. Between any two entries
@@ -39,9 +39,9 @@ type Clock struct {
 	// ends every lease but does not say how old an earlier moment is.
 	lost unit.Instant
 
-	term      uint64
-	last      unit.Instant // the leader's reading at the previous entry
-	witnesses []Reading    // least recently heard first
+	term     uint64
+	last     unit.Instant // the leader's reading at the previous entry
+	lastRead []Reading    // least recently heard first
 }
 
 // Age returns the most time that can have passed since a moment on the fast clock, if that is known.
@@ -62,9 +62,9 @@ func (c *Clock) advance(s Stamp, guess time.Duration) {
 		d := max(0, s.Leader.At.Sub(c.last))
 		c.Fast = c.Fast.Add(d + plan.Drift(d))
 		c.Slow = c.Slow.Add(max(0, d-plan.Drift(d)))
-	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.witnesses[i].At {
-		// A clock that has gone back, as on a machine restored from a memory image, is no witness.
-		d := s.Leader.At.Sub(c.witnesses[i].At)
+	} else if i := c.find(s.Leader.Clock); i >= 0 && s.Leader.At >= c.lastRead[i].At {
+		// A clock that has gone back, as on a machine restored from a memory image, bounds nothing.
+		d := s.Leader.At.Sub(c.lastRead[i].At)
 		c.Fast = c.Fast.Add(d + plan.Drift(d))
 	} else {
 		c.leap(guess)
@@ -72,21 +72,21 @@ func (c *Clock) advance(s Stamp, guess time.Duration) {
 	c.term = s.Term
 	c.last = s.Leader.At
 	for _, r := range s.Heard {
-		c.witness(r)
+		c.remember(r)
 	}
-	c.witness(s.Leader)
+	c.remember(s.Leader)
 }
 
-func (c *Clock) witness(r Reading) {
+func (c *Clock) remember(r Reading) {
 	if i := c.find(r.Clock); i >= 0 {
-		r.At = max(r.At, c.witnesses[i].At)
-		c.witnesses = slices.Delete(c.witnesses, i, i+1)
-	} else if len(c.witnesses) == maxWitnesses {
-		c.witnesses = slices.Delete(c.witnesses, 0, 1)
+		r.At = max(r.At, c.lastRead[i].At)
+		c.lastRead = slices.Delete(c.lastRead, i, i+1)
+	} else if len(c.lastRead) == maxClocks {
+		c.lastRead = slices.Delete(c.lastRead, 0, 1)
 	}
-	c.witnesses = append(c.witnesses, r)
+	c.lastRead = append(c.lastRead, r)
 }
 
 func (c *Clock) find(clock uint64) int {
-	return slices.IndexFunc(c.witnesses, func(r Reading) bool { return r.Clock == clock })
+	return slices.IndexFunc(c.lastRead, func(r Reading) bool { return r.Clock == clock })
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -20,7 +21,7 @@ func (l *Ledger) Append(b []byte) []byte {
 		b = wire.Int(wire.Int(wire.Int(b, t.lease), t.sustain), t.checkIn)
 	}
 	b = wire.Int(b, l.restored)
-	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.witnesses)
+	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.lastRead)
 	b = wire.Uint(b, len(l.accounts))
 	for i := range l.accounts {
 		b = l.accounts[i].append(b)
@@ -38,7 +39,7 @@ func (l *Ledger) Read(r *wire.Reader) {
 		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int()), checkIn: time.Duration(r.Int())}
 	}
 	l.restored = time.Duration(r.Int())
-	l.Now.term, l.Now.witnesses = r.Uint(), readReadings(r)
+	l.Now.term, l.Now.lastRead = r.Uint(), readReadings(r)
 	l.accounts = make([]Account, r.Count())
 	for i := range l.accounts {
 		l.accounts[i].read(r)
@@ -52,26 +53,26 @@ func (l *Ledger) Len() int { return len(l.accounts) }
 func (l *Ledger) instants() []*unit.Instant {
 	return []*unit.Instant{
 		&l.Now.Fast, &l.Now.Slow, &l.Now.lost, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
-		&l.dueFast, &l.dueSlow, &l.doubts.trustFrom, &l.doubts.until,
+		&l.dueFast, &l.dueSlow, &l.theft.trustFrom, &l.theft.until,
 	}
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Frozen, a.Refuted, a.Recalled, a.overdue)
+	b = wire.Flags(b, a.Frozen, a.FalseResponse, a.Recalled, a.overdue)
 	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
-	b = wire.Uint(wire.Uint(b, a.doubt), a.missed)
+	b = wire.Uint(wire.Uint(b, a.hidden), a.missed)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
 	b = checkin.AppendCurve(a.Sent.append(a.Held.append(b)), a.Holding)
 	return wire.Int(wire.Int(wire.Int(b, a.sureUntil), a.expires), a.respondingSince)
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Frozen, &a.Refuted, &a.Recalled, &a.overdue)
+	r.Flags(&a.Frozen, &a.FalseResponse, &a.Recalled, &a.overdue)
 	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))
-	a.doubt = int32(r.UpTo(uint64(checkin.MaxWatts)))
-	a.missed = uint8(r.UpTo(deafAfter))
+	a.hidden = int32(r.UpTo(uint64(checkin.MaxWatts)))
+	a.missed = uint8(r.UpTo(handover.DeafAfter))
 	a.state, a.Fallback, a.Offer = state(r.UpTo(uint64(retired))), unit.Watts(r.Uint()), unit.Watts(r.Uint())
 	a.Held, a.Sent, a.Holding = readGrant(r), readGrant(r), checkin.ReadCurve(r)
 	a.sureUntil, a.expires = unit.Instant(r.Int()), unit.Instant(r.Int())

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -41,7 +42,7 @@ type Ledger struct {
 	restored time.Duration
 	// calmSince is when the calm that ran until released began.
 	calmSince unit.Instant
-	doubts    doubts
+	theft     theft
 	// Nothing expires before these times, on the fast and the slow clock, so in calm there is seldom a sweep.
 	dueFast, dueSlow unit.Instant
 }
@@ -115,9 +116,9 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 	a := &l.accounts[i]
 	l.add(a, -1)
 	neverGranted = l.hear(a, q)
-	doubtBefore := a.doubt
-	if doubtBefore > 0 {
-		a.lowerDoubt(q)
+	hiddenBefore := a.hidden
+	if hiddenBefore > 0 {
+		a.lowerHidden(q)
 		neverGranted = false // the thief may have granted it
 	}
 	if decide != nil {
@@ -132,8 +133,8 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGrante
 			a.grant(p, &l.Now)
 		}
 	}
-	if l.Now.Slow < l.doubts.trustFrom {
-		a.doubt = doubtBefore // the request may be the thief's
+	if l.Now.Slow < l.theft.trustFrom {
+		a.hidden = hiddenBefore // the request may be the thief's
 	}
 	l.expire(a, l.Now.Fast)
 	l.add(a, +1)
@@ -147,8 +148,8 @@ func (t *Totals) Room(a *Account, form plan.Curve, product contract.Product, siz
 	counted := a.Ceiling()
 	widened := most(counted, form.WithWatts(1))
 	room := t.Ceiling.Room(widened, product, size)
-	if t.Doubted > 0 {
-		room = t.roomBesideDoubts(a, room)
+	if t.Hidden > 0 {
+		room = t.roomBesideHidden(a, room)
 	}
 	switch {
 	case widened == counted:
@@ -221,13 +222,13 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 	if a.Sure() && a.sureUntil <= horizon {
 		return true
 	}
-	if l.doubtExpired(a) {
+	if l.hiddenExpired(a) {
 		return true
 	}
 	switch a.state {
 	case leased:
 		return a.expires < l.Now.Slow || !a.overdue && l.overdueAt(a) < l.Now.Slow
-	case silent:
+	case expired:
 		return l.ended(a)
 	case retired:
 		return l.sustainEnded(a.expires)
@@ -237,27 +238,29 @@ func (l *Ledger) due(a *Account, horizon unit.Instant) bool {
 }
 
 // overdueAt returns when, on the slow clock, a device is overdue unless it is renewed.
-func (l *Ledger) overdueAt(a *Account) unit.Instant { return a.granted().Add(2 * l.longest.checkIn) }
+func (l *Ledger) overdueAt(a *Account) unit.Instant {
+	return a.granted().Add(handover.OverdueAfter(l.longest.checkIn))
+}
 
 func (l *Ledger) expire(a *Account, horizon unit.Instant) {
 	if a.sureUntil <= horizon {
 		a.sureUntil = 0
 	}
 	if a.state == leased && a.expires < l.Now.Slow {
-		a.state = silent
+		a.state = expired
 		if a.stillResponding() {
 			a.keepResponseOnly()
 		}
 	}
 	a.overdue = a.state != leased || a.Deaf() || l.overdueAt(a) < l.Now.Slow
-	if a.state == silent && l.ended(a) {
+	if a.state == expired && l.ended(a) {
 		l.retire(a)
 	}
 	if a.state == retired && l.sustainEnded(a.expires) {
 		a.state = absent
 	}
-	if l.doubtExpired(a) {
-		a.doubt = 0
+	if l.hiddenExpired(a) {
+		a.hidden = 0
 	}
 	l.schedule(a)
 }
@@ -270,13 +273,13 @@ func (l *Ledger) schedule(a *Account) {
 		l.dueSlow = min(l.dueSlow, max(l.overdueAt(a), l.Now.Slow.Add(sweepInterval)))
 	}
 	switch a.state {
-	case leased, silent:
+	case leased, expired:
 		l.dueSlow = min(l.dueSlow, max(a.expires, l.Now.Slow.Add(sweepInterval)))
 	case retired:
 		l.dueSlow = min(l.dueSlow, max(l.responsesEnd(a.expires), l.Now.Slow.Add(sweepInterval)))
 	case absent:
 	}
-	if a.doubt > 0 {
-		l.dueSlow = min(l.dueSlow, max(l.doubts.until, l.Now.Slow.Add(sweepInterval)))
+	if a.hidden > 0 {
+		l.dueSlow = min(l.dueSlow, max(l.theft.until, l.Now.Slow.Add(sweepInterval)))
 	}
 }

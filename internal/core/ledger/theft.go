@@ -8,27 +8,27 @@ import (
 )
 
 // A stolen node can grant plans that no ledger sees, and can give up a home's true
-// plan in the home's name. So once it is shut out, each account gets a doubt: the
-// most that the home may have in force beside what the ledger counts. The doubt
+// plan in the home's name. So once it is shut out, each account allows for hidden power: the
+// most that the home may have in force beside what the ledger counts. That
 // starts at the home's rating, falls to what the home then says it holds, and ends
-// when that is gone. No share is raised into the room that doubts take (promise 5).
+// when that is gone. No share is raised into the room that hidden power takes (promise 5).
 
 // forgedRequestTimeout is how long after a stolen node is shut out a request under a stolen key may
-// still reach the shard, from a node's queue. Until then no request lowers a doubt.
+// still reach the shard, from a node's queue. Until then no request lowers hidden power.
 const forgedRequestTimeout = 2 * time.Second
 
-// doubts holds the times, on the slow clock, that all of a ledger's doubts share.
-type doubts struct {
+// A theft is the times, on the slow clock, that follow the shutting out of a stolen node.
+type theft struct {
 	// trustFrom is when requests are surely the homes' own again.
 	trustFrom unit.Instant
 	// until is when every home that can reach the cluster has left the stolen node.
 	until unit.Instant
 }
 
-// NoteTheft empties the floor and doubts every account up to its rating.
+// NoteTheft empties the floor and allows each account hidden power up to its rating.
 // Homes that can reach the cluster will have done so within returnTimeout.
 func (l *Ledger) NoteTheft(returnTimeout time.Duration, rating func(position int) unit.Watts) {
-	l.doubts = doubts{
+	l.theft = theft{
 		trustFrom: l.Now.Slow.Add(forgedRequestTimeout),
 		until:     l.Now.Slow.Add(returnTimeout),
 	}
@@ -36,15 +36,15 @@ func (l *Ledger) NoteTheft(returnTimeout time.Duration, rating func(position int
 		a := &l.accounts[i]
 		l.add(a, -1)
 		a.sureUntil = 0
-		a.doubt = int32(rating(i))
+		a.hidden = int32(rating(i))
 		l.add(a, +1)
 		l.schedule(a)
 	}
 }
 
-// lowerDoubt cuts a doubt to the plan and the response that a request claims and
+// lowerHidden cuts hidden power to the plan and the response that a request claims and
 // the ledger did not believe. It never rises, so a liar gains at most its rating (promise 8).
-func (a *Account) lowerDoubt(q *checkin.Request) {
+func (a *Account) lowerHidden(q *checkin.Request) {
 	var unbelieved unit.Watts
 	if q.Curve != a.Held.Curve {
 		unbelieved = q.Curve.Watts
@@ -52,18 +52,18 @@ func (a *Account) lowerDoubt(q *checkin.Request) {
 	if q.Holding != a.Holding {
 		unbelieved = max(unbelieved, q.Holding.Watts)
 	}
-	a.doubt = min(a.doubt, int32(unbelieved))
+	a.hidden = min(a.hidden, int32(unbelieved))
 }
 
-// doubtExpired reports whether the home's time to return is over, and so is any response
-// that began by then. Neither a silent home nor a liar keeps a doubt for longer.
-func (l *Ledger) doubtExpired(a *Account) bool {
-	return a.doubt > 0 && l.Over(l.doubts.until)
+// hiddenExpired reports whether the home's time to return is over, and so is any response
+// that began by then. Neither a silent home nor a liar keeps hidden power for longer.
+func (l *Ledger) hiddenExpired(a *Account) bool {
+	return a.hidden > 0 && l.Over(l.theft.until)
 }
 
-// roomBesideDoubts reduces the room for a grant by the other accounts' doubts.
+// roomBesideHidden reduces the room for a grant by the other accounts' hidden power.
 // A grant of no more than the home may already have in force adds nothing, and stays allowed.
-func (t *Totals) roomBesideDoubts(a *Account, room unit.Watts) unit.Watts {
-	inForce := max(a.Ceiling().Watts, unit.Watts(a.doubt))
-	return min(room, max(room-t.Doubted, inForce))
+func (t *Totals) roomBesideHidden(a *Account, room unit.Watts) unit.Watts {
+	inForce := max(a.Ceiling().Watts, unit.Watts(a.hidden))
+	return min(room, max(room-t.Hidden, inForce))
 }

@@ -27,15 +27,15 @@ type Totals struct {
 	Recalled unit.Watts
 	// Exposed is the fallbacks of the devices that may be without a plan.
 	Exposed unit.Watts
-	// Fading is the overdue devices' part of the ceiling, which will be free once their leases end.
-	Fading unit.Watts
+	// Overdue is the overdue devices' part of the ceiling, which will be free once their leases end.
+	Overdue unit.Watts
 	// Retired is what has left the ceiling on evidence of calm, in the last sustain time. A home among
 	// these whose own sensor read a dip may still be responding.
 	Retired unit.Watts
-	// Stranded is how far Responses exceeds those devices' plans.
-	Stranded unit.Watts
-	// Doubted is what may be in force beyond the ceiling, after a node was stolen.
-	Doubted unit.Watts
+	// UnplannedResponses is how far Responses exceeds those devices' plans.
+	UnplannedResponses unit.Watts
+	// Hidden is what may be in force beyond the ceiling, after a node was stolen.
+	Hidden unit.Watts
 
 	Sure, Armed, Pending, Frozen, Holding int
 	// Present devices may hold a valid plan, and are not deaf.
@@ -67,37 +67,37 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	t.Floor.add(floor, sign)
 	ceiling := a.Ceiling()
 	t.Ceiling.add(ceiling, sign)
-	t.Doubted += sign * max(0, unit.Watts(a.doubt)-ceiling.Watts)
+	t.Hidden += sign * max(0, unit.Watts(a.hidden)-ceiling.Watts)
 	count(&t.Sure, a.Sure())
 	count(&t.Armed, floor.Watts > 0)
 	if !a.Sure() {
 		t.Exposed += sign * a.Fallback
 	}
 	if a.overdue {
-		t.Fading += sign * ceiling.Watts
+		t.Overdue += sign * ceiling.Watts
 	}
 	if a.state == retired {
-		t.Retired += sign * a.envelope().Watts
+		t.Retired += sign * a.widest().Watts
 	}
-	if a.state == silent || a.state == leased && a.Holding.Watts > 0 {
+	if a.state == expired || a.state == leased && a.Holding.Watts > 0 {
 		t.Responses.add(ceiling, sign)
 		t.responsesBySlot[a.restoredBy] += sign * ceiling.Watts
 	}
-	if a.state == silent {
-		t.Stranded += sign * ceiling.Watts
+	if a.state == expired {
+		t.UnplannedResponses += sign * ceiling.Watts
 	}
 	if a.state != leased {
 		return
 	}
 	count(&t.Pending, a.Sent.Curve != a.Held.Curve)
-	count(&t.Frozen, a.Frozen && !a.Refuted)
-	count(&t.Holding, a.Holding.Watts > 0 && !a.Refuted)
+	count(&t.Frozen, a.Frozen && !a.FalseResponse)
+	count(&t.Holding, a.Holding.Watts > 0 && !a.FalseResponse)
 	count(&t.Present, !a.Deaf())
 	count(&t.MissedPlan, a.MissedPlan())
 	planned := a.Sent.Curve.WithWatts(min(a.Sent.Curve.Watts, a.Offer))
 	t.Planned.add(planned, sign)
 	t.restores.add(a.kind, a.Sent.Restore, sign*planned.Watts)
-	t.Stranded += sign * max(0, a.Holding.Watts-planned.Watts)
+	t.UnplannedResponses += sign * max(0, a.Holding.Watts-planned.Watts)
 	t.Offered += sign * a.Offer
 	if !a.overdue {
 		t.Fillable += sign * a.Offer

@@ -6,6 +6,7 @@ package planner
 import (
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -18,8 +19,6 @@ const (
 	low  = 101 // under this, whoever checks in fills the gap
 	Aim  = 102
 	high = 103 // over this, shares are only kept or cut
-	// liftedPermille, 104.9%, replaces low and Aim in a budget that is Lifted.
-	liftedPermille = 1049
 )
 
 const (
@@ -43,41 +42,41 @@ type Budget struct {
 	Limit unit.Watts
 	// Lending says that the shard cannot fill its target, and would lend the rest.
 	Lending bool
-	// Lifted asks for plans nearly up to the ceiling, because much of the fleet's
+	// FillCeiling asks for plans nearly up to the ceiling, because much of the fleet's
 	// ceiling is held by plans that a new dip could not count on.
-	Lifted bool
-	// Unseen is room under the ceiling that is kept for responses which the ledger cannot see.
-	Unseen unit.Watts
+	FillCeiling bool
+	// SensorMargin is room under the ceiling that is kept for the responses of unreachable homes with faulty sensors.
+	SensorMargin unit.Watts
 	// Over says that the ceiling is over Limit, and must shrink.
 	Over bool
-	// Stranded is the room that running responses hold in a ceiling that must shrink. Plans are cut to
+	// UnplannedResponses is how far running responses then exceed their devices' plans. Other plans are cut to
 	// make up for it.
-	Stranded unit.Watts
+	UnplannedResponses unit.Watts
 }
 
 // ceiling returns the most that a raise may bring the plans in force to (promise 5).
 func (b Budget) ceiling() unit.Watts {
-	return max(0, b.Limit.Percent(contract.CeilingPercent)-b.Unseen)
+	return max(0, b.Limit.Percent(contract.CeilingPercent)-b.SensorMargin)
 }
 
-// mark returns low, Aim or high in watts, adjusted for Stranded and Lifted.
+// mark returns low, Aim or high in watts, adjusted for UnplannedResponses and FillCeiling.
 func (b Budget) mark(percent int) unit.Watts {
 	usual := b.Target.Percent(percent)
-	if b.Stranded > 0 {
-		left := b.Limit.Percent(contract.CeilingPercent) - b.Stranded
+	if b.UnplannedResponses > 0 {
+		left := b.Limit.Percent(contract.CeilingPercent) - b.UnplannedResponses
 		if percent != high {
 			left -= b.Target.Percent(high - Aim)
 		}
 		return max(0, min(usual, left))
 	}
-	if !b.Lifted {
+	switch {
+	case !b.FillCeiling:
 		return usual
+	case percent == high:
+		return max(usual, b.ceiling())
+	default:
+		return max(usual, min(b.ceiling(), handover.FullCeiling(b.Target)))
 	}
-	lifted := b.ceiling()
-	if percent != high {
-		lifted = min(lifted, b.Target*liftedPermille/1000)
-	}
-	return max(usual, lifted)
 }
 
 // repaying reports whether a loan is on its way back.
@@ -180,7 +179,7 @@ func (d *decision) fair() unit.Watts {
 func (d *decision) overfull() bool {
 	planned := d.others.Planned.Total + d.keep.Watts
 	if d.a.Frozen {
-		planned += d.Stranded
+		planned += d.UnplannedResponses
 	}
 	return planned > d.Target.Percent(contract.CeilingPercent)
 }

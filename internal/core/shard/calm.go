@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -22,7 +23,7 @@ import (
 const (
 	// minPollInterval, 75 ms, lets every commit of a hand-over close a poll, even one that
 	// comes a little early.
-	minPollInterval = HandOverCommitInterval * 3 / 4
+	minPollInterval = handover.CommitInterval * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
 	// maxSurplus bounds the votes against calm, beyond its quorum, that a poll carries over to the
@@ -126,7 +127,7 @@ func (s *Shard) countVotes() {
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
-	open := min(max(now.Fast.Sub(p.opened), HandOverCommitInterval), CalmCommitInterval)
+	open := min(max(now.Fast.Sub(p.opened), handover.CommitInterval), CalmCommitInterval)
 	expected := int(time.Duration(present) * open / max(period, open))
 	quorum := max(min(minQuorum, present/2), expected/3)
 	if quorum > 0 {
@@ -166,7 +167,7 @@ func (s *Shard) ownCalm() ledger.Calm {
 // plans leave the ceiling sooner.
 func (s *Shard) noteCalm(word ledger.Calm) {
 	news := s.ledger.NoteCalm(word)
-	if news && s.fading() {
+	if news && s.handingOver() {
 		s.ledger.Sweep()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/planner"
 	"prearm/protocol/checkin"
@@ -175,7 +176,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 	if !q.AckOnly {
 		s.scheduleNext(from.id, c, a, draw, crowded)
 	}
-	if a.Refuted {
+	if a.FalseResponse {
 		s.noteBreach(i, FalseResponse)
 		if s.wantsRoom() {
 			s.ledger.Flatten(i)
@@ -238,7 +239,7 @@ func (s *Shard) renewable(c *contact, a *ledger.Account, b planner.Budget) bool 
 		return false
 	case a.Holding.Watts == 0:
 		return true
-	case a.Refuted || c.suspended:
+	case a.FalseResponse || c.suspended:
 		return false
 	case b.Over, a.HeldSince() != 0 && a.Holding == a.Held.Curve:
 		return true
@@ -277,6 +278,18 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		p.Restore = others.RestoreSlot(a, uint32(id))
 	}
 	return p, recall
+}
+
+// lease returns the length of a device's lease. A shorter lease lacks one check-in interval, as though the device had
+// missed a renewal. Each device's cut is fixed, so a renewal never ends sooner than the plan before it. The cuts vary
+// as real intervals do, so that the longer leases start to end just as the shorter ones finish.
+func (a *Assignment) lease(id checkin.DeviceID, c plan.Curve) time.Duration {
+	if a.Staggered {
+		if fixed := newDraw(id, 0); handover.ShorterLease(fixed.phase, c) {
+			return a.Terms.Lease - fixed.usual(a.Terms.CheckIn)
+		}
+	}
+	return a.Terms.Lease
 }
 
 // maxVersionLead is how far the last grant's version may be ahead of the one that a device names, for
@@ -340,10 +353,8 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 		// A gap stays open until a device with spare power checks in, so in a small shard those check
 		// in more often.
 		period = min(period, max(2*recallDelay, time.Duration(len(s.contacts))*maxCheckInGap))
-		if s.loans.fleetFading {
-			// A hand-over needs spare power about as fast as the usual period brings it, so cut the
-			// period to a third.
-			period = min(period, max(2*recallDelay, s.assignment.Terms.CheckIn/3))
+		if s.loans.fleetHandingOver {
+			period = min(period, max(2*recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 		}
 	}
 	switch {

@@ -141,7 +141,7 @@ func TestNoHomeHoldsUpAChangeOfContract(t *testing.T) {
 }
 
 // Only one of the north's homes has power. It has a step at level 1, and in one
-// case is frozen whenever it can be without being refuted.
+// case is frozen whenever it can be without being found out.
 func TestNoHomeHoldsUpALoan(t *testing.T) {
 	for _, freezes := range []bool{false, true} {
 		w := newWorld(t, 1, droop(), 1000, 4000)

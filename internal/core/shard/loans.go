@@ -1,46 +1,28 @@
 package shard
 
 import (
-	"math/bits"
 	"slices"
-	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
-)
-
-const (
-	// lendDelay is how long a gap must last before it is lent out.
-	lendDelay = 3 * time.Second
-	// lendStep, a percentage of the share, is the least worth lending or recalling.
-	lendStep = 2
-	// fadingPercent of a share, overdue at once, means a hand-over and not just a few homes going off line.
-	fadingPercent = 2
-	// transitPercent of the contract may be on its way back to lenders at once. Until a
-	// lender has filled it, nobody holds that part of the reserve.
-	transitPercent = 3
-	// minTransit is the lower bound on that amount, so that even the largest home's share can be recalled.
-	minTransit = 12 * unit.Kilowatt
-	// unseenHomes and unseenPercent size the room kept for false responses in silent homes: see Shard.unseen.
-	unseenHomes   = 2
-	unseenPercent = 2
 )
 
 // A Neighbour is part of another shard's committed summary. It may be of any age: loans are safe
 // without a timer that spans two shards.
 type Neighbour struct {
-	Shard    ID
-	Epoch    uint64
-	Appetite unit.Watts
-	// Share and Fading are as in its summary. Lending says that it has budget on loan.
-	Share, Fading unit.Watts
-	Lending       bool
-	Loans         []Loan // only its loans with the shard that receives this
+	Shard      ID
+	Epoch      uint64
+	SpareCover unit.Watts
+	// Share and Overdue are as in its summary. Lending says that it has budget on loan.
+	Share, Overdue unit.Watts
+	Lending        bool
+	Loans          []Loan // only its loans with the shard that receives this
 }
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, Appetite: m.Appetite, Share: m.Assignment.Share, Fading: m.Fading, Lending: m.Lent > 0}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, SpareCover: m.SpareCover, Share: m.Assignment.Share, Overdue: m.Overdue, Lending: m.Lent > 0}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -56,8 +38,8 @@ type loans struct {
 	accounts []Loan
 	// shortSince is when, on the slow clock, the present gap opened; zero if none.
 	shortSince unit.Instant
-	// fleetFading says that fadingPercent of the whole contract is overdue or silent.
-	fleetFading bool
+	// fleetHandingOver says that a hand-over is under way in the fleet as a whole.
+	fleetHandingOver bool
 	// recalling says that the shard could fill budget that is still on loan.
 	recalling bool
 }
@@ -91,6 +73,18 @@ func (ls *loans) account(lender, borrower ID) *Loan {
 	return &ls.accounts[i]
 }
 
+// handover returns the shard as the policy for hand-overs sees it.
+func (s *Shard) handover() handover.Shard {
+	l := &s.ledger
+	return handover.Shard{
+		Share: s.assignment.Share, Cover: s.assignment.Cover, Fillable: l.Fillable, Overdue: l.Overdue, Retired: l.Retired,
+		Largest: s.roster.largest, Silent: s.silent(),
+	}
+}
+
+// handingOver reports whether a hand-over is under way in this shard.
+func (s *Shard) handingOver() bool { return handover.UnderWay(s.ledger.Overdue, s.assignment.Share) }
+
 // trade updates the loans from the neighbours' summaries, and then returns, recalls and lends budget
 // so that it is where devices can fill it.
 func (s *Shard) trade(neighbours []Neighbour) {
@@ -108,7 +102,7 @@ func (s *Shard) trade(neighbours []Neighbour) {
 		}
 	}
 	fleet := s.survey(neighbours)
-	s.loans.fleetFading = fleet.fading > fleet.shares.Percent(fadingPercent)
+	s.loans.fleetHandingOver = handover.UnderWay(fleet.overdue, fleet.shares)
 	s.returnLoans(usable)
 	s.recallFillable(neighbours, fleet)
 	s.lendUnfillable(neighbours)
@@ -116,24 +110,21 @@ func (s *Shard) trade(neighbours []Neighbour) {
 
 // A survey sums this shard and its neighbours.
 type survey struct {
-	shares, fading unit.Watts
-	lendersShares  unit.Watts // counting this shard as a lender
+	shares, overdue unit.Watts
+	lendersShares   unit.Watts // counting this shard as a lender
 }
 
 func (s *Shard) survey(neighbours []Neighbour) survey {
-	sum := survey{shares: s.assignment.Share, fading: s.ledger.Fading, lendersShares: s.assignment.Share}
+	sum := survey{shares: s.assignment.Share, overdue: s.ledger.Overdue, lendersShares: s.assignment.Share}
 	for _, n := range neighbours {
 		sum.shares += n.Share
-		sum.fading += n.Fading
+		sum.overdue += n.Overdue
 		if n.Lending {
 			sum.lendersShares += n.Share
 		}
 	}
 	return sum
 }
-
-// fading reports whether so many leases are about to end that the shard is handing over.
-func (s *Shard) fading() bool { return s.ledger.Fading > s.assignment.Share.Percent(fadingPercent) }
 
 // returnLoans returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
 // shrunk to allow it. usable is what was borrowed before this entry: no plan can depend on more.
@@ -156,70 +147,49 @@ func (s *Shard) returnLoans(usable unit.Watts) {
 	}
 }
 
-// gap is the part of its share that the shard's devices cannot fill.
-func (s *Shard) gap() unit.Watts { return max(0, s.assignment.Share-s.ledger.Fillable) }
-
-// step returns the least amount worth lending or recalling: 2% of the share, or zero if the gap is
-// nothing or all of it.
-func (s *Shard) step() unit.Watts {
-	if gap := s.gap(); gap == 0 || gap == s.assignment.Share {
-		return 0
-	}
-	return s.assignment.Share.Percent(lendStep)
-}
-
-// lendUnfillable lends a gap that has lasted for lendDelay (3 s), as fast as the ceiling frees the budget.
+// lendUnfillable lends a gap that has lasted long enough, as fast as the ceiling frees the budget.
 func (s *Shard) lendUnfillable(neighbours []Neighbour) {
-	gap, now := s.gap(), s.ledger.Now.Slow
-	if gap <= s.step() {
+	policy, now := s.handover(), s.ledger.Now.Slow
+	if policy.Ignores(policy.Gap()) {
 		s.loans.shortSince = 0
 		return
 	}
 	if s.loans.shortSince == 0 {
 		s.loans.shortSince = now
 	}
-	unlent := gap - s.loans.lent().notRecalled
-	if unlent > s.step() && now.Sub(s.loans.shortSince) >= lendDelay && s.mayLend() {
+	unlent := policy.Gap() - s.loans.lent().notRecalled
+	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
-		free := s.ownBudget() - s.needs() - s.unseen()
+		free := s.ownBudget() - s.needs() - policy.SensorMargin(true)
 		s.lend(min(unlent, free), neighbours)
 	}
-}
-
-// unseen is the room that a shard neither lends nor refills, because a silent home's sensor
-// may have failed and started a response before its lease ended (promise 5). No shard can
-// tell which, so it allows for unseenPercent of their power, and at least unseenHomes of the largest.
-func (s *Shard) unseen() unit.Watts {
-	// The faulty ones may be the first to leave the ceiling, so those that are yet to leave count too.
-	retired := s.ledger.Retired
-	return min(retired, max(unseenHomes*s.roster.largest, (retired+s.ledger.Fading).Percent(unseenPercent)))
 }
 
 // mayLend reports whether the shard may lend. A borrower may not. Nor may a new shard, whose gap only
 // means that its devices have yet to check in.
 func (s *Shard) mayLend() bool {
-	firstLeaseEnds := s.roster.openedAt.Add(s.assignment.leastLeaseLeft() - lendDelay)
+	firstLeaseEnds := s.roster.openedAt.Add(handover.LeastLeaseLeft(s.assignment.Terms, s.assignment.Staggered) - handover.LendDelay)
 	return len(s.roster.members) > 0 && s.ledger.Now.Slow >= firstLeaseEnds && s.loans.borrowed().outstanding == 0
 }
 
-// lend shares out an amount in proportion to the neighbours' appetites.
+// lend shares out an amount in proportion to the neighbours' spare cover.
 func (s *Shard) lend(amount unit.Watts, neighbours []Neighbour) {
 	var total unit.Watts
 	for _, n := range neighbours {
-		total += s.appetiteOf(n)
+		total += s.spareCoverOf(n)
 	}
 	if amount <= 0 || total == 0 {
 		return
 	}
 	for _, n := range neighbours {
-		if watts := portion(min(amount, total), s.appetiteOf(n), total); watts > 0 {
+		if watts := handover.Portion(min(amount, total), s.spareCoverOf(n), total); watts > 0 {
 			s.loans.account(s.id, n.Shard).Lent += watts
 		}
 	}
 }
 
-// appetiteOf returns a neighbour's appetite, less the loans from this shard that it has not heard of yet.
-func (s *Shard) appetiteOf(n Neighbour) unit.Watts {
+// spareCoverOf returns a neighbour's spare cover, less the loans from this shard that it has not heard of yet.
+func (s *Shard) spareCoverOf(n Neighbour) unit.Watts {
 	lent := func(accounts []Loan) unit.Watts {
 		for _, l := range accounts {
 			if l.Lender == s.id && l.Borrower == n.Shard {
@@ -228,26 +198,19 @@ func (s *Shard) appetiteOf(n Neighbour) unit.Watts {
 		}
 		return 0
 	}
-	return max(0, n.Appetite-max(0, lent(s.loans.accounts)-lent(n.Loans)))
-}
-
-// portion returns amount × part ÷ whole, rounded down, where part is at most whole.
-func portion(amount, part, whole unit.Watts) unit.Watts {
-	hi, lo := bits.Mul64(uint64(amount), uint64(part))
-	quotient, _ := bits.Div64(hi, lo, uint64(max(whole, 1)))
-	return unit.Watts(quotient)
+	return max(0, n.SpareCover-max(0, lent(s.loans.accounts)-lent(n.Loans)))
 }
 
 // recallFillable recalls the lent budget that the shard's devices could fill, but only as fast as they do fill
 // it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other.
 func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
-	lent := s.loans.lent()
-	wanted := lent.notRecalled - s.gap()
-	s.loans.recalling = wanted > s.step() || lent.outstanding-lent.notRecalled > s.assignment.Share.Percent(lendStep)
-	if wanted <= s.step() && lent.notRecalled <= s.assignment.Share {
+	policy, lent := s.handover(), s.loans.lent()
+	wanted := lent.notRecalled - policy.Gap()
+	s.loans.recalling = !policy.Ignores(wanted) || lent.outstanding-lent.notRecalled > policy.Step()
+	if policy.Ignores(wanted) && lent.notRecalled <= s.assignment.Share {
 		return
 	}
-	transit := max(minTransit, portion(fleet.shares.Percent(transitPercent), s.assignment.Share, fleet.lendersShares))
+	transit := policy.Transit(fleet.shares, fleet.lendersShares)
 	transit -= max(0, s.ownBudget()-s.ledger.Planned.Total)
 
 	weight := func(l *Loan) unit.Watts {
@@ -272,7 +235,7 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 			continue
 		}
 		awaited := l.Outstanding() - l.unrecalled()
-		allowed := portion(max(0, transit), weight(l), weights) - awaited
+		allowed := handover.Portion(max(0, transit), weight(l), weights) - awaited
 		back := min(wanted, l.unrecalled(), max(allowed, overdrawn))
 		l.Recalled = max(l.Recalled, l.Returned) + back
 		wanted -= back
@@ -283,28 +246,22 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 // ownBudget is the share, less what others may be using of it.
 func (s *Shard) ownBudget() unit.Watts { return max(0, s.assignment.Share-s.loans.lent().outstanding) }
 
-// coverable returns the most that the shard may borrow, limited by its cover and by what
-// its devices could fill.
-func (s *Shard) coverable() unit.Watts {
-	if s.silent() {
-		return 0
-	}
-	return max(0, min(s.assignment.Share.Percent(s.assignment.Cover), s.ledger.Fillable-s.assignment.Share))
+// borrowing is how much of others' budget the shard means to fill.
+func (s *Shard) borrowing() unit.Watts {
+	return min(s.loans.borrowed().notRecalled, s.handover().Coverable())
 }
 
-// borrowing is how much of others' budget the shard means to fill.
-func (s *Shard) borrowing() unit.Watts { return min(s.loans.borrowed().notRecalled, s.coverable()) }
-
-func (s *Shard) appetite() unit.Watts {
+// spareCover returns how much more the shard could borrow.
+func (s *Shard) spareCover() unit.Watts {
 	if s.learning() || s.loans.lent().outstanding > 0 {
 		return 0
 	}
-	return max(0, s.coverable()-s.loans.borrowed().outstanding)
+	return max(0, s.handover().Coverable()-s.loans.borrowed().outstanding)
 }
 
 // needs returns the smallest budget whose 105% ceiling covers the plans in force.
 func (s *Shard) needs() unit.Watts {
-	inForce := s.ledger.Ceiling.Needs(s.assignment.Terms.Product) + s.ledger.Doubted
+	inForce := s.ledger.Ceiling.Needs(s.assignment.Terms.Product) + s.ledger.Hidden
 	return (inForce*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
 }
 
@@ -321,7 +278,7 @@ func (s *Shard) plansFit() bool {
 	if s.relearning() {
 		return false
 	}
-	return s.needs() <= budget || l.Doubted == 0 && l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
+	return s.needs() <= budget || l.Hidden == 0 && l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
 }
 
 // excess returns how much more than its share the shard has in use or on loan. That cannot rise under one assignment.

@@ -19,7 +19,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
-	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetFading, s.loans.recalling)
+	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
@@ -41,7 +41,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.calm.read(&r)
 	s.loss = r.Uint()
-	r.Flags(&s.loans.fleetFading, &s.loans.recalling)
+	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.assignment, s.loans.accounts = readAssignment(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {

@@ -48,7 +48,7 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 		if c.Found == nil {
 			return nil
 		}
-	case config.Overdue(s.cfg.Mesh.Time()):
+	case config.ChangeDue(s.cfg.Mesh.Time()):
 		c.Advance = &fleet.Advance{}
 	case config.Rollout.Shrinking:
 		c.Advance = s.nextStep(ctx, config)

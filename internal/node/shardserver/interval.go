@@ -3,6 +3,7 @@ package shardserver
 import (
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
@@ -22,7 +23,7 @@ func (n *news) commitInterval(now unit.Instant) time.Duration {
 	defer n.mu.Unlock()
 	switch {
 	case now < n.handOverUntil:
-		return shard.HandOverCommitInterval
+		return handover.CommitInterval
 	case now < n.fastCommitsUntil:
 		return shard.CommitInterval
 	default:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -25,7 +26,7 @@ func TestOneRestlessShardKeepsTheQuickBeatForAll(t *testing.T) {
 		n.note(other, now)
 		want := shard.CommitInterval
 		if other.HandingOver {
-			want = shard.HandOverCommitInterval
+			want = handover.CommitInterval
 		}
 		if during, after := n.commitInterval(now), n.commitInterval(now.Add(newsTimeout)); before != shard.CalmCommitInterval || during != want || after != shard.CalmCommitInterval {
 			t.Errorf("before, during and after %s the beat is %v, %v and %v", name, before, during, after)

@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/plan"
@@ -22,8 +23,8 @@ const (
 	newsInterval = 500 * time.Millisecond
 	// handOverInterval, 100 ms, replaces newsInterval while any shard is handing over. That shard commits
 	// at the same interval, and nodes ask halfway between its commits, when its summary is fresh.
-	handOverInterval = shard.HandOverCommitInterval
-	// newsTimeout, 2 s, is the age beyond which a summary is stale, and its shard's appetite counts as
+	handOverInterval = handover.CommitInterval
+	// newsTimeout, 2 s, is the age beyond which a summary is stale, and its shard's spare cover counts as
 	// zero. A loan to a shard that cannot be reached would be safe, but of no use until it came back.
 	newsTimeout = 4 * newsInterval
 )
@@ -98,7 +99,7 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	for id, b := range n.heard {
 		neighbour := b.NewsFor(of)
 		if now.Sub(b.stamped) > newsTimeout {
-			neighbour.Appetite = 0
+			neighbour.SpareCover = 0
 		}
 		if id != of {
 			all = append(all, neighbour)
@@ -130,7 +131,7 @@ func (p *proposer) idleTimeout() time.Duration {
 }
 
 // handingOver reports whether budget is moving between any shards.
-func (s *Server) handingOver() bool { return s.CommitInterval() == shard.HandOverCommitInterval }
+func (s *Server) handingOver() bool { return s.CommitInterval() == handover.CommitInterval }
 
 func (s *Server) gatherNews() {
 	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.

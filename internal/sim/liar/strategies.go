@@ -73,7 +73,7 @@ func (l *Liar) inventPlan(q *checkin.Request) {
 
 // inventOneWatt claims a step at level 0, where a droop contract has no room at all.
 // Half of these liars also say that they are responding under it. The rest give
-// the shard nothing to refute, and ask for no grant that could replace it.
+// the shard nothing to disprove, and ask for no grant that could replace it.
 func (l *Liar) inventOneWatt(q *checkin.Request) {
 	l.inventPlan(q)
 	q.Curve = plan.Curve{Watts: 1}

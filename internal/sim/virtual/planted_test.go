@@ -112,11 +112,11 @@ var plants = []plant{
 	},
 	{
 		"the ceiling forgets load that is still off", "off-after-a-cut", "overshoot",
-		in("internal/core/ledger:Account.envelope", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
+		in("internal/core/ledger:Account.widest", "most(most(a.Held.Curve, a.Sent.Curve), a.Holding)", "most(a.Held.Curve, a.Sent.Curve)"),
 	},
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
-		in("internal/core/ledger:Ledger.expire", "if a.state == silent && l.ended(a) {", "if a.state == silent {"),
+		in("internal/core/ledger:Ledger.expire", "if a.state == expired && l.ended(a) {", "if a.state == expired {"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
