@@ -15,8 +15,8 @@ import (
 // reachedFor is how long the meter must be able to reach a node, to read its clock.
 const reachedFor = 5 * time.Second
 
-// A meterBoot is a time for which the meter kept one monotonic clock, from the first moment that it was live
-// to the last. It counts as having seen a dip in between, even one that the operator had to import.
+// A meterBoot is a time for which the meter kept one monotonic clock, from the first time that it was live
+// for 5 s to the last. It counts as having seen a dip in between, even one that the operator had to import.
 type meterBoot struct {
 	span
 	// unread are the boots of nodes whose clocks it could not read.
@@ -30,15 +30,14 @@ func (w *world) findMeterBoots() {
 	notLive := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.Hz == 0 })
 	w.meterBoots = nil
 	for _, boot := range always.less(w.faultSpans(func(f history.Fault) bool { return f.Do == "reboot_meter" })) {
-		live := boot.less(notLive)
+		live := longEnough(boot.less(notLive))
 		if len(live) == 0 {
 			continue
 		}
 		var unread []span
 		for node := range w.nodeCount() {
 			away := w.faultSpans(func(f history.Fault) bool { return slices.Contains(f.Nodes, node) && (stops(f) || f.Do == "pause") })
-			reached := boot.less(slices.Concat(notLive, away))
-			reached = slices.DeleteFunc(reached, func(s span) bool { return s.to-s.from < reachedFor })
+			reached := longEnough(boot.less(slices.Concat(notLive, away)))
 			for _, nodeBoot := range w.bootsOf(node) {
 				if !slices.ContainsFunc(reached, func(s span) bool { return s.from < nodeBoot.to && nodeBoot.from < s.to }) {
 					unread = append(unread, nodeBoot)
@@ -49,10 +48,15 @@ func (w *world) findMeterBoots() {
 	}
 }
 
+func longEnough(spans []span) []span {
+	return slices.DeleteFunc(spans, func(s span) bool { return s.to-s.from < reachedFor })
+}
+
 // isClue reports whether a reply that was heard at some time is a clue to an activation that began
 // at another. The faults do not say which node led, so the meter must have read each that was up.
 func (w *world) isClue(heard heardReply, began time.Duration) bool {
-	i := slices.IndexFunc(w.meterBoots, func(b meterBoot) bool { return b.has(min(began, w.Duration-1)) })
+	crossing := span{began - actWithin, min(began, w.Duration)} // a device takes that long to notice
+	i := slices.IndexFunc(w.meterBoots, func(b meterBoot) bool { return b.covers(crossing) })
 	return i >= 0 && !slices.ContainsFunc(w.meterBoots[i].unread, span{heard.asked, heard.at + 1}.meets)
 }
 

@@ -50,6 +50,10 @@ var clockClues = []doctoring{
 	{"no boot of the meter saw the dip", "", "", unplacedDespite(faultOf("reboot_meter", 5, 25))},
 	{"a meter that was dead through the dip, and kept its clock, excuses nothing", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 5, 25))},
 	{"unless it rebooted before it was live again", "", "", unplacedDespite(faultOf("meter", 5, 25), faultOf("reboot_meter", 24, 24))},
+	{"or was live again for under 5 s", "", "", unplacedDespite(faultOf("meter", 5, 25), faultOf("reboot_meter", 29.9, 29.9))},
+	{"but 5 s is enough", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 5, 25), faultOf("reboot_meter", 30, 30))},
+	{"the meter came back as the frequency crossed", "", "", unplacedDespite(faultOf("reboot_meter", 5, 11.05))},
+	{"or a second before", "settlement energy", couldBePlaced, unplacedDespite(faultOf("reboot_meter", 5, 10.1))},
 	{"wrong wall clocks excuse nothing, even with the meter's", "settlement energy", couldBePlaced, unplacedDespite(
 		history.Fault{Do: "meter", From: at(-10), Until: at(70), By: time.Hour}, history.Fault{Do: "clock", From: at(-10), Nodes: []int{0, 1, 2, 3, 4}, By: time.Hour})},
 
