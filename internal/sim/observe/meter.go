@@ -40,6 +40,8 @@ type Meter struct {
 	faults atomic.Pointer[[]meterFault] // nil until time zero is known
 	// spoiled are the periods whose true recording is yet to be imported.
 	spoiled []period
+	// erased are those that were ahead of the true time when that was done. A post that is still on its way may spoil them again.
+	erased []period
 
 	mu    sync.Mutex
 	trips map[uint64][]api.Trip // by run; yet to be posted
@@ -162,7 +164,10 @@ func (m *Meter) flush(ctx context.Context, until time.Time) error {
 			stretch.to = stretch.to.Add(sampleInterval)
 		}
 		if f := state.fault; f != nil {
-			m.noteSpoiled(f.period, f.by)
+			m.noteSpoiled(f.period)
+		}
+		if ahead := state.ahead(); ahead != 0 {
+			m.noteSpoiled(period{stretch.from.Add(ahead), stretch.to.Add(ahead)})
 		}
 		if err := m.send(ctx, stretch, state); err != nil {
 			return err
@@ -187,7 +192,7 @@ func (m *Meter) send(ctx context.Context, stretch period, state meterState) erro
 	}
 	hasDip := slices.ContainsFunc(samples, func(s api.Sample) bool { return s.Hz <= savedBelowHz })
 	if state.boot < m.stateAt(time.Now()).boot && !hasDip {
-		m.noteSpoiled(stretch, 0)
+		m.noteSpoiled(stretch)
 		return nil
 	}
 	switch err := m.post(ctx, m.runOf(state), samples); {
@@ -234,23 +239,29 @@ func refused(err error, status int) bool {
 	return answered && problem.Status == status
 }
 
-// noteSpoiled notes a period, and the one to which a clock that is so far ahead dates its samples.
-func (m *Meter) noteSpoiled(own period, ahead time.Duration) {
-	for _, p := range []period{own, {own.from.Add(ahead), own.to.Add(ahead)}} {
-		if !slices.Contains(m.spoiled, p) {
-			m.spoiled = append(m.spoiled, p)
+// noteSpoiled notes a period, as part of an earlier one if it begins within that.
+func (m *Meter) noteSpoiled(p period) {
+	for i, earlier := range m.spoiled {
+		if !p.from.Before(earlier.from) && !p.from.After(earlier.to) {
+			if p.to.After(earlier.to) {
+				m.spoiled[i].to = p.to
+			}
+			return
 		}
 	}
+	m.spoiled = append(m.spoiled, p)
 }
 
-// replaceSpoiled imports the true recording, which reaches up to now, of every spoiled period. They stay
-// on the list, since a post that is still on its way may spoil their later parts again.
+// replaceSpoiled imports the true recording, which reaches up to now, of every spoiled period, and erases the rest of it.
 func (m *Meter) replaceSpoiled(ctx context.Context, now time.Time) error {
-	for _, p := range m.spoiled {
+	all := slices.Concat(m.erased, m.spoiled)
+	for _, p := range all {
 		if err := m.replace(ctx, p, now); err != nil {
 			return err
 		}
 	}
+	m.erased = slices.DeleteFunc(all, func(p period) bool { return p.to.Before(now) })
+	m.spoiled = nil
 	return nil
 }
 
