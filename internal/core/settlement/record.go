@@ -45,6 +45,8 @@ type Record struct {
 	Reports []*checkin.Report // its activations, in order
 	// Unplaced says that a saved report which is in no record may belong in this one.
 	Unplaced bool
+	// Inferred says that it holds a report whose date alone could not place it.
+	Inferred bool
 	// Excluded, unless empty, is why the operator has left it out.
 	Excluded string
 }
@@ -55,6 +57,8 @@ type Record struct {
 func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reach Span) {
 	placer, reports := NewPlacer(around, &x), ByDevice(&x)
 	records = make([]Record, 0, len(x.Members))
+	var placed int
+	var outOfStep []Placement
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
 		// A report that was not read may be this event's.
@@ -64,6 +68,11 @@ func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reac
 			case p.Event == e.ID:
 				p.Report.Crossing = p.Crossing
 				record.Reports = append(record.Reports, &p.Report)
+				record.Inferred = record.Inferred || p.date.loose
+				placed++
+				if p.byShape != 0 && !p.options[0].live {
+					outOfStep = append(outOfStep, p)
+				}
 			case p.Event == 0 && placer.mayBeIn(&p, e):
 				record.Unplaced = true
 			}
@@ -73,6 +82,12 @@ func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reac
 			continue
 		}
 		records = append(records, record)
+	}
+	// If most dates are out of step with a recording, then its clock is a little wrong, and not their sensors.
+	if 2*len(outOfStep) > placed {
+		for _, p := range outOfStep {
+			p.Report.Crossing = p.byShape
+		}
 	}
 	return records, placer.Reach
 }
