@@ -129,7 +129,7 @@ func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool
 		} else if waits {
 			// The report is from an earlier boot, so its activation had ended before this boot began.
 			r.Dating.NotAfter = c.best.extrapolate(c.booted).latest()
-			r.Dating.NotAfter.Time = r.Dating.NotAfter.Time.Add(-max(r.Duration-plan.Drift(r.Duration), 0))
+			r.Dating.NotAfter.Time = shift(r.Dating.NotAfter.Time, -max(r.Duration-plan.Drift(r.Duration), 0))
 		}
 	}
 	if good {

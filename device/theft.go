@@ -66,6 +66,7 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 // drops its open request, and sends a new one at once to the given gateway, which brought the news.
 func (d *Device) NoteTheft(now unit.Instant, gateway int) {
 	d.noteReply(now, gateway, defaultResendDelay) // the thief may have named a long wait
+	d.calendar.forgetFixes()
 
 	x := &d.exchange
 	x.open = false

@@ -13,11 +13,17 @@ We went through each field of a reply, and asked what its worst value would leav
 | `next`, `resend` | 49 days of silence | the envelope's silence; 7 s |
 | version | the last one, so that no grant is ever newer | see below |
 | `saved` | the report is dropped | the last 42 are kept on flash, and sent again after a theft |
+| `time` | the last that can be encoded, so that every later request is malformed and the state cannot be read | see below |
+| sustain, restore slot | the whole fleet lets go in one second | [the home's own moments](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once) |
 | `gateways` | only the thief's | five different signed nodes |
 | good answers, for ever | the home never hears the true cluster | see below |
 
 **Versions.** A device with a blank disk must jump by years of versions, so the bound on one jump is large: 2³². But a bound on each jump lets a quick thief reach 2⁵³ in two million round trips,
 which is a few hours. So the bound is on the total since the boot, and grows by one every microsecond, which always leaves the true cluster some.
+
+**The time.** Our list of fields left it out, and one reply then shut 173 homes of 200 out for good. So the claim is now a property, and is fuzzed against a real shard: after any replies, dips and reboots,
+the home is armed and its reports saved within two leases. A device ignores a time in the upper half of the range, and stops counting back at the first. It does not ignore an early time, since a node with no battery in its clock gives one honestly.
+45,000 runs found nothing more in the Go device. The JavaScript one also lacked bounds on the era, the report number and the boot count.
 
 **Leaving a gateway.** One renewal in four used to go to a gateway drawn afresh. That leaves 7% of a thief's homes with it after two leases, and all of them if it never lets a request be a plain renewal.
 Now a device moves on once a gateway has had it for the envelope's silence, a third of the lease; any other request moves after twice that, which never happens in an honest storm.

@@ -57,7 +57,9 @@ type facts struct {
 	hellos   int
 
 	noUDP, noHTTPS bool
-	slowness       time.Duration // added to each round trip
+	lie            func(*checkin.Request) checkin.Reply // if set, it answers in the cluster's place
+	liedTo         bool                                 // so its boot count may have gone back
+	slowness       time.Duration                        // added to each round trip
 	posts          int
 	last           checkin.Request
 	version        plan.Version
@@ -305,7 +307,7 @@ func (h *home) carrier(https bool) transport {
 // as it left, the disk would bear out all that it says.
 func (h *home) checkSynced(q *checkin.Request) {
 	var disk device.State
-	if err := disk.Decode(h.disk); err != nil || uint32(q.Number>>32) > disk.Boot || q.Version > disk.Version || q.Version < h.last.Version {
+	if err := disk.Decode(h.disk); err != nil || uint32(q.Number>>32) > disk.Boot && !h.liedTo || q.Version > disk.Version || q.Version < h.last.Version {
 		h.t.Errorf("sent %+v after version %d, while the disk holds %+v", q, h.last.Version, disk)
 	}
 	if n := len(q.Reports); n > 0 && q.Reports[n-1].Number > disk.Filed {
@@ -315,6 +317,10 @@ func (h *home) checkSynced(q *checkin.Request) {
 
 func (f *facts) serve(q checkin.Request) checkin.Reply {
 	f.last = q
+	if f.lie != nil {
+		f.liedTo = true
+		return f.lie(&q)
+	}
 	reply := checkin.Reply{Number: q.Number, Recorded: q.Version, Time: unit.FromTime(time.Now()), Next: lease / 6}
 	for _, r := range q.Reports {
 		if n := len(f.reports); n == 0 || r.Number > f.reports[n-1].Number {
@@ -323,7 +329,7 @@ func (f *facts) serve(q checkin.Request) checkin.Reply {
 		reply.Saved = r.Number
 	}
 	if !q.AckOnly {
-		f.version++
+		f.version = max(f.version, q.Version) + 1
 		reply.Plan = plan.Plan{Version: f.version, Curve: q.Curve, Lease: lease, Sustain: 15 * time.Minute}
 		if !q.Frozen {
 			reply.Plan.Curve = plan.Curve{}.WithWatts(min(q.Offer/share, 1) * share)

@@ -23,7 +23,8 @@ const MaxVersion plan.Version = maxCount
 // Versions and times are bounded so that no arithmetic on them can overflow.
 const (
 	maxCount = 1<<53 - 1
-	maxUTC   = 1 << 43
+	// MaxTime, in the year 2248, is the latest time that can be encoded.
+	MaxTime = 1 << 43
 )
 
 // Append appends the encoded request to b.
@@ -93,7 +94,7 @@ func (a *Reply) Decode(body []byte) error {
 	r.Flags(&a.Confirm, &a.Newer, &a.PartSaved)
 	a.Recorded = plan.Version(r.Uint())
 	a.Saved = ReportNumber(r.Uint())
-	a.Time = unit.UTC(r.UpTo(maxUTC))
+	a.Time = unit.UTC(r.UpTo(MaxTime))
 	a.Era = Era(r.UpTo(math.MaxUint32))
 	a.Next = r.Millis()
 	a.Resend = r.Millis()

@@ -78,7 +78,7 @@ func (p *Report) appendDating(b []byte) []byte {
 }
 
 func (p *Report) readDating(r *wire.Reader) {
-	p.Crossing = unit.UTC(r.UpTo(maxUTC))
+	p.Crossing = unit.UTC(r.UpTo(MaxTime))
 	var hasGap, merged, skips, hasOthers bool
 	r.Flags(&p.LateStart, &p.EarlyEnd, &hasGap, &p.PowerLost, &merged, &skips, &p.Partial, &hasOthers)
 	d := &p.Dating
@@ -109,8 +109,8 @@ func (p *Report) readDating(r *wire.Reader) {
 
 func (p *Report) readOtherDates(r *wire.Reader) {
 	for range r.UpTo(MaxOtherDates) {
-		other := Date{Moment{Era(r.UpTo(math.MaxUint32)), p.Crossing + unit.UTC(r.Within(maxUTC))}, readDoubt(r)}
-		if p.Crossing == 0 || other.Time <= 0 || other.Time > maxUTC {
+		other := Date{Moment{Era(r.UpTo(math.MaxUint32)), p.Crossing + unit.UTC(r.Within(MaxTime))}, readDoubt(r)}
+		if p.Crossing == 0 || other.Time <= 0 || other.Time > MaxTime {
 			r.Fail()
 		}
 		p.Dating.Others = append(p.Dating.Others, other)
@@ -133,5 +133,5 @@ func (m Moment) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, m.Era), 
 
 // ReadMoment reads what Moment.Append wrote.
 func ReadMoment(r *wire.Reader) Moment {
-	return Moment{Era: Era(r.UpTo(math.MaxUint32)), Time: unit.UTC(r.UpTo(maxUTC))}
+	return Moment{Era: Era(r.UpTo(math.MaxUint32)), Time: unit.UTC(r.UpTo(MaxTime))}
 }
