@@ -68,6 +68,7 @@ func (f *fleet) summarise() *Summary {
 	}
 	s.Dips, s.RestoreRateMax, s.Recoveries, s.Series = f.dips(), f.returnRate(triggerHz, delivered), f.recoveries(), f.series()
 	s.ReturnRateMax, s.SwitchedReturnRateMax = f.returnRate(0, delivered), f.returnRate(0, shed)
+	s.FallMax = f.greatestFall()
 	return s
 }
 

@@ -120,6 +120,19 @@ func (f *fleet) returnRate(aboveHz float64, pick func(*regionTotals) sum) (faste
 	return fastest
 }
 
+// greatestFall returns the most that delivery fell in one second, as a fraction of the contract. It looks
+// only where frequency had been steady, or above the release level, since a second before.
+func (f *fleet) greatestFall() (greatest float64) {
+	const steadyWithinHz = 0.005
+	for t := time.Duration(0); t+time.Second < f.Duration; t += 10 * tickInterval {
+		if low, high := f.trace.extremes(t-actWithin, t+time.Second); high-low <= steadyWithinHz || low > releaseHz {
+			due, _ := f.contractsAt(t)
+			greatest = max(greatest, part(f.over(t, delivered)-f.over(t+time.Second, delivered), due.total))
+		}
+	}
+	return greatest
+}
+
 func (f *fleet) recoveries() []Recovery {
 	recoveries, cuts := []Recovery{}, 0
 	for _, fault := range f.Faults {

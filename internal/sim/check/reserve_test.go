@@ -74,3 +74,14 @@ func TestTheIdealsWaitsAreMeasuredAsAnyOthers(t *testing.T) {
 	}
 	expect(t, "the wait", ideal.Storms[0].WaitMS, s.judge(t).Storms[0].WaitMS)
 }
+
+func TestAFallIsMeasuredOverOneSecondAfterTheRelease(t *testing.T) {
+	s := faultless()
+	ramp := s.judge(t).FallMax
+	for _, h := range s.homes {
+		h.move("restored", 30)
+	}
+	if atOnce := s.judge(t).FallMax; ramp > 0.04 || atOnce < 0.99 {
+		t.Errorf("a ramp falls by %v of the contract in a second, and all homes at once by %v", ramp, atOnce)
+	}
+}

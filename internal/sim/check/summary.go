@@ -43,6 +43,9 @@ type Summary struct {
 	// The second counts only switched loads.
 	ReturnRateMax         float64 `json:"return_rate_max"`
 	SwitchedReturnRateMax float64 `json:"switched_return_rate_max"`
+	// FallMax is the most that delivery fell in one second, as a part of the contract, at steady
+	// frequency or after a release.
+	FallMax float64 `json:"fall_max"`
 	// SwitchesMax is the most often that one switched load was shed in one activation.
 	SwitchesMax int `json:"switches_max"`
 	// FalseTrips are activations that began with the true frequency clear of 49.8 Hz.
@@ -242,4 +245,14 @@ type Series struct {
 // PowerSeries are in megawatts. Reported is the last answer that had arrived.
 type PowerSeries struct {
 	Reported, Borrowed, Deliverable, InForce, Delivered []float64
+}
+
+// LargestRating returns the largest device's rating, as a part of all the regions' shares.
+func (s *Summary) LargestRating() float64 {
+	var largest, shares float64
+	for _, r := range s.Regions {
+		largest = max(largest, r.DeviceRating*r.MW)
+		shares += r.MW
+	}
+	return largest / shares
 }
