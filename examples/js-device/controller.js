@@ -1,10 +1,12 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
 const { randomInt } = require('node:crypto');
 const { Plans, covers, sameCurve } = require('./plans');
-const { REPORTS_PER_REQUEST, fits } = require('./protocol');
+const { fits } = require('./protocol');
 const { Reports } = require('./reports');
 const { Responder } = require('./respond');
 
+const REQUEST_LIFE = 10_000;
+const SLOW_REQUEST_LIFE = 45_000;
 const REFUSAL_DELAY = 1000;
 const MIN_CHECK_IN_DELAY = 200; // a gateway answers five requests a second
 const ASK_GATEWAYS_INTERVAL = 180_000;
@@ -24,6 +26,7 @@ class Controller {
   #sequence = 0;
   #said; // the newest request
   #open; // { madeAt, state, news } of that request, until its reply
+  #roundTrip = 0; // the last, even if its reply came too late
   #checkInAt = 0;
   #askGatewaysAt = 0;
   #checkpointAt = 0;
@@ -40,10 +43,11 @@ class Controller {
     this.#responder.onEnd = (crossedAt, account) => this.#onRelease(crossedAt, account);
     this.#link = link;
     link.onReply = (reply, request, sentAt) => this.#onReply(reply, request, sentAt);
+    link.onLateReply = (sentAt) => { this.#roundTrip = Math.max(this.#roundTrip, this.#now() - sentAt); };
     link.onDirectory = (directory) => this.#reports.noteDirectory(directory);
     link.onTheft = () => this.#onTheft();
 
-    this.#countBoot((this.#disk.state.boot ?? 0) + 1);
+    this.#countBoot(((this.#disk.state.boot ?? 0) + 1) % 2 ** 32); // a thief may have named the highest count
   }
 
   #countBoot(boot) { // rule 1
@@ -66,18 +70,21 @@ class Controller {
   // tick does whatever has come due. Call it every few tens of milliseconds.
   tick() {
     this.#responder.tick();
-    const requestTimeout = Math.max(Math.min(10_000, this.#plans.lease / 4), 1250);
     if (this.#offerFell()) { // rule 8
       this.#ask({ news: true, offer: Math.floor(this.#responder.offer * (this.#open ? 0.8 : 1)) });
     } else if (this.#offerReturned() || this.#holdingEnded()) {
       this.#ask({ news: true });
-    } else if (this.#open && this.#now() - this.#open.madeAt >= requestTimeout) { // rules 4 and 1
+    } else if (this.#open && this.#now() - this.#open.madeAt >= this.#requestLife) { // rules 4 and 1
       this.#sendNonce = true;
       this.#ask({ news: this.#open.news });
     } else if (!this.#open && this.#now() >= this.#checkInAt) {
       this.#ask();
     }
     this.#link.tick();
+  }
+
+  get #requestLife() { // rule 4
+    return Math.max(Math.min(REQUEST_LIFE, this.#plans.lease / 4), 1250, Math.min(2 * this.#roundTrip, SLOW_REQUEST_LIFE));
   }
 
   #offerFell() { return this.#responder.offer < Math.min(this.#plans.curve.w, this.#said?.offer ?? 0); }
@@ -87,8 +94,8 @@ class Controller {
   #ask({ news = false, ackOnly = false, offer = this.#responder.offer } = {}) {
     const { state, holding } = this.#responder;
     const { version, curve, left } = this.#plans;
-    const reports = this.#reports.ready.slice(0, REPORTS_PER_REQUEST);
-    const plain = !news && !ackOnly && reports.length === 0 && left > 0; // rule 3
+    const { reports, part } = this.#reports.outgoing;
+    const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
     this.#sequence++;
     const request = {
       boot: this.#disk.state.boot,
@@ -97,8 +104,8 @@ class Controller {
       frozen: state !== 'idle',
       unanswered: state === 'unanswered',
       askGateways: plain && this.#now() >= this.#askGatewaysAt,
-      offer, version, curve, left, holding, reports,
-      nonce: this.#sendNonce ? this.#nonce : undefined,
+      offer, version, curve, left, holding, reports, part,
+      nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
       calm: ackOnly ? undefined : this.#calm(),
     };
     while (!fits(request)) reports.pop();
@@ -130,6 +137,7 @@ class Controller {
   }
 
   #onTheft() {
+    this.#reports.forgetFix();
     this.#sendNonce = true;
     this.#ask({ news: true });
   }
@@ -137,6 +145,7 @@ class Controller {
   #onReply(reply, request, sentAt) {
     const stateChanged = this.#open.state !== this.#responder.state;
     this.#open = undefined;
+    this.#roundTrip = this.#now() - sentAt;
     if (reply.restart !== undefined) { // rule 1
       this.#log(`the disk was old: going on from boot ${reply.restart}`);
       this.#countBoot(reply.restart);
@@ -182,8 +191,10 @@ class Controller {
     for (const report of saved) this.#log(`report ${report.number} is saved: ${report.energy / 1000} J`);
     this.#reports.markSaved(saved);
     this.#reports.numberAbove(reply.lastReport ?? 0);
-    this.#reports.hearTime(reply, sentAt);
-    return reply.time !== 0 && saved.length === request.reports.length && this.#reports.unsaved.length > 0;
+    if (request.part && reply.partSaved) this.#reports.markPartSaved(request.part);
+    const toldTime = this.#reports.hearTime(reply, sentAt);
+    const allSaved = saved.length === request.reports.length && (!request.part || reply.partSaved);
+    return toldTime && allSaved && this.#reports.unsaved.length > 0;
   }
 
   #noteRearmed({ recorded }) {

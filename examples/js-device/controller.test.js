@@ -2,13 +2,15 @@
 const assert = require('node:assert/strict');
 const { test } = require('node:test');
 const { Controller } = require('./controller');
-const { encodeRequest } = require('./protocol');
+const { decodeReply, encodeRequest } = require('./protocol');
 const { ID, newHome } = require('./testing');
+const { curve, flags, join, option, uint } = require('./wire');
 
 const CALM = 50_000;
 const DIP = 49_500;
 const EPOCH = 1_767_225_600_000; // the cluster's time at the first boot
 const STEP = { w: 2000, level: 0 };
+const STAGGER = Number(BigInt(`0x${ID}`) % 45_000n);
 
 const grant = (version, changes) => ({ grant: { version, curve: STEP, lease: 120_000, sustain: 900_000, restore: 60, ...changes } });
 
@@ -23,6 +25,7 @@ class Bench {
         const disk = JSON.parse(this.home.disk.synced);
         assert.deepEqual([request.boot, request.version], [disk.boot, disk.plan.version], 'synced before they are named');
         this.request = request;
+        this.asking = true;
         this.sentAt = this.home.time;
       },
     };
@@ -49,7 +52,12 @@ class Bench {
   // reply gives the cluster's time as of the middle of the round trip.
   reply(fields) {
     const time = this.bootTime + (this.sentAt + this.home.time) / 2;
-    this.link.onReply({ recorded: 0, saved: 0, time, era: 1, next: 20_000, ...fields }, this.request, this.sentAt);
+    this.answer({ recorded: 0, saved: 0, time, era: 1, next: 20_000, ...fields });
+  }
+
+  answer(reply) {
+    this.asking = false;
+    this.link.onReply(reply, this.request, this.sentAt);
   }
 
   get watts() { return this.home.battery.watts; }
@@ -94,7 +102,7 @@ test('rules 6 and 12: the lease runs from the sending, and then the fallback tak
 
 test('the envelope: a grant that breaks it is refused whole, and asked for again', () => {
   const outside = [
-    { curve: { w: 5001, level: 0 } }, { lease: 3_600_001 }, { sustain: 3_600_001 }, { version: 1 }, { version: 2 ** 40 },
+    { curve: { w: 5001, level: 0 } }, { lease: 3_600_001 }, { sustain: 3_555_001 }, { sustain: 9999 }, { version: 1 }, { version: 2 ** 40 },
     { curve: STEP, trigger_mhz: 49_700 },
   ];
   for (const changes of outside) {
@@ -109,9 +117,9 @@ test('the envelope: a grant that breaks it is refused whole, and asked for again
   }
 });
 
-test('the envelope: a plan with a short sustain time does not cut the fallback short', () => {
-  const bench = armed({ lease: 1000, sustain: 1000 });
-  bench.run(5000, DIP);
+test('the envelope: the fallback lasts for the least sustain time', () => {
+  const bench = armed({ lease: 1000, sustain: 10_000 });
+  bench.run(10_000, DIP);
   assert.equal(bench.watts, 300);
 });
 
@@ -136,14 +144,26 @@ test('rules 10 and 11: two wild readings start nothing, and a silent sensor ends
   assert.deepEqual([bench.request.offer, earlyEnd, duration], [0, true, 1000]);
 });
 
-test('rule 13: the sustain time ends a response, and rule 14 lets no second one begin', () => {
-  const bench = armed({ sustain: 1000 });
-  bench.run(1100, DIP);
+test('rule 13: a response ends at the device\'s own moment after the sustain time, and rule 14 lets no second one begin', () => {
+  const bench = armed({ sustain: STAGGER + 1 });
+  bench.run(STAGGER + 45_000, DIP);
   assert.equal(bench.watts, 2000);
+  bench.run(200, DIP);
+  assert.equal(bench.watts, 0);
   bench.run(20_000, DIP);
   bench.reply(grant(2));
   bench.run(1000, DIP);
   assert.deepEqual([bench.watts, bench.request.offer, bench.request.version], [0, 0, 1]);
+});
+
+test('rule 13: a fallback that begins in a second dip waits for the load of the first', () => {
+  const bench = armed();
+  bench.dip();
+  bench.reply({ saved: 1, ...grant(2, { curve: { w: 0 }, lease: 1000 }) });
+  bench.run(1500, DIP);
+  assert.equal(bench.watts, 2000);
+  bench.run(45_000, DIP);
+  assert.equal(bench.watts, 300);
 });
 
 test('rule 14: a running response takes no more than its own curve, and one that has not begun begins at once', () => {
@@ -177,7 +197,7 @@ test('rule 15: the release is reported at once, re-arming takes two trips, and t
   bench.reply({ recorded: 2 });
 
   while (bench.watts > 0) bench.run(50, CALM);
-  assert.equal(bench.home.time - releasedAt, Math.ceil((60 * 350 + Number(BigInt(`0x${ID}`) % 350n)) / 50) * 50);
+  assert.equal(bench.home.time - releasedAt, Math.ceil(Number(BigInt(`0x${ID}`) % 44_800n) / 50) * 50, 'slot 60 is not its own');
   assert.equal(bench.request.holding.w, 0);
 });
 
@@ -193,17 +213,91 @@ test('a step above level 0 comes back on after 0.3 s, then after 3.6 s, then not
   }
 });
 
-test('long, restless responses keep to 64 points, and their requests to 1,100 bytes', () => {
+test('rule 18: a long, restless response goes in parts, and each request keeps to 1,100 bytes', () => {
   const bench = armed({ curve: { w: 5000, line: true } });
-  for (let dips = 0; dips < 6; dips++) {
-    for (let i = 0; i < 100; i++) bench.run(200, 49_550 + ((i * 37) % 200));
-    bench.run(1150, CALM);
+  for (let i = 0; i < 500; i++) bench.run(200, 49_550 + ((i * 37) % 200));
+  bench.run(1150, CALM);
+  const [{ power }] = JSON.parse(bench.home.disk.synced).reports.unsaved;
+  const sent = [];
+  for (let last = false; !last;) {
+    const { part, reports } = bench.request;
+    const piece = part ?? reports[0];
+    assert.ok(encodeRequest(bench.request).length <= 1100);
+    assert.equal(piece.skipped, sent.length);
+    sent.push(...piece.power);
+    last = !part;
+    bench.reply({ partSaved: true, saved: last ? 1 : 0 });
   }
-  assert.equal(bench.request.reports[0].power.length, 64);
-  assert.ok(encodeRequest(bench.request).length <= 1100);
-  const last = bench.request.reports.at(-1).number;
-  bench.reply({ saved: last });
-  assert.equal(bench.request.reports[0].number, last + 1, 'the rest follow at once');
+  assert.deepEqual(sent, power);
+  assert.ok(power.length > 500 && power.length <= 64 * 11, `${power.length} points in 101 s`);
+  assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.unsaved, []);
+});
+
+test('rule 4: a late reply lets the open request live longer', () => {
+  const bench = new Bench();
+  bench.run(30_000, CALM);
+  const { sequence } = bench.request;
+  bench.link.onLateReply(0);
+  bench.run(30_000, CALM);
+  assert.equal(bench.request.sequence, sequence);
+});
+
+// hostileReply returns a reply as it is decoded, or nothing if it is malformed. pick chooses among its arguments.
+function hostileReply(pick, { boot, sequence, version }) {
+  const most = Number.MAX_SAFE_INTEGER;
+  const ms = (usual) => uint(pick(usual, usual, usual, 0, 1, 2 ** 32));
+  const body = join(
+    uint(3), uint(boot), uint(sequence), flags(pick(true, false), false, pick(true, false)), uint(pick(version, most)), uint(pick(0, 0, most)),
+    uint(pick(EPOCH, 0, 1, 2 ** 42, 2 ** 43 - 1000, 2 ** 43)), uint(pick(1, 1, 2 ** 32 - 1, most)), ms(1000), ms(1000),
+    uint(pick(version + 1, version + 1000, most)), curve(STEP), ms(120_000), ms(900_000), uint(pick(0, 127)),
+    pick([], [], [], option(8, uint(pick(0, 2 ** 32 - 1)))), pick([], option(9, uint(pick(2 ** 52 - 1, most)))), 0,
+  );
+  try {
+    return decodeReply(body);
+  } catch {
+    return undefined;
+  }
+}
+
+function assertWithinLimits({ boot, version, reports }) {
+  const within = (n, limit) => assert.ok(Number.isInteger(n) && n >= 0 && n <= limit, `${n} cannot be sent`);
+  within(boot, 2 ** 32 - 1);
+  within(version, Number.MAX_SAFE_INTEGER);
+  for (const { number, crossing, notBefore, notAfter } of reports) {
+    within(number, Number.MAX_SAFE_INTEGER);
+    for (const { time, era } of [crossing, notBefore, notAfter].filter(Boolean)) {
+      within(time, 2 ** 43);
+      within(era, 2 ** 32 - 1);
+    }
+  }
+}
+
+test('after any replies, dips and reboots, a true cluster arms the device and saves its reports', () => {
+  for (let seed = 1; seed <= 200; seed++) {
+    let random = seed;
+    const pick = (...choices) => {
+      random = (random * 48_271) % 2_147_483_647;
+      return choices[random % choices.length];
+    };
+    let bench = new Bench();
+    const reboot = () => { bench = new Bench(bench.home.disk.synced); };
+    const lie = () => {
+      const reply = bench.asking && hostileReply(pick, bench.request);
+      if (reply) bench.answer(reply);
+    };
+    for (let step = 0; step < 30; step++) {
+      pick(lie, lie, lie, reboot, () => bench.dip(), () => bench.run(500, DIP), () => bench.run(pick(50, 45_000), CALM))();
+      if (bench.request) assertWithinLimits(bench.request);
+    }
+
+    for (let ms = 0; ms < 240_000; ms += 500) {
+      bench.run(500, CALM);
+      const { version, ackOnly, reports } = bench.request;
+      assertWithinLimits(bench.request);
+      if (bench.asking) bench.reply({ recorded: version, saved: reports.at(-1)?.number ?? 0, ...(ackOnly ? {} : grant(version + 1)) });
+    }
+    assert.deepEqual([bench.request.curve, JSON.parse(bench.home.disk.synced).reports.unsaved], [STEP, []], `seed ${seed}`);
+  }
 });
 
 test('rule 16: with no fix, reports wait for the first reply, and give their gap', () => {

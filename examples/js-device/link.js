@@ -8,8 +8,9 @@ const { Kind } = protocol;
 const LAST_ATTEMPT = 255;
 
 class Link {
-  // The owner sets these two.
+  // The owner sets these.
   onReply; // (reply, request, sentAt)
+  onLateReply = () => {}; // (sentAt) of a request that had been given up
   onDirectory = () => {}; // (directory), just before it is synced
   onTheft; // () must ask again
 
@@ -77,7 +78,7 @@ class Link {
     }
     open.attempt = Math.min(attempt + 1, LAST_ATTEMPT);
     open.keys.add(key);
-    this.#post(gateway, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body));
+    this.#post(gateway, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body), open);
   }
 
   #sayHello(gateway, offset = 0) {
@@ -85,13 +86,14 @@ class Link {
     this.#post(gateway, protocol.encodeHello(this.#credential.id, this.#helloNonce, serial, offset));
   }
 
-  #post(gateway, message) {
-    if (this.gateways.listed(gateway)) this.#transport.post(gateway, message, (answer) => this.#receive(gateway, answer));
+  // post takes the request that the message carries, if it is not a hello.
+  #post(gateway, message, asked) {
+    if (this.gateways.listed(gateway)) this.#transport.post(gateway, message, (answer) => this.#receive(gateway, answer, asked));
   }
 
-  async #receive(gateway, answer) {
+  async #receive(gateway, answer, asked) {
     switch (answer[0]) {
-      case Kind.REPLY: return this.#takeReply(gateway, answer);
+      case Kind.REPLY: return this.#takeReply(gateway, answer, asked);
       case Kind.NOTICE: return this.#takeNotice(gateway, answer);
       case Kind.PIECE: return this.#takePiece(gateway, answer);
       case Kind.WELCOME: return this.#takeWelcome(gateway, answer);
@@ -99,13 +101,17 @@ class Link {
     }
   }
 
-  async #takeReply(gateway, sealed) {
-    const open = this.#open;
-    if (!open) return;
+  async #takeReply(gateway, sealed, open) {
+    if (!open || open.answered || !this.#open) return;
     // The reply to any attempt will do, and a handshake may have changed the key between two of them.
     const reply = await orNothing(() => Promise.any([...open.keys].map((key) => protocol.openReply(key, open.id, sealed))));
     const { boot, sequence } = open.request;
-    if (open !== this.#open || reply?.boot !== boot || reply.sequence !== sequence) return; // rule 2
+    if (open.answered || reply?.boot !== boot || reply.sequence !== sequence) return;
+    open.answered = true;
+    if (open !== this.#open) { // rules 2 and 4
+      this.onLateReply(open.sentAt);
+      return;
+    }
 
     this.#open = undefined;
     if (reply.restart === undefined) {

@@ -1,6 +1,8 @@
 // The plan that the device holds, its fallback, and the envelope around both: rules 5 and 6 of docs/protocol.md.
 const { NO_CURVE } = require('./wire');
 
+const RESTORE_WINDOW = 45_000;
+
 // threshold is in millihertz, as are all frequencies.
 const threshold = ({ line, level }) => (line || level === 0 ? 49_799 : 49_800 - 10 * level);
 const sameCurve = (a, b) => a.w === b.w && a.line === b.line && a.level === b.level;
@@ -50,7 +52,7 @@ class Plans {
       version: 0,
       curve: w > 0 ? { w, ...form } : NO_CURVE,
       trigger: Math.min(threshold(form), envelope.trigger_mhz),
-      sustain: Math.min(Math.max(this.sustain, toMs(this.#credential.sustain_s)), toMs(envelope.hold_s)),
+      sustain: Math.min(Math.max(this.sustain, toMs(envelope.least_sustain_s)), toMs(envelope.hold_s) - RESTORE_WINDOW),
     };
   }
 
@@ -63,7 +65,8 @@ class Plans {
       && curve.w <= rating
       && (curve.w === 0 || threshold(curve) <= envelope.trigger_mhz)
       && lease <= toMs(envelope.lease_s)
-      && sustain <= toMs(envelope.hold_s);
+      && sustain >= toMs(envelope.least_sustain_s)
+      && sustain <= toMs(envelope.hold_s) - RESTORE_WINDOW;
   }
 
   // take needs the time at which the request was first sent. Sync the disk before naming the new version.
@@ -76,4 +79,4 @@ class Plans {
   }
 }
 
-module.exports = { Plans, covers, sameCurve, threshold };
+module.exports = { Plans, RESTORE_WINDOW, covers, sameCurve, threshold };

@@ -10,6 +10,7 @@ const Kind = { HELLO: 0x01, NOTICE: 0x02, PIECE: 0x03, WELCOME: 0x04, REPLY: 0xd
 
 const FORMAT = 3;
 const MAX_COUNTER = 2 ** 32 - 1;
+const MAX_LAST_REPORT = 2 ** 52 - 1;
 const LAST_SLOT = 127;
 const MAX_REQUEST_BYTES = 1100;
 const REPORTS_PER_REQUEST = 8;
@@ -24,7 +25,7 @@ const padded = (bytes, size) => join(bytes, Buffer.alloc(Math.max(size - bytes.l
 // Bodies.
 
 function encodeRequest(request) {
-  const { nonce, calm } = request;
+  const { nonce, calm, part } = request;
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
     flags(request.ackOnly, request.frozen, request.unanswered, request.askGateways),
@@ -32,21 +33,23 @@ function encodeRequest(request) {
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],
     calm ? option(4, uint(calm.seconds), uint(Math.floor(calm.sincePlan / 10))) : [],
+    part ? option(6, encodeReport(part)) : [],
     0,
   );
 }
 
 // encodeReport takes each point of power as [ms since the crossing, watts].
 function encodeReport(report) {
-  const { crossing, gap, merged, power } = report;
+  const { crossing, gap, merged, skipped, power } = report;
   const bound = ({ era, time } = { era: 0, time: 0 }) => [uint(era), uint(time)];
   const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
-    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined),
+    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart),
     crossing ? [uint(crossing.era), uint(Math.ceil(crossing.doubt / 10))] : [bound(report.notBefore), bound(report.notAfter)],
     gap === undefined ? [] : uint(gap),
     merged === undefined ? [] : uint(merged),
+    skipped > 0 ? uint(skipped) : [],
     uint(report.depth), uint(report.version), curve(report.curve), int(report.baseline),
     uint(report.toFull), uint(report.duration), int(report.energy),
     uint(power.length), power.map(point),
@@ -58,17 +61,19 @@ const fits = (request) => request.reports.length <= REPORTS_PER_REQUEST && encod
 function decodeReply(body) {
   const read = new Reader(body);
   if (read.uint() !== FORMAT) throw new Error(`the reply is not of format ${FORMAT}`);
+  const [boot, sequence, bits] = [read.uint(MAX_COUNTER), read.uint(MAX_COUNTER), read.flags()];
   const reply = {
-    boot: read.uint(MAX_COUNTER),
-    sequence: read.uint(MAX_COUNTER),
-    confirm: (read.flags() & 1) !== 0,
+    boot,
+    sequence,
+    confirm: (bits & 1) !== 0,
     recorded: read.uint(),
     saved: read.uint(),
     time: read.time(),
-    era: read.uint(),
+    era: read.uint(MAX_COUNTER),
     next: read.ms(),
     resend: read.ms(),
   };
+  if (bits & 4) reply.partSaved = true;
   const version = read.uint();
   if (version !== 0) reply.grant = { version, curve: read.curve(), lease: read.ms(), sustain: read.ms() };
   if (reply.grant?.curve.w > 0) reply.grant.restore = read.uint(LAST_SLOT);
@@ -77,7 +82,7 @@ function decodeReply(body) {
   if (options.has(1)) reply.renew = true;
   if (options.has(2)) reply.gateways = Array.from({ length: 5 }, () => options.get(2).uint());
   if (options.has(8)) reply.restart = options.get(8).uint(MAX_COUNTER);
-  if (options.has(9)) reply.lastReport = options.get(9).uint();
+  if (options.has(9)) reply.lastReport = options.get(9).uint(MAX_LAST_REPORT);
   read.end();
   return reply;
 }

@@ -10,19 +10,25 @@ const VAGUE_REPLIES = 3; // how many more replies to wait for, if the first is v
 const MAX_RECEIPTS = 42; // saved reports are kept, in case it was a stolen node that said so
 const MAX_UNSAVED = 200;
 const MAX_MS = 2 ** 32;
+const LATEST_BELIEVABLE = 2 ** 42;
+const POINTS_PER_REQUEST = 110; // of at most 8 bytes each
 
 // Reports go out oldest first, and a theft puts the receipts back in front of them.
 // So an unsaved report with this many before it has never been sent.
 const MAYBE_SENT = MAX_RECEIPTS + REPORTS_PER_REQUEST;
 
 const byNumber = (a, b) => a.number - b.number;
+const same = (a, b) => a.nonce === b.nonce && a.number === b.number;
+
+// shift moves a time, but never back past the first that can be sent.
+const shift = (time, ms) => Math.max(time + ms, 1);
 
 // A fix is { at, time, doubt, era }. dateBy gives the same for another moment, as far as the fix can tell.
 function dateBy(fix, at) {
-  return { at, time: fix.time + at - fix.at, doubt: fix.doubt + Math.ceil(Math.abs(at - fix.at) * DRIFT), era: fix.era };
+  return { at, time: shift(fix.time, at - fix.at), doubt: fix.doubt + Math.ceil(Math.abs(at - fix.at) * DRIFT), era: fix.era };
 }
 
-const earliest = (date) => date.time - date.doubt;
+const earliest = (date) => shift(date.time, -date.doubt);
 const latest = (date) => date.time + date.doubt;
 const agree = (a, b) => a.era === b.era && earliest(a) <= latest(b) && earliest(b) <= latest(a);
 
@@ -43,6 +49,7 @@ class Reports {
   #replies = 0;
   #held = new Map(); // from a report that awaits a better date to its crossedAt, if that was in this boot
   #previous; // { report, crossedAt } of this boot's last
+  #savedPart; // the last that the cluster has saved
 
   constructor({ now, disk }, nonce) {
     this.#now = now;
@@ -66,6 +73,21 @@ class Reports {
   get ready() {
     const firstHeld = this.unsaved.findIndex((report) => this.#held.has(report));
     return this.unsaved.slice(0, firstHeld < 0 ? undefined : firstHeld);
+  }
+
+  // outgoing is { reports, part } for the next request (rule 18). This device sends parts only after the release.
+  get outgoing() {
+    const reports = this.ready.slice(0, REPORTS_PER_REQUEST);
+    const [first] = reports;
+    if (!first || first.power.length <= POINTS_PER_REQUEST) return { reports };
+    const saved = this.#savedPart;
+    const skipped = saved && same(saved, first) ? saved.skipped + saved.power.length : 0;
+    const rest = { ...first, skipped, power: first.power.slice(skipped, skipped + POINTS_PER_REQUEST) };
+    return skipped + rest.power.length === first.power.length ? { reports: [rest] } : { reports: [], part: { ...rest, isPart: true } };
+  }
+
+  markPartSaved(part) {
+    this.#savedPart = part;
   }
 
   // checkpoint keeps the account of a running activation, for the next boot to file if the power fails.
@@ -128,10 +150,11 @@ class Reports {
     return before && { era: before.era, time: before.time + at - Math.ceil(at * DRIFT) };
   }
 
-  // hearTime takes a reply's time, and dates the reports that were waiting for it.
+  // hearTime takes a reply's time, and dates the reports that were waiting for it. It says whether there was a time to take.
   hearTime({ time, era }, sentAt) {
     this.#replies++;
-    if (time !== 0) {
+    const believable = time !== 0 && time <= LATEST_BELIEVABLE;
+    if (believable) {
       const halfTrip = Math.ceil((this.#now() - sentAt) / 2);
       const fix = { at: sentAt + halfTrip, time, doubt: halfTrip + 1, era };
       const old = this.#fix && dateBy(this.#fix, fix.at);
@@ -139,10 +162,18 @@ class Reports {
       for (const [report, crossedAt] of this.#held) redate(report, crossedAt, fix);
     }
     if (this.#fix && !this.#vague) this.#held.clear();
+    return believable;
+  }
+
+  // forgetFix is for when a stolen node may have told the time.
+  forgetFix() {
+    this.#fix = undefined;
+    this.#replies = 0;
   }
 
   // markSaved takes those of a request's reports that the reply's `saved` covers.
-  markSaved(reports) {
+  markSaved(sent) {
+    const reports = this.unsaved.filter((report) => sent.some((copy) => same(copy, report)));
     this.#kept.unsaved = this.unsaved.filter((report) => !reports.includes(report));
     this.#kept.receipts = [...this.#kept.receipts, ...reports].sort(byNumber).slice(-MAX_RECEIPTS);
   }
@@ -151,6 +182,7 @@ class Reports {
   noteDirectory({ lastTheft }) {
     if (lastTheft <= this.#kept.lastTheft) return;
     this.#kept.lastTheft = lastTheft;
+    this.#savedPart = undefined;
     this.#kept.unsaved = [...this.#kept.receipts, ...this.unsaved].sort(byNumber);
     this.#kept.receipts = [];
   }
@@ -171,7 +203,7 @@ function merge(earlier, later) {
 
 function redate(report, crossedAt, fix) {
   if (crossedAt === undefined) { // it ended before this boot began
-    const time = latest(dateBy(fix, 0)) - report.duration;
+    const time = shift(latest(dateBy(fix, 0)), -report.duration);
     const known = report.notAfter?.era === fix.era ? report.notAfter.time : Infinity;
     report.notAfter = { era: fix.era, time: Math.min(time, known) };
   } else {

@@ -1,6 +1,6 @@
 // From readings of the frequency to a setpoint and an account of it: "Curves" and rules 10 to 15 of docs/protocol.md.
 // Nothing here waits for the network or the disk.
-const { threshold } = require('./plans');
+const { RESTORE_WINDOW, threshold } = require('./plans');
 const { NO_CURVE } = require('./wire');
 
 const ACTIVATE_BELOW = 49_800;
@@ -8,14 +8,20 @@ const RELEASE_ABOVE = 49_850;
 const RELEASE_DELAY = 1000;
 const SENSOR_TIMEOUT = 1000;
 const READING_INTERVAL = 50;
-const RESTORE_WINDOW = 45_000n;
 const SLOT_LENGTH = 350;
-const MAX_POINTS = 64;
+
+// A report's points come in stretches. A full one is closed once it covers 10 s, and until then is thinned (rule 18).
+const STRETCH_POINTS = 64;
+const STRETCH_TIME = 10_000;
+const MAX_POINTS = 8192;
 
 // A step above level 0 comes back on after the frequency has stayed clear of it for this long:
 // after its first shedding, its second, and its third.
 const CLEAR_DELAYS = [300, 3600, Infinity];
 const CLEAR_MARGIN = 7;
+
+// owed is what a curve asks for, once its threshold has been reached.
+const owed = ({ w, line }, frequency) => (line ? Math.round(w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1)) : w);
 
 // A Sensor filters readings, and knows for how long they have been calm.
 class Sensor {
@@ -54,15 +60,14 @@ class Response {
   #sheddings = 0;
   #lowAt; // when the frequency was last not clear of the threshold
 
-  constructor(at, terms) {
+  constructor(terms, endsAt) {
     this.terms = terms;
-    this.endsAt = at + terms.sustain;
+    this.endsAt = endsAt;
   }
 
   follow(at, frequency) {
     const { curve } = this.terms;
-    if (curve.line) this.watts = Math.round(curve.w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1));
-    else if (curve.level === 0) this.watts = curve.w;
+    if (curve.line || curve.level === 0) this.watts = owed(curve, frequency);
     else this.#followStep(at, frequency, curve);
   }
 
@@ -87,24 +92,29 @@ class Activation {
   #toFull = 0;
   #millijoules = 0;
   #power = []; // [ms since the crossing, watts]
+  #closed = 0; // how many of those are in closed stretches
 
   constructor(at, terms, lateStart) {
     this.crossedAt = at;
+    this.owedAtCrossing = terms.curve.w > 0 && !terms.curve.level;
     this.#terms = terms;
     this.#lateStart = lateStart;
   }
 
-  answer(at, terms) {
+  // answer begins the response. It will end at the device's first own moment after the sustain time (rule 13).
+  answer(at, terms, stagger) {
     this.#terms = terms;
     this.#answeredAt = at;
-    this.response = new Response(at, terms);
+    const ownMoment = this.crossedAt + stagger;
+    const windows = Math.ceil((at + terms.sustain - ownMoment) / RESTORE_WINDOW);
+    this.response = new Response(terms, ownMoment + windows * RESTORE_WINDOW);
   }
 
   // measure notes a filtered reading, and the watts that the equipment says that it delivers.
   measure(at, frequency, watts) {
     this.#lowest = Math.min(this.#lowest, frequency);
-    const owed = this.response?.watts;
-    if (this.#toFull === 0 && owed > 0 && watts >= 0.9 * owed) this.#toFull = Math.max(at - this.#answeredAt, 1);
+    const asked = this.response?.watts;
+    if (this.#toFull === 0 && asked > 0 && watts >= 0.9 * asked) this.#toFull = Math.max(at - this.#answeredAt, 1);
 
     const point = [at - this.crossedAt, watts];
     const previous = this.#power.at(-1) ?? point;
@@ -113,11 +123,15 @@ class Activation {
     this.#thin();
   }
 
-  // thin drops the point that matters least, if it adds nothing or there are too many.
+  // thin drops the open stretch's point that matters least, if it adds nothing or the stretch is too full.
   #thin() {
-    const areas = this.#power.slice(1, -1).map((point, i) => triangleArea(this.#power[i], point, this.#power[i + 2]));
+    const open = this.#power.slice(this.#closed);
+    const areas = open.slice(1, -1).map((point, i) => triangleArea(open[i], point, open[i + 2]));
     const least = Math.min(...areas);
-    if (least === 0 || this.#power.length > MAX_POINTS) this.#power.splice(areas.indexOf(least) + 1, 1);
+    const overfull = open.length > STRETCH_POINTS;
+    const mayClose = open.at(-1)[0] - open[0][0] >= STRETCH_TIME && this.#power.length < MAX_POINTS;
+    if (least === 0 || (overfull && !mayClose)) this.#power.splice(this.#closed + areas.indexOf(least) + 1, 1);
+    else if (overfull) this.#closed += STRETCH_POINTS;
   }
 
   // account is a report up to the latest reading, but for its number and its date.
@@ -172,7 +186,7 @@ class Responder {
 
   get offer() {
     if (!this.sensor.working(this.#now()) || this.state === 'stopped') return 0;
-    const usual = this.#battery.canHold(this.#plans.sustain);
+    const usual = this.#battery.canHold(this.#plans.sustain + RESTORE_WINDOW);
     const running = this.state === 'running' ? this.#response.terms.curve.w : 0;
     return this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
   }
@@ -197,8 +211,8 @@ class Responder {
     const at = this.#now();
     const { frequency } = this.sensor;
     const { terms } = this.#plans;
-    if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger) {
-      this.activation.answer(at, terms);
+    if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger && !this.#awaitsRestoring(terms.curve, frequency)) {
+      this.activation.answer(at, terms, this.#stagger);
       this.#response = this.activation.response;
     }
     if (this.state === 'running') {
@@ -216,9 +230,21 @@ class Responder {
     if (this.activation && this.sensor.silent(at)) this.#end({ earlyEnd: true });
   }
 
+  // awaitsRestoring says whether a response must wait for the end of the last dip's, which is giving more (rule 13).
+  #awaitsRestoring(curve, frequency) {
+    return !this.activation.owedAtCrossing && this.#response?.watts > owed(curve, frequency);
+  }
+
+  get #stagger() {
+    return Number(this.#id % BigInt(RESTORE_WINDOW));
+  }
+
   #restoreDelay({ version, restore }) { // rule 15
-    if (version === 0) return Number(this.#id % RESTORE_WINDOW);
-    return restore * SLOT_LENGTH + Number(this.#id % BigInt(SLOT_LENGTH));
+    if (version === 0) return this.#stagger;
+    const first = Number((this.#id / 350n) % 128n);
+    const rest = this.#id / 44_800n;
+    const isSecond = rest % 3n !== 0n && restore === Number((rest / 3n) % 128n);
+    return (isSecond ? restore : first) * SLOT_LENGTH + Number(this.#id % BigInt(SLOT_LENGTH));
   }
 
   #end({ earlyEnd }) { // rule 15

@@ -31,7 +31,7 @@ function newHome(synced = '{}') {
     credential: {
       id: ID, rating_w: 5000, authority: vectors.get('authority'), directory_serial: 100, gateways: ['gateway-1:5683'],
       lease_s: 120, sustain_s: 900, fallback: { w: 300, shape: 'line', level: 0 },
-      envelope: { trigger_mhz: 49_799, fallback_w: 300, lease_s: 3600, hold_s: 3600, silence_s: 40, version_jump: 1000 },
+      envelope: { trigger_mhz: 49_799, fallback_w: 300, lease_s: 3600, least_sustain_s: 10, hold_s: 3600, silence_s: 40, version_jump: 1000 },
     },
     disk: {
       synced,

@@ -5,7 +5,7 @@ const dgram = require('node:dgram');
 const https = require('node:https');
 const coap = require('coap-packet');
 
-const ANSWER_TIMEOUT = 15_000;
+const ANSWER_TIMEOUT = 45_000;
 const MAX_DATAGRAM_BYTES = 1232;
 const DATAGRAMS_BEFORE_HTTPS = 3;
 
