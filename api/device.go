@@ -67,16 +67,18 @@ type Envelope struct {
 	Trigger  unit.Millihertz `json:"trigger_mhz" doc:"The highest frequency at which a response may start."`
 	Fallback unit.Watts      `json:"fallback_w"`
 	Lease    Seconds         `json:"lease_s"`
-	Hold     Seconds         `json:"hold_s" doc:"The longest sustain time of a plan."`
+	Hold     Seconds         `json:"hold_s" doc:"The longest that a response may run: its plan's sustain time, and 45 s more."`
 	Silence  Seconds         `json:"silence_s" doc:"The longest that the device may be told to stay away."`
 	Jump     plan.Version    `json:"version_jump" doc:"How far versions may rise at once."`
+
+	LeastSustain Seconds `json:"least_sustain_s" doc:"The shortest sustain time of a plan."`
 }
 
 // EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
 func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
 		Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump,
-		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence),
+		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence), LeastSustain: InSeconds(e.LeastSustain),
 	}
 }
 
@@ -84,7 +86,7 @@ func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 func (e Envelope) Plan() plan.Envelope {
 	return plan.Envelope{
 		Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump,
-		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(),
+		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
 	}
 }
 

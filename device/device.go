@@ -135,7 +135,7 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	}
 	d.resumption.actuation = config.Actuation
 	d.plan.Lease = config.Lease
-	d.plan.Sustain = min(cmp.Or(state.Sustain, config.Sustain), config.Envelope.Hold)
+	d.plan.Sustain = min(max(cmp.Or(state.Sustain, config.Sustain), config.Envelope.LeastSustain), config.Envelope.LongestSustain())
 	state.Boot++
 	d.nonce = drawNonce(config.Seed, state.Boot, now)
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
@@ -161,7 +161,9 @@ func (d *Device) Frequency() unit.Millihertz { return d.meter.frequency }
 func (d *Device) Plan() (p plan.Plan, expires unit.Instant) { return d.plan, d.expires }
 
 // Terms returns the lease and the sustain time that [Equipment.Lasting] must allow for.
-func (d *Device) Terms() (lease, sustain time.Duration) { return d.plan.Lease, d.plan.Sustain }
+func (d *Device) Terms() (lease, sustain time.Duration) {
+	return d.plan.Lease, d.config.ID.SustainEnd(d.plan.Sustain)
+}
 
 // Activated reports whether frequency has crossed plan.Trigger and not yet been released.
 func (d *Device) Activated() bool { return d.activated }

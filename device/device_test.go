@@ -70,10 +70,14 @@ func TestABatteryThatIsRunningOutIsRearmedBySlowReplies(t *testing.T) {
 	}
 }
 
+// A slot that is not one of the device's own counts as its first.
 func TestLoadIsRestoredInTheSlotOfThePlanThatShedIt(t *testing.T) {
-	for _, slot := range []plan.Slot{0, 60, plan.LastSlot} {
-		grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1000}, Lease: 2 * time.Minute, Sustain: time.Hour, Restore: slot}
+	const first, second = 20, 100
+	const id = 350 * (first + plan.Slots*(1+3*second))
+	for planned, slot := range map[plan.Slot]plan.Slot{first: first, second: second, 0: first, plan.LastSlot: first} {
+		grant := plan.Plan{Version: 1, Curve: plan.Curve{Watts: 1000}, Lease: 2 * time.Minute, Sustain: time.Hour, Restore: planned}
 		r := newRig(1)
+		r.config.ID = id
 		r.boot()
 		r.run(time.Second, plan.Nominal)
 		r.answer(checkin.Reply{Plan: grant})
@@ -82,7 +86,7 @@ func TestLoadIsRestoredInTheSlotOfThePlanThatShedIt(t *testing.T) {
 			r.run(SamplePeriod, plan.Nominal)
 		}
 		released := r.now
-		grant.Version, grant.Restore = 2, 30
+		grant.Version, grant.Restore = 2, first+second-slot
 		r.answer(checkin.Reply{Plan: grant})
 		for r.Setpoint() > 0 {
 			r.run(SamplePeriod, plan.Nominal)

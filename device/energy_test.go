@@ -118,6 +118,7 @@ func TestEnergyDoesNotDependOnWhenCommandsAreGiven(t *testing.T) {
 // The household's load has grown to the inverter's limit, so the draw does not move at the hand-back.
 func TestABatteryOnAStepIsNotPaidForItsOwnHouseholdsLoad(t *testing.T) {
 	r := newRig(1)
+	r.config.ID = 4000 // its own moment is 4 s after the crossing
 	r.boot()
 	r.run(time.Second, plan.Nominal)
 	r.answer(checkin.Reply{Plan: plan.Plan{Version: 1, Curve: plan.Curve{Watts: 2500}, Lease: time.Minute, Sustain: 4 * time.Second}})

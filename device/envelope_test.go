@@ -21,6 +21,7 @@ func confinedRig() *rig {
 	r := newRig(1)
 	r.config.Envelope = plan.Envelope{
 		Trigger: 49_700, Fallback: 200, Lease: 5 * time.Minute, Hold: 20 * time.Minute, Silence: 40 * time.Second, Jump: 1 << 32,
+		LeastSustain: time.Minute,
 	}
 	r.config.Fallback = plan.Curve{Watts: 300, Level: 10}
 	r.boot()
@@ -42,7 +43,8 @@ func TestAGrantOutsideTheEnvelopeIsRefused(t *testing.T) {
 		"a higher trigger": func(p *plan.Plan) { p.Curve.Level = 9 },
 		"the droop line":   func(p *plan.Plan) { p.Curve = plan.Curve{Watts: 1000, Shape: plan.Line} },
 		"a long lease":     func(p *plan.Plan) { p.Lease = 5*time.Minute + time.Millisecond },
-		"a long hold":      func(p *plan.Plan) { p.Sustain = 20*time.Minute + time.Millisecond },
+		"a long hold":      func(p *plan.Plan) { p.Sustain = 20*time.Minute - plan.RestoreWindow + time.Millisecond },
+		"a short sustain":  func(p *plan.Plan) { p.Sustain = time.Minute - time.Millisecond },
 		"a jump":           func(p *plan.Plan) { p.Version = 1 << 33 },
 		"the last version": func(p *plan.Plan) { p.Version = math.MaxUint64 },
 	} {
@@ -137,7 +139,7 @@ func TestAThiefsResendDoesNotSlowTheSearchForAnotherGateway(t *testing.T) {
 func TestAnOldStateCannotWidenANewEnvelope(t *testing.T) {
 	r := confinedRig()
 	d := Boot(r.config, State{Sustain: days49}, 0)
-	if _, sustain := d.Terms(); sustain != r.config.Envelope.Hold {
+	if _, sustain := d.Terms(); sustain > r.config.Envelope.Hold {
 		t.Errorf("the fallback may run for %v", sustain)
 	}
 }

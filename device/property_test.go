@@ -169,10 +169,7 @@ func (w *witness) checkResponse() {
 			w.t.Fatalf("began on v%d, %v, at %v, holding %+v until %v (promise 1)", version, curve, w.now, b.held, b.expires)
 		}
 		p, _ := w.Plan()
-		if version == 0 {
-			p.Sustain = max(p.Sustain, w.Device.config.Sustain) // the credential's
-		}
-		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain)
+		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.RestoreWindow)
 	}
 	switch setpoint := w.Setpoint(); {
 	case setpoint > b.following.Watts, setpoint > b.delivering && !b.activated:

@@ -68,6 +68,7 @@ func (d *Device) act(now unit.Instant) {
 		d.release(now)
 	case d.activated && now >= d.meter.blindAt():
 		d.activation.earlyEnd = true
+		d.response.restoreDelay = 0 // nothing says that the dip is over, or that other homes are restoring
 		d.release(now)
 		d.meter = newMeter(now)
 	}
@@ -109,7 +110,7 @@ func (d *Device) activate(now unit.Instant) {
 // device's own threshold. From here on the lease no longer matters.
 func (d *Device) startResponse(now unit.Instant) {
 	version, curve := d.currentCurve(now)
-	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() {
+	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() || d.awaitsRestoring(now, curve) {
 		return
 	}
 	d.responding = true
@@ -117,7 +118,7 @@ func (d *Device) startResponse(now unit.Instant) {
 	d.response = response{
 		version:      version,
 		curve:        curve,
-		ends:         now.Add(d.sustain(version)),
+		ends:         d.sustainEnd(now),
 		restoreDelay: d.restoreDelay(version),
 		followed:     d.meter.frequency,
 	}
@@ -127,14 +128,19 @@ func (d *Device) startResponse(now unit.Instant) {
 	d.activation.owedFrom = now.Add(-filterDelay)
 }
 
-// sustain returns how long a response may run under a plan version, or under the fallback for version
-// zero. A plan can lengthen the fallback's sustain time, but not cut it below the credential's
-// (promise 9).
-func (d *Device) sustain(version plan.Version) time.Duration {
-	if version != 0 {
-		return d.plan.Sustain
-	}
-	return max(d.plan.Sustain, min(d.config.Sustain, d.config.Envelope.Hold))
+// awaitsRestoring reports whether a response must wait for the end of the last dip's, which is giving
+// more. Otherwise a server could cut every home's power at one moment, by a small plan or a short
+// lease (promise 9). A response that is owed from the crossing itself does not wait.
+func (d *Device) awaitsRestoring(now unit.Instant, next plan.Curve) bool {
+	atCrossing := d.activation.curve.Watts > 0 && d.activation.curve.Level == 0
+	return !atCrossing && d.responding && now < d.response.ends && next.At(d.meter.frequency) < d.setpoint
+}
+
+// sustainEnd returns when a response that starts now ends, should the dip last. It is counted from the
+// crossing, which is the one moment that no server can choose (promise 9).
+func (d *Device) sustainEnd(now unit.Instant) unit.Instant {
+	crossed := d.activation.crossed.Add(filterDelay)
+	return crossed.Add(d.config.ID.SustainEnd(now.Sub(crossed) + d.plan.Sustain))
 }
 
 // restoreDelay returns how long after the release the equipment is handed back, under a plan version
@@ -151,10 +157,6 @@ func (d *Device) updateSetpoint(now unit.Instant) {
 	allowed := max(d.baseline-d.equipment.Least, 0)
 	switch {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
-		d.handBack(now)
-	case d.response.released && d.response.version != 0 && fallsShort(d.Offer(now), d.response.curve.Watts):
-		// The device can no longer offer this share, and the cluster cannot give the share to another
-		// device until this response ends. So end it now.
 		d.handBack(now)
 	case d.response.released:
 		d.changeSetpoint(now, min(d.setpoint, allowed))

@@ -15,7 +15,7 @@ import (
 type State struct {
 	Boot    uint32
 	Version plan.Version  // the newest taken, so that none is taken twice (promise 3)
-	Sustain time.Duration // of that plan; it may lengthen the fallback
+	Sustain time.Duration // of that plan, and so of the fallback
 
 	Filed   checkin.ReportNumber // the number of the newest report
 	Reports []checkin.Report     // not yet saved, oldest first

@@ -96,7 +96,6 @@ func (s *story) reply(a args) *checkin.Reply {
 			Curve:   plan.Curve{Watts: unit.Watts(a.number("watts", 0)), Level: plan.Level(a.number("level", 0))},
 			Lease:   a.duration("lease", 2*time.Minute),
 			Sustain: a.duration("sustain", 15*time.Minute),
-			Restore: plan.Slot(a.number("restore", int(s.config.ID.Stagger()/plan.SlotLength))),
 		},
 	}
 	if a.has("line") {

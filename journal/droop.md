@@ -61,5 +61,5 @@ made-up recovery of 12.5 mHz a second, four of eight other seeds pass 2.5%, by u
 
 After a release, load that is still off comes back after a delay. It was then drawn by the device, and is now [named by its plan](restoring.md). We first meant all load to be back within 40 s, which is 2.5% a second
 for exactly the contract. But plans in force may be 105% of it, and 105 / 40 is 2.6. With 45 s it is 2.33, which also
-leaves room for the luck of the draw. Two things skip the draw: an owner's limit, and a device that could not hold its share
-again, since its room under the ceiling is needed by others.
+leaves room for the luck of the draw. Only an owner's limit or a dead sensor skips the draw. So at first did a device that could not hold its share
+again, [which a thief could bring about](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once).

@@ -1,6 +1,6 @@
 # Restoring load
 
-**Today** each plan names one of 128 slots of 350 ms. After a release the home restores its load in that slot, and each shard keeps the watts in its slots even.
+**Today** a home's id gives it one or two of 128 slots of 350 ms. Its plan names one of those, in which it restores its load after a release, and each shard chooses so that the ramp is even.
 A fleet of 4,800 homes comes back at 2.3 to 2.4% of the contract a second, where the limit is 2.5.
 
 **The problem.** All load must be back within 45 s, and no faster than 2.5% a second on a 10 s mean. Plans may stand at 105%, and a perfect ramp
@@ -14,11 +14,56 @@ the 2.75 that small fleets were then allowed.
 | plan for less than 105% | The room is what [the hand-over](hand-over.md) and [fresh power](fresh-power.md) use. Not built. |
 | **the shard deals slots by watts** | Chosen. It costs one byte in a plan that has watts, and 4 kB in each shard. |
 
-**How a slot is chosen.** [The ledger](../internal/core/ledger/restore.go) sums planned watts in a binary tree over the slots. A grant takes the lighter half of the window, then the lighter
-half of that, and so on. That evens out every stretch of time, even in a shard with fewer loads than slots. A device keeps its half until that is heavier by a
-two-hundredth, so a large shard's plans stay still. A car draws again about 2 s after it is handed back, so chargers are counted six slots later, and also spread among themselves.
+**How a slot is chosen.** [The ledger](../internal/core/ledger/restore.go) sums planned watts by slot. Of a home's two slots, a grant takes the one whose spans of 10 s are less above an even ramp.
+A car draws again about 2 s after it is handed back, so chargers are counted six slots later.
 
 **The ceiling.** A silent home leaves the ceiling at the end of the latest slot of any plan under which it may be responding. After a restore from backup that is not known, so it is the last slot.
 
-**The price.** A stolen node could put every home in one slot. It could already end every response at once, by the sustain time.
-The fallback has no plan, so its delay still comes from the id.
+The fallback has no plan, so its delay comes from the id alone.
+
+## A thief who wants the fleet to let go at once
+
+At first a plan could name any slot and any sustain time. A stolen node armed every home to its rating, 217% of the contract, and dropped 131% in one second in mid-dip.
+The rule is now that whatever a thief grants, delivery falls by at most a tenth of the contract in a second. An even ramp of 217% falls by 4.8%, so a server may crowd a second at most about twofold.
+
+| the thief's lever | what the home does |
+|---|---|
+| a short sustain time | It refuses one under its envelope's least. |
+| sustain times, or grants in mid-dip, timed to end together | It ends a response only at its own moments: one in every 45 s, set by its id and counted from the crossing. |
+| one slot for all | It accepts only its own slots. |
+| terms so long that no home could hold its share again | It used to hand back at the release, to free its room under the ceiling. It now waits for its slot. |
+| in a second dip, a small plan or an expired lease, to replace a response that is still running | The smaller response waits for the end of the larger, unless it is owed from the crossing itself. |
+
+**How much choice a shard needs.** A delay of "the server's part plus the home's" does not work: a thief knows the ids, and undoes the home's part. If the home's part were secret it would have to
+span 22 s, and chance within that breaks the limit of 2.5%. So the server chooses between slots that the id fixes. The table has the busiest 10 s of a shard of 1,000 homes over the mean, for 12 or 24 seeds.
+
+| homes with a second slot | busiest 10 s: mean, and worst | the most that a thief drops in a second, in a large fleet |
+|---|---|---|
+| none | +25%, +39% | 4.8% |
+| a third | +10%, +12% | 6.4% |
+| a half | +7%, +11% | 7.2% |
+| **two thirds** | +5%, +8% | 8.0% |
+| any slot, as before | +6%, +9% | all of it |
+
+Weighing slots by a triangle around each was worse (+15% with a third), since it crowded the ends of the window. So was keeping the running sum near a line (+13%).
+
+**Measured** with the thief of `virtual.TestAStolenNodeCannotMakeTheFleetLetGoAtOnce`, which first silences the true gateways:
+
+| the thief grants | homes | most delivered | greatest fall in 1 s |
+|---|---|---|---|
+| ratings, one slot, a lease of an hour and a sustain time of four | 2,000 | 217% | 8.2% |
+| the same | 200 | 218% | **18.7%** |
+| ratings, and every slot that lies in the same 3.5 s | 12,000 | 204% | 7.9% |
+| a sustain time of 4 s, which is refused | 2,000 | 102% | 5.7% |
+| the least sustain time, in a dip that outlasts it | 2,000 | 218% | 8.5% |
+| the same with crowded slots, in a dip that ends as the responses begin to | 12,000 | 209% | **11.2%** |
+| other curves and leases of 1 ms, in mid-dip | 2,000 | 218% | 8.2% |
+| plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | **about 70%**, as frequency crosses 49.8 Hz |
+| no watts | 2,000 | 0% | |
+
+**What stays.** One charger is 5% of a contract of 200 homes, so no spread can hold so small a fleet to a tenth. The two ramps could be made one only if a silent home's ceiling no longer knew its slot, and
+by default they meet only in a dip of a quarter of an hour. To carry a larger response through a second crossing, the ledger would have to count two responses for each home.
+A plan of no watts still keeps the fallback from acting: about half of the homes hold one in calm, and their fallbacks are not under the ceiling.
+
+**The price.** Homes that have run low now keep their room under the ceiling until their slot. After a dip of 14 minutes the least deliverable power of a region went from 100.2% to 98.5%, while the rate of return fell from 2.7% to 2.4%.
+In a fleet of batteries alone it went from 101.4% to 96.7%, just under the 97% that we aim for.

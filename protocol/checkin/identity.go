@@ -3,9 +3,6 @@ package checkin
 import (
 	"fmt"
 	"strconv"
-	"time"
-
-	"prearm/protocol/plan"
 )
 
 // A ShardID names a slice of one region. Shards are numbered from 1.
@@ -68,17 +65,4 @@ func (k *Kind) UnmarshalText(text []byte) error {
 		}
 	}
 	return fmt.Errorf("unknown kind %q: use battery, water_heater or ev_charger", text)
-}
-
-// Stagger returns a delay within plan.RestoreWindow (45 s) that is fixed by the id. Ids are hashes, so
-// it spreads evenly over the fleet. It is used where no shard assigns a slot: at the end of a
-// fallback, and of the sustain time.
-func (id DeviceID) Stagger() time.Duration {
-	return time.Duration(uint64(id)%uint64(plan.RestoreWindow.Milliseconds())) * time.Millisecond
-}
-
-// RestoreDelay returns how long after a release the device keeps its load off: until the start of the
-// plan's slot, plus an offset within the slot that is fixed by the id.
-func (id DeviceID) RestoreDelay(slot plan.Slot) time.Duration {
-	return slot.Start() + time.Duration(uint64(id)%uint64(plan.SlotLength.Milliseconds()))*time.Millisecond
 }

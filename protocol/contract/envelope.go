@@ -23,12 +23,13 @@ func WidestEnvelope(lease time.Duration) plan.Envelope {
 
 // CheckEnvelope says why devices with the envelope would refuse the terms, if they would.
 func (t Terms) CheckEnvelope(e plan.Envelope) error {
-	longestSustain := e.Hold - plan.RestoreWindow
 	switch {
 	case t.Lease > e.Lease:
 		return fmt.Errorf("homes would refuse a lease of %v, which is outside their envelope: use %v or less", t.Lease, e.Lease)
-	case t.Sustain > longestSustain:
-		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or less", t.Sustain, longestSustain)
+	case t.Sustain > e.LongestSustain():
+		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or less", t.Sustain, e.LongestSustain())
+	case t.Sustain < e.LeastSustain:
+		return fmt.Errorf("homes would refuse a sustain time of %v, which is outside their envelope: use %v or more", t.Sustain, e.LeastSustain)
 	}
 	return nil
 }

@@ -13,8 +13,12 @@ type Envelope struct {
 	Trigger unit.Millihertz
 	// Fallback is the most that the device delivers without a valid plan.
 	Fallback unit.Watts
-	// Lease and Hold bound a plan's lease and its sustain time.
-	Lease, Hold time.Duration
+	// Lease is the longest lease of a plan.
+	Lease time.Duration
+	// LeastSustain is the shortest sustain time of a plan.
+	LeastSustain time.Duration
+	// Hold is the longest that a response may keep the equipment: its sustain time, and RestoreWindow more.
+	Hold time.Duration
 	// Silence is the longest that the device may be told to stay away.
 	Silence time.Duration
 	// Jump is how far a plan's version may be above the one that the device booted with. The limit
@@ -32,8 +36,11 @@ func (e *Envelope) Allows(p Plan, rating unit.Watts) bool {
 	if p.Curve.Watts > 0 && p.Curve.Threshold() > e.Trigger {
 		return false
 	}
-	return p.Curve.Watts <= rating && p.Lease <= e.Lease && p.Sustain <= e.Hold
+	return p.Curve.Watts <= rating && p.Lease <= e.Lease && e.LeastSustain <= p.Sustain && p.Sustain <= e.LongestSustain()
 }
+
+// LongestSustain returns the longest sustain time of a plan.
+func (e *Envelope) LongestSustain() time.Duration { return e.Hold - RestoreWindow }
 
 // ReturnTimeout is the longest that a stolen node can keep a home from the true cluster. A home
 // changes gateway after twice Silence. It may just have been told to stay away for one more Silence,

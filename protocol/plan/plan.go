@@ -19,9 +19,10 @@ type Plan struct {
 	Curve   Curve
 	// Lease runs from when the device first sent the request that the plan answers.
 	Lease time.Duration
-	// Sustain is the longest that one response under this plan may run.
+	// Sustain is how long a response must last, if the dip does. The device ends it within RestoreWindow after that.
 	Sustain time.Duration
-	// Restore says when, after the release, the device hands its equipment back. It is zero in a plan of no watts.
+	// Restore says when, after the release, the device hands its equipment back. It is one of the
+	// device's own slots, or zero in a plan of no watts.
 	Restore Slot
 }
 

@@ -2,8 +2,8 @@ package plan
 
 import "time"
 
-// A Slot says when, after a release, a device restores its load. The shard assigns slots so that each
-// has about the same power, which makes the fleet's return a ramp.
+// A Slot says when, after a release, a device restores its load. A device's id gives it one
+// slot or two, between which its shard chooses so that the fleet's return is an even ramp.
 type Slot uint8
 
 const (

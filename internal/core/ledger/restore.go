@@ -8,78 +8,64 @@ import (
 
 // After a release, load may return at no more than 2.5% of the contract a second. Spread evenly over
 // 45 s, 105% returns at 2.33% a second, so random delays would break the limit in any fleet of a few
-// thousand homes. Instead each plan names a restore slot, and the ledger keeps the slots even. See
-// journal/restoring.md.
+// thousand homes. So most devices have two restore slots, and each is given the one at which less
+// power returns. See journal/restoring.md.
 
-// slotTolerance keeps a large shard's plans from changing slot needlessly: a device stays in its half
-// of the slots until that half is heavier by one part in this many.
-const slotTolerance = 200
+const (
+	// spanSlots is how many slots make the 10 s over which the rate of return is measured.
+	spanSlots = 29
+	// carDelay is how many slots after its own a charger usually draws again: 2.1 s, since the car has to agree.
+	carDelay = 6
+)
 
-// A slotTree sums planned power over the restore slots. Node 1 is the whole window,
-// nodes 2n and 2n+1 are the halves of node n, and the slots themselves come last.
-type slotTree [2 * plan.Slots]unit.Watts
+// restoreTotals is the planned power, by the slot in which its load is expected back after a release.
+type restoreTotals [plan.Slots + carDelay]unit.Watts
 
-func (t *slotTree) add(slot plan.Slot, w unit.Watts) {
-	for node := plan.Slots + int(slot); node > 0; node /= 2 {
-		t[node] += w
+func expectedBack(kind checkin.Kind, slot plan.Slot) int {
+	if kind == checkin.EVCharger {
+		return int(slot) + carDelay
 	}
-}
-
-// lightest returns a lightly loaded slot. It takes the half of the window with less power, then the
-// lighter half of that, and so on. That evens out every stretch of time, even with fewer loads than
-// slots. Between halves that are about equal, it follows the preferred slot.
-func (t *slotTree) lightest(preferred plan.Slot) plan.Slot {
-	node := 1
-	for bit := plan.Slot(plan.Slots / 2); bit > 0; bit /= 2 {
-		half := 2 * node
-		if preferred&bit != 0 {
-			half++
-		}
-		if other := half ^ 1; t[half] > t[other]+t[node]/slotTolerance {
-			half = other
-		}
-		node = half
-	}
-	return plan.Slot(node - plan.Slots)
-}
-
-// carDelay is how many slots after its own a charger usually draws again: 2.1 s, since the car has to agree.
-const carDelay = 6
-
-// restoreTotals is the planned power, by when it would return after a release. Chargers are the
-// largest steps, so they are spread evenly among themselves, and the other loads fill in between.
-type restoreTotals struct {
-	chargers slotTree // by their own slots
-	all      slotTree // by when the load is expected back
+	return int(slot)
 }
 
 func (t *restoreTotals) add(kind checkin.Kind, slot plan.Slot, w unit.Watts) {
-	if w == 0 {
-		return
-	}
-	if kind == checkin.EVCharger {
-		t.chargers.add(slot, w)
-		slot += carDelay
-	}
-	if slot <= plan.LastSlot {
-		t.all.add(slot, w)
-	}
+	t[expectedBack(kind, slot)] += w
 }
 
-// RestoreSlot returns the slot for the next share of a device that these totals
-// leave out. Lot is a random number that stays with the device.
-func (t *Totals) RestoreSlot(a *Account, lot uint32) plan.Slot {
-	preferred := plan.Slot(lot % plan.Slots)
-	if a.Held.Curve.Watts > 0 {
-		preferred = a.Held.Restore
+// crowding says how much it would harm the ramp if w more watts came back in a slot. Of each span that
+// holds the slot, it adds up the power beyond that of an even ramp.
+func (t *restoreTotals) crowding(back int, w, total unit.Watts) (excess unit.Watts) {
+	even := total * spanSlots / plan.Slots
+	first := max(back-spanSlots+1, 0)
+	var span unit.Watts
+	for i := first; i < min(back+spanSlots, len(t)); i++ {
+		span += t[i]
+		if start := i - spanSlots + 1; start >= first {
+			excess += max(span+w/2-even, 0)
+			span -= t[start]
+		}
 	}
-	if a.Holding.Watts > 0 && a.Held.Curve.Watts > 0 {
-		return preferred // its running response keeps that slot, whatever a new plan says
+	return excess
+}
+
+// RestoreSlot returns the slot for the next share, of w watts, of a device that these totals leave out.
+func (t *Totals) RestoreSlot(a *Account, id checkin.DeviceID, w unit.Watts) plan.Slot {
+	slot, other := id.RestoreSlots()
+	if slot == other {
+		return slot
 	}
-	if a.kind == checkin.EVCharger {
-		return t.restores.chargers.lightest(preferred)
+	hasShare := a.Held.Curve.Watts > 0
+	if hasShare && a.Held.Restore == other {
+		slot, other = other, slot
 	}
-	return t.restores.all.lightest(preferred)
+	if hasShare && a.Holding.Watts > 0 {
+		return slot // its running response keeps that slot, whatever a new plan says
+	}
+	crowding := func(s plan.Slot) unit.Watts { return t.restores.crowding(expectedBack(a.kind, s), w, t.Planned.Total) }
+	if crowding(other) < crowding(slot) {
+		return other
+	}
+	return slot
 }
 
 // RestoredBy returns the latest slot of any response that the device may be giving, or could start.

@@ -271,11 +271,9 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 		return plan.Plan{}, recall // during an event its fallback delivers more than a plan of no watts
 	}
 	version := c.nextVersion(s.request.Version)
-	// Each device's sustain time is longer than the contract's by its own small amount. If a dip
-	// outlasts them all, load then comes back in a ramp, as it does after a release.
-	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.lease(id, curve), Sustain: s.assignment.Terms.Sustain + id.Stagger()}
+	p := plan.Plan{Version: version, Curve: curve, Lease: s.assignment.lease(id, curve), Sustain: s.assignment.Terms.Sustain}
 	if curve.Watts > 0 {
-		p.Restore = others.RestoreSlot(a, uint32(id))
+		p.Restore = others.RestoreSlot(a, id, curve.Watts)
 	}
 	return p, recall
 }

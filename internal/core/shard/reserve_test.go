@@ -208,7 +208,7 @@ func TestSustainTimesEndInARamp(t *testing.T) {
 	const parts = 9
 	var ending [parts]int
 	for _, h := range armed(t, 9, static, 1800).regions[0].homes {
-		longer := h.plan.Sustain - static.Sustain
+		longer := h.ID.SustainEnd(h.plan.Sustain) - static.Sustain
 		if longer < 0 || longer >= plan.RestoreWindow {
 			t.Fatalf("%s may respond for %v", h.Name, h.plan.Sustain)
 		}

@@ -49,11 +49,14 @@ type EnvelopeSpec struct {
 	Lease   time.Duration `yaml:"lease"`
 	Sustain time.Duration `yaml:"sustain"`
 	Silence time.Duration `yaml:"silence"`
+	// LeastSustain is by default the first contract's sustain time.
+	LeastSustain time.Duration `yaml:"least_sustain"`
 }
 
 func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelope, error) {
 	e.Lease = cmp.Or(s.Lease, e.Lease)
 	e.Silence = cmp.Or(s.Silence, e.Silence)
+	e.LeastSustain = cmp.Or(s.LeastSustain, terms.Sustain)
 	if s.Sustain != 0 {
 		e.Hold = s.Sustain + plan.RestoreWindow
 	}

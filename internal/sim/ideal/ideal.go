@@ -107,7 +107,7 @@ func (w *worker) agree(q *checkin.Request, now unit.UTC) checkin.Reply {
 	}
 	if !q.AckOnly {
 		curve := q.Curve.WithWatts(min(q.Curve.Watts, q.Offer))
-		reply.Plan = plan.Plan{Version: q.Version + 1, Curve: curve, Lease: w.terms.Lease, Sustain: w.terms.Sustain, Restore: rand.N[plan.Slot](plan.Slots)}
+		reply.Plan = plan.Plan{Version: q.Version + 1, Curve: curve, Lease: w.terms.Lease, Sustain: w.terms.Sustain}
 	}
 	return reply
 }

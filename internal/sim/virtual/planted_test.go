@@ -28,7 +28,7 @@ var plants = []plant{
 	},
 	{
 		"a response stops when its lease does", "long-cut", "act",
-		in("device:Device.startResponse", "now.Add(d.sustain(version))", "min(d.expires, now.Add(d.plan.Sustain))"),
+		in("device:Device.startResponse", "d.sustainEnd(now)", "min(d.expires, now.Add(d.plan.Sustain))"),
 	},
 	{
 		"the release has no dwell", "storm", "act",
@@ -189,7 +189,7 @@ var plants = []plant{
 	},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
-		in("device:Device.startResponse", "now.Add(d.sustain(version))", "now.Add(1000 * d.plan.Sustain)"),
+		in("device:Device.startResponse", "d.sustainEnd(now)", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []mutant.Edit{
 		{In: "internal/core/shard:run.holds", Old: "r.nonce == id.Nonce && r.first", New: "r.first"},
