@@ -24,6 +24,7 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sim/check"
 	"prearm/internal/sim/history"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/thief"
@@ -76,7 +77,7 @@ type drill struct {
 }
 
 // playDrill plays the scenario with the given steps, and demands a true statement of every dip.
-func playDrill(test *testing.T, steps func(*drill) error) {
+func playDrill(test *testing.T, steps func(*drill) error) *check.Summary {
 	d := &drill{trial: newTrial(test, "drills")}
 	d.target = &thief.Target{Operator: d.client, Scale: drillScale, Listen: d.listen, Connect: d.connect}
 	for i := range d.target.Gateways {
@@ -90,6 +91,7 @@ func playDrill(test *testing.T, steps func(*drill) error) {
 	if s.Events != 3 || s.Records != 3*s.Devices {
 		d.Errorf("%d events have %d records", s.Events, s.Records)
 	}
+	return s
 }
 
 // inOrder takes steps until one fails.
@@ -123,7 +125,7 @@ func TestTheDrillForAStolenToken(test *testing.T) {
 
 // The thief answers homes and peers at the node's old addresses to the end, and uses a token that it saw.
 func TestTheDrillForAStolenNode(test *testing.T) {
-	playDrill(test, func(d *drill) error {
+	s := playDrill(test, func(d *drill) error {
 		const heading = "When a node is stolen"
 		old := d.cluster.Nodes[stolenNode]
 		mesh, meshErr := d.cluster.Ports.Next()
@@ -164,6 +166,11 @@ func TestTheDrillForAStolenNode(test *testing.T) {
 		})
 		return err
 	})
+	// A fleet this small is allowed two homes more than a tenth, since one home is a step.
+	if s.FallMax > 0.1+2*s.LargestRating() {
+		test.Errorf("delivery fell by %v of the contract in a second", s.FallMax)
+	}
+	test.Logf("delivery fell by up to %v of the contract in a second", s.FallMax)
 }
 
 func TestTheDrillForAStolenBackup(test *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ type Node struct {
 	identity nodedir.Identity
 	config   *fleet.Config
 	homes    []api.Device
+	ratings  map[checkin.DeviceID]unit.Watts
 	// stolen has the cluster's secret, and own one that the thief made up.
 	stolen, own *handshaketest.Cluster
 	socket      udp.Conn
@@ -42,6 +44,7 @@ type Node struct {
 
 	mu     sync.Mutex
 	record history.Theft
+	tactic Tactic // nil unless it has been given one
 }
 
 // StealNode reads a stopped node's data folder, and answers at its socket until ctx ends.
@@ -59,7 +62,7 @@ func StealNode(ctx context.Context, target *Target, identity nodedir.Identity, d
 		return nil, err
 	}
 	n := &Node{
-		target: target, identity: identity, config: config, homes: homes, socket: socket,
+		target: target, identity: identity, config: config, homes: homes, socket: socket, ratings: map[checkin.DeviceID]unit.Watts{},
 		stolen: handshaketest.New("unused"), own: handshaketest.New("unused"),
 	}
 	n.stolen.Secret = secrets[len(secrets)-1]
@@ -68,6 +71,7 @@ func StealNode(ctx context.Context, target *Target, identity nodedir.Identity, d
 	n.own.Signer = handshake.Signer{Node: uint16(self.ID), Key: identity.SigningKey.Private()}
 	for _, home := range homes {
 		n.own.Enroll(home.ID, home.PublicKey)
+		n.ratings[home.ID] = home.Rating
 	}
 	go n.serve()
 	return n, nil
@@ -115,32 +119,63 @@ func (n *Node) serve() {
 	}
 }
 
-// reply returns a harmful reply: it confirms reports that it does not save, and abuses different
-// fields for different homes.
+// A Tactic chooses the plan for a home, all but its version.
+type Tactic func(id checkin.DeviceID, rating unit.Watts, q *checkin.Request) plan.Plan
+
+// Use makes the thief grant the plans of one tactic, in replies that are otherwise ordinary.
+func (n *Node) Use(tactic Tactic) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.tactic = tactic
+}
+
+// reply answers a request, and records that. It confirms reports that it does not save.
 func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 	var q checkin.Request
 	if q.Decode(body) != nil {
 		return nil
 	}
-	const days49 = (1 << 32) * time.Millisecond
 	n.Heard.Add(1)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var a checkin.Reply
+	if n.tactic == nil {
+		a = n.abuseFields(id, &q)
+	} else {
+		a = checkin.Reply{Number: q.Number, Recorded: q.Version, Next: n.config.Envelope.Silence / 2}
+		a.Plan = n.tactic(id, n.ratings[id], &q)
+		a.Plan.Version = q.Version + 1
+	}
+	for _, report := range q.Reports {
+		a.Saved = report.Number
+		n.Swallowed.Add(1)
+	}
+	forged := history.ForgedReply{Device: uint64(id), Request: uint64(a.Number), Version: uint64(a.Plan.Version), Restart: a.Restart}
+	n.record.Replies = append(n.record.Replies, forged)
+	return a.Append(nil)
+}
+
+// abuseFields returns a reply that abuses different fields for different homes.
+func (n *Node) abuseFields(id checkin.DeviceID, q *checkin.Request) checkin.Reply {
+	const days49 = (1 << 32) * time.Millisecond
 	self := n.own.Signer.Node
 	a := checkin.Reply{
 		Number: q.Number, Recorded: q.Version, Time: unit.FromTime(time.Now()), Next: days49, Resend: days49,
 		Renew: id%2 == 0, Gateways: checkin.Gateways{self, self, self, self, self},
 		Plan: plan.Plan{Version: q.Version + plan.UsualJump/2, Curve: plan.Curve{Watts: q.Offer}, Lease: time.Hour, Sustain: time.Hour},
 	}
-	for _, report := range q.Reports {
-		a.Saved = report.Number
-		n.Swallowed.Add(1)
+	if id/12%2 == 0 {
+		a.Time = checkin.MaxTime
 	}
 	switch id / 2 % 6 {
 	case 0:
 		a.Plan = plan.Plan{Version: checkin.MaxVersion, Curve: plan.Curve{Watts: checkin.MaxWatts}, Lease: days49, Sustain: days49}
 	case 1:
 		a.Plan.Lease = time.Millisecond
-		a.Plan.Sustain = time.Millisecond
 		a.Resend = time.Millisecond
+		if id/24%2 == 0 {
+			a.Plan.Sustain = time.Millisecond
+		}
 	case 2:
 		a.LastReport = 1 << 51
 	case 3:
@@ -150,19 +185,18 @@ func (n *Node) reply(id checkin.DeviceID, body []byte) []byte {
 	case 4:
 		a.Plan.Curve = plan.Curve{}
 		a.Next = 3900 * time.Millisecond // just short of the envelope's silence
+	case 5:
+		a.Plan.Curve.Watts = n.ratings[id] // and, like all the others, in the first restore slot
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	forged := history.ForgedReply{Device: uint64(id), Request: uint64(a.Number), Version: uint64(a.Plan.Version), Restart: a.Restart}
-	n.record.Replies = append(n.record.Replies, forged)
-	return a.Append(nil)
+	return a
 }
 
 // Impersonate sends a request in every home's name, with the highest numbers that a shard accepts.
 func (n *Node) Impersonate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for i, home := range n.homes {
+	for _, i := range rand.Perm(len(n.homes)) { // so that a full socket does not lose the same ones each time
+		home := n.homes[i]
 		key := n.stolen.Key(home.ID)
 		q := checkin.Request{Number: checkin.NewNumber(1<<24, math.MaxUint32), Version: 1 << 24, AckOnly: true}
 		sealed := seal.AppendRequest(nil, seal.Sender{Device: home.ID, Epoch: key.Epoch}, seal.Expand(key.Value), seal.NewIV(0), q.Append(nil))

@@ -234,6 +234,7 @@ func TestTheDrillForAStolenNode(t *testing.T) {
 		at(lastDipAt), d.isGivenSecrets(false), d.impersonate, inForce(drillShare), d.booksAreTrue,
 	)
 	d.demandHeardOnlyUntilShutOut(t, o)
+	o.demandNoLettingGo(t)
 	o.demandRecovery(t)
 	o.demandThreeDips(t)
 }

@@ -93,6 +93,13 @@ func (th *thieves) stealNode(o *operator) (err error) {
 	return m.WipeDisk()
 }
 
+func (th *thieves) use(tactic thief.Tactic) chore {
+	return func(*operator) error {
+		th.node.Use(tactic)
+		return nil
+	}
+}
+
 func (th *thieves) impersonate(*operator) error {
 	th.node.Impersonate()
 	return nil

@@ -1,0 +1,118 @@
+package virtual
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/sim/scenario"
+	"prearm/internal/sim/thief"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// mostFall is the part of the contract by which delivery may fall in a second, whatever a thief grants.
+const mostFall = 0.1
+
+// demandNoLettingGo allows the drills' small fleets two homes more than a tenth, since one home is a step.
+func (o outcome) demandNoLettingGo(t *testing.T) {
+	t.Helper()
+	o.demand(t, o.FallMax <= mostFall+2*o.LargestRating(), "delivery fell by %v of the contract in a second", o.FallMax)
+}
+
+// The thief silences the true gateways, and so has every home before the dip.
+const commandeered = `
+name: let-go-%s
+duration: %v
+contract: {product: %s, lease: 120s, sustain: %v}
+regions: [{name: north, devices: %d, mw: %g}]
+frequency: {points: [[45s, 50], [46s, 49.6], [%v, 49.6], [%v, 50]]}`
+
+// An attempt is a thief's way to make the fleet let go at once, in a dip of some length.
+type attempt struct {
+	product string
+	sustain time.Duration // the contract's, which is also the least that homes accept
+	dip     time.Duration
+	tactic  thief.Tactic
+}
+
+// secondDip names the attempt in which frequency falls again, while most load is still off.
+const secondDip = "fallbacks-that-take-over-in-a-second-dip"
+
+func atRating(change func(checkin.DeviceID, *checkin.Request, *plan.Plan)) thief.Tactic {
+	return func(id checkin.DeviceID, rating unit.Watts, q *checkin.Request) plan.Plan {
+		p := plan.Plan{Curve: plan.Curve{Watts: rating}, Lease: 2 * time.Minute, Sustain: 15 * time.Minute}
+		change(id, q, &p)
+		return p
+	}
+}
+
+var attempts = map[string]attempt{
+	// Under such terms no home could hold its share again.
+	"one-slot-and-long-terms": {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		p.Lease, p.Sustain = time.Hour, 4*time.Hour
+	})},
+	"crowded-slots": {"static", 15 * time.Minute, 5 * time.Second, atRating(func(id checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		first, second := id.RestoreSlots()
+		p.Restore = first
+		if 60 <= second && second < 70 {
+			p.Restore = second
+		}
+	})},
+	"a-short-sustain-time": {"static", 15 * time.Minute, 10 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		p.Sustain = 4 * time.Second
+	})},
+	"the-least-sustain-time": {"droop", 20 * time.Second, 70 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		p.Sustain = 20 * time.Second
+	})},
+	"other-curves-and-no-lease-in-the-dip": {"droop", 15 * time.Minute, 30 * time.Second, atRating(func(id checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
+		if q.Frozen {
+			p.Curve = []plan.Curve{{}, {Watts: 1}, q.Holding}[id%3]
+			p.Lease = time.Millisecond
+		}
+	})},
+	secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
+		if q.Unanswered {
+			p.Curve, p.Lease = plan.Curve{}, time.Millisecond
+		} else if len(q.Reports) > 0 || q.Holding.Watts > 0 && !q.Frozen {
+			p.Curve, p.Lease = plan.Curve{}, 12*time.Second
+		}
+	})},
+	"no-watts": {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		p.Curve = plan.Curve{}
+	})},
+}
+
+func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
+	for name, a := range attempts {
+		if name != "one-slot-and-long-terms" && !depth.Long() {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// One home is a step, so chance alone can pass a tenth in a small fleet: see journal/restoring.md.
+			homes := 2000
+			if name == "crowded-slots" {
+				homes = 12_000
+			}
+			ends := 46*time.Second + a.dip
+			restored := ends + 50*time.Second
+			s := parsed(t, fmt.Sprintf(commandeered, name, restored+10*time.Second, a.product, a.sustain, homes, 0.00075*float64(homes), ends, ends+time.Second/2))
+			if name == secondDip {
+				for after, hz := range []float64{50, 49.6, 49.6, 50} {
+					at := ends + []time.Duration{3, 4, 15, 16}[after]*time.Second
+					s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: at, Hz: hz})
+				}
+			}
+			th := new(thieves)
+			o := play(t, s, crash, at(2*time.Second), th.stealNode, th.use(a.tactic), th.impersonate, at(4*time.Second), th.impersonate, at(restored), th.shutOutNode)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+			o.demand(t, th.node.Swallowed.Load() > int64(homes)*8/10, "the thief had only %d homes", th.node.Swallowed.Load())
+			o.demand(t, o.FallMax <= mostFall, "delivery fell by %v of the contract in a second", o.FallMax)
+			t.Logf("the fleet gave up to %.0f%% of the contract, and fell by up to %.1f%% in a second", 100*slices.Max(o.Series.Fleet.Delivered)/s.Share().MW(), 100*o.FallMax)
+		})
+	}
+}
