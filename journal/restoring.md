@@ -58,7 +58,7 @@ Weighing slots by a triangle around each was worse (+15% with a third), since it
 | the least sustain time, in a dip that outlasts it | 2,000 | 218% | 8.5% |
 | the same with crowded slots, in a dip that ends as the responses begin to | 12,000 | 209% | **11.2%** |
 | other curves and leases of 1 ms, in mid-dip | 2,000 | 218% | 8.2% |
-| plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | **about 70%**, as frequency crosses 49.8 Hz |
+| plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | **77%**, as frequency crosses 49.8 Hz |
 | no watts | 2,000 | 0% | |
 
 **What stays.** One charger is 5% of a contract of 200 homes, so no spread can hold so small a fleet to a tenth. The two ramps could be made one only if a silent home's ceiling no longer knew its slot, and
