@@ -1,6 +1,6 @@
 # Making the storm fast
 
-**Today** the timers and batches are as [resends](resends.md) and [the newest first](newest-first.md) have them. The sockets and the envelope are as below.
+**Today** the timers and batches are as [resends](resends.md) and [the newest first](newest-first.md) have them. The sockets and the seal are as below.
 
 **Problem.** The first version that worked had a p99 wait of 1.6 s, on a shared machine, against a target of 1 s.
 
@@ -11,7 +11,7 @@ for thousands of requests, one archive write for an entry, a planner that needs 
 |---|---|---|---|
 | The kernel drops the burst | A bare echo server had p50 0.13 s and p99 2 s: two resends. A socket's buffer holds about 10,000 packets, and 48,000 come in 70 ms | Sixteen sockets behind the port, each with a buffer | The echo's p99 fell to 0.3 s |
 | One sender at a time | Go locks a socket for each write, and its batch calls allocate for each packet | `recvmmsg` and `sendmmsg` directly | With the next row, 80 to 60 µs a device |
-| Reflection in the envelope | 18 allocations an exchange | Our own layout is written and matched as bytes; any other goes to the CBOR library | 3.7 to 2.0 µs an exchange |
+| Reflection in the seal | 18 allocations an exchange | Our own layout is written and matched as bytes; any other goes to the CBOR library | 3.7 to 2.0 µs an exchange |
 | Applying waits for memory | A quarter of the nodes' CPU, mostly on first touches of a device's state, five times over | Look up and touch 32 devices, then serve them | 1.8 to 1.2 µs a device and replica |
 | The timer, not the work | With a kill, p99 was the resend's 1 s plus 0.4 s | See [the timer](resend-timer.md) | 1.4 to 0.8 s |
 | A tail of empty entries | On a home network CPU a device tripled: lanes forwarded a few requests at a time, as fast as shards answered | 10 ms between entries | See the benchmarks |

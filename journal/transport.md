@@ -27,7 +27,7 @@ reply is bound to its request's IV. The same bytes go in an HTTPS POST where UDP
 ## Details settled while building
 
 - **The body is varints, not CBOR.** The same bytes go into five logs and the archive, where each byte is paid for
-  many times, and a varint takes ten lines in any language. The envelope is standard, so that libraries can do the
+  many times, and a varint takes ten lines in any language. The seal is standard, so that libraries can do the
   cryptography.
 - **A device's id is its shard and a hash of its name.** The first idea was its position in the shard, which makes
   every table an array. But after a restore from backup a new device could get the position, and so the keys, of one

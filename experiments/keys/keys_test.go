@@ -65,10 +65,10 @@ func serve(b *testing.B, up func(*packet, seal.Sender) seal.Key, down func(seal.
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		p := &packets[i%devices]
-		envelope := must(seal.ParseRequest(p.sealed))
-		key := up(p, envelope.Sender)
-		must(envelope.Open(body, key))
-		seal.AppendReply(out, down(key, envelope.Sender), envelope.IV.Request(), reply)
+		parsed := must(seal.ParseRequest(p.sealed))
+		key := up(p, parsed.Sender)
+		must(parsed.Open(body, key))
+		seal.AppendReply(out, down(key, parsed.Sender), parsed.IV.Request(), reply)
 	}
 }
 

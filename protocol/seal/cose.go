@@ -86,8 +86,8 @@ type encrypt0 struct {
 	Ciphertext []byte
 }
 
-// An Envelope is a sealed message that has been parsed but not yet authenticated.
-type Envelope struct {
+// A Message is a sealed request or reply that has been parsed but not yet authenticated.
+type Message struct {
 	Sender     Sender // zero in a reply
 	IV         IV
 	ciphertext []byte
@@ -111,11 +111,11 @@ func AppendReply(b []byte, key Key, to RequestID, body []byte) []byte {
 	return appendSealed(append(b, replyHead...), key, iv, body, to[:])
 }
 
-// ParseRequest reads a sealed request's header. Its sender is only a claim until [Envelope.Open] succeeds.
-func ParseRequest(sealed []byte) (Envelope, error) { return parse(sealed, requestHead, kidSize) }
+// ParseRequest reads a sealed request's header. Its sender is only a claim until [Message.Open] succeeds.
+func ParseRequest(sealed []byte) (Message, error) { return parse(sealed, requestHead, kidSize) }
 
 // Open appends the body of a request to b.
-func (e *Envelope) Open(b []byte, key Key) ([]byte, error) { return e.open(b, key, nil) }
+func (e *Message) Open(b []byte, key Key) ([]byte, error) { return e.open(b, key, nil) }
 
 // OpenReply appends to b the body of the reply to a request.
 func OpenReply(b []byte, key Key, to RequestID, sealed []byte) ([]byte, error) {
@@ -134,7 +134,7 @@ func appendSealed(b []byte, key Key, iv IV, body, external []byte) []byte {
 	return key.gcm.Seal(b, nonce, body, aad)
 }
 
-func (e *Envelope) open(b []byte, key Key, external []byte) ([]byte, error) {
+func (e *Message) open(b []byte, key Key, external []byte) ([]byte, error) {
 	b, aad := growWithAAD(b, len(e.ciphertext), external)
 	nonce := append(aad[len(aad):], e.IV[:]...) // a copy in the same spare capacity keeps e off the heap
 	b, err := key.gcm.Open(b, nonce, e.ciphertext, aad)
@@ -164,15 +164,15 @@ func appendLength(b []byte, n int) []byte {
 	}
 }
 
-func parse(sealed []byte, head string, kidSize int) (Envelope, error) {
+func parse(sealed []byte, head string, kidSize int) (Message, error) {
 	m, ok := parseCanonical(sealed, head, kidSize)
 	if !ok {
 		m, ok = decode(sealed)
 	}
 	if !ok || len(m.Header.KID) != kidSize {
-		return Envelope{}, ErrMalformed
+		return Message{}, ErrMalformed
 	}
-	e := Envelope{IV: IV(m.Header.IV), ciphertext: m.Ciphertext}
+	e := Message{IV: IV(m.Header.IV), ciphertext: m.Ciphertext}
 	if kidSize > 0 {
 		e.Sender = senderOf(m.Header.KID)
 	}

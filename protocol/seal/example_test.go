@@ -20,18 +20,18 @@ func Example() {
 	sealed := seal.AppendRequest(nil, sender, seal.Expand(trafficKey), seal.NewIV(0), request.Append(nil))
 	datagram := seal.AppendPost(nil, seal.Exchange{MessageID: 1}, sealed)
 
-	// The node undoes each step. It believes the sender only once the envelope has opened.
+	// The node undoes each step. It believes the sender only once the message has opened.
 	_, payload, err := seal.ParsePost(datagram)
 	exitOn(err)
-	envelope, err := seal.ParseRequest(payload)
+	parsed, err := seal.ParseRequest(payload)
 	exitOn(err)
-	key, _ := keyring.Key(envelope.Sender)
-	body, err := envelope.Open(nil, seal.Expand(key))
+	key, _ := keyring.Key(parsed.Sender)
+	body, err := parsed.Open(nil, seal.Expand(key))
 	exitOn(err)
 	var received checkin.Request
 	exitOn(received.Decode(body))
 
-	fmt.Printf("device %d offers %d W\n", envelope.Sender.Device, received.Offer)
+	fmt.Printf("device %d offers %d W\n", parsed.Sender.Device, received.Offer)
 	// Output: device 7 offers 3000 W
 }
 

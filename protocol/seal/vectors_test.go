@@ -51,17 +51,17 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 	same("request", request.Append(nil), v["request"], nil)
 	same("reply", reply.Append(nil), v["reply"], nil)
 
-	envelope, err := seal.ParseRequest(v["sealed_request"])
-	same("sender", envelope.Sender, sender, err)
-	body, err := envelope.Open(nil, key)
+	parsed, err := seal.ParseRequest(v["sealed_request"])
+	same("sender", parsed.Sender, sender, err)
+	body, err := parsed.Open(nil, key)
 	same("opened request", body, v["request"], err)
-	body, err = seal.OpenReply(nil, key, envelope.IV.Request(), v["sealed_reply"])
+	body, err = seal.OpenReply(nil, key, parsed.IV.Request(), v["sealed_reply"])
 	same("opened reply", body, v["reply"], err)
 
-	same("sealed request", seal.AppendRequest(nil, sender, key, envelope.IV, v["request"]), v["sealed_request"], nil)
+	same("sealed request", seal.AppendRequest(nil, sender, key, parsed.IV, v["request"]), v["sealed_request"], nil)
 
 	// Our replies' IVs are random, so only what comes before one can be compared.
-	if ours := seal.AppendReply(nil, key, envelope.IV.Request(), v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
+	if ours := seal.AppendReply(nil, key, parsed.IV.Request(), v["reply"]); !bytes.HasPrefix(ours, v["sealed_reply"][:9]) {
 		t.Errorf("a sealed reply begins %.9x", ours)
 	}
 

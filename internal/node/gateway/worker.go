@@ -37,9 +37,9 @@ type request struct {
 // An arrival is a message on its way through a worker.
 type arrival struct {
 	request
-	sealed   []byte
-	envelope seal.Envelope
-	body     []byte
+	sealed []byte
+	parsed seal.Message
+	body   []byte
 	// outcome is pending until a step decides it.
 	outcome Outcome
 	// reply is the body to answer with, if it is Repeated or outdated.
@@ -141,13 +141,13 @@ func (w *worker) parse(a *arrival, now unit.Instant) Outcome {
 	case handshake.IsHello(a.sealed):
 		return w.gateway.greet(a.returnPath, a.sealed, w.keys, now)
 	}
-	envelope, err := seal.ParseRequest(a.sealed)
+	parsed, err := seal.ParseRequest(a.sealed)
 	if err != nil {
 		return Malformed
 	}
-	a.envelope = envelope
-	a.sender = envelope.Sender
-	a.iv = envelope.IV
+	a.parsed = parsed
+	a.sender = parsed.Sender
+	a.iv = parsed.IV
 	a.size = int32(len(a.sealed))
 	return pending
 }
@@ -192,7 +192,7 @@ func (w *worker) open(a *arrival) Outcome {
 		}
 		a.key = seal.Expand(key)
 	}
-	bodies, err := a.envelope.Open(w.bodies, a.key)
+	bodies, err := a.parsed.Open(w.bodies, a.key)
 	if err != nil {
 		// The device may be honest, with a key that a stolen node gave it.
 		w.gateway.sendPaced(a.returnPath, handshake.AppendNotice(nil, a.iv.Request()))

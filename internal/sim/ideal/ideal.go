@@ -74,22 +74,22 @@ func (w *worker) answer(packet []byte, now unit.UTC) (reply []byte, ok bool) {
 	if err != nil {
 		return nil, false
 	}
-	envelope, err := seal.ParseRequest(sealed)
+	parsed, err := seal.ParseRequest(sealed)
 	if err != nil {
 		return nil, false
 	}
-	trafficKey, known := w.keyring.Key(envelope.Sender)
+	trafficKey, known := w.keyring.Key(parsed.Sender)
 	if !known {
 		return nil, false
 	}
 	key := seal.Expand(trafficKey)
-	w.body, err = envelope.Open(w.body[:0], key)
+	w.body, err = parsed.Open(w.body[:0], key)
 	if err != nil || w.request.Decode(w.body) != nil {
 		return nil, false
 	}
 	agreed := w.agree(&w.request, now)
 	w.body = agreed.Append(w.body[:0])
-	w.sealed = seal.AppendReply(w.sealed[:0], key, envelope.IV.Request(), w.body)
+	w.sealed = seal.AppendReply(w.sealed[:0], key, parsed.IV.Request(), w.body)
 	return seal.AppendAck(packet[:0], exchange, w.sealed), true
 }
 

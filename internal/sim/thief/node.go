@@ -109,7 +109,7 @@ func (n *Node) serve() {
 				continue
 			}
 			by := n.own
-			if envelope, err := seal.ParseRequest(message); err == nil && envelope.Sender.Epoch == n.stolen.Secret.Epoch {
+			if parsed, err := seal.ParseRequest(message); err == nil && parsed.Sender.Epoch == n.stolen.Secret.Epoch {
 				by = n.stolen
 			}
 			if answer, _ := by.Answer(message, n.reply); answer != nil {

@@ -58,20 +58,20 @@ func (c *Cluster) Answer(message []byte, serve func(checkin.DeviceID, []byte) []
 	if handshake.IsHello(message) {
 		return c.greet(message)
 	}
-	envelope, err := seal.ParseRequest(message)
+	parsed, err := seal.ParseRequest(message)
 	if err != nil {
 		return nil, err
 	}
-	key := seal.Expand(c.Key(envelope.Sender.Device).Value)
-	body, err := envelope.Open(nil, key)
+	key := seal.Expand(c.Key(parsed.Sender.Device).Value)
+	body, err := parsed.Open(nil, key)
 	if err != nil {
-		return handshake.AppendNotice(nil, envelope.IV.Request()), nil
+		return handshake.AppendNotice(nil, parsed.IV.Request()), nil
 	}
-	reply := serve(envelope.Sender.Device, body)
+	reply := serve(parsed.Sender.Device, body)
 	if reply == nil {
 		return nil, nil
 	}
-	return seal.AppendReply(nil, key, envelope.IV.Request(), reply), nil
+	return seal.AppendReply(nil, key, parsed.IV.Request(), reply), nil
 }
 
 func (c *Cluster) greet(message []byte) ([]byte, error) {
