@@ -163,3 +163,33 @@ func TestAReplyToAResendIsDatedFromThatResend(t *testing.T) {
 		t.Errorf("the time is %v out, and in doubt by %v; want it right, but in doubt as far back as the first sending", out, fix.doubt)
 	}
 }
+
+// The first cluster never saves the report, as if it had gone down. The next has another clock.
+func TestAnUnsavedReportIsDatedAgainInANewEra(t *testing.T) {
+	r := &timedRig{rig: newRig(1)}
+	r.boot()
+	r.online()
+	began := r.dip(3*time.Second, 49_600)
+	if !r.request.CanDateAgain || len(r.request.Reports) != 1 || r.request.Reports[0].Dating.Era != 3 {
+		t.Fatalf("the request is %+v", r.request)
+	}
+	r.Receive(r.now, 0, &checkin.Reply{Number: r.request.Number, Time: r.trueTime().Add(time.Hour), Era: 9, Next: time.Minute})
+	r.run(2*SamplePeriod, plan.Nominal)
+
+	report := r.request.Reports[0]
+	truths := map[checkin.Era]unit.UTC{3: began, 9: began.Add(time.Hour)}
+	if report.Dating.Era != 9 || len(report.Dating.Others) != 1 {
+		t.Fatalf("at once it sends the dates %+v", report.Dating)
+	}
+	for _, date := range []checkin.Date{report.Date(), report.Dating.Others[0]} {
+		if date.Time.Sub(truths[date.Era]).Abs() > date.Doubt+2*SamplePeriod {
+			t.Errorf("%+v should be %v", date, truths[date.Era])
+		}
+	}
+
+	r.boot()
+	r.run(time.Minute, plan.Nominal)
+	if r.request.CanDateAgain || len(r.request.Reports) != 1 || len(r.request.Reports[0].Dating.Others) != 1 {
+		t.Errorf("after a reboot the request is %+v", r.request)
+	}
+}

@@ -216,6 +216,11 @@ func (o operator) settles() {
 	o.types("settle 1 --revision 1 --reopen", command.ExitFailed, "[reopen revision]")
 	o.types("events", command.ExitOK, "closed 1")
 	o.types("strays --json", command.ExitOK, `"total": 0`)
+	o.types("settle 1 --revision 1", command.ExitOK, "the clock of an imported recording was trusted")
+	o.types("clock trust sundial", command.ExitFailed, "sundial")
+	o.types("clock trust wall", command.ExitOK, "by the wall")
+	o.types("clock link --from "+start, command.ExitFailed, "--reason")
+	o.types("clock link --ahead 20s --reason logged --from "+start+" --to "+start, command.ExitOK, "settle the events")
 	o.types("availability --from "+start, command.ExitOK, "MEAN ARMED")
 }
 

@@ -24,6 +24,7 @@ const (
 )
 
 // A Run is a stretch of the trace that a live meter dated by one clock, which did not jump.
+// After a hole the same clock begins another, with the same ID.
 type Run struct {
 	ID uint64
 	Span
@@ -79,10 +80,10 @@ func (m *Meter) AddLive(run uint64, samples Trace, trips []timeline.Tie) error {
 	if first > 0 && (first == len(samples) || samples[:first].lowest(Span{0, ended}) < plan.Trigger) {
 		return fmt.Errorf("%w: its previous run ended at %v", ErrRepeats, ended)
 	}
-	if fresh := samples[first:]; len(fresh) > 0 {
-		m.extendRun(run, fresh.span())
-		m.Add(fresh)
+	for _, posted := range samples[first:].spans() {
+		m.extendRun(run, posted)
 	}
+	m.Add(samples[first:])
 	if len(m.Runs) == 0 || m.Runs[len(m.Runs)-1].ID != run {
 		return nil // all that the run posted has been replaced
 	}
@@ -110,10 +111,12 @@ func (m *Meter) endBefore(run uint64) unit.UTC {
 
 // extendRun notes that a run has posted a span. Other runs give up what they had posted from there on, which has been erased.
 func (m *Meter) extendRun(id uint64, s Span) {
-	if n := len(m.Runs); n > 0 && m.Runs[n-1].ID == id {
+	if n := len(m.Runs); n > 0 && m.Runs[n-1].ID == id && s.From <= m.Runs[n-1].To.Add(MaxGap) {
 		last := &m.Runs[n-1]
-		last.Span = last.Hull(s)
-		last.Left = cmp.Or(last.Left, s).Hull(s)
+		last.To = max(last.To, s.To)
+		if s.To >= last.From {
+			last.Left = cmp.Or(last.Left, s).Hull(s).overlap(last.Span)
+		}
 		return
 	}
 	for i := range m.Runs {

@@ -12,6 +12,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -280,4 +281,124 @@ func TestAReportBetweenTwoLongOutagesIsNotMissing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// importDips posts a recording of dips as deep as the given frequencies, which begin a minute apart.
+func (w *world) importDips(crossing time.Time, nadirs ...float64) {
+	for i, hz := range nadirs {
+		start := crossing.Add(time.Duration(i)*time.Minute - time.Second)
+		w.ok(w.PostMeter(w.ctx, recording(start, 50, 49.8, hz, hz, hz, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+	}
+}
+
+// reportDip has homes report a dip that begins now, and is as deep as the given frequency.
+func (w *world) reportDip(homes []*home, number checkin.ReportNumber, hz float64) (crossing time.Time) {
+	crossing = time.Now()
+	w.live(homes, 14*time.Second)
+	for _, h := range homes {
+		report := h.report(number, crossing)
+		report.Depth = plan.Trigger - unit.FromHz(hz)
+		w.checkIn(h, report)
+	}
+	return crossing
+}
+
+func TestAReportIsNotMissingForARecordingThatIsAMonthOut(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.meterLive()
+		w.restartAfter(30*day, 0)
+		w.meterLive()
+		crossing := w.reportDip(homes[1:], 1, 49.6)
+		w.importDips(crossing.Add(-29*day), 49.6)
+		want := api.Totals{Records: len(homes), Missing: 1, Unplaced: len(homes) - 1}
+		if s := must(w.Settle(w.ctx, 1)); s.Totals != want || s.Clock != "recording" {
+			w.Errorf("the totals are %+v by the clock %q, want %+v", s.Totals, s.Clock, want)
+		}
+		if n := strings.Count(w.export(w.Client, 1, client.RecordsCSV), ",unplaced,"); n != want.Unplaced {
+			w.Errorf("the export has %d unplaced records, want %d", n, want.Unplaced)
+		}
+	})
+}
+
+// The recording is slow by just the time between two unlike dips, so the first one's reports lie in the second.
+func TestARecordingThatIsOutByTheTimeBetweenUnlikeDipsPaysNeither(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.meterLive()
+		w.live(homes, 2*time.Minute)
+		crossing := w.reportDip(homes, 1, 49.3)
+		w.live(homes, time.Until(crossing.Add(time.Minute)))
+		w.reportDip(homes, 2, 49.7)
+		w.importDips(crossing.Add(-time.Minute), 49.3, 49.7)
+		for event := range uint64(2) {
+			if s := must(w.Settle(w.ctx, event+1)); s.Totals != (api.Totals{Records: len(homes), Unplaced: len(homes)}) {
+				w.Errorf("event %d has the totals %+v, want every record unplaced", event+1, s.Totals)
+			}
+		}
+	})
+}
+
+// The nodes' clocks are a minute fast, and no meter has ever read them.
+func TestOnlyTheOperatorsWordMakesAWallClockCount(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(time.Minute)
+		homes := w.armedFleet()
+		w.live(homes, 90*time.Second) // so that they were enrolled by either clock
+		crossing := time.Now()
+		w.live(homes, 14*time.Second)
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing.Add(time.Minute)))
+		}
+		w.importDips(crossing, 49.6)
+		expect := func(clock string, activations, unplaced int) {
+			w.Helper()
+			if s := must(w.Settle(w.ctx, 1)); s.Clock != clock || s.Activations != activations || s.Unplaced != unplaced {
+				w.Errorf("by the clock %q the totals are %+v, want %q, %d activations and %d unplaced", s.Clock, s.Totals, clock, activations, unplaced)
+			}
+		}
+		expect("wall", 0, len(homes))
+		w.refused(w.TrustClock(w.ctx, api.TrustMeter), http.StatusForbidden, "--authority")
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustMeter))
+		expect("recording", 0, len(homes))
+
+		link := api.ClockLink{From: crossing, To: crossing.Add(time.Hour), Ahead: 60, Reason: "the time server was out"}
+		w.ok(w.authority.LinkClock(w.ctx, link))
+		expect("linked", len(homes), 0)
+		linked := w.export(w.Client, 3, client.RecordsCSV)
+		link.Remove = true
+		w.ok(w.authority.LinkClock(w.ctx, link))
+		expect("recording", 0, len(homes))
+		if w.export(w.Client, 3, client.RecordsCSV) != linked {
+			w.Errorf("the revision that rested on the link has changed")
+		}
+
+		var log strings.Builder
+		for _, entry := range must(w.Audit(w.ctx, 0)) {
+			log.WriteString(entry.Action + "\n")
+		}
+		for _, want := range []string{"there is no live meter", "there is a live meter", "as 1m0s ahead of it, in place of 0 links (the time server was out)", "removed 1 links"} {
+			if !strings.Contains(log.String(), want) {
+				w.Errorf("the audit log lacks %q:\n%s", want, &log)
+			}
+		}
+	})
+}
+
+func TestALiveMetersStatementTrustsNoClock(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.restartWithClocksMoved(time.Hour)
+		homes := w.armedFleet()
+		w.meterLive()
+		crossing := time.Now().Add(time.Second)
+		w.live(homes, 14*time.Second)
+		w.ok(w.PostLive(w.ctx, api.Trace{Run: 1, Samples: recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)}))
+		w.refused(w.PostLive(w.ctx, api.Trace{Run: 2, Samples: recording(crossing, 50)}), http.StatusConflict, "clock has gone back")
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing.Add(time.Hour)))
+		}
+		if s := must(w.Settle(w.ctx, 1)); s.Clock != "measured" || s.Activations != len(homes) {
+			w.Errorf("by the clock %q the totals are %+v", s.Clock, s.Totals)
+		}
+	})
 }

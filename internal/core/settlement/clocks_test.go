@@ -1,0 +1,218 @@
+package settlement
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// trip is a reading, at so many seconds on the trace, of a clock that booted at another time.
+func trip(clock uint64, booted, seconds float64) timeline.Tie {
+	reading := timeline.Millis(at(seconds) - at(booted))
+	return timeline.Tie{Clock: clock, From: reading, To: reading, Zero: timeline.Range{From: at(booted) - 5, To: at(booted) + 5}}
+}
+
+func calmFrom(from, to float64) Trace { return corners(from, 50, to, 50).sampled(time.Second) }
+
+func TestARunNeverRepeatsATime(t *testing.T) {
+	withDip := corners(90, 50, 92, 49.6, 95, 50, 130, 50).sampled(Tick)
+	for name, c := range map[string]struct {
+		samples Trace
+		begins  unit.UTC // zero if they are refused
+	}{
+		"it begins after the last one":     {calmFrom(110, 130), at(110)},
+		"its first seconds of calm repeat": {calmFrom(90, 130), at(101)},
+		"all of it repeats":                {calmFrom(80, 100), 0},
+		"a dip repeats":                    {withDip, 0},
+	} {
+		var m Meter
+		_ = m.AddLive(1, calmFrom(0, 100), nil)
+		err := m.AddLive(2, c.samples, []timeline.Tie{trip(7, 0, 95), trip(7, 0, 125)})
+		switch {
+		case c.begins == 0 && (!errors.Is(err, ErrRepeats) || len(m.Runs) != 1 || len(m.Events)+len(m.Ties) > 0):
+			t.Errorf("%s: got %v, and the runs %v", name, err, m.Runs)
+		case c.begins != 0 && (err != nil || m.Runs[1].From != c.begins || len(m.Ties) != 1):
+			t.Errorf("%s: got %v, the runs %v and the ties %v", name, err, m.Runs, m.Ties)
+		}
+	}
+}
+
+func TestAFastRunIsForgottenOnceItIsErased(t *testing.T) {
+	var m Meter
+	_ = m.AddLive(1, calmFrom(0, 100), []timeline.Tie{trip(7, 0, 50)})
+	_ = m.AddLive(2, calmFrom(140, 160), []timeline.Tie{trip(7, 40, 150)})
+	if err := m.AddLive(1, calmFrom(121, 130), nil); !errors.Is(err, ErrRepeats) {
+		t.Fatalf("the true clock's samples got %v", err)
+	}
+	m.Replace(Span{at(140), at(150)}, nil)
+	m.Replace(Span{at(150), at(160)}, nil)
+	if err := m.AddLive(1, calmFrom(121, 130), nil); err != nil {
+		t.Fatal(err)
+	}
+	if evidence := m.Evidence(); len(evidence.Breaks) > 0 || len(evidence.Ties) != 1 || evidence.Ties[0].Run != 1 {
+		t.Errorf("the evidence is %+v, want only the first run's tie", evidence)
+	}
+}
+
+// A meter whose every trip disagrees with the last, on ever new clocks, is as bad as one can be.
+func TestTiesAreBoundedAndARevisionKeepsFew(t *testing.T) {
+	var m Meter
+	for hour := range 2 * maxTies / 500 {
+		from := 3600 * float64(hour)
+		var trips []timeline.Tie
+		for i := range 500 {
+			trips = append(trips, trip(uint64(hour), float64(i%2), from+float64(7*i)))
+		}
+		_ = m.AddLive(1, corners(from, 50, from+1, 50), trips)
+	}
+	if n := len(m.Ties); n > maxTies || n < maxTies/4 {
+		t.Errorf("the meter has %d ties", n)
+	}
+	middle := Span{at(200_000), at(200_010)}
+	if n := len(m.Surroundings(middle).Clocks.Ties); n == 0 || n > 220 {
+		t.Errorf("a revision would keep %d ties", n)
+	}
+}
+
+// A deadDay is a day and two hours of a shard whose wall clocks are right. The meter is dead for the
+// middle day, comes back with a new clock, and the operator then imports the day's recording.
+type deadDay struct {
+	random *rand.Rand
+	nodes  []nodeClock
+	leader int
+	meter  Meter
+	shard.Extract
+	// happenedAt is when each report's dip began.
+	happenedAt []float64
+}
+
+type nodeClock struct {
+	id           uint64
+	booted, rate float64
+}
+
+func (c nodeClock) read(seconds float64) timeline.Millis {
+	return timeline.Millis((seconds - c.booted) * c.rate * 1000)
+}
+
+const deadFrom, deadUntil, deadDayEnds = 3600, 90_000, 93_600
+
+// playDeadDay has a dip of one shape every five minutes, and a new leader every hour or so.
+// Single nodes reboot every few hours, and at noon all are without power for a minute.
+func playDeadDay(seed uint64, homes int) *deadDay {
+	d := &deadDay{random: rand.New(rand.NewPCG(seed, 1)), nodes: make([]nodeClock, 5)}
+	d.reboot(0, 0, 1, 2, 3, 4)
+	for id := range checkin.DeviceID(homes) {
+		d.Members = append(d.Members, shard.Member{Applicant: shard.Applicant{ID: id + 1}, Enrolled: at(0)})
+	}
+	var recording Trace
+	for now := 0.0; now < deadDayEnds; now += 300 {
+		only := square{now + 150, 6, 49.6}
+		d.pass(now, only)
+		trace := corners(now, 50, only.at-0.05, 50, only.at+0.05, only.hz, only.at+5.95, only.hz, only.at+6.05, 50, now+299.8, 50).sampled(grain)
+		if now >= deadFrom && now < deadUntil {
+			recording = append(recording, trace...)
+		} else {
+			d.post(now, trace)
+		}
+	}
+	d.meter.Add(recording)
+	return d
+}
+
+func (d *deadDay) reboot(now float64, nodes ...int) {
+	for _, i := range nodes {
+		d.nodes[i] = nodeClock{d.random.Uint64(), now, 1 + (2*d.random.Float64()-1)*50e-6}
+	}
+}
+
+// pass commits five minutes of entries, in which each home reports the dip by the last reply that it had.
+func (d *deadDay) pass(from float64, dip square) {
+	quiet := 0.0
+	switch {
+	case from == 45_000:
+		quiet = 60
+		d.reboot(from+quiet, 0, 1, 2, 3, 4)
+	case d.random.IntN(36) == 0:
+		d.reboot(from, d.random.IntN(5))
+	case d.random.IntN(12) == 0:
+		d.leader = d.random.IntN(5)
+	}
+	for now := from + quiet + 2; now < from+300; now += 2 {
+		leader := d.nodes[d.leader]
+		d.Timeline.Advance(timeline.Reading{Clock: leader.id, At: unit.Instant(leader.read(now)) * unit.Instant(time.Millisecond), Time: at(now)})
+		if now == dip.at {
+			d.report(dip)
+		}
+	}
+}
+
+func (d *deadDay) report(dip square) {
+	for _, m := range d.Members {
+		r := dip.seen()
+		r.Number = checkin.ReportNumber(len(d.Reports) + 1)
+		r.Dating = checkin.Dating{Era: d.Timeline.Era(), Doubt: time.Duration(2+d.random.IntN(45)) * checkin.DoubtStep}
+		r.Crossing = d.Timeline.Now.Add(time.Duration((2*d.random.Float64() - 1) * float64(r.Dating.Doubt)))
+		if d.random.IntN(50) == 0 { // it loses power in the dip
+			r.Duration -= plan.ReleaseDwell + time.Duration(d.random.IntN(5))*time.Second
+			r.EarlyEnd = true
+		}
+		d.Reports = append(d.Reports, shard.Filed{Device: m.ID, Report: r})
+		d.happenedAt = append(d.happenedAt, dip.at)
+	}
+}
+
+// post gives the cluster five minutes of the live meter's samples and trips.
+func (d *deadDay) post(from float64, trace Trace) {
+	var trips []timeline.Tie
+	for now := from + 1; now < from+300; now += 4 {
+		for _, node := range d.nodes {
+			reading := node.read(now)
+			zero := at(now) - unit.UTC(reading)
+			trips = append(trips, timeline.Tie{Clock: node.id, From: reading, To: reading, Zero: timeline.Range{From: zero - 20, To: zero + 20}})
+		}
+	}
+	run := uint64(1)
+	if from >= deadUntil {
+		run = 2
+	}
+	_ = d.meter.AddLive(run, trace, trips)
+}
+
+// Believing no wall clock must not cost the ordinary case.
+func TestReportsArePlacedThoughTheMeterWasDeadForADay(t *testing.T) {
+	for seed := range uint64(3) {
+		d := playDeadDay(seed, 20)
+		placed := 0
+		for _, e := range d.meter.Events {
+			around := d.meter.Surroundings(e.Shown())
+			x := d.Extract
+			x.Reports = nil
+			for i, f := range d.Reports {
+				if e.Reports().widened(10 * time.Minute).Holds(at(d.happenedAt[i])) {
+					x.Reports = append(x.Reports, f)
+				}
+			}
+			records, _ := Fold(e, around, x)
+			for _, record := range records {
+				own := func(r *checkin.Report) bool { return e.Shown().Holds(at(d.happenedAt[r.Number-1])) }
+				if record.Status() == Missing || len(record.Reports) > 1 || len(record.Reports) == 1 && !slices.ContainsFunc(record.Reports, own) {
+					t.Fatalf("seed %d: event %d has the record %+v", seed, e.ID, record)
+				}
+				placed += len(record.Reports)
+			}
+		}
+		if len(d.meter.Events) != deadDayEnds/300 || 1000*placed < 999*len(d.Reports) {
+			t.Errorf("seed %d: %d of %d reports are placed, in %d events", seed, placed, len(d.Reports), len(d.meter.Events))
+		}
+		t.Logf("seed %d: %d of %d reports are placed", seed, placed, len(d.Reports))
+	}
+}
