@@ -268,13 +268,13 @@ func clockSchedule(seed uint64) string {
 }
 
 // After the backup the nodes lose power, so their next era is lost with the cluster. Homes that know
-// only that era answer the first of two like dips in the outage, and must date it again after the restore.
+// only that era answer the second of two like dips in the outage, and must date it again after the restore.
 func TestReportsOfAnEraThatARestoreLostArePlaced(t *testing.T) {
 	t.Parallel()
-	o := play(t, parsed(t, twinDips+"faults: [{at: 12s, do: reboot_devices, share: 1, for: 1s}]"), powerLoss,
-		at(5*time.Second), backUp, on(kill, everyMachine...), setClocks(30*time.Second, everyMachine...), on(start, everyMachine...),
-		at(27*time.Second), on(destroy, everyMachine...), setClocks(0, everyMachine...),
-		at(37*time.Second), restore, on(start, everyMachine...),
+	o := play(t, parsed(t, twinDips+"faults: [{at: 47s, do: reboot_devices, share: 1, for: 1s}]"), powerLoss,
+		at(40*time.Second), backUp, on(kill, everyMachine...), setClocks(30*time.Second, everyMachine...), on(start, everyMachine...),
+		at(57*time.Second), on(destroy, everyMachine...), setClocks(0, everyMachine...),
+		at(67*time.Second), restore, on(start, everyMachine...),
 		at(88*time.Second), expectOneActivationEach(2))
 	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }
