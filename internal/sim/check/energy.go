@@ -15,7 +15,7 @@ import (
 // joules returns what the home delivered in a span, and how far a sound device's
 // figure may be from that. A device sees a step in power up to one reading late,
 // later still if its host lags, and its clock may be out by a thousandth.
-func (d *device) joules(s span) (delivered, doubt float64) {
+func (d *device) joules(s span) (delivered, uncertainty float64) {
 	late := readingInterval + d.host.Lag
 	var last, steps int32
 	for _, m := range d.during(span{s.from - late, s.from}) {
@@ -38,17 +38,17 @@ func (d *device) joules(s span) (delivered, doubt float64) {
 func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	promise, sums := &d.findings.Energy, &d.findings.statements[event]
 	promise.Checked++
-	var least, most, doubt float64
+	var least, most, uncertainty float64
 	for _, r := range held {
 		a := &d.activations[r.activation]
-		whole, wholeDoubt := d.joules(a.span)
+		whole, wholeUncertainty := d.joules(a.span)
 		recorded := whole
 		if a.recorded < a.to {
 			recorded, _ = d.joules(span{a.from, a.recorded})
 		}
 		least += recorded
 		most += whole
-		doubt += wholeDoubt
+		uncertainty += wholeUncertainty
 	}
 	settled := row.Energy.Joules()
 	if d.capped(event, row) {
@@ -56,8 +56,8 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 		least = min(least, settled)
 		most = min(most, settled)
 	}
-	if settled < least-doubt || settled > most+doubt {
-		d.breaks(promise, d.stated(d.books.Events[event]).from, "is settled for %.0f J, but delivered %.0f J, give or take %.0f", settled, most, doubt)
+	if settled < least-uncertainty || settled > most+uncertainty {
+		d.breaks(promise, d.stated(d.books.Events[event]).from, "is settled for %.0f J, but delivered %.0f J, give or take %.0f", settled, most, uncertainty)
 	}
 	sums.SettledJ += settled
 	sums.DeliveredJ += most

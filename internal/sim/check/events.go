@@ -12,8 +12,8 @@ import (
 const (
 	// The meter reads whole millihertz, twenty times a second. So a dip that only just reaches a level
 	// may or may not be an event, and two dips that are just 5 s apart may be one event or two.
-	meterDoubtHz = 0.002
-	meterDoubt   = 100 * time.Millisecond
+	meterUncertaintyHz = 0.002
+	meterUncertainty   = 100 * time.Millisecond
 	// A glitch that is too short for the meter to read three times is not an event. One that it must
 	// read three times is.
 	readTwice  = 100 * time.Millisecond
@@ -23,16 +23,16 @@ const (
 func (f *fleet) checkEvents() {
 	promise := &f.findings.Settlement
 	sure := f.trace.without(readThrice - 1)
-	for _, event := range sure.stays(releaseHz-meterDoubtHz, triggerHz-meterDoubtHz, eventGap-meterDoubt) {
+	for _, event := range sure.stays(releaseHz-meterUncertaintyHz, triggerHz-meterUncertaintyHz, eventGap-meterUncertainty) {
 		// The meter stops with the run, and must have had time to see the dip.
 		event.to = min(event.to, f.Duration-actWithin)
-		if low, _ := sure.extremes(event.from, event.to); event.from >= event.to || low > triggerHz-meterDoubtHz {
+		if low, _ := sure.extremes(event.from, event.to); event.from >= event.to || low > triggerHz-meterUncertaintyHz {
 			continue
 		}
 		promise.Checked++
 		f.checkHasStatement(event)
 	}
-	possible := f.trace.without(readTwice).stays(releaseHz+meterDoubtHz, triggerHz+meterDoubtHz, eventGap+meterDoubt)
+	possible := f.trace.without(readTwice).stays(releaseHz+meterUncertaintyHz, triggerHz+meterUncertaintyHz, eventGap+meterUncertainty)
 	rows := 0
 	for _, event := range f.books.Events {
 		rows += len(event.Rows)
@@ -56,7 +56,7 @@ func (f *fleet) checkHasStatement(event span) {
 		promise.breaks(func() string {
 			return fmt.Sprintf("the event at %s has %d statements", seconds(event.from), len(statements))
 		})
-	case !statements[0].widened(meterDoubt).covers(event):
+	case !statements[0].widened(meterUncertainty).covers(event):
 		promise.breaks(func() string {
 			return fmt.Sprintf("the event from %s to %s is stated as only %s to %s",
 				seconds(event.from), seconds(event.to), seconds(statements[0].from), seconds(statements[0].to))
@@ -75,7 +75,7 @@ func (f *fleet) checkIsRealEvent(stated span, possible []span) {
 		promise.breaks(func() string {
 			return fmt.Sprintf("the statement for %s covers %d events", seconds(stated.from), len(events))
 		})
-	case !events[0].widened(meterDoubt).covers(stated):
+	case !events[0].widened(meterUncertainty).covers(stated):
 		promise.breaks(func() string {
 			return fmt.Sprintf("the statement from %s to %s is longer than its event, of %s to %s",
 				seconds(stated.from), seconds(stated.to), seconds(events[0].from), seconds(events[0].to))

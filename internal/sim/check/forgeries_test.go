@@ -100,7 +100,7 @@ var energies = []doctoring{
 	{"or as much less", "energy", "give or take 109", func(s *story, h *home) { claim(s, h, 7840) }},
 	{"a fall 20 ms before the activation is seen a reading late", "", "", func(s *story, h *home) { fallsAt(h, 11.08); claim(s, h, 8090) }},
 	{"but not one 200 ms before it", "energy", "give or take 109", func(s *story, h *home) { fallsAt(h, 10.9); claim(s, h, 8090) }},
-	{"every home is within its doubt, and the event is 2.1% out", "energy", "the event at 10.750 s is settled for 811700 J", func(s *story, _ *home) {
+	{"every home is within its uncertainty, and the event is 2.1% out", "energy", "the event at 10.750 s is settled for 811700 J", func(s *story, _ *home) {
 		s.host.Lag = 100 * time.Millisecond
 		claimAll(s, 8117)
 	}},

@@ -79,10 +79,10 @@ func (c *clues) fit(d *dip, margin float64) bool {
 		return false
 	case c.timed:
 		return true
-	case c.length > d.longest+lengthDoubt, c.whole && c.length < d.shortest-lengthDoubt:
+	case c.length > d.longest+lengthUncertainty, c.whole && c.length < d.shortest-lengthUncertainty:
 		return false
 	default:
-		return d.nadirHz <= thresholdHz(c.level)+margin+depthDoubtHz
+		return d.nadirHz <= thresholdHz(c.level)+margin+depthUncertaintyHz
 	}
 }
 
@@ -159,7 +159,7 @@ func (d *device) keepOrder(step int) []int {
 		c := &d.clues[i]
 		bounds[i] = from
 		for j := from; 0 <= j && j < len(dips); j += step {
-			crowded := j == from && !c.timed && c.length+neighbour > dips[j].longest+lengthDoubt
+			crowded := j == from && !c.timed && c.length+neighbour > dips[j].longest+lengthUncertainty
 			if !crowded && c.fit(&dips[j], d.margin) {
 				bounds[i] = j
 				from = j
@@ -174,7 +174,7 @@ func (d *device) keepOrder(step int) []int {
 func (d *device) gatherClues(r *report, a *activation) clues {
 	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && d.sawCalmBefore(a)}
 	r.between = span{-forever, forever}
-	doubt := forever
+	uncertainty := forever
 	for _, t := range d.told {
 		if t.refusal || !d.isClue(t, a.from) {
 			continue
@@ -188,13 +188,13 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 		// A time heard later dates the report only if it gets onto the disk, and stays there.
 		kept := t.at <= a.from || t.at+syncWithin < a.powerLost && !d.forgot(t.at+syncWithin) && t.at <= r.said+actWithin
 		if t.at >= a.booted && kept {
-			doubt = min(doubt, t.at-t.asked+(t.at-a.from).Abs()/clockError)
+			uncertainty = min(uncertainty, t.at-t.asked+(t.at-a.from).Abs()/clockError)
 		}
 	}
 	c.began = r.between
-	r.timed = doubt < forever
+	r.timed = uncertainty < forever
 	if c.timed {
-		c.began = span{a.from, a.from}.widened(doubt + 1)
+		c.began = span{a.from, a.from}.widened(uncertainty + 1)
 	}
 	c.level = d.levelShown(a)
 	return c

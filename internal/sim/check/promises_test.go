@@ -145,7 +145,7 @@ var doctorings = []doctoring{
 	{"reports a watt more", "capacity", "came to 100000 W", func(s *story, _ *home) { s.answer(5, 5.1, 100_001) }},
 	{"reports before the acknowledgement", "capacity", "came to 0 W", func(s *story, _ *home) { s.answer(-4.85, -4.81, 1) }},
 	{"the acknowledgement falls in the call", "", "", func(s *story, _ *home) { s.answer(-4.85, -4.79, 100_000) }},
-	{"or within the clocks' doubt", "", "", func(s *story, _ *home) {
+	{"or within the clocks' uncertainty", "", "", func(s *story, _ *home) {
 		s.answer(-4.85, -4.81, 100_000)
 		s.host.Uncertainty = 20 * time.Millisecond
 	}},

@@ -68,10 +68,10 @@ func (d *device) checkLease(r *history.Record) {
 	}
 	if r.Version == 0 {
 		// A device ends its lease early, by its margin and its clock's own error.
-		doubt := d.Lease/1000 + 100*time.Millisecond
+		uncertainty := d.Lease/1000 + 100*time.Millisecond
 		if r.Curve != d.life.Fallback {
 			d.breaks(promise, at, "fell back to %+v, but its published fallback is %+v", r.Curve, d.life.Fallback)
-		} else if d.now.leased && d.held.held.from < d.crossing(triggerHz+d.margin, at) && at < d.held.expiry-doubt {
+		} else if d.now.leased && d.held.held.from < d.crossing(triggerHz+d.margin, at) && at < d.held.expiry-uncertainty {
 			d.breaks(promise, at, "used its fallback, though version %d was valid until %s", d.held.version, seconds(d.held.expiry))
 		}
 		return

@@ -271,9 +271,9 @@ func (d *device) checkDisks(r *report) {
 		return
 	}
 	// A sync from before the report was sent is of another report with its number.
-	doubt := d.host.Uncertainty + processClockDoubt
-	from := history.Sync{ReportID: id, At: d.Zero.Add(r.sent - d.host.Offset - doubt)}
-	said := d.Zero.Add(r.said - d.host.Offset + doubt)
+	uncertainty := d.host.Uncertainty + processClockUncertainty
+	from := history.Sync{ReportID: id, At: d.Zero.Add(r.sent - d.host.Offset - uncertainty)}
+	said := d.Zero.Add(r.said - d.host.Offset + uncertainty)
 	synced := 0
 	for _, node := range d.syncs {
 		i, _ := slices.BinarySearchFunc(node, from, compareSyncs)

@@ -38,8 +38,8 @@ func (d *device) addScoreBounds() {
 		}
 		settled = settled.then(a.recorded, 0)
 	}
-	d.addExtreme(d.totals.scoredLeast, settled, d.scoreDoubt, slices.Min)
-	d.addExtreme(d.totals.scoredMost, delivered, d.scoreDoubt, slices.Max)
+	d.addExtreme(d.totals.scoredLeast, settled, d.scoreUncertainty, slices.Min)
+	d.addExtreme(d.totals.scoredMost, delivered, d.scoreUncertainty, slices.Max)
 }
 
 // addAnywhere widens the upper bound for an undated report that covers only part of a dip. Nothing can
@@ -69,13 +69,13 @@ func (s steps) then(at time.Duration, watts int32) steps {
 }
 
 // addExtreme adds to total, at each tick, the minimum or maximum of the power within doubt of that tick.
-func (d *device) addExtreme(total sum, power steps, doubt time.Duration, extreme func([]int32) int32) {
+func (d *device) addExtreme(total sum, power steps, uncertainty time.Duration, extreme func([]int32) int32) {
 	var edges []time.Duration // at which a change enters or leaves the window
 	watts := make([]int32, len(power))
 	for i, change := range power {
 		watts[i] = change.watts
 		if i > 0 {
-			edges = append(edges, change.at-doubt, change.at+doubt)
+			edges = append(edges, change.at-uncertainty, change.at+uncertainty)
 		}
 	}
 	slices.Sort(edges)
@@ -84,7 +84,7 @@ func (d *device) addExtreme(total sum, power steps, doubt time.Duration, extreme
 	}
 	var last int32
 	for _, at := range edges {
-		now := extreme(watts[after(at-doubt)-1 : after(at+doubt)])
+		now := extreme(watts[after(at-uncertainty)-1 : after(at+uncertainty)])
 		total.add(d.totals.tick(at), int64(now-last))
 		last = now
 	}
@@ -132,9 +132,9 @@ func (f *fleet) scoreFault(event history.Event, liars float64) string {
 	return ""
 }
 
-// datingDoubt returns how far in time a true series may lie from the homes' power.
+// datingUncertainty returns how far in time a true series may lie from the homes' power.
 // A home learns the time over the network. A wrong clock excuses nothing (promise 10).
-func (w *world) datingDoubt() time.Duration {
+func (w *world) datingUncertainty() time.Duration {
 	lag := time.Duration(w.hostLag() * float64(time.Millisecond))
 	return min(seriesWithin+w.RTT+lag, actWithin)
 }

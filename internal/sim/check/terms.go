@@ -44,11 +44,11 @@ const (
 const (
 	// A device's clock may gain or lose one part in clockError.
 	clockError = 1000
-	// processClockDoubt is how far apart two processes of one machine may date one moment.
-	processClockDoubt = 250 * time.Microsecond
+	// processClockUncertainty is how far apart two processes of one machine may date one moment.
+	processClockUncertainty = 250 * time.Microsecond
 	// Two dips cannot be told apart if their lengths or depths differ by less than these.
-	lengthDoubt  = 1500 * time.Millisecond
-	depthDoubtHz = 0.02
+	lengthUncertainty  = 1500 * time.Millisecond
+	depthUncertaintyHz = 0.02
 	// seriesWithin is how early or late a report may show its home's power, on a perfect network.
 	seriesWithin = 250 * time.Millisecond
 	// sensorErrorHz is the largest error of a sound sensor.

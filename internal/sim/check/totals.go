@@ -202,18 +202,18 @@ func (d *device) addAcknowledged() {
 	if d.now.acked > 0 {
 		d.shares = append(d.shares, shareChange{d.acked.expiry - d.host.Offset, 0})
 	}
-	total, doubt := d.totals.regions[d.life.Region].acknowledged, d.host.Uncertainty
+	total, uncertainty := d.totals.regions[d.life.Region].acknowledged, d.host.Uncertainty
 	last = 0
 	for i, change := range d.shares {
 		// Calls that start later see the new share from their start.
-		later := sort.Search(len(d.calls), func(c int) bool { return d.calls[c].from-doubt >= change.at })
+		later := sort.Search(len(d.calls), func(c int) bool { return d.calls[c].from-uncertainty >= change.at })
 		total.add(later, int64(change.watts-last))
 		// Calls that are under way see it only if it is the largest share so far during the call.
-		for c := later - 1; c >= 0 && change.watts > last && d.calls[c].from+d.longestCall+doubt >= change.at; c-- {
-			if d.calls[c].to+doubt < change.at {
+		for c := later - 1; c >= 0 && change.watts > last && d.calls[c].from+d.longestCall+uncertainty >= change.at; c-- {
+			if d.calls[c].to+uncertainty < change.at {
 				continue
 			}
-			if rise := change.watts - largestSince(d.shares[:i], d.calls[c].from-doubt); rise > 0 {
+			if rise := change.watts - largestSince(d.shares[:i], d.calls[c].from-uncertainty); rise > 0 {
 				total.add(c, int64(rise))
 				total.add(c+1, -int64(rise))
 			}

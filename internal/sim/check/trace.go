@@ -139,7 +139,7 @@ func merged(spans []span, gap time.Duration) (out []span) {
 	return out
 }
 
-// A demand is a time during which a level's power is owed beyond doubt.
+// A demand is a time during which a level's power is owed beyond uncertainty.
 type demand struct {
 	span
 	crossed time.Duration // when the true frequency passed the level

@@ -37,8 +37,8 @@ type world struct {
 	latestReleases []span
 	// releases are the true frequency's, in order. Waits are reported by these.
 	releases []time.Duration
-	// scoreDoubt is how early or late a true report may show its home's power.
-	scoreDoubt time.Duration
+	// scoreUncertainty is how early or late a true report may show its home's power.
+	scoreUncertainty time.Duration
 
 	calls       []call // those that were answered, by their start
 	longestCall time.Duration
@@ -115,7 +115,7 @@ func (w *world) derive() error {
 	w.findReleases()
 	w.findDips()
 	w.findMeterBoots()
-	w.scoreDoubt = w.datingDoubt()
+	w.scoreUncertainty = w.datingUncertainty()
 	w.latestReleases = w.trace.activations(sensorErrorHz)
 	return nil
 }
