@@ -72,7 +72,7 @@ func compareMergeCost(a, b *checkin.Report) int {
 func merge(earlier, later *checkin.Report) checkin.Report {
 	notBefore := earlier.Dating.NotBefore
 	if earlier.Crossing != 0 {
-		notBefore = checkin.Moment{Era: earlier.Dating.Era, Time: max(earlier.Crossing.Add(-earlier.Dating.Doubt), 0)}
+		notBefore = checkin.Moment{Era: earlier.Dating.Era, Time: max(earlier.Crossing.Add(-earlier.Dating.Uncertainty), 0)}
 	}
 	return checkin.Report{
 		Nonce:    earlier.Nonce,

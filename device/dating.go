@@ -55,13 +55,13 @@ func addDate(r *checkin.Report, crossing timeFix) {
 	switch old := r.Date(); {
 	case r.Crossing == 0:
 	case old.Era == crossing.Era:
-		crossing = timeFix{crossing.at, old.Moment, old.Doubt}.combine(crossing)
+		crossing = timeFix{crossing.at, old.Moment, old.Uncertainty}.combine(crossing)
 	default:
 		others = slices.Concat(others[max(len(others)+1-checkin.MaxOtherDates, 0):], []checkin.Date{old})
 	}
-	doubt := (crossing.doubt + checkin.DoubtStep - 1).Truncate(checkin.DoubtStep)
+	uncertainty := (crossing.uncertainty + checkin.UncertaintyStep - 1).Truncate(checkin.UncertaintyStep)
 	r.Crossing = crossing.Time
-	r.Dating = checkin.Dating{Era: crossing.Era, Doubt: doubt, Others: others, Gap: r.Dating.Gap}
+	r.Dating = checkin.Dating{Era: crossing.Era, Uncertainty: uncertainty, Others: others, Gap: r.Dating.Gap}
 }
 
 // noteFiled records the crossing of the report that has just been filed. The next report's Gap counts

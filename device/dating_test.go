@@ -67,12 +67,12 @@ func TestAMonthOfflineLeavesAnHonestDate(t *testing.T) {
 			t.Fatalf("%d ppm: %d reports were saved, want 2", ppm, len(r.saved))
 		}
 		for i, began := range []unit.UTC{middle, last} {
-			if got := r.saved[i]; got.Crossing.Sub(began).Abs() > got.Dating.Doubt+2*SamplePeriod {
-				t.Errorf("%d ppm: report %d is %v out, but admits to %v", ppm, i+1, got.Crossing.Sub(began), got.Dating.Doubt)
+			if got := r.saved[i]; got.Crossing.Sub(began).Abs() > got.Dating.Uncertainty+2*SamplePeriod {
+				t.Errorf("%d ppm: report %d is %v out, but admits to %v", ppm, i+1, got.Crossing.Sub(began), got.Dating.Uncertainty)
 			}
 		}
-		if doubt := r.saved[1].Dating.Doubt; doubt > 2*time.Second {
-			t.Errorf("%d ppm: a dip an hour before the next reply is dated to within %v, want 2 s", ppm, doubt)
+		if uncertainty := r.saved[1].Dating.Uncertainty; uncertainty > 2*time.Second {
+			t.Errorf("%d ppm: a dip an hour before the next reply is dated to within %v, want 2 s", ppm, uncertainty)
 		}
 	}
 }
@@ -140,8 +140,8 @@ func TestAVagueFixReachesTheDiskWithTheReport(t *testing.T) {
 	r.run(3*time.Second, 49_700)
 	r.run(2*time.Second, plan.Nominal)
 	got := r.stored().Reports[0]
-	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Doubt <= maxGoodDoubt || off.Abs() > got.Dating.Doubt {
-		t.Errorf("the report is dated %v, give or take %v", got.Crossing, got.Dating.Doubt)
+	if off := got.Crossing.Sub(epoch.Add(2 * time.Second)); got.Dating.Uncertainty <= maxGoodUncertainty || off.Abs() > got.Dating.Uncertainty {
+		t.Errorf("the report is dated %v, give or take %v", got.Crossing, got.Dating.Uncertainty)
 	}
 	if len(r.request.Reports) > 0 {
 		t.Error("it was sent without waiting for a better fix")
@@ -159,8 +159,8 @@ func TestAReplyToAResendIsDatedFromThatResend(t *testing.T) {
 	}
 	r.Receive(r.now, gateways[1], &checkin.Reply{Number: r.request.Number, Time: r.trueTime(), Era: 3, Next: time.Minute})
 	fix := r.calendar.best.extrapolate(r.now)
-	if out := fix.Time.Sub(r.trueTime()).Abs(); out > SamplePeriod || fix.doubt < defaultResendDelay*3/4 {
-		t.Errorf("the time is %v out, and in doubt by %v; want it right, but in doubt as far back as the first sending", out, fix.doubt)
+	if out := fix.Time.Sub(r.trueTime()).Abs(); out > SamplePeriod || fix.uncertainty < defaultResendDelay*3/4 {
+		t.Errorf("the time is %v out, and in doubt by %v; want it right, but in doubt as far back as the first sending", out, fix.uncertainty)
 	}
 }
 
@@ -182,7 +182,7 @@ func TestAnUnsavedReportIsDatedAgainInANewEra(t *testing.T) {
 		t.Fatalf("at once it sends the dates %+v", report.Dating)
 	}
 	for _, date := range []checkin.Date{report.Date(), report.Dating.Others[0]} {
-		if date.Time.Sub(truths[date.Era]).Abs() > date.Doubt+2*SamplePeriod {
+		if date.Time.Sub(truths[date.Era]).Abs() > date.Uncertainty+2*SamplePeriod {
 			t.Errorf("%+v should be %v", date, truths[date.Era])
 		}
 	}

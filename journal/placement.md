@@ -22,7 +22,7 @@ These were weighed by argument; only the last was built.
 
 | it has | it sends |
 |---|---|
-| a fix from the last 33 minutes | the date, its era, and its doubt: half the round trip, and 500 ppm of the time since |
+| a fix from the last 33 minutes | the date, its era, and its uncertainty: half the round trip, and 500 ppm of the time since |
 | an older fix | the same, but only after the next reply, and by the overlap of the two fixes. A dip an hour before a month's outage ends is known to 2 s; one in its middle to 11 minutes |
 | no fix in that boot | the last time known before, which is on its disk, plus its uptime; and the time of the boot in which it next heard one |
 

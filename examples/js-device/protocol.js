@@ -46,7 +46,7 @@ function encodeReport(report) {
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
     flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart),
-    crossing ? [uint(crossing.era), uint(Math.ceil(crossing.doubt / 10))] : [bound(report.notBefore), bound(report.notAfter)],
+    crossing ? [uint(crossing.era), uint(Math.ceil(crossing.uncertainty / 10))] : [bound(report.notBefore), bound(report.notAfter)],
     gap === undefined ? [] : uint(gap),
     merged === undefined ? [] : uint(merged),
     skipped > 0 ? uint(skipped) : [],

@@ -13,7 +13,7 @@ const step = { w: 1500, level: 0 };
 const request = {
   boot: 7, sequence: 300, offer: 4200, version: 41, curve: step, left: 95_000, holding: step,
   reports: [{
-    nonce: '5eed0007', number: 3, crossing: { time: 1_767_225_600_000, era: 2, doubt: 60 }, depth: 200, version: 41, curve: step,
+    nonce: '5eed0007', number: 3, crossing: { time: 1_767_225_600_000, era: 2, uncertainty: 60 }, depth: 200, version: 41, curve: step,
     baseline: -250, toFull: 300, duration: 20_000, energy: 29_700_000, power: [[100, 0], [300, 1500], [20_000, 1500]],
   }],
 };

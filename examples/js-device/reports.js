@@ -5,7 +5,7 @@ const { NO_CURVE } = require('./wire');
 
 const DRIFT = 1 / 2000;
 const FIX_REACH = 2_000_000; // a fix dates only what is this near to it
-const VAGUE_DOUBT = 500;
+const VAGUE_UNCERTAINTY = 500;
 const VAGUE_REPLIES = 3; // how many more replies to wait for, if the first is vague
 const MAX_RECEIPTS = 42; // saved reports are kept, in case it was a stolen node that said so
 const MAX_UNSAVED = 200;
@@ -23,21 +23,21 @@ const same = (a, b) => a.nonce === b.nonce && a.number === b.number;
 // shift moves a time, but never back past the first that can be sent.
 const shift = (time, ms) => Math.max(time + ms, 1);
 
-// A fix is { at, time, doubt, era }. dateBy gives the same for another moment, as far as the fix can tell.
+// A fix is { at, time, uncertainty, era }. dateBy gives the same for another moment, as far as the fix can tell.
 function dateBy(fix, at) {
-  return { at, time: shift(fix.time, at - fix.at), doubt: fix.doubt + Math.ceil(Math.abs(at - fix.at) * DRIFT), era: fix.era };
+  return { at, time: shift(fix.time, at - fix.at), uncertainty: fix.uncertainty + Math.ceil(Math.abs(at - fix.at) * DRIFT), era: fix.era };
 }
 
-const earliest = (date) => shift(date.time, -date.doubt);
-const latest = (date) => date.time + date.doubt;
+const earliest = (date) => shift(date.time, -date.uncertainty);
+const latest = (date) => date.time + date.uncertainty;
 const agree = (a, b) => a.era === b.era && earliest(a) <= latest(b) && earliest(b) <= latest(a);
 
 // combine makes the best of two dates of one moment.
 function combine(a, b) {
-  if (!agree(a, b)) return a.doubt < b.doubt ? a : b;
+  if (!agree(a, b)) return a.uncertainty < b.uncertainty ? a : b;
   const from = Math.max(earliest(a), earliest(b));
   const to = Math.min(latest(a), latest(b));
-  return { ...b, time: Math.floor((from + to) / 2), doubt: Math.ceil((to - from) / 2) };
+  return { ...b, time: Math.floor((from + to) / 2), uncertainty: Math.ceil((to - from) / 2) };
 }
 
 class Reports {
@@ -141,7 +141,7 @@ class Reports {
   }
 
   get #vague() {
-    return this.#fix?.doubt > VAGUE_DOUBT && this.#replies <= VAGUE_REPLIES;
+    return this.#fix?.uncertainty > VAGUE_UNCERTAINTY && this.#replies <= VAGUE_REPLIES;
   }
 
   #surelyPassed(at) {
@@ -156,9 +156,9 @@ class Reports {
     const believable = time !== 0 && time <= LATEST_BELIEVABLE;
     if (believable) {
       const halfTrip = Math.ceil((this.#now() - sentAt) / 2);
-      const fix = { at: sentAt + halfTrip, time, doubt: halfTrip + 1, era };
+      const fix = { at: sentAt + halfTrip, time, uncertainty: halfTrip + 1, era };
       const old = this.#fix && dateBy(this.#fix, fix.at);
-      if (!old || !agree(old, fix) || fix.doubt <= old.doubt) this.#fix = fix;
+      if (!old || !agree(old, fix) || fix.uncertainty <= old.uncertainty) this.#fix = fix;
       for (const [report, crossedAt] of this.#held) redate(report, crossedAt, fix);
     }
     if (this.#fix && !this.#vague) this.#held.clear();

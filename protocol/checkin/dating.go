@@ -18,8 +18,8 @@ type Moment struct {
 	Time unit.UTC
 }
 
-// DoubtStep is the unit in which Dating.Doubt is sent: one byte holds 1.27 s.
-const DoubtStep = 10 * time.Millisecond
+// UncertaintyStep is the unit in which Dating.Uncertainty is sent: one byte holds 1.27 s.
+const UncertaintyStep = 10 * time.Millisecond
 
 // MaxOtherDates is the most that Dating.Others holds.
 const MaxOtherDates = 5
@@ -27,7 +27,7 @@ const MaxOtherDates = 5
 // A Date is a time in one era, and the most that it can be out by, either way.
 type Date struct {
 	Moment
-	Doubt time.Duration
+	Uncertainty time.Duration
 }
 
 // MaxGap is the longest Dating.Gap that can be sent.
@@ -36,10 +36,10 @@ const MaxGap = 49 * 24 * time.Hour
 // Dating is what a device knows of when an activation happened, besides its
 // best guess, Report.Crossing.
 type Dating struct {
-	// Era is the era of the crossing, and Doubt is the most that the crossing can be out by, either
+	// Era is the era of the crossing, and Uncertainty is the most that the crossing can be out by, either
 	// way. Both are zero in a report that has no crossing.
-	Era   Era
-	Doubt time.Duration
+	Era         Era
+	Uncertainty time.Duration
 	// Others date the same crossing in earlier eras. A device cannot know which clocks the meter has read, so it gives each that it can.
 	Others []Date
 	// NotBefore and NotAfter bound the crossing of a report that has none,
@@ -56,13 +56,13 @@ func (p *Report) appendDating(b []byte) []byte {
 	b = wire.Uint(b, p.Crossing)
 	b = wire.Flags(b, p.LateStart, p.EarlyEnd, d.Gap > 0, p.PowerLost, p.Merged > 0, p.Skipped > 0, p.Partial, len(d.Others) > 0)
 	if p.Crossing != 0 {
-		b = appendDoubt(wire.Uint(b, d.Era), d.Doubt)
+		b = appendUncertainty(wire.Uint(b, d.Era), d.Uncertainty)
 	} else {
 		b = d.NotAfter.Append(d.NotBefore.Append(b))
 	}
 	if len(d.Others) > 0 {
 		b = wire.List(b, d.Others, func(b []byte, other Date) []byte {
-			return appendDoubt(wire.Int(wire.Uint(b, other.Era), other.Time-p.Crossing), other.Doubt)
+			return appendUncertainty(wire.Int(wire.Uint(b, other.Era), other.Time-p.Crossing), other.Uncertainty)
 		})
 	}
 	if d.Gap > 0 {
@@ -85,7 +85,7 @@ func (p *Report) readDating(r *wire.Reader) {
 	*d = Dating{}
 	if p.Crossing != 0 {
 		d.Era = Era(r.UpTo(math.MaxUint32))
-		d.Doubt = readDoubt(r)
+		d.Uncertainty = readUncertainty(r)
 	} else {
 		d.NotBefore = ReadMoment(r)
 		d.NotAfter = ReadMoment(r)
@@ -109,7 +109,7 @@ func (p *Report) readDating(r *wire.Reader) {
 
 func (p *Report) readOtherDates(r *wire.Reader) {
 	for range r.UpTo(MaxOtherDates) {
-		other := Date{Moment{Era(r.UpTo(math.MaxUint32)), p.Crossing + unit.UTC(r.Within(MaxTime))}, readDoubt(r)}
+		other := Date{Moment{Era(r.UpTo(math.MaxUint32)), p.Crossing + unit.UTC(r.Within(MaxTime))}, readUncertainty(r)}
 		if p.Crossing == 0 || other.Time <= 0 || other.Time > MaxTime {
 			r.Fail()
 		}
@@ -117,16 +117,16 @@ func (p *Report) readOtherDates(r *wire.Reader) {
 	}
 }
 
-func appendDoubt(b []byte, doubt time.Duration) []byte {
-	return wire.Uint(b, (doubt+DoubtStep-1)/DoubtStep)
+func appendUncertainty(b []byte, uncertainty time.Duration) []byte {
+	return wire.Uint(b, (uncertainty+UncertaintyStep-1)/UncertaintyStep)
 }
 
-func readDoubt(r *wire.Reader) time.Duration {
-	return time.Duration(r.UpTo(math.MaxUint32)) * DoubtStep
+func readUncertainty(r *wire.Reader) time.Duration {
+	return time.Duration(r.UpTo(math.MaxUint32)) * UncertaintyStep
 }
 
-// Date returns the report's crossing, with its era and its doubt.
-func (p *Report) Date() Date { return Date{Moment{p.Dating.Era, p.Crossing}, p.Dating.Doubt} }
+// Date returns the report's crossing, with its era and its uncertainty.
+func (p *Report) Date() Date { return Date{Moment{p.Dating.Era, p.Crossing}, p.Dating.Uncertainty} }
 
 // Append appends the encoded moment to b.
 func (m Moment) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, m.Era), m.Time) }

@@ -30,7 +30,7 @@ func TestTheVectorsOfTheProtocolDocument(t *testing.T) {
 	request := checkin.Request{
 		Number: checkin.NewNumber(7, 300), Offer: 4200, Version: 41, Curve: step, Left: 95_000 * ms, Holding: step,
 		Reports: []checkin.Report{{
-			Nonce: 0x5eed0007, Number: 3, Crossing: 1_767_225_600_000, Dating: checkin.Dating{Era: 2, Doubt: 60 * time.Millisecond}, Depth: 200,
+			Nonce: 0x5eed0007, Number: 3, Crossing: 1_767_225_600_000, Dating: checkin.Dating{Era: 2, Uncertainty: 60 * time.Millisecond}, Depth: 200,
 			Version: 41, Curve: step, Baseline: -250,
 			ToFull: 300 * ms, Duration: 20_000 * ms, Energy: 29_700_000,
 			Power: []checkin.Breakpoint{{After: 100 * ms}, {After: 300 * ms, Watts: 1500}, {After: 20_000 * ms, Watts: 1500}},

@@ -159,8 +159,8 @@ func (d *deadDay) report(dip square) {
 	for _, m := range d.Members {
 		r := dip.seen()
 		r.Number = checkin.ReportNumber(len(d.Reports) + 1)
-		r.Dating = checkin.Dating{Era: d.Timeline.Era(), Doubt: time.Duration(2+d.random.IntN(45)) * checkin.DoubtStep}
-		r.Crossing = d.Timeline.Now.Add(time.Duration((2*d.random.Float64() - 1) * float64(r.Dating.Doubt)))
+		r.Dating = checkin.Dating{Era: d.Timeline.Era(), Uncertainty: time.Duration(2+d.random.IntN(45)) * checkin.UncertaintyStep}
+		r.Crossing = d.Timeline.Now.Add(time.Duration((2*d.random.Float64() - 1) * float64(r.Dating.Uncertainty)))
 		if d.random.IntN(50) == 0 { // it loses power in the dip
 			r.Duration -= plan.ReleaseDwell + time.Duration(d.random.IntN(5))*time.Second
 			r.EarlyEnd = true

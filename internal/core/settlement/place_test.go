@@ -47,9 +47,9 @@ func (s square) between(from, to float64) checkin.Report {
 	return r
 }
 
-func (s square) dated(date, doubt float64) checkin.Report {
+func (s square) dated(date, uncertainty float64) checkin.Report {
 	r := s.seen()
-	r.Crossing, r.Dating.Doubt = at(date), seconds(doubt)
+	r.Crossing, r.Dating.Uncertainty = at(date), seconds(uncertainty)
 	return r
 }
 
@@ -170,8 +170,8 @@ func TestNoReportIsPlacedInAnotherEvent(t *testing.T) {
 			late, early := draw("late", 0, 0, s.seconds/3), draw("early", 0, 0, 1+s.seconds/3)
 			crossing := s.at + late
 			r := s.between(crossing-draw("before", 0, 29), crossing+draw("after", 0, 40, 400))
-			if doubt := draw("doubt", 0, 0.1, 8, 25); doubt > 0 {
-				r = s.dated(crossing+doubt*draw("error", -1, 0, 1), doubt)
+			if uncertainty := draw("uncertainty", 0, 0.1, 8, 25); uncertainty > 0 {
+				r = s.dated(crossing+uncertainty*draw("error", -1, 0, 1), uncertainty)
 			}
 			r.Duration -= seconds(late + early)
 			r.LateStart, r.EarlyEnd = late > 0, early > 0
@@ -228,17 +228,17 @@ func TestAMergedReportMayBeInAnyEventWithinItsBounds(t *testing.T) {
 
 // A home that heard the time only over slow round trips may date its crossing
 // before frequency fell, and the fleet would be scored on power that came too soon.
-func TestADateIsNotPutBeforeItsDipIfItsDoubtAllows(t *testing.T) {
+func TestADateIsNotPutBeforeItsDipIfItsUncertaintyAllows(t *testing.T) {
 	dip := square{100, 4, 49.6}
 	around := surroundingsOf(dip)
-	for _, c := range []struct{ date, doubt, want float64 }{
+	for _, c := range []struct{ date, uncertainty, want float64 }{
 		{99.65, 0.45, 100},
 		{99.65, 0.1, 99.75},
 		{100.3, 0.05, 100.3},   // a slow sensor is truly late
 		{100.3, 0.45, 100.125}, // either the sensor or the round trip was slow
 	} {
-		if got := place(around, dip.dated(c.date, c.doubt))[0].Crossing; got.Sub(at(c.want)).Abs() > Tick/2 {
-			t.Errorf("a date of %v s, give or take %v, became %v, want %v", c.date, c.doubt, got, at(c.want))
+		if got := place(around, dip.dated(c.date, c.uncertainty))[0].Crossing; got.Sub(at(c.want)).Abs() > Tick/2 {
+			t.Errorf("a date of %v s, give or take %v, became %v, want %v", c.date, c.uncertainty, got, at(c.want))
 		}
 	}
 }

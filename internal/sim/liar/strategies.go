@@ -212,11 +212,11 @@ func (l *Liar) muddleDating(r *checkin.Report) {
 	era := func() checkin.Era { return pick(l, 0, l.era, l.era+1, math.MaxUint32) }
 	moment := func() checkin.Moment { return checkin.Moment{Era: era(), Time: pick(l, 0, 1, l.dip, l.now, maxDate)} }
 	r.Dating = checkin.Dating{
-		Era: era(), Doubt: pick(l, 0, time.Minute, maxSpan), NotBefore: moment(), NotAfter: moment(),
+		Era: era(), Uncertainty: pick(l, 0, time.Minute, maxSpan), NotBefore: moment(), NotAfter: moment(),
 		Gap: pick(l, 0, time.Millisecond, checkin.MaxGap),
 	}
 	if r.Crossing != 0 && l.oneIn(2) {
-		r.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: era(), Time: pick(l, 1, max(l.dip, 1), maxDate)}, Doubt: pick(l, 0, maxSpan)}}
+		r.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: era(), Time: pick(l, 1, max(l.dip, 1), maxDate)}, Uncertainty: pick(l, 0, maxSpan)}}
 	}
 	r.Depth = pick[unit.Millihertz](l, 0, 1, 200, math.MaxUint16)
 	r.LateStart, r.EarlyEnd = l.oneIn(2), l.oneIn(2)
