@@ -29,9 +29,6 @@ Before that change it placed both rightly. `Correction.Best` also becomes 5 min,
 **A report can still be settled in the wrong event** if a majority of the nodes and the meter are wrong by the same amount through three outages in a row, since
 [an error is carried across only one](cluster-time.md#what-stays-wrong). This was found by reading, and no schedule has shown it.
 
-**`contained` judges little while faults stand.** Harsh 7200022 and 7300091, and slow 7300055 and 7300064, blamed liars for a sag in the reported capacity.
-Their cut links and slow disks were not in the history. Now they are, and each seed passed three times of three. But a fault excuses this case until 30 s after it, which is most of such a run, and so does a rollback of homes' disks.
-
 **Merged reports** are tested only by `device` and `settlement`. No run fills a backlog of 1,024 reports, and the history has no field for one.
 
 **Promise 10 has three more limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
@@ -60,8 +57,8 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 | b2fccb9 | 4232000 | Nothing, in fourteen trials and 300 schedules. There were seven promises then. |
 | 790caad | 5100100 | The first trials with liars, wrong clocks and zones. All three failed, because the audit still looked for a revocation under a token's name, not the authority's. |
 | a229329 | 7100000 | Slow 7100055 broke promise 5: [a lender refilled the room that it had kept](bugs.md#a-lender-refilled-the-room-that-it-had-kept-for-a-stuck-home). Forgetful 7100007 settled 4 J for 12, and passed twice after bd7c47d. |
-| 27f322c | 7200000 | Harsh 7200022, above. |
-| 382f8c6 | 7300000 | The three others above, and harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
+| 27f322c | 7200000 | Harsh 7200022, [which blamed a liar for a fault](checker.md#what-a-fault-excuses). |
+| 382f8c6 | 7300000 | Harsh 7300091, and slow 7300055 and 7300064, which did the same. And harsh 7300053: [a stale baseline](bugs.md#a-battery-kept-a-stale-baseline-after-a-hand-back-that-did-not-show). |
 | af2cd89 | 9100000 | The three clock schedules above, and forgetful 9100251, [a mistake of the checker](checker.md#five-false-alarms). A renaming had broken `TestIntruders` and `TestACorruptDisk`, which CI does not run. |
 | 44f36cf | 9200000 | Five clock schedules of 1,296, and a wrong answer from each of the two fixes to placing. One fix was taken back, and the rest is [open](#open). Nothing in the 24 trials, or in 645 schedules of the other families. |
 

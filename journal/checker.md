@@ -217,3 +217,13 @@ Each has a true history in `check/false_alarms_test.go` or `check/measures_test.
 | a shallow stay 3 s after a dip | The statement covered both, as [the API](../docs/api.md) says. | The checker dropped shallow stays before it merged them. It would also have passed a statement that left the stay out. |
 | homes back with old disks | A region was said to fall to 88%. | They had lost power, and the lease after that is left out of the measure. `lapsed_devices` also left out homes with faulty sensors, and now counts them. |
 | forgetful 9100251 | A rolled-back home had two reports numbered 2, both of 0 J. Only the second was saved. | The record was matched to the first. Saved reports now come first. |
+
+## What a fault excuses
+
+Four schedules once blamed liars for a sag in the reported capacity, because their cut links and slow disks were not in the history. Once those were recorded, any fault of a node excused every shortfall
+until 30 s after it, which was most of such a run.
+
+A fault now excuses a shortfall only where the history shows that the cluster was slow: honest homes or the operator were kept waiting. That lies within the old excuse, so nothing that failed before can pass.
+In 90 drawn schedules with liars, `contained` judged 43% of its cases where it had judged 31%, and raised no false alarm. The rest are mostly dips, cuts, losses of power and changes of contract.
+
+We did not build the stronger check, which would work out from each home's replies what the floor must be under any fault. It would repeat the ledger's arithmetic of leases, and the two could share a mistake.

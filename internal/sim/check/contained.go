@@ -126,18 +126,92 @@ func (f *fleet) checkHonestPlans(i int) {
 	}
 }
 
+// A fault of a node excuses a shortfall only where the history shows that the cluster was slow.
+const (
+	// slowAnswer is how long a home may wait for a reply, or the operator for a whole answer, in a sound cluster.
+	slowAnswer = 1500 * time.Millisecond
+	// slowHomes is the part of a region's homes that may wait longer, because their packets were lost.
+	slowHomes = 0.02
+	// backWithin is how soon a home that was kept waiting has asked again and has acknowledged its plan.
+	backWithin = 8 * time.Second
+)
+
+// addKeptWaiting counts the home among its region's slow ones, whenever it has long been asking with no reply.
+func (d *device) addKeptWaiting() {
+	sum, told, answered := d.totals.regions[d.life.Region].keptWaiting, d.told, -forever
+	for _, r := range d.requests {
+		if r.sent < answered {
+			continue // it replaced a request that had no reply, and the wait runs from that one
+		}
+		for len(told) > 0 && told[0].asked < r.sent {
+			told = told[1:]
+		}
+		answered = forever
+		if len(told) > 0 {
+			answered = told[0].at
+		}
+		if r.sent+slowAnswer < answered {
+			sum.add(d.totals.tick(r.sent+slowAnswer), +1)
+			sum.add(d.totals.tick(answered), -1)
+		}
+	}
+}
+
+// slowTimes returns when the cluster was slow to answer a region's homes, or to say what they had armed.
+func (f *fleet) slowTimes(region int) (spans []span) {
+	few := int64(slowHomes * float64(f.Regions[region].Devices))
+	for tick, homes := range f.totals.regions[region].keptWaiting {
+		if at := f.totals.time(tick); homes > few {
+			spans = append(spans, span{at - slowAnswer, at + tickInterval})
+		}
+	}
+	spans = merged(spans, tickInterval)
+	last := f.calls[0].from
+	for _, call := range f.calls {
+		if call.regions[region].Partial {
+			continue
+		}
+		if call.to-last > slowAnswer {
+			spans = append(spans, span{last, call.to})
+		}
+		last = call.from
+	}
+	return append(spans, span{last, forever})
+}
+
 // disturbed returns the times at which a region may be short with no liar to blame.
 func (f *fleet) disturbed(region int) []span {
-	spans := f.excused(region, 0)
+	spans, slow := f.dipsAndCuts(region), f.slowTimes(region)
 	for _, fault := range f.Faults {
-		// A home that comes back with an old disk has lost its plan, and says so.
-		oldDisks := fault.Do == "rollback_devices" && (fault.Region == "" || fault.Region == f.Regions[region].Name)
-		if s := f.lasting(fault); len(fault.Nodes) > 0 || oldDisks {
-			spans = append(spans, span{s.from, s.to + afterCut})
+		s := f.lasting(fault)
+		switch ours := fault.Region == "" || fault.Region == f.Regions[region].Name; {
+		case fault.Do == "reboot_devices" && ours:
+			spans = append(spans, span{s.from, s.from + f.Lease})
+		case fault.Do == "rollback_devices" && ours:
+			// A home that comes back with an old disk has lost its plan, and says so.
+			spans = append(spans, span{s.from, s.to + backWithin})
+		case len(fault.Nodes) > 0:
+			spans = append(spans, f.slowedBy(fault, slow)...)
 		}
 	}
 	for _, c := range f.contracts[1:] {
 		spans = append(spans, span{c.from, c.from + 2*f.Lease})
+	}
+	return spans
+}
+
+// slowedBy returns the slow times that a fault of nodes may have caused, each with the time to recover from it.
+// None goes on for over 30 s after the fault.
+func (f *fleet) slowedBy(fault history.Fault, slow []span) (spans []span) {
+	s, recovery := f.lasting(fault), backWithin
+	if slices.Contains([]string{"kill", "wipe", "rollback", "upgrade"}, fault.Do) {
+		// A leader that has restarted may count no home until its next check-in.
+		recovery += f.Lease / 4
+	}
+	for _, t := range slow {
+		if t.meets(span{s.from, s.to + backWithin}) {
+			spans = append(spans, span{max(t.from, s.from), min(t.to+recovery, s.to+afterCut)})
+		}
 	}
 	return spans
 }

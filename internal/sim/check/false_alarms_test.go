@@ -113,10 +113,10 @@ var falseAlarms = []doctoring{
 	{"and the statement may not leave it out", "settlement", "stated as only 10.750 s to 18.250 s", func(s *story, _ *home) { shallowTail(s, 4) }},
 	{"one that is 6 s after it is not", "settlement", "longer than its event", func(s *story, _ *home) { s.books.Events[0].End = shallowTail(s, 6) }},
 
-	{"old disks hide a liar's harm for 30 s, and not for a lease", "contained", "90000 W were reported", func(s *story, h *home) {
+	{"old disks hide a liar's harm for 8 s, and not for a lease", "contained", "90000 W were reported", func(s *story, h *home) {
 		lie(s, h)
 		s.run.Faults = []history.Fault{{Do: "rollback_devices", From: at(25), Until: at(25)}}
-		s.answer(56, 56.1, 90_000)
+		s.answer(33.5, 33.6, 90_000)
 	}},
 
 	{"a record holds the saved one of two like reports", "", "", func(s *story, h *home) { onlyTheSecondIsSaved(s, h, 0) }},

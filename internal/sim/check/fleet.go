@@ -38,7 +38,7 @@ func (f *fleet) summarise() *Summary {
 	s.Statements = f.checkStatementsEnergy()
 	var excused [][]span
 	for i := range f.Regions {
-		excused = append(excused, f.excused(i, f.Lease))
+		excused = append(excused, f.excused(i))
 	}
 	whole := true
 	for i, region := range f.Regions {
@@ -245,23 +245,27 @@ func part(watts, of float64) float64 {
 	return round(watts / of)
 }
 
-// excused returns the only times at which a region's deliverable power is not judged. afterOldDisks is
-// how long that lasts once homes have lost power to come back with old disks.
-func (f *fleet) excused(region int, afterOldDisks time.Duration) (spans []span) {
+// excused returns the only times at which a region's deliverable power is not judged.
+func (f *fleet) excused(region int) []span {
+	spans := f.dipsAndCuts(region)
+	for _, fault := range f.Faults {
+		losesPower := fault.Do == "reboot_devices" || fault.Do == "rollback_devices"
+		if from := f.lasting(fault).from; losesPower && (fault.Region == "" || fault.Region == f.Regions[region].Name) {
+			spans = append(spans, span{from, from + f.Lease})
+		}
+	}
+	return spans
+}
+
+// dipsAndCuts returns each dip with the target wait after it, and each of the region's cuts with the 30 s after it.
+func (f *fleet) dipsAndCuts(region int) (spans []span) {
 	wait := targetWait(&f.Run)
 	for _, s := range f.trace.activations(0) {
 		spans = append(spans, span{s.from, s.to + wait})
 	}
-	for _, fault := range f.Faults {
-		if s := f.lasting(fault); fault.Region == "" || fault.Region == f.Regions[region].Name {
-			switch fault.Do {
-			case "cut_region":
-				spans = append(spans, span{s.from, s.to + afterCut})
-			case "reboot_devices":
-				spans = append(spans, span{s.from, s.from + f.Lease})
-			case "rollback_devices":
-				spans = append(spans, span{s.from, s.from + afterOldDisks})
-			}
+	for _, c := range f.cuts {
+		if c.region == region {
+			spans = append(spans, span{c.from, c.to + afterCut})
 		}
 	}
 	return spans

@@ -102,6 +102,40 @@ var falseResponses = []doctoring{
 	{"but gains none", "overshoot", "in north", func(s *story, _ *home) { overOnLoan(s, 5000, 5000); relearns(s) }},
 }
 
+// sagsInAFault has a liar, a fault of one node from 30 s to 60 s, and too little reported at a time.
+func sagsInAFault(s *story, do string, sags float64) {
+	lie(s, s.homes[0])
+	s.run.Faults = []history.Fault{{Do: do, Nodes: []int{1}, From: at(30), Until: at(60)}}
+	s.answer(sags, sags+0.1, 90_000)
+}
+
+// keptWaiting has so many honest homes ask at 30 s, and get their replies at 34 s.
+func keptWaiting(s *story, homes int) {
+	for _, h := range s.homes[1 : 1+homes] {
+		h.facts["asks"], h.facts["answered"] = sent(30, 5, 20), got(34, checkin.Reply{Number: 5, Recorded: 20})
+	}
+}
+
+var excuses = []doctoring{
+	{"a fault that slowed nothing hides no liar", "contained", "90000 W were reported", func(s *story, _ *home) { sagsInAFault(s, "kill", 40.5) }},
+	{"nor do two homes' lost packets", "contained", "90000 W were reported", func(s *story, _ *home) {
+		sagsInAFault(s, "isolate", 40.5)
+		keptWaiting(s, 2)
+	}},
+	{"one that kept three homes waiting may", "", "", func(s *story, _ *home) { sagsInAFault(s, "isolate", 40.5); keptWaiting(s, 3) }},
+	{"but not 8 s later", "contained", "90000 W were reported", func(s *story, _ *home) { sagsInAFault(s, "isolate", 42.5); keptWaiting(s, 3) }},
+	{"unless a node restarted", "", "", func(s *story, _ *home) { sagsInAFault(s, "kill", 42.5); keptWaiting(s, 3) }},
+	{"a fault that kept the operator waiting may too", "", "", func(s *story, _ *home) {
+		sagsInAFault(s, "isolate", 40.5)
+		s.calls[35].Regions[0].Partial = true
+	}},
+	{"homes that wait with no fault excuse nothing", "contained", "90000 W were reported", func(s *story, _ *home) {
+		sagsInAFault(s, "isolate", 40.5)
+		keptWaiting(s, 3)
+		s.run.Faults = nil
+	}},
+}
+
 func TestASensorThatFailsLaterExcusesNoWait(t *testing.T) {
 	s := faultless()
 	h := s.homes[0]

@@ -142,6 +142,7 @@ func (d *device) judge(life *history.Life) {
 	d.addFreshPower()
 	d.addAcknowledged()
 	d.addPlanned()
+	d.addKeptWaiting()
 	d.addScoreBounds()
 }
 

@@ -46,6 +46,8 @@ type regionTotals struct {
 	freshAtTrigger, freshAtFull sum
 	// The shares of the latest plans, and what the homes could give.
 	planned, able sum
+	// keptWaiting counts the honest homes that have long been asking with no reply.
+	keptWaiting sum
 	// inForce has a sum for each judged level: what that level adds to the one above it.
 	inForce []sum
 	// oldResponses has a sum for each judged level, if the contract ever changes: see outlasting.go.
@@ -89,6 +91,7 @@ func newTotals(w *world) *totals {
 		r.planned = make(sum, t.ticks)
 		r.able = make(sum, t.ticks)
 		r.delivered = make(sum, t.ticks)
+		r.keptWaiting = make(sum, t.ticks)
 		r.shed = make(sum, t.ticks)
 		r.acknowledged = make(sum, len(w.calls))
 		r.thiefs = make(sum, t.ticks)
@@ -114,7 +117,7 @@ func (t *totals) accumulate() {
 	t.scoredLeast.accumulate()
 	t.scoredMost.accumulate()
 	for _, r := range t.regions {
-		for _, s := range slices.Concat([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.acknowledged, r.thiefs}, r.inForce, r.oldResponses) {
+		for _, s := range slices.Concat([]sum{r.atTrigger, r.atFull, r.freshAtTrigger, r.freshAtFull, r.delivered, r.shed, r.planned, r.able, r.keptWaiting, r.acknowledged, r.thiefs}, r.inForce, r.oldResponses) {
 			s.accumulate()
 		}
 	}
