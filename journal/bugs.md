@@ -1026,3 +1026,11 @@ All three tests failed before.
 - **Fix.** A device takes the middle of the trip to the gateway that answered. Its doubt still reaches back to the first sending, since two of its gateways may be one node.
 - **Missed because** a later reply nearly always corrects the date.
 - **Kept out by** `device.TestAReplyToAResendIsDatedFromThatResend`, and that seed.
+
+## One late request made an honest home a suspect
+
+- **Symptom.** Hand-over schedule 2024: an honest home was suspected of a false response.
+- **Cause.** A gateway that was cut off held a request from mid-dip for 15 s. By then the home was cut off too, its lease had ended, and the grid was calm.
+- **Fix.** Such a response is still counted at once, but its home is a suspect only when it claims it again.
+- **Missed because** a newer request nearly always overtakes the late one.
+- **Kept out by** `shard.TestOneLateRequestMakesNoSuspect`, and that seed.

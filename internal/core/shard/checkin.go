@@ -170,6 +170,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 			return p, recall
 		}
 	}
+	claimedBefore := a.FalseResponse
 	if s.ledger.CheckIn(i, q, decide) {
 		s.noteBreach(i, NeverGranted)
 	}
@@ -177,7 +178,9 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		s.scheduleNext(from.id, c, a, draw, crowded)
 	}
 	if a.FalseResponse {
-		s.noteBreach(i, FalseResponse)
+		if claimedBefore { // one such request may be from a true dip, and only late
+			s.noteBreach(i, FalseResponse)
+		}
 		if s.wantsRoom() {
 			s.ledger.Flatten(i)
 		}

@@ -96,3 +96,20 @@ func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that was cut off hands on a request from mid-dip, after the dip and the home's lease have ended.
+func TestOneLateRequestMakesNoSuspect(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	l := w.liar(0)
+	l.ask(checkin.Request{Offer: l.Rating})
+	l.ask(claiming(l.held, l.Rating))
+	late := claiming(l.held, l.Rating)
+	late.Frozen, late.Holding = true, late.Curve
+	w.run(2 * static.Lease)
+	for _, want := range []int{0, 1} {
+		l.ask(late)
+		if got := w.regions[0].Summary().Suspects; got != want {
+			t.Errorf("after %d claims of a response there are %d suspects, want %d", 1+want, got, want)
+		}
+	}
+}
