@@ -1,7 +1,7 @@
 # What calm costs is waking up
 
-**Today** a calm shard commits every 400 ms, and logs each renewal whole. A calm node runs Go on [one thread, with relaxed timers](#one-thread-and-relaxed-timers).
-The cluster uses 0.40 to 0.45 cores, which just misses the target of 0.4. A node's logs come to 12.5 GB a day, and by our arithmetic snapshots add 3, which just misses the target of 15.
+**Today** a calm shard commits every 200 ms, logs each renewal whole, and reads its sockets outside Go's poller. The targets of 0.4 cores and 15 GB of writes a day were withdrawn,
+and [what only they paid for is gone](#what-was-taken-out-again). From "Waking together" on, this page describes df663d5.
 
 **Problem.** At 240,000 devices calm is 12,000 renewals a second, and the five nodes together should use under one
 core. The first version used 1.45. A renewal's real work is about 15 µs, so five sixths of that was something else.
@@ -37,7 +37,7 @@ Each node's beats, pings and news ran on tickers of their own phase, and each of
 | 120,000 devices, nodes of two cores, a shared machine | cores |
 |---|---|
 | before | 0.60, 0.61, 0.55 |
-| tickers [in step](../internal/sys/clock/clock.go) on the wall clock | 0.55, 0.51, 0.57 |
+| tickers in step on the wall clock | 0.55, 0.51, 0.57 |
 | and no heartbeat to a follower that took an append in the last 500 ms | 0.47, 0.43, 0.48 |
 
 At full size, on the benchmarks' machine, the first two seconds of twelve storms went from 0.87 to 1.12 cores (7d0ffd4) to 0.66 to 0.76
@@ -53,8 +53,8 @@ That is 174 kB a second. The disk takes whole pages, so 55 syncs a second cost 2
 | change | what it does |
 |---|---|
 | Abridged entries, [since removed](#why-abridging-lost) | The leader logs only how each request differs from what its state predicts, sorted by position, in Exp-Golomb code. That is about 4 bytes, against 22 with S2 |
-| [Padding](../internal/cluster/raftstore/padding.go) | A write ends on a page, so the next does not write that page again |
-| [A slow beat](../internal/node/shardserver/interval.go) | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
+| Padding | A write ends on a page, so the next does not write that page again |
+| A slow beat | 400 ms, unless there is a dip, a hand-over, or a check-in period under 20 s |
 | Snapshots by work | One is due when a replay would apply six times its size, since bytes of log no longer say how long that takes |
 
 240,000 devices on ext4, one core a node, one run each in turn, on a very busy machine. The simulator's own copy of the logs is taken off, as it now is in `cost.json`.
@@ -135,7 +135,7 @@ settings in one running cluster, four times in turn: 240,000 devices on the home
 
 The yield's gain is within the noise here. We kept it for a steadier count: writes fell from 1,449 a second to 1,085.
 
-Package [`threads`](../internal/sys/threads/threads.go) meets both objections. A node takes all its threads back in a dip, in a storm, or when it uses over a fifth of a core.
+Package `threads` meets both objections. A node takes all its threads back in a dip, in a storm, or when it uses over a fifth of a core.
 And `prearm node` sets the slack and then executes itself again, so that every thread inherits it. A run of the result gave 0.43 cores. Two more, on cores that
 other clusters shared, gave 0.56 and 0.56, against 0.70 and 0.65 without.
 
@@ -145,3 +145,17 @@ the reserve was reported again in 0.6 s; that is one run, with none beside it. [
 
 **What remains.** A third is the gateway's, over half of that the kernel's for each packet. Applying and abridging are 19%, waking threads 18%, the mesh 12% and Raft with its syncs 11%.
 We suspected `ledger.Sweep`, but it was 0.2%. No lease lapsed in that run, and a shard in which leases keep lapsing sweeps up to four times a second.
+
+## What was taken out again
+
+Each of these saved a little of a machine that is idle anyway, since nodes are sized for the storm. Each was also a rule that every later change had to respect.
+
+| taken out | what it saved | what it cost |
+|---|---|---|
+| [Abridged entries](#why-abridging-lost), and snapshots by work | about 18 bytes a renewal | saved reports |
+| One thread, and timer slack | 0.1 cores | the server executed itself again at each start, every timer could be 1 ms late, and unannounced work had one thread |
+| The beat of 400 ms, and no notice of a commit | half of calm's entries | a third beat, a rule for short leases, and 200 ms on each reading of capacity |
+| Padding | up to a page for each sync | it rested on raft-wal's private layout |
+| Tickers in step, and skipped heartbeats | 0.13 cores at 120,000 devices | the library was told of answers that never came, and a cut-off leader stepped down 500 ms later |
+
+The common beat, the sockets and the mesh's yield stay, since storms use them too.

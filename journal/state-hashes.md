@@ -23,7 +23,7 @@ Now the archive stores a hash beside each block, and a comparison reads those: 8
 | a shard of 50,000: a snapshot of 6.4 MB, and xxHash | 9 to 12 ms, and 0.4 ms | 60 s | 0.004 cores for all shards |
 | the fleet group, with every name | 200 to 280 ms | about 8 minutes | 0.003 cores |
 
-The last column is worked out, not measured; calm's budget is 0.4 cores. The interval stretches to 2,000 times the cost, so that a state
+The last column is worked out, not measured. The interval stretches to 2,000 times the cost, so that a state
 which grows for years stays cheap. A checkpoint that begins just before a storm still runs into it, by as long as it takes.
 
 **Who decides.** Each seat judges only itself, on three equal hashes from others. If the leader collected the hashes, a wrong leader would judge the rest.

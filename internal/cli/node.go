@@ -23,7 +23,6 @@ import (
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/command"
-	"prearm/internal/sys/threads"
 )
 
 type nodeFlags struct {
@@ -65,12 +64,6 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	return command.MustGive(cmd, "identity", "data")
 }
 
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == "node" || len(os.Args) > 2 && os.Args[1] == "sim" && os.Args[2] == "next-node" {
-		threads.RelaxTimers()
-	}
-}
-
 func (f nodeFlags) run(cmd *cobra.Command) error {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
@@ -106,7 +99,6 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 	} else if err != nil {
 		return err
 	}
-	go threads.FollowLoad(ctx, n.Stormy)
 	select {
 	case <-ctx.Done():
 		n.Close()
@@ -162,8 +154,7 @@ func followOffset(ctx context.Context, path string) *offsetClock {
 	}
 	read()
 	go func() {
-		// Tick in step with the node's other timers, so that this needs no wake-up of its own.
-		ticker := clock.InStep(ctx, c.System, 100*time.Millisecond)
+		ticker := time.NewTicker(100 * time.Millisecond)
 		defer ticker.Stop()
 		for ; ctx.Err() == nil; <-ticker.C {
 			read()

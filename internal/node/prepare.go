@@ -14,15 +14,12 @@ const collectInterval = 20 * time.Second
 // prepareForStorms collects garbage during a dip. That leaves the heap room for the
 // storm, in which a collection would take about 0.3 s of a core.
 func prepareForStorms(ctx context.Context, expected func() bool, collect func()) {
-	for clock.Sleep(ctx, shard.CalmCommitInterval) {
+	for clock.Sleep(ctx, shard.CommitInterval) {
 		if expected() {
 			collect()
 			clock.Sleep(ctx, collectInterval)
 		}
 	}
 }
-
-// Stormy reports whether a storm is under way, or a dip says that one may come.
-func (n *Node) Stormy() bool { return n.shardServer.InDip() || n.gateway.InStorm() }
 
 func (n *Node) expectsStorm() bool { return n.shardServer.InDip() && !n.gateway.InStorm() }

@@ -288,3 +288,11 @@ func judge(t *testing.T, took []time.Duration, limit time.Duration) {
 		t.Errorf("that is over %v", limit)
 	}
 }
+
+func TestALeaderThatIsCutOffStepsDownInTime(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, _ := c.settle()
+		c.net.split(leader)
+		c.await("it to resign", raftTimeout+probeInterval, func() bool { return c.status(leader).Phase != Leader })
+	})
+}

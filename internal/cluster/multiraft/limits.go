@@ -1,10 +1,6 @@
 package multiraft
 
-import (
-	"time"
-
-	"prearm/internal/cluster/raftstore"
-)
+import "time"
 
 // Bounds.
 const (
@@ -17,24 +13,15 @@ type limits struct {
 	logBytes, logEntries uint64 // since the last snapshot, before another is due
 	trailing             uint64 // entries kept for followers that lag
 	segment, chunk       int    // bytes in one file of log, and in one message of history
-	page                 int    // to which writes to the log are padded: a multiple of 8
 
 	compareInterval time.Duration // the least time between two checkpoints
 }
 
-const (
-	defaultSnapshotEvery = 8192
-	diskPage             = 4096
-)
+const defaultSnapshotEvery = 8192
 
 func limitsFor(entries uint64) limits {
 	return limits{
 		logBytes: 8 << 20, logEntries: entries, trailing: entries/8 + 2, segment: int(entries) << 10, chunk: int(entries) << 7,
-		page:            int(min(entries/2, diskPage)) &^ 7,
 		compareInterval: max(calmWait, time.Minute*time.Duration(entries)/defaultSnapshotEvery),
 	}
-}
-
-func (l limits) storeOptions() raftstore.Options {
-	return raftstore.Options{SegmentSize: l.segment, PageSize: l.page}
 }

@@ -29,12 +29,6 @@ type Machine interface {
 	Restore(snapshot []byte) error
 }
 
-// A Steady machine's leader always proposes again within Interval. That entry tells the
-// followers of the last commit, so they need no message of their own for it.
-type Steady interface {
-	Interval() time.Duration
-}
-
 // A Granting machine's leader gives its clients things that the machine must keep count of.
 type Granting interface {
 	// NoteWrongLeader says that the leader of a term was outvoted, so it may have granted what this

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"prearm/internal/sys/clock"
 	"prearm/protocol/wire"
 )
 
@@ -68,7 +67,7 @@ func signal(c chan struct{}) {
 }
 
 func (h *Host) runTicker() {
-	ticker := clock.InStep(h.ctx, h.Clock, probeInterval)
+	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
 		h.checkDisk()

@@ -33,7 +33,7 @@ func (s Storage) Remains(id GroupID, shelf *archive.Shelf) (*Remains, error) {
 	if !f.Exists() {
 		return nil, nil
 	}
-	st, err := raftstore.Open(f, shelf, raftstore.Unguarded{}, limitsFor(defaultSnapshotEvery).storeOptions())
+	st, err := raftstore.Open(f, shelf, raftstore.Unguarded{}, limitsFor(defaultSnapshotEvery).segment)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Dir, err)
 	}

@@ -68,10 +68,9 @@ func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf
 	rep.ctx, rep.silence = context.WithCancelCause(h.ctx)
 
 	// A full segment costs three more syncs, so each seat has a size of its own, and they fill at different times.
-	options := h.limits.storeOptions()
-	options.SegmentSize += options.SegmentSize * seat / 8
+	segmentSize := h.limits.segment + h.limits.segment*seat/8
 	folder := h.Storage.folder(id)
-	store, err := raftstore.Open(folder, shelf, diskGuard{rep}, options)
+	store, err := raftstore.Open(folder, shelf, diskGuard{rep}, segmentSize)
 	if err != nil {
 		rep.silence(err)
 		return nil, folder.Explain(err)
@@ -124,9 +123,6 @@ func (rep *Replica) startRaft(barrier *voteBarrier) (*raft.Raft, error) {
 		SnapshotThreshold:  math.MaxUint64,
 		Logger:             hclog.NewNullLogger(),
 		NoLegacyTelemetry:  true,
-	}
-	if steady, ok := rep.newMachine().(Steady); ok {
-		config.CommitTimeout = steady.Interval()
 	}
 	node, err := raft.NewRaft(config, applier{rep}, leaderLog{rep.store.Log, rep}, rep.store.Votes, rep.store, &transport{Replica: rep, elector: rep.elector})
 	if err != nil {

@@ -57,9 +57,6 @@ const (
 	// raftTimeout starts the library's own elections, which are only a backstop.
 	// It sends each follower a heartbeat five to ten times in this time.
 	raftTimeout = 2 * time.Second
-	// heartbeatSkipInterval is how long an accepted append stands in for those
-	// heartbeats. They only hold off timers: no read rests on them.
-	heartbeatSkipInterval = raftTimeout / 4
 	// campaignTimeout is when the library gives up a campaign. We do so sooner,
 	// unless the disks are slow.
 	campaignTimeout = 10 * time.Second

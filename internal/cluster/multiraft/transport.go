@@ -12,7 +12,6 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/raftstore"
 	"prearm/internal/sys/clock"
-	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -72,14 +71,7 @@ type transport struct {
 	*Replica
 	*elector // asks for votes
 
-	lastAppend [topology.Voters]atomic.Pointer[acceptedAppend]
-	refilling  [topology.Voters]atomic.Bool // the seats that wait for a snapshot
-}
-
-// An acceptedAppend is when an append was sent that a follower accepted.
-type acceptedAppend struct {
-	term uint64
-	at   unit.Instant
+	refilling [topology.Voters]atomic.Bool // the seats that wait for a snapshot
 }
 
 var (
@@ -94,18 +86,9 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *r
 	}
 	req.Entries = trim(req.Entries) // the library reads back what was sent
 	seat := raftstore.SeatOf(id)
-	heartbeat := isHeartbeat(req)
-	now := t.host.Clock.Now()
-	if last := t.lastAppend[seat].Load(); heartbeat && last != nil && last.term == req.Term && now.Sub(last.at) < heartbeatSkipInterval {
-		*resp = raft.AppendEntriesResponse{Term: req.Term, Success: true}
-		return nil
-	}
 	for {
 		v, err := t.ask(lead.ctx, seat, methodAppend, func(b []byte) []byte { return appendEntries(b, req) })
 		if err == nil {
-			if v.ok {
-				t.lastAppend[seat].Store(&acceptedAppend{req.Term, now})
-			}
 			*resp = raft.AppendEntriesResponse{Term: v.term, LastLog: v.last, Success: v.ok, NoRetryBackoff: true}
 			if !v.ok || len(req.Entries) == 0 {
 				return nil
@@ -114,7 +97,7 @@ func (t *transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, req *r
 			lead.copies.note(seat, last)
 			return lead.copies.await(lead.ctx, t.seat, last)
 		}
-		if heartbeat || !t.awaitFollower(lead.ctx, seat, req.Term) {
+		if isHeartbeat(req) || !t.awaitFollower(lead.ctx, seat, req.Term) {
 			return err
 		}
 	}

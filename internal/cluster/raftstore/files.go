@@ -107,7 +107,6 @@ func (f Folder) read(name string) ([]byte, error) {
 // segmentFiles lets raft-wal keep its segments in a folder.
 type segmentFiles struct {
 	Folder
-	tail  *writeOffset
 	syncs *atomic.Uint64
 }
 
@@ -122,8 +121,7 @@ func (s segmentFiles) Create(_, name string, _ uint64) (types.WritableFile, erro
 	if err := s.sync(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	s.tail.Store(segmentHeader)
-	return segmentFile{file, s.tail}, nil
+	return segmentFile{file}, nil
 }
 
 // Delete need not sync: raft-wal removes segments that it does not list.
@@ -146,17 +144,9 @@ func (s segmentFiles) OpenWriter(_, name string) (types.WritableFile, error) {
 	if err := errors.Join(file.Sync(), s.sync()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return segmentFile{file, s.tail}, nil
+	return segmentFile{file}, nil
 }
 
-type segmentFile struct {
-	vfs.File
-	tail *writeOffset
-}
-
-func (f segmentFile) WriteAt(p []byte, offset int64) (int, error) {
-	f.tail.Store(offset + int64(len(p)))
-	return f.File.WriteAt(p, offset)
-}
+type segmentFile struct{ vfs.File }
 
 func (f segmentFile) Sync() error { return f.SyncData() }

@@ -27,8 +27,6 @@ type logStore struct {
 	wal     *wal.WAL
 	guard   Guard
 	writing chan struct{} // held for a write: snapshots cut the log while it grows
-	tail    writeOffset
-	page    int
 
 	// segmentSyncs counts the syncs that changes of segments have begun, and
 	// syncsAtLastWrite is that count as the last write began.
@@ -106,7 +104,7 @@ func (l *logStore) read(index uint64, entry *raft.Log) (err error) {
 	if err := l.wal.GetLog(index, entry); err != nil {
 		return err
 	}
-	if entry.Index != index || !bytes.HasPrefix(entry.Extensions, entryChecksum(entry)) {
+	if entry.Index != index || !bytes.Equal(entry.Extensions, entryChecksum(entry)) {
 		return errCorrupt
 	}
 	entry.Extensions = nil
@@ -124,7 +122,6 @@ func (l *logStore) StoreLogs(entries []*raft.Log) error {
 		summed[i] = &raft.Log{Index: e.Index, Term: e.Term, Type: e.Type, Data: e.Data, Extensions: entryChecksum(e)}
 	}
 	return l.write("writing the log", func() error {
-		l.tail.pad(summed, l.page)
 		if err := l.wal.StoreLogs(summed); err != nil {
 			return err
 		}

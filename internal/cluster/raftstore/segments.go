@@ -15,8 +15,8 @@ import (
 
 const segmentsFile = "segments"
 
-func openWAL(f Folder, size int, t *writeOffset, syncs *atomic.Uint64) (*wal.WAL, error) {
-	list := segmentList{f, segment.NewFiler(f.Dir, segmentFiles{f, t, syncs}), size, syncs}
+func openWAL(f Folder, size int, syncs *atomic.Uint64) (*wal.WAL, error) {
+	list := segmentList{f, segment.NewFiler(f.Dir, segmentFiles{f, syncs}), size, syncs}
 	return wal.Open(f.Dir, wal.WithSegmentFiler(list.filer), wal.WithMetaStore(list),
 		wal.WithSegmentSize(size), wal.WithLogger(hclog.NewNullLogger()))
 }

@@ -21,14 +21,6 @@ import (
 	"prearm/internal/sys/vfsdisk"
 )
 
-// Options size a log's files.
-type Options struct {
-	// SegmentSize is the bytes in one file of the log.
-	SegmentSize int
-	// PageSize is what each write to the log is padded to: a multiple of 8, or zero for no padding.
-	PageSize int
-}
-
 // A Store is all that one replica keeps on disk. Its invariant is that the
 // history is synced as far as the snapshot, and the log goes on from there.
 type Store struct {
@@ -49,7 +41,8 @@ type Store struct {
 
 // Open reads a replica's folder, and creates it if it is absent. It drops any end
 // of the log that is damaged, which leaves a disk that is merely out of date.
-func Open(f Folder, shelf *archive.Shelf, guard Guard, options Options) (*Store, error) {
+// segmentSize is the bytes in one file of the log.
+func Open(f Folder, shelf *archive.Shelf, guard Guard, segmentSize int) (*Store, error) {
 	s := &Store{folder: f, guard: guard, Shelf: shelf, saving: make(chan struct{}, 1)}
 	err := durable.MakeDir(vfsdisk.Of(f.FS), f.Dir)
 	if err != nil {
@@ -73,8 +66,8 @@ func Open(f Folder, shelf *archive.Shelf, guard Guard, options Options) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	log := &logStore{guard: guard, writing: make(chan struct{}, 1), page: options.PageSize}
-	log.wal, err = openWAL(f, options.SegmentSize, &log.tail, &log.segmentSyncs)
+	log := &logStore{guard: guard, writing: make(chan struct{}, 1)}
+	log.wal, err = openWAL(f, segmentSize, &log.segmentSyncs)
 	if err != nil {
 		return nil, errors.Join(err, s.Votes.file.Close())
 	}
@@ -118,7 +111,7 @@ func (s *Store) Entries() ([]*raft.Log, error) {
 // Fill opens a folder that must be empty, has write fill it, and closes it.
 func (f Folder) Fill(shelf *archive.Shelf, write func(*Store) error) error {
 	// The first segment is small: how large the rest are is the running node's choice.
-	s, err := Open(f, shelf, Unguarded{}, Options{SegmentSize: 64 << 10, PageSize: 32})
+	s, err := Open(f, shelf, Unguarded{}, 64<<10)
 	if err != nil {
 		return f.Explain(err)
 	}

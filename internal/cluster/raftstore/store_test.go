@@ -82,7 +82,7 @@ func TestTheLogSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 
 func mustOpen(t *testing.T, fs vfs.FS) *Store {
 	t.Helper()
-	s, err := Open(Folder{fs, "group"}, nil, Unguarded{}, Options{SegmentSize: 1 << 10, PageSize: 64})
+	s, err := Open(Folder{fs, "group"}, nil, Unguarded{}, 1<<10)
 	check(t, err)
 	return s
 }

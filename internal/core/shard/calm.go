@@ -127,7 +127,7 @@ func (s *Shard) countVotes() {
 func (s *Shard) closePoll() {
 	c, p, now := &s.calm, &s.calm.poll, s.ledger.Now
 	present, period := s.ledger.Present, s.assignment.Terms.CheckIn
-	open := min(max(now.Fast.Sub(p.opened), handover.CommitInterval), CalmCommitInterval)
+	open := min(max(now.Fast.Sub(p.opened), handover.CommitInterval), 2*CommitInterval)
 	expected := int(time.Duration(present) * open / max(period, open))
 	quorum := max(min(minQuorum, present/2), expected/3)
 	if quorum > 0 {

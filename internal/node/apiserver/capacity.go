@@ -24,7 +24,7 @@ import (
 )
 
 // summaryTimeout is how long a reading of capacity waits for a shard that has no leader or no majority.
-const summaryTimeout = shard.CalmCommitInterval + 400*time.Millisecond
+const summaryTimeout = shard.CommitInterval + 600*time.Millisecond
 
 func (s *Server) capacityRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/capacity", id: "get-capacity", summary: "Read the reserve now"},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
@@ -69,9 +68,6 @@ func decodeEntry(build format.Build, data []byte, scratch *[]byte) (shard.Entry,
 	entry, err := in.DecodeEntry(plain)
 	return entry, in, err
 }
-
-// Interval implements [multiraft.Steady].
-func (*machine) Interval() time.Duration { return idle }
 
 func (m *machine) NoteLoss(number uint64) { m.state.NoteLoss(number) }
 

@@ -33,9 +33,7 @@ const (
 type news struct {
 	mu    sync.Mutex
 	heard map[shard.ID]*bulletin
-	// fastCommitsUntil is when the last summary of a restless shard becomes stale.
-	fastCommitsUntil unit.Instant
-	// handOverUntil is the same for a shard that is handing over.
+	// handOverUntil is when the last summary of a shard that is handing over becomes stale.
 	handOverUntil unit.Instant
 	// dipUntil is the same for a shard that is in a dip.
 	dipUntil unit.Instant
@@ -85,9 +83,6 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 		}
 		if inDip(&s) {
 			n.dipUntil = max(n.dipUntil, stamped.Add(newsTimeout))
-		}
-		if restless(&s) {
-			n.fastCommitsUntil = max(n.fastCommitsUntil, stamped.Add(newsTimeout))
 		}
 	}
 }

@@ -59,7 +59,7 @@ func TestAStoppingNodeDoesNotSayThatNothingIsArmed(t *testing.T) {
 		return err
 	}
 	nextBeat := func(*operator) error {
-		time.Sleep(shard.UntilCommit(unit.FromTime(time.Now()), shard.CalmCommitInterval) + 30*time.Millisecond)
+		time.Sleep(shard.UntilCommit(unit.FromTime(time.Now()), shard.CommitInterval) + 30*time.Millisecond)
 		return nil
 	}
 	play(t, s, crash, at(time.Second), nextBeat, askWhileStopping, on(start, 0)).demandRecovery(t)

@@ -49,12 +49,3 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
-
-// InStep returns a ticker that ticks when c's wall clock reads a multiple of period, and waits for the
-// first such moment. Periodic tasks then run at the same moments, and one wake-up serves them all. A
-// wrong wall clock loses only that saving.
-func InStep(ctx context.Context, c Clock, period time.Duration) *time.Ticker {
-	wall := c.Wall()
-	Sleep(ctx, wall.Truncate(period).Add(period).Sub(wall))
-	return time.NewTicker(period)
-}

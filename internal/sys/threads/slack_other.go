@@ -1,6 +1,0 @@
-//go:build !linux
-
-package threads
-
-// RelaxTimers does nothing: only Linux has timer slack.
-func RelaxTimers() {}
