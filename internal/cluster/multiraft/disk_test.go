@@ -219,6 +219,9 @@ func TestASlowChangeOfSegmentsStopsNoNode(t *testing.T) {
 	smallSegments := roomy
 	smallSegments.segment = tiny.segment
 	inCluster(t, smallSegments, func(c *cluster) {
+		if !c.saveEntry(1, strings.Repeat("x", 64<<10), 10*time.Second) {
+			t.Fatal("could not fill the log's first segment, which is larger than the rest")
+		}
 		leader, f := c.settle()
 		const delay = (stuckWriteTicks - 10) * probeInterval
 		// raft-wal changes segments under a mutex, which would stop virtual time.
