@@ -66,13 +66,13 @@ func FuzzPeer(f *testing.F) {
 			seats := caughtUp(nodes...)
 			ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
 			defer cancel()
-			for _, method := range []string{offerMethod.Name, surveyMethod.Name, secretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader." + methodRelay} {
+			for _, method := range []string{offerMethod.Name, surveyMethod.Name, secretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader.api.enrol"} {
 				_, _ = nodes[0].mesh.Call(ctx, 2, method, message)
 			}
 			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {
 				_, _ = nodes[0].host.AskLeader(ctx, 1, "shard/"+method, message)
 			}
-			for _, method := range []string{"backup.history", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
+			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
 				_, _ = nodes[0].host.AskLeader(ctx, 0, method, message)
 			}
 			time.Sleep(time.Second)

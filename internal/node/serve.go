@@ -10,12 +10,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"prearm/api/topology"
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/console"
 )
-
-const methodRelay = "api.relay"
 
 const (
 	// maxConnections keeps a flood from taking the descriptors that the disk
@@ -61,13 +58,9 @@ func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
 		FleetConfig: n.FleetConfig, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, Log: n.log,
-		Relay: func(ctx context.Context, request []byte) ([]byte, error) {
-			return n.host.AskLeader(ctx, topology.Fleet, methodRelay, request)
-		},
+		Leaders: n.host,
 	})
-	n.host.HandleLeader(methodRelay, func(ctx context.Context, _ topology.GroupID, request []byte) ([]byte, error) {
-		return server.ServeRelayed(ctx, request)
-	})
+	server.HandleRelayed()
 	server.Metrics().MustRegister(n.metrics()...)
 	server.Handle("/c", n.gateway)
 	server.Handle("/", console.Handler())

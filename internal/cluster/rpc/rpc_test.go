@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
 )
 
@@ -37,5 +38,39 @@ func TestACallCarriesItsQuestionAndItsAnswerOrError(t *testing.T) {
 func TestAQuestionWithAnUnknownFieldIsRefused(t *testing.T) {
 	if reply, err := rpc.JSON[sum, int]("json").Serve([]byte(`{"A": 1, "C": 2}`), add); err == nil {
 		t.Errorf("it was answered with %s", reply)
+	}
+}
+
+// oneLeader answers every call itself.
+type oneLeader map[string]func(context.Context, topology.GroupID, []byte) ([]byte, error)
+
+func (l oneLeader) AskLeader(ctx context.Context, group topology.GroupID, method string, request []byte) ([]byte, error) {
+	return l[method](ctx, group, request)
+}
+
+func (l oneLeader) HandleLeader(method string, serve func(context.Context, topology.GroupID, []byte) ([]byte, error)) {
+	l[method] = serve
+}
+
+type tooLarge struct{ Limit int }
+
+func (tooLarge) Error() string { return "too large" }
+
+func TestALeadersRefusalKeepsItsType(t *testing.T) {
+	for _, call := range []rpc.LeaderCall[sum, int, *tooLarge]{rpc.LeaderJSON[sum, int, *tooLarge]("json"), rpc.LeaderCBOR[sum, int, *tooLarge]("cbor")} {
+		leader := oneLeader{}
+		call.Handle(leader, func(_ context.Context, _ topology.GroupID, s sum) (int, error) {
+			if s.A > 9 {
+				return 0, &tooLarge{Limit: 9}
+			}
+			return add(s)
+		})
+		if got, err := call.Ask(t.Context(), leader, 1, sum{1, 2}); got != 3 || err != nil {
+			t.Errorf("%s: 1 and 2 make %d: %v", call.Method.Name, got, err)
+		}
+		_, err := call.Ask(t.Context(), leader, 1, sum{10, 2})
+		if refusal, ok := errors.AsType[*tooLarge](err); !ok || refusal.Limit != 9 {
+			t.Errorf("%s: the refusal came back as %#v", call.Method.Name, err)
+		}
 	}
 }

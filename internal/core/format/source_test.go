@@ -73,6 +73,8 @@ func lines(found map[string]string) (lines []string) {
 func (s *survey) read(p source) {
 	for _, f := range p.functions {
 		s.noteDecoder(p, f)
+	}
+	for _, f := range slices.Repeat(p.functions, 2) { // twice, since a carrier may use one that is declared later
 		encodes := false
 		ast.Inspect(f, func(n ast.Node) bool {
 			for _, encoded := range p.encodedBy(n) {
@@ -92,7 +94,7 @@ func (s *survey) read(p source) {
 	}
 	for _, expression := range p.Types {
 		if s.carriers[genericName(expression.Type)] {
-			for argument := range expression.Type.(*types.Named).TypeArgs().Types() {
+			for argument := range types.Unalias(expression.Type).(*types.Named).TypeArgs().Types() {
 				s.describe(argument)
 			}
 		}
@@ -214,7 +216,7 @@ func (p source) encodedBy(n ast.Node) (encoded []types.Type) {
 
 // genericName returns the name of the generic type that t is an instance of, or "".
 func genericName(t types.Type) string {
-	if named, ok := t.(*types.Named); ok && named.TypeArgs() != nil {
+	if named, ok := types.Unalias(t).(*types.Named); ok && named.TypeArgs() != nil {
 		return named.Obj().Pkg().Path() + "." + named.Obj().Name()
 	}
 	return ""

@@ -42,7 +42,7 @@ type admitted struct {
 }
 
 func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.Enrolment], error) {
-	members, err := enrolmentCall.send(ctx, s, in)
+	members, err := onLeader(ctx, s, enrolmentCall, s.admit, *in)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 }
 
 // admit checks, audits and enrols the applicants. It runs on the fleet group's leader.
-func (s *Server) admit(ctx context.Context, in *enrolmentRequest) ([]admitted, error) {
+func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, error) {
 	applicants, config := in.Body.Devices, s.cfg.FleetConfig()
 	if len(applicants) == 0 || len(applicants) > api.MaxEnrolment {
 		return nil, invalid("%d devices: send 1 to %d at a time", len(applicants), api.MaxEnrolment)

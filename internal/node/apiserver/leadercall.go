@@ -2,113 +2,73 @@ package apiserver
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"prearm/api/topology"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/shard"
 )
 
-// A leaderCall is an API call that changes the roster, and so must run on the fleet group's leader.
-// Shards accept such a change only from that leader, which itself checks the caller's token, applies
-// the limits and writes the audit log. So a stolen node can do no more than any token that it has.
-// Messages between nodes call this an errand.
-type leaderCall[In, Out any] struct {
-	name string
-	run  func(*Server, context.Context, In) (Out, error)
-}
-
+// A request that changes the roster runs on the fleet group's leader. Shards accept such a change
+// only from that leader, which itself checks the caller's token, applies the limits and writes the
+// audit log. So a stolen node can do no more than any token that it has.
 var (
-	enrolmentCall  = newLeaderCall("enrol", (*Server).admit)
-	suspensionCall = newLeaderCall("suspend", (*Server).orderSuspension)
+	enrolmentCall  = rpc.LeaderJSON[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
+	suspensionCall = rpc.LeaderJSON[relayed[shard.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
 )
 
-func newLeaderCall[In, Out any](name string, run func(*Server, context.Context, In) (Out, error)) leaderCall[In, Out] {
-	return leaderCall[In, Out]{name: name, run: run}
-}
-
-// A relayed is a leaderCall on its way to the leader, with the secret of the caller's token.
-type relayed struct {
-	Errand string
+// A relayed is a request on its way to the leader, with the secret of the caller's token.
+type relayed[In any] struct {
 	Secret string
-	Input  json.RawMessage
+	Input  In
 }
 
-type leaderCallResult[Out any] struct {
-	Output  Out
-	Problem *huma.ErrorModel `json:",omitempty"`
-}
+type relayCall[In, Out any] = rpc.LeaderCall[relayed[In], Out, *huma.ErrorModel]
 
-// send runs the call on the leader, relaying it if that is another node. The holder of the authority
-// has already been redirected there.
-func (e leaderCall[In, Out]) send(ctx context.Context, s *Server, in In) (Out, error) {
+// onLeader runs a request on the leader: here, or by the call if that is another node. The holder of
+// the authority has already been redirected there.
+func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Out], run func(context.Context, In) (Out, error), in In) (Out, error) {
 	who := caller(ctx)
 	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
-		return e.run(s, ctx, in)
+		return run(ctx, in)
 	}
-	var result leaderCallResult[Out]
-	input, err := json.Marshal(in)
-	if err != nil {
-		return result.Output, err
-	}
-	request, err := json.Marshal(relayed{Errand: e.name, Secret: who.secret, Input: input})
-	if err != nil {
-		return result.Output, err
-	}
-	answer, err := s.cfg.Relay(ctx, request)
-	if err != nil {
-		return result.Output, fmt.Errorf("the fleet group did not answer: %w", err)
-	}
-	if err := json.Unmarshal(answer, &result); err != nil || result.Problem == nil {
-		return result.Output, err
-	}
-	return result.Output, result.Problem
+	return call.Ask(ctx, s.cfg.Leaders, topology.Fleet, relayed[In]{who.secret, in})
 }
 
-// ServeRelayed runs a call that another node has relayed. It checks the token itself, and does not
-// trust that node.
-func (s *Server) ServeRelayed(ctx context.Context, request []byte) ([]byte, error) {
-	var r relayed
-	if len(request) > 2*maxBody || json.Unmarshal(request, &r) != nil {
-		return nil, errors.New("the errand is too long, or malformed")
-	}
-	ctx, cancel := context.WithTimeout(ctx, enrolmentTimeout)
-	defer cancel()
-	switch r.Errand {
-	case enrolmentCall.name:
-		if err := s.enrolments.enter(ctx); err != nil {
-			return nil, err
-		}
-		defer s.enrolments.leave()
-		return enrolmentCall.serve(ctx, s, r)
-	case suspensionCall.name:
-		return suspensionCall.serve(ctx, s, r)
-	default:
-		return nil, fmt.Errorf("there is no errand %q", r.Errand)
-	}
+// HandleRelayed has the server run the requests that other nodes relay to it.
+func (s *Server) HandleRelayed() {
+	handleRelayed(s, enrolmentCall, s.admit, s.enrolments)
+	handleRelayed(s, suspensionCall, s.orderSuspension, nil)
 }
 
-func (e leaderCall[In, Out]) serve(ctx context.Context, s *Server, r relayed) ([]byte, error) {
-	var in In
-	if err := json.Unmarshal(r.Input, &in); err != nil {
-		return nil, err
-	}
-	var result leaderCallResult[Out]
-	ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
-	if err == nil {
-		result.Output, err = e.run(s, ctx, in)
-	}
-	if err != nil {
-		status := problem(err)
-		model, ok := errors.AsType[*huma.ErrorModel](status)
-		if !ok {
-			return nil, status
+// handleRelayed checks the token itself, and does not trust the node that relays. The gate may be nil.
+func handleRelayed[In, Out any](s *Server, call relayCall[In, Out], run func(context.Context, In) (Out, error), gate *gate) {
+	s.cfg.Leaders.HandleLeader(call.Method.Name, func(ctx context.Context, _ topology.GroupID, request []byte) ([]byte, error) {
+		if len(request) > 2*maxBody {
+			return nil, errors.New("the relayed request is too long")
 		}
-		result = leaderCallResult[Out]{Problem: model}
-	}
-	return json.Marshal(result)
+		ctx, cancel := context.WithTimeout(ctx, enrolmentTimeout)
+		defer cancel()
+		if gate != nil {
+			if err := gate.enter(ctx); err != nil {
+				return nil, err
+			}
+			defer gate.leave()
+		}
+		return call.Serve(request, func(r relayed[In]) (out Out, err error) {
+			ctx, err := s.asBearer(ctx, r.Secret, fleet.Operate)
+			if err == nil {
+				out, err = run(ctx, r.Input)
+			}
+			if err != nil {
+				return out, problem(err)
+			}
+			return out, nil
+		})
+	})
 }
 
 // asBearer returns a context whose caller is the token with the given secret.

@@ -21,15 +21,15 @@ func (s *Server) suspensionRoutes() {
 	}, s.listSuspects)
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.Suspend, Device: in.id()})
+			return s.suspend(ctx, shard.Suspension{Action: shard.Suspend, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.Resume, Device: in.id()})
+			return s.suspend(ctx, shard.Suspension{Action: shard.Resume, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return suspensionCall.send(ctx, s, shard.Suspension{Action: shard.ResumeAll})
+			return s.suspend(ctx, shard.Suspension{Action: shard.ResumeAll})
 		})
 }
 
@@ -47,6 +47,10 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 		}
 	}
 	return reply(suspects, nil)
+}
+
+func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}, error) {
+	return onLeader(ctx, s, suspensionCall, s.orderSuspension, order)
 }
 
 // orderSuspension audits and carries out an order. It runs on the fleet group's leader.

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"prearm/api"
-	"prearm/internal/cluster/rpc"
+	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 )
 
@@ -14,7 +14,7 @@ import (
 // seats and into backups just as a shard's reports are. A shard indexes its blocks by minute, but
 // these are indexed by the entry's number.
 
-var auditMethod = rpc.JSON[AuditQuery, []fleet.AuditEntry]("fleet.audit")
+var auditCall = newCall[AuditQuery, []fleet.AuditEntry]("fleet.audit")
 
 // An AuditQuery asks for one page of the audit log.
 type AuditQuery struct {
@@ -26,10 +26,10 @@ type AuditQuery struct {
 
 // Audit returns a page of the audit log, oldest first.
 func (s *Server) Audit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
-	return auditMethod.Call(ctx, s.askLeader, q)
+	return auditCall.Ask(ctx, s.cfg.Host, topology.Fleet, q)
 }
 
-func (s *Server) readAudit(ctx context.Context, q AuditQuery) ([]fleet.AuditEntry, error) {
+func (s *Server) readAudit(ctx context.Context, _ topology.GroupID, q AuditQuery) ([]fleet.AuditEntry, error) {
 	if err := s.confirmLeading(); err != nil {
 		return nil, err
 	}

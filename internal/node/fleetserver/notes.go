@@ -7,7 +7,6 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
-	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 )
 
@@ -28,8 +27,8 @@ const (
 	offerNotesInterval = time.Second
 )
 
-// notesMethod offers notes to the leader, which answers with those that it has committed.
-var notesMethod = rpc.JSON[[]note, []note]("fleet.notes")
+// notesCall offers notes to the leader, which answers with those that it has committed.
+var notesCall = newCall[[]note, []note]("fleet.notes")
 
 // NoteOnceQuorate keeps a note for the audit log until some leader has committed a note with the same ID.
 func (s *Server) NoteOnceQuorate(c fleet.Command) {
@@ -82,14 +81,14 @@ func (s *Server) offerNotes(ctx context.Context) {
 		case <-ticker.C:
 		}
 		if notes := s.waitingNotes(); len(notes) > 0 {
-			committed, _ := notesMethod.Call(ctx, s.askLeader, notes) // after an error, they are offered again
+			committed, _ := notesCall.Ask(ctx, s.cfg.Host, topology.Fleet, notes) // after an error, they are offered again
 			s.forget(func(n note) bool { return slices.Contains(committed, n) })
 		}
 	}
 }
 
-// takeNotes serves notesMethod.
-func (s *Server) takeNotes(ctx context.Context, notes []note) ([]note, error) {
+// takeNotes serves notesCall.
+func (s *Server) takeNotes(ctx context.Context, _ topology.GroupID, notes []note) ([]note, error) {
 	s.mu.Lock()
 	seconded := s.offers.record(multiraft.Asker(ctx), newest(notes))
 	s.mu.Unlock()

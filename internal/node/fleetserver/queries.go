@@ -6,70 +6,62 @@ import (
 	"fmt"
 	"slices"
 
+	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
-	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/protocol/unit"
 )
 
-// A query is a read of the fleet group's books, which its leader answers.
-type query[Q, A any] struct {
-	method string
-	read   func(*fleet.Books, Q) (A, *fleet.Refusal)
-}
-
-type answer[A any] struct {
-	Value   A
-	Refusal *fleet.Refusal `json:",omitempty"`
-}
-
+// These calls read the fleet group's books.
 var (
-	caseQuery         = query[settlement.EventID, fleet.Case]{"fleet.case", (*fleet.Books).Case}
-	eventsQuery       = query[int, []fleet.Case]{"fleet.events", neverRefused((*fleet.Books).Latest)}
-	periodsQuery      = query[settlement.Span, []fleet.Period]{"fleet.periods", neverRefused((*fleet.Books).Periods)}
-	takenQuery        = query[fleet.Names, map[fleet.NameKey]string]{"fleet.taken", neverRefused((*fleet.Books).Taken)}
-	keysTakenQuery    = query[fleet.KeyOwners, fleet.KeyOwners]{"fleet.keys-taken", neverRefused((*fleet.Books).KeysTaken)}
-	surroundingsQuery = query[settlement.Span, settlement.Surroundings]{"fleet.surroundings", neverRefused((*fleet.Books).Surroundings)}
-	closedQuery       = query[settlement.Span, []settlement.Revision]{"fleet.closed", neverRefused((*fleet.Books).Closed)}
-	expiringQuery     = query[unit.UTC, fleet.Expiring]{"fleet.expiring", neverRefused((*fleet.Books).Expiring)}
-	exportsQuery      = query[struct{}, []fleet.Export]{"fleet.exports", neverRefused(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports })}
-	frequencyQuery    = query[unit.UTC, settlement.Trace]{"fleet.frequency", neverRefused((*fleet.Books).Frequency)}
+	caseCall         = newCall[settlement.EventID, fleet.Case]("fleet.case")
+	eventsCall       = newCall[int, []fleet.Case]("fleet.events")
+	periodsCall      = newCall[settlement.Span, []fleet.Period]("fleet.periods")
+	takenCall        = newCall[fleet.Names, map[fleet.NameKey]string]("fleet.taken")
+	keysTakenCall    = newCall[fleet.KeyOwners, fleet.KeyOwners]("fleet.keys-taken")
+	surroundingsCall = newCall[settlement.Span, settlement.Surroundings]("fleet.surroundings")
+	closedCall       = newCall[settlement.Span, []settlement.Revision]("fleet.closed")
+	expiringCall     = newCall[unit.UTC, fleet.Expiring]("fleet.expiring")
+	exportsCall      = newCall[struct{}, []fleet.Export]("fleet.exports")
+	frequencyCall    = newCall[unit.UTC, settlement.Trace]("fleet.frequency")
 )
+
+func (s *Server) handleQueries() {
+	handleQuery(s, caseCall, (*fleet.Books).Case)
+	handleQuery(s, eventsCall, neverRefused((*fleet.Books).Latest))
+	handleQuery(s, periodsCall, neverRefused((*fleet.Books).Periods))
+	handleQuery(s, takenCall, neverRefused((*fleet.Books).Taken))
+	handleQuery(s, keysTakenCall, neverRefused((*fleet.Books).KeysTaken))
+	handleQuery(s, surroundingsCall, neverRefused((*fleet.Books).Surroundings))
+	handleQuery(s, closedCall, neverRefused((*fleet.Books).Closed))
+	handleQuery(s, expiringCall, neverRefused((*fleet.Books).Expiring))
+	handleQuery(s, exportsCall, neverRefused(func(b *fleet.Books, _ struct{}) []fleet.Export { return b.Exports }))
+	handleQuery(s, frequencyCall, neverRefused((*fleet.Books).Frequency))
+	auditCall.Handle(s.cfg.Host, s.readAudit)
+}
 
 func neverRefused[Q, A any](read func(*fleet.Books, Q) A) func(*fleet.Books, Q) (A, *fleet.Refusal) {
 	return func(b *fleet.Books, q Q) (A, *fleet.Refusal) { return read(b, q), nil }
 }
 
-func (s *Server) handleQueries() {
-	caseQuery.handle(s)
-	eventsQuery.handle(s)
-	periodsQuery.handle(s)
-	surroundingsQuery.handle(s)
-	closedQuery.handle(s)
-	handle(s, auditMethod, s.readAudit)
-	frequencyQuery.handle(s)
-	takenQuery.handle(s)
-	keysTakenQuery.handle(s)
-	expiringQuery.handle(s)
-	exportsQuery.handle(s)
-}
-
-func (q query[Q, A]) typed() rpc.Method[Q, answer[A]] { return rpc.JSON[Q, answer[A]](q.method) }
-
-func (q query[Q, A]) handle(s *Server) {
-	s.cfg.Host.HandleLeader(q.method, func(ctx context.Context, _ multiraft.GroupID, request []byte) (reply []byte, err error) {
+// handleQuery has the leader answer a call from its books.
+func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*fleet.Books, Q) (A, *fleet.Refusal)) {
+	s.cfg.Host.HandleLeader(c.Method.Name, func(ctx context.Context, _ topology.GroupID, request []byte) (reply []byte, err error) {
 		if err := s.confirmLeading(); err != nil {
 			return nil, err
 		}
 		// An answer may point into the state, so it is encoded before the read ends.
 		unread := s.read(ctx, func(state *fleet.State) {
-			reply, err = q.typed().Serve(request, func(asked Q) (answer[A], error) {
+			reply, err = c.Serve(request, func(question Q) (answer A, _ error) {
 				if state.Config == nil {
-					return answer[A]{}, multiraft.ErrNotLeader // until the cluster has been founded
+					return answer, multiraft.ErrNotLeader // until the cluster has been founded
 				}
-				value, refusal := q.read(&state.Books, asked)
-				return answer[A]{value, refusal}, nil
+				answer, refusal := read(&state.Books, question)
+				if refusal != nil {
+					return answer, refusal
+				}
+				return answer, nil
 			})
 		})
 		return reply, cmp.Or(unread, err)
@@ -89,57 +81,49 @@ func (s *Server) confirmLeading() error {
 	return nil
 }
 
-func (q query[Q, A]) ask(ctx context.Context, s *Server, asked Q) (A, error) {
-	a, err := q.typed().Call(ctx, s.askLeader, asked)
-	if a.Refusal != nil {
-		err = a.Refusal
-	}
-	return a.Value, err
-}
-
 // Case returns all that the books hold on an event.
 func (s *Server) Case(ctx context.Context, id settlement.EventID) (fleet.Case, error) {
-	return caseQuery.ask(ctx, s, id)
+	return caseCall.Ask(ctx, s.cfg.Host, topology.Fleet, id)
 }
 
 // Events is [fleet.Books.Latest].
 func (s *Server) Events(ctx context.Context, limit int) ([]fleet.Case, error) {
-	return eventsQuery.ask(ctx, s, limit)
+	return eventsCall.Ask(ctx, s.cfg.Host, topology.Fleet, limit)
 }
 
 // Taken is [fleet.Books.Taken].
 func (s *Server) Taken(ctx context.Context, claim fleet.Names) (map[fleet.NameKey]string, error) {
-	return takenQuery.ask(ctx, s, claim)
+	return takenCall.Ask(ctx, s.cfg.Host, topology.Fleet, claim)
 }
 
 // KeysTaken is [fleet.Books.KeysTaken].
 func (s *Server) KeysTaken(ctx context.Context, claim fleet.KeyOwners) (fleet.KeyOwners, error) {
-	return keysTakenQuery.ask(ctx, s, claim)
+	return keysTakenCall.Ask(ctx, s.cfg.Host, topology.Fleet, claim)
 }
 
 // Surroundings returns the events among which the reports of a span are placed.
 func (s *Server) Surroundings(ctx context.Context, span settlement.Span) (settlement.Surroundings, error) {
-	return surroundingsQuery.ask(ctx, s, span)
+	return surroundingsCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
 // Closed is [fleet.Books.Closed].
 func (s *Server) Closed(ctx context.Context, span settlement.Span) ([]settlement.Revision, error) {
-	return closedQuery.ask(ctx, s, span)
+	return closedCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
 // Expiring is [fleet.Books.Expiring].
 func (s *Server) Expiring(ctx context.Context, before unit.UTC) (fleet.Expiring, error) {
-	return expiringQuery.ask(ctx, s, before)
+	return expiringCall.Ask(ctx, s.cfg.Host, topology.Fleet, before)
 }
 
 // Exports returns the exports whose reports have been deleted, oldest first.
 func (s *Server) Exports(ctx context.Context) ([]fleet.Export, error) {
-	return exportsQuery.ask(ctx, s, struct{}{})
+	return exportsCall.Ask(ctx, s.cfg.Host, topology.Fleet, struct{}{})
 }
 
 // Periods returns the half hours that meet a span.
 func (s *Server) Periods(ctx context.Context, span settlement.Span) ([]fleet.Period, error) {
-	return periodsQuery.ask(ctx, s, span)
+	return periodsCall.Ask(ctx, s.cfg.Host, topology.Fleet, span)
 }
 
 // Frequency returns the meter's recent samples after t. They carry their times,
@@ -149,5 +133,5 @@ func (s *Server) Frequency(ctx context.Context, t unit.UTC) (settlement.Trace, e
 	if s.read(ctx, func(state *fleet.State) { samples = slices.Clone(state.Frequency(t)) }) == nil {
 		return samples, nil
 	}
-	return frequencyQuery.ask(ctx, s, t)
+	return frequencyCall.Ask(ctx, s.cfg.Host, topology.Fleet, t)
 }

@@ -79,7 +79,7 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 		n.askLeader(ctx, group, "shard/suspend", cbor.Marshal, suspension),
 		n.askLeader(ctx, group, "shard/revoke", cbor.Marshal, home.ID),
 		n.askLeader(ctx, group, "shard/disown", cbor.Marshal, home.ID),
-		n.askLeader(ctx, topology.Fleet, "api.relay", json.Marshal, map[string]any{"Errand": "suspend", "Input": suspension}),
+		n.askLeader(ctx, topology.Fleet, "api.suspend", json.Marshal, map[string]any{"Input": suspension}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Found: &forged}, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": squat, "Secret": seen.secret}),
 	)

@@ -1,0 +1,142 @@
+package shardserver
+
+import (
+	"context"
+	"errors"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+)
+
+// A call is put to a shard's leader. These are rare, so they are encoded as CBOR, by reflection.
+type call[Q, A any] = rpc.LeaderCall[Q, A, refusal]
+
+func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, refusal](name) }
+
+var (
+	summaryCall      = newCall[struct{}, shard.Summary]("shard/summary")
+	enrollCall       = newCall[[]shard.Applicant, []shard.Member]("shard/enroll")
+	vetCall          = newCall[[]shard.Applicant, int]("shard/vet")
+	revokeCall       = newCall[checkin.DeviceID, struct{}]("shard/revoke")
+	disownCall       = newCall[checkin.DeviceID, struct{}]("shard/disown")
+	suspendCall      = newCall[shard.Suspension, struct{}]("shard/suspend")
+	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
+	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
+	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
+	fallbacksCall    = newCall[[]checkin.DeviceID, []plan.Curve]("shard/fallbacks")
+	membersCall      = newCall[page, []shard.Device]("shard/members")
+	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
+)
+
+type page struct {
+	After uint64
+	Limit int
+}
+
+// A refusal is a [shard.ErrRefused] or a [shard.ErrNotEnrolled], in a form that can be sent.
+type refusal struct {
+	Text        string
+	NotEnrolled bool
+}
+
+// refuse turns an error of the shard's into a refusal.
+func refuse(err error) error {
+	if err == nil {
+		return nil
+	}
+	return refusal{Text: err.Error(), NotEnrolled: errors.Is(err, shard.ErrNotEnrolled)}
+}
+
+func (r refusal) Error() string { return r.Text }
+
+func (r refusal) Unwrap() error {
+	if r.NotEnrolled {
+		return shard.ErrNotEnrolled
+	}
+	return shard.ErrRefused
+}
+
+func (s *Server) handleCalls() {
+	s.cfg.Host.HandleLeader(methodCheckIn, onSeat(s, serveCheckIn))
+	s.cfg.Host.HandleLeader(methodExtract, onSeat(s, serveExtract))
+	s.cfg.Host.HandleLeader(methodPublicKeys, onSeat(s, servePublicKeys))
+	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
+	summaryCall.Handle(s.cfg.Host, onSeat(s, serveSummary))
+	enrollCall.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, applicants []shard.Applicant) ([]shard.Member, error) {
+		return p.changeRoster(ctx, &job{enroll: applicants})
+	}))
+	handleOrder(s, revokeCall, func(id checkin.DeviceID) *job { return &job{revoke: id} })
+	handleOrder(s, disownCall, func(id checkin.DeviceID) *job { return &job{revoke: id, disown: true} })
+	handleOrder(s, suspendCall, func(order shard.Suspension) *job { return &job{suspension: order} })
+
+	handleQuery(s, deviceCall, (*shard.Shard).Device)
+	handleQuery(s, fallbacksCall, (*shard.Shard).Fallbacks)
+	handleQuery(s, vetCall, func(state *shard.Shard, applicants []shard.Applicant) (int, error) {
+		return state.Newcomers(applicants), state.Vet(applicants)
+	})
+	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
+		return state.Suspects(limit), nil
+	})
+	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
+		return state.Availability(q.From, q.To, q.Clocks), nil
+	})
+	handleQuery(s, membersCall, func(state *shard.Shard, p page) ([]shard.Device, error) {
+		return state.Devices(p.After, p.Limit), nil
+	})
+}
+
+// onSeat returns a handler that serves each request with the proposer of the shard that it is for.
+func onSeat[Q, A any](s *Server, serve func(context.Context, *proposer, Q) (A, error)) func(context.Context, topology.GroupID, Q) (A, error) {
+	return func(ctx context.Context, id topology.GroupID, question Q) (none A, _ error) {
+		p := s.proposer(shard.ID(id))
+		if p == nil {
+			return none, multiraft.ErrNotLeader
+		}
+		return serve(ctx, p, question)
+	}
+}
+
+func serveSummary(ctx context.Context, p *proposer, _ struct{}) (shard.Summary, error) {
+	j := job{patient: true}
+	if err := p.do(ctx, &j); err != nil {
+		return shard.Summary{}, err
+	}
+	return j.result.summary, nil
+}
+
+// handleQuery has the leader answer a call from its state, once a commit has shown that it still leads.
+func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*shard.Shard, Q) (A, error)) {
+	c.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, question Q) (answer A, err error) {
+		if err := p.do(ctx, new(job)); err != nil {
+			return answer, err
+		}
+		if unread := p.read(ctx, func(state *shard.Shard) { answer, err = read(state, question) }); unread != nil {
+			return answer, unread
+		}
+		return answer, refuse(err)
+	}))
+}
+
+// handleOrder has the leader commit a change to the roster that has no answer.
+func handleOrder[Q any](s *Server, c call[Q, struct{}], jobFor func(Q) *job) {
+	c.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, question Q) (struct{}, error) {
+		_, err := p.changeRoster(ctx, jobFor(question))
+		return struct{}{}, err
+	}))
+}
+
+// changeRoster commits a job that changes the roster, and returns the devices that it enrolled. The fleet
+// group's leader checks and audits every such change, so no other node has cause to ask.
+func (p *proposer) changeRoster(ctx context.Context, j *job) ([]shard.Member, error) {
+	if leader, ok := p.server.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
+		return nil, errors.New("only the fleet group's leader may ask that of a shard")
+	}
+	if err := p.do(ctx, j); err != nil {
+		return nil, err
+	}
+	return j.result.Enrolled, refuse(j.result.Err)
+}
