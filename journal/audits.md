@@ -31,12 +31,11 @@ Before that change it placed both rightly. `Correction.Best` also becomes 5 min,
 
 **Merged reports** are tested only by `device` and `settlement`. No run fills a backlog of 1,024 reports, and the history has no field for one.
 
-**Promise 10 has three more limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
+**Promise 10 has two more limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
 
 - A record says `missing`, though its report was saved, if an imported recording's clock is over a day out. So it does with a smaller error, if at least as many of the shard's records hold a report as are missing,
   or if the error puts the report in another event.
 - So it does for an era with a wrong clock that no meter confirmed, over a day from each neighbour, in two cases: it has no neighbour on one side, or one is unconfirmed and the two outages add up to over 14 days.
-- The check that no report is paid twice comes just before a statement's closing is committed, and is not part of it. Two statements that share a report can both close if they are closed at the same moment.
 
 **A stalled device** is tested only by `device`'s own tests, since no schedule pauses a host. Two gaps remain after [its fixes](bugs.md#a-stall-made-a-battery-misjudge-its-hand-back), both found by reading.
 A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.

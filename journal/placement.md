@@ -65,3 +65,5 @@ We do not always look, since nearly every shard misses some home, and every impo
 
 **A statement that was closed by a wrong clock.** It stays the same bytes, so it may hold a report that now belongs to a twin event. Closing therefore replays each closed statement that could have
 placed one of the revision's reports, and is refused if they share one. The error names the statement to reopen. Leaving the report out of the second statement would have kept the false one, and made the true one wrong.
+That check runs on a node, before the command is committed, so two statements that were closed at the same moment both passed it. The command now names how many closings its node had seen, and the log refuses it
+if there has been another. The node then checks again. Doing the check in the log would have needed every shard's reports there.

@@ -77,6 +77,15 @@ At 2.4 million names that adds 16 MB and 0.2 s to a snapshot, and 10,000 more ar
 Public keys are claimed in the same entry, since one key could be enrolled under two names. Each is kept with its name, so that an enrolment can still be repeated. That brings a snapshot to 51 MB and 0.56 s,
 and a claim to 44 ms, on a busy machine. Taking the id from the key would have needed no register within a region, but a device is looked up by its name, and two regions would still not see each other.
 
+## An event whose end was not measured
+
+If the meter fell silent in a dip, the event was never over, so its statement could not be closed, and no later report could be exported. The operator could only invent readings, or erase an event that homes had delivered in.
+
+- *End the event at the gap, by itself.* A recording usually turns up, and a statement that closes unnoticed would be wrong by an unknown amount.
+- *Let the operator give the end.* That is an invented reading by another name.
+- **Chosen:** closing takes a reason, and the statement and the audit log name the gap. The score covers only what was measured. A home's energy is held to its rating through the gap too, or
+  an honest home would have been paid for 6 s of a dip of 40 s. The price is that a liar may claim its rating for the gap, which is why that counts for an hour at most.
+
 ## Wild samples
 
 | option | |

@@ -143,8 +143,13 @@ func (c *Client) Statements(ctx context.Context, event uint64) ([]api.Statement,
 
 // CloseStatement makes the given revision, which must be the latest, final.
 func (c *Client) CloseStatement(ctx context.Context, event uint64, revision int) (api.Statement, error) {
+	return c.CloseDespiteGap(ctx, event, revision, "")
+}
+
+// CloseDespiteGap is CloseStatement for an event whose end the meter missed. The reason goes in the audit log.
+func (c *Client) CloseDespiteGap(ctx context.Context, event uint64, revision int, reason string) (api.Statement, error) {
 	path := fmt.Sprintf("/v1/events/%d/statements/%d/close", event, revision)
-	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, timeout: longTimeout})
+	return fetch[api.Statement](ctx, c, request{method: http.MethodPost, path: path, body: api.Closing{AcceptGap: reason}, timeout: longTimeout})
 }
 
 // ReopenStatement lets a closed statement have new revisions. It needs the authority.

@@ -197,6 +197,16 @@ func (o operator) changesTheContract() {
 	o.types("contract set contract.yaml", command.ExitFailed, "needs product, lease and sustain")
 }
 
+func TestAnOperatorClosesAnEventWhoseEndTheMeterMissed(t *testing.T) {
+	o := newOperator(t)
+	o.writes("gap.csv", "seconds,hz\n0,50\n2,49.6\n10,49.6\n70,50\n80,50\n")
+	o.types("meter import gap.csv --start "+time.Now().Add(-time.Hour).UTC().Format(time.RFC3339), command.ExitOK)
+	o.types("settle 1 --close", command.ExitFailed, "the meter missed the end of event 1", "--accept-gap")
+	o.types("settle 1 --accept-gap outage", command.ExitFailed, "add --close")
+	o.types("settle 1 --close --accept-gap outage", command.ExitOK, "closed", "not measured")
+	o.types("audit", command.ExitOK, "was not measured (outage)")
+}
+
 func (o operator) settles() {
 	o.types("settle", command.ExitFailed, "there are no events")
 	start := time.Now().Add(-3 * time.Second).UTC().Format(time.RFC3339Nano)

@@ -23,6 +23,7 @@ type settleFlags struct {
 	close, reopen        bool
 	csv, parquet, series string
 	exports              string
+	acceptGap            string
 }
 
 func settleCommand() *cobra.Command {
@@ -46,6 +47,7 @@ until it is closed. The exit status is 1 if it lacks a shard.`,
 	flags := cmd.Flags()
 	flags.IntVar(&f.revision, "revision", 0, "use this revision, and make none")
 	flags.BoolVar(&f.close, "close", false, "make the statement final")
+	flags.StringVar(&f.acceptGap, "accept-gap", "", "with --close: close it though the meter missed the event's end, for this `REASON`")
 	flags.BoolVar(&f.reopen, "reopen", false, "first reopen the statement, if it is closed; needs --authority")
 	flags.StringVar(&f.csv, "csv", "", "write one record for each device to `FILE`")
 	flags.StringVar(&f.parquet, "parquet", "", "write the same records as Parquet to `FILE`")
@@ -64,6 +66,9 @@ func (f *settleFlags) run(s session, args []string) error {
 	}
 	if len(distinct) < len(paths) {
 		return errors.New("two flags name the same file: give each its own")
+	}
+	if f.acceptGap != "" && !f.close {
+		return errors.New("--accept-gap is for closing a statement: add --close")
 	}
 	event, err := s.chooseEvent(args)
 	if err != nil {
@@ -84,7 +89,7 @@ func (f *settleFlags) run(s session, args []string) error {
 		}
 	}
 	if f.close {
-		if statement, err = s.CloseStatement(s.ctx, event, statement.Revision); err != nil {
+		if statement, err = s.CloseDespiteGap(s.ctx, event, statement.Revision, f.acceptGap); err != nil {
 			return err
 		}
 	}
@@ -151,6 +156,9 @@ func printStatement(t table, st api.Statement) {
 	}
 	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
 	t.line("%s", clockTrusted[st.Clock])
+	for _, gap := range st.Unmeasured {
+		t.line("not measured, and not scored: %s to %s", when(gap.From), when(gap.To))
+	}
 	t.line("peak %s MW against %s MW (%v)", megawatts(st.Peak), megawatts(st.Share), st.Product)
 	t.line("worst error %.1f%%, pay factor %.2f; with no penalty for being early, %.1f%% and %.2f\n",
 		100*st.Score.Error, st.Score.K, 100*st.Lenient.Error, st.Lenient.K)

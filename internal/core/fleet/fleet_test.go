@@ -275,6 +275,10 @@ func (g *group) cut(event settlement.EventID, reports ...int) *settlement.Revisi
 	return r
 }
 
+func (g *group) closing(event settlement.EventID, revision int) *Close {
+	return &Close{Event: event, Revision: revision, Closings: g.Closings}
+}
+
 func TestTheLifeOfAStatement(t *testing.T) {
 	g := founded(t)
 	trace := noisyDip(zero, time.Minute)
@@ -286,9 +290,9 @@ func TestTheLifeOfAStatement(t *testing.T) {
 	}
 	g.must(Command{Measure: trace[:1800]})
 	g.must(Command{Revise: g.cut(1, 5, -1, 2)})
-	g.refuses(Command{Close: &Close{1, 1}}, "does not yet show the end")
+	g.refuses(Command{Close: g.closing(1, 1)}, "does not yet show the end")
 	g.must(Command{Measure: trace[1800:]})
-	g.refuses(Command{Close: &Close{1, 1}}, "lacks shards [2]")
+	g.refuses(Command{Close: g.closing(1, 1)}, "lacks shards [2]")
 
 	slow := g.cut(1, 5, 3, 2)
 	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
@@ -298,11 +302,11 @@ func TestTheLifeOfAStatement(t *testing.T) {
 	g.refuses(Command{Revise: g.cut(1, -1, 9, 9)}, "when every shard can be heard")
 
 	g.must(Command{Measure: settlement.Trace{{At: zero + 30_001, Frequency: 49_000}}})
-	g.refuses(Command{Close: &Close{1, 2}}, "has changed since revision 2")
+	g.refuses(Command{Close: g.closing(1, 2)}, "has changed since revision 2")
 	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
-	g.refuses(Command{Close: &Close{1, 2}}, "only the latest")
-	g.must(Command{Close: &Close{1, 3}})
-	g.must(Command{Close: &Close{1, 3}})
+	g.refuses(Command{Close: g.closing(1, 2)}, "only the latest")
+	g.must(Command{Close: g.closing(1, 3)})
+	g.must(Command{Close: g.closing(1, 3)})
 	g.refuses(Command{Revise: g.cut(1, 6, 4, 2)}, "is closed")
 	revisions(3)
 }
@@ -320,7 +324,7 @@ func TestYearsOfBooksStaySmall(t *testing.T) {
 		for late := range 3 {
 			g.must(Command{Revise: g.cut(event, slices.Repeat([]int{20_000 + int(event) + late}, 11)...)})
 		}
-		g.must(Command{Close: &Close{event, 3}})
+		g.must(Command{Close: g.closing(event, 3)})
 	}
 	began := time.Now()
 	snapshot := g.Snapshot()
@@ -344,9 +348,9 @@ func FuzzApply(f *testing.F) {
 		{Amend: &contract.Schedule{Standing: sold(contract.Droop, 1, 2), Blocks: []contract.Block{{From: zero, To: 2 * zero}}}},
 		{Measure: settlement.Trace{{At: zero + 1000, Frequency: 49_000}}},
 		{Revise: g.cut(1, 2, -1, 1)},
-		{Close: &Close{1, 1}},
+		{Close: g.closing(1, 1)},
 	} {
-		f.Add(g.entry(c), g.entry(Command{Close: &Close{1, 1}}))
+		f.Add(g.entry(c), g.entry(Command{Close: g.closing(1, 1)}))
 	}
 	start := g.Snapshot()
 	f.Fuzz(func(t *testing.T, first, second []byte) {

@@ -110,7 +110,7 @@ func TestOnlyTheAuthorityCanReviseWithoutEnd(t *testing.T) {
 	}
 	g.refuses(Command{Revise: g.cut(1, maxRevisions, 0, 0), Bearer: HashSecret("secret")}, "--authority")
 	g.must(Command{Revise: g.cut(1, maxRevisions, 0, 0)})
-	g.must(Command{Close: &Close{1, maxRevisions + 1}})
+	g.must(Command{Close: g.closing(1, maxRevisions+1)})
 }
 
 func TestFullBooksRefuseTheMeterUntilTheyAreMended(t *testing.T) {
@@ -161,7 +161,7 @@ func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
 	var before []Case
 	for id := settlement.EventID(1); id <= 2; id++ {
 		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
-		g.must(Command{Close: &Close{id, 1}})
+		g.must(Command{Close: g.closing(id, 1)})
 		c, _ := g.Case(id)
 		c.Trace = slices.Clone(c.Trace)
 		before = append(before, c)
@@ -173,9 +173,9 @@ func TestReplacingKeepsClosedRevisionsAndTheirTraces(t *testing.T) {
 	g.refuses(Command{Replace: truth}, "event 1 is closed")
 	truth.Reopen = true
 	g.must(Command{Replace: truth})
-	g.refuses(Command{Close: &Close{1, 1}}, "was reopened")
+	g.refuses(Command{Close: g.closing(1, 1)}, "was reopened")
 	g.must(Command{Revise: g.cut(1, 1, 1, 1)})
-	g.must(Command{Close: &Close{1, 2}})
+	g.must(Command{Close: g.closing(1, 2)})
 	g.refuses(Command{Revise: g.cut(2, 2, 2, 2)}, "was withdrawn")
 
 	snapshot := g.Snapshot()

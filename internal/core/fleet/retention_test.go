@@ -25,7 +25,7 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	g.now = zero.Add(2 * day)
 	settle := func(id settlement.EventID, revision int) {
 		g.must(Command{Revise: g.cut(id, 1, 1, 1)})
-		g.must(Command{Close: &Close{id, revision}})
+		g.must(Command{Close: g.closing(id, revision)})
 	}
 	for id := settlement.EventID(1); id < events; id++ {
 		settle(id, 1)
@@ -66,7 +66,7 @@ func TestAnExportThatOnlyTheConfigKnowsOfStillHolds(t *testing.T) {
 			g := founded(t)
 			g.post(dipping(time.Hour, 8*time.Second).record(0, time.Hour, time.Second))
 			g.must(Command{Revise: g.cut(1, 1, 1, 1)})
-			g.must(Command{Close: &Close{1, 1}})
+			g.must(Command{Close: g.closing(1, 1)})
 			g.must(Command{Retain: new(day)})
 			books := g.Snapshot()
 			g.now = zero.Add(2 * day)

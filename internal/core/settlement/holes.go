@@ -1,8 +1,12 @@
 package settlement
 
-import "time"
+import (
+	"time"
 
-// maxUnseen is how long an event is taken to have run, at most, before the meter came back and saw it.
+	"prearm/protocol/unit"
+)
+
+// maxUnseen is how long an event is taken to have run, at most, while the meter was silent.
 const maxUnseen = time.Hour
 
 // Holes are the spans in which the meter was silent, from its first sample on, in order of time.
@@ -33,4 +37,37 @@ func (h Holes) widestStay(e Event) Span {
 		stay.From = max(hole.From, e.Start.Add(-maxUnseen))
 	}
 	return stay
+}
+
+// Unmeasured holds the holes in which an event began, and in which it may have gone on, up to
+// maxUnseen of each. A span is zero where the meter saw that end of the event.
+type Unmeasured struct {
+	Before, After Span `json:",omitzero"`
+}
+
+// Unmeasured returns what the trace does not show of an event. For an
+// event that is still running, that is the time from the newest sample on.
+func (tr Trace) Unmeasured(e Event) (u Unmeasured) {
+	if first := tr.search(e.Start); !tr.joined(first) {
+		u.Before = Span{e.Start.Add(-maxUnseen), e.Start}
+		if first > 0 {
+			u.Before.From = max(u.Before.From, tr[first-1].At)
+		}
+	}
+	if next := tr.search(e.Shown().To); !e.Over && next > 0 {
+		last := tr[next-1].At
+		u.After = Span{last, last.Add(maxUnseen)}
+		if next < len(tr) {
+			u.After.To = min(u.After.To, tr[next].At)
+		}
+	}
+	return u
+}
+
+// AsOf leaves out a hole that is not over at the given time, since the meter may yet fill it.
+func (u Unmeasured) AsOf(now unit.UTC) Unmeasured {
+	if u.After.To > now {
+		u.After = Span{}
+	}
+	return u
 }

@@ -32,6 +32,8 @@ type Revision struct {
 	Sale  Sale
 	// Basis says which clock it trusted.
 	Basis Basis
+	// Unmeasured is what the trace did not show of the event.
+	Unmeasured Unmeasured `json:",omitzero"`
 	// Around holds the events among which its reports were placed.
 	Around Surroundings
 	// Longest, times a device's rating, is the most energy that its record can have.
@@ -82,7 +84,7 @@ func (r *Revision) MayHold(cut Cut, x *shard.Extract) bool {
 // Same reports whether two revisions have the same inputs and figures. It ignores
 // the log indexes, which rise with every check-in.
 func (r *Revision) Same(other *Revision) bool {
-	return r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis &&
+	return r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis && r.Unmeasured == other.Unmeasured &&
 		r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
 		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -54,6 +55,11 @@ func (s *Server) statementOf(c *fleet.Case, r settlement.Revision) api.Statement
 		Closed: r.Closed, Withdrawn: c.Withdrawn, Clock: r.Basis.String(),
 		Product: r.Sale.Product, Share: r.Sale.Share, Peak: r.Peak,
 		Score: api.Score{Error: float64(r.Score), K: r.Score.K()}, Lenient: api.Score{Error: float64(r.Lenient), K: r.Lenient.K()},
+	}
+	for _, gap := range []settlement.Span{r.Unmeasured.Before, r.Unmeasured.After} {
+		if gap.To != 0 {
+			statement.Unmeasured = append(statement.Unmeasured, api.Gap{From: gap.From.Time(), To: gap.To.Time()})
+		}
 	}
 	var whole settlement.Totals
 	for _, region := range s.cfg.FleetConfig().Topology.Regions {
@@ -114,25 +120,48 @@ func (s *Server) settle(ctx context.Context, in *EventPath) (*body[api.Statement
 type closePath struct {
 	EventPath
 	Revision int `path:"revision" minimum:"1"`
+	Body     *api.Closing
 }
 
 func (s *Server) closeStatement(ctx context.Context, in *closePath) (*body[api.Statement], error) {
+	closing := fleet.Close{Event: in.Event, Revision: in.Revision}
+	if in.Body != nil {
+		closing.AcceptGap = strings.TrimSpace(in.Body.AcceptGap)
+	}
+	if err := checkReason(closing.AcceptGap); err != nil {
+		return nil, err
+	}
 	c, err := s.caseOf(ctx, in.Event)
 	if err != nil {
 		return nil, err
 	}
+	for {
+		closing.Closings = c.Closings
+		refused := s.checkAndClose(ctx, &c, closing)
+		if refused == nil {
+			return s.statement(ctx, &RevisionPath{in.EventPath, strconv.Itoa(in.Revision)})
+		}
+		// If another statement was closed meanwhile, this one must be compared with it.
+		c, err = s.caseOf(ctx, in.Event)
+		if err != nil || c.Closings == closing.Closings {
+			return nil, refused
+		}
+	}
+}
+
+func (s *Server) checkAndClose(ctx context.Context, c *fleet.Case, closing fleet.Close) error {
+	if closing.Revision > len(c.Revisions) { // it could be made before the command is committed, and be closed unchecked
+		return huma.Error409Conflict(fmt.Sprintf("event %d has %d revisions, and only the latest can be closed: settle it, and check the result", closing.Event, len(c.Revisions)))
+	}
 	// The books refuse to close any other revision, and say why.
-	if in.Revision == len(c.Revisions) && !c.Event.Closed && !c.Withdrawn {
-		if err := s.settler.CheckPaidOnce(ctx, &c.Revisions[in.Revision-1]); err != nil {
-			return nil, err
+	if closing.Revision == len(c.Revisions) && !c.Event.Closed && !c.Withdrawn {
+		if err := s.settler.CheckPaidOnce(ctx, &c.Revisions[closing.Revision-1]); err != nil {
+			return err
 		}
 	}
 	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	if err := s.do(brief, fleet.Command{Close: &fleet.Close{Event: in.Event, Revision: in.Revision}}); err != nil {
-		return nil, err
-	}
-	return s.statement(ctx, &RevisionPath{in.EventPath, strconv.Itoa(in.Revision)})
+	return s.do(brief, fleet.Command{Close: &closing})
 }
 
 // RevisionPath names a revision in a route.

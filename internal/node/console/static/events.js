@@ -193,6 +193,8 @@ function standing(s) {
 function totals(s) {
   const row = (name, t) => [name, count(t.records), count(t.delivered), count(t.no_share), count(t.fallback), missing(t.unplaced), missing(t.missing), kWh(t.energy_j)];
   return [
+    s.unmeasured && el("p.stale",
+      `Not measured, and not scored: ${s.unmeasured.map((gap) => `${gap.from} to ${gap.to}`).join(", and ")}.`),
     s.lacking_shards.length > 0 && el("p.stale",
       `Incomplete: shard ${s.lacking_shards.join(", ")} could not be heard, and its devices have no records here. Settle again once it is back.`),
     el("div.scroll", { id: "totals" }, table(["", "Records", "Delivered", "No share", "Fallback", "Unplaced", "Missing", "kWh"],
