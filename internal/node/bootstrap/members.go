@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -192,7 +193,7 @@ func (m committee) take(ctx context.Context, step func(one *client.Client) error
 		if err == nil && m.agree(ctx, taken) {
 			return nil
 		}
-		if _, refused := errors.AsType[*api.Problem](err); refused {
+		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Status != http.StatusServiceUnavailable {
 			refusal = err
 		}
 		failure = cmp.Or(err, errNoMajority)
