@@ -47,7 +47,7 @@ linters:
           allow: [prearm/internal/node, prearm/internal/core, prearm/internal/cluster, prearm/internal/sys]
           deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
         sim:
-          files: ["**/internal/sim/**", "!**/internal/sim/thief/**", "!$test"] # a stolen node speaks on the mesh
+          files: ["**/internal/sim/**", "!**/internal/sim/{thief,virtual}/**", "!$test"] # a stolen node speaks on the mesh, and a bench makes one
           list-mode: lax
           allow: [prearm/internal/sim, prearm/internal/node, prearm/internal/core, prearm/internal/sys]
           deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]

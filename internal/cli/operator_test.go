@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,14 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"prearm/api"
-	"prearm/api/topology"
-	"prearm/internal/node"
+	"prearm/api/client"
 	"prearm/internal/node/bootstrap"
-	"prearm/internal/node/nodedir"
-	"prearm/internal/sim/proc"
+	"prearm/internal/sim/observe"
+	"prearm/internal/sim/rig"
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/command"
 	"prearm/protocol/checkin"
 )
@@ -31,33 +28,26 @@ import (
 // An operator types commands at five nodes on loopback.
 type operator struct {
 	*testing.T
-	nodes []*node.Node
+	nodes []*rig.Node
 }
 
 func newOperator(t *testing.T) operator {
-	t.Chdir(t.TempDir())
+	dir := t.TempDir()
+	t.Chdir(dir)
 	t.Setenv("PREARM_PROFILE", bootstrap.ProfilePath("."))
 	o := operator{T: t}
-	ports := new(proc.Ports)
-	t.Cleanup(ports.Close)
-	port := func() string {
-		addr, err := ports.Next()
-		o.ok(err)
-		return addr
-	}
-	spec := bootstrap.Spec{Regions: []bootstrap.RegionSpec{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}}
-	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		spec.Nodes = append(spec.Nodes, topology.Site{Name: name, Mesh: port(), Gateway: port(), API: port()})
-	}
-	o.ok(bootstrap.Init(spec, "."))
-	for _, site := range spec.Nodes {
-		identity, err := nodedir.LoadIdentity(vfs.Default, nodedir.IdentityPath(".", site.Name))
-		o.ok(err)
-		n, err := node.Start(node.Config{Identity: identity, Data: nodedir.DataPath(".", site.Name), World: node.RealWorld(), Log: slog.New(slog.DiscardHandler)})
-		o.ok(err)
-		t.Cleanup(n.Close)
-		o.nodes = append(o.nodes, n)
-	}
+	program, err := os.Executable() // TestMain makes it a prearm
+	o.ok(err)
+	s := scenario.Default()
+	s.Regions = []scenario.Region{{Name: "north", Devices: 20_000, MW: 72}, {Name: "coast", Devices: 10, MW: 3}}
+	cluster, err := rig.New(rig.Config{Scenario: &s, Program: program, Dir: dir, Logs: t.TempDir()})
+	o.ok(err)
+	t.Cleanup(func() { o.ok(cluster.Close()) })
+	c, err := client.New(cluster.Profile)
+	o.ok(err)
+	defer c.Close()
+	o.ok(cluster.Start(t.Context(), observe.New(&s, c, io.Discard).AwaitCluster))
+	o.nodes = cluster.Nodes
 	return o
 }
 
@@ -99,9 +89,9 @@ func TestAnOperatorsDay(t *testing.T) {
 	o.sharesAccess()
 
 	for _, n := range o.nodes[2:] {
-		n.Close()
+		n.Kill()
 	}
-	o.types("status --check", command.ExitBroken, "NO QUORUM", "north 72.000 0.000+? ?", "Node e does not answer")
+	o.types("status --check", command.ExitBroken, "NO QUORUM", "north 72.000 0.000+? ?", "Node node-4 does not answer")
 }
 
 func (o operator) enrols() {

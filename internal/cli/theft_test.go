@@ -84,7 +84,7 @@ func TestACopyOfTheAuditLogFollowsItAndShowsTampering(t *testing.T) {
 	o.types(restore+" --audit audit.jsonl", command.ExitOK, "Restored")
 
 	for _, n := range o.nodes {
-		n.Close()
+		n.Kill()
 	}
 	other := newOperator(t)
 	other.writes("audit.jsonl", strings.Join(lines, ""))

@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"context"
@@ -10,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/internal/core/format"
+	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sim/virtual"
 	"prearm/internal/sys/durable"
 	"prearm/internal/sys/vfsdisk"
 	"prearm/protocol/checkin"
@@ -19,12 +21,12 @@ import (
 
 // files lists everything under dir, but for the archive, whose files are Pebble's.
 func (b bench) files(dir string) (paths []string) {
-	names, err := b.disk.List(dir)
+	names, err := b.Disk.List(dir)
 	b.must(err)
 	slices.Sort(names)
 	for _, name := range names {
 		path := filepath.Join(dir, name)
-		if info, err := b.disk.Stat(path); err == nil && !info.IsDir() {
+		if info, err := b.Disk.Stat(path); err == nil && !info.IsDir() {
 			paths = append(paths, path)
 		} else if name != "archive" {
 			paths = append(paths, b.files(path)...)
@@ -40,17 +42,17 @@ func FuzzFolder(f *testing.F) {
 		f.Add(file, uint16(9), []byte("1"))
 	}
 	f.Fuzz(func(t *testing.T, file uint8, at uint16, damage []byte) {
-		b := bench{T: t, disk: vfs.NewMem()}
-		b.must(bootstrap.InitOn(b.disk, spec(), "/first"))
+		b := bench{T: t, Bench: &virtual.Bench{Disk: vfs.NewMem()}}
+		b.must(bootstrap.InitOn(b.Disk, spec(), "/first"))
 		paths := append(b.files("/first/b"), bootstrap.AuthorityPath("/first"))
 		path := paths[int(file)%len(paths)]
 		text := []byte(b.read(path))
 		i := int(at) % (len(text) + 1)
-		b.must(durable.Replace(vfsdisk.Of(b.disk), path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
+		b.must(durable.Replace(vfsdisk.Of(b.Disk), path, slices.Concat(text[:i], damage, text[min(i+len(damage), len(text)):])))
 
-		_, _ = nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "b"))
-		_, _ = bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))
-		_ = Inspect(b.disk, nodedir.DataPath("/first", "b"), format.Shipped, func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
+		_, _ = nodedir.LoadIdentity(b.Disk, nodedir.IdentityPath("/first", "b"))
+		_, _ = bootstrap.LoadAuthority(b.Disk, bootstrap.AuthorityPath("/first"))
+		_ = node.Inspect(b.Disk, nodedir.DataPath("/first", "b"), format.Shipped, func(checkin.DeviceID, checkin.ReportNumber, int) { t.Error("a report came from nowhere") })
 	})
 }
 
@@ -66,14 +68,14 @@ func FuzzPeer(f *testing.F) {
 			seats := caughtUp(nodes...)
 			ctx, cancel := context.WithTimeout(b.Context(), 5*time.Second)
 			defer cancel()
-			for _, method := range []string{offerMethod.Name, surveyMethod.Name, secretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader.api.enrol"} {
-				_, _ = nodes[0].mesh.Call(ctx, 2, method, message)
+			for _, method := range []string{node.OfferMethod.Name, node.SurveyMethod.Name, node.SecretsMethod.Name, "shard/news", "replica.probe", "leader.shard/summary", "leader.api.enrol"} {
+				_, _ = nodes[0].Mesh().Call(ctx, 2, method, message)
 			}
 			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {
-				_, _ = nodes[0].host.AskLeader(ctx, 1, "shard/"+method, message)
+				_, _ = nodes[0].Host().AskLeader(ctx, 1, "shard/"+method, message)
 			}
 			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
-				_, _ = nodes[0].host.AskLeader(ctx, 0, method, message)
+				_, _ = nodes[0].Host().AskLeader(ctx, 0, method, message)
 			}
 			time.Sleep(time.Second)
 			if caughtUp(nodes...) != seats {

@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
 		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
-		_, err := old[0].shardServer.Enroll(b.Context(), 1, []shard.Applicant{home})
+		_, err := old[0].ShardServer().Enroll(b.Context(), 1, []shard.Applicant{home})
 		b.must(err)
 		var file bytes.Buffer
 		_, err = old[0].Backup(b.Context(), &file)
@@ -25,14 +25,14 @@ func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 
 		opened, err := openBytes(file.Bytes(), b.authority("/first"))
 		b.must(err)
-		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites(), "/third"))
+		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
 		nodes := b.start("/third", "a b c d e f")
 		key := fleet.KeyOf("home")
-		taken, err := nodes[0].fleetServer.Taken(b.Context(), fleet.Names{"elsewhere": {key}})
+		taken, err := nodes[0].FleetServer().Taken(b.Context(), fleet.Names{"elsewhere": {key}})
 		if err != nil || taken[key] != "north" {
 			b.Errorf("the name belongs to %q: %v", taken[key], err)
 		}
-		keys, err := nodes[0].fleetServer.KeysTaken(b.Context(), fleet.KeyOwners{fleet.OwnerOf(home.PublicKey, "twin")})
+		keys, err := nodes[0].FleetServer().KeysTaken(b.Context(), fleet.KeyOwners{fleet.OwnerOf(home.PublicKey, "twin")})
 		if err != nil || len(keys) != 1 {
 			b.Errorf("the public key is free: %v", err)
 		}

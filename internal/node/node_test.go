@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"archive/zip"
@@ -6,13 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,16 +18,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api/topology"
-	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/format"
+	"prearm/internal/node"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
-	"prearm/internal/sys/clock"
+	"prearm/internal/sim/virtual"
 	"prearm/internal/sys/udp"
-	"prearm/internal/sys/udp/udptest"
-	"prearm/protocol/unit"
 )
 
 // These tests have no devices. Those in sim/virtual do.
@@ -45,27 +41,14 @@ func spec() bootstrap.Spec {
 // A bench has the folders of a cluster in /first, and of another in /second.
 type bench struct {
 	*testing.T
-	disk *vfs.MemFS
-	net  *meshtest.Network
-	// skipped is time that has passed on every node's clocks without being played.
-	skipped *atomic.Int64
+	*virtual.Bench
 }
-
-type skippingClock struct {
-	clock.Clock
-	skipped *atomic.Int64
-}
-
-func (c skippingClock) Now() unit.Instant { return c.Clock.Now().Add(time.Duration(c.skipped.Load())) }
-
-func (c skippingClock) Wall() time.Time { return c.Clock.Wall().Add(time.Duration(c.skipped.Load())) }
 
 func onBench(t *testing.T, test func(b bench)) {
-	synctest.Test(t, func(t *testing.T) {
-		b := bench{t, vfs.NewMem(), meshtest.NewNetwork(), new(atomic.Int64)}
-		b.must(bootstrap.InitOn(b.disk, spec(), "/first"))
-		b.must(bootstrap.InitOn(b.disk, spec(), "/second"))
-		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the timers of closed connections
+	virtual.OnBench(t, func(t *testing.T, nodes *virtual.Bench) {
+		b := bench{t, nodes}
+		b.must(bootstrap.InitOn(b.Disk, spec(), "/first"))
+		b.must(bootstrap.InitOn(b.Disk, spec(), "/second"))
 		test(b)
 	})
 }
@@ -77,28 +60,11 @@ func (b bench) must(err error) {
 	}
 }
 
-func (b bench) try(identity, data string) (*Node, error) {
-	id, err := nodedir.LoadIdentity(b.disk, identity)
-	if err != nil {
-		return nil, err
-	}
-	_, self, _ := id.Holder()
-	host := b.net.Host(self.ID)
-	n, err := Start(Config{Identity: id, Data: data, Log: slog.New(slog.DiscardHandler), World: World{
-		Clock: skippingClock{clock.NewRuntime(), b.skipped}, FS: b.disk, Listen: host.Listen, Dial: host.Dial,
-		ListenUDP: udptest.ListenSilent,
-	}})
-	if err == nil {
-		b.Cleanup(n.Close)
-	}
-	return n, err
-}
-
 // start starts the named nodes of the cluster in dir, and gives them time to form it.
-func (b bench) start(dir, names string) (nodes []*Node) {
+func (b bench) start(dir, names string) (nodes []*node.Node) {
 	b.Helper()
 	for _, name := range strings.Fields(names) {
-		n, err := b.try(nodedir.IdentityPath(dir, name), nodedir.DataPath(dir, name))
+		n, err := b.Start(nodedir.IdentityPath(dir, name), nodedir.DataPath(dir, name), nil)
 		b.must(err)
 		nodes = append(nodes, n)
 	}
@@ -107,7 +73,7 @@ func (b bench) start(dir, names string) (nodes []*Node) {
 }
 
 func (b bench) read(path string) string {
-	file, err := b.disk.Open(path)
+	file, err := b.Disk.Open(path)
 	b.must(err)
 	defer file.Close()
 	text, err := io.ReadAll(file)
@@ -117,16 +83,16 @@ func (b bench) read(path string) string {
 
 func (b bench) edit(path, old, with string) {
 	text := b.read(path)
-	file, err := b.disk.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := b.Disk.Create(path, vfs.WriteCategoryUnspecified)
 	b.must(err)
 	_, err = file.Write([]byte(strings.Replace(text, old, with, 1)))
 	b.must(err)
 	b.must(file.Close())
 }
 
-func caughtUp(nodes ...*Node) (seats int) {
+func caughtUp(nodes ...*node.Node) (seats int) {
 	for _, n := range nodes {
-		seats += len(slices.DeleteFunc(n.host.Status(), func(s multiraft.Status) bool { return !s.CaughtUp }))
+		seats += len(slices.DeleteFunc(n.Host().Status(), func(s multiraft.Status) bool { return !s.CaughtUp }))
 	}
 	return seats
 }
@@ -141,7 +107,7 @@ func says(t *testing.T, err error, want string) {
 func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 	onBench(t, func(b bench) {
 		b.start("/first", "a")
-		_, err := b.net.Host(0).Listen("b:3")
+		_, err := b.Net.Host(0).Listen("b:3")
 		b.must(err)
 		b.edit(nodedir.IdentityPath("/first", "d"), `"signing_key"`, `"singing_key"`)
 		b.edit("/first/e/data/fleet-config.json", `"Version": 1`, `"Version": 9`)
@@ -160,10 +126,10 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 			{"g", "/first/g/data", "use the identity.json that prearm wrote"},
 		} {
 			synctest.Wait()
-			before := b.disk.String()
-			_, err := b.try(nodedir.IdentityPath("/first", mistake.node), mistake.data)
+			before := b.Disk.String()
+			_, err := b.Start(nodedir.IdentityPath("/first", mistake.node), mistake.data, nil)
 			says(b.T, err, mistake.want)
-			if b.disk.String() != before {
+			if b.Disk.String() != before {
 				b.Errorf("%q changed the disk", mistake.want)
 			}
 		}
@@ -173,17 +139,14 @@ func TestAMistakeAtStartIsNamedAndChangesNothing(t *testing.T) {
 
 func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 	onBench(t, func(b bench) {
-		id, err := nodedir.LoadIdentity(b.disk, nodedir.IdentityPath("/first", "a"))
-		b.must(err)
-		host := b.net.Host(1)
 		var bound []string
-		n, err := Start(Config{Identity: id, Data: nodedir.DataPath("/first", "a"), Bind: "0.0.0.0", Log: slog.New(slog.DiscardHandler), World: World{
-			Clock: clock.NewRuntime(), FS: b.disk, Dial: host.Dial,
-			Listen:    func(addr string) (net.Listener, error) { bound = append(bound, addr); return host.Listen(addr) },
-			ListenUDP: func(addr string) (udp.Conn, error) { bound = append(bound, addr); return udptest.ListenSilent(addr) },
-		}})
+		_, err := b.Start(nodedir.IdentityPath("/first", "a"), nodedir.DataPath("/first", "a"), func(c *node.Config) {
+			world := c.World
+			c.Bind = "0.0.0.0"
+			c.World.Listen = func(addr string) (net.Listener, error) { bound = append(bound, addr); return world.Listen(addr) }
+			c.World.ListenUDP = func(addr string) (udp.Conn, error) { bound = append(bound, addr); return world.ListenUDP(addr) }
+		})
 		b.must(err)
-		defer n.Close()
 		slices.Sort(bound)
 		if !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
 			b.Errorf("it listens on %v", bound)
@@ -194,7 +157,7 @@ func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 	onBench(t, func(b bench) {
 		for _, site := range spec().Nodes {
-			b.must(b.disk.RemoveAll(nodedir.DataPath("/first", site.Name)))
+			b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", site.Name)))
 		}
 		nodes := b.start("/first", "a b c d e f")
 		time.Sleep(time.Minute)
@@ -206,7 +169,7 @@ func TestEmptyFoldersNeverFormACluster(t *testing.T) {
 
 func TestAWipedNodeGetsTheFleetConfigWithoutAQuorum(t *testing.T) {
 	onBench(t, func(b bench) {
-		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "f")))
+		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
 		wiped := b.start("/first", "f a b")[0]
 		wiped.Close()
 		if again := b.start("/first", "f")[0]; wiped.FleetConfig() == nil || len(again.FleetConfig().Tokens) != 1 {
@@ -220,7 +183,7 @@ func TestANodeOfAnotherClusterTakesNoPart(t *testing.T) {
 		ours := b.start("/first", "a b c d e f")
 		ours[0].Close()
 		stranger := b.start("/second", "a")[0]
-		if got := caughtUp(ours[1:]...); got != 8 || caughtUp(stranger) > 0 || ours[1].mesh.Reachable(1) || stranger.mesh.Time() != 0 {
+		if got := caughtUp(ours[1:]...); got != 8 || caughtUp(stranger) > 0 || ours[1].Mesh().Reachable(1) || stranger.Mesh().Time() != 0 {
 			b.Errorf("%d of our seats are at work, and %d of the stranger's", got, caughtUp(stranger))
 		}
 	})
@@ -278,7 +241,7 @@ func TestABadClusterFileIsNamedAndMakesNothing(t *testing.T) {
 	}
 }
 
-func takeBackup(t *testing.T, then func(b bench, nodes []*Node, file []byte)) {
+func takeBackup(t *testing.T, then func(b bench, nodes []*node.Node, file []byte)) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e f")
 		var file bytes.Buffer
@@ -289,7 +252,7 @@ func takeBackup(t *testing.T, then func(b bench, nodes []*Node, file []byte)) {
 }
 
 func (b bench) authority(dir string) bootstrap.Authority {
-	authority, err := bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath(dir))
+	authority, err := bootstrap.LoadAuthority(b.Disk, bootstrap.AuthorityPath(dir))
 	b.must(err)
 	return authority
 }
@@ -299,14 +262,14 @@ func openBytes(file []byte, authority bootstrap.Authority) (*bootstrap.Backup, e
 }
 
 func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
-	takeBackup(t, func(b bench, old []*Node, file []byte) {
+	takeBackup(t, func(b bench, old []*node.Node, file []byte) {
 		_, err := openBytes(file, b.authority("/second"))
 		says(b.T, err, "another fleet's")
 
 		right := b.authority("/first")
 		opened, err := openBytes(file, right)
 		b.must(err)
-		b.must(opened.Restore(b.disk, right, opened.Sites()[:5], "/third"))
+		b.must(opened.Restore(b.Disk, right, opened.Sites()[:5], "/third"))
 		for _, n := range old[:5] {
 			n.Close()
 		}
@@ -314,14 +277,14 @@ func TestARestoredClusterMayBeSmallerAndShutsOutTheOld(t *testing.T) {
 		if c := nodes[0].FleetConfig(); caughtUp(nodes...) != 10 || c.Epoch != 2 || len(c.Topology.Nodes) != 5 {
 			b.Errorf("%d seats are at work, under %+v", caughtUp(nodes...), c)
 		}
-		if _, heard := nodes[0].mesh.Heard(6); heard || old[5].FleetConfig().Epoch != 1 {
+		if _, heard := nodes[0].Mesh().Heard(6); heard || old[5].FleetConfig().Epoch != 1 {
 			b.Error("a node of the old cluster is in touch with the new")
 		}
 	})
 }
 
 func TestADamagedBackupIsRefused(t *testing.T) {
-	takeBackup(t, func(b bench, _ []*Node, file []byte) {
+	takeBackup(t, func(b bench, _ []*node.Node, file []byte) {
 		authority := b.authority("/first")
 		members, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
 		b.must(err)

@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/node"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
@@ -22,14 +23,14 @@ import (
 )
 
 // secrets returns those that all of the nodes hold, on disk and in their gateways.
-func (b bench) secrets(nodes ...*Node) []seal.Secret {
+func (b bench) secrets(nodes ...*node.Node) []seal.Secret {
 	b.Helper()
-	want := nodes[0].gatewayKeys.Load().Secrets
+	want := nodes[0].GatewayKeys().Secrets
 	for _, n := range nodes {
-		onDisk, err := ReadSecrets(b.disk, n.cfg.Data)
+		onDisk, err := node.ReadSecrets(b.Disk, n.Config().Data)
 		b.must(err)
-		if !slices.Equal(onDisk, want) || !slices.Equal(n.gatewayKeys.Load().Secrets, want) {
-			b.Fatalf("node %s holds other secrets than node %s", n.self.Name, nodes[0].self.Name)
+		if !slices.Equal(onDisk, want) || !slices.Equal(n.GatewayKeys().Secrets, want) {
+			b.Fatalf("node %s holds other secrets than node %s", n.Self().Name, nodes[0].Self().Name)
 		}
 	}
 	return want
@@ -37,13 +38,13 @@ func (b bench) secrets(nodes ...*Node) []seal.Secret {
 
 // filesWith returns the files under dir that hold a secret, in any of the usual forms.
 func (b bench) filesWith(secret seal.Secret, dir string) (paths []string) {
-	names, err := b.disk.List(dir)
+	names, err := b.Disk.List(dir)
 	b.must(err)
 	value := secret.Value[:]
 	forms := []string{string(value), hex.EncodeToString(value), base64.StdEncoding.EncodeToString(value), string(b.marshal(secret.Value))}
 	for _, name := range names {
-		path := b.disk.PathJoin(dir, name)
-		info, err := b.disk.Stat(path)
+		path := b.Disk.PathJoin(dir, name)
+		info, err := b.Disk.Stat(path)
 		b.must(err)
 		if info.IsDir() {
 			paths = append(paths, b.filesWith(secret, path)...)
@@ -58,9 +59,9 @@ func (b bench) filesWith(secret seal.Secret, dir string) (paths []string) {
 	return paths
 }
 
-func (b bench) command(nodes []*Node, c fleet.Command) {
+func (b bench) command(nodes []*node.Node, c fleet.Command) {
 	b.Helper()
-	b.must(b.leader(nodes).fleetServer.Do(b.Context(), "authority", c))
+	b.must(b.leader(nodes).FleetServer().Do(b.Context(), "authority", c))
 	time.Sleep(time.Second)
 }
 
@@ -90,7 +91,7 @@ func TestSecretsOutlastARestartOfAllAndTheLossOfADisk(t *testing.T) {
 		for _, n := range nodes {
 			n.Close()
 		}
-		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "a")))
+		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "a")))
 		if after := b.secrets(b.start("/first", "a b c d e f")...); !slices.Equal(after, before) {
 			b.Errorf("the epoch was %d, and is now %d", before[0].Epoch, after[0].Epoch)
 		}
@@ -115,7 +116,7 @@ func TestSecretsRotateAndRetireByThemselves(t *testing.T) {
 			passes time.Duration
 			epochs []int
 		}{{23 * time.Hour, []int{1}}, {time.Hour, []int{1, 2}}, {11 * time.Hour, []int{1, 2}}, {time.Hour, []int{2}}} {
-			b.skipped.Add(int64(step.passes))
+			b.Clock.Skip(step.passes)
 			time.Sleep(5 * time.Second)
 			var epochs []int
 			for _, secret := range b.secrets(nodes...) {
@@ -133,13 +134,13 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 		nodes := b.start("/first", "a b c d e")
 		thief := b.impostor("f")
 		given := func() bool {
-			reply, _ := thief.Call(b.Context(), topology.NodeID(1), secretsMethod.Name, nil)
+			reply, _ := thief.Call(b.Context(), topology.NodeID(1), node.SecretsMethod.Name, nil)
 			return bytes.Contains(reply, []byte("epoch"))
 		}
 		if !given() {
 			b.Fatal("a listed node was given nothing")
 		}
-		authority, err := bootstrap.LoadAuthority(b.disk, bootstrap.AuthorityPath("/first"))
+		authority, err := bootstrap.LoadAuthority(b.Disk, bootstrap.AuthorityPath("/first"))
 		b.must(err)
 		listed, err := nodes[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
@@ -153,12 +154,12 @@ func TestANodeThatTheAuthorityHasDroppedIsGivenNoSecret(t *testing.T) {
 
 // A backup is encrypted, so a search of its file would find nothing whatever it held.
 func TestAnOpenedBackupHoldsNoSecret(t *testing.T) {
-	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
+	takeBackup(t, func(b bench, nodes []*node.Node, file []byte) {
 		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
-		b.must(b.disk.MkdirAll("/opened", 0o700))
+		b.must(b.Disk.MkdirAll("/opened", 0o700))
 		for _, member := range opened.Members.File {
-			plain, err := b.disk.Create(b.disk.PathJoin("/opened", member.Name), vfs.WriteCategoryUnspecified)
+			plain, err := b.Disk.Create(b.Disk.PathJoin("/opened", member.Name), vfs.WriteCategoryUnspecified)
 			b.must(err)
 			b.must(opened.Read(member.Name, func(r io.Reader) error {
 				_, err := io.Copy(plain, r)

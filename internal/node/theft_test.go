@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"archive/zip"
@@ -24,6 +24,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/internal/node"
 	"prearm/internal/node/backup"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/fleetserver"
@@ -34,7 +35,7 @@ import (
 )
 
 func (b bench) identity(dir, name string) nodedir.Identity {
-	id, err := nodedir.LoadIdentity(b.disk, nodedir.IdentityPath(dir, name))
+	id, err := nodedir.LoadIdentity(b.Disk, nodedir.IdentityPath(dir, name))
 	b.must(err)
 	return id
 }
@@ -44,7 +45,7 @@ func (b bench) impostor(name string) *mesh.Mesh {
 	id := b.identity("/first", name)
 	_, self, err := id.Holder()
 	b.must(err)
-	host := b.net.Host(self.ID)
+	host := b.Net.Host(self.ID)
 	listener, err := host.Listen(self.Mesh)
 	b.must(err)
 	m, err := mesh.New(mesh.Config{
@@ -75,23 +76,23 @@ func (b bench) marshal(v any) []byte {
 }
 
 // offer sends a fleet config to each node, three times in case repeats were counted.
-func (b bench) offer(from *mesh.Mesh, c *fleet.Config, nodes ...*Node) {
+func (b bench) offer(from *mesh.Mesh, c *fleet.Config, nodes ...*node.Node) {
 	for _, n := range slices.Repeat(nodes, 3) {
-		_, err := from.Call(b.Context(), n.self.ID, offerMethod.Name, b.marshal(c))
+		_, err := from.Call(b.Context(), n.Self().ID, node.OfferMethod.Name, b.marshal(c))
 		b.must(err)
 	}
 	time.Sleep(time.Second)
 }
 
-func (b bench) leader(nodes []*Node) *Node {
-	return nodes[slices.IndexFunc(nodes, func(n *Node) bool { return n.self.ID == n.fleetServer.Leader() })]
+func (b bench) leader(nodes []*node.Node) *node.Node {
+	return nodes[slices.IndexFunc(nodes, func(n *node.Node) bool { return n.Self().ID == n.FleetServer().Leader() })]
 }
 
-func (b bench) demandFleetConfig(want *fleet.Config, nodes ...*Node) {
+func (b bench) demandFleetConfig(want *fleet.Config, nodes ...*node.Node) {
 	b.Helper()
 	for _, n := range nodes {
 		if got := n.FleetConfig(); !bytes.Equal(b.marshal(got), b.marshal(want)) {
-			b.Errorf("node %s has the fleet config %+v", n.self.Name, got)
+			b.Errorf("node %s has the fleet config %+v", n.Self().Name, got)
 		}
 	}
 }
@@ -110,7 +111,7 @@ func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 		b.demandFleetConfig(before, nodes...)
 
 		leader := b.leader(nodes)
-		b.must(leader.fleetServer.Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
+		b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Grant: new(fleet.NewToken("wall", fleet.Read, "wall", 0))}))
 		time.Sleep(time.Second)
 		b.demandFleetConfig(leader.FleetConfig(), nodes...)
 		if len(leader.FleetConfig().Tokens) != 2 {
@@ -122,7 +123,7 @@ func TestTwoStolenNodesCannotReplaceTheFleetConfig(t *testing.T) {
 func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 	onBench(t, func(b bench) {
 		honest := b.start("/first", "b")
-		b.must(b.disk.RemoveAll(nodedir.DataPath("/first", "f")))
+		b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
 		empty := b.start("/first", "f")[0]
 		b.offer(b.impostor("a"), forgery(honest[0].FleetConfig()), empty)
 		b.demandFleetConfig(nil, empty)
@@ -146,7 +147,7 @@ func TestAStolenNodeCannotAskTheLeaderForAChange(t *testing.T) {
 		} {
 			c.Actor = "authority"
 			request := wire.Bytes(wire.Uint(nil, topology.Fleet), b.marshal(map[string]any{"Command": c}))
-			reply, err := thief.Call(b.Context(), leader.self.ID, "leader.fleet.command", request)
+			reply, err := thief.Call(b.Context(), leader.Self().ID, "leader.fleet.command", request)
 			if err != nil || !bytes.Contains(reply, []byte("unknown or revoked token")) {
 				b.Errorf("%+v got %q, %v", c, reply, err)
 			}
@@ -162,7 +163,7 @@ func TestAStolenNodeCanNeitherRevokeADeviceNorAcceptALoss(t *testing.T) {
 		nodes[5].Close()
 		time.Sleep(5 * time.Second)
 		thief := b.impostor("f")
-		leader, _ := nodes[0].host.Leader(1)
+		leader, _ := nodes[0].Host().Leader(1)
 		device, err := cbor.Marshal(checkin.Place("home", []shard.ID{1}))
 		b.must(err)
 		reply, err := thief.Call(b.Context(), leader, "leader.shard/revoke", wire.Bytes(wire.Uint(nil, 1), device))
@@ -177,7 +178,7 @@ func TestAStolenNodeCanNeitherRevokeADeviceNorAcceptALoss(t *testing.T) {
 func TestOnePeersWordThatANodeIsRemovedDoesNotStopIt(t *testing.T) {
 	onBench(t, func(b bench) {
 		nodes := b.start("/first", "a b c d e")
-		all := slices.Clone(nodes[0].topology().Nodes)
+		all := slices.Clone(nodes[0].Topology().Nodes)
 		for i := range all {
 			all[i].State = topology.Removed
 		}
@@ -195,9 +196,9 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 		nodes := b.start("/first", "a b c d e f")
 		reshape := func(change func(topology.Topology) (topology.Topology, error)) topology.Topology {
 			leader := b.leader(nodes)
-			to, err := change(leader.topology())
+			to, err := change(leader.Topology())
 			b.must(err)
-			b.must(leader.fleetServer.Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.topology(), To: to, Why: "test"}}))
+			b.must(leader.FleetServer().Do(b.Context(), "authority", fleet.Command{Reshape: &fleet.Reshape{From: leader.Topology(), To: to, Why: "test"}}))
 			return to
 		}
 		reshape(func(t topology.Topology) (topology.Topology, error) { return t.Drain("f") })
@@ -212,7 +213,7 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 			grown := reshape(func(t topology.Topology) (topology.Topology, error) {
 				return t.Replace(old, topology.Site{Name: name, Mesh: name + ":1", Gateway: name + ":2", API: name + ":3"})
 			})
-			b.must(b.authority("/first").WriteIdentity(b.disk, "/first", grown, topology.NodeID(len(grown.Nodes))))
+			b.must(b.authority("/first").WriteIdentity(b.Disk, "/first", grown, topology.NodeID(len(grown.Nodes))))
 			nodes = append(nodes, b.start("/first", name)...)
 			time.Sleep(5 * time.Second)
 		}
@@ -221,7 +222,7 @@ func TestANodeThatWasAwayWhileAllOthersWereReplacedCatchesUp(t *testing.T) {
 }
 
 func TestABackupShowsNothingWithoutTheAuthority(t *testing.T) {
-	takeBackup(t, func(b bench, nodes []*Node, file []byte) {
+	takeBackup(t, func(b bench, nodes []*node.Node, file []byte) {
 		for _, plain := range []string{"north", "shard-1", backup.ManifestName, fleet.FirstToken} {
 			if bytes.Contains(file, []byte(plain)) {
 				b.Errorf("the backup shows %q", plain)
@@ -239,11 +240,11 @@ func TestABackupShowsNothingWithoutTheAuthority(t *testing.T) {
 
 // The public key that backups are encrypted to is on every node, so anyone may have it.
 func TestAForgedBackupDoesNotRestore(t *testing.T) {
-	takeBackup(t, func(b bench, nodes []*Node, genuine []byte) {
+	takeBackup(t, func(b bench, nodes []*node.Node, genuine []byte) {
 		forger := b.identity("/second", "a")
 		forger.BackupRecipient = b.identity("/first", "a").BackupRecipient
 		var file bytes.Buffer
-		_, err := backup.Write(&file, forger, 1, func(plain io.Writer) error { return nodes[0].writeContents(context.Background(), plain) })
+		_, err := backup.Write(&file, forger, 1, func(plain io.Writer) error { return nodes[0].WriteContents(context.Background(), plain) })
 		b.must(err)
 		_, err = openBytes(file.Bytes(), b.authority("/first"))
 		says(b.T, err, "forged")
@@ -273,16 +274,16 @@ func TestAForgedBackupDoesNotRestore(t *testing.T) {
 }
 
 func TestARestoreContinuesTheAuditLog(t *testing.T) {
-	takeBackup(t, func(b bench, old []*Node, file []byte) {
-		before, err := old[0].fleetServer.Audit(b.Context(), fleetserver.AuditQuery{})
+	takeBackup(t, func(b bench, old []*node.Node, file []byte) {
+		before, err := old[0].FleetServer().Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		for _, n := range old {
 			n.Close()
 		}
 		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
-		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites(), "/third"))
-		after, err := b.start("/third", "a b c d e f")[0].fleetServer.Audit(b.Context(), fleetserver.AuditQuery{})
+		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
+		after, err := b.start("/third", "a b c d e f")[0].FleetServer().Audit(b.Context(), fleetserver.AuditQuery{})
 		b.must(err)
 		if n := len(before); n == 0 || len(after) <= n || !slices.Equal(after[:n], before) || !after[n].Follows(before[n-1]) {
 			b.Errorf("the log was %+v, and is %+v", before, after)
@@ -291,7 +292,7 @@ func TestARestoreContinuesTheAuditLog(t *testing.T) {
 }
 
 func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
-	takeBackup(t, func(b bench, old []*Node, file []byte) {
+	takeBackup(t, func(b bench, old []*node.Node, file []byte) {
 		held, err := old[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		for _, n := range old {
@@ -300,7 +301,7 @@ func TestARestoreAfterATheftTellsHomesOfIt(t *testing.T) {
 		opened, err := openBytes(file, b.authority("/first"))
 		b.must(err)
 		b.must(opened.NoteTheft(b.authority("/first")))
-		b.must(opened.Restore(b.disk, b.authority("/first"), opened.Sites()[:5], "/third"))
+		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites()[:5], "/third"))
 		listed, err := b.start("/third", "a b c d e")[0].FleetConfig().Keys.OpenDirectory()
 		b.must(err)
 		if listed.LastTheft <= held.Serial || len(listed.Nodes) != 5 {

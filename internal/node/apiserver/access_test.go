@@ -121,8 +121,8 @@ func TestChangesAreAuditedAndReachANodeWithNoFleetSeat(t *testing.T) {
 
 func TestTheClientMovesOnFromASilentNode(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		w.net.Pause(1)
-		defer w.net.Heal()
+		w.bench.Net.Pause(1)
+		defer w.bench.Net.Heal()
 		if c := must(w.Cluster(w.ctx)); c.Node != 2 || c.Nodes[0].Reachable || c.CanLose != 1 {
 			w.Errorf("node %d answered, with %+v", c.Node, c)
 		}

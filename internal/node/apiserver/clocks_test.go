@@ -22,7 +22,7 @@ func (w *world) restartWithClocksMoved(by time.Duration) { w.restartAfter(10*tim
 func (w *world) restartAfter(outage, clocksMoved time.Duration) {
 	w.stop(1, 2, 3, 4, 5)
 	time.Sleep(outage)
-	w.clock.Jump(clocksMoved)
+	w.bench.Clock.Jump(clocksMoved)
 	for id := topology.NodeID(1); id <= 5; id++ {
 		w.start(id)
 	}
@@ -130,7 +130,7 @@ func TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet(t *testing.T) {
 				w.restartWithClocksMoved(wrong)
 				homes := w.armedFleet()
 				w.live(homes, time.Minute)
-				w.clock.Jump(-wrong)
+				w.bench.Clock.Jump(-wrong)
 				w.live(homes, 20*time.Second)
 
 				var today, otherDays unit.Watts
@@ -163,7 +163,7 @@ func TestAReportThatIsPlacedOnlyAfterClosingIsAStray(t *testing.T) {
 		}
 		must(w.CloseStatement(w.ctx, 1, 1))
 
-		w.clock.Jump(-time.Minute)
+		w.bench.Clock.Jump(-time.Minute)
 		time.Sleep(10 * time.Second)
 		w.checkIn(h)
 		strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations
@@ -195,7 +195,7 @@ func TestAReportIsNotPaidInTwoClosedStatements(t *testing.T) {
 					must(w.CloseStatement(w.ctx, 2, 1))
 				}
 
-				w.clock.Jump(-apart)
+				w.bench.Clock.Jump(-apart)
 				time.Sleep(10 * time.Second)
 				w.checkIn(h)
 				if s := must(w.Settle(w.ctx, 1)); s.Activations != 1 {

@@ -73,7 +73,7 @@ func TestTwoStatementsThatShareAReportAreNotClosedAtOnce(t *testing.T) {
 		time.Sleep(time.Until(crossing.Add(apart - 2*time.Second)))
 		w.dip()
 		second := must(w.Settle(w.ctx, 2))
-		w.clock.Jump(-apart)
+		w.bench.Clock.Jump(-apart)
 		time.Sleep(10 * time.Second)
 		w.checkIn(h)
 		if first := must(w.Settle(w.ctx, 1)); first.Activations != 1 || second.Activations != 1 {
@@ -82,7 +82,7 @@ func TestTwoStatementsThatShareAReportAreNotClosedAtOnce(t *testing.T) {
 
 		// Two followers are asked, over slow links, so that each has checked before the other commits.
 		leader := *must(w.Cluster(w.ctx)).Groups[topology.Fleet].Leader - 1
-		w.net.SetDelay(20 * time.Millisecond)
+		w.bench.Net.SetDelay(20 * time.Millisecond)
 		var errs [2]error
 		var closing sync.WaitGroup
 		for i := range errs {

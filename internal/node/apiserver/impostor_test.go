@@ -21,11 +21,11 @@ func (w *world) stealFirstNode() *thief.Impostor {
 	w.stop(1)
 	others := w.profile
 	others.Nodes = others.Nodes[1:]
-	honest := must(client.NewWithDialer(others, w.dial))
+	honest := must(client.NewWithDialer(others, w.bench.Dial))
 	w.Cleanup(honest.Close)
 	w.await("the others have leaders", func() bool { return honest.Vet(w.ctx, applicants("north", 9), nil) == nil })
-	impostor := &thief.Impostor{Identity: must(nodedir.LoadIdentity(w.disk, nodedir.IdentityPath(folder, "n1"))), Honest: honest}
-	w.Cleanup(must(impostor.Serve(must(w.net.Host(1).Listen(w.profile.Nodes[0])))))
+	impostor := &thief.Impostor{Identity: must(nodedir.LoadIdentity(w.bench.Disk, nodedir.IdentityPath(folder, "n1"))), Honest: honest}
+	w.Cleanup(must(impostor.Serve(must(w.bench.Net.Host(1).Listen(w.profile.Nodes[0])))))
 	return impostor
 }
 
@@ -55,12 +55,12 @@ func TestAStolenNodeCannotDictateTheDirectory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
 				impostor := w.stealFirstNode()
-				authority := must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder)))
+				authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
 				if c.join == nil {
 					_, err := authority.Dismiss(w.ctx, w.authority, "n5")
 					w.refused(err, 409, c.refusal)
 				} else {
-					must(authority.Admit(w.ctx, w.authority, *c.join, w.disk, folder))
+					must(authority.Admit(w.ctx, w.authority, *c.join, w.bench.Disk, folder))
 				}
 				for _, signed := range append(impostor.Signed(), must(impostor.Honest.Keys(w.ctx)).Directory) {
 					w.wantListed(signed, c.want)
@@ -74,7 +74,7 @@ func TestTheAuthorityBelievesNoMinority(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		impostor := w.stealFirstNode()
 		w.stop(2, 3, 4)
-		authority := must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder)))
+		authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
 		if _, err := authority.Dismiss(w.ctx, w.authority, "n4"); err == nil || !strings.Contains(err.Error(), "no majority") {
 			w.Errorf("removing a node: %v", err)
 		}

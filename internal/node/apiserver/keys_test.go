@@ -70,12 +70,12 @@ func TestOnlyAStolenNodeIsReplacedWhileItRuns(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		stolen := must(w.Cluster(w.ctx)).Nodes[5] // it has no seat in the fleet group
 		newcomer := api.JoinRequest{Site: topology.Site{Name: "x", Mesh: "x:1", Gateway: "x:2", API: "x:3"}, Replaces: stolen.Name}
-		authority := must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder)))
-		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
+		authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+		if _, err := authority.Admit(w.ctx, w.authority, newcomer, w.bench.Disk, folder); err == nil || !strings.Contains(err.Error(), "is running") {
 			w.Errorf("without saying that it is stolen: %v", err)
 		}
 		newcomer.Stolen = true
-		must(authority.Admit(w.ctx, w.authority, newcomer, w.disk, folder))
+		must(authority.Admit(w.ctx, w.authority, newcomer, w.bench.Disk, folder))
 		keys := must(w.Keys(w.ctx))
 		listed := must(directory.Open(keys.Authority, keys.Directory))
 		if listed.At(stolen.Gateway) != nil || listed.At("x:2") == nil || listed.LastTheft != listed.Serial {

@@ -101,7 +101,7 @@ func TestALateReportMakesARevisionAndNeverASecondRecord(t *testing.T) {
 
 		// Other leaders now read other disks, and one of those was empty.
 		w.stop(1, 2, 3, 4, 5)
-		w.ok(w.disk.RemoveAll(folder + "/n2/data"))
+		w.ok(w.bench.Disk.RemoveAll(folder + "/n2/data"))
 		for id := range topology.NodeID(5) {
 			w.start(id + 1)
 		}

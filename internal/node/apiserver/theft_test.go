@@ -40,7 +40,7 @@ func (w *world) whoami(c *client.Client) error {
 
 // jump sets every node's wall clock, and lets cluster time follow.
 func (w *world) jump(by time.Duration) {
-	w.clock.Jump(by)
+	w.bench.Clock.Jump(by)
 	time.Sleep(2 * time.Second)
 }
 
@@ -179,8 +179,8 @@ func TestANodesCertificateIsNotTheAuthority(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		profile := w.profile
 		profile.Token = ""
-		profile.Authority = new(must(must(nodedir.LoadIdentity(w.disk, nodedir.IdentityPath(folder, "n5"))).Credentials.KeyPair()))
-		thief := must(client.NewWithDialer(profile, w.dial))
+		profile.Authority = new(must(must(nodedir.LoadIdentity(w.bench.Disk, nodedir.IdentityPath(folder, "n5"))).Credentials.KeyPair()))
+		thief := must(client.NewWithDialer(profile, w.bench.Dial))
 		defer thief.Close()
 		_, err := thief.ResetTokens(w.ctx)
 		w.refused(err, 401, "token")
@@ -242,7 +242,7 @@ func TestAStrangersStalledRequestIsHungUpOn(t *testing.T) {
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM([]byte(w.profile.CA))
 		for _, path := range []string{"/v1/meter", "/c", "/", "/healthz"} {
-			conn := tls.Client(must(w.dial(w.ctx, "tcp", w.profile.Nodes[0])), &tls.Config{RootCAs: roots, ServerName: "127.0.1.1"})
+			conn := tls.Client(must(w.bench.Dial(w.ctx, "tcp", w.profile.Nodes[0])), &tls.Config{RootCAs: roots, ServerName: "127.0.1.1"})
 			fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: 1000\r\n\r\n", path)
 			w.ok(conn.SetReadDeadline(time.Now().Add(12 * time.Second)))
 			if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -279,7 +279,7 @@ func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
 		}
 		for id := range topology.NodeID(5) {
 			w.stop(id + 1)
-			w.ok(w.disk.RemoveAll(nodedir.DataPath(folder, fmt.Sprint("n", id+1))))
+			w.ok(w.bench.Disk.RemoveAll(nodedir.DataPath(folder, fmt.Sprint("n", id+1))))
 			w.start(id + 1)
 			w.awaitHealth()
 		}

@@ -9,24 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
-	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
-	"prearm/internal/sys/udp/udptest"
+	"prearm/internal/sim/virtual"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -40,13 +34,11 @@ type world struct {
 	*testing.T
 	*client.Client
 	ctx     context.Context
-	net     *meshtest.Network
-	disk    vfs.FS
+	bench   *virtual.Bench
 	profile client.Profile
 	// authority calls as the holder of the authority, with no token.
 	authority *client.Client
 	web       *http.Client
-	clock     *meshtest.Clock // every node's
 	nodes     map[topology.NodeID]*node.Node
 }
 
@@ -58,9 +50,8 @@ const (
 
 func inWorld(t *testing.T, nodes int, test func(w *world)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, ctx: t.Context(), net: meshtest.NewNetwork(), disk: vfs.NewMem(), nodes: map[topology.NodeID]*node.Node{}}
-		w.clock = meshtest.NewClock()
+	virtual.OnBench(t, func(t *testing.T, bench *virtual.Bench) {
+		w := &world{T: t, ctx: t.Context(), bench: bench, nodes: map[topology.NodeID]*node.Node{}}
 		spec := bootstrap.Spec{
 			Regions:  []bootstrap.RegionSpec{{Name: "north", Devices: 60_000, MW: share.MW()}, {Name: "coast", Devices: 10, MW: share.MW()}},
 			Contract: bootstrap.ContractSpec{Lease: lease},
@@ -69,12 +60,7 @@ func inWorld(t *testing.T, nodes int, test func(w *world)) {
 			at := fmt.Sprintf("127.0.1.%d:", i)
 			spec.Nodes = append(spec.Nodes, topology.Site{Name: fmt.Sprint("n", i), Mesh: at + "1", Gateway: at + "2", API: at + "3"})
 		}
-		w.ok(bootstrap.InitOn(w.disk, spec, folder))
-		defer func() {
-			for id := range w.nodes {
-				w.stop(id)
-			}
-		}()
+		w.ok(bootstrap.InitOn(w.bench.Disk, spec, folder))
 		for i := 1; i <= nodes; i++ {
 			w.start(topology.NodeID(i))
 		}
@@ -108,15 +94,8 @@ func (w *world) refused(err error, status int, reason string) {
 }
 
 func (w *world) start(id topology.NodeID) {
-	name, host := fmt.Sprint("n", id), w.net.Host(id)
-	w.nodes[id] = must(node.Start(node.Config{
-		Identity: must(nodedir.LoadIdentity(w.disk, nodedir.IdentityPath(folder, name))), Data: nodedir.DataPath(folder, name),
-		Log: slog.New(slog.DiscardHandler), SnapshotEvery: 64,
-		World: node.World{
-			Clock: w.clock, FS: w.disk, Listen: host.Listen, Dial: host.Dial,
-			ListenUDP: udptest.ListenSilent, // homes here use HTTPS
-		},
-	}))
+	name := fmt.Sprint("n", id)
+	w.nodes[id] = must(w.bench.Start(nodedir.IdentityPath(folder, name), nodedir.DataPath(folder, name), func(c *node.Config) { c.SnapshotEvery = 64 }))
 }
 
 func (w *world) stop(ids ...topology.NodeID) {
@@ -126,30 +105,24 @@ func (w *world) stop(ids ...topology.NodeID) {
 	}
 }
 
-func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	return w.net.Host(topology.Nobody).Dial(ctx, addr)
-}
-
 func (w *world) connect() {
-	file := must(w.disk.Open(bootstrap.ProfilePath(folder)))
+	file := must(w.bench.Disk.Open(bootstrap.ProfilePath(folder)))
 	defer file.Close()
 	w.ok(json.NewDecoder(file).Decode(&w.profile))
 	w.Client = w.with(w.profile.Token)
-	holder := must(must(bootstrap.LoadAuthority(w.disk, bootstrap.AuthorityPath(folder))).Empower(w.profile))
+	holder := must(must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder))).Empower(w.profile))
 	holder.Token = ""
-	w.authority = must(client.NewWithDialer(holder, w.dial))
+	w.authority = must(client.NewWithDialer(holder, w.bench.Dial))
 	w.Cleanup(w.authority.Close)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(w.profile.CA))
-	w.web = &http.Client{Transport: &http.Transport{DialContext: w.dial, TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: w.profile.ServerName}}}
+	w.web = &http.Client{Transport: &http.Transport{DialContext: w.bench.Dial, TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: w.profile.ServerName}}}
 }
 
 func (w *world) with(token string) *client.Client {
 	profile := w.profile
 	profile.Token = token
-	c := must(client.NewWithDialer(profile, w.dial))
+	c := must(client.NewWithDialer(profile, w.bench.Dial))
 	w.Cleanup(c.Close)
 	return c
 }

@@ -142,9 +142,7 @@ func (c *cluster) connect(disk vfs.FS) error {
 
 func (c *cluster) dial(profile client.Profile) (*client.Client, error) {
 	return client.NewWithDialer(profile, func(ctx context.Context, _, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-		defer cancel()
-		return c.tcp.Host(topology.Nobody).Dial(ctx, addr)
+		return dialFromOutside(ctx, c.tcp, addr)
 	})
 }
 

@@ -1,4 +1,5 @@
 // Package virtual plays scenarios against the shipped nodes and devices in
 // virtual time, inside testing/synctest, and has package check judge them. It
-// is all tests; docs/testing.md says how to run more of them.
+// also has the [Bench], on which other packages' tests start whole nodes.
+// docs/testing.md says how to run more scenarios.
 package virtual

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/multiraft"
+	"prearm/internal/node/fleetserver"
+	"prearm/internal/node/gateway"
+	"prearm/internal/node/shardserver"
+)
+
+// The tests of whole nodes are in package node_test, because package virtual, which starts them, imports this one.
+
+var OfferMethod, SurveyMethod, SecretsMethod = offerMethod, surveyMethod, secretsMethod
+
+func (n *Node) Self() topology.Node              { return n.self }
+func (n *Node) Config() Config                   { return n.cfg }
+func (n *Node) Topology() topology.Topology      { return n.topology() }
+func (n *Node) Mesh() *mesh.Mesh                 { return n.mesh }
+func (n *Node) Host() *multiraft.Host            { return n.host }
+func (n *Node) FleetServer() *fleetserver.Server { return n.fleetServer }
+func (n *Node) ShardServer() *shardserver.Server { return n.shardServer }
+func (n *Node) GatewayKeys() *gateway.Keys       { return n.gatewayKeys.Load() }
+
+func (n *Node) WriteContents(ctx context.Context, w io.Writer) error { return n.writeContents(ctx, w) }
