@@ -14,9 +14,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A witness watches a device from outside, while the grid, the owner, the disk
+// An onlooker watches a device from outside, while the grid, the owner, the disk
 // and a cluster that keeps no promises of its own all do as they please.
-type witness struct {
+type onlooker struct {
 	*rig
 	t *rapid.T
 
@@ -29,7 +29,7 @@ type witness struct {
 	boot boot
 }
 
-// boot is what the witness has seen since the device last lost power.
+// boot is what the onlooker has seen since the device last lost power.
 type boot struct {
 	held        plan.Plan
 	expires     unit.Instant
@@ -43,7 +43,7 @@ type boot struct {
 
 func TestPromisesHoldWhateverHappens(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &witness{
+		w := &onlooker{
 			rig: newRig(rapid.Uint64().Draw(t, "seed")), t: t,
 			firstSent: map[checkin.Number]unit.Instant{}, reported: map[checkin.ReportNumber]checkin.Report{},
 		}
@@ -56,11 +56,11 @@ func TestPromisesHoldWhateverHappens(t *testing.T) {
 	})
 }
 
-func oneOf[T any](w *witness, name string, choices ...T) T {
+func oneOf[T any](w *onlooker, name string, choices ...T) T {
 	return rapid.SampledFrom(choices).Draw(w.t, name)
 }
 
-func (w *witness) read() {
+func (w *onlooker) read() {
 	f := oneOf[unit.Millihertz](w, "frequency", 50_000, 50_000, 49_820, 49_790, 49_650, 49_400, 0)
 	d := oneOf(w, "time", 50*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond, 12*time.Second)
 	w.run(d, f)
@@ -69,13 +69,13 @@ func (w *witness) read() {
 	}
 }
 
-func (w *witness) owner() {
+func (w *onlooker) owner() {
 	w.natural.Least = oneOf[unit.Watts](w, "least", -3000, -3000, -1000, OffLimits)
 	w.natural.Lasting = oneOf[unit.Watts](w, "lasting", -3000, -1200, OffLimits)
 	w.observe()
 }
 
-func (w *witness) mishap() {
+func (w *onlooker) mishap() {
 	w.diskDead = oneOf(w, "disk dead", false, false, true)
 	if oneOf(w, "reboot", false, true) {
 		w.boot = boot{}
@@ -84,7 +84,7 @@ func (w *witness) mishap() {
 	w.serve()
 }
 
-func (w *witness) reply() {
+func (w *onlooker) reply() {
 	w.granted++
 	a := checkin.Reply{
 		Number: w.newest - oneOf[checkin.Number](w, "age", 0, 0, 0, 1),
@@ -104,14 +104,14 @@ func (w *witness) reply() {
 	w.receive(&a)
 }
 
-func (w *witness) lastReport() (n checkin.ReportNumber) {
+func (w *onlooker) lastReport() (n checkin.ReportNumber) {
 	for _, r := range w.request.Reports {
 		n = r.Number
 	}
 	return n
 }
 
-func (w *witness) receive(a *checkin.Reply) {
+func (w *onlooker) receive(a *checkin.Reply) {
 	before, _ := w.Plan()
 	w.Receive(w.now, 0, a)
 	if p, _ := w.Plan(); p != before {
@@ -127,7 +127,7 @@ func (w *witness) receive(a *checkin.Reply) {
 	w.serve()
 }
 
-func (w *witness) checkSend(send Send, gateway int) {
+func (w *onlooker) checkSend(send Send, gateway int) {
 	q, disk, b := &w.request, w.stored(), &w.boot
 	switch {
 	case gateway < 0 || gateway >= w.config.Gateways:
@@ -156,7 +156,7 @@ func (w *witness) checkSend(send Send, gateway int) {
 	}
 }
 
-func (w *witness) checkResponse() {
+func (w *onlooker) checkResponse() {
 	b := &w.boot
 	if b.activated && !w.Activated() {
 		b.answered, b.awaitsFresh, b.mustEnd = false, true, min(b.mustEnd, w.now.Add(plan.RestoreWindow))
@@ -184,7 +184,7 @@ func (w *witness) checkResponse() {
 }
 
 // mustRecover gives the device a calm grid, a sound disk and an honest cluster.
-func (w *witness) mustRecover() {
+func (w *onlooker) mustRecover() {
 	w.diskDead = false
 	w.serve()
 	for range time.Minute / (200 * time.Millisecond) {

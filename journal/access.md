@@ -24,7 +24,7 @@ A fourth, that changes go into the audit log, was true only of the last 50,000, 
    for ever, and the keys of nodes long removed can still sign a fork of it.
 3. *Signed by the authority.* Seats move by themselves, and contracts change daily, so it could not stay off line.
 4. **Chosen: three peers offer the same bytes.** Every node already offered its fleet config to every other, so the receiver only counts. An honest node offers
-   only what was committed, and any node that the authority has certified is a witness, so no history is needed.
+   only what was committed, and any node that the authority has certified may offer it, so no history is needed.
 
 A node with an empty disk takes two: after three disks of five are lost, only two nodes can tell it anything. It costs that a node which reaches only two others
 keeps its old fleet config, and that a cluster with four empty disks cannot be refilled from the fifth by itself.

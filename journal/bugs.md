@@ -853,8 +853,8 @@ All three tests failed before.
 
 - **Symptom.** At 2 s a sync, a reading of capacity took up to 7 s, and the p99 wait was 13 s where it is now 4.6.
 - **Found by** `TestSlowDisksCostOnlyTime`, in which replicas compare their states every few seconds.
-- **Cause.** Each checkpoint is a log entry with a sync of its own, and whatever follows waits for it.
-- **Fix.** The interval is at least a hundred times what committing the last checkpoint took.
+- **Cause.** Each comparison is a log entry with a sync of its own, and whatever follows waits for it.
+- **Fix.** The interval is at least a hundred times what committing the last comparison took.
 - **Missed because** its cost was counted in CPU only, and the 2 s case is not in the short tests.
 
 ## A lender refilled the room that it had kept for a stuck home

@@ -36,7 +36,7 @@ And when all five stepped back, time ran at half speed: an error that changes fr
 | Give devices a time that is not UTC, and never steps | It has the same gaps at every outage, so it needs the same record of them, and nobody can read it. |
 | **Hold over, and correct what gets through** | Chosen. |
 
-There are three witnesses: the wall clock, the monotonic clock, and the meter, whose posts tell the time if they keep pace with the monotonic clock (an import does not).
+There are three sources of time: the wall clock, the monotonic clock, and the meter, whose posts tell the time if they keep pace with the monotonic clock (an import does not).
 
 **Holding over** (`internal/cluster/mesh/steady.go`). Once the meter has agreed with a node's clock, to within 2 s, a step of over 1 s is left out of that node's vote. It is let in
 when the meter sides with it, or after an hour with no word from the meter. The meter never sets the time: it only chooses between two that the node's own clock has shown.

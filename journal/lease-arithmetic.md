@@ -35,7 +35,7 @@ Deadlines are replicated state, so they cannot be in any one node's clock.
 | One log clock that stops during an election | Safe for the ceiling. It lengthens every lease in the floor by the outage, as etcd's elections once did. |
 | Empty the floor at each failover | Safe and simple. Reported capacity stays low until each device has come back, up to 25 s, against a target of 2 s. |
 | Exchange clock bounds by round trips | Works, but is a second protocol, with state outside the log. |
-| **Two clocks, and witnesses in the log** | Chosen. |
+| **Two clocks, and the nodes' clock readings in the log** | Chosen. |
 
 The ledger has a *fast* clock, which never moves less than true time, and a *slow* clock, which never moves more.
 The floor expires by the first and the ceiling by the second. Each entry carries the newest reading that the leader had
@@ -44,12 +44,12 @@ that reading, which bounds the gap with no assumption about delay. The fast cloc
 not at all. A leader whose machine has rebooted since has no such reading, so the fast clock leaps a whole lease: the third option,
 as the special case. So elections prefer a seat that has stayed up. It is 40 lines of `ledger/clock.go`, pure, and tested against true time.
 
-**A restart is not a reboot.** Witnesses were at first keyed by process, so restarting all five emptied the floor, though
+**A restart is not a reboot.** Readings were at first keyed by process, so restarting all five emptied the floor, though
 `CLOCK_BOOTTIME` had run on. They are now keyed by the kernel's boot id, the container's clock offsets and the node. With 1,000 devices
 and all five away for 3 s, 97% is reported 1.1 s after the last start, which is the census, and was after 17.4 s. Our first test,
 of 30 s away, passed before the change too: by then every device is due, and comes at once. The short outage is the hard one.
 On real processes, `scenarios/restart.yaml` at 19,200 devices took 1.4 s after 3 s away and 1.6 s after 30 s (one run).
-A reading below its witness, as after restoring an image of a machine's memory, bounds nothing.
+A reading below the last from its clock, as after restoring an image of a machine's memory, bounds nothing.
 
 **A hole that we nearly left.** A leader can stamp an entry, stall, lose an election, win the next, and only then
 append it. The slow clock would count the time between twice. So a stamp names its term, and an entry that reaches the
@@ -83,7 +83,7 @@ that: with a quarter of a region dark, 79% could be delivered when the excuse ra
 age, and a request that names a plan was made after that plan was granted. So a shard also dates its own devices' word by the
 plans that they name, with no assumption about delay, and allows a second for one meter to see a dip before another. While there is
 a gap, recalled devices come every second, so the word is fresh just when it is needed. The same run now holds 100%, and so does one
-with 40% dark. A region that is wholly cut off has no witnesses of its own, and still waits 20 s for the other regions' word.
+with 40% dark. A region that is wholly cut off has no votes of its own, and still waits 20 s for the other regions' word.
 
 **What the slack had hidden.** The property test failed at once (seed 6). A request made just before its lease ended arrived
 after the account had left the ceiling, and the ledger believed it and renewed a plan whose room was another's by then. Only the

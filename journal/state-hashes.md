@@ -1,6 +1,6 @@
 # Comparing the replicas' states
 
-**Today.** About once a minute, when none of a node's logs has grown fast for 5 s, a leader puts a *checkpoint* in its log. There each seat hashes
+**Today.** About once a minute, when none of a node's logs has grown fast for 5 s, a leader starts a *comparison*, with a record in its log. There each seat hashes
 its snapshot and all the history that has not expired, and asks the others for theirs. One that three others outvote halts, and is
 emptied and refilled. If no three agree nothing is destroyed, and an alarm is raised.
 
@@ -24,7 +24,7 @@ Now the archive stores a hash beside each block, and a comparison reads those: 8
 | the fleet group, with every name | 200 to 280 ms | about 8 minutes | 0.003 cores |
 
 The last column is worked out, not measured. The interval stretches to 2,000 times the cost, so that a state
-which grows for years stays cheap. A checkpoint that begins just before a storm still runs into it, by as long as it takes.
+which grows for years stays cheap. A comparison that begins just before a storm still runs into it, by as long as it takes.
 
 **Who decides.** Each seat judges only itself, on three equal hashes from others. If the leader collected the hashes, a wrong leader would judge the rest.
 

@@ -30,7 +30,7 @@ func (c *cluster) decide(d Decision) {
 }
 
 // bareMajority has three nodes save some reports that the other two never hear of.
-func (c *cluster) bareMajority() (leader, holder, witness NodeID, ignorant []NodeID) {
+func (c *cluster) bareMajority() (leader, holder, forgetful NodeID, ignorant []NodeID) {
 	leader, f := c.settle()
 	c.net.split(f[2:]...)
 	c.mustSave(leader, 3)
@@ -39,36 +39,36 @@ func (c *cluster) bareMajority() (leader, holder, witness NodeID, ignorant []Nod
 	return leader, f[0], f[1], f[2:]
 }
 
-func TestAWipedWitnessWaitsForThoseWhoRemember(t *testing.T) {
+func TestAWipedVoterWaitsForThoseWhoRemember(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
-		leader, holder, witness, ignorant := c.bareMajority()
+		leader, holder, forgetful, ignorant := c.bareMajority()
 		c.kill(leader, holder)
-		c.wipe(witness)
-		c.start(witness)
+		c.wipe(forgetful)
+		c.start(forgetful)
 		c.net.heal()
 		c.save(ignorant[0], 15*time.Second)
-		c.waitsFor(witness, "only copy", leader, holder)
+		c.waitsFor(forgetful, "only copy", leader, holder)
 		c.recover()
 	})
 }
 
-func TestAWipedWitnessVotesAsIfItRemembered(t *testing.T) {
+func TestAWipedVoterVotesAsIfItRemembered(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, f := c.settle()
-		holder, witness, ignorant := f[0], f[1], f[2:]
+		holder, forgetful, ignorant := f[0], f[1], f[2:]
 		c.net.hold(func(m message) bool { return m.method == methodAppend && among(m.to, ignorant...) })
 		c.mustSave(leader, 3)
 		c.net.hold(func(m message) bool { return m.method == methodAppend && m.to != holder })
-		c.wipe(witness)
-		c.start(witness)
-		c.await("the census", 2*time.Second, func() bool { return c.status(witness).Phase == Follower })
+		c.wipe(forgetful)
+		c.start(forgetful)
+		c.await("the census", 2*time.Second, func() bool { return c.status(forgetful).Phase == Follower })
 
 		c.kill(leader, holder)
 		c.net.split(leader, holder)
 		if c.save(ignorant[0], 15*time.Second) {
 			t.Error("a log that lacks saved reports was elected")
 		}
-		c.waitsFor(witness, "votes only for a log that reaches", leader, holder)
+		c.waitsFor(forgetful, "votes only for a log that reaches", leader, holder)
 		c.recover()
 	})
 }

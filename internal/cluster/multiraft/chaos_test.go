@@ -111,10 +111,10 @@ func (s *saboteur) strike() {
 func (s *saboteur) forget(a, b NodeID) {
 	s.net.split(a, b)
 	time.Sleep(1500 * time.Millisecond)
-	witness := except(a, b)[s.IntN(3)]
+	forgetful := except(a, b)[s.IntN(3)]
 	s.review()
-	s.net.split(a, b, witness)
-	s.damage(witness)
+	s.net.split(a, b, forgetful)
+	s.damage(forgetful)
 }
 
 func (s *saboteur) damage(id NodeID) {

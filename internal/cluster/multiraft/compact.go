@@ -9,7 +9,7 @@ import (
 // logGrowth is how much log a restart would have to replay.
 type logGrowth struct {
 	bytes, entries atomic.Uint64
-	recent         atomic.Uint64 // bytes since Host.proposeCheckpoints last looked
+	recent         atomic.Uint64 // bytes since Host.proposeComparisons last looked
 	overdue        atomic.Bool   // a snapshot is wanted, whatever the size
 
 	seen uint64 // bytes, when due was last called

@@ -17,7 +17,7 @@ import (
 )
 
 // Raft keeps the logs equal, but a bug or bad memory can still make the states
-// differ. So in calm a leader puts a checkpoint in the log, at which each replica
+// differ. So in calm a leader puts a record in the log, at which each replica
 // hashes its state and its whole history, and asks the others for their hashes.
 // A replica that three others outvote steps aside and is refilled. Without three
 // equal hashes nobody knows which state is right, so nothing is destroyed.
@@ -33,10 +33,10 @@ const hashesKept = 8
 
 // A comparison is one replica's part in comparing states.
 type comparison struct {
-	checkpoint atomic.Uint64 // the index of the newest
+	newest     atomic.Uint64 // the index of the newest comparison
 	cost       atomic.Int64  // how long it held up the machine
 	commitTime atomic.Int64  // how long the last that this replica proposed held up the log
-	// agreed is the newest checkpoint at which a majority shared this replica's hash.
+	// agreed is the newest comparison at which a majority shared this replica's hash.
 	// disputed is the newest at which hashes differed and none had a majority.
 	agreed, disputed atomic.Uint64
 	// checked is the newest at which more replicas had this one's hash than had any other.
@@ -48,7 +48,7 @@ type comparison struct {
 	mu     sync.Mutex
 	hashes []stateHash
 
-	waited time.Duration // since one was last due; for Host.proposeCheckpoints alone
+	waited time.Duration // since one was last due; for Host.proposeComparisons alone
 }
 
 type stateHash struct{ index, sum uint64 }
@@ -60,8 +60,8 @@ type Divergence struct {
 	Time  time.Time `json:"time"`
 }
 
-// proposeCheckpoints waits for calm in all of the node's groups, since they share its cores.
-func (h *Host) proposeCheckpoints() {
+// proposeComparisons waits for calm in all of the node's groups, since they share its cores.
+func (h *Host) proposeComparisons() {
 	const tick = time.Second
 	var calm time.Duration
 	for clock.Sleep(h.ctx, tick) {
@@ -74,21 +74,21 @@ func (h *Host) proposeCheckpoints() {
 		}
 		for _, rep := range groups {
 			rep.comparison.waited += tick
-			if rep.checkpointDue(calm) {
+			if rep.comparisonDue(calm) {
 				rep.comparison.waited = 0
-				rep.proposeCheckpoint()
+				rep.proposeComparison()
 			}
 		}
 	}
 }
 
-func (rep *Replica) checkpointDue(calm time.Duration) bool {
+func (rep *Replica) comparisonDue(calm time.Duration) bool {
 	c := &rep.comparison
 	interval := max(rep.host.limits.compareInterval, hashingRatio*time.Duration(c.cost.Load()), commitRatio*time.Duration(c.commitTime.Load()))
 	return c.waited >= interval && calm >= calmWait || c.waited >= maxDeferral*interval
 }
 
-func (rep *Replica) proposeCheckpoint() {
+func (rep *Replica) proposeComparison() {
 	if _, leading := rep.Leading(); !leading || !rep.enter() {
 		return
 	}
@@ -96,19 +96,19 @@ func (rep *Replica) proposeCheckpoint() {
 	go func() {                      // so that one group's slow disk holds up no other
 		defer rep.work.Done()
 		began := time.Now()
-		_, _ = rep.proposeRecord(rep.leadership.Load(), record{checkpoint, after}).Wait() // if it fails, the next will do
+		_, _ = rep.proposeRecord(rep.leadership.Load(), record{compareStates, after}).Wait() // if it fails, the next will do
 		rep.comparison.commitTime.Store(int64(min(time.Since(began), maxCommitTime)))
 	}()
 }
 
-// beginComparison takes the state at a checkpoint, which is the end of the span,
+// beginComparison takes the state at a comparison, which is the end of the span,
 // and leaves the rest to another goroutine. The caller holds rep.applying.
 func (rep *Replica) beginComparison(history span) {
 	c := &rep.comparison
-	if history.to <= c.checkpoint.Load() {
+	if history.to <= c.newest.Load() {
 		return // it is being replayed
 	}
-	c.checkpoint.Store(history.to)
+	c.newest.Store(history.to)
 	if !rep.caughtUp() || rep.host.Pruned(rep.id) > history.from { // it may have deleted some of that history
 		return
 	}
@@ -195,7 +195,7 @@ func (rep *Replica) countHashes(own stateHash) (alike, rivals int) {
 	return votes[own.sum], rivals
 }
 
-// A hashAnswer is another replica's hash at a checkpoint, and how far it has got.
+// A hashAnswer is another replica's hash at a comparison, and how far it has got.
 type hashAnswer struct {
 	known bool
 	sum   uint64

@@ -26,7 +26,7 @@ func (c *cluster) refilled() (ids []NodeID) {
 	return slices.DeleteFunc(slices.Clone(everyone), func(id NodeID) bool { return c.status(id).Divergence.Count == 0 })
 }
 
-// awaitAgreement waits until all five have agreed at a checkpoint that is yet to come.
+// awaitAgreement waits until all five have agreed at a comparison that is yet to come.
 func (c *cluster) awaitAgreement() {
 	c.t.Helper()
 	var last uint64
@@ -173,8 +173,8 @@ func TestNoStateIsHashedInAStorm(t *testing.T) {
 			c.must(err)
 			time.Sleep(500 * time.Millisecond)
 		}
-		if index := rep.comparison.checkpoint.Load(); index != 0 {
-			t.Fatalf("entry %d is a checkpoint", index)
+		if index := rep.comparison.newest.Load(); index != 0 {
+			t.Fatalf("entry %d is a comparison", index)
 		}
 		time.Sleep(calmWait + 2*time.Second)
 		if c.status(leader).Agreed == 0 {

@@ -68,7 +68,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.HandleLeader(methodBackupHistory, h.serveBackupHistory)
 	h.work.Go(h.runTicker)
 	h.work.Go(h.runSnapshots)
-	h.work.Go(h.proposeCheckpoints)
+	h.work.Go(h.proposeComparisons)
 	return h
 }
 

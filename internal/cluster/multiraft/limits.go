@@ -14,7 +14,7 @@ type limits struct {
 	trailing             uint64 // entries kept for followers that lag
 	segment, chunk       int    // bytes in one file of log, and in one message of history
 
-	compareInterval time.Duration // the least time between two checkpoints
+	compareInterval time.Duration // the least time between two comparisons
 }
 
 const defaultSnapshotEvery = 8192

@@ -140,7 +140,7 @@ func (rep *Replica) applyRecord(entry *raft.Log) error {
 				return nil
 			})
 		}
-	case r.kind == checkpoint:
+	case r.kind == compareStates:
 		rep.beginComparison(span{r.number, entry.Index})
 	}
 	return err

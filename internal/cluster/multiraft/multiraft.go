@@ -108,7 +108,7 @@ type Status struct {
 	Halt *Halt `json:"halt,omitempty"`
 	// Skipped is the entry that it last left out, since it started.
 	Skipped uint64 `json:"skipped,omitempty"`
-	// Agreed is the last checkpoint at which a majority had this replica's state.
+	// Agreed is the last comparison at which a majority had this replica's state.
 	// Disputed, unless zero, is a later one at which no state had a majority.
 	Agreed     uint64     `json:"agreed"`
 	Disputed   uint64     `json:"disputed,omitempty"`

@@ -26,8 +26,8 @@ const (
 	resignation
 	// A skip leaves out the machine's entries from the numbered one up to itself: see skip.go.
 	skip
-	// A checkpoint has every replica hash its state, and its history after the numbered entry: see compare.go.
-	checkpoint
+	// A compareStates record has every replica hash its state, and its history after the numbered entry: see compare.go.
+	compareStates
 )
 
 func (r record) encode() []byte { return wire.Uint([]byte{recordMark, byte(r.kind)}, r.number) }
@@ -45,7 +45,7 @@ func recordIn(e *raft.Log) (record, error) {
 		return record{}, nil
 	}
 	r := wire.NewReader(e.Data[1:])
-	found := record{recordKind(r.UpTo(uint64(checkpoint))), r.Uint()}
+	found := record{recordKind(r.UpTo(uint64(compareStates))), r.Uint()}
 	if err := r.End(); err != nil {
 		return record{}, fmt.Errorf("%w; is this node older than the others?", err)
 	}

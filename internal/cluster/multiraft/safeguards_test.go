@@ -27,9 +27,9 @@ type safeguard struct {
 func without(name, test string, edits ...mutant.Edit) safeguard { return safeguard{name, test, edits} }
 
 var safeguards = []safeguard{
-	without("the census", "TestAWipedWitnessWaits", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
+	without("the census", "TestAWipedVoterWaits", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
 	without("the census, under random faults", "TestRandomFaultsLoseNothing/^..?$", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
-	without("the barrier's log", "TestAWipedWitnessVotes", here("voteBarrier.allow", " && !q.last.Before(b.last)", "")),
+	without("the barrier's log", "TestAWipedVoterVotes", here("voteBarrier.allow", " && !q.last.Before(b.last)", "")),
 	without("the barrier's term for votes", "TestNoSecondVote", here("voteBarrier.allow", "q.term > b.term && ", "")),
 	without("the barrier's term for appends", "TestAnOldDiskDoesNotServe", here("Replica.startRaft", "rep.store.Votes.SetTerm(barrier.term)", "")),
 	without("the quiet start", "TestAVoteDoesNotOutlive/soon", here("elector.quiet", "< quietStartDelay", "< 0")),
@@ -71,7 +71,7 @@ var safeguards = []safeguard{
 		here("Replica.resignLocked", "_, _ = rep.proposeRecord(lead, record{resignation, index}).Wait()", "")),
 	without("taking back a skipped entry's history", "TestAMendedNode", here("Replica.rewind", "held < from", "held < 0*from")),
 	without("hashing the history", "TestAHistoryThatDiffers", here("Replica.hash", "rep.store.Shelf == nil", "true")),
-	without("waiting for calm to hash", "TestNoStateIsHashed", here("Replica.checkpointDue", "calm >= calmWait", "true")),
+	without("waiting for calm to hash", "TestNoStateIsHashed", here("Replica.comparisonDue", "calm >= calmWait", "true")),
 	without("a majority of hashes", "TestWithNoMajority", here("Replica.compare", "rivals > maxFaults", "rivals >= maxFaults")),
 	without("three copies before a refill", "TestASeatIsNotEmptied", here("Replica.isCopied", "> maxFaults", "> 0")),
 	without("refilling in the order of seats", "TestThreeReplicasThat", here("Replica.heldFor", "seat < rep.seat", "false")),

@@ -78,7 +78,7 @@ const (
 	maxDeferral = 10
 	// hashingRatio stretches the interval for a large state, to so many times what taking it cost.
 	hashingRatio = 2000
-	// commitRatio stretches it for slow disks, where a checkpoint's own sync delays every
+	// commitRatio stretches it for slow disks, where a comparison's own sync delays every
 	// entry behind it, to so many times what committing the last one took.
 	commitRatio = 100
 	// maxCommitTime caps that time, because the process may have been paused.

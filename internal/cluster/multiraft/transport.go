@@ -166,7 +166,7 @@ func (t *transport) awaitCheck(ctx context.Context, index uint64) bool {
 		}
 		if _, ready := t.Leading(); ready && time.Since(asked) > 2*hashPolls*hashPollInterval {
 			asked = time.Now()
-			t.proposeCheckpoint()
+			t.proposeComparison()
 		}
 		if !clock.Sleep(ctx, probeInterval) {
 			return false

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// BenchmarkComparison is what each replica of a full shard pays at a checkpoint.
+// BenchmarkComparison is what each replica of a full shard pays at a comparison.
 // Only the snapshot holds up its entries.
 func BenchmarkComparison(b *testing.B) {
 	w := newWorld(b, 1, static, topology.ShardSize)
