@@ -109,6 +109,7 @@ class Controller {
       calm: ackOnly ? undefined : this.#calm(),
     };
     while (!fits(request)) reports.pop();
+    request.canDateAgain = this.#reports.canDateAgain(reports);
 
     this.#said = request;
     this.#open = { madeAt: this.#now(), state, news };
@@ -194,7 +195,8 @@ class Controller {
     if (request.part && reply.partSaved) this.#reports.markPartSaved(request.part);
     const toldTime = this.#reports.hearTime(reply, sentAt);
     const allSaved = saved.length === request.reports.length && (!request.part || reply.partSaved);
-    return toldTime && allSaved && this.#reports.unsaved.length > 0;
+    const datedAgain = toldTime && this.#reports.dateInPresentEra();
+    return datedAgain || (toldTime && allSaved && this.#reports.unsaved.length > 0);
   }
 
   #noteRearmed({ recorded }) {

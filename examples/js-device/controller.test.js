@@ -336,6 +336,18 @@ test('rule 16: a dip between two power cuts, with no network, is bounded on both
   assert.deepEqual(notAfter, { era: 1, time: EPOCH + 100_002 - 2000 });
 });
 
+test('rule 16: a report that a new era leaves unsaved goes again at once, with both dates', () => {
+  const bench = armed();
+  const crossedAt = bench.dip();
+  assert.equal(bench.request.canDateAgain, true);
+  bench.bootTime += 60_000;
+  bench.reply({ era: 2 });
+  const [{ crossing, others }] = bench.request.reports;
+  assert.equal(bench.asking, true);
+  assert.deepEqual([crossing.era, crossing.time], [2, EPOCH + 60_000 + crossedAt]);
+  assert.deepEqual(others.map(({ era, time }) => [era, time]), [[1, EPOCH + crossedAt]]);
+});
+
 test('rule 17: calm is told after 5 s', () => {
   const bench = armed();
   assert.equal(bench.request.calm, undefined);

@@ -28,7 +28,7 @@ function encodeRequest(request) {
   const { nonce, calm, part } = request;
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
-    flags(request.ackOnly, request.frozen, request.unanswered, request.askGateways),
+    flags(request.ackOnly, request.frozen, request.unanswered, request.askGateways, request.canDateAgain),
     uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],
@@ -40,13 +40,16 @@ function encodeRequest(request) {
 
 // encodeReport takes each point of power as [ms since the crossing, watts].
 function encodeReport(report) {
-  const { crossing, gap, merged, skipped, power } = report;
+  const { crossing, others = [], gap, merged, skipped, power } = report;
+  const uncertainty = (date) => uint(Math.ceil(date.uncertainty / 10));
+  const other = (date) => [uint(date.era), int(date.time - crossing.time), uncertainty(date)];
   const bound = ({ era, time } = { era: 0, time: 0 }) => [uint(era), uint(time)];
   const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
-    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart),
-    crossing ? [uint(crossing.era), uint(Math.ceil(crossing.uncertainty / 10))] : [bound(report.notBefore), bound(report.notAfter)],
+    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart, others.length > 0),
+    crossing ? [uint(crossing.era), uncertainty(crossing)] : [bound(report.notBefore), bound(report.notAfter)],
+    others.length > 0 ? [uint(others.length), others.map(other)] : [],
     gap === undefined ? [] : uint(gap),
     merged === undefined ? [] : uint(merged),
     skipped > 0 ? uint(skipped) : [],

@@ -11,7 +11,8 @@ const MAX_RECEIPTS = 42; // saved reports are kept, in case it was a stolen node
 const MAX_UNSAVED = 200;
 const MAX_MS = 2 ** 32;
 const LATEST_BELIEVABLE = 2 ** 42;
-const POINTS_PER_REQUEST = 110; // of at most 8 bytes each
+const MAX_OTHERS = 5;
+const POINTS_PER_REQUEST = 100; // of at most 8 bytes each
 
 // Reports go out oldest first, and a theft puts the receipts back in front of them.
 // So an unsaved report with this many before it has never been sent.
@@ -32,7 +33,7 @@ const earliest = (date) => shift(date.time, -date.uncertainty);
 const latest = (date) => date.time + date.uncertainty;
 const agree = (a, b) => a.era === b.era && earliest(a) <= latest(b) && earliest(b) <= latest(a);
 
-// combine makes the best of two dates of one moment.
+// combine makes the best of two dates of one moment in one era.
 function combine(a, b) {
   if (!agree(a, b)) return a.uncertainty < b.uncertainty ? a : b;
   const from = Math.max(earliest(a), earliest(b));
@@ -46,6 +47,8 @@ class Reports {
   #kept; // { number, unsaved, receipts, lastTheft, checkpoint, passed }, on disk
   #passedAtBoot;
   #fix;
+  #earlierFixes = []; // the best of each of the last few eras before that of #fix
+  #crossedAt = new WeakMap(); // of each report that this boot has filed
   #replies = 0;
   #held = new Map(); // from a report that awaits a better date to its crossedAt, if that was in this boot
   #previous; // { report, crossedAt } of this boot's last
@@ -99,6 +102,7 @@ class Reports {
     const report = this.#draft(crossedAt, account);
     if (!this.#canDate(crossedAt) || this.#vague) this.#held.set(report, crossedAt);
     this.#keep(report);
+    this.#crossedAt.set(report, crossedAt);
     this.#previous = { report, crossedAt };
   }
 
@@ -125,7 +129,10 @@ class Reports {
 
   #draft(crossedAt, account) {
     const report = { nonce: this.#nonce, number: this.#kept.number + 1, ...account };
-    if (this.#fix) report.crossing = dateBy(this.#fix, crossedAt);
+    for (const fix of this.#earlierFixes) {
+      if (Math.abs(crossedAt - fix.at) <= FIX_REACH) addDate(report, dateBy(fix, crossedAt));
+    }
+    if (this.#fix) addDate(report, dateBy(this.#fix, crossedAt));
     else report.notBefore = this.#surelyPassed(crossedAt);
 
     const previous = this.#previous;
@@ -158,6 +165,7 @@ class Reports {
       const halfTrip = Math.ceil((this.#now() - sentAt) / 2);
       const fix = { at: sentAt + halfTrip, time, uncertainty: halfTrip + 1, era };
       const old = this.#fix && dateBy(this.#fix, fix.at);
+      if (old && old.era !== era) this.#earlierFixes = [...this.#earlierFixes, this.#fix].slice(-MAX_OTHERS);
       if (!old || !agree(old, fix) || fix.uncertainty <= old.uncertainty) this.#fix = fix;
       for (const [report, crossedAt] of this.#held) redate(report, crossedAt, fix);
     }
@@ -165,9 +173,22 @@ class Reports {
     return believable;
   }
 
+  // canDateAgain says whether there are reports, and a reply could give each another date.
+  canDateAgain(reports) {
+    return reports.length > 0 && reports.every((report) => report.crossing && this.#crossedAt.has(report));
+  }
+
+  // dateInPresentEra adds a date to each unsaved report of this boot that has none in the newest era, and says whether there was any.
+  dateInPresentEra() {
+    const behind = this.unsaved.filter((report) => this.canDateAgain([report]) && report.crossing.era !== this.#fix.era);
+    for (const report of behind) addDate(report, dateBy(this.#fix, this.#crossedAt.get(report)));
+    return behind.length > 0;
+  }
+
   // forgetFix is for when a stolen node may have told the time.
   forgetFix() {
     this.#fix = undefined;
+    this.#earlierFixes = [];
     this.#replies = 0;
   }
 
@@ -201,14 +222,20 @@ function merge(earlier, later) {
   };
 }
 
+// addDate makes a date the report's crossing. The one that it had is combined with that, or if of another era joins the others.
+function addDate(report, date) {
+  const old = report.crossing;
+  if (old && old.era !== date.era) report.others = [...(report.others ?? []), old].slice(-MAX_OTHERS);
+  report.crossing = old?.era === date.era ? combine(old, date) : date;
+}
+
 function redate(report, crossedAt, fix) {
   if (crossedAt === undefined) { // it ended before this boot began
     const time = shift(latest(dateBy(fix, 0)), -report.duration);
     const known = report.notAfter?.era === fix.era ? report.notAfter.time : Infinity;
     report.notAfter = { era: fix.era, time: Math.min(time, known) };
   } else {
-    const date = dateBy(fix, crossedAt);
-    report.crossing = report.crossing ? combine(report.crossing, date) : date;
+    addDate(report, dateBy(fix, crossedAt));
   }
 }
 

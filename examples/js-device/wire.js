@@ -15,7 +15,7 @@ const int = (n) => uint(n < 0 ? -2 * n - 1 : 2 * n);
 const curve = ({ w, line, level }) => (w ? [uint(w), uint(line ? LINE : level)] : uint(0));
 
 // flags sets bit 0 if its first argument is true, bit 1 if its second is, and so on.
-const flags = (...bits) => bits.reduce((byte, bit, i) => (bit ? byte | (1 << i) : byte), 0);
+const flags = (...bits) => uint(bits.reduce((sum, bit, i) => (bit ? sum | (1 << i) : sum), 0));
 
 function option(tag, ...parts) {
   const value = join(parts);
@@ -53,11 +53,7 @@ class Reader {
   string() { return this.bytes(this.uint()).toString(); }
   rest() { return this.bytes(this.#left.length); }
 
-  flags() {
-    const [byte] = this.bytes(1);
-    if (byte >= 128) throw new Error('the flags have their top bit set');
-    return byte;
-  }
+  flags() { return this.uint(2 ** 14 - 1); }
 
   curve() {
     const w = this.uint(MAX_WATTS);
