@@ -179,9 +179,9 @@ func TestClockSchedules(t *testing.T) {
 	})
 }
 
-// TestClockSchedulesWithReboots takes away every monotonic clock in turn. The nodes lose power
+// TestRebootSchedules are clock schedules that take away every monotonic clock in turn. The nodes lose power
 // where they would have crashed, and the meter reboots. A tenth of the sensors fail, too.
-func TestClockSchedulesWithReboots(t *testing.T) {
+func TestRebootSchedules(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		s := parsed(t, clockSchedule(seed))
 		s.Name = fmt.Sprint("reboots-", seed)
