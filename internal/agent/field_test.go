@@ -149,7 +149,7 @@ func (f *field) settle(devices int) map[string]map[string]string {
 			return []any{events, err}, false
 		}
 		statement, err = f.client.Settle(ctx, events[0].ID)
-		return []any{statement, err}, err == nil && statement.Missing == 0 && len(statement.Lacking) == 0
+		return []any{statement, err}, err == nil && statement.Clock == "measured" && statement.Missing+statement.Unplaced == 0 && len(statement.Lacking) == 0
 	})
 	var file bytes.Buffer
 	f.must(f.client.Export(ctx, statement.Event, statement.Revision, client.RecordsCSV, &file))
