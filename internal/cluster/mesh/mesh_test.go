@@ -158,7 +158,8 @@ func TestADeathIsKnownAtOnceAndSoIsAReturn(t *testing.T) {
 		m := c.Start(2)
 		synctest.Wait()
 		after, _ := c.Mesh(1).Heard(2)
-		if !c.Mesh(1).Reachable(2) || !m.Reachable(1) || after.Incarnation == before.Incarnation || after.Incarnation != m.Incarnation() || len(resets) > 0 {
+		own, _ := m.Heard(2)
+		if !c.Mesh(1).Reachable(2) || !m.Reachable(1) || after.Incarnation == before.Incarnation || after.Incarnation != own.Incarnation || len(resets) > 0 {
 			t.Errorf("after the return: reachable %v, incarnation %x then %x", c.Mesh(1).Reachable(2), before, after)
 		}
 	})
