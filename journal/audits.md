@@ -4,38 +4,7 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**Four new clock schedules break promise 10.** Each fails at 44f36cf and at 599131d, and also without either of the fixes to placing, 25cc28d and a233a32.
-
-| seed | what happened | cause |
-|---|---|---|
-| 9200081 | Reports of the dip at 30 s were settled in its twin at 10 s, and 11 records said `missing`. | The nodes were 20 s fast and the meter 20 s slow. `Correction.ByMeter` keeps an offset that the era's neighbours rule out. With that offset dropped the seed passes, but that change is not made. |
-| 9200572 | Reports of the dip at 50 s were settled in its twin at 30 s, and 13 records said `missing`. | Not known. The nodes were 40 s slow and the meter 20 s slow, through three outages. |
-| 9200612 | Reports that could be placed were `unplaced`. | Not known. The nodes and the meter had been a day slow, and then three nodes were 3 s fast. |
-| 9200741 | The fleet was scored on 15,126 W, where its homes gave at least 16,920 W. | Not known. All nodes stepped to 8 s slow and restarted as that dip began. |
-
-Clock schedules have no faulty sensors. With `stuck: {share: 0.1}` added, seeds 9210000 to 9210149 gave two more failures, which those fixes did not cause either.
-In 9210112 the fleet was scored 3% over its bound, and in 9210149 reports that could be placed were `unplaced`.
-
-**Clock 9100319 and 9100390 leave reports `unplaced` that could be placed.** [Their fix](bugs.md#a-step-of-3-s-hid-in-a-failover), a233a32, paid false trips as part of an event, so 599131d took it back, and both fail again.
-The next fix must also pass the scenario below, which is not yet a test. With a233a32 it broke `settlement` and `energy` for each of seeds 9200000 to 9200003, and one home was paid for 2,524 J in an event in which it gave nothing. At 599131d all four pass.
-
-- One region has 100 homes and 0.04 MW, a lease of 12 s, and `stuck: {share: 0.3}`. The run lasts 100 s, with one dip to 49.6 Hz from 70 s to 76.5 s.
-- The meter is 8 s fast from 3 s to 7 s. Every home loses power for a second at 61 s, and again at 66 s.
-
-**Since 25cc28d an era whose clocks were right can take a neighbour's error.** Take an era between two outages, after which the nodes and the meter step 5 min ahead together, and stay so.
-That error always fits the era's room, because the room is worked out from the same error. Called directly, the placer then left a well-dated report unplaced, and put a biased sensor's report in the event 5 min later.
-Before that change it placed both rightly. `Correction.Best` also becomes 5 min, and armed time and sales are dated by it. The doubt ends if the clocks step back while the nodes run. No schedule has shown this.
-
-**A report can still be settled in the wrong event** if a majority of the nodes and the meter are wrong by the same amount through three outages in a row, since
-[an error is carried across only one](cluster-time.md#what-stays-wrong). This was found by reading, and no schedule has shown it.
-
 **Merged reports** are tested only by `device` and `settlement`. No run fills a backlog of 1,024 reports, and the history has no field for one.
-
-**Promise 10 has two more limits, found by reading.** No test shows them, and [placing reports](placement.md#what-it-cannot-know) says why the searches are bounded.
-
-- A record says `missing`, though its report was saved, if an imported recording's clock is over a day out. So it does with a smaller error, if at least as many of the shard's records hold a report as are missing,
-  or if the error puts the report in another event.
-- So it does for an era with a wrong clock that no meter confirmed, over a day from each neighbour, in two cases: it has no neighbour on one side, or one is unconfirmed and the two outages add up to over 14 days.
 
 **A stalled device** is tested only by `device`'s own tests, since no schedule pauses a host. Two gaps remain after [its fixes](bugs.md#a-stall-made-a-battery-misjudge-its-hand-back), both found by reading.
 A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.
@@ -46,7 +15,7 @@ And the agent dates a command when its main loop hands it on, so a further delay
 ## What each audit found
 
 At af2cd89 three clock schedules of 494 broke promise 10, each as it did at 382f8c6. In 9100296 a majority of the nodes and the meter were all 20 s slow, and 28 homes' reports
-were settled in the wrong event. In 9100319 and 9100390 reports that could have been placed were `unplaced`. [The first is mended](bugs.md#clocks-that-were-wrong-alike-through-two-outages-were-believed), and its seed is in the long run. The other two are [open](#open).
+were settled in the wrong event. In 9100319 and 9100390 reports that could have been placed were `unplaced`. [The first is mended](bugs.md#clocks-that-were-wrong-alike-through-two-outages-were-believed), and its seed is in the long run. The other two were mended by [a new design](ties.md).
 
 | commit | seed | found |
 |---|---|---|

@@ -678,7 +678,7 @@ Each entry describes the code as it was at the time. Failures that are still not
   `TestClockSchedules/37` shifted it by 3 s, after a restart with three wrong clocks.
 - **Cause.** A step of under a second is not held back, and a date inside one event was believed, even where the report's length ruled it out.
 - **Fix.** A date that the dip's shape rules out is moved to the nearest likely crossing. An error of up to 0.4 s still fits the shape, so
-  [a live meter measures it](cluster-time.md#clocks-that-differ-by-less-than-the-timeline-sees).
+  [a live meter measures it](ties.md).
 - **Missed because** chaos moves clocks by 3 s or more, and the series was judged only with liars, and to a second.
 - **Kept out by** `virtual.TestClocksThatAreSlightlyWrongShiftNoScore`.
 
@@ -706,7 +706,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 |---|---|---|
 | The meter came back two minutes into a dip, and every record was `missing` | [Reports from the hole are read](placement.md#what-it-cannot-know), and kept from retention | `apiserver.TestAReportFromBeforeTheMeterCameBackIsNotMissing` |
 | An export deleted a report that a wrong clock had dated a week early, before its event was settled | Expiry and queries use the same ranges of the index | `apiserver.TestAnExportKeepsWhatALaterStatementWillRead` |
-| After the meter had shown eight wrong times in one era, a ninth was not noted, so its events read no reports | The era ends, and the next has room | `timeline.TestAMeterThatHasOftenBeenWrongIsStillHeeded` |
+| After the meter had shown eight wrong times in one era, a ninth was not noted, so its events read no reports | The era ended, and the next had room. [Ties](ties.md) have since replaced that | `timeline.TestTheTruthIsAlwaysWithinTheDate` |
 | A reader keeps about 2,000 brief reports of a device, and the event's may be among the rest | The record says `unplaced` | `settlement.TestADeviceWhoseReportsWereNotAllReadIsNotMissing` |
 
 The first three tests failed before.
@@ -1000,7 +1000,7 @@ All three tests failed before.
 - **Fix.** An era also gets the errors that a neighbour across an outage may have shared with the meter, if they fit between its two neighbours (`Timeline.carriedInto`). The reports' shapes then choose.
   An error is carried across one outage only, and only into an era with a confirmed neighbour on each side.
 - **Missed because** it takes a majority and the meter wrong by the same amount, two outages, and a dip between them: 1 clock schedule of 494.
-- **Kept out by** `timeline.TestWhichTimeIsBelieved`, and that seed in `TestClockSchedules`.
+- **Kept out by** [ties](ties.md), which replaced that fix, and that seed in `TestClockSchedules`.
 
 ## A step of 3 s hid in a failover
 
@@ -1008,7 +1008,7 @@ All three tests failed before.
 - **Cause.** Three nodes restarted with clocks 3 s slow. The step was within the doubt of that failover's length, so no era began, and only the meter showed the error.
   Whole dips were placed by their shape, but a part of a dip was never moved from its date.
 - **A fix that we took back.** a233a32 tried such a part at each offset of up to 10 s that a clock had shown. That also paid stuck sensors' false trips in a real event,
-  if the meter had once been 8 s out and the homes had rebooted. A false payment is worse than a true `unplaced`, so this bug is [still open](audits.md#open).
+  if the meter had once been 8 s out and the homes had rebooted. A false payment is worse than a true `unplaced`, so this bug stayed until [ties](ties.md) replaced the inference.
 - **Missed because** it takes a small step, a restart that hides it, and a power cut in the next dip: 1 of the audit's 380 clock schedules.
 
 ## A shard passed off old calm as fresh

@@ -4,7 +4,7 @@
 other reports rule some out. If all that are left are in one event, it is placed. Otherwise the record says `unplaced` (`internal/core/settlement/place.go`).
 
 **The problem.** A report had one date or none, and belonged to the event within 10 s of that date. A home that rebooted twice while cut off sent no date: 1,579 saved reports in one long cut were settled
-as `missing`. After a month off line the date was 13 to 130 s out, and claimed to be exact. And [cluster time](cluster-time.md) could be wrong.
+as `missing`. After a month off line the date was 13 to 130 s out, and claimed to be exact. And [cluster time](cluster-time.md) could be wrong, which [ties](ties.md) now deal with.
 
 ## Options
 
@@ -22,7 +22,7 @@ These were weighed by argument; only the last was built.
 
 | it has | it sends |
 |---|---|
-| a fix from the last 33 minutes | the date, its era, and its uncertainty: half the round trip, and 500 ppm of the time since |
+| a fix from the last 33 minutes | the date, its era, and its uncertainty: half the round trip, and 500 ppm of the time since. It gives one for each recent era |
 | an older fix | the same, but only after the next reply, and by the overlap of the two fixes. A dip an hour before a month's outage ends is known to 2 s; one in its middle to 11 minutes |
 | no fix in that boot | the last time known before, which is on its disk, plus its uptime; and the time of the boot in which it next heard one |
 
@@ -38,15 +38,16 @@ to about 1 s, and on a slow one it is as loose as it must be. A report's *option
 known one (the gap, or two dates of one era). One pass forwards and one backwards narrow the options, which for a chain is all that passes can do.
 
 A faulty sensor can make one dip look like another, so times come before shapes. An undated report must leave room for the later ones whose gaps are known, even those that fit nothing.
-If a known gap contradicts two reports' options, those without a good date lose all of theirs, and the passes are made again. A faulty sensor whose story contradicts nothing is believed.
+If a known gap contradicts two reports' options, those without a good date lose all of theirs, but for a whole dip whose date allows one event, and the passes are made again. A faulty sensor whose story contradicts nothing is believed.
 
-A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that misses every event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
+A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that the ties leave over 0.4 s wide needs the shape to fit, or else must lie wholly in one event.
+A date that misses an imported event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
 
-A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of where any clock would put it. A record that holds another report keeps that one's status.
+A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of its date. A record that holds another report keeps that one's status.
 
 **Bounded work.** A revision is placed among the 64 events on each side, and a report that could lie beyond them is left unplaced. Those that were looked at are kept in the revision, usually just its own, so its bytes
-do not change with the trace. The archive indexes a good date by its minute, and a vague report by when it was saved: an event reads the minutes round it, under each era's corrections, and the vague reports saved between then and the cut.
-Reading fewer of a device's reports only drops constraints, so it can leave a report unplaced, but not misplace it.
+do not change with the trace. The archive indexes a good date by its minute, and a vague report by when it was saved: an event reads the minutes round it, as each era told them, and the vague reports saved between then and the cut.
+If any report's date alone does not place it, the shard is read again for ten minutes more each way, since the device's other reports may rule events out.
 
 ## What it cannot know
 
@@ -54,14 +55,11 @@ Reading fewer of a device's reports only drops constraints, so it can leave a re
 Holes count from the meter's first sample on, and a gap of under 30 s is not one.
 An event that is already running when a hole ends may have begun anywhere in it, so a report from the hole's last hour makes the record unplaced.
 
-**A clock that nothing confirms.** If all nodes restart wrong while the meter is silent, the step looks like an outage. An era with no two confirmed neighbours is only taken to lie within a day of each neighbour.
-A report that fits no event by its date, but has the shape of one in that range, makes the record unplaced. It is never placed by that, which would pay for a false trip. The price, for a cluster
-with no live meter, is that settling reads a day more of reports. We did not leave the range open: one clock set to 2100 would have made every later statement read the whole archive.
-The whole time between its neighbours counts too, if the meter confirmed both, or if the two outages add up to 14 days at most. [Beyond that](audits.md#open) a record can still say `missing`.
+**A clock that the meter never read.** Its dates lie anywhere between the eras on each side. All of that time is read, and a report that fits several events in it is `unplaced` until the operator [links the clock](ties.md#how-it-works).
 
-**A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's. So if more of a shard's records of such an event
-are missing than hold a report, settling reads a day each way. A report there that fits no event, but has this one's shape, makes the record `unplaced`, and is a stray until the recording is replaced.
-We do not always look, since nearly every shard misses some home, and every imported event would read two days of reports.
+**A recording whose clock was wrong.** Nothing compares the clock of an imported recording with the cluster's, but a shard's reports together can show that it was out. If most of those at the event's time have another shape, they are of another dip, and
+their records are made `unplaced`. If more records are missing than hold a dated report that fits, settling searches the shard's whole archive, a page at a time. Reports with this event's shape and no event of their own then make their records `unplaced`, if they
+outnumber those that fit. We do not always search, since nearly every shard misses some home. If most dates are only a little out of step with the recording, they are moved to fit it. None of this ever places a report.
 
 **A statement that was closed by a wrong clock.** It stays the same bytes, so it may hold a report that now belongs to a twin event. Closing therefore replays each closed statement that could have
 placed one of the revision's reports, and is refused if they share one. The error names the statement to reopen. Leaving the report out of the second statement would have kept the false one, and made the true one wrong.
