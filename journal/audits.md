@@ -10,7 +10,10 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.
 And the agent dates a command when its main loop hands it on, so a further delay on the link to the equipment is not seen.
 
-**A small region fell short once.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run of seven, with every promise kept; 28 more runs did not show it again. [Its likely cause](planner.md#tiny-regions) is mended.
+**A small region fell short once, and the cause is not proved.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run, with every promise kept. Its history was not kept. [It has not happened again](planner.md#tiny-regions), at that commit or since.
+
+**A change from droop to static waits for running responses.** If it also shrinks a region that is responding, the whole fleet [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
+Near the trigger, other regions are then short by more than that region's excess. This was found by reading.
 
 ## What each audit found
 

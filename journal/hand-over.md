@@ -141,6 +141,8 @@ Silent homes could be restored first, in 12 s. But a home cannot know how many o
 | All of a silent shard's ceiling is about to leave. | The same. |
 | Responses beyond their plans are made up for only if under a twentieth of the homes have their load off. | It waited for an event's responses to end. Those homes now [get smaller plans at once](contract-changes.md#a-change-in-a-long-dip). |
 
+Without the three, every case of `TestHandOver`, every schedule that had ever failed and 200 new hand-over schedules kept every promise. One of those 200 [suspected an honest home](bugs.md#one-late-request-made-an-honest-home-a-suspect), for another reason.
+
 The other rules were measured [above](#the-arithmetic), and stay. So does the third rule for a silent shard, that it borrows nothing: a loan that it took just after its own cut would lie unfilled until its homes were overdue.
 
 ## What we got wrong
@@ -156,5 +158,6 @@ The other rules were measured [above](#the-arithmetic), and stay. So does the th
 ## Limits
 
 - Leases that end at over about 4% of the contract a second leave a hole of some seconds. That figure is from the notice of 0.2 s, and is lower now.
+- With a lease of 30 s, 30% of the contract ends in 5 s. That left 91 to 93% for a moment after a two-way cut, and 94 to 95% when only the replies were lost.
 - Two regions that are each too small to be staggered may be cut off together. For 26% of the contract that left 98.5 to 98.9% with 4,800 homes.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.

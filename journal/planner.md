@@ -67,6 +67,9 @@ allows a region that: it allows the fleet nothing, so the room would have to be 
 within the second that it takes to refill is a fall of over one rating under 97%. Now a large share that is withdrawn while a gap is open stays for one more check-in.
 We believe that this is what once failed `TestScenarios/gb-ordinary`, but could not make that fail again. In 48 such regions with restless homes, the closest came within 1.0% of the limit before, and 3.2% after.
 
+We later looked for that failure again, and did not find it: not in 64 runs at 640010d, nor in 30 orders of goroutines since, nor in 300 seeds of `TestSmallRegionsStayWhole`, which has only the three smallest regions.
+Those seeds also pass without this rule, so they do not show that it was the cure. A failure there can now be replayed.
+
 ## Tiny shares
 
 A battery that is running out offers less at every check-in, and was replanned all the way down to 1 W. A least *share* would starve a fleet that has
