@@ -1034,3 +1034,11 @@ All three tests failed before.
 - **Fix.** Such a response is still counted at once, but its home is a suspect only when it claims it again.
 - **Missed because** a newer request nearly always overtakes the late one.
 - **Kept out by** `shard.TestOneLateRequestMakesNoSuspect`, and that seed.
+
+## A change of leader ended every waiting reading of capacity
+
+- **Symptom.** With every disk stalling, 8% of the readings of capacity lacked a shard, where under 5% may. It began with a change that only made enrolment take longer.
+- **Cause.** A reading waits for as long as its shard has a leader, and looked every 200 ms. A slow leader gives way in about 50 ms, and if a look fell in that moment, all the readings of the last seconds gave up.
+- **Fix.** It takes two looks in a row to give up.
+- **Missed because** the test's timing happened to keep most looks out of those moments.
+- **Kept out by** `TestSlowDisksCostOnlyTime`.
