@@ -8,6 +8,7 @@
 //
 //	a frequency reading      Sample
 //	news of the equipment    Observe
+//	a setpoint's progress    NoteCommandSent, NoteCommandAccepted
 //	a reply, once opened     Receive
 //	a reply that came late   NoteLateReply
 //	a new directory          NoteDirectory

@@ -217,7 +217,7 @@ func TestAResponseWaitsBrieflyForItsBaseline(t *testing.T) {
 		if shellReads {
 			r.observe()
 		}
-		r.run(maxBaselineWait, 49_600)
+		r.run(r.maxBaselineWait(), 49_600)
 		if !r.Answered() || shellReads && r.Baseline() != -3000 {
 			t.Errorf("with a reading (%v) it has responded: %v, against %d W", shellReads, r.Answered(), r.Baseline())
 		}

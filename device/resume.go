@@ -17,8 +17,12 @@ type resumption struct {
 	commands  [8]int32     // the last setpoints in watts, newest first
 	commanded unit.Instant // when the shell took the newest
 	untaken   bool         // it has yet to, so the equipment cannot have begun to obey
+	// inTransit says that the newest is on the link to the equipment, and accepted is when one last left
+	// that link. Only a shell with such a link sets them.
+	inTransit bool
+	accepted  unit.Instant
 	// The equipment took between leastLag and lag to obey the first command of a response.
-	// They are one reading apart, unless the shell stalled. Then Config.Actuation bounds lag.
+	// They are one reading apart, unless the shell stalled each time. Then Config.Actuation bounds lag.
 	leastLag, lag time.Duration
 	actuation     time.Duration
 	// While timing is set, that command was given at started and is still on its way.
@@ -58,6 +62,19 @@ func (r *resumption) take(now unit.Instant) {
 	r.untaken = false
 }
 
+// NoteCommandSent tells the device that its newest setpoint has gone onto a link that may be slow. Until
+// NoteCommandAccepted, the device does not count on the equipment having obeyed. A shell that commands
+// its equipment directly needs neither.
+func (d *Device) NoteCommandSent() { d.resumption.inTransit = true }
+
+// NoteCommandAccepted tells the device that the equipment has accepted the newest setpoint.
+func (d *Device) NoteCommandAccepted(now unit.Instant) {
+	if r := &d.resumption; r.inTransit {
+		r.inTransit = false
+		r.accepted = now
+	}
+}
+
 // drawChanged records a new draw, given as the watts by which it is under the baseline. After a
 // hand-back, a draw that matches no recent setpoint to within 1% shows that the equipment has resumed.
 func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
@@ -77,9 +94,15 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	}
 }
 
+// maxReadingGap is the longest between two readings of the equipment that still times it well.
+const maxReadingGap = 5 * SamplePeriod
+
 // timeLag works out the equipment's lag, at the first reading that shows the response.
 func (r *resumption) timeLag(now unit.Instant) {
 	r.timing = false
+	if stalled := now.Sub(max(r.read, r.started)) > maxReadingGap; stalled && r.lag > 0 {
+		return // the earlier timing is better
+	}
 	r.leastLag = max(r.read.Sub(r.started), 0)
 	r.lag = now.Sub(r.started)
 	if r.actuation > 0 {
@@ -109,7 +132,7 @@ func (r *resumption) mayHaveResumed() bool {
 // hadTimeToObey reports whether the newest command is older than the equipment's lag, plus 25 ms for
 // the error in timing that.
 func (r *resumption) hadTimeToObey(at unit.Instant) bool {
-	return !r.untaken && at.Sub(r.commanded) > r.lag+SamplePeriod/2
+	return !r.untaken && !r.inTransit && at.Sub(max(r.commanded, r.accepted)) > r.lag+SamplePeriod/2
 }
 
 // isBattery reports whether the equipment follows a line or exports, which nothing else does.
@@ -130,8 +153,15 @@ func (d *Device) awaitBattery(now unit.Instant) {
 	d.due = now // it wants a reading
 }
 
-// maxBaselineWait is how long after a crossing a response may wait for a reading of its baseline.
-const maxBaselineWait = 300 * time.Millisecond
+// maxBaselineWait returns how long after a crossing a response may wait for a reading of its baseline:
+// 300 ms, or as much longer as still leaves the equipment time to be at full power within a second (promise 1).
+func (d *Device) maxBaselineWait() time.Duration {
+	const least, margin = 300 * time.Millisecond, 2 * SamplePeriod
+	if d.config.Actuation == 0 {
+		return least
+	}
+	return max(least, time.Second-d.config.Actuation-margin)
+}
 
 // WantsReading reports whether the shell should read the equipment at once. That is so when an
 // activation is running, and a battery should have resumed from an earlier response but its draw has
@@ -147,7 +177,7 @@ func (d *Device) WantsReading() bool {
 // reading, or first for the hand-back to be overdue.
 func (d *Device) awaitsBaseline(now unit.Instant) bool {
 	inDoubt := d.WantsReading() || d.isBattery() && d.resumption.mayHaveResumed()
-	return inDoubt && d.activation.age(now) < maxBaselineWait
+	return inDoubt && d.activation.age(now) < d.maxBaselineWait()
 }
 
 func (r *resumption) handedBack() bool { return r.commands[0] == 0 }

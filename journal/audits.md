@@ -6,10 +6,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 **Merged reports** are tested only by `device` and `settlement`. No run fills a backlog of 1,024 reports, and the history has no field for one.
 
-**A stalled device** is tested only by `device`'s own tests, since no schedule pauses a host. Two gaps remain after [its fixes](bugs.md#a-stall-made-a-battery-misjudge-its-hand-back), both found by reading.
-A battery that is slower than about 250 ms can still keep a stale baseline, if a stall spoiled its timing and its hand-back does not show, because a response waits only 200 ms.
-And the agent dates a command when its main loop hands it on, so a further delay on the link to the equipment is not seen.
-
 **A small region fell short once, and the cause is not proved.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run, with every promise kept. Its history was not kept. [It has not happened again](planner.md#tiny-regions), at that commit or since.
 
 **A change from droop to static waits for running responses.** If it also shrinks a region that is responding, the whole fleet [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.

@@ -968,6 +968,10 @@ All three tests failed before.
   Of 216,000 activations with stalls of 0.4 to 1.1 s, one was then outside the checker's bound, by 103 J, and [that was the checker's mistake](checker.md#a-stalled-device).
 - **Missed because** a host in virtual time is never late.
 - **Kept out by** `device.TestAStallDoesNotLeaveABatteryWithAStaleBaseline` and `TestAHandBackIsTimedFromWhenTheShellTakesIt`. Without any one of the three changes, one of them fails.
+- **Two gaps were left, and found by reading.** A battery that may take over 250 ms outlasted that wait. It now waits as long as promise 1 allows, which covers equipment of up to 400 ms, and a timing that a stall
+  spoiled no longer replaces an earlier one (`device.TestASlowBatteryGetsItsBaselineRightAfterAStall`). And the agent did not see a delay on the link to the equipment, so a battery that had yet to get its hand-back gave
+  its whole rating in the next dip. A hand-back is now timed from when the equipment accepts it (`agent.TestAHandBackThatIsSlowToReachTheEquipment`).
+- **What no device can tell.** Take slower equipment whose only timing was spoiled. "It has yet to obey" and "it has obeyed, and the home now wants the same draw" then give the same readings for longer than a response may wait. The device keeps promise 1, and the old baseline.
 
 ## A household took just as much as a command on its way
 

@@ -35,6 +35,8 @@ type observation struct {
 type actuator struct {
 	equipment Equipment
 	commands  chan command // the newest only
+	// onAccepted is told of each command once the equipment has accepted it.
+	onAccepted func(command)
 
 	sent     command // what the equipment may be following
 	failure  error   // of the last command, which is then sent again
@@ -54,6 +56,9 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 		case c := <-a.commands:
 			if changed := c != a.sent; a.send(ctx, c) && changed {
 				poll.Reset(0)
+			}
+			if a.failure == nil {
+				a.onAccepted(c)
 			}
 		case <-poll.C:
 			observe(a.read(ctx))

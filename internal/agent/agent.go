@@ -116,7 +116,8 @@ func (a *agent) run(ctx context.Context) {
 		})
 	})
 	workers.Go(func() {
-		(&actuator{equipment: a.equipment, commands: a.commands}).run(ctx, func(o observation) {
+		onAccepted := func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
+		(&actuator{equipment: a.equipment, commands: a.commands, onAccepted: onAccepted}).run(ctx, func(o observation) {
 			a.post(ctx, func(now unit.Instant) { a.observe(now, o) })
 		})
 	})
@@ -171,6 +172,9 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 	if w := a.device.Setpoint(); w > 0 {
 		wanted = command{hold: true, draw: a.device.Baseline() - w}
 	}
+	if wanted != a.wanted {
+		a.device.NoteCommandSent()
+	}
 	if wanted != a.wanted || a.repeat {
 		a.wanted = wanted
 		a.repeat = false
@@ -184,6 +188,12 @@ func (a *agent) step(ctx context.Context, now unit.Instant) {
 	}
 	a.persist(now)
 	a.logChange(now)
+}
+
+func (a *agent) noteAccepted(now unit.Instant, c command) {
+	if c == a.wanted {
+		a.device.NoteCommandAccepted(now)
+	}
 }
 
 // filterTime returns how long the median would now take to follow a dip: the time that the last three

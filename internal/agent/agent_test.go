@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -229,6 +230,21 @@ func TestADisk(t *testing.T) {
 			t.Errorf("%d writes for 60 renewals", n)
 		}
 	})
+}
+
+// The battery is still giving its share when the next dip begins, so its draw is no baseline.
+func TestAHandBackThatIsSlowToReachTheEquipment(t *testing.T) {
+	for after := time.Duration(0); after < 900*ms; after += 100 * ms {
+		synctest.Test(t, func(t *testing.T) {
+			h := armedHome(t)
+			h.set(func(f *facts) { f.linkDelay, f.releaseLag = 500*ms, f.lag })
+			h.grid(dip, 3*time.Second)
+			h.grid(calm, 1500*ms)
+			h.pass(time.Until(h.status().Until) + after)
+			h.grid(dip, 3*time.Second)
+			h.wantDelivering(share, fmt.Sprintf("in a dip %v after the hand-back", after))
+		})
+	}
 }
 
 func TestAHomeWithARoundTripOf30Seconds(t *testing.T) {

@@ -38,15 +38,16 @@ type facts struct {
 	sensorDead  bool
 	sensorStuck bool
 
-	lag, revertTimes time.Duration // revertTimes multiplies the timer
-	most             unit.Watts
-	hidesTimer       bool
-	keepsTimer       bool // a renewal does not restart it
-	mute             bool
-	stored           unit.Joules
-	setpoint         unit.Watts
-	from, until      time.Time // of the hold
-	commands         int
+	lag, revertTimes      time.Duration // revertTimes multiplies the timer
+	linkDelay, releaseLag time.Duration // until a release is accepted, and then until it is obeyed
+	most                  unit.Watts
+	hidesTimer            bool
+	keepsTimer            bool // a renewal does not restart it
+	mute                  bool
+	stored                unit.Joules
+	setpoint              unit.Watts
+	from, until           time.Time // of the hold
+	commands              int
 
 	diskDead bool
 	diskHung chan struct{}
@@ -236,10 +237,11 @@ func (h *home) Hold(_ context.Context, draw unit.Watts, revert time.Duration) er
 }
 
 func (h *home) Release(context.Context) error {
+	h.pass(h.now().linkDelay)
 	return h.act(func(f *facts) bool {
 		f.commands++
-		if !f.mute {
-			f.until = time.Time{}
+		if obeys := time.Now().Add(f.releaseLag); !f.mute && obeys.Before(f.until) {
+			f.until = obeys
 		}
 		return !f.mute
 	})
