@@ -242,3 +242,14 @@ func TestADateIsNotPutBeforeItsDipIfItsUncertaintyAllows(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventOfVeryManyDipsDoesNotMakeItsFirstReportLate(t *testing.T) {
+	var burst []square
+	for i := range 2 * maxDips {
+		burst = append(burst, square{100 + 2*float64(i), 0.5, 49.6})
+	}
+	first := place(surroundingsOf(burst...), burst[0].dated(100, 0.4))[0]
+	if off := first.Crossing.Sub(at(100)); first.Event != 1 || off.Abs() > Tick {
+		t.Errorf("it is in event %d, and %v late", first.Event, off)
+	}
+}
