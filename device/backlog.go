@@ -12,6 +12,9 @@ const (
 	// backlog is full, the reports with the least energy are merged into one. So a flapping sensor
 	// loses only the detail of its own false trips, and no energy goes unreported.
 	MaxBacklog = 1024
+	// detailedPoints is how many points of power the backlog keeps, in its newest reports: a dozen for each
+	// if it is full, which still fits the cluster's quota. Older reports keep only their mean power.
+	detailedPoints = 12 * MaxBacklog
 	// mayHaveBeenSent is how many of the oldest reports the cluster may already hold. They are never
 	// merged: the cluster would drop the merged report as a duplicate, or count its energy twice.
 	mayHaveBeenSent = maxReceipts + checkin.MaxReports
@@ -26,12 +29,10 @@ func (k *disk) makeRoom() {
 	for len(k.Reports) >= MaxBacklog {
 		k.mergeLeast()
 	}
-	// The newest reports keep their power over time, up to the points of one longest report. Older ones
-	// keep only their mean power, so a full backlog takes about 80 kB.
 	points := 0
 	for i := range slices.Backward(k.Reports) {
 		points += len(k.Reports[i].Power)
-		if points > checkin.MaxPoints {
+		if points > detailedPoints {
 			k.Reports[i].Flatten()
 		}
 	}

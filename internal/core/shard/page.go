@@ -11,8 +11,8 @@ const (
 	pageBytes = 8 << 20
 
 	// A device's allowance is counted in points of power, with reportWeight more for
-	// each report. It fits a backlog of 1,024 reports, or the parts of two of the longest, and takes 288 KiB of memory.
-	allowance    = 18_432
+	// each report. It fits a backlog of 1,024 reports, or the parts of two of the longest, and takes 336 KiB of memory.
+	allowance    = 21_504
 	reportWeight = 8
 )
 
