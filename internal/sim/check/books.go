@@ -56,7 +56,11 @@ func (d *device) checkSettlement() {
 		}
 	}
 	for i := range d.reports {
-		d.checkFound(&d.reports[i])
+		if r := &d.reports[i]; r.merged > 0 {
+			d.checkMergedFound(r)
+		} else {
+			d.checkFound(r)
+		}
 	}
 	d.addUnsettled()
 }
@@ -150,6 +154,7 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 	for i := range d.reports {
 		r := &d.reports[i]
 		switch {
+		case r.merged > 0: // no event may pay for it
 		case r.event == event && r.knowable:
 			needed = append(needed, r)
 		case r.placed || d.listings(r) >= d.sameNumber(r, inNoRecord):

@@ -91,6 +91,8 @@ func (d *device) whyUnsettled(activation int) string {
 	switch {
 	case r != nil && r.saved() && r.knowable, d.passedOver(activation):
 		return ""
+	case r != nil && r.saved() && r.merged > 0:
+		return "a home's backlog was full, and a merged report is in no statement"
 	case r != nil && r.saved():
 		return "more than one event fits a report, or none, so its energy is in no statement"
 	case r == nil && !d.onDisk(activation) && a.to < forever:

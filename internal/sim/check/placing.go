@@ -97,7 +97,7 @@ func (d *device) locate() {
 		r.event = d.eventOf(a)
 		c := d.gatherClues(r, a)
 		// The length and depth that a faulty sensor reads need fit no true dip.
-		if r.saved() && !d.mistakable(r) {
+		if r.saved() && !d.mistakable(r) && r.merged == 0 {
 			d.clues = append(d.clues, c)
 		}
 	}

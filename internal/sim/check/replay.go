@@ -173,6 +173,7 @@ func (d *device) replay(life *history.Life) {
 		d.apply(r)
 	}
 	d.advance(d.until)
+	d.checkMerges()
 	d.checkSilence()
 	if d.now.on && !d.cutOff(d.until, 0) {
 		d.findings.unleased += count(!d.now.leased && !d.misled())
@@ -254,6 +255,8 @@ func (d *device) apply(r *history.Record) {
 		d.sent(r)
 	case history.Reported:
 		d.reported(r)
+	case history.Merged:
+		d.merged(r)
 	case history.Got:
 		d.got(r)
 	case history.Holds:

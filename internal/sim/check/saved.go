@@ -25,6 +25,10 @@ type report struct {
 	forms []form
 	sent  time.Duration
 	said  time.Duration // when "saved" first left the cluster, or forever
+	// merged, unless zero, is how many activations the report stands for. absorbed says that this is its
+	// copy for one of the later ones.
+	merged   int
+	absorbed bool
 
 	placement
 }

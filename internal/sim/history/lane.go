@@ -83,6 +83,9 @@ func (l *Lane) Sent(at Time, i int, r *checkin.Request) {
 	for j := range r.Reports {
 		report := &r.Reports[j]
 		l.write(Reported, at, i, int64(report.Number), int64(report.Version), int64(report.Crossing), int64(report.Energy))
+		if report.Merged > 0 {
+			l.write(Merged, at, i, int64(report.Merged))
+		}
 	}
 }
 
@@ -175,7 +178,7 @@ func unpackCurve(v int64) Curve {
 }
 
 // Kind says what a record tells. Each is written by the Lane method of the
-// same name, but Introduced and Bounded by Device and Reported by Sent.
+// same name, but Introduced and Bounded by Device and Reported and Merged by Sent.
 type Kind uint8
 
 // The kinds of record.
@@ -203,12 +206,13 @@ const (
 	Bounded
 	Stops
 	CutOff
+	Merged
 )
 
 var fieldCount = [...]int{
 	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
 	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
-	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0, CutOff: 1,
+	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0, CutOff: 1, Merged: 1,
 }
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.
@@ -239,4 +243,6 @@ type Record struct {
 	Ago time.Duration
 	// CutOff.
 	CutAt time.Duration
+	// Merged.
+	Activations int
 }

@@ -150,6 +150,8 @@ func (l *Life) unpack(packed []byte) {
 			r.Ago = time.Duration(f.next())
 		case CutOff:
 			r.CutAt = time.Duration(f.next())
+		case Merged:
+			r.Activations = int(f.next())
 		case Filed:
 			r.Report = f.uint()
 		case RolledBack:
