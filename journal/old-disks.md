@@ -3,7 +3,7 @@
 **Today.** A report is known by its number and a random nonce of the boot that filed it. A shard remembers the last eight runs of
 reports that it has stored for a device, stores whatever is in none of them, and calls saved only the reports of the request that it
 answers. A device whose request number has been used is told which boot count to go on with. Boot counts and versions have a limit that
-rises by one a second. A device keeps 1,024 unsaved reports, and the newest keep the shape of their power, up to 8,192 points in all.
+rises by one a second. A device keeps 1,024 unsaved reports, and the newest keep the shape of their power, up to 12,288 points in all.
 
 **Problem.** A shard kept one number for a device's reports, the highest, and answered "saved up to here". A card put back from an image
 counts from where it was, so ten new reports of ten were thrown away and confirmed. One forged number did the same for ever. The old card's
@@ -55,3 +55,7 @@ An activation that began with the backlog full also had no checkpoints. Now room
 holds a count, the sums of time and energy, and a time that they all came after. The cluster saves it, lists it as a stray, and says `unplaced` wherever it may lie.
 We do not add a false trip to its neighbour, which would be smaller still: that would spoil the length by which a real report is placed.
 The oldest 50 or so are never merged, since the cluster may have them already.
+
+`virtual.TestAFullBacklogIsMergedSavedAndSettled` cuts six homes off through 1,056 dips, and the checker judges the merges. Merging itself was right at once, but the first such run found two other faults.
+In an event of more than 16 dips the first report was scored 0.4 s late, because that event's span of crossings lacked its margin. And the oldest reports had lost their shape, since a backlog kept only 8,192 points.
+That run was longer than the test is now, and what else it showed is [open](audits.md#open).
