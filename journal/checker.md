@@ -227,3 +227,7 @@ A fault now excuses a shortfall only where the history shows that the cluster wa
 In 90 drawn schedules with liars, `contained` judged 43% of its cases where it had judged 31%, and raised no false alarm. The rest are mostly dips, cuts, losses of power and changes of contract.
 
 We did not build the stronger check, which would work out from each home's replies what the floor must be under any fault. It would repeat the ledger's arithmetic of leases, and the two could share a mistake.
+
+The narrower excuse then raised one false alarm, in harsh 10. A contract shrank in a dip while the north held a loan from the south. The north's responses kept that loan out until their loads were restored,
+so 13 s after the release the south had 27 kW of its 42. With no liars it had 26 kW. Promise 5 allows a region to be short by such an excess, and the measure of deliverable power knew that, but `contained` did not.
+It now allows the excess, to the watt and for the same lease. It does so only within the old excuse, so still nothing that failed before can pass. The same false alarm is possible with no fault of a node, but no schedule has shown it.

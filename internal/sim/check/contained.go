@@ -112,7 +112,7 @@ func (f *fleet) checkHonestPlans(i int) {
 		due := min(enough*f.share(i, call.from), float64(sums.able[tick])*usable)
 		slack := found.liars + found.rating
 		switch planned, acknowledged := float64(sums.planned[tick]), float64(sums.acknowledged[c]); {
-		case planned < due-slack:
+		case planned < due-slack-f.heldByOldResponses(i, call):
 			promise.breaks(func() string {
 				return fmt.Sprintf("at %s the honest homes of %s were planned for %.0f W of %.0f W, though its liars are rated at %.0f W",
 					seconds(call.from), f.Regions[i].Name, planned, due, found.liars)
@@ -124,6 +124,21 @@ func (f *fleet) checkHonestPlans(i int) {
 			})
 		}
 	}
+}
+
+// heldByOldResponses returns how much of a region's share may be held by other regions' responses that have
+// outlasted a change of contract. It is allowed for only in a fault of nodes, and in the 30 s after one.
+func (f *fleet) heldByOldResponses(region int, c call) (watts float64) {
+	inFault := slices.ContainsFunc(f.Faults, func(fault history.Fault) bool {
+		s := f.lasting(fault)
+		return len(fault.Nodes) > 0 && span{s.from, s.to + afterCut}.has(c.from)
+	})
+	for i, excess := range f.outlasting.excess {
+		if inFault && i != region {
+			watts += excess[f.totals.tick(c.from)]
+		}
+	}
+	return watts
 }
 
 // A fault of a node excuses a shortfall only where the history shows that the cluster was slow.

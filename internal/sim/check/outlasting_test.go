@@ -49,6 +49,26 @@ func borrowedUntil(s *story, second int) {
 	}
 }
 
+// shortBesideALiar is movedSouth with a liar in the south, which gets no plans until a time. A node is slow from 20 s to 21 s.
+func shortBesideALiar(s *story, share unit.Watts, until float64) {
+	movedSouth(s, share, 0)
+	armSouth(s, 51, until)
+	s.homes[159].liar = true
+	s.run.Faults = []history.Fault{{Do: "starve", Nodes: []int{1}, From: at(20), Until: at(21)}}
+	for i, call := range s.calls {
+		call.Regions[0].Partial = true
+		s.calls[i].Regions = append(call.Regions, history.Capacity{Region: "south"})
+	}
+}
+
+// armSouth gives so many of the south's homes a kilowatt at a time.
+func armSouth(s *story, homes int, when float64) {
+	for _, h := range s.homes[100 : 100+homes] {
+		h.facts["asks"], h.facts["grant"] = sent(when-0.2, 1, 0), got(when-0.1, granting(1, 10, kilowatt, 120))
+		h.facts["takes"] = holds(when, 10, kilowatt)
+	}
+}
+
 var changesInADip = []doctoring{
 	{"responses outlast a smaller contract", "", "", halvedInADip},
 	{"or the old plans outlast the last of them", "overshoot", "at 59.600 s the plans in force in north", func(s *story, h *home) {
@@ -94,6 +114,9 @@ var changesInADip = []doctoring{
 	}},
 	{"the south grows as far as the larger contract has room", "", "", func(s *story, _ *home) { movedSouth(s, 50_000, 5) }},
 	{"or further", "overshoot", "at 18.000 s the plans in force in the fleet", func(s *story, _ *home) { movedSouth(s, 50_000, 6) }},
+	{"a liar is not blamed for the north's excess", "", "", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 43) }},
+	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
+	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
 }
 
 // The north's responses are 47.5 kW over its new limit, until 39 s. The south owes 97% of its share, less 2 kW.
@@ -109,10 +132,7 @@ func TestARegionMayBeShortByAnothersExcess(t *testing.T) {
 	} {
 		s := faultless()
 		movedSouth(s, c.share, 0)
-		for _, h := range s.homes[100:151] {
-			h.facts["asks"], h.facts["grant"] = sent(c.until-0.2, 1, 0), got(c.until-0.1, granting(1, 10, kilowatt, 120))
-			h.facts["takes"] = holds(c.until, 10, kilowatt)
-		}
+		armSouth(s, 51, c.until)
 		summary := s.judge(t)
 		expect(t, "with the south short "+name+", that the promises are kept", summary.Kept(), true)
 		expect(t, "with the south short "+name+", whether waits count", summary.Counts, c.counts)
