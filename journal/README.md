@@ -6,7 +6,7 @@ Besides [the glossary's words](../docs/glossary.md), older sections use a gatewa
 
 | | |
 |---|---|
-| The job | [the number](main-job.md), [making the storm fast](storm.md), [resends](resends.md), [the newest first](newest-first.md), [their first timer](resend-timer.md), [gateways](gateways.md), [overload](overload.md), [a slow network](packet-rate.md), [between nodes](between-nodes.md), [acknowledgements first](acknowledgements-first.md), [behind the gateway](cost-behind-the-gateway.md), [the cost of calm](calm.md), [renewals](renewals.md), [earlier benchmarks](earlier-benchmarks.md) |
+| The job | [the number](main-job.md), [making the storm fast](storm.md), [resends](resends.md), [the newest first](newest-first.md), [their first timer](resend-timer.md), [gateways](gateways.md), [overload](overload.md), [a slow network](packet-rate.md), [uneven machines](uneven-machines.md), [between nodes](between-nodes.md), [acknowledgements first](acknowledgements-first.md), [behind the gateway](cost-behind-the-gateway.md), [the cost of calm](calm.md), [renewals](renewals.md), [earlier benchmarks](earlier-benchmarks.md) |
 | The reserve | [lease arithmetic](lease-arithmetic.md), [the planner](planner.md), [loans](loans.md), [the hand-over](hand-over.md), [long events](long-events.md), [fresh power](fresh-power.md), [restoring load](restoring.md), [the fallback](fallback.md), [droop](droop.md), [changing the contract](contract-changes.md), [what a shard believes](belief.md) |
 | Replication | [the engine](replication-engine.md), [the census](census.md), [failover](failover.md), [slow disks](slow-disks.md), [seats](seats.md), [zones](zones.md), [history on disk](history-on-disk.md), [cluster time](cluster-time.md), [backup](backup.md), [upgrades](upgrades.md), [bad entries](bad-entries.md), [state hashes](state-hashes.md), [disasters](disasters.md) |
 | The home | [the transport](transport.md), [keys](keys.md), [the envelope](envelope.md), [the device](device.md), [old disks](old-disks.md), [revert timers](revert-timers.md), [state on flash](agent-state-on-flash.md), [the agent's size](agent-footprint.md) |

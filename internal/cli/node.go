@@ -33,12 +33,13 @@ type nodeFlags struct {
 	syncLogs          string
 	json, verbose     bool
 	build             format.Build
+	// wrap, unless nil, is how the simulator changes the node's world.
+	wrap func(ctx context.Context, world node.World, mesh string) node.World
 }
 
-func nodeCommand() *cobra.Command { return nodeCommandOf(format.Shipped) }
+func nodeCommand() *cobra.Command { return (&nodeFlags{build: format.Shipped}).command() }
 
-func nodeCommandOf(build format.Build) *cobra.Command {
-	f := nodeFlags{build: build}
+func (f *nodeFlags) command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node --identity FILE --data DIR",
 		Short: "Run one node of a cluster",
@@ -64,7 +65,7 @@ fails, or it is removed from the cluster, the node says so and exits with status
 	return command.MustGive(cmd, "identity", "data")
 }
 
-func (f nodeFlags) run(cmd *cobra.Command) error {
+func (f *nodeFlags) run(cmd *cobra.Command) error {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	if runtime.NumCPU() == 1 {
@@ -88,6 +89,13 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 		defer log.Close()
 		world.FS = witness.Watch(world.FS, log)
 	}
+	if f.wrap != nil {
+		_, self, err := identity.Holder()
+		if err != nil {
+			return err
+		}
+		world = f.wrap(ctx, world, self.Mesh)
+	}
 	if f.pprof != "" {
 		if err := serveProfiles(ctx, f.pprof); err != nil {
 			return err
@@ -109,7 +117,7 @@ func (f nodeFlags) run(cmd *cobra.Command) error {
 	}
 }
 
-func (f nodeFlags) logger(cmd *cobra.Command) *slog.Logger {
+func (f *nodeFlags) logger(cmd *cobra.Command) *slog.Logger {
 	options := &slog.HandlerOptions{Level: slog.LevelInfo}
 	if f.verbose {
 		options.Level = slog.LevelDebug

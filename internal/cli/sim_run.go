@@ -23,7 +23,7 @@ import (
 func simCommand() *cobra.Command {
 	return command.Group("sim", "Play scenarios against a real cluster, and judge what happened",
 		simRunCommand(), simCheckCommand(), simHostCommand(), simInitCommand(), simObserveCommand(), simJoinCommand(),
-		simAwaitCommand(), simDiskCommand(), simIdealCommand(), simNextNodeCommand())
+		simAwaitCommand(), simDiskCommand(), simIdealCommand(), simNextNodeCommand(), simLimitedNodeCommand())
 }
 
 // scenarioFlags change a scenario as it is loaded.

@@ -175,7 +175,7 @@ func (t *trial) isGuest(device uint64) bool {
 }
 
 func (t *trial) conduct(observer *observe.Observer) {
-	player, err := fault.NewPlayer(t.Scenario, fault.Cluster{Nodes: t.victims, Leader: observer.Leader, Sever: t.cluster.Sever, Report: observer.Note})
+	player, err := fault.NewPlayer(t.Scenario, fault.Cluster{Nodes: t.victims, Leader: observer.Leader, Sever: t.cluster.Sever, SetRate: t.cluster.SetRate, Report: observer.Note})
 	t.must(err)
 	var others sync.WaitGroup
 	defer others.Wait()

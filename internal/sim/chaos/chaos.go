@@ -205,6 +205,7 @@ func (d *drawing) fault(do scenario.Action, dip scenario.Dip) {
 	case scenario.RebootDevices:
 		f.Share, f.Region, calm = pick(d.rng, 0.02, 0.2, 1), pick(d.rng, "", d.region()), recoveryAfterLoans
 	case scenario.Upgrade, scenario.RebootMeter: // each is drawn separately
+	case scenario.Throttle: // only the schedules of uneven clusters draw it
 	}
 	d.Faults = append(d.Faults, f)
 	d.last(f.Until() + calm)

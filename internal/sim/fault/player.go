@@ -47,6 +47,8 @@ type Cluster struct {
 	// Crowd has other processes take a share of a node's cores. It is nil if
 	// nodes have no cores of their own.
 	Crowd func(node int, share float64) error
+	// SetRate sets the packets a second that a node's link carries; zero is no limit.
+	SetRate func(node, packetsPerS int) error
 	// Report is called, from any goroutine, whenever a fault strikes a node or is undone.
 	Report func(Blow)
 }
@@ -90,8 +92,8 @@ const (
 	copying phase = iota
 	striking
 	undoing
-	throttling
-	unthrottling
+	pausing
+	resuming
 )
 
 // NewPlayer must be called before the nodes first start.
@@ -115,7 +117,7 @@ func NewPlayer(s *scenario.Scenario, cluster Cluster) (*Player, error) {
 		}
 		p.steps = append(p.steps, step{f.At, striking, i})
 		if f.Do == scenario.Starve && cluster.Crowd == nil {
-			p.steps = append(p.steps, throttleSteps(f, i, s.Duration)...)
+			p.steps = append(p.steps, stutterSteps(f, i, s.Duration)...)
 		}
 		if f.Until() <= s.Duration {
 			p.steps = append(p.steps, step{f.Until(), undoing, i})
@@ -147,10 +149,10 @@ func (p *Player) Play(ctx context.Context, zero time.Time) error {
 			p.apply(s.fault, p.struck[s.fault], false)
 		case undoing:
 			p.undo(s.fault)
-		case throttling:
-			p.throttle(s.fault, (*victim).pause)
-		case unthrottling:
-			p.throttle(s.fault, (*victim).resume)
+		case pausing:
+			p.stutter(s.fault, (*victim).pause)
+		case resuming:
+			p.stutter(s.fault, (*victim).resume)
 		}
 	}
 	return p.wait()
@@ -180,6 +182,9 @@ func (p *Player) apply(i int, nodes []int, undo bool) {
 	}
 	if f.Do == scenario.Starve && p.cluster.Crowd != nil {
 		p.crowd()
+	}
+	if f.Do == scenario.Throttle && len(nodes) > 0 {
+		p.throttle()
 	}
 	for _, n := range nodes {
 		v := p.victims[n]

@@ -50,6 +50,7 @@ func play(t *testing.T, faults string) (diaries []string) {
 				_ = cluster.Nodes[from].(*diary).note(fmt.Sprint(map[bool]string{true: "-", false: "+"}[lost], to))
 			}
 		}
+		cluster.SetRate = func(node, rate int) error { return cluster.Nodes[node].(*diary).note(fmt.Sprint("rate ", rate)) }
 		p, err := NewPlayer(s, cluster)
 		if err == nil {
 			err = p.Play(t.Context(), zero)
@@ -141,4 +142,14 @@ func TestANodeWithNoCoresOfItsOwnIsStarvedByPauses(t *testing.T) {
 	got := play(t, `
   - {at: 1s, do: starve, node: 0, share: 0.75, for: 80ms}`)
 	expect(t, got, "1s pause, 1.03s resume, 1.04s pause, 1.07s resume", "")
+}
+
+func TestTheLowestThrottleCountsAndThenANodeHasItsOwnRateAgain(t *testing.T) {
+	expect(t, play(t, `
+- {at: 1s, do: throttle, node: 0, packets_per_s: 500, for: 2s}
+- {at: 2s, do: throttle, node: [0, 1], packets_per_s: 700, for: 2s}
+cluster: {nodes: 5, packets_per_s: [900, 0]}`),
+		"1s rate 500, 2s rate 500, 3s rate 700, 4s rate 900",
+		"1s rate 0, 2s rate 700, 3s rate 700, 4s rate 0",
+		"1s rate 900, 2s rate 900, 3s rate 900, 4s rate 900")
 }

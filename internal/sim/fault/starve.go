@@ -6,22 +6,22 @@ import (
 	"prearm/internal/sim/scenario"
 )
 
-// throttleInterval is how often a starved node with no cores of its own is paused.
-const throttleInterval = 40 * time.Millisecond
+// stutterInterval is how often a starved node with no cores of its own is paused.
+const stutterInterval = 40 * time.Millisecond
 
-// throttleSteps returns steps that pause a fault's nodes for its share of every 40 ms. They stand in
+// stutterSteps returns steps that pause a fault's nodes for its share of every 40 ms. They stand in
 // for Cluster.Crowd, which cannot be used in virtual time, or where the devices share the nodes' cores
 // and would be starved too.
-func throttleSteps(f scenario.Fault, fault int, end time.Duration) (steps []step) {
-	pause := time.Duration(f.Share * float64(throttleInterval))
-	for at := f.At; at+pause < min(f.Until(), end); at += throttleInterval {
-		steps = append(steps, step{at, throttling, fault}, step{at + pause, unthrottling, fault})
+func stutterSteps(f scenario.Fault, fault int, end time.Duration) (steps []step) {
+	pause := time.Duration(f.Share * float64(stutterInterval))
+	for at := f.At; at+pause < min(f.Until(), end); at += stutterInterval {
+		steps = append(steps, step{at, pausing, fault}, step{at + pause, resuming, fault})
 	}
 	return steps
 }
 
-// throttle does something to each node that a starve fault has struck.
-func (p *Player) throttle(fault int, do func(*victim)) {
+// stutter does something to each node that a starve fault has struck.
+func (p *Player) stutter(fault int, do func(*victim)) {
 	for _, n := range p.struck[fault] {
 		v := p.victims[n]
 		v.then(func() error {

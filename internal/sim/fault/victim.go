@@ -55,7 +55,7 @@ func (v *victim) strike(f scenario.Fault, label int) error {
 	case scenario.Clock:
 		v.ahead += f.By
 		return v.node.SetClock(v.ahead)
-	default: // isolating and starving are done around the node
+	default: // isolating, starving and throttling are done around the node
 	}
 	return nil
 }
@@ -99,7 +99,7 @@ func (v *victim) undo(f scenario.Fault) error {
 	case scenario.Clock:
 		v.ahead -= f.By
 		return v.node.SetClock(v.ahead)
-	default: // isolating and starving are done around the node
+	default: // isolating, starving and throttling are done around the node
 	}
 	return nil
 }

@@ -96,6 +96,8 @@ type Fault struct {
 	Age   time.Duration `json:"age_ns,omitempty"`
 	Share float64       `json:"share,omitempty"`
 	Lose  string        `json:"lose,omitempty"`
+
+	PacketsPerS int `json:"packets_per_s,omitempty"`
 }
 
 // A Node is what one node used, summed over its restarts.

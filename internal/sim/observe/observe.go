@@ -105,7 +105,7 @@ func (o *Observer) Note(b fault.Blow) {
 	if !known {
 		i = len(o.faults)
 		o.struck[b.Index] = len(o.faults)
-		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At), By: b.Fault.By, Age: b.Fault.Age})
+		o.faults = append(o.faults, history.Fault{Do: string(b.Fault.Do), From: o.Stamp(b.At), By: b.Fault.By, Age: b.Fault.Age, PacketsPerS: b.Fault.PacketsPerS})
 	}
 	if f := &o.faults[i]; b.Undone {
 		f.Until = max(f.Until, o.Stamp(b.At))

@@ -22,6 +22,7 @@ type Node struct {
 	Pprof string
 
 	name, data, offsetFile string
+	rateFile               string // empty unless the scenario limits packets
 	command                proc.Command
 	crowd                  crowd
 
@@ -93,7 +94,10 @@ func (n *Node) Kill() {
 
 // Upgrade sends SIGTERM. From then on the node starts as the stand-in for the next release.
 func (n *Node) Upgrade() error {
-	if n.command.Args[0] == "node" { // and not upgraded already, or the ideal
+	switch {
+	case n.rateFile != "":
+		n.command.Args = append(n.command.Args, "--next")
+	case n.command.Args[0] == "node": // and not upgraded already, or the ideal
 		n.command.Args = append([]string{"sim", "next-node"}, n.command.Args[1:]...)
 	}
 	return n.terminate()
@@ -131,13 +135,15 @@ func (n *Node) Resume() {
 	}
 }
 
-// SetClock writes the file from which the node reads its wall clock's offset. That is the only hook
-// that a fault has inside a node.
-func (n *Node) SetClock(ahead time.Duration) error {
-	if err := os.WriteFile(n.offsetFile+".new", []byte(ahead.String()), 0o644); err != nil {
+// SetClock writes the file from which the node reads its wall clock's offset.
+func (n *Node) SetClock(ahead time.Duration) error { return replaceFile(n.offsetFile, ahead.String()) }
+
+// replaceFile writes a file so that a reader never sees half of it.
+func replaceFile(path, text string) error {
+	if err := os.WriteFile(path+".new", []byte(text), 0o644); err != nil {
 		return err
 	}
-	return os.Rename(n.offsetFile+".new", n.offsetFile)
+	return os.Rename(path+".new", path)
 }
 
 func (n *Node) copyPath(label int) string { return fmt.Sprintf("%s.before-fault-%d", n.data, label) }

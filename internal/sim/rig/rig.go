@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -121,6 +122,9 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 	if err := bootstrap.Init(Spec(cfg.Scenario, sites), cfg.Dir); err != nil {
 		return err
 	}
+	if err := c.limitPackets(cfg); err != nil {
+		return err
+	}
 	if c.Profile, err = client.LoadProfile(c.ProfilePath); err != nil {
 		return err
 	}
@@ -136,6 +140,24 @@ func (c *Cluster) found(ctx context.Context, cfg Config) (err error) {
 		return c.startProxies(ctx, sites, cfg.Scenario.Cluster)
 	}
 	return nil
+}
+
+// limitPackets has each node run behind a link of package uplink, if the scenario needs that.
+func (c *Cluster) limitPackets(cfg Config) (err error) {
+	if !cfg.Scenario.LimitsPackets() {
+		return nil
+	}
+	for i, n := range c.Nodes {
+		n.rateFile = filepath.Join(cfg.Dir, n.name+".rate")
+		n.command.Args = append([]string{"sim", "limited-node", "--rate-file", n.rateFile}, n.command.Args[1:]...)
+		err = errors.Join(err, c.SetRate(i, cfg.Scenario.Cluster.Rate(i)))
+	}
+	return err
+}
+
+// SetRate sets the packets a second that a node's link carries. The scenario must limit packets.
+func (c *Cluster) SetRate(node, packetsPerS int) error {
+	return replaceFile(c.Nodes[node].rateFile, strconv.Itoa(packetsPerS))
 }
 
 // startProxies routes each node's calls to each other node through a proxy of their own.

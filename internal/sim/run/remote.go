@@ -46,6 +46,9 @@ type Remote struct {
 // Observe runs the scenario on a cluster that is already running, and collects the history. It cannot
 // apply faults to nodes itself, so it prints when to, and to which.
 func Observe(ctx context.Context, s *scenario.Scenario, r Remote) error {
+	if s.LimitsPackets() {
+		return errors.New("separate machines have their own rates: take packets_per_s and throttle out of the scenario")
+	}
 	api, err := client.New(r.Profile)
 	if err != nil {
 		return err

@@ -84,6 +84,9 @@ func Play(ctx context.Context, s *scenario.Scenario, opts Options) (Result, erro
 }
 
 func (c *runner) build() error {
+	if c.Ideal && c.scenario.LimitsPackets() {
+		return errors.New("the ideal has no limit on its packets: take packets_per_s and throttle out of the scenario")
+	}
 	nodeCores, hostCores, err := shareCores(c.scenario.Cluster.Nodes, c.NodeCores)
 	if err != nil {
 		return err
@@ -107,7 +110,7 @@ func (c *runner) conduct(ctx context.Context) error {
 	defer api.Close()
 	c.observer = observe.New(c.scenario, api, c.Chatter)
 	c.observer.PollEvery = c.Poll
-	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, Report: c.observer.Note}
+	target := fault.Cluster{Leader: c.observer.Leader, Sever: c.cluster.Sever, SetRate: c.cluster.SetRate, Report: c.observer.Note}
 	if c.NodeCores > 0 {
 		target.Crowd = c.cluster.Crowd
 	}

@@ -20,6 +20,7 @@ const (
 	Isolate  Action = "isolate"
 	Clock    Action = "clock"
 	Starve   Action = "starve"
+	Throttle Action = "throttle"
 	Upgrade  Action = "upgrade"
 )
 
@@ -68,6 +69,8 @@ type Fault struct {
 	// Share is the fraction of a node's cores that it loses, or of the devices that lose power or are
 	// cut off. A cut with no share strikes its whole region.
 	Share float64 `yaml:"share,omitempty"`
+	// PacketsPerS is the rate of a throttled node's link.
+	PacketsPerS int `yaml:"packets_per_s,omitempty"`
 	// For is nil if the fault is never undone.
 	For *time.Duration `yaml:"for,omitempty"`
 }
@@ -101,6 +104,9 @@ func (f Fault) Until() time.Duration {
 func (s *Scenario) Uses(do Action) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Do == do })
 }
+
+// LimitsPackets reports whether any node's link ever has a limit.
+func (s *Scenario) LimitsPackets() bool { return len(s.Cluster.PacketsPerS) > 0 || s.Uses(Throttle) }
 
 // Active reports whether the fault holds at time t.
 func (f Fault) Active(t time.Duration) bool { return f.At <= t && t < f.Until() }

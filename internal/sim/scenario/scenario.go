@@ -36,6 +36,16 @@ type Cluster struct {
 	Zones int `yaml:"zones,omitempty"`
 	// ZoneRTT is the round trip between nodes of different zones.
 	ZoneRTT time.Duration `yaml:"zone_rtt,omitempty"`
+	// PacketsPerS is what each node's link carries, in and out together. A short list is repeated.
+	PacketsPerS []int `yaml:"packets_per_s,omitempty"`
+}
+
+// Rate returns the packets a second that a node's link carries while no fault throttles it. Zero is no limit.
+func (c Cluster) Rate(node int) int {
+	if len(c.PacketsPerS) == 0 {
+		return 0
+	}
+	return c.PacketsPerS[node%len(c.PacketsPerS)]
 }
 
 // Zone returns the zone of a node. Both are numbered from 0.

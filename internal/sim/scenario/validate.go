@@ -40,6 +40,10 @@ func (s *Scenario) Validate() error {
 	r.need(s.Cluster.Nodes >= 5, "cluster.nodes", "every group has five voters: use at least 5 nodes, not %d", s.Cluster.Nodes)
 	r.need(s.Cluster.Zones >= 0 && s.Cluster.Zones <= s.Cluster.Nodes, "cluster.zones", "give 1 to %d, the number of nodes", s.Cluster.Nodes)
 	r.need(s.Cluster.ZoneRTT >= 0, "cluster.zone_rtt", "cannot be negative")
+	r.need(len(s.Cluster.PacketsPerS) <= s.Cluster.Nodes, "cluster.packets_per_s", "has more rates than the %d nodes", s.Cluster.Nodes)
+	for i, rate := range s.Cluster.PacketsPerS {
+		r.need(rate >= 0, fmt.Sprintf("cluster.packets_per_s[%d]", i), "cannot be negative; 0 is no limit")
+	}
 	r.need(s.Contract.Lease > 0, "contract.lease", "must be above zero")
 	r.need(s.Contract.Cover >= 0 && s.Contract.Cover <= contract.MaxCover, "contract.cover_percent", "must be from 0 to 1000")
 	r.need(s.Contract.Sustain > 0, "contract.sustain", "must be above zero")
@@ -111,6 +115,7 @@ var takes = map[Action][]string{
 	Isolate:         {"node", "one_way"},
 	Clock:           {"node", "by"},
 	Starve:          {"node", "share"},
+	Throttle:        {"node", "packets_per_s"},
 	Upgrade:         {"node"},
 	CutRegion:       {"region", "lose", "share"},
 	RebootDevices:   {"share", "region"},
@@ -137,11 +142,13 @@ func (s *Scenario) reviewFault(r *review, f Fault, key string) {
 		{"region", f.Region != "", f.Do == CutRegion},
 		{"lose", f.Lose != "", false},
 		{"share", f.Share != 0, f.Do != CutRegion},
+		{"packets_per_s", f.PacketsPerS != 0, true},
 	} {
 		taken := slices.Contains(own, k.name)
 		r.need(taken || !k.given, key+"."+k.name, "%s does not take it; remove it", f.Do)
 		r.need(!taken || !k.needed || k.given, key+"."+k.name, "%s needs it", f.Do)
 	}
+	r.need(f.PacketsPerS >= 0, key+".packets_per_s", "cannot be negative")
 	r.need(f.Age >= 0, key+".age", "cannot be negative")
 	r.need(f.Hz == 0 || plausible(f.Hz), key+".hz", "%v Hz is not the frequency of a 50 Hz grid", f.Hz)
 	r.need(f.Hz == 0 || f.By == 0, key+".hz", "give the meter either by or hz")

@@ -25,6 +25,7 @@ import (
 	"prearm/internal/sim/next"
 	"prearm/internal/sim/rig"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sim/uplink"
 	"prearm/internal/sim/witness"
 )
 
@@ -68,6 +69,8 @@ type cluster struct {
 	newcomers format.Build
 	// recording says that the disks are to be kept: see format_test.go.
 	recording bool
+	// limited says that each machine is behind a link of package uplink.
+	limited bool
 
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
@@ -86,6 +89,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		c.newcomers = next.Build
 	}
 	c.recording = s.Name == "recorded"
+	c.limited = s.LimitsPackets()
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
 		sites[i] = site(i)
@@ -119,6 +123,8 @@ func site(i int) topology.Site {
 func (c *cluster) newMachine(i int, disk *vfs.MemFS) (m *machine, err error) {
 	m = &machine{cluster: c, id: topology.NodeID(i + 1), name: site(i).Name, copies: map[int]*vfs.MemFS{}}
 	m.random, m.disk = rand.New(rand.NewPCG(c.seed, uint64(i))), m.image(disk, 0)
+	m.link = uplink.NewVirtual()
+	m.link.SetRate(c.layout.Rate(i))
 	m.identity, err = nodedir.LoadIdentity(m.disk, nodedir.IdentityPath(folder, m.name))
 	return m, err
 }
@@ -165,6 +171,11 @@ func (c *cluster) sever(from, to int, lost bool) {
 	} else {
 		c.tcp.Mend(c.machines[from].id, c.machines[to].id)
 	}
+}
+
+func (c *cluster) setRate(machine, packetsPerS int) error {
+	c.machines[machine].link.SetRate(packetsPerS)
+	return nil
 }
 
 // blackout cuts every machine's power at once, so that only what was synced

@@ -22,6 +22,7 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/next"
+	"prearm/internal/sim/uplink"
 	"prearm/internal/sim/witness"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/unit"
@@ -34,6 +35,7 @@ type machine struct {
 	name     string
 	identity nodedir.Identity
 	random   *rand.Rand
+	link     *uplink.Link
 	build    format.Build // nil until it is upgraded
 
 	disk   *vfs.MemFS
@@ -86,9 +88,12 @@ func (m *machine) Start() (err error) {
 	l := &life{machine: m, disk: m.disk, boot: m.booted, dead: make(chan struct{}), owed: map[string]int{}}
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
+	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP}
+	if m.limited {
+		world = m.link.Wrap(world, site(int(m.id)-1).Mesh)
+	}
 	l.node, err = node.Start(node.Config{
-		Identity: m.identity, Data: nodedir.DataPath(folder, m.name),
-		World: node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP},
+		Identity: m.identity, Data: nodedir.DataPath(folder, m.name), World: world,
 		Build: m.build, Log: m.logger(), SnapshotEvery: m.snapshotEvery(), Intercept: m.intercept,
 	})
 	if err != nil {

@@ -124,7 +124,7 @@ func conduct(ctx context.Context, s *scenario.Scenario, c *cluster, record histo
 	observer.Reboots = c.death.silent
 	// The player knows only the first machines. If a newcomer leads, one of them is struck.
 	leader := func(region string) int { return observer.Leader(region) % s.Cluster.Nodes }
-	target := fault.Cluster{Leader: leader, Sever: c.sever, Report: observer.Note}
+	target := fault.Cluster{Leader: leader, Sever: c.sever, SetRate: c.setRate, Report: observer.Note}
 	for _, m := range c.machines {
 		target.Nodes = append(target.Nodes, m)
 	}
