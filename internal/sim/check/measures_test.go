@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/sim/history"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 )
 
 func expect[T comparable](t *testing.T, what string, got, want T) {
@@ -30,6 +31,33 @@ func TestMeasuresOfTheFaultlessStory(t *testing.T) {
 	expect(t, "duty", s.Duty["batteries"], Duty{100, 0.5, 0.5, 0.5})
 	expect(t, "records", s.Records, 100)
 	expect(t, "whether waits count", s.Counts, true)
+}
+
+func TestHomesWhoseCurveChangedAreCountedApart(t *testing.T) {
+	s := faultless()
+	s.homes[0].rearm(plan.Curve{Watts: 999})
+	s.homes[0].move("recorded", 22)
+	s.homes[1].forget(19.3, 80) // it gets no fresh plan, and so is in neither group
+	groups := map[string]Group{}
+	for _, g := range s.judge(t).Storms[0].Groups {
+		groups[g.Name] = g
+	}
+	expect(t, "the changed", groups["changed"], Group{"changed", 1, Spread{2750, 2750, 2750, 2750}})
+	expect(t, "the unchanged", groups["unchanged"], Group{"unchanged", 98, Spread{400, 400, 400, 400}})
+}
+
+func TestAStormsPacketsIncludeResendsAndLateRepliesButNotCalm(t *testing.T) {
+	extra := func(s float64, sent, received int) fact {
+		return fact{s, func(l *history.Lane, at history.Time, i int) { l.Extra(at, i, sent, received) }}
+	}
+	s := faultless()
+	h := s.homes[0]
+	h.facts["a resend before the release"] = extra(15, 1, 0)
+	h.facts["resends"] = extra(19.3, 20, 0)
+	h.facts["late replies"] = extra(21, 0, 10)
+	h.facts["a calm request"] = sent(40, 5, 20)
+	h.facts["its resend"] = extra(41, 1, 0)
+	expect(t, "the packets for each device", s.judge(t).Storms[0].PacketsPerDevice, Packets{Sent: 2.2, Received: 2.1})
 }
 
 func TestTheWait(t *testing.T) {

@@ -74,6 +74,9 @@ func (s *Summary) Print(w io.Writer) {
 	printTimes(table, "to act", s.ActMS)
 	printStorms(table, s.Storms)
 	line("")
+	for _, storm := range s.Storms {
+		line("In the storm at %.1f s the mean device sent %.2f packets and received %.2f.", storm.AtS, storm.PacketsPerDevice.Sent, storm.PacketsPerDevice.Received)
+	}
 	for _, p := range s.Promises.named() {
 		for _, example := range p.Examples {
 			line("%s: %s", p.name, example)
@@ -98,7 +101,8 @@ func printStorms(table io.Writer, storms []Storm) {
 		printTimes(table, fmt.Sprintf("the wait at %.1f s (%d devices, %d unfinished)", storm.AtS, storm.Devices, storm.Unfinished), storm.WaitMS)
 		printTimes(table, "  to saved", storm.SavedMS)
 		for _, g := range storm.Groups {
-			if (g.Name == "connected" || g.Name == "cut_off") && g.Devices < storm.Devices {
+			someCutOff := (g.Name == "connected" || g.Name == "cut_off") && g.Devices < storm.Devices
+			if someCutOff || g.Name == "changed" || g.Name == "unchanged" {
 				printTimes(table, fmt.Sprintf("  the %d %s", g.Devices, strings.ReplaceAll(g.Name, "_", " ")), g.WaitMS)
 			}
 		}

@@ -169,6 +169,9 @@ func (d *device) replay(life *history.Life) {
 	}
 	for i := range life.Records {
 		r := &life.Records[i]
+		if r.Kind == history.Extra {
+			continue // it changes nothing in the device
+		}
 		d.advance(r.At.Sub(d.Zero))
 		d.apply(r)
 	}
@@ -239,7 +242,7 @@ func (d *device) apply(r *history.Record) {
 	switch r.Kind {
 	case history.Introduced, history.Bounded, history.Lies: // are already in the Life
 	case history.Claimed: // comes only from a liar
-	case history.Misreads, history.CutOff: // are looked for where they matter
+	case history.Misreads, history.CutOff, history.Extra: // are looked for where they matter
 	case history.RolledBack:
 		d.rolledBack(r)
 	case history.Responds:

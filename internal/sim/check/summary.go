@@ -113,11 +113,19 @@ type Storm struct {
 	Unfinished int     `json:"unfinished"`
 	WaitMS     Spread  `json:"wait_ms"`
 	SavedMS    Spread  `json:"saved_ms"`
-	// Groups has the waits of each region, of the "chatty" and the "quiet", and
-	// of the "connected" and of those "cut_off" at some time while they waited.
+	// PacketsPerDevice is a mean, and includes resends.
+	PacketsPerDevice Packets `json:"packets_per_device"`
+	// Groups has the waits of each region, of the "chatty" and the "quiet", of the "connected" and of
+	// those "cut_off" at some time while they waited, and of those whose curve was "changed" or "unchanged".
 	Groups []Group `json:"groups"`
 	// Quantiles are the waits at 0%, 0.1% and so on to 100%, for a plot.
 	Quantiles []Millis `json:"-"`
+}
+
+// Packets are counted at the home, so those that it sent include any that were then lost.
+type Packets struct {
+	Sent     float64 `json:"sent"`
+	Received float64 `json:"received"`
 }
 
 // A Group is some of a storm's devices.

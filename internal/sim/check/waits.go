@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"prearm/internal/sim/history"
 )
 
 // A wait is one device's re-arming after one activation.
@@ -12,7 +14,19 @@ type wait struct {
 	region      int32
 	chatty      bool
 	cutOff      bool // it was cut off at some time in the wait
+	curve       curveChange
+	// sent and received are its packets.
+	sent, received int32
 }
+
+// A curveChange says how a device's fresh plan compares with the plan that it held.
+type curveChange uint8
+
+const (
+	noFreshPlan curveChange = iota
+	curveChanged
+	curveUnchanged
+)
 
 func (d *device) measureWaits() {
 	seen := -1
@@ -31,7 +45,7 @@ func (d *device) measureWaits() {
 		}
 		saved, recorded := d.rearmed(a)
 		if done := max(saved, recorded); !d.heldUpBySensor(i, done) {
-			d.addWait(s, from, saved, done)
+			d.addWait(s, from, saved, done, d.curveChange(a.to, done))
 		}
 	}
 	d.missedStorms(seen+1, len(d.storms))
@@ -51,18 +65,62 @@ func (d *device) missedStorms(from, to int) {
 		clearDip := slices.ContainsFunc(d.demands[0], func(m demand) bool { return m.meets(storm) })
 		excused := slices.ContainsFunc(d.during(storm), func(m moment) bool { return !m.on || m.active })
 		if clearDip && !excused && storm.to < min(d.until, d.misreadsFrom) {
-			d.addWait(s, storm.to, forever, forever)
+			d.addWait(s, storm.to, forever, forever, noFreshPlan)
 		}
 	}
 }
 
-func (d *device) addWait(storm int, from, saved, done time.Duration) {
-	w := wait{from: from, done: millis(done - from), saved: millis(saved - from), region: int32(d.life.Region), chatty: d.life.Chatty}
+func (d *device) addWait(storm int, from, saved, done time.Duration, curve curveChange) {
+	w := wait{from: from, done: millis(done - from), saved: millis(saved - from), region: int32(d.life.Region), chatty: d.life.Chatty, curve: curve}
+	w.sent, w.received = d.packetsOfWait(from, done)
 	w.cutOff = slices.ContainsFunc(d.cuts, func(c cut) bool { return c.meets(span{from, done}) && d.struckBy(c) })
 	release := d.releaseNearest(d.storms[storm], from)
 	d.findings.storms[release] = append(d.findings.storms[release], w)
 	d.totals.waiting.add(d.totals.tick(from), 1)
 	d.totals.waiting.add(d.totals.tick(done), -1)
+}
+
+// curveChange compares the last plan that the device took before its release with the fresh plans
+// that it asked for until it was done. If it had taken none, any fresh plan is a change.
+func (d *device) curveChange(release, done time.Duration) curveChange {
+	var held *history.Curve
+	change := noFreshPlan
+	for i := range d.grants {
+		switch g := &d.grants[i]; {
+		case g.asked < release:
+			if g.held.to != 0 && g.held.from <= release {
+				held = &g.curve
+			}
+		case g.asked >= done:
+			return change
+		case held == nil || g.curve != *held:
+			return curveChanged
+		default:
+			change = curveUnchanged
+		}
+	}
+	return change
+}
+
+// packetsOfWait counts the home's packets from the start of a wait until its first new request after
+// the end. So the replies to its copies count, however late they come.
+func (d *device) packetsOfWait(from, done time.Duration) (sent, received int32) {
+	for i := range d.life.Records {
+		r := &d.life.Records[i]
+		switch at := r.At.Sub(d.Zero); {
+		case at < from:
+		case r.Kind == history.Sent && at >= done:
+			return sent, received
+		case r.Kind == history.Sent:
+			sent++
+		case r.Kind == history.Got:
+			received++
+		case r.Kind == history.Extra:
+			sent += r.PacketsSent
+			received += r.PacketsReceived
+		}
+	}
+	return sent, received
 }
 
 // findReleases lists the true releases. Noise can join two activations on some devices, so one of w.storms may
@@ -189,7 +247,8 @@ func (f *fleet) allStorms() []Storm {
 func (f *fleet) storm(waits []wait) Storm {
 	storm, first := Storm{Devices: len(waits)}, forever
 	done, saved := make([]Millis, len(waits)), make([]Millis, len(waits))
-	groups := make([][]Millis, len(f.Regions)+4)
+	groups := make([][]Millis, len(f.Regions)+6)
+	var sent, received float64
 	for i, w := range waits {
 		first = min(first, w.from)
 		done[i] = w.done
@@ -198,7 +257,14 @@ func (f *fleet) storm(waits []wait) Storm {
 		for _, g := range [...]int{int(w.region), len(f.Regions) + count(w.chatty), len(f.Regions) + 2 + count(w.cutOff)} {
 			groups[g] = append(groups[g], w.done)
 		}
+		if w.curve != noFreshPlan {
+			g := len(f.Regions) + 4 + count(w.curve == curveUnchanged)
+			groups[g] = append(groups[g], w.done)
+		}
+		sent += float64(w.sent)
+		received += float64(w.received)
 	}
+	storm.PacketsPerDevice = Packets{Sent: part(sent, float64(len(waits))), Received: part(received, float64(len(waits)))}
 	storm.AtS, storm.WaitMS, storm.SavedMS = round(first.Seconds()), spread(done), spread(saved)
 	for i := range 1001 {
 		storm.Quantiles = append(storm.Quantiles, rank(done, i))
@@ -207,7 +273,7 @@ func (f *fleet) storm(waits []wait) Storm {
 	for _, region := range f.Regions {
 		names = append(names, region.Name)
 	}
-	for i, name := range append(names, "quiet", "chatty", "connected", "cut_off") {
+	for i, name := range append(names, "quiet", "chatty", "connected", "cut_off", "changed", "unchanged") {
 		if len(groups[i]) > 0 {
 			storm.Groups = append(storm.Groups, Group{name, len(groups[i]), spread(groups[i])})
 		}

@@ -137,6 +137,11 @@ func (l *Lane) Off(at Time, i int) { l.write(Off, at, i) }
 // On records that power is back, and that the device reads the frequency again.
 func (l *Lane) On(at Time, i int) { l.write(On, at, i) }
 
+// Extra records packets that the home sent or received, and for which there is no Sent or Got record.
+func (l *Lane) Extra(at Time, i int, sent, received int) {
+	l.write(Extra, at, i, int64(sent), int64(received))
+}
+
 // maxRecord bounds a record's bytes: its kind and nine varints.
 const maxRecord = 1 + 9*binary.MaxVarintLen64
 
@@ -207,12 +212,13 @@ const (
 	Stops
 	CutOff
 	Merged
+	Extra
 )
 
 var fieldCount = [...]int{
 	Introduced: 7, Sent: 2, Reported: 4, Got: 6, Holds: 2, Began: 2, Power: 2, Able: 1, Limited: 1, On: 0,
 	Lies: 1, Claimed: 6, Misreads: 2, RolledBack: 3,
-	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0, CutOff: 1, Merged: 1,
+	Responds: 0, Said: 1, Filed: 1, Bounded: 6, Stops: 0, CutOff: 1, Merged: 1, Extra: 2,
 }
 
 // A Record is one fact about a device. Fields that its kind lacks are zero.
@@ -245,4 +251,6 @@ type Record struct {
 	CutAt time.Duration
 	// Merged.
 	Activations int
+	// Extra.
+	PacketsSent, PacketsReceived int32
 }

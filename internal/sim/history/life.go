@@ -152,6 +152,8 @@ func (l *Life) unpack(packed []byte) {
 			r.CutAt = time.Duration(f.next())
 		case Merged:
 			r.Activations = int(f.next())
+		case Extra:
+			r.PacketsSent, r.PacketsReceived = int32(f.next()), int32(f.next())
 		case Filed:
 			r.Report = f.uint()
 		case RolledBack:

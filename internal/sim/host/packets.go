@@ -18,6 +18,7 @@ const tokenSize = 5
 // seal records the request in l.request, and makes it the site's open request.
 func (l *lane) seal(s *site) {
 	l.record.Sent(l.now, s.index, &l.request)
+	s.unposted = true
 	s.client.Open(&l.request)
 }
 
@@ -42,6 +43,7 @@ func (l *lane) post(s *site, gateway int, message []byte) {
 	if s.chatty {
 		times = l.host.config.Scenario.Fleet.Chatty.Factor
 	}
+	l.recordPosts(s, times)
 	for range times {
 		for range l.network.copies(&s.line, toCluster, l.now) {
 			way := l.network.oneWay(&s.line)
@@ -52,6 +54,17 @@ func (l *lane) post(s *site, gateway int, message []byte) {
 				l.depart(f)
 			}
 		}
+	}
+}
+
+// recordPosts records the packets that leave a home, but for the one that a Sent record stands for.
+func (l *lane) recordPosts(s *site, packets int) {
+	if s.unposted {
+		s.unposted = false
+		packets--
+	}
+	if packets > 0 {
+		l.record.Extra(l.now, s.index, packets, 0)
 	}
 }
 
@@ -156,6 +169,7 @@ func (l *lane) deliver(f flight) {
 		s.device.NoteLateReply(s.clock(l.now))
 	}
 	if !result.Replied {
+		l.record.Extra(l.now, s.index, 0, 1)
 		return
 	}
 	if s.client.Protocol() > checkin.FirstProtocol {

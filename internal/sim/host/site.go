@@ -47,6 +47,8 @@ type site struct {
 	messageID  uint16
 	gateway    int
 	replyDelay time.Duration
+	// unposted says that the history has a Sent record whose packet has not yet left.
+	unposted bool
 }
 
 // told is a site's state as last recorded in the history and in Stats, so that only changes are recorded.
