@@ -1,9 +1,9 @@
 # The storm over the home network, on machines that differ threefold. Five even ones with the same
-# total would have packets_per_s: [100000]. journal/uneven-machines.md compares the two.
+# total would have packets_per_s: [300000]. journal/uneven-machines.md compares the two.
 name: storm-uneven
 seed: 51
 duration: 50s
-cluster: {nodes: 5, packets_per_s: [45000, 135000, 90000, 115000, 115000]}
+cluster: {nodes: 5, packets_per_s: [135000, 405000, 270000, 345000, 345000]}
 contract: {product: static, lease: 120s, sustain: 15m}
 regions:
   - {name: north, devices: 72000, mw: 54}
