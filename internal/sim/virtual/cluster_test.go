@@ -71,6 +71,7 @@ type cluster struct {
 	recording bool
 	// limited says that each machine is behind a link of package uplink.
 	limited bool
+	traffic *traffic // nil unless it is counted
 
 	layout          scenario.Cluster
 	lives           sync.WaitGroup
@@ -90,6 +91,9 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 	}
 	c.recording = s.Name == "recorded"
 	c.limited = s.LimitsPackets()
+	if s.Name == counted {
+		c.traffic = &traffic{counts: map[string]int{}}
+	}
 	sites := make([]topology.Site, s.Cluster.Nodes)
 	for i := range sites {
 		sites[i] = site(i)

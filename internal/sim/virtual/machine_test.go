@@ -89,8 +89,11 @@ func (m *machine) Start() (err error) {
 	m.tcp.Resume(m.id)
 	disk := witness.Watch(errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.burn)), syncLog{l})
 	world := node.World{Clock: l, Boot: fmt.Append(nil, l.born.UnixNano()), FS: disk, Listen: l.listen, Dial: l.dial, ListenUDP: l.listenUDP}
+	if m.traffic != nil {
+		world = m.countTraffic(world)
+	}
 	if m.limited {
-		world = m.link.Wrap(world, site(int(m.id)-1).Mesh)
+		world = m.link.Wrap(world, m.site().Mesh)
 	}
 	l.node, err = node.Start(node.Config{
 		Identity: m.identity, Data: nodedir.DataPath(folder, m.name), World: world,
@@ -112,6 +115,8 @@ func (m *machine) Start() (err error) {
 	})
 	return nil
 }
+
+func (m *machine) site() topology.Site { return site(int(m.id) - 1) }
 
 // snapshotEvery lets one machine of a recording keep its whole log, so that all of it can be replayed.
 func (m *machine) snapshotEvery() uint64 {
