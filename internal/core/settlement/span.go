@@ -26,6 +26,9 @@ func (s Span) shifted(d time.Duration) Span { return Span{s.From.Add(d), s.To.Ad
 // overlap returns the times in both spans. If there are none, it ends before it begins.
 func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
 
+// nearest returns the time in the span that is nearest to t.
+func (s Span) nearest(t unit.UTC) unit.UTC { return min(max(t, s.From), s.To) }
+
 // Hull returns the least span that holds both.
 func (s Span) Hull(other Span) Span { return Span{min(s.From, other.From), max(s.To, other.To)} }
 
