@@ -84,12 +84,14 @@ func (m *Meter) AddLive(run uint64, samples Trace, trips []timeline.Tie) error {
 		m.extendRun(run, posted)
 	}
 	m.Add(samples[first:])
-	if len(m.Runs) == 0 || m.Runs[len(m.Runs)-1].ID != run {
+	if n := len(m.Runs); n == 0 || m.Runs[n-1].ID != run || m.Runs[n-1].To <= ended {
 		return nil // all that the run posted has been replaced
 	}
+	// A trip from before the run's first sample would lie in the break before it.
+	began := m.Runs[slices.IndexFunc(m.Runs, func(r Run) bool { return r.ID == run && r.To > ended })].From
 	for _, trip := range trips {
 		trip.Run = run
-		if trip.OnTrace().From > ended {
+		if trip.OnTrace().From >= max(began, ended+1) {
 			m.Ties = m.Ties.With(trip)
 		}
 	}

@@ -31,7 +31,11 @@ func (b Break) forwards(r Range) Range {
 	return Range{max(r.From-unit.UTC(b.Slow), min(r.From, b.To-1)), r.To + unit.UTC(b.Fast)}
 }
 
-// backwards widens a range that was counted back into the break, or past it.
-func (b Break) backwards(r Range) Range {
-	return Range{r.From - unit.UTC(b.Fast), min(r.To+unit.UTC(b.Slow), max(r.To, b.From+1))}
+// backwards widens a range that was counted back into the break, or past it. An earliest time
+// that already lay within the break is by the earlier run's clock, and needs no widening.
+func (b Break) backwards(r Range, fromLaterRun bool) Range {
+	if fromLaterRun {
+		r.From -= unit.UTC(b.Fast)
+	}
+	return Range{r.From, min(r.To+unit.UTC(b.Slow), max(r.To, b.From+1))}
 }
