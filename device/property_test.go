@@ -39,6 +39,7 @@ type boot struct {
 	mustEnd     unit.Instant
 	delivering  unit.Watts
 	awaitsFresh bool
+	slowestTrip time.Duration
 }
 
 func TestPromisesHoldWhateverHappens(t *testing.T) {
@@ -113,12 +114,15 @@ func (w *onlooker) lastReport() (n checkin.ReportNumber) {
 
 func (w *onlooker) receive(a *checkin.Reply) {
 	before, _ := w.Plan()
+	if sent, ok := w.firstSent[a.Number]; ok {
+		w.boot.slowestTrip = max(w.boot.slowestTrip, w.now.Sub(sent))
+	}
 	w.Receive(w.now, 0, a)
 	if p, _ := w.Plan(); p != before {
 		switch b := &w.boot; {
 		case p != a.Plan || a.Number != w.newest || p.Version <= before.Version:
 			w.t.Fatalf("went from %+v to %+v on %+v (promise 3)", before, p, a)
-		case b.answered && (p.Curve.At(plan.Full) > b.following.At(plan.Full) || p.Curve.At(49_700) > b.following.At(49_700)):
+		case b.answered && asksMore(p.Curve, b.following):
 			w.t.Fatalf("took %v in place of %v, with which it has answered", p.Curve, b.following)
 		default:
 			b.held, b.expires, b.awaitsFresh = p, w.firstSent[a.Number].Add(p.Lease), false
@@ -127,12 +131,22 @@ func (w *onlooker) receive(a *checkin.Reply) {
 	w.serve()
 }
 
+// asksMore reports whether a curve asks for more than another at any frequency.
+func asksMore(c, other plan.Curve) bool {
+	for f := plan.Full; f <= plan.Nominal; f++ {
+		if c.At(f) > other.At(f) {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *onlooker) checkSend(send Send, gateway int) {
 	q, disk, b := &w.request, w.stored(), &w.boot
 	switch {
 	case gateway < 0 || gateway >= w.config.Gateways:
 		w.t.Fatalf("sent to gateway %d", gateway)
-	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > plan.SlowRequestLife:
+	case send == SendAgain && w.now.Sub(w.firstSent[q.Number]) > min(max(plan.RequestLife, 2*b.slowestTrip), plan.SlowRequestLife):
 		w.t.Fatalf("resent a request of %v", w.firstSent[q.Number])
 	case send == SendAgain:
 		return
