@@ -102,6 +102,9 @@ var falseAlarms = []doctoring{
 	{"or it is too small to explain the load that stays off", "overshoot", "came to 110000 W", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 999, Level: 5})
 	}},
+	{"or it is a line, which asks for less than stays off", "overshoot", "came to 110000 W", func(s *story, _ *home) {
+		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Shape: plan.Line})
+	}},
 
 	{"a response outlasts the contract's sustain time, as its plan may", "", "", rounded},
 	{"or it has stopped, and starts again", "lease", "asked for 667 W on a curve of 0 W", func(s *story, h *home) {

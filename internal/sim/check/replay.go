@@ -247,7 +247,9 @@ func (d *device) apply(r *history.Record) {
 		d.rolledBack(r)
 	case history.Responds:
 		d.responds()
-		d.restored() // the new response replaces the last one, though the setpoint may not change
+		if d.now.active && d.now.asked <= d.curveMayAsk() {
+			d.restored() // the new response replaces the last one, though the setpoint may not change
+		}
 	case history.Stops:
 		d.stops()
 	case history.Said:

@@ -142,14 +142,17 @@ func (d *device) lowest() float64 {
 }
 
 // mayAsk returns the most that the device's curves can have asked of it in its present activation.
-func (d *device) mayAsk() int32 {
+func (d *device) mayAsk() int32 { return max(d.curveMayAsk(), d.now.carried.Watts) }
+
+// curveMayAsk is mayAsk for the activation's own curve alone.
+func (d *device) curveMayAsk() int32 {
 	now := &d.now
 	own := now.follows.Watts
 	if now.follows.Line {
 		height := (triggerHz - d.lowest() + d.margin) / (triggerHz - fullHz)
 		own = min(own, int32(math.Ceil(height*float64(own))))
 	}
-	return max(own, now.carried.Watts)
+	return own
 }
 
 // stops takes a stopped response out of force. What the device owes does not change, and any power
@@ -211,7 +214,7 @@ func (d *device) restored() {
 	if now.asked <= now.follows.Watts {
 		now.carried = history.Curve{}
 	}
-	// A plan's sustain time may be longer than the contract's by as much as the time for restoring.
+	// A response may outlast the sustain time by as much as the time for restoring.
 	if now.asked == 0 && (!now.active || now.from-d.activations[now.activation].responded >= d.Sustain+restoreWithin) {
 		now.follows = history.Curve{}
 	}
