@@ -1,10 +1,6 @@
 package check
 
-import (
-	"slices"
-
-	"prearm/internal/sim/history"
-)
+import "prearm/internal/sim/history"
 
 // This file judges merged reports (promises 4 and 10). A device whose backlog is full makes one report
 // of several activations, under the first one's number. Nothing says which the others are, so they are
@@ -34,7 +30,7 @@ func (d *device) checkMerges() {
 			last = r
 			stated += r.merged - 1
 			reported += float64(r.forms[0].energy) / 1000
-			d.checkBacklogWasFull(r)
+			d.checkBacklogWasFull(r, stated)
 		case r == nil && last != nil && (d.passedOver(i) || d.onDisk(i) && len(copies) < stated):
 			member := *last
 			member.activation = i
@@ -61,21 +57,19 @@ func (d *device) checkMerges() {
 	}
 }
 
-// checkBacklogWasFull checks that the device had a full backlog when some activation began, before it
-// sent a merged report.
-func (d *device) checkBacklogWasFull(merged *report) {
-	wasFull := slices.ContainsFunc(d.activations[min(fullBacklog, len(d.activations)):], func(next activation) bool {
-		unsaved := 0
-		for _, a := range d.activations {
-			unsaved += count(a.from < next.from)
-		}
+// checkBacklogWasFull checks that, for each report that the device had merged away when it sent a merged
+// one, an activation had begun with the backlog full.
+func (d *device) checkBacklogWasFull(merged *report, mergedAway int) {
+	full := 0
+	for i := fullBacklog; i < len(d.activations) && d.activations[i].from < merged.sent; i++ {
+		unsaved := i
 		for _, r := range d.reports {
-			unsaved -= count(r.said < next.from-actWithin)
+			unsaved -= count(r.said < d.activations[i].from-actWithin)
 		}
-		return next.from < merged.sent && unsaved >= fullBacklog
-	})
-	if !wasFull {
-		d.breaks(&d.findings.Saved, merged.sent, "merged report %d with others, though its backlog was never full", merged.number)
+		full += count(unsaved >= fullBacklog)
+	}
+	if full < mergedAway {
+		d.breaks(&d.findings.Saved, merged.sent, "merged %d reports away, though its backlog was full for only %d activations", mergedAway, full)
 	}
 }
 

@@ -43,7 +43,8 @@ func unchanged(*checkin.Report) {}
 
 var mergings = []doctoring{
 	{"a full backlog is merged", "", "", merges(unchanged)},
-	{"or it was not full", "saved", "backlog was never full", func(s *story, h *home) { fillsItsBacklog(s, h, 1000, unchanged) }},
+	{"or it was not full", "saved", "was full for only 0 activations", func(s *story, h *home) { fillsItsBacklog(s, h, 1000, unchanged) }},
+	{"or it was full for only five of the six", "saved", "was full for only 5 activations", func(s *story, h *home) { fillsItsBacklog(s, h, 1028, unchanged) }},
 	{"or one activation is dropped", "saved", "merged 5 reports into others, but left out 6", merges(func(r *checkin.Report) { r.Merged-- })},
 	{"or one is made up", "saved", "merged 7 reports into others, but left out 6", merges(func(r *checkin.Report) { r.Merged++ })},
 	{"or its energy is lost", "energy", "merged reports of 0 J", merges(func(r *checkin.Report) { r.Energy = 0 })},
