@@ -15,11 +15,12 @@ import (
 // reachedFor is how long the meter must be able to reach a node, to read its clock.
 const reachedFor = 5 * time.Second
 
-// A meterBoot is a time for which the meter kept one monotonic clock, from the first time that it was live
-// for 5 s to the last. It counts as having seen a dip in between, even one that the operator had to import.
+// A meterBoot is a time for which the meter kept one monotonic clock.
 type meterBoot struct {
-	span
-	// unread are the boots of nodes whose clocks it could not read.
+	// saw are the times whose dips it saw: whenever it was live, and from the first time that it was live
+	// for 5 s to the last, even if the operator had to import some of that.
+	saw []span
+	// unread are the times at which some node was running, with a clock that the meter could not read.
 	unread []span
 }
 
@@ -40,11 +41,12 @@ func (w *world) findMeterBoots() {
 			reached := longEnough(boot.less(slices.Concat(notLive, away)))
 			for _, nodeBoot := range w.bootsOf(node) {
 				if !slices.ContainsFunc(reached, func(s span) bool { return s.from < nodeBoot.to && nodeBoot.from < s.to }) {
-					unread = append(unread, nodeBoot)
+					unread = append(unread, nodeBoot.less(away)...)
 				}
 			}
 		}
-		w.meterBoots = append(w.meterBoots, meterBoot{span{live[0].from, live[len(live)-1].to}, unread})
+		saw := append(boot.less(notLive), span{live[0].from, live[len(live)-1].to})
+		w.meterBoots = append(w.meterBoots, meterBoot{saw, unread})
 	}
 }
 
@@ -56,7 +58,9 @@ func longEnough(spans []span) []span {
 // at another. The faults do not say which node led, so the meter must have read each that was up.
 func (w *world) isClue(heard heardReply, began time.Duration) bool {
 	crossing := span{began - actWithin, min(began, w.Duration)} // a device takes that long to notice
-	i := slices.IndexFunc(w.meterBoots, func(b meterBoot) bool { return b.covers(crossing) })
+	i := slices.IndexFunc(w.meterBoots, func(b meterBoot) bool {
+		return slices.ContainsFunc(b.saw, func(s span) bool { return s.covers(crossing) })
+	})
 	return i >= 0 && !slices.ContainsFunc(w.meterBoots[i].unread, span{heard.asked, heard.at + 1}.meets)
 }
 

@@ -41,6 +41,12 @@ var clockClues = []doctoring{
 	{"or it comes back for 5 s", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 30, 70), faultOf("meter", 75, 100), faultOf("kill", 40, 41, 0))},
 	{"for a little less is not enough", "", "", unplacedDespite(faultOf("meter", 30, 70), faultOf("meter", 74.9, 100), faultOf("kill", 40, 41, 0))},
 	{"nor is it if the node is paused", "", "", unplacedDespite(faultOf("meter", 30, 70), faultOf("pause", 69, 100, 0), faultOf("kill", 40, 41, 0))},
+	{"but a node that was paused through the reply did not give it", "settlement energy", couldBePlaced, unplacedDespite(
+		faultOf("meter", 30, 70), faultOf("pause", 50, 100, 0), faultOf("kill", 40, 41, 0))},
+	{"nor did one that is dead", "settlement energy", couldBePlaced, func(s *story, h *home) {
+		unplacedDespite(faultOf("kill", 1, 100, 0), faultOf("reboot_meter", 2, 3))(s, h)
+		s.run.Reboots = false
+	}},
 	{"a boot that begins after the reply excuses nothing", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 30, 100), faultOf("kill", 52, 53, 0))},
 	{"nor one that ended before it", "settlement energy", couldBePlaced, unplacedDespite(
 		faultOf("meter", 30, 45), faultOf("kill", 35, 36, 0), faultOf("kill", 40, 41, 0))},
@@ -54,6 +60,8 @@ var clockClues = []doctoring{
 	{"but 5 s is enough", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 5, 25), faultOf("reboot_meter", 30, 30))},
 	{"the meter came back as the frequency crossed", "", "", unplacedDespite(faultOf("reboot_meter", 5, 11.05))},
 	{"or a second before", "settlement energy", couldBePlaced, unplacedDespite(faultOf("reboot_meter", 5, 10.1))},
+	{"a meter that was live only for the crossing, and again later, saw the dip", "settlement energy", couldBePlaced, unplacedDespite(
+		faultOf("reboot_meter", 5, 9), faultOf("meter", 13, 30))},
 	{"wrong wall clocks excuse nothing, even with the meter's", "settlement energy", couldBePlaced, unplacedDespite(
 		history.Fault{Do: "meter", From: at(-10), Until: at(70), By: time.Hour}, history.Fault{Do: "clock", From: at(-10), Nodes: []int{0, 1, 2, 3, 4}, By: time.Hour})},
 
