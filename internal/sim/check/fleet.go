@@ -100,9 +100,8 @@ func (f *fleet) checkCovers() {
 			f.findings.Overshoot.Checked++
 			due, _ := f.contractsAt(call.to)
 			before, old := f.contractsAt(call.from)
-			share := max(due.shares[i], before.shares[i], old.shares[i], f.shareBeforeDip(i, call.from))
-			limit := share * float64(region.CoverPercent()) / 100
-			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit {
+			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(region.CoverPercent()) / 100
+			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit && float64(borrowed) > f.keptLoan(i, call.from) {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s %s was published as covering %d W for others, where its cover allows %.0f W", seconds(call.from), region.Name, borrowed, limit)
 				})

@@ -56,8 +56,8 @@ type outlasting struct {
 	// earlier are the contracts under which the running old responses may have begun, and the one that is due.
 	// There are none if no old response runs.
 	earlier [][]contract
-	// excess is by region and tick: the most share that its old responses have held beyond its new limit.
-	// It lasts until one lease after they have come under that limit.
+	// excess is by region and tick: the most share that its old responses have held beyond its new limit, and at
+	// most what that limit fell by. It lasts until one lease after they have come under that limit.
 	excess [][]float64
 }
 
@@ -84,7 +84,7 @@ func (f *fleet) findOutlasting() {
 		for tick := range running {
 			running[tick] = r.oldResponsesAt(deepest, tick) > 0
 		}
-		o.excess = append(o.excess, f.excessOf(i))
+		o.excess = append(o.excess, f.excessOf(i, o.earlier))
 		for _, level := range r.oldResponses {
 			level.holdPeaks(running, int(max(f.Lease, restoreWithin+actWithin)/tickInterval))
 		}
@@ -120,7 +120,7 @@ func (r *regionTotals) oldResponsesAt(level, tick int) float64 {
 	return float64(r.oldResponses[len(r.oldResponses)-1-(deepest-level)][tick])
 }
 
-func (f *fleet) excessOf(region int) []float64 {
+func (f *fleet) excessOf(region int, earlier [][]contract) []float64 {
 	r, loans, excess := &f.totals.regions[region], f.loans(region), make([]float64, f.totals.ticks)
 	first, _ := f.judgedLevels()
 	peak, ends := 0.0, -forever
@@ -130,9 +130,14 @@ func (f *fleet) excessOf(region int) []float64 {
 			peak = 0
 		}
 		due, _ := f.contractsAt(at)
+		// Near the trigger a few watts stand for a large share, so the excess needs a bound.
+		var fell float64
+		for _, c := range earlier[tick] {
+			fell = max(fell, ceiling*(c.shares[region]-due.shares[region])+f.findings.regions[region].rating)
+		}
 		for level := first; level <= deepest; level++ {
 			if over := r.oldResponsesAt(level, tick)/due.height(level) - ceiling*(due.shares[region]+loans[tick]); over > 0 {
-				peak = max(peak, over)
+				peak = max(peak, min(over, fell))
 				ends = at + f.Lease
 			}
 		}
@@ -175,16 +180,19 @@ func (f *fleet) shortByExcess(region, tick int, excused [][]span) bool {
 	return short <= excess
 }
 
-// shareBeforeDip returns the largest earlier share under which a region may have borrowed for old responses. It
+// keptLoan returns the largest loan that a region may have kept from an earlier contract, for old responses. It
 // cannot give such a loan back until it knows that they have ended, which may be a lease after any load must be restored.
-func (w *world) shareBeforeDip(region int, t time.Duration) (share float64) {
+func (w *world) keptLoan(region int, t time.Duration) (watts float64) {
 	for _, storm := range w.storms {
 		restored := storm.to + restoreWithin + actWithin
 		for i, c := range w.contracts[1:] {
-			if storm.from < c.from+w.Lease && c.from < restored && (span{c.from, restored + w.Lease}).has(t) {
-				share = max(share, w.contracts[i].shares[region])
+			oldCover := w.contracts[i].shares[region] * float64(w.Regions[region].CoverPercent()) / 100
+			if storm.from < c.from+w.Lease && (span{c.from + w.Lease, restored + w.Lease}).has(t) {
+				for _, call := range w.answers(span{-forever, c.from + w.Lease}) {
+					watts = max(watts, min(oldCover, float64(call.regions[region].Borrowed)))
+				}
 			}
 		}
 	}
-	return share
+	return watts
 }

@@ -75,6 +75,16 @@ var changesInADip = []doctoring{
 		halvedInADip(s, h)
 		raise(s, 50, kilowatt)
 	}},
+	{"even if a response lingers in another region", "overshoot", "at 59.600 s the plans in force in north", func(s *story, _ *home) {
+		movedSouth(s, 50_000, 0)
+		raise(s, 50, kilowatt)
+		h := s.homes[100]
+		h.arm(kilowatt, 120)
+		h.facts["hello"], h.facts["full"] = sent(-5, 1, 0), power(11.3, 1000)
+		h.facts["fails"] = fact{15, func(l *history.Lane, at history.Time, i int) {
+			l.Misreads(at, i, history.Sensor{Stuck: true, Millihertz: 49_600})
+		}}
+	}},
 	{"or one response lingers, and the old plans with it", "overshoot", "the plans in force in north came to 100000 W", func(s *story, h *home) {
 		halvedInADip(s, h)
 		raise(s, 50, kilowatt)
@@ -108,6 +118,10 @@ var changesInADip = []doctoring{
 	}},
 	{"a loan under the old cover is kept until a lease after the restoring", "", "", func(s *story, _ *home) { borrowedUntil(s, 70) }},
 	{"or longer", "overshoot", "at 71.000 s north was published as covering", func(s *story, _ *home) { borrowedUntil(s, 71) }},
+	{"or it is raised after the change's lease", "overshoot", "at 30.000 s north was published as covering", func(s *story, _ *home) {
+		borrowedUntil(s, 70)
+		s.calls[30].Regions[0].Borrowed++
+	}},
 	{"or the dip came over a lease after the change", "overshoot", "north was published as covering", func(s *story, _ *home) {
 		borrowedUntil(s, 70)
 		s.run.Changes[0].At = after(5)
@@ -137,4 +151,33 @@ func TestARegionMayBeShortByAnothersExcess(t *testing.T) {
 		expect(t, "with the south short "+name+", that the promises are kept", summary.Kept(), true)
 		expect(t, "with the south short "+name+", whether waits count", summary.Counts, c.counts)
 	}
+}
+
+// The north's static responses are far above the top of the new droop line. But its share is the same, so
+// they take nothing from the south, which has no plans until 30 s.
+func TestAChangeOfProductAloneExcusesNoShortfall(t *testing.T) {
+	s := faultless()
+	movedSouth(s, 5000, 0)
+	s.run.Changes[0].Shares[0], s.run.Changes[0].Droop = 100_000, true
+	line := plan.Curve{Watts: 1000, Shape: plan.Line}
+	raise(s, 100, line)
+	for _, h := range s.homes[100:105] {
+		h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(29.8, 1, 0), got(29.9, granting(1, 10, line, 120)), holds(30, 10, line)
+	}
+	summary := s.judge(t)
+	expect(t, "that the promises are kept", summary.Kept(), true)
+	expect(t, "whether waits count", summary.Counts, false)
+}
+
+// Ten homes that the north needs for its new share have none from the release until 30 s.
+func TestARegionsOwnExcessExcusesNoShortfall(t *testing.T) {
+	s := faultless()
+	halvedInADip(s, nil)
+	raise(s, 60, plan.Curve{})
+	for _, h := range s.homes[50:60] {
+		h.facts["asks"], h.facts["grant"], h.facts["takes"] = sent(29.8, 5, 20), got(29.9, granting(5, 30, kilowatt, 120)), holds(30, 30, kilowatt)
+	}
+	summary := s.judge(t)
+	expect(t, "that the promises are kept", summary.Kept(), true)
+	expect(t, "whether waits count", summary.Counts, false)
 }
