@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,7 +86,9 @@ type cluster struct {
 
 func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, chatter io.Writer) (*cluster, error) {
 	c := &cluster{seed: s.Seed, death: how, layout: s.Cluster, chatter: chatter, tcp: meshtest.NewNetwork()}
-	c.tcp.SetDelay(time.Duration(1+s.Seed%8) * 500 * time.Microsecond)
+	delay := time.Duration(1+s.Seed%8) * 500 * time.Microsecond
+	c.tcp.SetDelay(delay)
+	c.udp.delays = map[[2]netip.AddrPort]time.Duration{}
 	if s.Uses(scenario.Upgrade) {
 		c.newcomers = next.Build
 	}
@@ -111,6 +114,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		c.machines = append(c.machines, m)
 		for other := range sites {
 			c.tcp.SetDistance(m.id, topology.NodeID(other+1), s.Cluster.Delay(i, other))
+			c.udp.delays[[2]netip.AddrPort{netip.MustParseAddrPort(sites[i].Mesh), netip.MustParseAddrPort(sites[other].Mesh)}] = delay + s.Cluster.Delay(i, other)
 		}
 	}
 	var err error

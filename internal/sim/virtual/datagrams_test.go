@@ -19,13 +19,15 @@ const socketBuffer = 4096
 // homes is where the devices are.
 var homes = netip.MustParseAddr("127.0.2.1")
 
-// datagrams is a network for UDP that loses and delays nothing: the host's own
-// model of the network does that.
+// datagrams is a network for UDP that loses nothing, and delays only what passes between nodes. For
+// the homes, the host's own model of the network does both.
 type datagrams struct {
 	sockets sync.Map // netip.AddrPort to *socket
 	wiretap atomic.Pointer[wiretap]
 	// dropsHellos is the one exception, for a test to set.
 	dropsHellos atomic.Bool
+	// delays has the time from one node's mesh address to another's. It is filled before any node starts.
+	delays map[[2]netip.AddrPort]time.Duration
 }
 
 type socket struct {
@@ -78,11 +80,22 @@ func (s *socket) Send(batch []udp.Packet) {
 		}
 		from, _ := s.net.sockets.Load(s.addr)
 		if to, ok := s.net.sockets.Load(p.Addr); ok && from == s {
-			select {
-			case to.(*socket).inbox <- udp.Packet{Data: bytes.Clone(p.Data), Addr: s.addr}:
-			default:
-			}
+			to.(*socket).deliver(udp.Packet{Data: bytes.Clone(p.Data), Addr: s.addr})
 		}
+	}
+}
+
+func (s *socket) deliver(p udp.Packet) {
+	arrive := func() {
+		select {
+		case s.inbox <- p:
+		default:
+		}
+	}
+	if delay := s.net.delays[[2]netip.AddrPort{p.Addr, s.addr}]; delay > 0 {
+		time.AfterFunc(delay, arrive)
+	} else {
+		arrive()
 	}
 }
 
