@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"prearm/internal/node"
-	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/udp"
 )
@@ -163,10 +162,7 @@ func TestTrafficAsTheClusterGrows(t *testing.T) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			s := parsed(t, "name: "+counted+homeStorm)
-			s.Cluster.Nodes, s.Regions = nodes, nil
-			for i := range nodes { // so that there is a shard for each node
-				s.Regions = append(s.Regions, scenario.Region{Name: fmt.Sprint("r", i), Devices: homesPerNode, MW: 1.2})
-			}
+			s.Cluster.Nodes, s.Regions = nodes, shardForEachNode(nodes, homesPerNode)
 			var counts map[string]int
 			take := func(o *operator) error {
 				counts = o.traffic.take()

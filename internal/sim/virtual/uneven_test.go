@@ -53,6 +53,14 @@ func TestUnevenMachinesAgainstEvenOnes(t *testing.T) {
 	}
 }
 
+// shardForEachNode returns regions that give a small fleet as many shards as it would have with 50,000 homes a node.
+func shardForEachNode(nodes, homesPerNode int) (regions []scenario.Region) {
+	for i := range nodes {
+		regions = append(regions, scenario.Region{Name: fmt.Sprint("r", i), Devices: homesPerNode, MW: float64(homesPerNode*600) / 1e6})
+	}
+	return regions
+}
+
 // drawUneven draws a storm on 5 to 9 machines whose rates differ up to threefold, and whose sum allows
 // it to take from half a second to two. In one seed of three a machine is throttled minutes before the
 // dip, and in one of three the fastest is killed at the peak.
@@ -62,10 +70,7 @@ func drawUneven(seed uint64) *scenario.Scenario {
 	s := new(scenario.Default())
 	s.Name, s.Seed, s.Cluster.Nodes = fmt.Sprint(brief, "-uneven-", seed), seed, 5+random.IntN(5)
 	homes := homesPerNode * s.Cluster.Nodes
-	s.Regions = []scenario.Region{
-		{Name: "north", Devices: homes * 3 / 4, MW: float64(homes) * 0.0005},
-		{Name: "south", Devices: homes / 4, MW: float64(homes) * 0.00015},
-	}
+	s.Regions = shardForEachNode(s.Cluster.Nodes, homesPerNode)
 	s.Network = scenario.Network{RTT: 120 * time.Millisecond, RTTP99: 900 * time.Millisecond, Loss: 0.01}
 
 	speeds, sum := make([]float64, s.Cluster.Nodes), 0.0
