@@ -31,7 +31,9 @@ func (l *Link) newSocket(inner udp.Conn) *socket {
 	s.in = &datagrams{link: l, added: make(chan struct{}, 1), closed: s.closed}
 	s.out = &datagrams{link: l, added: make(chan struct{}, 1), closed: s.closed}
 	go s.receiveAll()
-	go s.sendAll()
+	for range l.senders {
+		go s.sendAll()
+	}
 	return s
 }
 

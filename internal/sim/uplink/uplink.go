@@ -28,6 +28,8 @@ const (
 type Link struct {
 	// nap waits for up to timerError.
 	nap func(time.Duration)
+	// senders is how many goroutines hand each socket's datagrams to the network.
+	senders int
 
 	mu   sync.Mutex
 	rate int       // packets a second; zero is no limit
@@ -35,12 +37,13 @@ type Link struct {
 }
 
 // NewVirtual returns a link with no limit yet, for use in virtual time.
-func NewVirtual() *Link { return &Link{nap: time.Sleep} }
+func NewVirtual() *Link { return &Link{nap: time.Sleep, senders: 1} }
 
 // NewReal returns a link with no limit yet, for use in real time. Go's timers would let packets pass in
-// bursts a millisecond apart, so its short waits are the kernel's.
+// bursts a millisecond apart, so its short waits are the kernel's. One sender alone would itself
+// limit the link, to some 250,000 packets a second.
 func NewReal() *Link {
-	return &Link{nap: func(d time.Duration) {
+	return &Link{senders: 4, nap: func(d time.Duration) {
 		timeout := unix.NsecToTimeval(int64(d))
 		_, _ = unix.Select(0, nil, nil, nil, &timeout) // if it is interrupted, the caller waits again
 	}}
