@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
 // packetsPerHome is the least that a storm costs: a report, an acknowledgement, and a reply to each.
@@ -31,6 +32,7 @@ func (o outcome) p99() time.Duration { return time.Duration(o.Storms[0].WaitMS.P
 // TestUnevenMachinesAgainstEvenOnes plays storm-uneven with a hundredth of its homes and rates, and
 // again on even machines of the same total rate.
 func TestUnevenMachinesAgainstEvenOnes(t *testing.T) {
+	depth.SkipUnlessLong(t)
 	const shrink = 100
 	shipped, err := scenario.Load("../../../scenarios/storm-uneven.yaml")
 	must(t, err)
