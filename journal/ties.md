@@ -59,8 +59,10 @@ We first meant a link to be a tie made by hand, but no operator knows what a nod
 | all 2,000 | 30 |
 | again | 7 |
 | a third time | 3 |
+| a fourth | 1 |
+| a fifth | none; 1.2% of the 800,000 records were `unplaced` |
 
-Goroutines ran freely, so each play met other orders. Four of those failures broke promise 5, as a region came back from a cut. They stopped once the hand-over had been rewritten: 0 of 60 orders.
+Goroutines ran freely, so each play met other orders, and a sixth may find more. Four of those failures broke promise 5, as a region came back from a cut. They stopped once the hand-over had been rewritten: 0 of 60 orders.
 
 Nearly all were faulty sensors, whose reports have no true shape to fall back on, and so need a sharp date.
 
@@ -74,6 +76,8 @@ Nearly all were faulty sensors, whose reports have no true shape to fall back on
 | A statement and the list of strays read different neighbours of a loose report | such a shard is read ten minutes further |
 | One false trip passed for a sign that a recording's clock was wrong | such reports must outnumber those that fit |
 | A false trip stayed in an event that its device's whole report also filled, and cut that report short | a contradiction unplaces the part of a dip |
+| A report with no sharp date was put 0.1 s early | the shape allows for a sensor's lag |
+| An era that began while the meter was down was widened twice by that break | a bound that lies in a break is not widened again |
 | The simulated operator replaced a whole sound run, and the checker counted a meter that was live for a moment | each was corrected |
 
 With right clocks, dips five minutes apart, nodes that reboot and a meter that is dead for a day, all 18,720 reports were placed (`TestReportsArePlacedThoughTheMeterWasDeadForADay`). That test plays the cores, and not whole nodes.
@@ -86,6 +90,8 @@ Every clock reads the same in both at every message, so a system gives one answe
 
 **A recording that is out by just the time between twins.** Let the grid have like dips at 0 and at T, and let the homes answer only the one at T. A recording of the first alone, with its clock T fast, has the same bytes as a true recording of the second.
 The reports and the ties are the same too. So nothing can tell, and the statement says that it trusted the recording. The same goes for `trust wall`. If the dips are unlike, the shard's reports [show it](placement.md#what-it-cannot-know).
+
+**A false trip with no shape.** A home that boots with a stuck sensor, and soon loses power again, sends the same report as a sound home that saw only the middle of a dip. If its date is loose, and meets one event, it is placed there.
 
 ## The cases that were open
 
