@@ -1046,3 +1046,15 @@ All three tests failed before.
 - **Fix.** It takes two looks in a row to give up.
 - **Missed because** the test's timing happened to keep most looks out of those moments.
 - **Kept out by** `TestSlowDisksCostOnlyTime`.
+
+## Homes that returned from a cut took the room of a stuck one
+
+- **Symptom.** Reboot schedules 9600933, 9601068, 9601189 and 9601232: for a second or two after a cut had healed, the fleet had 105.4 to 107% in force, in about one order of four. They then stopped failing, though nothing had mended them.
+- **Cause.** A home whose sensor read low had been responding since an earlier dip. Dips came too often for that response to be proved false, so in the cut it left the ceiling on evidence of calm.
+  Its shard had lent nothing, and so kept only 2% of its share for such homes: 700 W. The first homes to return filled the rest, while the other region was at its own ceiling.
+  At f97384f, order 3 of 9601068 is 222 W over the limit, and its stuck home holds 922 W. In 9600933 two hold 2,035 W. The reboots only made the refill faster.
+- **Hidden by** the changes that followed, which touched neither that room nor the rule for overshoot. We did not find which of them moved these four runs. The test below still failed after them.
+- **Fix.** A shard keeps the lender's room, of at least two of its largest homes, until 15 s after it was last silent. By then a stuck home has been heard, and is counted again.
+  A cut of only some homes makes no shard silent, so there the room is still [2% of the share](hand-over.md#faulty-sensors) unless the shard lends.
+- **Missed because** it takes a stuck home of over 2% of a share, a cut too short for a loan, and full ceilings everywhere.
+- **Kept out by** `shard.TestHomesThatReturnFromACutLeaveRoomForOneThatRespondsUnseen`, and those seeds.

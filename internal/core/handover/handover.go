@@ -93,7 +93,12 @@ type Shard struct {
 	Largest unit.Watts
 	// Silent says that hardly any of them has been heard for most of a check-in period.
 	Silent bool
+	// Returning says that it has been silent within the last ReturnWindow.
+	Returning bool
 }
+
+// ReturnWindow is how long the homes of a healed cut may take to be heard again. Each sends twice in that time.
+const ReturnWindow = 15 * time.Second
 
 // LendDelay is how long a gap must last before it is lent.
 const LendDelay = 3 * time.Second
@@ -125,11 +130,12 @@ func (s Shard) Coverable() unit.Watts {
 // failed, and started a response before its lease ended (promise 5). No shard can tell which, so it allows
 // for 2% of those homes' power, and for at least two of its largest homes.
 //
-// A shard that has lent nothing keeps at most 2% of its share. Room for two homes would leave a small one short.
+// Room for two homes would leave a small shard short. So a shard that has lent nothing keeps at most 2% of
+// its share, once the homes of a healed cut have had time to return.
 func (s Shard) SensorMargin(lending bool) unit.Watts {
 	// The faulty homes may be the first to leave the ceiling, so those that are yet to leave count too.
 	margin := min(s.Retired, max(2*s.Largest, (s.Retired+s.Overdue).Percent(2)))
-	if !lending {
+	if !lending && !s.Returning {
 		return min(margin, s.Share.Percent(2))
 	}
 	return margin

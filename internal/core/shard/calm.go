@@ -63,6 +63,8 @@ type calm struct {
 	// devices. Both times are on the slow clock.
 	votes             int
 	votesSince, heard unit.Instant
+	// returnBy, on the slow clock, is handover.ReturnWindow after the shard was last silent.
+	returnBy unit.Instant
 }
 
 // A voter is when, on the fast clock, a device last voted for calm, and against it.
@@ -102,10 +104,13 @@ func (s *Shard) vote(v *voter, q *checkin.Request, a *ledger.Account) {
 	}
 }
 
-// countVotes runs at the end of every entry. It restarts the counts that are too old, and tries to
-// close the poll.
+// countVotes runs at the end of every entry. It notes a silence, restarts the counts that are too old,
+// and tries to close the poll.
 func (s *Shard) countVotes() {
 	c, now, present := &s.calm, s.ledger.Now.Slow, s.ledger.Present
+	if s.silent() {
+		c.returnBy = now.Add(handover.ReturnWindow)
+	}
 	if now.Sub(c.votesSince) > s.assignment.Terms.CheckIn {
 		c.votes = 0
 		c.votesSince = now
@@ -184,7 +189,7 @@ func (s *Shard) silent() bool {
 }
 
 func (c *calm) instants() []*unit.Instant {
-	return []*unit.Instant{&c.poll.opened, &c.until, &c.alarmsSince, &c.disturbed, &c.votesSince, &c.heard}
+	return []*unit.Instant{&c.poll.opened, &c.until, &c.alarmsSince, &c.disturbed, &c.votesSince, &c.heard, &c.returnBy}
 }
 
 func (c *calm) append(b []byte) []byte {

@@ -51,6 +51,30 @@ func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
 	}
 }
 
+// A charger's sensor fails in a cut, and it responds unseen. The region has lent nothing.
+// The charger is the last home to be heard again.
+func TestHomesThatReturnFromACutLeaveRoomForOneThatRespondsUnseen(t *testing.T) {
+	w := newWorld(t, 4, static, 60)
+	w.run(time.Minute)
+	north := w.regions[0]
+	stuck := north.homes[slices.IndexFunc(north.homes, func(h *home) bool { return h.plan.Curve.Watts == 7000 })]
+	stuck.dark = true
+	north.cut = true
+	w.run(static.Lease + 10*time.Second)
+	if ceiling := north.Summary().Ceiling[plan.Deepest]; ceiling != 0 {
+		t.Fatalf("%d W are still in the ceiling, so the room is not at stake", ceiling)
+	}
+
+	north.cut = false
+	w.run(15*time.Second, func() {
+		if inForce := w.inForce(north, plan.Full) + stuck.plan.Curve.Watts; inForce > north.assignment.Share.Percent(contract.CeilingPercent) {
+			t.Fatalf("with the unseen response, %d W are in force on a share of %d W", inForce, north.assignment.Share)
+		}
+	})
+	// A home that stays away has more likely lost power, and the region cannot wait for it.
+	w.until("the share being back", 15*time.Second, func() bool { return north.floor() >= 97 })
+}
+
 func TestHomesThatHearNoReplyAreHandedOverAndBack(t *testing.T) {
 	for _, percent := range []int{100, 30, 10} {
 		w := newWorld(t, 4, static, 800, 2000, 1200)

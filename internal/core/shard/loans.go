@@ -78,7 +78,7 @@ func (s *Shard) handover() handover.Shard {
 	l := &s.ledger
 	return handover.Shard{
 		Share: s.assignment.Share, Cover: s.assignment.Cover, Fillable: l.Fillable, Overdue: l.Overdue, Retired: l.Retired,
-		Largest: s.roster.largest, Silent: s.silent(),
+		Largest: s.roster.largest, Silent: s.silent(), Returning: l.Now.Slow < s.calm.returnBy,
 	}
 }
 
