@@ -1058,3 +1058,10 @@ All three tests failed before.
   A cut of only some homes makes no shard silent, so there the room is still [2% of the share](hand-over.md#faulty-sensors) unless the shard lends.
 - **Missed because** it takes a stuck home of over 2% of a share, a cut too short for a loan, and full ceilings everywhere.
 - **Kept out by** `shard.TestHomesThatReturnFromACutLeaveRoomForOneThatRespondsUnseen`, and those seeds.
+
+## Gateways left resends to a gateway that had been down
+
+- **Symptom.** After an outage of all five nodes, 99% of the homes took 3.6 to 4.0 s to be done, where 4 s is allowed.
+- **Cause.** While its shard elected a leader, each gateway took its own wait for a queue, and [deferred](resends.md#after-an-outage) resends to a gateway that had never seen the request.
+- **Fix.** It defers only to a node that has been up for 10 s.
+- **Kept out by** `TestTheFleetIsDoneSoonAfterAnOutage`, and `multiraft.TestAPeerIsWellOnlyOnceItHasBeenUpForAWhile`.

@@ -98,6 +98,10 @@ the batchers were idle for the first 2.7 s, waiting for the simulator. `zone-los
 Waits grow by a third, to 1.6 s. They used to grow by half, to 3 s, so an outage draws 1.8 times the resends. In virtual time, on the home network, 99% are done 2.7 to 3.3 s after
 a cut or a full outage ends (`virtual.TestTheFleetIsDoneSoonAfterAnOutage`). With a limit of 2 s, one run took 4.2. Nodes of one core name a longer wait, and so a limit of 2.7 s.
 
+The full outage later drifted to 3.5 to 4.0 s. We suspected the census and that limit of 1.6 s, but the cause was deferring. A gateway that waited for its shard's election
+left half of the resends to the gateway that had been asked first, which had been down then. Now it defers only to a node that has been up for 10 s, the life of a request.
+That gave 2.3 to 2.9 s in 24 runs, against 3.5 to 3.9 s in 12.
+
 ## What remained
 
 On one core the queue takes about 2 s to drain, and the slowest homes then need most of a second. No one cost is large: the kernel has about half, and the ideal node, which

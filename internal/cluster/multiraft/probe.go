@@ -228,14 +228,14 @@ func (h *Host) steadyReach() (nodes int) {
 	return nodes
 }
 
-// WellPeers returns the other nodes that are up, and reach as many nodes as this one does.
+// WellPeers returns the other nodes that have been up for wellPeerTicks, and reach as many nodes as this one does.
 func (h *Host) WellPeers() []NodeID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reach := h.reach()
 	well := make([]NodeID, 0, reach)
 	for id, p := range h.peers {
-		if p.up && p.reach >= reach {
+		if p.up && h.ticks.Load()-p.upSince >= wellPeerTicks && p.reach >= reach {
 			well = append(well, id)
 		}
 	}

@@ -31,6 +31,9 @@ const (
 	// back: a probe that was lost takes 1 s to fail. The second is well short of 0.5 s.
 	steadyPeerTicks   = 12
 	recentAnswerTicks = 2
+	// wellPeerTicks, or 10 s, is how long a peer must have been up before devices' resends are left to it.
+	// A request lives that long, so the peer was up when it was first sent.
+	wellPeerTicks = 100
 	// slowWriteTicks in one sync, or 1.5 s, and a leader steps aside, if that is
 	// slowRatio times longer than a majority of the disks take.
 	slowWriteTicks = 15
