@@ -52,6 +52,10 @@ var plants = []plant{
 		in("internal/core/ledger:Ledger.hear", "a.Held.at.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease)))", "l.Now.Fast.Add(shortest(min(q.HeldFor+q.Left, a.Held.Lease)))"),
 	},
 	{
+		"a home that hears no reply stays in the floor while its requests arrive", "lost-replies", "capacity",
+		in("internal/core/ledger:Account.grantRest", "max(0, a.sureUntil.Add(-plan.Drift(left)))", "now.Fast.Add(a.Held.Lease)"),
+	},
+	{
 		"a failover takes no time", "lost-majority", "capacity",
 		in("internal/core/ledger:Clock.advance", "c.Fast.Add(d + plan.Drift(d))\n\t} else {", "c.Fast.Add(0 * d)\n\t} else {"),
 	},
@@ -117,6 +121,10 @@ var plants = []plant{
 	{
 		"a silent device leaves the ceiling with its lease", "long-cut", "overshoot",
 		in("internal/core/ledger:Ledger.expire", "if a.state == expired && l.ended(a) {", "if a.state == expired {"),
+	},
+	{
+		"a home that hears no reply leaves the ceiling before its lease ends", "lost-replies", "overshoot",
+		in("internal/core/ledger:Account.Ceiling", "!a.inCeiling()", "!a.inCeiling() || a.Deaf()"),
 	},
 	{
 		"a shard lends what its devices may be using", "long-cut", "overshoot",
