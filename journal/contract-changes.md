@@ -60,8 +60,18 @@ When the loads came back, the old plans were still in force, at up to twice the 
 The new shares go to the loads that are restored last. Cutting all evenly would leave the first loads' plans in force beside the later responses, over both the new limit and those responses.
 
 **Others grow by all but the excess.** Each shard says when only responses and loans are left over its assignment, and how much budget they take. Once all say so, the fleet group raises the growing shares by
-what that leaves of the new contract, and does so again as the excess falls. The product changes only at the last step: a static plan beside droop responses would pass both contracts near the trigger. So after a change from droop to static that also shrinks
-a responding region, the fleet stays on the droop line until those loads are restored.
+what that leaves of the new contract, and does so again as the excess falls.
+
+**From droop to static.** The product used to change only at the last step, since a static plan beside droop responses can pass both contracts near the trigger. The whole fleet then took droop plans at the release,
+and a region that had not changed was at 37 to 48% of its share for a check-in period. Now all regions turn static as soon as the plans fit, at shares that are cut to leave room.
+
+Let shard *i* have *u* of the budget in use, all shards *U*, and let the new contract be *D*. The shard's static share is at most *uD/U*. While it is over that, it makes no plan static, and so stays under *hu* where the line has height *h*.
+Any mix of shards is thus under the greater of *hU* and *D*, which are within the old contract and the new. The cuts add up to no more than the excess, *U − D*. A droop plan that has no room to become static is ended, which makes room for others.
+
+In twelve runs, with three depths, two cuts of the share and two speeds of recovery, the other region was never short by more than the excess (`virtual.TestAStaticBlockBeginsInADroopDip` has two). What is left:
+
+- After an abrupt recovery the *shrinking* region was itself short near the trigger, in four runs of six. In the two that we looked into, that lasted until about 1.4 s after the release. It can make no plan static until it is under its new limit.
+- The fleet still waits on the droop line while any loan is out, which the argument above does not cover. It also waits while the excess is as large as the new contract, or a shard cannot be heard.
 
 The fleet's reserve counts plans, not responses, so it reads low meanwhile. With a third of the contract moved in mid-dip it is 67% under the static product, and 54% under droop, where responses keep the top of the line steep. The dip itself gets all that was armed.
 

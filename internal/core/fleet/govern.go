@@ -83,6 +83,10 @@ func (s *State) advance(step *Advance) string {
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.finish()
 		return "ordered " + describe(rollout.Due) + " in full"
+	case step.PlansFit == rollout.Revision && step.Static != nil && rollout.awaitsStatic():
+		s.Config = s.Config.next()
+		s.Config.Rollout = rollout.turnStatic(step.Static)
+		return fmt.Sprintf("ordered %s, while responses under droop run on", describe(s.Config.Rollout.Ordered))
 	case step.PlansFit == rollout.Revision && step.Excess >= 0 && rollout.room(step.Excess) > 0:
 		s.Config = s.Config.next()
 		s.Config.Rollout = rollout.grow(rollout.room(step.Excess))

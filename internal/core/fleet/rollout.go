@@ -3,6 +3,7 @@ package fleet
 import (
 	"maps"
 
+	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -74,6 +75,23 @@ func (r Rollout) grow(room unit.Watts) Rollout {
 	return r
 }
 
+// awaitsStatic reports whether the static product is due, and droop is still ordered.
+func (r Rollout) awaitsStatic() bool {
+	return r.Shrinking && !r.Relearning && r.Due.Product == contract.Static && r.Ordered.Product == contract.Droop
+}
+
+// turnStatic orders the static product, at shares from [Config.staticShares].
+func (r Rollout) turnStatic(shares map[string]unit.Watts) Rollout {
+	r.Revision++
+	r.Ordered.Product = contract.Static
+	ordered := maps.Clone(r.Ordered.Shares)
+	for region, share := range ordered {
+		ordered[region] = min(share, max(0, shares[region]))
+	}
+	r.Ordered.Shares = ordered
+	return r
+}
+
 func (r Rollout) finish() Rollout {
 	if r.Relearning || !r.Ordered.Equal(r.Due) {
 		r.Revision++
@@ -96,23 +114,46 @@ func (c *Config) Shrunk(s *shard.Summary) bool { return s.Shrunk && c.isCurrent(
 
 // NextStep returns the step of the rollout that the summaries of all the shards allow, or nil.
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
-	shrunk, excess := true, unit.Watts(0)
+	shrunk, lending, excess := true, false, unit.Watts(0)
 	for i := range summaries {
 		s := &summaries[i]
 		if !s.PlansFit || !c.isCurrent(s) {
 			return nil
 		}
 		shrunk = shrunk && s.Shrunk
+		lending = lending || s.Lent > 0
 		excess = min(excess+s.Excess, c.Rollout.Due.Total()) // a step that no droop line covers has no bound
 	}
 	switch {
 	case shrunk:
 		return &Advance{Shrunk: c.Rollout.Revision}
+	case c.Rollout.awaitsStatic() && !lending && excess < c.Rollout.Due.Total(): // a greater excess would leave the others nothing
+		return &Advance{PlansFit: c.Rollout.Revision, Static: c.staticShares(summaries)}
 	case c.Rollout.room(excess) > 0:
 		return &Advance{PlansFit: c.Rollout.Revision, Excess: excess}
 	default:
 		return nil
 	}
+}
+
+// staticShares returns the shares at which regions may turn static, while droop responses outlast the change.
+//
+// Each shard then either stays under the droop line of the budget that it has in use, or has come down to
+// its static share. So that share is the shard's part of the new contract, in proportion to the budget in
+// use. At every frequency, any mix of the two kinds of shard is then under one contract or the other (promise 5).
+func (c *Config) staticShares(summaries []shard.Summary) map[string]unit.Watts {
+	var inUse unit.Watts
+	for i := range summaries {
+		inUse += summaries[i].Assignment.Share + summaries[i].Excess
+	}
+	shares := maps.Clone(c.Rollout.Ordered.Shares)
+	for i := range summaries {
+		s := &summaries[i]
+		region, _ := c.Topology.RegionOf(s.Shard)
+		part := handover.Portion(c.Rollout.Due.Total(), s.Assignment.Share+s.Excess, inUse)
+		shares[region.Name] = min(shares[region.Name], part*unit.Watts(len(region.Shards)))
+	}
+	return shares
 }
 
 func (c *Config) isCurrent(s *shard.Summary) bool {

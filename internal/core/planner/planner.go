@@ -224,6 +224,8 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 		return form.WithWatts(want)
 	case room >= d.keep.Watts && !d.a.Switched:
 		return form.WithWatts(room)
+	case d.Product == contract.Static && (d.keep.Shape == plan.Line || d.keep.Level > 0):
+		return plan.Curve{} // a plan from the droop product gives up its room, so that others can be static
 	case !Suits(d.keep, d.a.Switched, d.Product):
 		return plan.Curve{}
 	default:

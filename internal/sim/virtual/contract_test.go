@@ -83,6 +83,25 @@ amendments: [{at: 20s, for: 10m, %s}]`, product, name, product, block)), crash)
 	}
 }
 
+// The north's droop responses outlast its smaller share. The fleet must be static by the release all the same.
+func TestAStaticBlockBeginsInADroopDip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, north := range []string{"0.16", "0.09"} {
+		t.Run(north, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: static-block-in-a-dip-%s
+duration: 150s
+contract: {product: droop, lease: 24s}
+regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 400, mw: 0.09}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.7], [90s, 49.7], [100s, 50]]}
+amendments: [{at: 20s, for: 10m, mw: {north: %[1]s}, product: static}]`, north)), crash)
+			o.demandRecovery(t)
+			o.demand(t, o.Counts, "a region was short by more than the north's responses explain")
+		})
+	}
+}
+
 // The north cannot be told of the release, so the plans that it was given in the dip must fit the block.
 func TestABlockBeginsInADipThatEndsInACut(t *testing.T) {
 	depth.SkipUnlessLong(t)
