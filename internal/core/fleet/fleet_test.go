@@ -107,7 +107,8 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 	levels := []unit.Millihertz{plan.Trigger - 1, 49_650, plan.Full}
 	rapid.Check(t, func(t *rapid.T) {
 		g := founded(t)
-		whole := g.Config.Rollout.Due // the last to have been ordered in full
+		whole := g.Config.Rollout.Due  // the last to have been ordered in full
+		var turned []contract.Contract // static contracts since then, that were ordered beside droop responses
 		var told [3]shard.Assignment
 		var inForce [3][3]unit.Watts // by shard and level
 		shrunk := func(i int) bool {
@@ -131,6 +132,9 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 				if assignment := g.Config.Assignment(shard.ID(i + 1)); assignment.Supersedes(told[i]) {
 					told[i] = assignment
 				}
+				if told[i].Terms.Product == contract.Static && inForce[i][2] > told[i].Share {
+					return // a shard that is over its limit makes no plan static
+				}
 				move(i, func(now, ordered unit.Watts) unit.Watts { return max(now, ordered) })
 			},
 			"all hear and shrink": func(*rapid.T) {
@@ -146,7 +150,7 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 				}
 				g.must(Command{Advance: &Advance{Shrunk: revision}})
 				if !g.Config.Rollout.Shrinking {
-					whole = g.Config.Rollout.Due
+					whole, turned = g.Config.Rollout.Due, nil
 				}
 			},
 			"hear and shrink part of the way": func(t *rapid.T) {
@@ -157,29 +161,57 @@ func TestNoMixOfOrdersExceedsAContractThatWasSold(t *testing.T) {
 			"grow by all but the excess": func(*rapid.T) {
 				summaries := make([]shard.Summary, len(told))
 				for i := range told {
-					summaries[i] = shard.Summary{Assignment: told[i], PlansFit: true}
+					summaries[i] = shard.Summary{Shard: shard.ID(i + 1), Assignment: told[i], PlansFit: true}
 					for l, f := range levels {
 						if over := inForce[i][l] - owes(told[i].Terms.Product, told[i].Share, f); over > 0 {
 							summaries[i].Excess = max(summaries[i].Excess, 1+over*1e6/owes(told[i].Terms.Product, 1e6, f))
 						}
 					}
 				}
-				if step := g.Config.NextStep(summaries); step != nil {
-					g.must(Command{Advance: step})
-					whole = g.Config.Rollout.Due
+				step := g.Config.NextStep(summaries)
+				if step == nil {
+					return
+				}
+				g.must(Command{Advance: step})
+				if step.Static != nil {
+					turned = append(turned, g.Config.Rollout.Due)
+				} else {
+					whole, turned = g.Config.Rollout.Due, nil
 				}
 			},
 			"": func(t *rapid.T) {
 				limit := g.Config.Rollout.Limit
 				for l, f := range levels {
 					north, coast := inForce[0][l]+inForce[1][l], inForce[2][l]
-					if north > limit["north"] || coast > limit["coast"] || north+coast > owes(whole.Product, whole.Total(), f) {
+					most := owes(whole.Product, whole.Total(), f)
+					for _, static := range turned {
+						most = max(most, static.Total())
+					}
+					if north > limit["north"] || coast > limit["coast"] || north+coast > most {
 						t.Fatalf("at %v, %d W and %d W are in force under %+v", f, north, coast, whole)
 					}
 				}
 			},
 		})
 	})
+}
+
+// The north's droop responses take 400 W more than its new share.
+func TestRegionsTurnStaticBesideDroopResponses(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Droop, 1000, 600)}})
+	g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+	g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 600, 600)}})
+	var summaries []shard.Summary
+	for i, excess := range []unit.Watts{200, 200, 0} {
+		id := shard.ID(i + 1)
+		summaries = append(summaries, shard.Summary{Shard: id, Assignment: g.Config.Assignment(id), PlansFit: true, Shrunk: excess == 0, Excess: excess})
+	}
+	g.must(Command{Advance: g.Config.NextStep(summaries)})
+	// Three quarters of the way down the line, the old contract meets the new. The north's responses are then 750 W.
+	if got := g.Config.Rollout.Ordered; got.Product != contract.Static || got.Shares["north"] != 600 || got.Shares["coast"] != 1200-750 {
+		t.Errorf("ordered %+v", got)
+	}
 }
 
 func TestABlockComesAndGoes(t *testing.T) {
