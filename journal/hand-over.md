@@ -76,6 +76,7 @@ The first and last rows are 8 to 14 runs for each of the older columns. The new 
 
 A home whose sensor fails after it has fallen silent responds unseen, and no word of calm is true of it. Only waiting out the sustain time would tell it from the others.
 So for that time a lender keeps back 2% of the silent homes' power, and at least two of its largest homes. That costs 0.6% of the contract when 30% is cut off.
+A shard that has lent nothing keeps at most 2% of its share, but only [from 15 s after its silence has ended](bugs.md#homes-that-returned-from-a-cut-took-the-room-of-a-stuck-one).
 With one sensor in twenty failing during the run, plans in force stayed under 105% in 7 runs of 7. More failures than the room allows for could pass it.
 
 ## Homes that do not hear us
@@ -159,5 +160,6 @@ The other rules were measured [above](#the-arithmetic), and stay. So does the th
 
 - Leases that end at over about 4% of the contract a second leave a hole of some seconds. That figure is from the notice of 0.2 s, and is lower now.
 - With a lease of 30 s, 30% of the contract ends in 5 s. That left 91 to 93% for a moment after a two-way cut, and 94 to 95% when only the replies were lost.
+  Staggering those leases too gave 96.0% and 97.6%, with 14,400 homes. That is still a hole, and half of the homes would bear an outage of only 17 s, not 23 s. So we left it.
 - Two regions that are each too small to be staggered may be cut off together. For 26% of the contract that left 98.5 to 98.9% with 4,800 homes.
 - Frequency under 49.82 Hz stops the word of calm, though no dip may have begun. At the release level, 49.85 Hz, an ordinary sag would.
