@@ -1049,7 +1049,7 @@ All three tests failed before.
 
 ## Homes that returned from a cut took the room of a stuck one
 
-- **Symptom.** Reboot schedules 9600933, 9601068, 9601189 and 9601232: for a second or two after a cut had healed, the fleet had 105.4 to 107% in force, in about one order of four. They then stopped failing, though nothing had mended them.
+- **Symptom.** Reboot schedules 9600933 and 9601068: for a second or two after a cut had healed, the fleet had 105.4 to 107% in force, in about one order of four. They then stopped failing, though nothing had mended them.
 - **Cause.** A home whose sensor read low had been responding since an earlier dip. Dips came too often for that response to be proved false, so in the cut it left the ceiling on evidence of calm.
   Its shard had lent nothing, and so kept only 2% of its share for such homes: 700 W. The first homes to return filled the rest, while the other region was at its own ceiling.
   At f97384f, order 3 of 9601068 is 222 W over the limit, and its stuck home holds 922 W. In 9600933 two hold 2,035 W. The reboots only made the refill faster.
@@ -1058,6 +1058,16 @@ All three tests failed before.
   A cut of only some homes makes no shard silent, so there the room is still [2% of the share](hand-over.md#faulty-sensors) unless the shard lends.
 - **Missed because** it takes a stuck home of over 2% of a share, a cut too short for a loan, and full ceilings everywhere.
 - **Kept out by** `shard.TestHomesThatReturnFromACutLeaveRoomForOneThatRespondsUnseen`, and those seeds.
+
+## A load that was released late was not counted
+
+- **Symptom.** Reboot schedule 9601232 failed like the two above, and stopped failing with them. We took it for the same bug, but at 2107edb its orders 2, 4 and 6 still failed with that fix in.
+- **Cause.** A sensor that read 150 mHz low released 28 s after the others, in the cut, when its home had left the ceiling. Once heard, it said that 1,694 W were still off.
+  The ledger counted such a claim again only if the response was still running. So it dropped the home from the room for faulty sensors, and counted it nowhere.
+- **Fix.** The claim is counted until the load is restored, whether or not the home has been released.
+- **Missed because** the tests' faulty sensors were stuck for good.
+- **Kept out by** `shard.TestALoadThatWasReleasedLateIsCountedAgain`, and that seed. With both fixes put into 2107edb, twelve orders each of these three and of 9601189 pass.
+  That one had failed in the same way, but not in the four orders that we played without the fixes, so we do not know which bug it met.
 
 ## Gateways left resends to a gateway that had been down
 

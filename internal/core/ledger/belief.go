@@ -15,9 +15,10 @@ import (
 // request claimed a plan that was never granted.
 func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	holding := l.believedHolding(a, q.Holding)
-	if !a.inCeiling() && q.Frozen && holding != q.Holding && (q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve) {
-		// The device's sensor stuck while it was silent, and its room has gone to another device.
-		// Count its response again, so that no more shares are raised, but do not renew it.
+	had := q.Holding == a.Held.Curve || q.Holding == a.Sent.Curve || q.Holding == a.Holding
+	if !a.inCeiling() && holding != q.Holding && had {
+		// The device's sensor stuck, or released late, while it was silent, and its room has gone to another device.
+		// Count its response again until the load is restored, so that no more shares are raised, but do not renew it.
 		holding = q.Holding
 		a.FalseResponse = true
 	}

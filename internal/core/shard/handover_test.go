@@ -75,6 +75,26 @@ func TestHomesThatReturnFromACutLeaveRoomForOneThatRespondsUnseen(t *testing.T) 
 	w.until("the share being back", 15*time.Second, func() bool { return north.floor() >= 97 })
 }
 
+// A sensor that reads low releases long after the others. By then its home has left the ceiling, but its load is still off.
+func TestALoadThatWasReleasedLateIsCountedAgain(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	response := l.held
+	ceiling := func() unit.Watts {
+		d, _ := w.regions[0].Device(l.ID)
+		return d.Ceiling
+	}
+	w.until("leaving the ceiling", 2*static.Lease, func() bool { return ceiling() == 0 })
+	l.ask(checkin.Request{Version: response.Version, Holding: response.Curve})
+	l.ask(checkin.Request{Version: l.held.Version, Holding: response.Curve, Left: time.Minute})
+	if ceiling() != response.Curve.Watts {
+		t.Errorf("%d W are still off, and %d W are counted", response.Curve.Watts, ceiling())
+	}
+	l.ask(checkin.Request{Version: l.held.Version, Left: time.Minute})
+	if ceiling() != 0 {
+		t.Errorf("the load is restored, and %d W are counted", ceiling())
+	}
+}
+
 func TestHomesThatHearNoReplyAreHandedOverAndBack(t *testing.T) {
 	for _, percent := range []int{100, 30, 10} {
 		w := newWorld(t, 4, static, 800, 2000, 1200)
