@@ -4,10 +4,8 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
-**A small region fell short once, and the cause is not proved.** At 640010d `TestScenarios/gb-ordinary` left a region under 97% in one run, with every promise kept. Its history was not kept. [It has not happened again](planner.md#tiny-regions), at that commit or since.
-
-**A change from droop to static waits for running responses.** If it also shrinks a region that is responding, the whole fleet [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
-Near the trigger, other regions are then short by more than that region's excess. This was found by reading.
+**A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
+Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan it is mended.
 
 **A home that is cut off for long has its power scored up to 0.4 s late.** Its energy and its event are right. With six of ten homes cut off through 1,080 brief dips in 41 minutes, the score broke `energy` in two ways, whose causes were found by reading.
 After 33 minutes a report is dated by the first reply after the cut, which can be 0.2 s out. And once a date is uncertain by 0.5 s, after 14 minutes, a report of the first of more than 16 dips in one event is put in the middle of a span that is cut on one side only.

@@ -67,8 +67,9 @@ allows a region that: it allows the fleet nothing, so the room would have to be 
 within the second that it takes to refill is a fall of over one rating under 97%. Now a large share that is withdrawn while a gap is open stays for one more check-in.
 We believe that this is what once failed `TestScenarios/gb-ordinary`, but could not make that fail again. In 48 such regions with restless homes, the closest came within 1.0% of the limit before, and 3.2% after.
 
-We later looked for that failure again, and did not find it: not in 64 runs at 640010d, nor in 30 orders of goroutines since, nor in 300 seeds of `TestSmallRegionsStayWhole`, which has only the three smallest regions.
-Those seeds also pass without this rule, so they do not show that it was the cure. A failure there can now be replayed.
+**That failure is not explained.** We know that one run at 640010d left a region under 97%, with every promise kept. Its history was not kept, so we do not know by how much, for how long, or why.
+It did not come back in 64 runs at that commit, nor in 36 replayed orders of goroutines there. Nor has it since, in 30 orders and in 300 seeds of `TestSmallRegionsStayWhole`, which has only the three smallest regions.
+Those seeds also pass without this rule, so nothing shows that it was the cure, or that the failure cannot happen today. If it does, it can now be replayed.
 
 ## Tiny shares
 
