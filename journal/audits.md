@@ -7,10 +7,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 **A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
 Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan it is mended.
 
-**A home that is cut off for long has its power scored up to 0.4 s late.** Its energy and its event are right. With six of ten homes cut off through 1,080 brief dips in 41 minutes, the score broke `energy` in two ways, whose causes were found by reading.
-After 33 minutes a report is dated by the first reply after the cut, which can be 0.2 s out. And once a date is uncertain by 0.5 s, after 14 minutes, a report of the first of more than 16 dips in one event is put in the middle of a span that is cut on one side only.
-To see both, give `TestAFullBacklogIsMergedSavedAndSettled` 36 bursts of 30 dips, each 0.5 s low and 1.5 s high.
-
 ## What each audit found
 
 At af2cd89 three clock schedules of 494 broke promise 10, each as it did at 382f8c6. In 9100296 a majority of the nodes and the meter were all 20 s slow, and 28 homes' reports

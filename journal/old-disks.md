@@ -56,6 +56,6 @@ holds a count, the sums of time and energy, and a time that they all came after.
 We do not add a false trip to its neighbour, which would be smaller still: that would spoil the length by which a real report is placed.
 The oldest 50 or so are never merged, since the cluster may have them already.
 
-`virtual.TestAFullBacklogIsMergedSavedAndSettled` cuts six homes off through 1,056 dips, and the checker judges the merges. Merging itself was right at once, but the first such run found two other faults.
+`virtual.TestAFullBacklogIsMergedSavedAndSettled` cuts six homes off through 1,080 dips, and the checker judges the merges. Merging itself was right at once, but the first such run found two other faults.
 In an event of more than 16 dips the first report was scored 0.4 s late, because that event's span of crossings lacked its margin. And the oldest reports had lost their shape, since a backlog kept only 8,192 points.
-That run was longer than the test is now, and what else it showed is [open](audits.md#open).
+It also showed that a drifted date was not [aligned with its dip](placement.md#what-settlement-does).

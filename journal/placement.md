@@ -43,6 +43,9 @@ If a known gap contradicts two reports' options, those without a good date lose 
 A good date is not checked against the shape, so a home with a biased sensor is still paid by its own readings. A date that the ties leave over 0.4 s wide needs the shape to fit, or else must lie wholly in one event.
 A date that misses an imported event by up to 10 s is placed only if it is of a whole dip whose shape fits, so a false trip beside an event stays out of it.
 
+Within its event, a report is aligned with the nearest dip that its shape fits, as far as its date's uncertainty allows. At first that was done only if just one dip fitted, and only 16 dips of an event were told apart.
+Homes that had been cut off for 14 minutes of a flapping frequency were then scored up to 0.4 s late. Now the events around a revision share 32,768 dips, which is usually 250 or more for each. Beyond that a report keeps its date.
+
 A report that fits several events makes the record `unplaced` in each. One that fits none does so in events within 30 s of its date. A record that holds another report keeps that one's status.
 
 **Bounded work.** A revision is placed among the 64 events on each side, and a report that could lie beyond them is left unplaced. Those that were looked at are kept in the revision, usually just its own, so its bytes

@@ -243,13 +243,38 @@ func TestADateIsNotPutBeforeItsDipIfItsUncertaintyAllows(t *testing.T) {
 	}
 }
 
-func TestAnEventOfVeryManyDipsDoesNotMakeItsFirstReportLate(t *testing.T) {
-	var burst []square
-	for i := range 2 * maxDips {
-		burst = append(burst, square{100 + 2*float64(i), 0.5, 49.6})
+// burst is one event of so many brief dips, 2 s apart.
+func burst(dips int) (squares []square) {
+	for i := range dips {
+		squares = append(squares, square{100 + 2*float64(i), 0.5, 49.6})
 	}
-	first := place(surroundingsOf(burst...), burst[0].dated(100, 0.4))[0]
-	if off := first.Crossing.Sub(at(100)); first.Event != 1 || off.Abs() > Tick {
-		t.Errorf("it is in event %d, and %v late", first.Event, off)
+	return squares
+}
+
+// A home that has been cut off for long has a date that has drifted, or that comes from one slow reply.
+func TestAReportIsAlignedWithTheNearestDipOfItsEvent(t *testing.T) {
+	dips := burst(30)
+	around := surroundingsOf(dips...)
+	for _, dip := range []square{dips[0], dips[17], dips[29]} {
+		for _, c := range []struct{ off, uncertainty float64 }{{0, 0.4}, {-0.3, 0.4}, {0, 0.6}, {0.3, 0.6}, {0.5, 1.5}, {-0.5, 1.5}} {
+			p := place(around, dip.dated(dip.at+c.off, c.uncertainty))[0]
+			if late := p.Crossing.Sub(at(dip.at)); p.Event != 1 || late.Abs() > sensorLag+Tick/2 {
+				t.Errorf("the dip at %v s, dated %+v, is in event %d, and %v late", dip.at, c, p.Event, late)
+			}
+		}
+	}
+}
+
+func TestAnEventOfVeryManyDipsDoesNotMakeItsFirstReportLate(t *testing.T) {
+	dips := burst(32)
+	around := surroundingsOf(dips...)
+	whole := around.Dips[0].Stay
+	trace := corners(0, 50, 200, 50).sampled(Tick)
+	around.Dips = dipsOf(Event{ID: 1, Start: whole.From, End: whole.To, Nadir: 49_600, Over: true}, trace, 0)
+	for _, uncertainty := range []float64{0.4, 1.5} {
+		first := place(around, dips[0].dated(100, uncertainty))[0]
+		if off := first.Crossing.Sub(at(100)); first.Event != 1 || off.Abs() > Tick {
+			t.Errorf("give or take %v s, it is in event %d, and %v late", uncertainty, first.Event, off)
+		}
 	}
 }
