@@ -12,11 +12,11 @@ import (
 )
 
 // The south is cut off through more dips than its homes can keep apart. They come in bursts, each of which
-// is one event. The seventh burst is brief and shallow, so it is its reports that are merged.
+// is one event. The fourth burst is brief and shallow, so it is its reports that are merged.
 func TestAFullBacklogIsMergedSavedAndSettled(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	const south, bursts, dips, slight = 6, 66, 16, 6
+	const south, bursts, dips, slight = 6, 36, 30, 3
 	s := parsed(t, fmt.Sprintf(`
 name: full-backlog
 duration: 1h
@@ -26,17 +26,17 @@ fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}}
 faults: [{at: 1s, do: cut_region, region: south, for: 1s}]`, south))
 	end := 5 * time.Second
 	for burst := range bursts {
-		low, hz := 300*time.Millisecond, 49.6
+		low, hz := 500*time.Millisecond, 49.6
 		if burst == slight {
-			low, hz = 250*time.Millisecond, 49.78
+			low, hz = 300*time.Millisecond, 49.78
 		}
 		for range dips {
 			s.Frequency.Points = append(s.Frequency.Points,
 				scenario.Point{At: end, Hz: 50}, scenario.Point{At: end + 50*time.Millisecond, Hz: hz},
 				scenario.Point{At: end + low, Hz: hz}, scenario.Point{At: end + low + 50*time.Millisecond, Hz: 50})
-			end += low + 1250*time.Millisecond
+			end += low + 1500*time.Millisecond
 		}
-		end += 4500 * time.Millisecond
+		end += 8 * time.Second
 	}
 	s.Faults[0].For = &end
 	s.Duration = end + 2*time.Minute
