@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -99,7 +100,7 @@ func (d *Device) Tick(now unit.Instant, q *checkin.Request) (send Send, gateway 
 		d.due = min(x.next, news)
 	}
 	if d.responding {
-		d.due = min(d.due, d.response.ends)
+		d.due = min(d.due, d.response.ends, cmp.Or(d.response.earlier.ends, never))
 	}
 	if d.activated {
 		d.due = min(d.due, d.meter.blindAt())
@@ -133,10 +134,10 @@ func (d *Device) overstated(now unit.Instant) bool {
 // holding returns the curve of the response that is running or not yet restored. It returns the zero
 // curve if there is none, or if the response is the fallback's.
 func (d *Device) holding() plan.Curve {
-	if !d.responding || d.response.version == 0 {
+	if !d.responding {
 		return plan.Curve{}
 	}
-	return d.response.curve
+	return cmp.Or(d.response.earlier.curve, d.response.planned())
 }
 
 // openRequest opens a new request in place of any other.
@@ -161,7 +162,7 @@ func (d *Device) openRequest(now unit.Instant, q *checkin.Request, news bool) {
 		Number:     d.number(),
 		AckOnly:    x.confirm && !news && d.leaseSlack(now) > d.retry.roundTrip,
 		Frozen:     d.activated,
-		Unanswered: d.activated && !d.activation.answered,
+		Unanswered: d.activated && !d.statesAnswer(),
 		Offer:      offer,
 		Version:    d.plan.Version,
 		Curve:      d.held(now),
@@ -230,7 +231,7 @@ func (d *Device) Receive(now unit.Instant, gateway int, a *checkin.Reply) bool {
 	unsaved := len(d.disk.Reports) > 0
 	next := min(a.Next, d.maxCheckInDelay(now))
 	overQuota := x.lastReport != 0 && a.Saved == 0 || x.partsSent.points != 0 && !a.PartSaved
-	x.urgent = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.committed() || x.holding != d.holding())
+	x.urgent = x.confirm || unsaved && (saved || dated) || refused && (x.committed != d.statesAnswer() || x.holding != d.holding())
 	switch {
 	case x.urgent:
 		x.next = now
@@ -277,7 +278,7 @@ func (d *Device) takePlan(now unit.Instant, a *checkin.Reply) bool {
 // fallback.
 func (d *Device) mayTakeDuringActivation(now unit.Instant, c plan.Curve) bool {
 	if d.activation.answered {
-		return d.holding().Covers(c)
+		return c.Watts == 0 || d.responding && d.response.planned().Covers(c)
 	}
 	return c.Watts > 0 || d.leased(now) || d.config.Fallback.Watts == 0
 }

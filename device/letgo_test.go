@@ -10,6 +10,35 @@ import (
 	"prearm/protocol/plan"
 )
 
+// A thief grants one watt at the release, and frequency falls again before the load is restored.
+func TestASmallerResponseLeavesTheLastOnesLoadOffUntilItsSlot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := plan.Curve{Watts: 2000}, plan.Curve{Watts: 1}
+		r := armedRig(rapid.Uint64().Draw(t, "seed"), first)
+		r.run(time.Second, 49_600)
+		r.run(1200*time.Millisecond, plan.Nominal)
+		restored := r.HandBack()
+		grant := usualPlan(2)
+		grant.Curve = second
+		r.answer(checkin.Reply{Plan: grant, Saved: 1})
+		r.run(500*time.Millisecond, 49_600)
+		dipEnds := r.now.Add(time.Duration(rapid.IntRange(0, 50).Draw(t, "seconds of the second dip")) * time.Second)
+		for r.now < restored {
+			if q := r.request; r.Setpoint() != first.Watts || q.Holding != first || q.Answered() || q.Frozen && q.Offer > second.Watts {
+				t.Fatalf("%v before its slot it delivers %d W, and has said %+v", restored.Sub(r.now), r.Setpoint(), q)
+			}
+			if r.now < dipEnds {
+				r.run(SamplePeriod, 49_600)
+			} else {
+				r.run(SamplePeriod, plan.Nominal)
+			}
+		}
+		if r.Setpoint() > second.Watts || r.Activated() && (r.Setpoint() == 0 || r.holding() != second) {
+			t.Fatalf("after its slot it delivers %d W, and holds %v", r.Setpoint(), r.holding())
+		}
+	})
+}
+
 // A thief chooses the sustain time, and by granting in mid-dip also when the response starts.
 func TestNoServerMovesTheMomentAtWhichAResponseEnds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -69,6 +69,7 @@ func (d *Device) act(now unit.Instant) {
 	case d.activated && now >= d.meter.blindAt():
 		d.activation.earlyEnd = true
 		d.response.restoreDelay = 0 // nothing says that the dip is over, or that other homes are restoring
+		d.response.earlier = remainder{}
 		d.release(now)
 		d.meter = newMeter(now)
 	}
@@ -113,6 +114,10 @@ func (d *Device) startResponse(now unit.Instant) {
 	if curve.Watts == 0 || d.meter.frequency > curve.Threshold() || d.awaitsRestoring(now, curve) {
 		return
 	}
+	earlier := d.response.earlier
+	if earlier.watts == 0 {
+		earlier = remainder{watts: d.setpoint, ends: d.response.ends, curve: d.response.planned()}
+	}
 	d.responding = true
 	d.due = now
 	d.response = response{
@@ -120,6 +125,7 @@ func (d *Device) startResponse(now unit.Instant) {
 		curve:        curve,
 		ends:         d.sustainEnd(now),
 		restoreDelay: d.restoreDelay(version),
+		earlier:      earlier,
 		followed:     d.meter.frequency,
 	}
 	d.activation.use(version, curve)
@@ -130,7 +136,7 @@ func (d *Device) startResponse(now unit.Instant) {
 
 // awaitsRestoring reports whether a response must wait for the end of the last dip's, which is giving
 // more. Otherwise a server could cut every home's power at one moment, by a small plan or a short
-// lease (promise 9). A response that is owed from the crossing itself does not wait.
+// lease (promise 9). A response that is owed from the crossing itself begins, and keeps the last as a [remainder].
 func (d *Device) awaitsRestoring(now unit.Instant, next plan.Curve) bool {
 	atCrossing := d.activation.curve.Watts > 0 && d.activation.curve.Level == 0
 	return !atCrossing && d.responding && now < d.response.ends && next.At(d.meter.frequency) < d.setpoint
@@ -159,9 +165,9 @@ func (d *Device) updateSetpoint(now unit.Instant) {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
 		d.handBack(now)
 	case d.response.released:
-		d.changeSetpoint(now, min(d.setpoint, allowed))
+		d.changeSetpoint(now, min(d.response.follow(now, d.meter.frequency), allowed, d.setpoint))
 	default:
-		d.changeSetpoint(now, min(d.response.owed(now, d.meter.frequency), allowed))
+		d.changeSetpoint(now, min(d.response.follow(now, d.meter.frequency), allowed))
 	}
 }
 
@@ -177,7 +183,7 @@ func (d *Device) release(now unit.Instant) {
 
 	if r := &d.response; d.responding && !r.released {
 		r.released = true
-		r.ends = min(r.ends, now.Add(r.restoreDelay))
+		r.ends = min(r.ends, max(now.Add(r.restoreDelay), r.earlier.ends))
 		if d.setpoint == 0 {
 			d.handBack(now)
 		}
@@ -187,6 +193,7 @@ func (d *Device) release(now unit.Instant) {
 func (d *Device) handBack(now unit.Instant) {
 	d.changeSetpoint(now, 0)
 	d.responding = false
+	d.response.earlier = remainder{}
 	d.due = now
 }
 
@@ -233,12 +240,19 @@ func (d *Device) Offer(now unit.Instant) unit.Watts {
 	if d.committed() && !e.RunningOut && !e.Idle {
 		offer = max(offer, min(d.baseline-e.Least, d.response.curve.Watts))
 	}
+	if d.committed() && !d.statesAnswer() {
+		offer = min(offer, d.response.planned().Watts) // it would refuse a larger plan
+	}
 	return min(max(offer, 0), d.config.Rating)
 }
 
 // committed reports whether an activation is running and its one response has begun. The response may
 // have ended since.
 func (d *Device) committed() bool { return d.activated && d.activation.answered }
+
+// statesAnswer reports whether requests say that the activation's response has begun. A request names only
+// one response, so it does not while it must name the larger remainder of the last.
+func (d *Device) statesAnswer() bool { return d.committed() && d.response.earlier.curve.Watts == 0 }
 
 // fallsShort reports whether an offer is over 2% below a share, which is more than a power meter's noise.
 func fallsShort(offer, share unit.Watts) bool { return offer < share.Percent(98) }

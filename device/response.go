@@ -32,6 +32,9 @@ type response struct {
 	ends         unit.Instant
 	restoreDelay time.Duration
 	released     bool
+	// watts is what the curve asks for now, or asked for at the release.
+	watts   unit.Watts
+	earlier remainder
 
 	followed  unit.Millihertz // the frequency that a battery's power was last set for
 	sheds     int
@@ -39,7 +42,34 @@ type response struct {
 	shedUntil unit.Instant // a load on the staircase stays off until then
 }
 
-// owed returns the power to deliver at frequency f.
+// A remainder is the last dip's response, whose load was still off when a smaller response began. That load
+// stays off until its own slot. Otherwise a server could cut every home's power at the second crossing (promise 9).
+type remainder struct {
+	watts unit.Watts // zero if there is none
+	ends  unit.Instant
+	curve plan.Curve // zero if it is the fallback's
+}
+
+// follow returns the power to deliver at frequency f: what the curve asks for, or the remainder if that is more.
+func (r *response) follow(now unit.Instant, f unit.Millihertz) unit.Watts {
+	if !r.released {
+		r.watts = r.owed(now, f)
+	}
+	if now >= r.earlier.ends || r.watts >= r.earlier.watts {
+		r.earlier = remainder{}
+	}
+	return max(r.watts, r.earlier.watts)
+}
+
+// planned returns the response's curve, or the zero curve if it is the fallback's.
+func (r *response) planned() plan.Curve {
+	if r.version == 0 {
+		return plan.Curve{}
+	}
+	return r.curve
+}
+
+// owed returns the power that the curve asks for at frequency f.
 func (r *response) owed(now unit.Instant, f unit.Millihertz) unit.Watts {
 	switch {
 	case r.curve.Shape == plan.Line:

@@ -32,7 +32,7 @@ The rule is now that whatever a thief grants, delivery falls by at most a tenth 
 | sustain times, or grants in mid-dip, timed to end together | It ends a response only at its own moments: one in every 45 s, set by its id and counted from the crossing. |
 | one slot for all | It accepts only its own slots. |
 | terms so long that no home could hold its share again | It used to hand back at the release, to free its room under the ceiling. It now waits for its slot. |
-| in a second dip, a small plan or an expired lease, to replace a response that is still running | The smaller response waits for the end of the larger, unless it is owed from the crossing itself. |
+| in a second dip, a small plan or an expired lease, to replace a response that is still running | The load stays off until its own slot. The smaller response waits for that or, if it is owed from the crossing itself, runs beneath it. |
 
 **How much choice a shard needs.** A delay of "the server's part plus the home's" does not work: a thief knows the ids, and undoes the home's part. If the home's part were secret it would have to
 span 22 s, and chance within that breaks the limit of 2.5%. So the server chooses between slots that the id fixes. The table has the busiest 10 s of a shard of 1,000 homes over the mean, for 12 or 24 seeds.
@@ -58,11 +58,24 @@ Weighing slots by a triangle around each was worse (+15% with a third), since it
 | the least sustain time, in a dip that outlasts it | 2,000 | 218% | 8.5% |
 | the same with crowded slots, in a dip that ends as the responses begin to | 12,000 | 209% | **11.2%** |
 | other curves and leases of 1 ms, in mid-dip | 2,000 | 218% | 8.2% |
-| plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | **77%**, as frequency crosses 49.8 Hz |
+| plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | 8.5%. It was 77%, at the second crossing, while the new response took the old one's place |
 | no watts | 2,000 | 0% | |
 
-**What stays.** One charger is 5% of a contract of 200 homes, so no spread can hold so small a fleet to a tenth. The two ramps could be made one only if a silent home's ceiling no longer knew its slot, and
-by default they meet only in a dip of a quarter of an hour. To carry a larger response through a second crossing, the ledger would have to count two responses for each home.
+**Two responses at once.** A response that is owed from the crossing cannot simply wait: its lease counts at the crossing, and may end meanwhile. So it begins, and the larger power is kept up until the old slot.
+A request names one response, and the ledger counts one. So the device names the old, calls itself unanswered and offers only the new one's watts, and the ledger counts the new one as a plan, as it does for a response that waits.
+If that plan is cut or lapses meanwhile, the ledger goes on counting the old curve, which covers the new one under either product. Just after a change of product it may not, and a lapse could then leave the difference uncounted. No run has shown that.
+
+**What stays.** A small fleet falls by more than a tenth through chance alone. Of 200 homes about 100 can respond, and one charger is 5% of the contract. The table is for homes of our ratings, 218% of the contract in all,
+that come back at independent, even times with no thief to choose them (2,000 draws). The 18.7% and 8.2% above are ordinary draws. Homes do not know of each other, so no rule in a home can do better.
+
+| homes | greatest fall in 1 s: median, and 5th to 95th percentile | draws over a tenth |
+|---|---|---|
+| 200 | 17.6%, 13.9 to 23.2% | all |
+| 1,000 | 10.1%, 8.8 to 11.9% | 53% |
+| 2,000 | 8.5%, 7.7 to 9.6% | 2% |
+
+The two ramps could be made one only if a silent home's ceiling no longer knew its slot, and
+by default they meet only in a dip of a quarter of an hour.
 A plan of no watts still keeps the fallback from acting: about half of the homes hold one in calm, and their fallbacks are not under the ceiling.
 
 **The price.** Homes that have run low now keep their room under the ceiling until their slot. After a dip of 14 minutes the least deliverable power of a region went from 100.2% to 98.5%, while the rate of return fell from 2.7% to 2.4%.

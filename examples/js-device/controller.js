@@ -92,7 +92,7 @@ class Controller {
   #holdingEnded() { return this.#said?.holding.w > 0 && this.#responder.holding.w === 0; }
 
   #ask({ news = false, ackOnly = false, offer = this.#responder.offer } = {}) {
-    const { state, holding } = this.#responder;
+    const { state, unanswered, holding } = this.#responder;
     const { version, curve, left } = this.#plans;
     const { reports, part } = this.#reports.outgoing;
     const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
@@ -102,7 +102,7 @@ class Controller {
       sequence: this.#sequence,
       ackOnly,
       frozen: state !== 'idle',
-      unanswered: state === 'unanswered',
+      unanswered,
       askGateways: plain && this.#now() >= this.#askGatewaysAt,
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
@@ -173,7 +173,7 @@ class Controller {
   #suitsResponse({ curve }) { // rule 14
     switch (this.#responder.state) {
       case 'unanswered': return curve.w > 0 || this.#plans.valid || this.#plans.fallback.curve.w === 0;
-      case 'running': return covers(this.#responder.holding, curve);
+      case 'running': return covers(this.#responder.following, curve);
       case 'stopped': return curve.w === 0;
       default: return true;
     }

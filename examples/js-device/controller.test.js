@@ -166,6 +166,17 @@ test('rule 13: a fallback that begins in a second dip waits for the load of the 
   assert.equal(bench.watts, 300);
 });
 
+test('rule 13: a smaller response in a second dip leaves the load of the first off until its slot', () => {
+  const bench = armed();
+  bench.dip();
+  bench.reply({ saved: 1, ...grant(2, { curve: { w: 1, level: 0 } }) });
+  bench.reply({ recorded: 2, next: 1000 });
+  bench.run(1500, DIP);
+  assert.deepEqual([bench.watts, bench.request.holding, bench.request.unanswered, bench.request.offer], [2000, STEP, true, 1]);
+  bench.run(55_000, DIP);
+  assert.deepEqual([bench.watts, bench.request.holding.w, bench.request.unanswered], [1, 1, false]);
+});
+
 test('rule 14: a running response takes no more than its own curve, and one that has not begun begins at once', () => {
   const running = armed();
   running.run(18_000, DIP);

@@ -165,6 +165,7 @@ class Responder {
   #plans;
   #id;
   #response; // the one that has the battery, which may outlast its activation
+  #remainder; // the last dip's response, while it still gives more than that one (rule 13)
 
   constructor({ now, credential, battery }, plans) {
     this.#now = now;
@@ -181,14 +182,23 @@ class Responder {
   }
 
   get holding() {
+    return this.#namesRemainder ? this.#remainder.terms.curve : this.following;
+  }
+
+  // following is the curve of the response that has the battery, unless that is the fallback's.
+  get following() {
     return this.#response?.terms.version ? this.#response.terms.curve : NO_CURVE;
   }
+
+  get unanswered() { return this.state === 'unanswered' || (this.state === 'running' && this.#namesRemainder); }
+  get #namesRemainder() { return this.#remainder?.terms.version > 0; }
 
   get offer() {
     if (!this.sensor.working(this.#now()) || this.state === 'stopped') return 0;
     const usual = this.#battery.canHold(this.#plans.sustain + RESTORE_WINDOW);
     const running = this.state === 'running' ? this.#response.terms.curve.w : 0;
-    return this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
+    const offer = this.#battery.canHold(15_000) >= running ? Math.max(usual, running) : usual;
+    return this.state === 'running' && this.#namesRemainder ? Math.min(offer, this.following.w) : offer;
   }
 
   read(reading) {
@@ -213,11 +223,13 @@ class Responder {
     const { terms } = this.#plans;
     if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger && !this.#awaitsRestoring(terms.curve, frequency)) {
       this.activation.answer(at, terms, this.#stagger);
+      this.#remainder ??= this.#response;
       this.#response = this.activation.response;
     }
     if (this.state === 'running') {
       this.#response.follow(at, frequency);
-      this.#battery.deliver(this.#response.watts);
+      if (this.#response.watts >= this.#remainder?.watts) this.#remainder = undefined;
+      this.#battery.deliver((this.#remainder ?? this.#response).watts);
     }
   }
 
@@ -225,14 +237,18 @@ class Responder {
     const at = this.#now();
     if (this.#response && (at >= this.#response.endsAt || this.#battery.atReserve)) { // rule 13
       this.#response = undefined;
+      this.#remainder = undefined;
       this.#battery.deliver(0);
+    } else if (at >= this.#remainder?.endsAt) {
+      this.#remainder = undefined;
+      this.#battery.deliver(this.#response.watts);
     }
     if (this.activation && this.sensor.silent(at)) this.#end({ earlyEnd: true });
   }
 
   // awaitsRestoring says whether a response must wait for the end of the last dip's, which is giving more (rule 13).
   #awaitsRestoring(curve, frequency) {
-    return !this.activation.owedAtCrossing && this.#response?.watts > owed(curve, frequency);
+    return !this.activation.owedAtCrossing && (this.#remainder ?? this.#response)?.watts > owed(curve, frequency);
   }
 
   get #stagger() {
@@ -251,7 +267,7 @@ class Responder {
     const { activation } = this;
     if (this.state === 'running') {
       const delay = this.#response.watts > 0 ? this.#restoreDelay(this.#response.terms) : 0;
-      this.#response.endsAt = Math.min(this.#response.endsAt, this.sensor.readAt + delay);
+      this.#response.endsAt = Math.min(this.#response.endsAt, Math.max(this.sensor.readAt + delay, this.#remainder?.endsAt ?? 0));
     }
     this.activation = undefined;
     this.tick();
