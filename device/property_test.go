@@ -31,11 +31,14 @@ type onlooker struct {
 
 // boot is what the onlooker has seen since the device last lost power.
 type boot struct {
-	held        plan.Plan
-	expires     unit.Instant
-	activated   bool
-	answered    bool
-	following   plan.Curve
+	held      plan.Plan
+	expires   unit.Instant
+	activated bool
+	answered  bool
+	following plan.Curve
+	// earlier is the curve of the last dip's response, which may outlast a smaller one's start until earlierEnds.
+	earlier     plan.Curve
+	earlierEnds unit.Instant
 	mustEnd     unit.Instant
 	delivering  unit.Watts
 	awaitsFresh bool
@@ -158,6 +161,10 @@ func (w *onlooker) checkSend(send Send, gateway int) {
 		w.t.Fatalf("claimed %+v, but holds %+v until %v (promise 2)", q, b.held, b.expires)
 	case q.AckOnly && b.awaitsFresh:
 		w.t.Fatalf("asked for no grant, though it has no fresh plan")
+	case q.Holding == b.earlier && q.Holding.Watts > 0 && w.now <= b.earlierEnds && !q.Answered():
+		// It names the last dip's response, whose load is still off.
+	case b.delivering > b.following.Watts && b.earlier != w.config.Fallback:
+		w.t.Fatalf("said that it holds %v while delivering %d W under %v (promise 5)", q.Holding, b.delivering, b.earlier)
 	case q.Holding != b.following && b.delivering > 0 && b.following != w.config.Fallback:
 		w.t.Fatalf("said that it holds %v while following %v (promise 5)", q.Holding, b.following)
 	}
@@ -182,11 +189,14 @@ func (w *onlooker) checkResponse() {
 		if version == 0 && (surely || curve != w.config.Fallback) || version != 0 && (!valid || curve != b.held.Curve) {
 			w.t.Fatalf("began on v%d, %v, at %v, holding %+v until %v (promise 1)", version, curve, w.now, b.held, b.expires)
 		}
+		if w.response.earlier.watts > 0 && w.response.earlier.ends != b.earlierEnds {
+			b.earlier, b.earlierEnds = b.following, min(w.response.earlier.ends, b.mustEnd)
+		}
 		p, _ := w.Plan()
 		b.answered, b.following, b.mustEnd = true, curve, w.now.Add(p.Sustain+plan.RestoreWindow)
 	}
 	switch setpoint := w.Setpoint(); {
-	case setpoint > b.following.Watts, setpoint > b.delivering && !b.activated:
+	case setpoint > b.following.Watts && (setpoint > b.delivering || w.now > b.earlierEnds), setpoint > b.delivering && !b.activated:
 		w.t.Fatalf("delivers %d W after %d W, following %v (promise 5)", setpoint, b.delivering, b.following)
 	case setpoint > 0 && (w.Baseline()-setpoint < w.natural.Least || w.now > b.mustEnd):
 		w.t.Fatalf("delivers %d W at %v, with limits %+v and an end at %v (promise 7)", setpoint, w.now, w.natural, b.mustEnd)

@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +25,15 @@ func (o outcome) demandNoLettingGo(t *testing.T) {
 	o.demand(t, o.FallMax <= mostFall+2*o.LargestRating(), "delivery fell by %v of the contract in a second", o.FallMax)
 }
 
+// greatestFallFrom returns the most megawatts by which delivery fell in a second, whatever frequency did.
+func (o outcome) greatestFallFrom(from time.Duration) (greatest float64) {
+	delivered, second := o.Series.Fleet.Delivered, int(math.Ceil(1/o.Series.StepS))
+	for i := int(from.Seconds() / o.Series.StepS); i+second < len(delivered); i++ {
+		greatest = max(greatest, delivered[i]-delivered[i+second])
+	}
+	return greatest
+}
+
 // The thief silences the true gateways, and so has every home before the dip.
 const commandeered = `
 name: let-go-%s
@@ -39,8 +50,8 @@ type attempt struct {
 	tactic  thief.Tactic
 }
 
-// secondDip names the attempt in which frequency falls again, while most load is still off.
-const secondDip = "fallbacks-that-take-over-in-a-second-dip"
+// secondDip ends the names of the attempts in which frequency falls again, while most load is still off.
+const secondDip = "-in-a-second-dip"
 
 func atRating(change func(checkin.DeviceID, *checkin.Request, *plan.Plan)) thief.Tactic {
 	return func(id checkin.DeviceID, rating unit.Watts, q *checkin.Request) plan.Plan {
@@ -74,7 +85,12 @@ var attempts = map[string]attempt{
 			p.Lease = time.Millisecond
 		}
 	})},
-	secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
+	"plans-of-one-watt" + secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
+		if len(q.Reports) > 0 || q.Holding.Watts > 0 && !q.Frozen {
+			p.Curve = plan.Curve{Watts: 1}
+		}
+	})},
+	"fallbacks-that-take-over" + secondDip: {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, q *checkin.Request, p *plan.Plan) {
 		if q.Unanswered {
 			p.Curve, p.Lease = plan.Curve{}, time.Millisecond
 		} else if len(q.Reports) > 0 || q.Holding.Watts > 0 && !q.Frozen {
@@ -101,7 +117,7 @@ func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
 			ends := 46*time.Second + a.dip
 			restored := ends + 50*time.Second
 			s := parsed(t, fmt.Sprintf(commandeered, name, restored+10*time.Second, a.product, a.sustain, homes, 0.00075*float64(homes), ends, ends+time.Second/2))
-			if name == secondDip {
+			if strings.HasSuffix(name, secondDip) {
 				for after, hz := range []float64{50, 49.6, 49.6, 50} {
 					at := ends + []time.Duration{3, 4, 15, 16}[after]*time.Second
 					s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: at, Hz: hz})
@@ -112,6 +128,12 @@ func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
 			o.demand(t, o.Kept(), "broken: %v", o.Broken())
 			o.demand(t, th.node.Swallowed.Load() > int64(homes)*8/10, "the thief had only %d homes", th.node.Swallowed.Load())
 			o.demand(t, o.FallMax <= mostFall, "delivery fell by %v of the contract in a second", o.FallMax)
+			if strings.HasSuffix(name, secondDip) {
+				// FallMax leaves out the second crossing, since frequency is moving then.
+				fall := o.greatestFallFrom(ends) / s.Share().MW()
+				o.demand(t, fall <= mostFall, "delivery fell by %v of the contract in a second, across the second dip", fall)
+				t.Logf("across the second dip it fell by up to %.1f%%", 100*fall)
+			}
 			t.Logf("the fleet gave up to %.0f%% of the contract, and fell by up to %.1f%% in a second", 100*slices.Max(o.Series.Fleet.Delivered)/s.Share().MW(), 100*o.FallMax)
 		})
 	}
