@@ -33,6 +33,7 @@ with batteries' duty from 44 to 52% (`TestTheReserveHoldsThroughDrift`).
   and a gap that opened then could not be filled.
 - **No cut by choice while a device's load is still off.** Its old share stays in the ceiling, so a cut would lower the
   floor and free nothing.
+- **In a scarce fleet, batteries that offer their ratings are filled first,** since [a long dip drains the others](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once).
 - **The rota is 10 minutes,** not 20, so that a ten-minute run gives every switched load a turn.
 
 ## The droop staircase

@@ -79,4 +79,17 @@ by default they meet only in a dip of a quarter of an hour.
 A plan of no watts still keeps the fallback from acting: about half of the homes hold one in calm, and their fallbacks are not under the ceiling.
 
 **The price.** Homes that have run low now keep their room under the ceiling until their slot. After a dip of 14 minutes the least deliverable power of a region went from 100.2% to 98.5%, while the rate of return fell from 2.7% to 2.4%.
-In a fleet of batteries alone it went from 101.4% to 96.7%, just under the 97% that we aim for.
+In a fleet of batteries alone it went from 101.4% to 96.7%, under the 97% that we aim for. That fleet offers only 120% of its contract. At the release, 8.6% of the contract was held by responses that
+their batteries could not give again, so the ceiling of 105% left 96.4%.
+
+No rule in the home mends that. At a tenth a second a thief's 217% lets only 14% of the homes go in the first 3 s, which would free 1.2%. So the planner avoids the drain: nearly all of it was in batteries that had offered less than their ratings.
+
+| least deliverable power, for 1,000 batteries | a dip 4 s after the first arming (three seeds) | 204 s after (two) |
+|---|---|---|
+| the same fraction for every battery | 96.1 to 97.8% | 97.3 and 98.8% |
+| a narrower deadband near the whole offer | 96.1 to 97.5% | 98.8% (the second seed) |
+| that, and a first share of 80% | 97.6 to 98.8% | 97.7 and 99.1% |
+| **beyond a half, batteries at their ratings are filled first; the others' first share is 70%** | 99.0 to 100.2% | 99.6 and 99.9% |
+
+The first share applies only where batteries at their ratings offer more than switched loads do. Without that, it armed more of those loads in a mixed fleet, and under droop they came back at 2.56% a second.
+A fleet whose batteries are all limited by their charge, and has little to spare, has no energy for a second long dip however it is planned.

@@ -16,6 +16,8 @@ type Account struct {
 	kind     checkin.Kind
 	// restoredBy is the latest restore slot of Held, Sent and Holding.
 	restoredBy plan.Slot
+	// AtRating says that the device last offered its whole rating. A battery that offers less may be limited by its charge.
+	AtRating bool
 	// hidden is the most watts that a stolen node may have left in force: see theft.go.
 	hidden   int32
 	Fallback unit.Watts

@@ -58,7 +58,7 @@ func (l *Ledger) instants() []*unit.Instant {
 }
 
 func (a *Account) append(b []byte) []byte {
-	b = wire.Flags(b, a.Frozen, a.FalseResponse, a.Recalled, a.overdue)
+	b = wire.Flags(b, a.Frozen, a.FalseResponse, a.Recalled, a.overdue, a.AtRating)
 	b = wire.Uint(wire.Uint(b, a.kind), a.restoredBy)
 	b = wire.Uint(wire.Uint(b, a.hidden), a.missed)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.state), a.Fallback), a.Offer)
@@ -67,7 +67,7 @@ func (a *Account) append(b []byte) []byte {
 }
 
 func (a *Account) read(r *wire.Reader) {
-	r.Flags(&a.Frozen, &a.FalseResponse, &a.Recalled, &a.overdue)
+	r.Flags(&a.Frozen, &a.FalseResponse, &a.Recalled, &a.overdue, &a.AtRating)
 	a.kind = checkin.Kind(r.UpTo(math.MaxUint8))
 	a.Switched = a.kind.Switched()
 	a.restoredBy = plan.Slot(r.UpTo(uint64(plan.LastSlot)))

@@ -112,10 +112,11 @@ type Decider func(a *Account, others *Totals) (p plan.Plan, recall bool)
 
 // CheckIn takes in a device's request and, unless decide is nil, its next plan.
 // It reports whether the request claimed a plan that was never granted.
-func (l *Ledger) CheckIn(i int, q *checkin.Request, decide Decider) (neverGranted bool) {
+func (l *Ledger) CheckIn(i int, q *checkin.Request, rating unit.Watts, decide Decider) (neverGranted bool) {
 	a := &l.accounts[i]
 	l.add(a, -1)
 	neverGranted = l.hear(a, q)
+	a.AtRating = q.Offer == rating
 	hiddenBefore := a.hidden
 	if hiddenBefore > 0 {
 		a.lowerHidden(q)

@@ -18,7 +18,7 @@ func TestASlotCountsForAsLongAsItsResponseMayRun(t *testing.T) {
 		if holds > 0 {
 			q.Curve, q.Left = share, time.Minute
 		}
-		l.CheckIn(0, &q, func(*Account, *Totals) (plan.Plan, bool) {
+		l.CheckIn(0, &q, 3000, func(*Account, *Totals) (plan.Plan, bool) {
 			return plan.Plan{Version: holds + 1, Curve: share, Lease: 2 * time.Minute, Restore: granted}, false
 		})
 		return a.RestoredBy()

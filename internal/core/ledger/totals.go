@@ -21,6 +21,8 @@ type Totals struct {
 	PlannedSwitched unit.Watts
 	Offered         unit.Watts
 	OfferedSwitched unit.Watts
+	// OfferedAtRating is the offers of the batteries that are [Account.AtRating].
+	OfferedAtRating unit.Watts
 	// Fillable is Offered, less the offers of the devices that are overdue.
 	Fillable unit.Watts
 	// Recalled is the spare power of the devices that were asked to check in again soon.
@@ -105,6 +107,8 @@ func (t *Totals) add(a *Account, sign unit.Watts) {
 	if a.Switched {
 		t.PlannedSwitched += sign * planned.Watts
 		t.OfferedSwitched += sign * a.Offer
+	} else if a.AtRating {
+		t.OfferedAtRating += sign * a.Offer
 	}
 	if a.Recalled {
 		t.Recalled += sign * (a.Offer - planned.Watts)

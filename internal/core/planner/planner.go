@@ -24,6 +24,10 @@ const (
 const (
 	// deadband, a percentage of a device's offer, is the smallest change of share that is worth a new plan.
 	deadband = 15
+	// firstShare, a percentage of its offer, is the most that a battery which a long dip could drain is given to fill
+	// a gap, if it has no share. It is recalled for the rest if the gap remains. This applies only where the
+	// difference would go mostly to batteries that offer their ratings, and not to switched loads.
+	firstShare = 70
 	// minOffer is the smallest offer that gets a share, unless there is a gap. A battery that is
 	// running out would otherwise be replanned all the way down to a watt.
 	minOffer unit.Watts = 200
@@ -134,6 +138,8 @@ func (d *decision) want() unit.Watts {
 	switch {
 	case planned < d.mark(low) && d.a.Switched:
 		return offer
+	case planned < d.mark(low) && keep == 0 && !d.a.AtRating && d.others.OfferedAtRating > d.others.OfferedSwitched:
+		return min(offer.Percent(firstShare), d.mark(Aim)-d.others.Planned.Total)
 	case planned < d.mark(low):
 		return min(offer, d.mark(Aim)-d.others.Planned.Total)
 	}
@@ -158,13 +164,12 @@ func (d *decision) want() unit.Watts {
 	}
 }
 
-// fair returns the device's even part of the duty: the same fraction of its
-// offer for every battery, and that fraction of the time for a switched load.
+// fair returns the device's even part of the duty: a fraction of its offer for a battery, and that
+// fraction of the time for a switched load.
 func (d *decision) fair() unit.Watts {
 	aim, offer := d.mark(Aim), d.a.Offer
 	if !d.a.Switched {
-		batteries := d.others.Offered - d.others.OfferedSwitched + offer
-		return min(offer, offer*max(0, aim-d.others.PlannedSwitched)/max(1, batteries))
+		return min(offer, d.fairForBattery(max(0, aim-d.others.PlannedSwitched)))
 	}
 	period := rotationInterval.Milliseconds()
 	turn := (int64(d.lot) + int64(d.now)) % period
@@ -172,6 +177,26 @@ func (d *decision) fair() unit.Watts {
 		return offer
 	}
 	return 0
+}
+
+// fairForBattery returns a battery's part of what all the batteries must arm. Each has the same fraction of
+// its offer, up to a half. Beyond that, those that offer their whole ratings are filled first. The others could
+// not hold such a share again after a long dip, and it would take up room in the ceiling until they were restored.
+func (d *decision) fairForBattery(needed unit.Watts) unit.Watts {
+	offer, atRating := d.a.Offer, d.others.OfferedAtRating
+	all := d.others.Offered - d.others.OfferedSwitched + offer
+	if d.a.AtRating {
+		atRating += offer
+	}
+	rest := all - atRating
+	switch {
+	case 2*needed <= all:
+		return offer * needed / max(1, all)
+	case d.a.AtRating:
+		return offer * (needed - rest/2) / max(1, atRating)
+	default:
+		return offer * max(rest/2, needed-atRating) / max(1, rest)
+	}
 }
 
 // overfull reports whether the plans exceed 105% of the target, as they do after the budget has shrunk.

@@ -171,7 +171,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		}
 	}
 	claimedBefore := a.FalseResponse
-	if s.ledger.CheckIn(i, q, decide) {
+	if s.ledger.CheckIn(i, q, c.rating, decide) {
 		s.noteBreach(i, NeverGranted)
 	}
 	if !q.AckOnly {

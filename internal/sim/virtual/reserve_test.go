@@ -29,6 +29,25 @@ frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [120s, 49.6], [120.4s, 50]]
 	t.Logf("return rate %v", o.ReturnRateMax)
 }
 
+// drained is a dip of nearly the sustain time, in a fleet of batteries that offers only 120% of its contract.
+// A battery that cannot hold its share again keeps its room under the ceiling until its load is restored.
+func drained(t *testing.T) {
+	o := play(t, parsed(t, `
+name: drained
+seed: 42
+duration: 950s
+contract: {product: static, lease: 120s, sustain: 15m}
+regions: [{name: north, devices: 1000, mw: 1.4}]
+fleet: {mix: {battery: 1, water_heater: 0, ev_charger: 0}}
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
+frequency: {points: [[0s, 50], [4s, 50], [6s, 49.5], [12s, 49.5], [16s, 49.76], [889s, 49.76], [892s, 50]]}
+`), crash)
+	o.demandWhole(t)
+	least := o.Regions[0].DeliverableMin
+	o.demand(t, least >= 0.98, "deliverable power fell to %v of the share, which leaves no margin", least)
+	t.Logf("deliverable power fell to %v of the share", least)
+}
+
 // dipAsItHeals catches the neighbours with their loads off, and the north's share on loan.
 func dipAsItHeals(t *testing.T) {
 	o := play(t, parsed(t, `
