@@ -160,7 +160,7 @@ func (d *device) reportsFor(event int) (needed, allowed []*report) {
 		case r.placed || d.listings(r) >= d.sameNumber(r, inNoRecord):
 		case r.event == event,
 			r.event == noEvent && d.activations[r.activation].meets(near),
-			(d.mistakable(r) || d.misledInto(r, near)) && r.between.meets(near):
+			(d.mistakable(r) || d.misledInto(r, near)) && r.undatedIn != nil && r.undatedIn.meets(near):
 			allowed = append(allowed, r)
 		}
 	}

@@ -73,6 +73,12 @@ var clockClues = []doctoring{
 		unread(s, h)
 		s.books.Events[1].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1, Energy: measured}
 	}},
+	{"not even if its sensor is faulty", "settlement energy", "but reported 0 in this event", func(s *story, h *home) {
+		unread(s, h)
+		h.facts["fails"] = fact{3, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: -10}) }}
+		s.books.Events[0].Rows[0] = history.Row{Device: 1}
+		s.books.Events[1].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1, Energy: measured}
+	}},
 	{"and its length still places it", "settlement energy", couldBePlaced, func(s *story, h *home) {
 		s.run.Faults = []history.Fault{faultOf("reboot_meter", 5, 25)}
 		secondDip(s, 4)

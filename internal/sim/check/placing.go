@@ -24,6 +24,9 @@ type placement struct {
 	between span
 	timed   bool // the device heard the time in the same boot, and could count from it
 	placed  bool // some record holds it
+	// undatedIn is where the report may be mistaken to lie, by every reply and not only the clues. A reply that
+	// is no clue permits unplaced, and never a wrong event. It is nil if some reply dates the report.
+	undatedIn *span
 }
 
 // A dip is a time in which a sound device may begin an activation.
@@ -173,17 +176,34 @@ func (d *device) keepOrder(step int) []int {
 
 func (d *device) gatherClues(r *report, a *activation) clues {
 	c := clues{report: r, length: a.recorded - a.from, whole: a.recorded == a.to && d.sawCalmBefore(a)}
-	r.between = span{-forever, forever}
-	uncertainty := forever
+	if between, uncertainty := d.timesHeard(r, a, func(heardReply) bool { return true }); uncertainty == forever {
+		r.undatedIn = &between
+	}
+	between, uncertainty := d.timesHeard(r, a, func(t heardReply) bool { return d.isClue(t, a.from) })
+	r.between = between
+	r.timed = uncertainty < forever
+	c.began = between
+	if c.timed {
+		c.began = span{a.from, a.from}.widened(uncertainty + 1)
+	}
+	c.level = d.levelShown(a)
+	return c
+}
+
+// timesHeard returns between which of some replies an activation lies, and how well they date it. The
+// uncertainty is forever if none of them does.
+func (d *device) timesHeard(r *report, a *activation, counts func(heardReply) bool) (between span, uncertainty time.Duration) {
+	between = span{-forever, forever}
+	uncertainty = forever
 	for _, t := range d.told {
-		if t.refusal || !d.isClue(t, a.from) {
+		if t.refusal || !counts(t) {
 			continue
 		}
 		remembered := t.at >= a.booted || !t.unsynced && !d.forgot(t.at+syncWithin)
 		if t.at <= a.from && remembered {
-			r.between.from = t.asked
+			between.from = t.asked
 		} else if t.at >= a.to && !d.lostBefore(t, r.said) {
-			r.between.to = min(r.between.to, t.at)
+			between.to = min(between.to, t.at)
 		}
 		// A time heard later dates the report only if it gets onto the disk, and stays there.
 		kept := t.at <= a.from || t.at+syncWithin < a.powerLost && !d.forgot(t.at+syncWithin) && t.at <= r.said+actWithin
@@ -191,13 +211,7 @@ func (d *device) gatherClues(r *report, a *activation) clues {
 			uncertainty = min(uncertainty, t.at-t.asked+(t.at-a.from).Abs()/clockError)
 		}
 	}
-	c.began = r.between
-	r.timed = uncertainty < forever
-	if c.timed {
-		c.began = span{a.from, a.from}.widened(uncertainty + 1)
-	}
-	c.level = d.levelShown(a)
-	return c
+	return between, uncertainty
 }
 
 // lostBefore reports whether a time that the device heard had gone, with its power or its disk, by a later moment.
