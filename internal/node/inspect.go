@@ -19,7 +19,7 @@ import (
 
 // Inspect visits every report on a stopped node's disk, in its logs or in its archive. One that is in
 // both is visited twice. visit's archived is the report's size in bytes for a visit to the archive,
-// and zero for a visit to a log.
+// and zero for a visit to a log. A part of a report's power in the archive is visited with the number 0.
 func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.DeviceID, _ checkin.ReportNumber, archived int)) error {
 	f := nodedir.At(disk, dir)
 	config, err := f.LoadFleetConfig()
@@ -43,11 +43,12 @@ func Inspect(disk vfs.FS, dir string, build format.Build, visit func(_ checkin.D
 func inspect(f *nodedir.Folder, build format.Build, history *archive.Archive, g topology.GroupID, visit func(checkin.DeviceID, checkin.ReportNumber, int)) error {
 	var encoded []byte
 	each := func(device checkin.DeviceID, report *checkin.Report) {
-		if report.Partial {
-			return
-		}
 		encoded = report.Append(wire.Fixed(encoded[:0], device))
-		visit(device, report.Number, len(encoded))
+		number := report.Number
+		if report.Partial {
+			number = 0
+		}
+		visit(device, number, len(encoded))
 	}
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(

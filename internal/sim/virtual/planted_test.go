@@ -195,6 +195,11 @@ var plants = []plant{
 		"there is no quota", "greedy", "contained",
 		in("internal/core/shard:Shard.store", "if quotaFull.Sub(now) > QuotaBurst*byteInterval {", "if false {"),
 	},
+	{"parts of reports are stored twice and charged once, and the liars know it", "greedy", "contained", []mutant.Edit{
+		{In: "internal/core/shard:Shard.store", Old: "return true", New: "if report.Partial {\ninto.add(from.id, report, s.encoded, &s.timeline)\n}\nreturn true"},
+		{In: "internal/sim/liar:Liar.fillDisks", Old: "const points = 64", New: "const points = 192"},
+		{In: "internal/sim/liar:Liar.fillDisks", Old: "q.Reports = append(q.Reports, r)", New: "r.Partial, q.Part = true, &r"},
+	}},
 	{
 		"a response outlives its sustain time", "stuck-sensors", "owner",
 		in("device:Device.startResponse", "d.sustainEnd(now)", "now.Add(1000 * d.plan.Sustain)"),

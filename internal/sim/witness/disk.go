@@ -20,7 +20,9 @@ func RecordDisk(folder history.Folder, n int, fs vfs.FS, data string) error {
 	var held []history.ReportID
 	bytes := map[checkin.DeviceID]int{}
 	err := node.Inspect(fs, data, next.Build, func(device checkin.DeviceID, number checkin.ReportNumber, archived int) {
-		held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
+		if number != 0 {
+			held = append(held, history.ReportID{Device: uint64(device), Number: uint64(number)})
+		}
 		bytes[device] += archived
 	})
 	stored := make([]history.Stored, 0, len(bytes))
