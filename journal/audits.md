@@ -7,6 +7,12 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 **A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
 Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan it is mended.
 
+**A meter with the wrong time gives no clue, though promise 10 says that it should.** The checker takes such a meter for one that is not live, but it does read the nodes' clocks.
+With `&& f.By == 0` added to `notLive` in `check/clues.go`, reboot schedules 9600040 and 9600153 of the first 240 leave reports `unplaced` that could be placed. In the first the meter boots a day fast,
+sees a dip, and can reach every node for 26 s. The cause was not traced. Until it is mended, the checker is looser than the promise.
+
+**The fleet can be 37 ms late after an outage.** `scripts/replay TestTheFleetIsDoneSoonAfterAnOutage/outage 16` gave 4.037 s at 991721c, where 4 s is allowed. The first 15 orders passed.
+
 ## What each audit found
 
 At af2cd89 three clock schedules of 494 broke promise 10, each as it did at 382f8c6. In 9100296 a majority of the nodes and the meter were all 20 s slow, and 28 homes' reports
@@ -60,3 +66,25 @@ That reader's own four changes, 74daf9a to 661bf65, were read by another. They o
 | six more seeds that once failed | Sound. No seed was dropped. |
 | three doctored histories of a thief's requests | Two fail when their rule is taken out. "Nor any once it is shut out" does not: it takes any breach of `overshoot`, and still passes if requests after the shut-out count. Nothing tests that a request excuses a plan only from when it was sent. |
 | the invoicer, `TestAnUpgrade` and the restore rate | Sound, by reading. The invoicer compares sums over the whole run, so it would miss armed time in the wrong half hour, or an excess smaller than its slack of 0.5% to 10%. It does not work in `TestWrongClocks`. |
+
+The changes between df663d5 and 9f81d32 were read in the same way. Of 29 guards that were taken out of the checker, one at a time, 23 failed a test. Two more now do, one proved needless, and three have no test:
+that only an early response counts as old, that `contained` allows an excess only near a fault, and that a fall is measured at any frequency above the release level.
+Each "tightened" below has a doctored history or a planted bug that passed before, and now fails. Over 1,000 drawn and kept schedules raised no alarm under the tighter rules.
+
+| change | verdict |
+|---|---|
+| the five false alarms | Sound. Tightened: a load that stayed off left force when a line that asked for less took over. |
+| old responses count at their peak | Sound. The promise speaks of the responses that began, until those loads are restored. |
+| others may be short by the excess | Tightened. Near the trigger the excess was multiplied by up to 300, so a change of product alone excused any shortfall. |
+| the old cover after a dip | Tightened. A loan may be kept, but not raised. |
+| which replies are clues | Worked out from the faults alone. Tightened three times: one dead or paused node spoiled every reply; a meter that was briefly live did not see a dip; and a faulty sensor's report could be in the wrong event. Still looser for [a meter with the wrong time](#open), and for one that boots under a second before a device notices the dip. |
+| merged reports | Looser: their energy is in no statement, and their events say `unplaced`. Tightened to one merge for each activation that found the backlog full. |
+| reports in parts | Tightened. Parts were left out of the bytes that a device had stored, so no check covered their quota. |
+| partial cuts | Sound for each home. A cut of a few homes still excuses the whole region's deliverable power. |
+| what a fault excuses; the greatest fall; packets | Stricter, or only measures. |
+| the device's property test | Tightened. It compared plans at two frequencies, and let any request live for 45 s. |
+| the full backlog | Its first, longer draft failed, and it was shortened. That is no fix. |
+| seeds | None was dropped. But nine that this journal names were not kept: fault 6026, clock 189, and forgetful 1, 63, 77, 162, 179, 213 and 216. They are now. |
+| the other fault tests | As strict. Three tests went with the mechanisms that they tested. A restore test's timing was changed, and it passes with the earlier timing too. |
+| the two worlds; a recording that is out by the time between twins | Sound. In each pair all that the system reads is the same, and the true answers differ. |
+| equipment slower than 400 ms | Sound, by reading. It needs a spoiled first timing, and a home that then wants just the draw that was commanded. |
