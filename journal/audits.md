@@ -5,13 +5,13 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 ## Open
 
 **A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
-Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan it is mended.
+Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan the other regions are whole, but after an abrupt recovery the shrinking one was short until about 1.4 s after the release. No test plays that.
 
 **A meter with the wrong time gives no clue, though promise 10 says that it should.** The checker takes such a meter for one that is not live, but it does read the nodes' clocks.
 With `&& f.By == 0` added to `notLive` in `check/clues.go`, reboot schedules 9600040 and 9600153 of the first 240 leave reports `unplaced` that could be placed. In the first the meter boots a day fast,
 sees a dip, and can reach every node for 26 s. The cause was not traced. Until it is mended, the checker is looser than the promise.
 
-**The fleet can be 37 ms late after an outage.** `scripts/replay TestTheFleetIsDoneSoonAfterAnOutage/outage 16` gave 4.037 s at 991721c, where 4 s is allowed. The first 15 orders passed.
+**A small region fell short once, and [nothing explains it](planner.md#tiny-regions).** It has not happened again, but no fix is known to have cured it.
 
 ## What each audit found
 
@@ -67,7 +67,7 @@ That reader's own four changes, 74daf9a to 661bf65, were read by another. They o
 | three doctored histories of a thief's requests | Two fail when their rule is taken out. "Nor any once it is shut out" does not: it takes any breach of `overshoot`, and still passes if requests after the shut-out count. Nothing tests that a request excuses a plan only from when it was sent. |
 | the invoicer, `TestAnUpgrade` and the restore rate | Sound, by reading. The invoicer compares sums over the whole run, so it would miss armed time in the wrong half hour, or an excess smaller than its slack of 0.5% to 10%. It does not work in `TestWrongClocks`. |
 
-The changes between df663d5 and 9f81d32 were read in the same way. Of 29 guards that were taken out of the checker, one at a time, 23 failed a test. Two more now do, one proved needless, and three have no test:
+The changes between df663d5 and 28d83ed were read in the same way. Of 29 guards that were taken out of the checker, one at a time, 23 failed a test. Two more now do, one proved needless, and three have no test:
 that only an early response counts as old, that `contained` allows an excess only near a fault, and that a fall is measured at any frequency above the release level.
 Each "tightened" below has a doctored history or a planted bug that passed before, and now fails. Over 1,000 drawn and kept schedules raised no alarm under the tighter rules.
 
@@ -83,8 +83,11 @@ Each "tightened" below has a doctored history or a planted bug that passed befor
 | partial cuts | Sound for each home. A cut of a few homes still excuses the whole region's deliverable power. |
 | what a fault excuses; the greatest fall; packets | Stricter, or only measures. |
 | the device's property test | Tightened. It compared plans at two frequencies, and let any request live for 45 s. |
-| the full backlog | Its first, longer draft failed, and it was shortened. That is no fix. |
+| the full backlog | Its first draft failed, and was shortened. The system has since been mended, and the first workload is back. |
 | seeds | None was dropped. But nine that this journal names were not kept: fault 6026, clock 189, and forgetful 1, 63, 77, 162, 179, 213 and 216. They are now. |
+| the simulated operator replaces less | Sound. It had replaced periods that no fault had spoiled. |
+| load stays off through a smaller response | Sound. The property test allows no rise, and no later end than before. |
+| the fleet turns static beside droop responses | The argument is sound. Its property test now allows the greater of two contracts at each frequency, as promise 5 does. |
 | the other fault tests | As strict. Three tests went with the mechanisms that they tested. A restore test's timing was changed, and it passes with the earlier timing too. |
 | the two worlds; a recording that is out by the time between twins | Sound. In each pair all that the system reads is the same, and the true answers differ. |
 | equipment slower than 400 ms | Sound, by reading. It needs a spoiled first timing, and a home that then wants just the draw that was commanded. |
