@@ -87,7 +87,7 @@ Each "tightened" below has a doctored history or a planted bug that passed befor
 | seeds | None was dropped. But nine that this journal names were not kept: fault 6026, clock 189, and forgetful 1, 63, 77, 162, 179, 213 and 216. They are now. |
 | the simulated operator replaces less | Sound. It had replaced periods that no fault had spoiled. |
 | load stays off through a smaller response | Sound. The property test allows no rise, and no later end than before. |
-| the fleet turns static beside droop responses | The argument is sound. Its property test now allows the greater of two contracts at each frequency, as promise 5 does. |
+| the fleet turns static beside droop responses | The argument is sound. Its property test now allows the greater of two contracts at each frequency, as promise 5 does. But that test still passed with the static shares doubled, so a direct one was added. |
 | the other fault tests | As strict. Three tests went with the mechanisms that they tested. A restore test's timing was changed, and it passes with the earlier timing too. |
 | the two worlds; a recording that is out by the time between twins | Sound. In each pair all that the system reads is the same, and the true answers differ. |
 | equipment slower than 400 ms | Sound, by reading. It needs a spoiled first timing, and a home that then wants just the draw that was commanded. |

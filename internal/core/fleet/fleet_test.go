@@ -214,6 +214,41 @@ func TestRegionsTurnStaticBesideDroopResponses(t *testing.T) {
 	}
 }
 
+// Each shard either stays on the droop line of what it has in use, or has turned static at the share that it is given.
+func TestEveryMixOfStaticAndDroopShardsIsUnderOneContract(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		anyShare := rapid.SampledFrom([]unit.Watts{100, 600, 1200, 5000})
+		old := sold(contract.Droop, anyShare.Draw(t, "old north"), anyShare.Draw(t, "old coast"))
+		due := sold(contract.Static, anyShare.Draw(t, "north"), anyShare.Draw(t, "coast"))
+		g := founded(t)
+		g.must(Command{Amend: &contract.Schedule{Standing: old}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		before := g.Config
+		g.must(Command{Amend: &contract.Schedule{Standing: due}})
+
+		var summaries []shard.Summary
+		for id := shard.ID(1); id <= 3; id++ {
+			assignment := g.Config.Assignment(id)
+			excess := unit.Watts(rapid.IntRange(0, int(before.Assignment(id).Share-assignment.Share)).Draw(t, "excess"))
+			summaries = append(summaries, shard.Summary{Shard: id, Assignment: assignment, PlansFit: true, Excess: excess})
+		}
+		step := g.Config.NextStep(summaries)
+		if step == nil || step.Static == nil {
+			return
+		}
+		g.must(Command{Advance: step})
+		for f := plan.Full; f <= plan.Trigger; f++ {
+			var most unit.Watts
+			for _, s := range summaries {
+				most += max(owes(contract.Droop, s.Assignment.Share+s.Excess, f), g.Config.Assignment(s.Shard).Share)
+			}
+			if most > max(owes(contract.Droop, old.Total(), f), due.Total())+3 { // a watt of rounding for each shard
+				t.Fatalf("at %v, %d W may be in force under %+v", f, most, g.Config.Rollout.Ordered)
+			}
+		}
+	})
+}
+
 func TestABlockComesAndGoes(t *testing.T) {
 	g := founded(t)
 	block := contract.Block{From: zero.Add(time.Hour), To: zero.Add(2 * time.Hour), Shares: map[string]unit.Watts{"north": 600, "coast": 300}}
