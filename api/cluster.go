@@ -26,10 +26,11 @@ type Cluster struct {
 	KeyEpoch checkin.Epoch `json:"key_epoch"`
 	CanLose  int           `json:"can_lose" doc:"How many more nodes may fail with every group still working. Negative if a group has no majority now."`
 
-	Nodes    []Node    `json:"nodes"`
-	Zones    []Zone    `json:"zones,omitempty" doc:"Absent if no node has a zone."`
-	Groups   []Group   `json:"groups"`
-	Warnings []Warning `json:"warnings"`
+	ExpectedStorm Seconds   `json:"expected_storm_s" doc:"How long a storm would keep the slowest node busy. The homes' own round trips come on top."`
+	Nodes         []Node    `json:"nodes"`
+	Zones         []Zone    `json:"zones,omitempty" doc:"Absent if no node has a zone."`
+	Groups        []Group   `json:"groups"`
+	Warnings      []Warning `json:"warnings"`
 }
 
 // A Node is one server of the cluster.
@@ -45,6 +46,9 @@ type Node struct {
 	Version      string  `json:"version,omitempty" doc:"Of its program."`
 	NewestFormat int     `json:"newest_format,omitempty" doc:"The newest that its program has."`
 	ClockAhead   Seconds `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of cluster time."`
+
+	HomesPart        float64 `json:"homes_part" doc:"The part of the homes that are to prefer its gateway, from 0 to 1."`
+	PacketsPerSecond int64   `json:"packets_per_s,omitempty" doc:"What it has measured that its machine can carry, in and out together."`
 
 	RestartWaitsFor []int `json:"restart_waits_for,omitempty" doc:"Absent nodes. If this node restarted now, groups would stop until those were back or declared stopped."`
 }

@@ -142,7 +142,8 @@ func Boot(config Config, state State, now unit.Instant) *Device {
 	d.disk = disk{State: state, changes: 1, lastCrossed: never}
 	d.calendar = calendar{booted: now, bootedAfter: state.Passed}
 	d.random.Seed(config.Seed, uint64(state.Boot))
-	d.retry = retry{home: d.intn(config.Gateways), since: now, first: defaultResendDelay}
+	first := d.intn(config.Gateways)
+	d.retry = retry{home: first, last: first, since: now, first: defaultResendDelay}
 	d.exchange.next = now.Add(bootDelay + d.randomDuration(bootDelay))
 	return d
 }

@@ -102,6 +102,25 @@ func TestAThiefCannotUseUpTheVersions(t *testing.T) {
 	}
 }
 
+// A thief could name a dead node as the one to prefer, and hope to get each resend.
+func TestNoRedirectionKeepsADeviceFromTheOthers(t *testing.T) {
+	r := confinedRig()
+	thief := r.retry.home
+	dead := (thief + 1) % r.config.Gateways
+	r.tell(thief, checkin.Reply{Plan: usualPlan(1), Next: time.Second})
+	r.now = r.now.Add(2 * r.config.Envelope.Silence)
+	firstAsked := map[int]bool{}
+	for range 100 {
+		r.Prefer(dead)
+		r.retry.unanswered = 0
+		gateway, _ := r.route(r.now, true)
+		firstAsked[gateway] = true
+	}
+	if firstAsked[thief] || len(firstAsked) != r.config.Gateways-1 {
+		t.Errorf("with the thief at %d, the device asks %v", thief, firstAsked)
+	}
+}
+
 func TestNoGatewayKeepsADeviceToItself(t *testing.T) {
 	for name, reply := range map[string]func(*rig) checkin.Reply{
 		"long naps": func(r *rig) checkin.Reply {

@@ -9,7 +9,7 @@ import (
 )
 
 // These constants say when a device sends, and the rest of this file says to which gateway. The home
-// gateway is the one that last answered.
+// gateway is the one that last answered, or the one that its reply told the device to prefer.
 const (
 	// The first request goes between bootDelay and twice that after a boot, by when the device has the
 	// readings to make an offer.
@@ -42,14 +42,18 @@ const (
 	// than replies come, so that the request is still true when it is answered.
 	fallingOfferPercent = 80
 
-	// One routine renewal in askGatewaysEvery asks for the list of gateways. So, in time, added nodes
-	// get their part of the traffic and drained nodes lose theirs.
-	askGatewaysEvery = 16
+	// In a storm the reports take a little less than the resend delay, of which unheldDelay is for
+	// round trips. An acknowledgement that changes no curve waits for them. It goes at a random moment
+	// between ackFromPercent and ackUntilPercent of the rest, counted from the release.
+	unheldDelay     = 300 * time.Millisecond
+	ackFromPercent  = 85
+	ackUntilPercent = 200
 )
 
 type retry struct {
-	home       int          // the gateway that last answered
-	since      unit.Instant // when it became the home gateway
+	home       int
+	last       int          // the gateway that last answered
+	since      unit.Instant // when it began to
 	leaving    bool         // the last send went to another gateway, because of mustChangeGateway
 	unanswered int          // sends since the last reply, counted across requests
 	detour     int          // where among the other gateways the resends begin
@@ -64,19 +68,34 @@ func (d *Device) noteReply(now unit.Instant, gateway int, resend time.Duration) 
 	r := &d.retry
 	gateway %= d.config.Gateways
 	othersSilent := r.unanswered > d.config.Gateways
-	if gateway != r.home || othersSilent {
-		r.home = gateway
+	if gateway != r.last || othersSilent {
+		r.last = gateway
 		r.since = now
 	}
+	r.home = gateway
 	r.unanswered = 0
 	if resend > 0 {
 		r.first = min(max(resend, minResendDelay), maxResendDelay)
 	}
 }
 
+// Prefer makes a gateway the home gateway, as the last reply asked.
+func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateways }
+
+// holdAcknowledgement returns when to acknowledge a fresh plan that changes no curve, and when the
+// last such acknowledgement is due from any home. Either may have passed. resend is what the reply named.
+func (d *Device) holdAcknowledgement(resend time.Duration) (send, end unit.Instant) {
+	reports := min(resend, maxResendDelay) - unheldDelay
+	if reports <= 0 {
+		return 0, 0
+	}
+	from, until := reports*ackFromPercent/100, reports*ackUntilPercent/100
+	return d.exchange.released.Add(from + d.randomDuration(until-from)), d.exchange.released.Add(until)
+}
+
 // mustChangeGateway reports whether the device has used one gateway for too long. That gateway may be
-// a stolen node, which only another can reveal. Changing also brings traffic back to a gateway that
-// was down. A routine renewal changes after the envelope's Silence (40 s by default), since losing one
+// a stolen node, which only another can reveal.
+// A routine renewal changes after the envelope's Silence (40 s by default), since losing one
 // costs nothing. Other requests change after twice that, so a gateway cannot keep a device by keeping
 // it busy.
 func (d *Device) mustChangeGateway(now unit.Instant, routine bool) bool {
@@ -108,9 +127,14 @@ func (d *Device) route(now unit.Instant, routine bool) (gateway int, wait time.D
 		case r.leaving:
 			// r.first came from the gateway that is being left, so cap it. A stolen node would name
 			// the maximum, so that each lost packet kept the device with it for 7 s more.
-			return (r.home + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
+			r.home = r.last
+			return (r.last + 1 + r.detour) % gateways, max(min(r.first, d.config.Envelope.Silence/4), defaultResendDelay)
 		case routine: // a renewal is not urgent, and in calm a reply can take 250 ms
 			return r.home, max(r.first, defaultResendDelay)
+		case now < d.exchange.acksEnd:
+			// Acknowledgements are paced, so their queue is short, and a loss shows sooner. But a resend
+			// can wait for the other homes' first sends.
+			return r.home, max(d.exchange.acksEnd.Sub(now), r.first/2, min(r.first, defaultResendDelay))
 		default:
 			return r.home, r.first
 		}

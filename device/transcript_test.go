@@ -77,6 +77,8 @@ func (s *story) play(t *testing.T, words []string) {
 			s.say("reply ignored")
 		}
 		s.serve()
+	case "prefer":
+		s.Prefer(parseArgs(words[1:]).number("gateway", 0))
 	default:
 		t.Fatalf("unknown command %q", words[0])
 	}
@@ -90,7 +92,7 @@ func (s *story) reply(a args) *checkin.Reply {
 		Saved:    checkin.ReportNumber(a.number("saved", 0)),
 		Time:     epoch.Add(time.Duration(s.now)),
 		Next:     a.duration("next", time.Minute),
-		Resend:   a.duration("resend", time.Second),
+		Resend:   a.duration("resend", 0),
 		Plan: plan.Plan{
 			Version: plan.Version(a.number("version", 0)),
 			Curve:   plan.Curve{Watts: unit.Watts(a.number("watts", 0)), Level: plan.Level(a.number("level", 0))},

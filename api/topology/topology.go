@@ -209,22 +209,6 @@ func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
 }
 
-// Gateways returns the active nodes at which a device is asked to check in. If there
-// is more than one zone, they are not all in the same.
-func (t Topology) Gateways(id checkin.DeviceID) (gateways checkin.Gateways) {
-	active := t.activeInterleaved()
-	count := min(len(active), len(gateways))
-	for i := range count {
-		gateways[i] = uint16(active[(uint64(id)+uint64(i))%uint64(len(active))])
-	}
-	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(NodeID(gateways[0])) })
-	spread := slices.ContainsFunc(gateways[:], func(gateway uint16) bool { return slices.Contains(elsewhere, NodeID(gateway)) })
-	if !spread && len(elsewhere) > 0 {
-		gateways[count-1] = uint16(elsewhere[uint64(id)%uint64(len(elsewhere))])
-	}
-	return gateways
-}
-
 // Named returns the member with the given name.
 func (t Topology) Named(name string) (Node, error) {
 	var names []string

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"prearm/protocol/checkin"
 )
 
 func siteIn(zone rune, n int) Site {
@@ -185,25 +183,6 @@ func TestASeatStaysVacantRatherThanGiveAZoneTheMajority(t *testing.T) {
 	}
 	top, _ := settle(replaced)
 	checkPlaced(t, top)
-}
-
-func TestADevicesGatewaysAreNeverAllInOneZone(t *testing.T) {
-	for _, zones := range []string{"aaaaabbbbbccccc", "aaaaaaaaaaaabbcc", "aaaab"} {
-		top, firsts := zoned(zones, 1), map[uint16]bool{}
-		for id := range checkin.DeviceID(len(zones)) {
-			var seats Seats
-			for i, gateway := range top.Gateways(id) {
-				seats[i] = NodeID(gateway)
-			}
-			firsts[top.Gateways(id)[0]] = true
-			if distinct := slices.Compact(slices.Sorted(slices.Values(seats[:]))); len(distinct) < Voters || mostInAZone(top, seats) == Voters {
-				t.Errorf("in %s, device %d has the gateways %v", zones, id, seats)
-			}
-		}
-		if len(firsts) != len(zones) {
-			t.Errorf("in %s, only %d nodes are some device's first gateway", zones, len(firsts))
-		}
-	}
 }
 
 func TestAForgottenZoneIsRefused(t *testing.T) {

@@ -1,4 +1,5 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
+const { ackDelay } = require('./gateways');
 const { randomInt } = require('node:crypto');
 const { Plans, covers, sameCurve } = require('./plans');
 const { fits } = require('./protocol');
@@ -9,7 +10,6 @@ const REQUEST_LIFE = 10_000;
 const SLOW_REQUEST_LIFE = 45_000;
 const REFUSAL_DELAY = 1000;
 const MIN_CHECK_IN_DELAY = 200; // a gateway answers five requests a second
-const ASK_GATEWAYS_INTERVAL = 180_000;
 const CHECKPOINT_INTERVAL = 2000;
 
 class Controller {
@@ -28,9 +28,9 @@ class Controller {
   #open; // { madeAt, state, news } of that request, until its reply
   #roundTrip = 0; // the last, even if its reply came too late
   #checkInAt = 0;
-  #askGatewaysAt = 0;
   #checkpointAt = 0;
-  #rearming; // { version } of the first plan since the release, until we are re-armed
+  #rearming; // { since, version }: the release and the first plan after it, until we are re-armed
+  #ackHeld = false; // the request that is due at #checkInAt is only an acknowledgement
 
   // A home is { now, credential, disk, battery, log }. Its now() gives whole ms since the boot.
   constructor(home, link) {
@@ -78,7 +78,7 @@ class Controller {
       this.#sendNonce = true;
       this.#ask({ news: this.#open.news });
     } else if (!this.#open && this.#now() >= this.#checkInAt) {
-      this.#ask();
+      this.#ask({ ackOnly: this.#ackHeld });
     }
     this.#link.tick();
   }
@@ -96,6 +96,7 @@ class Controller {
     const { version, curve, left } = this.#plans;
     const { reports, part } = this.#reports.outgoing;
     const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
+    this.#ackHeld = false;
     this.#sequence++;
     const request = {
       boot: this.#disk.state.boot,
@@ -103,7 +104,6 @@ class Controller {
       ackOnly,
       frozen: state !== 'idle',
       unanswered,
-      askGateways: plain && this.#now() >= this.#askGatewaysAt,
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
       calm: ackOnly ? undefined : this.#calm(),
@@ -132,7 +132,7 @@ class Controller {
     this.#reports.file(crossedAt, account);
     this.#disk.sync();
     this.#checkpointAt = 0;
-    this.#rearming = {};
+    this.#rearming = { since: this.#now() };
     this.#link.gateways.newRound();
     this.#ask({ news: true });
   }
@@ -154,7 +154,6 @@ class Controller {
       return;
     }
     this.#sendNonce = false;
-    if (request.askGateways) this.#askGatewaysAt = this.#now() + ASK_GATEWAYS_INTERVAL;
 
     const { grant } = reply;
     const taken = grant !== undefined && this.#plans.allows(grant) && this.#suitsResponse(grant);
@@ -165,7 +164,11 @@ class Controller {
     this.#noteRearmed(reply);
 
     const refused = grant !== undefined && !taken;
-    if (taken && (reply.confirm || firstSinceRelease)) this.#ask({ ackOnly: true }); // rule 7
+    const ackAt = firstSinceRelease && !reply.confirm && this.#reports.unsaved.length === 0 ? this.#rearming.since + ackDelay(reply.resend) : 0;
+    if (ackAt > this.#now()) {
+      this.#ackHeld = true;
+      this.#checkInAt = ackAt;
+    } else if (taken && (reply.confirm || firstSinceRelease)) this.#ask({ ackOnly: true }); // rule 7
     else if (moreReports || (refused && stateChanged)) this.#ask({ news: true }); // rules 16 and 14
     else this.#checkInAt = this.#now() + (refused ? REFUSAL_DELAY : this.#checkInDelay(reply));
   }

@@ -12,10 +12,16 @@ const OUTAGE_INTERVAL = 1600;
 const MIN_RENEWAL_WAIT = 1000;
 const STEADY_RESENDS = 3;
 const STORM_JITTER = 250;
+const UNHELD_WAIT = 300;
 
 function fromRandomStart(list) {
   const start = list.length > 0 ? randomInt(list.length) : 0;
   return [...list.slice(start), ...list.slice(0, start)];
+}
+
+// ackDelay is how long after the release to acknowledge a plan whose curve has not changed, given the reply's resend.
+function ackDelay(resend = 0) {
+  return Math.max(Math.min(resend, MAX_RESEND_WAIT) - UNHELD_WAIT, 0) * (0.85 + 1.15 * Math.random());
 }
 
 class Gateways {
@@ -23,8 +29,9 @@ class Gateways {
   #silence;
   #nodes; // all that we may send to
   #gateways = []; // the five of them that we use
-  #home; // the gateway that answered last
-  #homeSince;
+  #home; // where requests start
+  #last; // the gateway that answered last
+  #lastSince;
   #resend = DEFAULT_RESEND_WAIT;
 
   // A round is all the sends since the last reply, whichever requests they were for.
@@ -44,16 +51,18 @@ class Gateways {
     this.#choose(this.#gateways.map((gateway) => this.listed(gateway)));
   }
 
-  // useNumbers takes the gateways that a reply names.
+  // useNumbers takes the gateways that a reply names, and prefers the first.
   useNumbers(numbers) {
     this.#choose(numbers.map((number) => this.#nodes.find((node) => node.number === number)));
+    [this.#home] = this.#gateways;
   }
 
   #choose(wanted) {
     const candidates = new Set([...wanted.filter(Boolean), ...fromRandomStart(this.#nodes)]);
     this.#gateways = [...candidates].slice(0, GATEWAY_COUNT);
     this.#turns = [];
-    this.#moveHome(this.#gateways.find((gateway) => gateway.udp === this.#home?.udp) ?? this.#gateways[0]);
+    this.#home = this.#gateways.find((gateway) => gateway.udp === this.#home?.udp) ?? this.#gateways[0];
+    this.#noteLast((this.#last && this.listed(this.#last)) ?? this.#home);
   }
 
   // listed returns the node that is now at a gateway's address, if there is one.
@@ -61,16 +70,17 @@ class Gateways {
     return this.#nodes.find((node) => node.udp === gateway.udp);
   }
 
-  #moveHome(gateway) {
-    if (gateway.udp !== this.#home?.udp) this.#homeSince = this.#now();
-    this.#home = gateway;
+  #noteLast(gateway) {
+    if (gateway.udp !== this.#last?.udp) this.#lastSince = this.#now();
+    this.#last = gateway;
   }
 
   // answered notes a good reply, and the resend time that it gave.
   answered(gateway, resend = this.#resend) {
     const node = this.listed(gateway);
     if (node) {
-      this.#moveHome(node);
+      this.#noteLast(node);
+      this.#home = node;
       if (!this.#gateways.includes(node)) this.#choose([node, ...this.#gateways]);
     }
     this.#resend = Math.min(Math.max(resend, MIN_RESEND_WAIT), MAX_RESEND_WAIT);
@@ -88,7 +98,7 @@ class Gateways {
 
   // longestSilence is halved while one gateway has had us to itself, to try the others sooner (rule 9).
   get longestSilence() {
-    return this.#now() - this.#homeSince >= this.#silence ? this.#silence / 2 : this.#silence;
+    return this.#now() - this.#lastSince >= this.#silence ? this.#silence / 2 : this.#silence;
   }
 
   // next returns where to send now, and how long to wait before the send after that.
@@ -100,9 +110,10 @@ class Gateways {
   }
 
   #firstGateway(plain) {
+    const stayedTooLong = this.#now() - this.#lastSince >= (plain ? this.#silence : 2 * this.#silence);
+    if (stayedTooLong) this.#home = this.#last;
     const [other] = this.#others();
-    const longestStay = plain ? this.#silence : 2 * this.#silence;
-    this.#straying = other !== undefined && this.#now() - this.#homeSince >= longestStay;
+    this.#straying = stayedTooLong && other !== undefined;
     return this.#straying ? other : this.#home;
   }
 
@@ -133,4 +144,4 @@ class Gateways {
   }
 }
 
-module.exports = { Gateways };
+module.exports = { Gateways, ackDelay };

@@ -141,6 +141,16 @@ function atHome() {
 
 const numbers = (turns) => turns.map(({ gateway }) => gateway.number);
 
+test('a reply names the gateway to prefer, but cannot keep the device from the others that way', () => {
+  const { home, gateways, turns } = atHome();
+  gateways.useNumbers([4, 5, 1, 2, 3]);
+  assert.deepEqual(numbers(turns(1)), [4]);
+  gateways.newRound();
+  home.time += home.credential.envelope.silence_s * 2000;
+  const [first, second] = numbers(turns(2));
+  assert.deepEqual([first === 1, second], [false, 1]);
+});
+
 test('rule 3: resends go round the five gateways, then all nodes, and wait longer up to a limit', () => {
   const turns = atHome().turns(19);
   assert.deepEqual([turns[0].gateway.number, numbers(turns.slice(1, 5)).sort(), turns[5].gateway.number], [1, [2, 3, 4, 5], 1]);

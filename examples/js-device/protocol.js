@@ -28,7 +28,7 @@ function encodeRequest(request) {
   const { nonce, calm, part } = request;
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
-    flags(request.ackOnly, request.frozen, request.unanswered, request.askGateways, request.canDateAgain),
+    flags(request.ackOnly, request.frozen, request.unanswered, request.canDateAgain),
     uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],

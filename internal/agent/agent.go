@@ -259,6 +259,9 @@ func (a *agent) receive(now unit.Instant, d delivery) {
 		a.sender.answered(d)
 		a.heard = a.clock.Wall()
 	}
+	if d.redirected {
+		a.device.Prefer(d.preferred)
+	}
 }
 
 func (a *agent) persist(now unit.Instant) {

@@ -30,6 +30,9 @@ type delivery struct {
 	// replied says that Reply answers the open request, and late that the message answered an earlier
 	// one. theft says that a node which the device trusted has turned out to be stolen.
 	replied, late, theft bool
+	// redirected says that the device is to prefer the gateway preferred.
+	redirected bool
+	preferred  int
 	// lastTheft is the LastTheft of the directory that the device now holds.
 	lastTheft uint64
 }
@@ -123,6 +126,7 @@ func (c *sender) receive(ctx context.Context, d delivery, answer []byte) bool {
 	d.lastTheft = c.client.Kept().LastTheft()
 	c.mu.Unlock()
 	d.replied = result.Replied
+	d.redirected, d.preferred = result.Redirected, result.Preferred
 	d.late = result.Late
 	d.theft = result.Theft
 	if result.Replied || result.Late || result.Changed {

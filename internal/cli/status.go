@@ -66,10 +66,11 @@ func (s clusterStatus) print(t table) {
 	printReserve(t, "all", fleet)
 
 	t.line("")
-	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "NEWEST FORMAT")
+	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "HOMES", "PACKETS/S", "NEWEST FORMAT")
 	for _, n := range c.Nodes {
 		s.printNode(t, n)
 	}
+	t.line("A storm is expected to keep the nodes busy for %.1f s.", c.ExpectedStorm)
 	s.printZones(t)
 	if waits := s.waits(); len(waits) > 0 {
 		t.line("\n%s", strings.Join(waits, "\n"))
@@ -112,13 +113,17 @@ func (s clusterStatus) printNode(t table, n api.Node) {
 			leads++
 		}
 	}
+	homes, packets := fmt.Sprintf("%.1f%%", 100*n.HomesPart), "?"
+	if n.PacketsPerSecond > 0 {
+		packets = fmt.Sprint(n.PacketsPerSecond)
+	}
 	switch {
 	case !n.Reachable:
-		t.row(n.Name, n.API, "unreachable", seats, "?", "?", "?")
+		t.row(n.Name, n.API, "unreachable", seats, "?", "?", homes, packets, "?")
 	case n.Draining:
-		t.row(n.Name, n.API, "draining", seats, caughtUp, leads, n.NewestFormat)
+		t.row(n.Name, n.API, "draining", seats, caughtUp, leads, homes, packets, n.NewestFormat)
 	default:
-		t.row(n.Name, n.API, "up", seats, caughtUp, leads, n.NewestFormat)
+		t.row(n.Name, n.API, "up", seats, caughtUp, leads, homes, packets, n.NewestFormat)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/node/probe"
 	"prearm/internal/node/shardserver"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/cpu"
@@ -40,11 +42,13 @@ type World struct {
 	Listen    func(addr string) (net.Listener, error)
 	Dial      func(ctx context.Context, addr string) (net.Conn, error)
 	ListenUDP func(addr string) (udp.Conn, error)
+	// ResolveUDP, unless nil, looks up an address whose host may be a name.
+	ResolveUDP func(addr string) (netip.AddrPort, error)
 	// HeedTunnel, unless nil, is as in package udp.
 	HeedTunnel func(conn udp.Conn, public string) udp.Conn
 	// CollectGarbage, unless nil, is called when a storm may come.
 	CollectGarbage func()
-	// SpareCores is as in [gateway.Config].
+	// SpareCores, unless nil, returns how many cores other programs have lately left to this one.
 	SpareCores func() float64
 }
 
@@ -52,7 +56,7 @@ type World struct {
 func RealWorld() World {
 	return World{
 		Clock: clock.System{}, Boot: clock.Boot(), FS: vfs.Default,
-		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, HeedTunnel: udp.HeedTunnel,
+		Listen: mesh.ListenTCP, Dial: mesh.DialTCP, ListenUDP: udp.ListenWide, ResolveUDP: udp.Resolve, HeedTunnel: udp.HeedTunnel,
 		CollectGarbage: runtime.GC, SpareCores: new(cpu.Meter).SpareCores,
 	}
 }
@@ -89,6 +93,7 @@ type Node struct {
 	shardServer *shardserver.Server
 	fleetServer *fleetserver.Server
 	gateway     *gateway.Gateway
+	prober      *probe.Prober
 
 	// fleetConfig is the newest fleet config on disk, and seated is the newest whose seats this node
 	// has opened. With an empty disk, fleetConfig has version zero and the identity's topology.
@@ -98,6 +103,7 @@ type Node struct {
 	seatsChanged, configChanged chan struct{}
 	secretsChanged              chan struct{}
 	gatewayKeys                 atomic.Pointer[gateway.Keys]
+	cachedHomePlan              atomic.Pointer[homePlan]
 	toRefill                    chan topology.GroupID
 	offers                      offers
 	removalNotices              removalNotices
@@ -160,13 +166,14 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	n.onClose(n.mesh.Close)
-	n.assemble(ports.gateway)
+	n.assemble(ports)
 	n.dialPeers()
 	n.mesh.Start()
 	n.seatsChanged <- struct{}{}
 	n.tasks.Go(n.followFleetConfig)
 	n.tasks.Go(n.spreadFleetConfig)
 	n.tasks.Go(n.moveSeats)
+	n.tasks.Go(n.balanceHomes)
 	n.tasks.Go(secrets.run)
 	if collect := n.cfg.World.CollectGarbage; collect != nil {
 		n.tasks.Go(func() { prepareForStorms(n.ctx, n.expectsStorm, collect) })
@@ -176,8 +183,8 @@ func (n *Node) start() (err error) {
 }
 
 type ports struct {
-	mesh, api net.Listener
-	gateway   udp.Conn
+	mesh, api      net.Listener
+	gateway, probe udp.Conn
 }
 
 func (n *Node) listen() (p ports, err error) {
@@ -191,6 +198,10 @@ func (n *Node) listen() (p ports, err error) {
 		return p, fmt.Errorf("the mesh address: %w", err)
 	}
 	n.onClose(func() { _ = p.mesh.Close() })
+	if p.probe, err = n.cfg.World.ListenUDP(bound(n.self.Mesh)); err != nil {
+		return p, fmt.Errorf("the mesh address, for UDP: %w", err)
+	}
+	n.onClose(func() { _ = p.probe.Close() })
 	if p.api, err = n.cfg.World.Listen(bound(n.self.API)); err != nil {
 		return p, fmt.Errorf("the api address: %w", err)
 	}
@@ -241,7 +252,7 @@ func (n *Node) barred() []checkin.DeviceID {
 }
 
 // assemble builds the node's parts. Each depends only on those before it.
-func (n *Node) assemble(socket udp.Conn) {
+func (n *Node) assemble(p ports) {
 	n.host = multiraft.NewHost(multiraft.Config{
 		Mesh: n.mesh, Storage: n.folder.Storage(), Clock: n.cfg.World.Clock,
 		Topology: n.topology, Log: n.log, Fatal: n.diskFault, Refill: n.requestRefill,
@@ -260,10 +271,15 @@ func (n *Node) assemble(socket udp.Conn) {
 		Shelf: n.archive.Shelf(topology.Fleet), Build: n.cfg.Build,
 	})
 	n.onClose(n.fleetServer.Close)
+	n.prober = probe.Open(probe.Config{
+		Conn: p.probe, Clock: n.cfg.World.Clock, Peers: n.probePeers, Busy: n.shardServer.InDip,
+		Homes: func() int { return int(n.homePlan().Mean) },
+	})
+	n.onClose(n.prober.Close)
 	n.gateway = gateway.Open(gateway.Config{
-		Conn: socket, Keys: n.gatewayKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.shardServer, Clock: n.cfg.World.Clock,
-		SpareCores: n.cfg.World.SpareCores,
-		Protocols:  n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
+		Conn: p.gateway, Keys: n.gatewayKeys.Load, Topology: n.topology, Peers: n.host.WellPeers, Shards: n.shardServer, Clock: n.cfg.World.Clock,
+		Self: n.self.ID, Machine: n.machine, Plan: n.homePlan,
+		Protocols: n.cfg.Build.Newest().Protocols, CommonProtocol: func() checkin.Protocol { return n.format().Protocols.Newest() },
 	})
 	n.onClose(n.gateway.Close)
 	mesh.Handle(n.mesh, offerMethod, n.hearFleetConfig)

@@ -148,7 +148,7 @@ func TestBindChangesTheHostOfEveryPort(t *testing.T) {
 		})
 		b.must(err)
 		slices.Sort(bound)
-		if !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
+		if !slices.Equal(bound, []string{"0.0.0.0:1", "0.0.0.0:1", "0.0.0.0:2", "0.0.0.0:3"}) {
 			b.Errorf("it listens on %v", bound)
 		}
 	})

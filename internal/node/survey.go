@@ -71,6 +71,7 @@ func (n *Node) statuses(ctx context.Context) map[mesh.NodeID]status {
 func (n *Node) answerSurvey(context.Context, mesh.NodeID, struct{}) (status, error) {
 	seated := n.seated.Load().Version // first, so that no seat reported is from before it
 	own := apiserver.NodeStatus{Version: version.String(), NewestFormat: n.cfg.Build.Newest().Number, Seats: n.host.Status(), Clocks: n.mesh.Clocks()}
+	own.Machine = n.machine()
 	own.Homes = n.gateway.Homes()
 	return status{own, seated}, nil
 }

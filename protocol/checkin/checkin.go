@@ -49,8 +49,6 @@ type Request struct {
 	// Unanswered says that the running activation has had no response yet, so the
 	// device may still take a share.
 	Unanswered bool
-	// AskGateways asks where the cluster is to be reached now.
-	AskGateways bool
 
 	// Offer is the power that the device could keep up for the sustain time, even if the response
 	// started at the very end of a new lease. An on/off load offers all of its power or none.

@@ -180,6 +180,10 @@ type Result struct {
 	// Late says that it was the reply to a request that had been given up. The shell must call the
 	// device's NoteLateReply.
 	Late bool
+	// Redirected says that the reply names the gateway to prefer. The shell must call the device's
+	// Prefer with Preferred, after the device has taken the reply.
+	Redirected bool
+	Preferred  int
 	// Send, unless nil, is to go to the same gateway at once.
 	Send []byte
 	// Changed says that there is something new in [Client.Kept].
@@ -231,7 +235,7 @@ func (c *Client) receiveReply(message []byte, gateway int, reply *checkin.Reply)
 	case first && reply.Renew:
 		return Result{Replied: true, Send: c.appendHello(nil, gateway)}
 	case first && reply.Gateways != (checkin.Gateways{}) && c.kept.Directory != nil:
-		c.useGateways(reply.Gateways)
+		return Result{Replied: true, Redirected: true, Preferred: c.useGateways(reply.Gateways)}
 	}
 	return Result{Replied: true}
 }
@@ -243,9 +247,10 @@ func (c *Client) answersGivenUp(message []byte) bool {
 	})
 }
 
-// useGateways switches to the gateways that the cluster asks for. Those that the device already has
+// useGateways switches to the gateways that the cluster asks for, and returns the index of the first.
+// Those that the device already has
 // keep their indexes, since the device knows a gateway only by its index.
-func (c *Client) useGateways(asked checkin.Gateways) {
+func (c *Client) useGateways(asked checkin.Gateways) int {
 	chosen := c.kept.Directory.Choose(asked, c.config.Device)
 	added := slices.DeleteFunc(slices.Clone(chosen[:]), func(n *directory.Node) bool { return slices.Contains(c.gateways[:], n) })
 	for i, n := range c.gateways {
@@ -254,6 +259,7 @@ func (c *Client) useGateways(asked checkin.Gateways) {
 			added = added[1:]
 		}
 	}
+	return max(slices.Index(c.gateways[:], chosen[0]), 0)
 }
 
 // receiveNotice answers a notice with a hello. It keeps the key in use, since the notice may be

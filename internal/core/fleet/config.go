@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/format"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
@@ -28,7 +29,9 @@ type Config struct {
 	// Losses numbers each group's newest accepted loss for which an epoch has begun.
 	Losses map[topology.GroupID]uint64 `json:",omitempty"`
 
-	Topology  topology.Topology
+	Topology topology.Topology
+	// Costs are the nodes' as they were when homes were last moved to suit them.
+	Costs     balance.Costs `json:",omitempty"`
 	Schedule  contract.Schedule
 	Rollout   Rollout
 	Retention Retention `json:",omitzero"`
@@ -69,6 +72,7 @@ func (c *Config) Restored(t topology.Topology) *Config {
 	next.Epoch++
 	next.Rollout.Revision++
 	next.Topology = t
+	next.Costs = nil
 	return next
 }
 

@@ -2,29 +2,69 @@
 // gateway forwards, when a leader commits, how long a device waits for a reply, and
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
-// No setting says how fast a node is. Batches grow when a disk or a link is slow. When CPU is the bottleneck,
-// batches shrink and take the newest requests, so that homes which are already late wait least. A resend that
-// comes too soon costs little: the gateway that has the request merges it, and the others defer to that
-// gateway. journal/resends.md and journal/newest-first.md have the measurements.
+// No setting says how fast a node is. Each measures its Machine in calm, and that gives how long a storm will
+// keep it busy. Package balance divides the homes so that this is the same for every node. The reports take the
+// first half of that time, and homes hold their acknowledgements for the second, unless their curves have changed.
+//
+// Batches grow when a disk or a link is slow. When CPU is the bottleneck, batches shrink and take the newest
+// requests, so that homes which are already late wait least. A resend that comes too soon costs little: the
+// gateway that has the request merges it, and the others defer to that gateway. journal/uneven-machines.md,
+// journal/resends.md and journal/newest-first.md have the measurements.
 package storm
 
 import (
+	"cmp"
 	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
 
-// A Node is what a gateway can see of its own machine and load.
-type Node struct {
-	Devices int
+// A PacketRate is packets a second, in and out together.
+type PacketRate int64
+
+// A Machine is what a node has measured of the machine that it runs on.
+type Machine struct {
+	// Packets is how many it can carry, or zero if that is not known.
+	Packets PacketRate
 	// Cores is how many cores other programs leave to the node.
-	Cores     float64
-	Tunnelled bool
+	Cores float64
 }
 
-// devicesPerCore assumes that the node gets at least one core, however busy the machine is.
-func (n Node) devicesPerCore() int { return int(float64(n.Devices) / max(n.Cores, 1)) }
+// A storm costs a node packets and work for each home that prefers it. Replicating the shards costs
+// every node alike: as much as replicationPart of the mean node's homes do.
+const (
+	packetsPerHome  = 4.2
+	workPerHome     = 19 * time.Microsecond
+	replicationPart = 0.25
+	// usualRate stands in for a rate that is not known.
+	usualRate PacketRate = 600_000
+)
+
+// cores assumes that the node gets at least one, however busy the machine is.
+func (m Machine) cores() float64 { return max(m.Cores, 1) }
+
+// HomeCost returns how much longer a storm keeps the machine busy for each home that it serves.
+func (m Machine) HomeCost() time.Duration {
+	return time.Duration(packetsPerHome*float64(time.Second)/float64(cmp.Or(m.Packets, usualRate)) + float64(workPerHome)/m.cores())
+}
+
+// Length returns how long a storm keeps a node busy, given its cost for each home, its homes, and the mean node's.
+func Length(cost time.Duration, homes, mean float64) time.Duration {
+	return time.Duration(float64(cost) * (homes + replicationPart*mean))
+}
+
+// HomesWithin is the inverse of Length. It may be negative.
+func HomesWithin(length, cost time.Duration, mean float64) float64 {
+	return float64(length)/float64(cost) - replicationPart*mean
+}
+
+// A Node is what a gateway knows of its own machine and load.
+type Node struct {
+	Machine
+	// Homes is how many prefer it, and Mean how many prefer the mean node.
+	Homes, Mean float64
+}
 
 // Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
 // costs the five replicas some 2 ms of CPU, however little it holds.
@@ -34,8 +74,8 @@ const (
 	// crowdedDevicesPerCore is the number of devices to a core beyond which a node forwards every 80 ms instead
 	// of 40 ms. That saves a tenth of its work, which gains more time than the longer interval loses.
 	crowdedDevicesPerCore = 32_000
-	// Span is how long a storm lasts after its latest report.
-	Span = 2 * time.Second
+	// MinSpan is the least time that a storm lasts after its latest report.
+	MinSpan = 2 * time.Second
 	// GatherWait is how long a leader waits for the other gateways' batches.
 	GatherWait = 3 * time.Millisecond
 
@@ -49,11 +89,14 @@ const (
 
 // ForwardInterval returns the time between the moments at which the node forwards in a storm.
 func (n Node) ForwardInterval() time.Duration {
-	if n.devicesPerCore() > crowdedDevicesPerCore {
+	if n.Mean/n.cores() > crowdedDevicesPerCore {
 		return 2 * UrgentInterval
 	}
 	return UrgentInterval
 }
+
+// Span returns how long a storm lasts after its latest report: until the held acknowledgements are in.
+func (n Node) Span() time.Duration { return max(MinSpan, n.ResendDelay(0)*3/2) }
 
 // ForwardDelay returns how much longer a gateway holds a batch that it has held for age: until the
 // next multiple of the interval, or zero if one has passed meanwhile.
@@ -80,36 +123,30 @@ func CommitDelay(took time.Duration) time.Duration {
 }
 
 // These set how long a device waits for a reply before its first resend. A shorter wait finds a dead
-// gateway or a lost packet sooner. But even a merged copy costs a packet, so the wait grows with the
-// node's load: by packetsDelay for each of its devices, which covers four packets, and by workDelay
-// for each device to a core.
+// gateway or a lost packet sooner. But even a merged copy costs a packet, so the wait is as long as
+// the node needs to answer every report. That is reportsPercent of the storm, since homes hold their
+// acknowledgements back for as long, unless their curves have changed.
 const (
 	MinResendDelay = 300 * time.Millisecond
 	maxResendDelay = 4 * time.Second
-
-	packetsDelay = 4 * time.Microsecond
-	workDelay    = 10 * time.Microsecond
-	// tunnelSlowing is how many times longer packets take through a TUN or TAP interface. They then
-	// queue before they reach the gateway, which cannot measure that wait.
-	tunnelSlowing = 3
+	reportsPercent = 50
+	// resendLead brings the resend forward a little. Copies of the last few reports cost less than a lost one's wait.
+	resendLead = 150 * time.Millisecond
 )
 
 // ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing
 // and sending that reply. If it is longer than the estimate, this node or a peer is slower than
 // expected, and took is used instead.
 func (n Node) ResendDelay(took time.Duration) time.Duration {
-	packets := packetsDelay
-	if n.Tunnelled {
-		packets *= tunnelSlowing
-	}
-	expected := max(packets*time.Duration(n.Devices)+workDelay*time.Duration(n.devicesPerCore()), MinResendDelay)
+	expected := max(Length(n.HomeCost(), n.Homes, n.Mean)*reportsPercent/100-resendLead, MinResendDelay)
 	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
 	return min(max(expected, measured), maxResendDelay)
 }
 
 const (
 	// lateWait is the wait at a gateway beyond which a resend is more likely due to a queue than to a
-	// loss. Gateways are alike, so each takes its own wait as an estimate of the others'.
+	// loss, or half of the resend delay if that is longer. Gateways are loaded alike,
+	// so each takes its own wait as an estimate of the others'.
 	lateWait = 250 * time.Millisecond
 	// lastDeferred is the last attempt that is deferred. A gateway may seem well to
 	// its peers, and yet not serve a device.
@@ -120,6 +157,7 @@ const (
 
 // Defers reports whether a gateway leaves a resend to the gateway that was asked first, provided that is
 // another gateway and is up. waited is how long this gateway's own oldest urgent request has waited.
-func Defers(attempt uint8, waited time.Duration) bool {
-	return attempt > 0 && attempt <= lastDeferred && waited > lateWait
+// For a report it is zero unless those requests are reports, so no report waits for acknowledgements.
+func (n Node) Defers(attempt uint8, waited time.Duration) bool {
+	return attempt > 0 && attempt <= lastDeferred && waited > max(lateWait, n.ResendDelay(0)/2)
 }

@@ -10,17 +10,22 @@ import (
 	"prearm/protocol/unit"
 )
 
+// even returns a node that has the equal part of the homes.
+func even(homes, cores float64, packets PacketRate) Node {
+	return Node{Machine: Machine{Packets: packets, Cores: cores}, Homes: homes, Mean: homes}
+}
+
 func TestHowTheConstantsRelate(t *testing.T) {
-	crowded := Node{Devices: 5_000_000, Cores: 1}
+	crowded := even(5_000_000, 1, 0)
 	for why, holds := range map[string]bool{
 		"a beat of calm is also one of a storm":                 shard.CommitInterval%UrgentInterval == 0,
 		"a crowded node forwards together with the others":      crowded.ForwardInterval()%UrgentInterval == 0,
-		"a crowded node that keeps its beat is not late":        !Defers(1, 3*crowded.ForwardInterval()),
+		"a crowded node that keeps its beat is not late":        !Node{}.Defers(1, 3*crowded.ForwardInterval()),
 		"a leader is ready for each beat of a storm":            GatherWait+CommitDelay(0) < UrgentInterval,
-		"a gateway that keeps its beat is not late":             !Defers(1, 3*UrgentInterval),
-		"a gateway is late before the first resends reach it":   Defers(1, MinResendDelay),
+		"a gateway that keeps its beat is not late":             !Node{}.Defers(1, 3*UrgentInterval),
+		"a gateway is late before the first resends reach it":   Node{}.Defers(1, MinResendDelay),
 		"a resend after a lost reply is not taken to cross it":  CrossingWait < MinResendDelay,
-		"a storm outlasts an acknowledgement's first resends":   Span >= 4*MinResendDelay,
+		"a storm outlasts an acknowledgement's first resends":   MinSpan >= 4*MinResendDelay,
 		"a request is resent at least twice in its life":        2*maxResendDelay < plan.RequestLife,
 		"a gateway with no replies to send takes a whole batch": BatchLimit(0) == MaxBatch,
 		"a gateway with many shards still forwards to each":     BatchLimit(1000) == MinBatch,
@@ -51,36 +56,33 @@ func TestGatewaysForwardTogether(t *testing.T) {
 	}
 }
 
-func TestTheResendDelayFollowsTheCrowdAndTheQueue(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		node       Node
-		took, want time.Duration
-	}{
-		{Node{0, 1, false}, 0, MinResendDelay},
-		{Node{0, 1, false}, 3 * UrgentInterval, MinResendDelay},
-		{Node{48_000, 4, false}, 0, 312 * ms},
-		{Node{48_000, 1, false}, 0, 672 * ms},
-		{Node{48_000, 0.05, false}, 0, 672 * ms},
-		{Node{48_000, 2.5, false}, 0, 384 * ms},
-		{Node{48_000, 4, true}, 0, 696 * ms},
-		{Node{48_000, 4, false}, 750 * ms, 750 * ms},
-		{Node{48_000, 4, false}, time.Minute, 936 * ms},
-		{Node{160_000, 4, false}, 0, 1040 * ms},
-		{Node{5_000_000, 4, false}, 0, maxResendDelay},
+func TestTheResendDelayFollowsTheCrowdAndTheMachine(t *testing.T) {
+	usual := even(48_000, 1, 400_000)
+	delay := usual.ResendDelay(0)
+	busier := usual
+	busier.Homes *= 2
+	for why, holds := range map[string]bool{
+		"a node with no homes names the least":   even(0, 1, 0).ResendDelay(3*UrgentInterval) == MinResendDelay,
+		"a huge crowd gets the most":             even(5_000_000, 4, 0).ResendDelay(0) == maxResendDelay,
+		"more cores shorten it":                  even(48_000, 4, 400_000).ResendDelay(0) < delay,
+		"less than a core counts as one":         even(48_000, 0.05, 400_000).ResendDelay(0) == delay,
+		"a slower link lengthens it":             even(48_000, 1, 100_000).ResendDelay(0) > delay,
+		"more than the equal part lengthens it":  busier.ResendDelay(0) > delay,
+		"a slow reply is believed":               usual.ResendDelay(2*delay) == 2*delay,
+		"a reply that waited an election is not": usual.ResendDelay(time.Minute) == 3*delay,
 	} {
-		if got := c.node.ResendDelay(c.took); got != c.want {
-			t.Errorf("%+v: got %v", c, got)
+		if !holds {
+			t.Errorf("it is no longer so that %s", why)
 		}
 	}
 }
 
 func TestOnlyACrowdedNodeSkipsBeats(t *testing.T) {
 	for node, want := range map[Node]time.Duration{
-		{Devices: 48_000, Cores: 4}:  UrgentInterval,
-		{Devices: 48_000, Cores: 1}:  2 * UrgentInterval,
-		{Devices: 160_000, Cores: 4}: 2 * UrgentInterval,
-		{Devices: 1000, Cores: 0}:    UrgentInterval,
+		even(48_000, 4, 0):  UrgentInterval,
+		even(48_000, 1, 0):  2 * UrgentInterval,
+		even(160_000, 4, 0): 2 * UrgentInterval,
+		even(1000, 0, 0):    UrgentInterval,
 	} {
 		if got := node.ForwardInterval(); got != want {
 			t.Errorf("%+v: got %v, want %v", node, got, want)

@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 )
@@ -55,13 +56,19 @@ func (s *Server) cluster(ctx context.Context) api.Cluster {
 		Name: config.Name, Time: s.now().Time(), Clock: clockOf(s.cfg.Clocks()), Node: int(s.cfg.Self),
 		Format: int(config.Format), Epoch: config.Epoch, KeyEpoch: config.Keys.Epoch, CanLose: topology.Voters - majority,
 	}
+	homes, costs := s.cfg.HomePlan(), make(balance.Costs)
 	for _, n := range config.Topology.Members() {
 		status, reachable := statuses[n.ID]
+		if reachable {
+			costs[n.ID] = status.Machine.HomeCost()
+		}
 		c.Nodes = append(c.Nodes, api.Node{
 			ID: int(n.ID), Name: n.Name, Mesh: n.Mesh, API: n.API, Gateway: n.Gateway, Zone: n.Zone,
 			Reachable: reachable, Draining: n.State == topology.Draining, Version: status.Version, NewestFormat: int(status.NewestFormat), ClockAhead: wallAhead(status.Clocks),
+			HomesPart: homes.Part(n.ID), PacketsPerSecond: int64(status.Machine.Packets),
 		})
 	}
+	c.ExpectedStorm = api.InSeconds(homes.Storm(costs))
 	for id := range config.Topology.Groups {
 		g := describeGroup(config.Topology, topology.GroupID(id), statuses)
 		c.Groups = append(c.Groups, g)

@@ -14,6 +14,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -51,9 +52,10 @@ func (s *Server) enroll(ctx context.Context, in *enrolmentRequest) (*body[api.En
 	if err != nil {
 		return nil, err
 	}
+	homes := s.cfg.HomePlan()
 	credentials := make([]api.Credential, min(len(members), len(in.Body.Devices)))
 	for i := range credentials {
-		credentials[i] = credential(config, listed, in.Body.Devices[i], members[i])
+		credentials[i] = credential(config, listed, homes, in.Body.Devices[i], members[i])
 	}
 	return reply(api.Enrolment{Devices: credentials}, nil)
 }
@@ -170,14 +172,15 @@ func (own *shardBatch) explain(err error) error {
 	return huma.Error409Conflict("a device clashes with one that is enrolled", details([]api.Fault{api.DeviceFault(own.rows[i], reason)})...)
 }
 
-func credential(config *fleet.Config, listed *directory.Directory, a api.Applicant, m admitted) api.Credential {
+func credential(config *fleet.Config, listed *directory.Directory, homes *balance.Plan, a api.Applicant, m admitted) api.Credential {
 	terms := config.Rollout.Ordered.Terms
 	c := api.Credential{
 		ID: m.ID, Applicant: a, Authority: config.Keys.Authority, Serial: listed.Serial,
 		Fallback: m.Fallback, Envelope: api.EnvelopeOf(config.Envelope, m.Fallback.Plan()),
 		Lease: api.InSeconds(terms.Lease), Sustain: api.InSeconds(terms.Sustain),
 	}
-	for _, n := range listed.Choose(config.Topology.Gateways(m.ID), m.ID) {
+	gateways := homes.Gateways(m.ID, func(topology.NodeID) bool { return true })
+	for _, n := range listed.Choose(gateways, m.ID) {
 		c.Gateways = append(c.Gateways, n.UDP)
 		c.HTTPS = append(c.HTTPS, n.HTTPS)
 	}

@@ -97,6 +97,7 @@ func (m metricWriter) traffic(s *Server) {
 
 func (m metricWriter) cluster(c api.Cluster) {
 	m.gauge("cluster_spare_nodes", "How many more nodes may fail with every group still working.", float64(c.CanLose))
+	m.gauge("expected_storm_seconds", "How long a storm would keep the slowest node busy.", float64(c.ExpectedStorm))
 	m.clock(c.Clock)
 	m.gauge("cluster_format", "The format that the cluster has committed to.", float64(c.Format))
 	m.gauge("key_epoch", "The epoch of the newest secret behind the devices' traffic keys.", float64(c.KeyEpoch))
@@ -108,6 +109,8 @@ func (m metricWriter) cluster(c api.Cluster) {
 	for _, n := range c.Nodes {
 		m.flag("peer_reachable", "Whether a node answers this one.", n.Reachable, "peer", n.Name)
 		if n.ID == c.Node {
+			m.gauge("node_homes_part", "The part of the homes that are to prefer this node.", n.HomesPart)
+			m.gauge("node_packet_capacity", "The packets a second that this machine was measured to carry, or 0.", float64(n.PacketsPerSecond))
 			m.gauge("build_info", "This node's version.", 1, "version", n.Version)
 			m.gauge("build_format", "The newest format that this node's program has.", float64(n.NewestFormat))
 			m.flag("restart_would_wait", "Whether a restart of this node would stop groups until absent nodes are back.", len(n.RestartWaitsFor) > 0)

@@ -31,15 +31,16 @@ type batcher struct {
 	forwarded unit.Instant // when the last batch left
 }
 
-// add queues a request, and reports whether there was room. The caller holds the gateway's lock.
-func (b *batcher) add(c *request, body []byte, now unit.Instant) bool {
+// add queues a request, and reports whether there was room. A report keeps the storm going for span.
+// The caller holds the gateway's lock.
+func (b *batcher) add(c *request, body []byte, now unit.Instant, span time.Duration) bool {
 	if b.waiting.empty() {
 		b.wakeUp()
 	}
 	if !b.waiting.add(c, body, now) {
 		return false
 	}
-	if until := now.Add(storm.Span); c.reporting && until > b.stormUntil {
+	if until := now.Add(span); c.reporting && until > b.stormUntil {
 		b.stormUntil = until
 		b.gateway.stormUntil.Store(int64(until))
 	}
@@ -59,9 +60,9 @@ func (b *batcher) wakeUp() {
 }
 
 // longestWait returns how long the oldest urgent request has waited for its reply, or zero if none is
-// urgent. The caller holds the gateway's lock.
-func (b *batcher) longestWait(now unit.Instant) time.Duration {
-	return max(b.serving.urgentWait(now), b.waiting.urgentWait(now))
+// urgent. If reports is set, only a backlog of reports counts. The caller holds the gateway's lock.
+func (b *batcher) longestWait(now unit.Instant, reports bool) time.Duration {
+	return max(b.serving.urgentWait(now, reports), b.waiting.urgentWait(now, reports))
 }
 
 func (b *batcher) run() {
@@ -107,7 +108,7 @@ func (b *batcher) abandon() []*page {
 func (b *batcher) next() ([]*page, time.Duration) {
 	now, clusterTime := b.gateway.cfg.Clock.Now(), b.gateway.cfg.Shards.Time()
 	interval := b.gateway.cfg.Shards.CommitInterval()
-	urgentInterval := b.gateway.describe(b.gateway.cfg.Topology()).ForwardInterval()
+	urgentInterval := b.gateway.describe().ForwardInterval()
 	b.gateway.mu.Lock()
 	defer b.gateway.mu.Unlock()
 	b.serving = queue{}

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 	"prearm/internal/sys/clock"
@@ -37,8 +38,8 @@ const (
 	// inboxBatches bounds the inbox. It takes a whole storm: the kernel's buffer
 	// is far smaller, and a packet dropped there costs its device a resend.
 	inboxBatches = 4096
-	// maxWorkers is the most workers that the one reading goroutine can keep busy.
-	maxWorkers = 8
+	// MaxWorkers is the most workers that the one reading goroutine can keep busy.
+	MaxWorkers = 8
 	// After emptying the socket, the reader sleeps for an eighth of the commit interval: 5 ms in a
 	// storm, and up to 50 ms in calm. Waking for each packet would cost more than handling it.
 	napsPerBeat = 8
@@ -64,8 +65,10 @@ type Config struct {
 	Peers  func() []topology.NodeID
 	Shards Shards
 	Clock  clock.Clock
-	// SpareCores, unless nil, returns how many cores other programs have lately left to this one.
-	SpareCores func() float64
+	Self   topology.NodeID
+	// Machine returns what the node has measured of its own, and Plan which gateway each home is to use.
+	Machine func() storm.Machine
+	Plan    func() *balance.Plan
 	// Protocols are the later versions that this gateway serves. If there are any, CommonProtocol
 	// returns the newest that every gateway serves, to which homes are invited.
 	Protocols      checkin.Protocols
@@ -82,7 +85,7 @@ type Gateway struct {
 	answering chan struct{}
 	// replying counts the batchers that hold such a token, or wait for one.
 	replying atomic.Int32
-	// stormUntil is the instant at which the storm ends: storm.Span (2 s) after the latest
+	// stormUntil is the instant at which the storm ends: storm.Node.Span after the latest
 	// report to any shard.
 	stormUntil atomic.Int64
 
@@ -116,7 +119,7 @@ var deliveries = sync.Pool{New: func() any { return new(delivery) }}
 
 // Open starts to serve.
 func Open(cfg Config) *Gateway {
-	cores := min(runtime.GOMAXPROCS(0), maxWorkers)
+	cores := min(runtime.GOMAXPROCS(0), MaxWorkers)
 	d := &Gateway{
 		cfg:            cfg,
 		cores:          min(cores, runtime.NumCPU()),
@@ -174,7 +177,7 @@ func (g *Gateway) read() {
 	}
 }
 
-// InStorm reports whether a device's report has arrived in the last storm.Span (2 s).
+// InStorm reports whether a device's report has arrived in the last storm.Node.Span.
 func (g *Gateway) InStorm() bool { return g.inStorm(g.cfg.Clock.Now()) }
 
 func (g *Gateway) inStorm(now unit.Instant) bool { return now < unit.Instant(g.stormUntil.Load()) }

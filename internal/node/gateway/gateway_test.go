@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
 	"prearm/internal/node/gateway"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
@@ -37,7 +39,7 @@ var (
 )
 
 // Of the other nodes, one is up.
-const wellNode, deadNode = 2, 3
+const self, wellNode, deadNode = 1, 2, 3
 
 // A bench is a gateway between a socket and a shard that are both the test's.
 type bench struct {
@@ -63,11 +65,13 @@ func withGateway(t *testing.T, test func(*bench)) {
 			Enroll:     []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
 		})
 		p.hold(cluster.Secret)
-		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}}}}
+		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}, Devices: 1}}, Groups: []topology.Seats{{}, {wellNode, deadNode, self}}}
+		homes := balance.New(layout, nil)
 		p.Gateway = gateway.Open(gateway.Config{
 			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
 			Topology: func() topology.Topology { return layout },
-			Peers:    func() []topology.NodeID { return []topology.NodeID{wellNode} },
+			Self:     self, Machine: func() storm.Machine { return storm.Machine{} }, Plan: func() *balance.Plan { return homes },
+			Peers: func() []topology.NodeID { return []topology.NodeID{wellNode} },
 			Keys: func() (keys *gateway.Keys) {
 				p.with(func() { keys = p.keys })
 				return keys

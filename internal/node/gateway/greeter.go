@@ -251,7 +251,7 @@ func (g *Gateway) checkInsAreQueueing(now unit.Instant) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, b := range g.batchers {
-		if b.longestWait(now) > queueingWait {
+		if b.longestWait(now, false) > queueingWait {
 			return true
 		}
 	}

@@ -115,7 +115,7 @@ func TestAGatewayWithoutASecretSendsNobodyIntoAHandshake(t *testing.T) {
 }
 
 func TestReplaysDrawNoMoreThanTheyCarry(t *testing.T) {
-	first := sealed(home, checkin.Request{Number: 1, Offer: 900, AskGateways: true})
+	first := sealed(home, checkin.Request{Number: 1, Offer: 900})
 	outdated := sealed(home, checkin.Request{Nonce: 7})
 	expired := request{sealed: seal.AppendRequest(nil, seal.Sender{Device: home, Epoch: 99}, first.key, first.iv, nil)}
 	hello := handshake.Hello{Device: home}

@@ -20,6 +20,7 @@ type page struct {
 	requests []request
 	bodies   shard.Batch
 	begun    unit.Instant
+	reports  int // how many of the requests carry one
 }
 
 var pages = sync.Pool{New: func() any { return &page{requests: make([]request, 0, batchSize)} }}
@@ -28,6 +29,7 @@ func (p *page) release() {
 	clear(p.requests)
 	p.requests = p.requests[:0]
 	p.bodies = p.bodies[:0]
+	p.reports = 0
 	pages.Put(p)
 }
 
@@ -38,6 +40,8 @@ type queue struct {
 	urgent bool
 	// heldSince is when the oldest request came, or when the queue became urgent if that was later.
 	heldSince unit.Instant
+	// requests counts them, and reports counts those that carry one.
+	requests, reports int
 }
 
 func (q *queue) empty() bool { return len(q.pages) == 0 }
@@ -57,6 +61,11 @@ func (q *queue) add(r *request, body []byte, now unit.Instant) bool {
 	}
 	last := q.pages[len(q.pages)-1]
 	last.requests = append(last.requests, *r)
+	if r.reporting {
+		last.reports++
+		q.reports++
+	}
+	q.requests++
 	last.bodies = last.bodies.Append(r.sender.Device, body)
 	return true
 }
@@ -65,6 +74,12 @@ func (q *queue) add(r *request, body []byte, now unit.Instant) bool {
 func (q *queue) take(from, to int) queue {
 	taken := queue{pages: slices.Clone(q.pages[from:to]), urgent: q.urgent}
 	taken.heldSince = max(q.heldSince, taken.pages[0].begun)
+	for _, p := range taken.pages {
+		taken.requests += len(p.requests)
+		taken.reports += p.reports
+	}
+	q.requests -= taken.requests
+	q.reports -= taken.reports
 
 	q.pages = slices.Delete(q.pages, from, to)
 	if q.empty() {
@@ -75,9 +90,10 @@ func (q *queue) take(from, to int) queue {
 	return taken
 }
 
-// urgentWait returns how long the queue's oldest request has waited while urgent, or zero if it is not urgent.
-func (q *queue) urgentWait(now unit.Instant) time.Duration {
-	if !q.urgent {
+// urgentWait returns how long the queue's oldest request has waited while urgent, or zero if it is not
+// urgent. If reports is set, it also returns zero unless the requests are mostly reports.
+func (q *queue) urgentWait(now unit.Instant, reports bool) time.Duration {
+	if !q.urgent || reports && 2*q.reports <= q.requests {
 		return 0
 	}
 	return now.Sub(q.heldSince)

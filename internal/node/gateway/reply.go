@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/storm"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
@@ -57,7 +58,8 @@ type replier struct {
 	gateway *Gateway
 	// These are looked up for the first reply of a batch, and used for all of them.
 	keys           *Keys
-	layout         topology.Topology
+	plan           *balance.Plan
+	peers          []topology.NodeID
 	node           storm.Node
 	commonProtocol checkin.Protocol
 
@@ -75,18 +77,17 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	}
 	if r.keys == nil {
 		r.keys = r.gateway.cfg.Keys()
-		r.layout = r.gateway.cfg.Topology()
+		r.plan = r.gateway.cfg.Plan()
+		r.peers = r.gateway.cfg.Peers()
 		if len(r.gateway.cfg.Protocols) > 0 {
 			r.commonProtocol = r.gateway.cfg.CommonProtocol()
 		}
-		r.node = r.gateway.describe(r.layout)
+		r.node = r.gateway.describe()
 	}
 	reply.Resend = r.node.ResendDelay(a.took)
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
-	if to.askGateways {
-		reply.Gateways = r.layout.Gateways(to.sender.Device)
-	}
+	reply.Gateways = r.redirection(to)
 	r.body = reply.Append(r.body[:0])
 	r.sealed = seal.AppendReply(r.sealed[:0], to.key, to.iv.Request(), r.gateway.cfg.Protocols.Encode(r.body, to.protocol))
 	if !a.first && to.web == nil && len(r.sealed) > int(to.size) {
@@ -111,19 +112,22 @@ func (r *replier) asksToRenew(to *request, now unit.Instant) bool {
 	return to.renewing && !to.frozen && r.keys.outdates(to.sender.Epoch) && r.gateway.invite(to, r.keys.newest().Epoch, now)
 }
 
-// describe returns what the storm policy needs to know of this node.
-func (g *Gateway) describe(t topology.Topology) storm.Node {
-	node := storm.Node{Devices: devicesPerNode(t), Cores: float64(g.cores), Tunnelled: udp.Tunnelled(g.cfg.Conn)}
-	if g.cfg.SpareCores != nil {
-		node.Cores = min(node.Cores, g.cfg.SpareCores())
+// redirection returns a home's gateways, unless this is the one that it should prefer. A home in a
+// storm is left where it is, since it may have come from a gateway that is up but cannot serve it.
+func (r *replier) redirection(to *request) checkin.Gateways {
+	if to.reporting || to.acknowledging {
+		return checkin.Gateways{}
 	}
-	return node
+	self := r.gateway.cfg.Self
+	gateways := r.plan.Gateways(to.sender.Device, func(n topology.NodeID) bool { return n == self || slices.Contains(r.peers, n) })
+	if topology.NodeID(gateways[0]) == self {
+		return checkin.Gateways{}
+	}
+	return gateways
 }
 
-func devicesPerNode(t topology.Topology) int {
-	devices := 0
-	for _, region := range t.Regions {
-		devices += region.Devices
-	}
-	return devices / max(len(t.Members()), 1)
+// describe returns what the storm policy needs to know of this node.
+func (g *Gateway) describe() storm.Node {
+	plan := g.cfg.Plan()
+	return storm.Node{Machine: g.cfg.Machine(), Homes: plan.Homes[g.cfg.Self], Mean: plan.Mean}
 }

@@ -38,7 +38,7 @@ func TestOnlyWhatAStormWaitsForIsHurried(t *testing.T) {
 			{"an acknowledgement in the storm", 0, checkin.Request{Number: 3, AckOnly: true}, true},
 			{"a device with no lease in the storm", 0, checkin.Request{Number: 4}, true},
 			{"a renewal in the storm", 0, renewal(5), false},
-			{"an acknowledgement after the storm", storm.Span, checkin.Request{Number: 6, AckOnly: true}, false},
+			{"an acknowledgement after the storm", storm.MinSpan, checkin.Request{Number: 6, AckOnly: true}, false},
 		} {
 			time.Sleep(step.after)
 			want := shard.CommitInterval - time.Millisecond

@@ -17,19 +17,19 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A request is what the gateway needs of an opened check-in, and the way back to its device.
 type request struct {
-	sender      seal.Sender
-	number      checkin.Number
-	digest      uint32 // of the body
-	position    int32  // in the device cache
-	size        int32  // of the sealed request
-	hasNonce    bool   // if so, the device is told when its number cannot be used
-	askGateways bool
-	reporting   bool
-	renewing    bool // it holds a lease, and neither reports nor acknowledges
-	frozen      bool
-	protocol    checkin.Protocol
-	iv          seal.IV
-	key         seal.Key
+	sender        seal.Sender
+	number        checkin.Number
+	digest        uint32 // of the body
+	position      int32  // in the device cache
+	size          int32  // of the sealed request
+	hasNonce      bool   // if so, the device is told when its number cannot be used
+	acknowledging bool
+	reporting     bool
+	renewing      bool // it holds a lease, and neither reports nor acknowledges
+	frozen        bool
+	protocol      checkin.Protocol
+	iv            seal.IV
+	key           seal.Key
 
 	returnPath
 }
@@ -152,21 +152,14 @@ func (w *worker) parse(a *arrival, now unit.Instant) Outcome {
 	return pending
 }
 
-// lookUp finds the arrivals' cached keys, and drops the resends that another gateway is to serve. No
-// seal has been checked yet, so it changes no device's entry.
+// lookUp finds the arrivals' cached keys. No seal has been checked yet, so it changes no device's entry.
 func (w *worker) lookUp(arrivals []arrival) {
-	peers, now := w.gateway.cfg.Peers(), w.gateway.cfg.Clock.Now()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
 	w.gateway.cache.locate(arrivals)
 	for i := range arrivals {
-		a := &arrivals[i]
-		switch {
-		case a.outcome != pending:
-		case w.gateway.defers(a, peers, now):
-			a.outcome = Deferred
-		default:
+		if a := &arrivals[i]; a.outcome == pending {
 			a.key = w.gateway.cache.key(&a.request)
 		}
 	}
@@ -174,9 +167,9 @@ func (w *worker) lookUp(arrivals []arrival) {
 
 // defers reports whether a resend is left to the gateway that was asked first. The caller holds g.mu.
 // A request over HTTPS is never deferred, since it means that the device's UDP is not getting through.
-func (g *Gateway) defers(a *arrival, peers []topology.NodeID, now unit.Instant) bool {
+func (g *Gateway) defers(a *arrival, node storm.Node, peers []topology.NodeID, now unit.Instant) bool {
 	l := g.batchers[a.sender.Device.Shard()]
-	if l == nil || a.web != nil || !storm.Defers(a.iv.Attempt(), l.longestWait(now)) {
+	if a.iv.Attempt() == 0 || l == nil || a.web != nil || !node.Defers(a.iv.Attempt(), l.longestWait(now, a.reporting)) {
 		return false
 	}
 	return slices.ContainsFunc(peers, func(id topology.NodeID) bool { return a.iv.AskedFirst(uint16(id)) })
@@ -208,7 +201,7 @@ func (w *worker) open(a *arrival) Outcome {
 	a.number = q.Number
 	a.digest = crc32.Checksum(a.body, castagnoli)
 	a.hasNonce = q.Nonce != 0
-	a.askGateways = q.AskGateways
+	a.acknowledging = q.AckOnly
 	a.frozen = q.Frozen
 	a.reporting = len(q.Reports) > 0
 	a.renewing = q.Left > 0 && !a.reporting && !q.AckOnly
@@ -217,12 +210,18 @@ func (w *worker) open(a *arrival) Outcome {
 
 // admit queues the requests that the shard has to see.
 func (w *worker) admit(arrivals []arrival, now unit.Instant) {
+	peers, node := w.gateway.cfg.Peers(), w.gateway.describe()
+	span := node.Span()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
 	w.gateway.cache.useSecrets(w.keys.Secrets)
 	for i := range arrivals {
 		a := &arrivals[i]
 		if a.outcome != pending {
+			continue
+		}
+		if w.gateway.defers(a, node, peers, now) {
+			a.outcome = Deferred
 			continue
 		}
 		v := w.gateway.cache.enter(&a.request)
@@ -235,7 +234,7 @@ func (w *worker) admit(arrivals []arrival, now unit.Instant) {
 			a.reply = slices.Clone(v.reply.bytes())
 		case a.outcome == outdated:
 			a.reply = v.restart(&a.request)
-		case a.outcome == underway && !w.gateway.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now):
+		case a.outcome == underway && !w.gateway.batcher(a.sender.Device.Shard()).add(&a.request, a.body, now, span):
 			v.land(&a.request)
 			a.outcome = Overflow
 		}

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
+
+	"prearm/internal/sys/udp"
 
 	"prearm/api"
 	"prearm/device"
@@ -126,11 +127,11 @@ func Resolve(gateways []string) ([]netip.AddrPort, error) {
 	}
 	addrs := make([]netip.AddrPort, len(gateways))
 	for i, gateway := range gateways {
-		addr, err := net.ResolveUDPAddr("udp", gateway)
+		addr, err := udp.Resolve(gateway)
 		if err != nil {
 			return nil, fmt.Errorf("gateway %q: %w", gateway, err)
 		}
-		addrs[i] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
+		addrs[i] = addr
 	}
 	return addrs, nil
 }

@@ -186,6 +186,9 @@ func (l *lane) deliver(f flight) {
 
 	before, _ := s.device.Plan()
 	s.device.Receive(s.clock(l.now), int(f.gateway), &l.reply)
+	if result.Redirected {
+		s.device.Prefer(result.Preferred)
+	}
 	if held, _ := s.device.Plan(); held.Version != before.Version && s.liar == nil {
 		l.record.Holds(l.now, s.index, held.Version, held.Curve)
 		count(&l.stats.Planned, &s.told.planned, true)

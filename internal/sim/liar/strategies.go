@@ -179,7 +179,6 @@ func (l *Liar) flapOffer(q *checkin.Request) {
 		q.Offer = pick(l, l.config.Rating, checkin.MaxWatts)
 	}
 	q.Frozen = false
-	q.AskGateways = true
 }
 
 // reportGiants files overlapping reports of megawatts, of either sign, in the newest event.
@@ -265,7 +264,7 @@ func (l *Liar) babble(q *checkin.Request) {
 	curve := func() plan.Curve {
 		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
 	}
-	q.AckOnly, q.Frozen, q.Unanswered, q.AskGateways = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.AckOnly, q.Frozen, q.Unanswered, q.CanDateAgain = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
 	q.CanDateAgain = q.AckOnly && q.Frozen
 	q.Calm, q.HeldFor = span(), span()
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)

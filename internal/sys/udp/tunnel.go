@@ -49,12 +49,6 @@ func HeedTunnel(conn Conn, public string) Conn {
 	return conn
 }
 
-// Tunnelled reports whether HeedTunnel has found conn to be behind a tunnel.
-func Tunnelled(conn Conn) bool {
-	_, found := conn.(*tunnelConn)
-	return found
-}
-
 // hasAddress reports whether an interface is known to have the address of a host and port.
 func hasAddress(name, public string) bool {
 	host, _, _ := net.SplitHostPort(public)

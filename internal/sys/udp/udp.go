@@ -47,6 +47,15 @@ func listen(addr string, sockets int) (Conn, error) {
 	return adopt(listener.(*net.UDPConn), sockets)
 }
 
+// Resolve looks up a host and port. It gives the address in the form that a received packet has.
+func Resolve(addr string) (netip.AddrPort, error) {
+	found, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port()), nil
+}
+
 // enlarge asks for large buffers. If that is refused, a burst costs resends.
 func enlarge(c *net.UDPConn) { _, _ = c.SetReadBuffer(bufferBytes), c.SetWriteBuffer(bufferBytes) }
 

@@ -1,0 +1,183 @@
+// Package balance says which gateway each home uses, so that in a storm every node is done at the same
+// time, however unlike their machines are.
+//
+// A home's gateways are the five nodes that hold its shard. So they span zones as the seats do, and
+// a node forwards to only as many shards as it has seats, however large the cluster is. The home
+// prefers one of the five, and each shard's homes are divided among them to suit the nodes' costs.
+package balance
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/storm"
+	"prearm/protocol/checkin"
+)
+
+const (
+	// MaxRatio bounds a node's part of the homes, either way, against the equal part. Wrong parts are
+	// worse than equal ones, and a node may be wrong about itself, or stolen. With fewer shards
+	// than nodes, the seats may allow no part within the bound.
+	MaxRatio = 3
+	// worthwhilePercent is how much shorter the storm must get for homes to be moved. Measurements differ by less.
+	worthwhilePercent = 8
+	// fittingRounds is enough to fit the shards' divisions to the nodes' parts within 1%.
+	fittingRounds = 40
+)
+
+// Costs are what one home's storm takes of each node: see [storm.Machine.HomeCost]. A node that is
+// not listed is taken to be like the median of the rest.
+type Costs map[topology.NodeID]time.Duration
+
+// A Plan divides the homes among the nodes. It is never changed once it is made.
+type Plan struct {
+	// Homes is how many of the expected devices prefer each node. Mean is the equal part.
+	Homes map[topology.NodeID]float64
+	Mean  float64
+
+	shards map[checkin.ShardID]*division
+}
+
+// A division is one shard's homes, by the seat whose holder they prefer.
+type division struct {
+	seats topology.Seats
+	homes [topology.Voters]float64
+	total float64
+}
+
+// New returns the plan for a topology. Every node works out the same from the same fleet config.
+func New(t topology.Topology, costs Costs) *Plan {
+	p := &Plan{Homes: map[topology.NodeID]float64{}, shards: map[checkin.ShardID]*division{}}
+	var divisions []*division
+	var total float64
+	for _, region := range t.Regions {
+		for _, id := range region.Shards {
+			d := &division{seats: t.Seats(topology.GroupID(id)), total: float64(region.Devices) / float64(len(region.Shards))}
+			for seat, holder := range d.seats {
+				if holder != topology.Nobody {
+					d.homes[seat] = 1
+				}
+			}
+			p.shards[id] = d
+			divisions = append(divisions, d)
+			total += d.total
+		}
+	}
+	p.addUp(divisions)
+	nodes := slices.Sorted(maps.Keys(p.Homes))
+	if len(nodes) == 0 {
+		return p
+	}
+	p.Mean = total / float64(len(nodes))
+	p.fit(divisions, wantedHomes(nodes, costs, p.Mean))
+	return p
+}
+
+// wantedHomes returns how many homes each node should have for all to be done at once, within MaxRatio of the mean.
+func wantedHomes(nodes []topology.NodeID, costs Costs, mean float64) map[topology.NodeID]float64 {
+	wanted := make(map[topology.NodeID]float64)
+	// The homes that the nodes can take grow with the length of the storm, so search for that by halves.
+	tooShort, longEnough := time.Duration(0), 24*time.Hour
+	for longEnough-tooShort > time.Nanosecond {
+		length, sum := (tooShort+longEnough)/2, 0.0
+		for _, n := range nodes {
+			wanted[n] = min(max(storm.HomesWithin(length, costs.of(n), mean), mean/MaxRatio), mean*MaxRatio)
+			sum += wanted[n]
+		}
+		if sum < mean*float64(len(nodes)) {
+			tooShort = length
+		} else {
+			longEnough = length
+		}
+	}
+	return wanted
+}
+
+func (c Costs) of(n topology.NodeID) time.Duration {
+	if cost := c[n]; cost > 0 {
+		return cost
+	}
+	known := slices.Sorted(maps.Values(c))
+	if len(known) == 0 {
+		return storm.Machine{}.HomeCost()
+	}
+	return max(known[len(known)/2], 1)
+}
+
+// fit scales the divisions to the nodes' parts and to the shards' sizes in turn, which is iterative
+// proportional fitting. If the seats allow no exact fit, the shards' sizes win.
+func (p *Plan) fit(divisions []*division, wanted map[topology.NodeID]float64) {
+	for range fittingRounds {
+		for _, d := range divisions {
+			var sum float64
+			for seat, holder := range d.seats {
+				if d.homes[seat] > 0 {
+					d.homes[seat] *= wanted[holder] / p.Homes[holder]
+					sum += d.homes[seat]
+				}
+			}
+			for seat := range d.homes {
+				d.homes[seat] *= d.total / cmp.Or(sum, 1)
+			}
+		}
+		p.addUp(divisions)
+	}
+}
+
+func (p *Plan) addUp(divisions []*division) {
+	clear(p.Homes)
+	for _, d := range divisions {
+		for seat, holder := range d.seats {
+			if holder != topology.Nobody {
+				p.Homes[holder] += d.homes[seat]
+			}
+		}
+	}
+}
+
+// Gateways returns a device's gateways, with the one that it is to prefer first. Nodes that are not up
+// go last. The order of the rest differs from device to device, so a dead node's homes spread evenly.
+func (p *Plan) Gateways(id checkin.DeviceID, up func(topology.NodeID) bool) (gateways checkin.Gateways) {
+	d := p.shards[id.Shard()]
+	if d == nil {
+		return gateways
+	}
+	// The low bits of an id are a hash of the device's name.
+	first, rest := 0, d.total*float64(uint16(id))/(1<<16)
+	for ; first < topology.Voters-1 && rest >= d.homes[first]; first++ {
+		rest -= d.homes[first]
+	}
+	stride := 1 + int(uint8(id>>16))%(topology.Voters-1) // five is prime, so any stride reaches every seat
+	next := 0
+	for _, wantUp := range [...]bool{true, false} {
+		for i := range topology.Voters {
+			if holder := d.seats[(first+i*stride)%topology.Voters]; holder != topology.Nobody && up(holder) == wantUp {
+				gateways[next] = uint16(holder)
+				next++
+			}
+		}
+	}
+	return gateways
+}
+
+// Part returns the part of all homes that prefer a node, from 0 to 1.
+func (p *Plan) Part(n topology.NodeID) float64 {
+	return p.Homes[n] / max(p.Mean*float64(len(p.Homes)), 1)
+}
+
+// Storm returns how long a storm would keep the slowest node busy, if the nodes had the given costs.
+func (p *Plan) Storm(costs Costs) (longest time.Duration) {
+	for n, homes := range p.Homes {
+		longest = max(longest, storm.Length(costs.of(n), homes, p.Mean))
+	}
+	return longest
+}
+
+// WorthMoving reports whether homes should be moved from this plan to one for newly measured costs.
+func (p *Plan) WorthMoving(t topology.Topology, measured Costs) bool {
+	now, then := p.Storm(measured), New(t, measured).Storm(measured)
+	return now > storm.MinResendDelay && then*100 < now*(100-worthwhilePercent)
+}

@@ -1,0 +1,118 @@
+package balance
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/protocol/checkin"
+)
+
+func cluster(t *testing.T, nodes, zones int, regions ...int) topology.Topology {
+	var sites []topology.Site
+	for i := range nodes {
+		host := fmt.Sprint("n", i)
+		sites = append(sites, topology.Site{Name: host, Mesh: host + ":1", Gateway: host + ":2", API: host + ":3", Zone: fmt.Sprint("z", i%zones)})
+	}
+	var listed []topology.Region
+	for i, devices := range regions {
+		listed = append(listed, topology.Region{Name: fmt.Sprint("r", i), Devices: devices})
+	}
+	layout, err := topology.New(sites, listed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return layout
+}
+
+func allUp(topology.NodeID) bool { return true }
+
+// sample calls visit for one in twenty of the expected devices.
+func sample(layout topology.Topology, visit func(checkin.DeviceID)) {
+	for _, region := range layout.Regions {
+		for i := range region.Devices / 20 {
+			visit(checkin.Place(fmt.Sprint(region.Name, "-", i), region.Shards))
+		}
+	}
+}
+
+func TestUnlikeMachinesAreDoneTogether(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, nodes := range []int{5, 9, 15, 30} {
+		layout, costs := cluster(t, nodes, 3, 900_000, 700_000, 500_000, 230_000, 20_000), Costs{}
+		for _, n := range layout.Nodes {
+			costs[n.ID] = time.Duration(15_000 + random.IntN(20_000))
+		}
+		plan, homes := New(layout, costs), map[topology.NodeID]float64{}
+		sample(layout, func(id checkin.DeviceID) { homes[topology.NodeID(plan.Gateways(id, allUp)[0])] += 20 })
+		for n, cost := range costs {
+			if got := homes[n] / plan.Homes[n]; math.Abs(got-1) > 0.06 {
+				t.Errorf("of %d nodes, node %d is preferred by %.2f of its homes", nodes, n, got)
+			}
+			alone := Plan{Homes: map[topology.NodeID]float64{n: plan.Homes[n]}, Mean: plan.Mean}
+			if got := float64(alone.Storm(Costs{n: cost})) / float64(plan.Storm(costs)); got < 0.97 {
+				t.Errorf("of %d nodes, node %d is done after %.2f of the storm", nodes, n, got)
+			}
+		}
+	}
+}
+
+func TestNoClaimTakesANodeBeyondAThirdOrThreeTimesTheEqualPart(t *testing.T) {
+	layout := cluster(t, 15, 3, 2_400_000)
+	for _, claim := range []time.Duration{math.MinInt64, 0, 1, time.Second, math.MaxInt64} {
+		costs := Costs{1: claim, 2: 20_000, 3: 20_000, 4: 25_000}
+		plan := New(layout, costs)
+		for n, homes := range plan.Homes {
+			if ratio := homes / plan.Mean; !(ratio > 0.99/MaxRatio && ratio < 1.01*MaxRatio) {
+				t.Errorf("with a claim of %v, node %d has %.2f of the equal part", claim, n, ratio)
+			}
+		}
+	}
+}
+
+func TestAHomesGatewaysSpanZonesAndADeadNodesHomesSpread(t *testing.T) {
+	layout := cluster(t, 15, 3, 2_400_000)
+	plan, heirs, orphans := New(layout, nil), map[uint16]int{}, 0
+	sample(layout, func(id checkin.DeviceID) {
+		gateways, zones := plan.Gateways(id, allUp), map[string]bool{}
+		for _, gateway := range gateways {
+			zones[layout.Nodes[gateway-1].Zone] = true
+		}
+		if len(zones) < 3 || len(slices.Compact(slices.Sorted(slices.Values(gateways[:])))) < len(gateways) {
+			t.Fatalf("device %v has the gateways %v", id, gateways)
+		}
+		without := plan.Gateways(id, func(n topology.NodeID) bool { return n != 1 })
+		if gateways[0] == 1 {
+			heirs[without[0]]++
+			orphans++
+		} else if without[0] != gateways[0] {
+			t.Fatalf("device %v moves from node %d, which is up", id, gateways[0])
+		}
+	})
+	for heir, homes := range heirs {
+		if heir == 1 || homes > orphans/3 {
+			t.Errorf("node %d takes %d of the dead node's %d homes", heir, homes, orphans)
+		}
+	}
+}
+
+func TestHomesMoveOnlyForAGain(t *testing.T) {
+	large, small := cluster(t, 5, 1, 240_000), cluster(t, 5, 1, 1000)
+	noisy := Costs{1: 21_000, 2: 20_000, 3: 20_000, 4: 19_000, 5: 20_000}
+	uneven := Costs{1: 30_000, 2: 20_000, 3: 20_000, 4: 20_000, 5: 20_000}
+	for why, holds := range map[string]bool{
+		"noise moves nobody":                      !New(large, nil).WorthMoving(large, noisy),
+		"a slow machine loses homes":              New(large, nil).WorthMoving(large, uneven),
+		"they then stay":                          !New(large, uneven).WorthMoving(large, uneven),
+		"it gets them back once it is well":       New(large, uneven).WorthMoving(large, noisy),
+		"a fleet too small for a storm stays put": !New(small, nil).WorthMoving(small, uneven),
+	} {
+		if !holds {
+			t.Errorf("it is no longer so that %s", why)
+		}
+	}
+}

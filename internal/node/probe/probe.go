@@ -1,0 +1,186 @@
+// Package probe measures how many packets a second a node's machine can carry. Every so often the node
+// sends a train of small datagrams to several peers, which echo them. Together the peers are faster
+// than this one machine, so the rate of the echoes is its own.
+//
+// A storm is over before any feedback could act, so it is paced by what was measured in calm.
+// journal/uneven-machines.md has the measurements.
+package probe
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"prearm/internal/core/storm"
+	"prearm/internal/sys/clock"
+	"prearm/internal/sys/udp"
+	"prearm/protocol/unit"
+)
+
+const (
+	// interval is the mean time between trains. For the first kept of them it is firstInterval.
+	interval      = 20 * time.Second
+	firstInterval = time.Second
+	// kept is how many measurements the estimate rests on, so it follows a change within three minutes.
+	kept = 8
+
+	// A train has a quarter as many packets as the node has homes, up to maxTrain. One shorter than
+	// minTrain would measure nothing, and so few homes make no storm.
+	homesPerPacket     = 4
+	minTrain, maxTrain = 64, 16_384
+
+	// A packet is a kind, the time at which it was sent, and padding to the size of a check-in.
+	packetSize = 96
+	kindAsk    = 1
+	kindEcho   = 2
+
+	batchSize = 128
+)
+
+// Config holds a Prober's dependencies. Its functions return current values.
+type Config struct {
+	// Conn is the prober's to close.
+	Conn  udp.Conn
+	Clock clock.Clock
+	// Peers returns the addresses of the other nodes' probers. Nobody else's packets are echoed.
+	Peers func() []netip.AddrPort
+	// Homes returns how many homes there are for each node.
+	Homes func() int
+	// Busy reports whether a storm is under way, or may come.
+	Busy func() bool
+}
+
+// A Prober measures its own machine, and echoes its peers' trains.
+type Prober struct {
+	cfg      Config
+	estimate atomic.Int64
+	done     chan struct{}
+
+	// Only run uses these.
+	measured []storm.PacketRate // the latest, oldest first
+	trains   int                // begun so far
+	peers    []netip.AddrPort
+	train    *train // nil between trains
+	next     unit.Instant
+	out      []udp.Packet
+}
+
+// Open starts to measure.
+func Open(cfg Config) *Prober {
+	p := &Prober{cfg: cfg, done: make(chan struct{}), next: cfg.Clock.Now()}
+	go p.run()
+	return p
+}
+
+// Close stops the prober.
+func (p *Prober) Close() {
+	_ = p.cfg.Conn.Close() // nothing is buffered that could be lost
+	<-p.done
+}
+
+// Rate returns the packets a second, in and out together, that the machine can carry, or zero if that is not known.
+func (p *Prober) Rate() storm.PacketRate { return storm.PacketRate(p.estimate.Load()) }
+
+func (p *Prober) run() {
+	defer close(p.done)
+	batch := udp.NewBatch(batchSize, packetSize)
+	for {
+		wait := p.step(p.cfg.Clock.Now())
+		p.cfg.Conn.Send(p.out)
+		p.out = p.out[:0]
+		n, err := p.cfg.Conn.Receive(batch, wait)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		now := p.cfg.Clock.Now()
+		for _, packet := range batch[:n] {
+			p.receive(packet, now)
+		}
+	}
+}
+
+// step ends a train or begins one, if either is due. It returns how long to wait for packets.
+func (p *Prober) step(now unit.Instant) time.Duration {
+	if p.train != nil && p.train.over(now) {
+		p.note(p.train.rate())
+		p.train = nil
+	}
+	if p.train == nil && now >= p.next {
+		p.begin(now)
+	}
+	if p.train != nil {
+		return trainTimeout
+	}
+	return max(p.next.Sub(now), time.Millisecond)
+}
+
+func (p *Prober) begin(now unit.Instant) {
+	p.peers = p.cfg.Peers()
+	size := min(p.cfg.Homes()/homesPerPacket, maxTrain)
+	mean := interval
+	if size >= minTrain && p.trains < kept {
+		mean = firstInterval
+	}
+	p.next = now.Add(mean/2 + rand.N(mean)) // at random, so that two nodes' trains seldom meet
+	if size < minTrain || len(p.peers) == 0 || p.cfg.Busy() {
+		return
+	}
+	rand.Shuffle(len(p.peers), func(i, j int) { p.peers[i], p.peers[j] = p.peers[j], p.peers[i] })
+	p.train = newTrain(size, now)
+	p.trains++
+	peers := p.peers[:min(len(p.peers), peersPerTrain)]
+	for _, peer := range peers {
+		p.ask(peer, p.train.open(len(peers)), now)
+	}
+}
+
+func (p *Prober) receive(packet udp.Packet, now unit.Instant) {
+	if len(packet.Data) != packetSize || !slices.Contains(p.peers, packet.Addr) {
+		return
+	}
+	sent := unit.Instant(binary.BigEndian.Uint64(packet.Data[1:]))
+	switch {
+	case packet.Data[0] == kindAsk:
+		p.queue(packet.Addr, kindEcho, sent)
+		if p.train != nil {
+			p.train.carried++
+		}
+	case packet.Data[0] == kindEcho && p.train != nil:
+		p.ask(packet.Addr, p.train.echoed(packet.Addr, sent, now), now)
+	}
+}
+
+func (p *Prober) ask(peer netip.AddrPort, packets int, now unit.Instant) {
+	for range packets {
+		p.queue(peer, kindAsk, now)
+	}
+}
+
+func (p *Prober) queue(to netip.AddrPort, kind byte, sent unit.Instant) {
+	// Growing into the old capacity reuses that packet's memory.
+	p.out = slices.Grow(p.out, 1)[:len(p.out)+1]
+	packet := &p.out[len(p.out)-1]
+	if packet.Data == nil {
+		packet.Data = make([]byte, packetSize)
+	}
+	packet.Addr = to
+	packet.Data[0] = kind
+	binary.BigEndian.PutUint64(packet.Data[1:], uint64(sent))
+}
+
+// note takes a measurement. Other work can only make a train slower, so the estimate is a high one
+// of them: the one that a quarter of them exceed.
+func (p *Prober) note(rate storm.PacketRate) {
+	if rate == 0 {
+		return
+	}
+	p.measured = append(p.measured, rate)
+	p.measured = p.measured[max(len(p.measured)-kept, 0):]
+	sorted := slices.Sorted(slices.Values(p.measured))
+	p.estimate.Store(int64(sorted[len(sorted)-1-len(sorted)/4]))
+}
