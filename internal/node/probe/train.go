@@ -44,7 +44,9 @@ func newTrain(size int, now unit.Instant) *train {
 }
 
 // open returns how many packets to send at first to one of so many peers.
-func (t *train) open(peers int) int { return t.take(max(min(firstWindow, t.size/leastRounds)/peers, 1)) }
+func (t *train) open(peers int) int {
+	return t.take(max(min(firstWindow, t.size/leastRounds)/peers, 1))
+}
 
 // echoed takes note of an echo, and returns how many more packets to send to its peer.
 func (t *train) echoed(peer netip.AddrPort, sent, now unit.Instant) int {
