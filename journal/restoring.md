@@ -89,7 +89,7 @@ No rule in the home mends that. At a tenth a second a thief's 217% lets only 14%
 | the same fraction for every battery | 96.1 to 97.8% | 97.3 and 98.8% |
 | a narrower deadband near the whole offer | 96.1 to 97.5% | 98.8% (the second seed) |
 | that, and a first share of 80% | 97.6 to 98.8% | 97.7 and 99.1% |
-| **beyond a half, batteries at their ratings are filled first; the others' first share is 70%** | 99.0 to 100.2% | 99.6 and 99.9% |
+| **beyond a half, batteries at their ratings are filled first; the others' first share is 70%** | 99.0 to 100.4% | 99.6 and 99.9% |
 
 The first share applies only where batteries at their ratings offer more than switched loads do. Without that, it armed more of those loads in a mixed fleet, and under droop they came back at 2.56% a second.
 A fleet whose batteries are all limited by their charge, and has little to spare, has no energy for a second long dip however it is planned.
