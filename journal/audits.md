@@ -4,6 +4,10 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
+**Load returns too fast after a dip that ends near the sustain time.** `TestScenarios/drained` fails on that: 3.4% of the contract a second. Its deliverable power is 99.2%.
+A response ends at the earlier of its restore slot and its own moment after the sustain time, and the id sets those independently, so [two ramps add up](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once).
+A like dip gave 3.1% before the planner spared drained batteries. Deriving the moment from the slot might make the ramps one. It has not been tried.
+
 **A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
 Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan the other regions are whole, but after an abrupt recovery the shrinking one was short until about 1.4 s after the release. No test plays that.
 
