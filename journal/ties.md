@@ -43,6 +43,10 @@ at most 16,384, and a revision keeps those within ten minutes of its event and t
 **The trace never repeats a time,** since order on it must be order in truth. A run's calm samples from before the last run ended are left out. If they show a dip, or are all that it has, the post is refused,
 and the meter keeps them. We did not shift the new run to fit: if the old one was the wrong one, every later event would be stated at the wrong time.
 
+**Ties belong to the meter's boot, and not to a run.** They used to go with their run's samples, so a meter with the wrong time gave none: its posts were refused, or the operator erased them.
+Yet it read the nodes' clocks as well as ever, and it knows exactly how far it has stepped. So a post gives the step, the cluster keeps its trips even if it refuses the samples, and any run of that boot that
+stands in the trace puts them all on it. A break is then only the time between the last trip of one boot and the first of the next. The meter could have dated its trips again after each step, but one that reboots while it is wrong never gets to.
+
 **A device gives every date that it can.** It cannot know which clocks the meter has read, so a report has a date in each of the last six eras, at 6 bytes each, for 33 minutes after a change of leader. Once
 most nodes have rebooted, a shard leaves a report unsaved until its device has dated it in the new era. The report goes again with the acknowledgement, so the wait is no longer. That also carries dates across a restore.
 
@@ -78,6 +82,7 @@ Nearly all were faulty sensors, whose reports have no true shape to fall back on
 | A false trip stayed in an event that its device's whole report also filled, and cut that report short | a contradiction unplaces the part of a dip |
 | A report with no sharp date was put 0.1 s early | the shape allows for a sensor's lag |
 | An era that began while the meter was down was widened twice by that break | a bound that lies in a break is not widened again |
+| The meter's trips were lost while its wall clock was wrong. The checker hid that, by taking such a meter for a dead one. Once it did not, 4 of the first 800 failed: 9600040, 9600153, 9600244 and 9600401 | ties belong to the boot |
 | The simulated operator replaced a whole sound run, and the checker counted a meter that was live for a moment | each was corrected |
 
 With right clocks, dips five minutes apart, nodes that reboot and a meter that is dead for a day, all 18,720 reports were placed (`TestReportsArePlacedThoughTheMeterWasDeadForADay`). That test plays the cores, and not whole nodes.

@@ -23,7 +23,7 @@ const (
 )
 
 type sample struct {
-	run uint64
+	run runID
 	at  unit.UTC
 	f   unit.Millihertz
 }
@@ -35,7 +35,7 @@ type backlog struct {
 	last    sample   // the newest one kept
 	samples []sample
 	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
-	trips   map[uint64][]api.Trip
+	trips   map[runID][]api.Trip
 	dropped int
 }
 
@@ -106,12 +106,12 @@ func (b *backlog) inDip() bool {
 }
 
 // addTrips keeps a run's trips, and forgets those of earlier runs that have no samples left to post.
-func (b *backlog) addTrips(run uint64, trips []api.Trip) {
+func (b *backlog) addTrips(run runID, trips []api.Trip) {
 	if b.trips == nil {
-		b.trips = make(map[uint64][]api.Trip)
+		b.trips = make(map[runID][]api.Trip)
 	}
 	b.trips[run] = client.KeepTrips(b.trips[run], trips)
-	maps.DeleteFunc(b.trips, func(other uint64, _ []api.Trip) bool {
+	maps.DeleteFunc(b.trips, func(other runID, _ []api.Trip) bool {
 		return other != run && !slices.ContainsFunc(b.samples, func(s sample) bool { return s.run == other })
 	})
 }
@@ -122,10 +122,10 @@ type stretch struct {
 	trips   []api.Trip
 }
 
-func (s stretch) run() uint64 { return s.samples[0].run }
+func (s stretch) run() runID { return s.samples[0].run }
 
 func (s stretch) trace() api.Trace {
-	trace := api.Trace{Run: s.run(), Trips: s.trips}
+	trace := api.Trace{Boot: s.run().boot, Stepped: s.run().steppedMillis, Trips: s.trips}
 	for _, sample := range s.samples {
 		trace.Samples = append(trace.Samples, api.Sample{Time: sample.at.Time(), Hz: sample.f.Hz()})
 	}
@@ -200,7 +200,7 @@ func encode(stretches []stretch) []byte {
 	const longestSample = 2 * 10
 	var b []byte
 	for _, s := range stretches {
-		head := wire.List(wire.Uint(nil, s.run()), s.trips, appendTrip)
+		head := wire.List(wire.Int(wire.Uint(nil, s.run().boot), s.run().steppedMillis), s.trips, appendTrip)
 		var body []byte
 		var last sample
 		for _, sample := range s.samples {
@@ -231,7 +231,7 @@ func readTrip(r *wire.Reader) api.Trip {
 func decode(b []byte) (stretches []stretch, err error) {
 	r := wire.NewReader(b)
 	for r.More() {
-		last := sample{run: r.Uint()}
+		last := sample{run: runID{r.Uint(), r.Within(1 << 43)}}
 		s := stretch{trips: wire.ReadList(&r, readTrip)}
 		body := wire.NewReader(r.Bytes())
 		for body.More() {

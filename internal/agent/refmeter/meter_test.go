@@ -68,8 +68,8 @@ func TestAStepOfTheWallClockBeginsANewRunAfterTheDip(t *testing.T) {
 		}
 		for _, post := range taken {
 			for _, trip := range post.Trips {
-				if post.Run == lastRefused.Run || trip.Sent.Sub(zero).Milliseconds() != trip.Millis {
-					t.Errorf("run %d, after run %d, has the trip %v", post.Run, lastRefused.Run, trip)
+				if post.Boot != lastRefused.Boot || post.Stepped-lastRefused.Stepped != -24*3_600_000 || trip.Sent.Sub(zero).Milliseconds() != trip.Millis {
+					t.Errorf("boot %d, stepped by %d ms, has the trip %v", post.Boot, post.Stepped, trip)
 				}
 			}
 		}
@@ -145,7 +145,7 @@ func TestADipSurvivesAnOutageAndARestart(t *testing.T) {
 func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 	var b backlog
 	for i := range maxSamples + 1 {
-		s := sample{1, unit.UTC(1000 * (i + 1)), 50_000}
+		s := sample{runID{boot: 1}, unit.UTC(1000 * (i + 1)), 50_000}
 		if i == 10 {
 			s.f = 49_700
 		}
@@ -157,7 +157,7 @@ func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	samples := []sample{{7, 1_767_225_600_000, 49_990}, {7, 1_767_225_600_050, 49_700}}
+	samples := []sample{{runID{7, -100}, 1_767_225_600_000, 49_990}, {runID{7, -100}, 1_767_225_600_050, 49_700}}
 	f.Add(encode([]stretch{{samples, []api.Trip{{Reading: api.Reading{Clock: "a", Millis: 5}, Sent: samples[0].at.Time(), Took: 3}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if samples, err := decode(b); err == nil && len(b) < 10_000 {

@@ -26,7 +26,7 @@ const (
 // A Run is a stretch of the trace that a live meter dated by one clock, which did not jump.
 // After a hole the same clock begins another, with the same ID.
 type Run struct {
-	ID uint64
+	ID timeline.RunID
 	Span
 	// Left holds the samples that the operator has not replaced or erased. It is zero if there are none.
 	Left Span
@@ -69,11 +69,11 @@ func (m *Meter) Basis(e Event) Basis {
 // ErrRepeats is returned for a live meter's samples that lie before the end of its previous run.
 var ErrRepeats = errors.New("the meter's clock has gone back")
 
-// AddLive is [Meter.Add] for a live meter's samples, and its trips, which are readings of the nodes' clocks.
+// AddLive is [Meter.Add] for a live meter's samples, and its trips, which are readings of the nodes' clocks. There may be only trips.
 //
 // Dates rest on a trace whose times only rise. So it leaves out what a run says of the time before the
 // previous one ended. If that is all of the samples, or shows a dip, it returns ErrRepeats and changes nothing.
-func (m *Meter) AddLive(run uint64, samples Trace, trips []timeline.Tie) error {
+func (m *Meter) AddLive(run timeline.RunID, samples Trace, trips []timeline.Tie) error {
 	samples = m.notReplaced(samples)
 	ended := m.endBefore(run)
 	first := samples.search(ended + 1)
@@ -84,25 +84,33 @@ func (m *Meter) AddLive(run uint64, samples Trace, trips []timeline.Tie) error {
 		m.extendRun(run, posted)
 	}
 	m.Add(samples[first:])
-	if n := len(m.Runs); n == 0 || m.Runs[n-1].ID != run || m.Runs[n-1].To <= ended {
-		return nil // all that the run posted has been replaced
-	}
-	// A trip from before the run's first sample would lie in the break before it.
-	began := m.Runs[slices.IndexFunc(m.Runs, func(r Run) bool { return r.ID == run && r.To > ended })].From
-	for _, trip := range trips {
-		trip.Run = run
-		if trip.OnTrace().From >= max(began, ended+1) {
-			m.Ties = m.Ties.With(trip)
-		}
-	}
-	if len(m.Ties) > maxTies {
-		m.Ties = m.Ties.Thinned(maxTies*3/4, func(r timeline.Range) bool { return len(m.Near(Span(r))) > 0 })
-	}
+	m.addTrips(run, trips)
 	return nil
 }
 
+// addTrips keeps trips by the first clock of their boot, so they stay true whatever becomes of the run's samples.
+func (m *Meter) addTrips(run timeline.RunID, trips []timeline.Tie) {
+	for _, trip := range trips {
+		trip.Boot = run.Boot
+		trip.Zero.From -= unit.UTC(run.Stepped)
+		trip.Zero.To -= unit.UTC(run.Stepped)
+		m.Ties = m.Ties.With(trip)
+	}
+	if len(m.Ties) <= maxTies {
+		return
+	}
+	steps := make(map[uint64][]unit.UTC)
+	for _, r := range m.standingRuns() {
+		steps[r.ID.Boot] = append(steps[r.ID.Boot], unit.UTC(r.ID.Stepped))
+	}
+	m.Ties = m.Ties.Thinned(maxTies*3/4, func(t timeline.Tie) bool {
+		on := t.OnTrace()
+		return slices.ContainsFunc(steps[t.Boot], func(step unit.UTC) bool { return len(m.Near(Span{on.From + step, on.To + step})) > 0 })
+	})
+}
+
 // endBefore returns the last sample that is left of any run but the given one, or zero.
-func (m *Meter) endBefore(run uint64) unit.UTC {
+func (m *Meter) endBefore(run timeline.RunID) unit.UTC {
 	for _, r := range slices.Backward(m.Runs) {
 		if r.ID != run && r.Left != (Span{}) {
 			return r.Left.To
@@ -112,7 +120,7 @@ func (m *Meter) endBefore(run uint64) unit.UTC {
 }
 
 // extendRun notes that a run has posted a span. Other runs give up what they had posted from there on, which has been erased.
-func (m *Meter) extendRun(id uint64, s Span) {
+func (m *Meter) extendRun(id timeline.RunID, s Span) {
 	if n := len(m.Runs); n > 0 && m.Runs[n-1].ID == id && s.From <= m.Runs[n-1].To.Add(MaxGap) {
 		last := &m.Runs[n-1]
 		last.To = max(last.To, s.To)
@@ -124,7 +132,6 @@ func (m *Meter) extendRun(id uint64, s Span) {
 	for i := range m.Runs {
 		if r := &m.Runs[i]; r.To >= s.From {
 			r.To = s.From - 1
-			m.Ties = m.Ties.Until(r.ID, r.To)
 		}
 	}
 	m.Runs = slices.DeleteFunc(m.Runs, func(r Run) bool { return r.From > r.To })
@@ -141,23 +148,31 @@ func (m *Meter) cutRuns(period Span) {
 	}
 }
 
-// Evidence returns all that puts the nodes' clocks on the trace. A run that has any samples left
-// still has the trace's clock. One that has none may have had the wrong time, and counts for nothing.
+// Evidence returns all that puts the nodes' clocks on the trace.
 func (m *Meter) Evidence() timeline.Evidence {
-	counts := make(map[uint64]bool)
-	for _, r := range m.Runs {
-		counts[r.ID] = counts[r.ID] || r.Left != Span{}
-	}
-	runs := slices.DeleteFunc(slices.Clone(m.Runs), func(r Run) bool { return !counts[r.ID] })
-	ties := slices.DeleteFunc(slices.Clone(m.Ties), func(t timeline.Tie) bool { return !counts[t.Run] })
+	evidence := timeline.Measured(m.Ties, m.standingRuns())
+	evidence.Links = m.Links
+	evidence.TrustWall = m.TrustWall
+	return evidence
+}
 
-	evidence := timeline.Evidence{Ties: ties, Links: m.Links, TrustWall: m.TrustWall}
-	for i := 1; i < len(runs); i++ {
-		if before, after := runs[i-1], runs[i]; before.ID != after.ID {
-			evidence.Breaks = append(evidence.Breaks, ties.BreakBetween(before.ID, after.ID, timeline.Range{From: before.To, To: after.From}))
+// standingRuns returns the runs that still have the trace's clock, which are those with any samples left.
+// One that has none may have had the wrong time. Neighbours with the same clock are joined.
+func (m *Meter) standingRuns() (runs []timeline.Run) {
+	stands := make(map[timeline.RunID]bool)
+	for _, r := range m.Runs {
+		stands[r.ID] = stands[r.ID] || r.Left != Span{}
+	}
+	for _, r := range m.Runs {
+		switch n := len(runs); {
+		case !stands[r.ID]:
+		case n > 0 && runs[n-1].ID == r.ID:
+			runs[n-1].To = r.To
+		default:
+			runs = append(runs, timeline.Run{ID: r.ID, Range: timeline.Range(r.Span)})
 		}
 	}
-	return evidence
+	return runs
 }
 
 // evidenceAround returns the part of the evidence that dates a span, for placing among the events within a horizon.

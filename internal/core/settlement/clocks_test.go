@@ -20,6 +20,8 @@ func trip(clock uint64, booted, seconds float64) timeline.Tie {
 	return timeline.Tie{Clock: clock, From: reading, To: reading, Zero: timeline.Range{From: at(booted) - 5, To: at(booted) + 5}}
 }
 
+func boot(n uint64) timeline.RunID { return timeline.RunID{Boot: n} }
+
 func calmFrom(from, to float64) Trace { return corners(from, 50, to, 50).sampled(time.Second) }
 
 func TestARunNeverRepeatsATime(t *testing.T) {
@@ -34,12 +36,12 @@ func TestARunNeverRepeatsATime(t *testing.T) {
 		"a dip repeats":                    {withDip, 0},
 	} {
 		var m Meter
-		_ = m.AddLive(1, calmFrom(0, 100), nil)
-		err := m.AddLive(2, c.samples, []timeline.Tie{trip(7, 0, 95), trip(7, 0, 125)})
+		_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
+		err := m.AddLive(boot(2), c.samples, []timeline.Tie{trip(7, 0, 95), trip(7, 0, 125)})
 		switch {
 		case c.begins == 0 && (!errors.Is(err, ErrRepeats) || len(m.Runs) != 1 || len(m.Events)+len(m.Ties) > 0):
 			t.Errorf("%s: got %v, and the runs %v", name, err, m.Runs)
-		case c.begins != 0 && (err != nil || m.Runs[1].From != c.begins || len(m.Ties) != 1):
+		case c.begins != 0 && (err != nil || m.Runs[1].From != c.begins || len(m.Evidence().Ties) != 1):
 			t.Errorf("%s: got %v, the runs %v and the ties %v", name, err, m.Runs, m.Ties)
 		}
 	}
@@ -47,19 +49,64 @@ func TestARunNeverRepeatsATime(t *testing.T) {
 
 func TestAFastRunIsForgottenOnceItIsErased(t *testing.T) {
 	var m Meter
-	_ = m.AddLive(1, calmFrom(0, 100), []timeline.Tie{trip(7, 0, 50)})
-	_ = m.AddLive(2, calmFrom(140, 160), []timeline.Tie{trip(7, 40, 150)})
-	if err := m.AddLive(1, calmFrom(121, 130), nil); !errors.Is(err, ErrRepeats) {
+	_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(7, 0, 50)})
+	_ = m.AddLive(boot(2), calmFrom(140, 160), []timeline.Tie{trip(7, 40, 150)})
+	if err := m.AddLive(boot(1), calmFrom(121, 130), nil); !errors.Is(err, ErrRepeats) {
 		t.Fatalf("the true clock's samples got %v", err)
 	}
 	m.Replace(Span{at(140), at(150)}, nil)
 	m.Replace(Span{at(150), at(160)}, nil)
-	if err := m.AddLive(1, calmFrom(121, 130), nil); err != nil {
+	if err := m.AddLive(boot(1), calmFrom(121, 130), nil); err != nil {
 		t.Fatal(err)
 	}
-	if evidence := m.Evidence(); len(evidence.Breaks) > 0 || len(evidence.Ties) != 1 || evidence.Ties[0].Run != 1 {
+	if evidence := m.Evidence(); len(evidence.Breaks) > 0 || len(evidence.Ties) != 1 || evidence.Ties[0].Boot != 1 {
 		t.Errorf("the evidence is %+v, want only the first run's tie", evidence)
 	}
+}
+
+// In each case the meter's wall clock is wrong from 110 s to 140 s, and only then does it read clock 7.
+func TestTripsOutliveTheSamplesOfAWrongWallClock(t *testing.T) {
+	const day = 86_400
+	first := boot(2)
+	for name, play := range map[string]func(m *Meter){
+		"it boots a day fast, so its samples are refused, and is then set": func(m *Meter) {
+			_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
+			_ = m.AddLive(first, nil, tripsFrom(110, 140, day))
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, calmFrom(141, 200), nil)
+		},
+		"it boots 20 s fast, is set, and its samples are erased": func(m *Meter) {
+			_ = m.AddLive(boot(1), calmFrom(0, 100), nil)
+			_ = m.AddLive(first, calmFrom(130, 160), tripsFrom(110, 140, 20))
+			m.Replace(Span{at(130), at(160)}, nil)
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -20_000}, calmFrom(141, 200), nil)
+		},
+		"it goes a day slow, and reboots": func(m *Meter) {
+			_ = m.AddLive(first, calmFrom(0, 109), nil)
+			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -1000 * day}, nil, tripsFrom(110, 140, -day))
+			_ = m.AddLive(boot(3), calmFrom(170, 200), nil)
+		},
+	} {
+		var m Meter
+		play(&m)
+		var line timeline.Timeline
+		line.Advance(timeline.Reading{Clock: 7, At: unit.Instant(125 * time.Second), Time: at(5000)})
+		evidence := m.Evidence()
+		date := line.Map(evidence).Locate(checkin.Moment{Era: line.Era(), Time: line.Now})
+		if Span(date.Range).length() > timeline.Sharp || !Span(date.Range).Holds(at(125)) {
+			t.Errorf("%s: 125 s has the date %v", name, date)
+		}
+		if len(evidence.Breaks) != 1 || evidence.Breaks[0].Meets(timeline.Range{From: at(111), To: at(139)}) {
+			t.Errorf("%s: the breaks are %v, want one that lies outside the trips", name, evidence.Breaks)
+		}
+	}
+}
+
+// tripsFrom reads clock 7, which booted at zero, once a second. The meter's clock is so many seconds ahead.
+func tripsFrom(from, to, ahead float64) (trips []timeline.Tie) {
+	for now := from; now <= to; now++ {
+		trips = append(trips, trip(7, ahead, now+ahead))
+	}
+	return trips
 }
 
 // A meter whose every trip disagrees with the last, on ever new clocks, is as bad as one can be.
@@ -71,7 +118,7 @@ func TestTiesAreBoundedAndARevisionKeepsFew(t *testing.T) {
 		for i := range 500 {
 			trips = append(trips, trip(uint64(hour), float64(i%2), from+float64(7*i)))
 		}
-		_ = m.AddLive(1, corners(from, 50, from+1, 50), trips)
+		_ = m.AddLive(boot(1), corners(from, 50, from+1, 50), trips)
 	}
 	if n := len(m.Ties); n > maxTies || n < maxTies/4 {
 		t.Errorf("the meter has %d ties", n)
@@ -184,7 +231,7 @@ func (d *deadDay) post(from float64, trace Trace) {
 	if from >= deadUntil {
 		run = 2
 	}
-	_ = d.meter.AddLive(run, trace, trips)
+	_ = d.meter.AddLive(boot(run), trace, trips)
 }
 
 // Believing no wall clock must not cost the ordinary case.

@@ -1,6 +1,68 @@
 package timeline
 
-import "prearm/protocol/unit"
+import (
+	"slices"
+
+	"prearm/protocol/unit"
+)
+
+// A RunID names a clock of the live meter that never jumps. It is the monotonic clock of one boot, plus a constant.
+type RunID struct {
+	Boot uint64
+	// Stepped is how far the run's clock is ahead of the first in that boot.
+	Stepped Millis `json:",omitempty"`
+}
+
+// A Run is a stretch of the trace that has the time of one such clock.
+type Run struct {
+	ID RunID
+	Range
+}
+
+func (r Run) has(t Tie) bool { return t.Boot == r.ID.Boot && r.Meets(t.OnTrace()) }
+
+// Measured returns the evidence that a live meter gives. The ties are by the first clock of their boots.
+// The runs are in order of time, and neighbours have different clocks.
+//
+// A boot's clocks differ by known steps, so one run puts all of its boot's ties on the trace, even those
+// from a time when the meter's wall clock was wrong. The run reaches as far as they do, short of its neighbours.
+func Measured(ties Ties, runs []Run) (evidence Evidence) {
+	byBoot := make(map[uint64]Ties)
+	for _, t := range ties {
+		byBoot[t.Boot] = append(byBoot[t.Boot], t)
+	}
+	reached := slices.Clone(runs)
+	for i, run := range runs {
+		room := unbounded
+		if i > 0 {
+			room.From = min(reached[i-1].To+1, run.From)
+			if runs[i-1].ID.Boot == run.ID.Boot {
+				room.From = run.From // so that no reading is put on the trace twice
+			}
+		}
+		if i+1 < len(runs) {
+			room.To = runs[i+1].From - 1
+			if runs[i+1].ID.Boot == run.ID.Boot {
+				room.To = run.To
+			}
+		}
+		for _, t := range byBoot[run.ID.Boot] {
+			t.Zero = t.Zero.shifted(run.ID.Stepped)
+			t.From = max(t.From, Millis(room.From-t.Zero.From))
+			t.To = min(t.To, Millis(room.To-t.Zero.To))
+			if t.From <= t.To {
+				evidence.Ties = append(evidence.Ties, t)
+				reached[i].From = min(reached[i].From, max(t.Zero.shifted(t.From).To, room.From))
+				reached[i].To = max(reached[i].To, t.Zero.shifted(t.To).From)
+			}
+		}
+	}
+	slices.SortStableFunc(evidence.Ties, byClock)
+	for i := 1; i < len(runs); i++ {
+		evidence.Breaks = append(evidence.Breaks, evidence.Ties.breakBetween(reached[i-1], reached[i]))
+	}
+	return evidence
+}
 
 // A Break is the stretch of the trace between one run of the meter and the next. The two runs' clocks
 // may disagree, so the break may truly have taken no time, or any time.
@@ -10,12 +72,13 @@ type Break struct {
 	Slow, Fast Millis
 }
 
-// BreakBetween returns the break between two runs. A node's clock that both runs have read measures it.
-func (ts Ties) BreakBetween(earlier, later uint64, stretch Range) Break {
+// breakBetween returns the break between two runs. A node's clock that both runs have read measures it.
+func (ts Ties) breakBetween(earlier, later Run) Break {
+	stretch := Range{earlier.To, later.From}
 	b := Break{Range: stretch, Slow: Millis(farOff), Fast: stretch.width()}
 	for i := 1; i < len(ts); i++ {
 		before, after := ts[i-1], ts[i]
-		if before.Clock != after.Clock || before.Run != earlier || after.Run != later || !before.OnTrace().hull(after.OnTrace()).Meets(stretch) {
+		if before.Clock != after.Clock || !earlier.has(before) || !later.has(after) {
 			continue
 		}
 		drifted := before.Zero.widened(drift(after.From - before.To))

@@ -34,8 +34,8 @@ func (s *Server) readClock(context.Context, *struct{}) (*body[api.NodeClock], er
 
 // tiesOf returns what each of a live meter's round trips proves.
 func tiesOf(trace api.Trace) ([]timeline.Tie, error) {
-	if trace.Run == 0 && len(trace.Trips) > 0 {
-		return nil, invalid("there are trips, but no run: say which clock dated them")
+	if trace.Boot == 0 && len(trace.Trips) > 0 {
+		return nil, invalid("there are trips, but no boot: say which clock dated them")
 	}
 	var ties []timeline.Tie
 	for _, trip := range trace.Trips {

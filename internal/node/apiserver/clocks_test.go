@@ -392,8 +392,8 @@ func TestALiveMetersStatementTrustsNoClock(t *testing.T) {
 		w.meterLive()
 		crossing := time.Now().Add(time.Second)
 		w.live(homes, 14*time.Second)
-		w.ok(w.PostLive(w.ctx, api.Trace{Run: 1, Samples: recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)}))
-		w.refused(w.PostLive(w.ctx, api.Trace{Run: 2, Samples: recording(crossing, 50)}), http.StatusConflict, "clock has gone back")
+		w.ok(w.PostLive(w.ctx, api.Trace{Boot: 1, Samples: recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)}))
+		w.refused(w.PostLive(w.ctx, api.Trace{Boot: 2, Samples: recording(crossing, 50)}), http.StatusConflict, "clock has gone back")
 		for _, h := range homes {
 			w.checkIn(h, h.report(1, crossing.Add(time.Hour)))
 		}

@@ -39,7 +39,7 @@ func newRateLimits() rateLimits {
 // since the fleet group bounds them itself.
 func (a rateLimits) wait(ctx context.Context, role fleet.Role, c *fleet.Command) error {
 	limiter := a[role]
-	if limiter == nil || c.Measure != nil {
+	if limiter == nil || c.PostsMeter() {
 		return nil
 	}
 	cost := 1

@@ -44,7 +44,7 @@ type Meter struct {
 	erased []period
 
 	mu    sync.Mutex
-	trips map[uint64][]api.Trip // by run; yet to be posted
+	trips map[meterRun][]api.Trip // by run; yet to be posted
 }
 
 // A period includes its start and not its end.
@@ -77,7 +77,7 @@ func (s meterState) ahead() time.Duration {
 // own, and uses c only to make that and to import recordings.
 func NewMeter(c *client.Client, hz func(time.Time) float64) *Meter {
 	now := time.Now()
-	return &Meter{admin: c, hz: hz, began: now, unsent: now, trips: map[uint64][]api.Trip{}}
+	return &Meter{admin: c, hz: hz, began: now, unsent: now, trips: map[meterRun][]api.Trip{}}
 }
 
 // schedule tells the meter of its faults. Any that outlast the run end when the run does.
@@ -146,9 +146,25 @@ func (m *Meter) stateAt(t time.Time) (state meterState) {
 	return state
 }
 
-// runOf numbers the meter's clock, which differs with each boot, and with each error that it has.
-func (m *Meter) runOf(s meterState) uint64 {
-	return 1 + uint64(crc32.ChecksumIEEE(fmt.Append(nil, m.began.UnixNano(), s.boot, s.ahead())))
+// A meterRun is a clock of the meter, which differs with each boot, and with each error that it has.
+type meterRun struct {
+	boot    uint64
+	stepped time.Duration
+}
+
+// runOf returns the meter's clock. Like a real meter, it knows its steps since it booted, and not its error.
+func (m *Meter) runOf(s meterState) meterRun {
+	booted, reboots := m.began, 0
+	if faults := m.faults.Load(); faults != nil {
+		for _, f := range *faults {
+			if f.reboots && reboots < s.boot {
+				booted = f.to
+				reboots++
+			}
+		}
+	}
+	boot := 1 + uint64(crc32.ChecksumIEEE(fmt.Append(nil, m.began.UnixNano(), s.boot)))
+	return meterRun{boot, s.ahead() - m.stateAt(booted).ahead()}
 }
 
 // dated returns what the meter's clock shows at t. It counts by the monotonic clock, as a real meter's does.
@@ -206,7 +222,7 @@ func (m *Meter) send(ctx context.Context, stretch period, state meterState) erro
 	}
 }
 
-func (m *Meter) post(ctx context.Context, run uint64, samples []api.Sample) error {
+func (m *Meter) post(ctx context.Context, run meterRun, samples []api.Sample) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	if m.poster.Load() == nil {
@@ -222,7 +238,7 @@ func (m *Meter) post(ctx context.Context, run uint64, samples []api.Sample) erro
 	delete(m.trips, run)
 	m.mu.Unlock()
 
-	err := m.poster.Load().PostLive(ctx, api.Trace{Samples: samples, Run: run, Trips: trips})
+	err := m.poster.Load().PostLive(ctx, api.Trace{Samples: samples, Boot: run.boot, Stepped: run.stepped.Milliseconds(), Trips: trips})
 	if err != nil {
 		m.failures++
 		m.poster.Load().Prefer(m.failures) // a node that is cut off may not know the token
