@@ -45,7 +45,8 @@ and the meter keeps them. We did not shift the new run to fit: if the old one wa
 
 **Ties belong to the meter's boot, and not to a run.** They used to go with their run's samples, so a meter with the wrong time gave none: its posts were refused, or the operator erased them.
 Yet it read the nodes' clocks as well as ever, and it knows exactly how far it has stepped. So a post gives the step, the cluster keeps its trips even if it refuses the samples, and any run of that boot that
-stands in the trace puts them all on it. A break is then only the time between the last trip of one boot and the first of the next. The meter could have dated its trips again after each step, but one that reboots while it is wrong never gets to.
+stands in the trace puts them all on it. A break is then only the time between the last trip of one boot and the first of the next. A boot that never had the right time is *bridged* to one that did, by a node's clock that both read.
+The meter could have dated its trips again after each step, but one that reboots while it is wrong never gets to.
 
 **A device gives every date that it can.** It cannot know which clocks the meter has read, so a report has a date in each of the last six eras, at 6 bytes each, for 33 minutes after a change of leader. Once
 most nodes have rebooted, a shard leaves a report unsaved until its device has dated it in the new era. The report goes again with the acknowledgement, so the wait is no longer. That also carries dates across a restore.
@@ -92,6 +93,11 @@ In the middle of such a day a date is about 90 s wide, so a faulty sensor's repo
 
 **Two worlds.** The meter is dead, and nodes and homes have power only round one of two like dips, 20 s apart. In one world that is the first dip, and the nodes' clocks are right. In the other it is the second, and they are 20 s slow.
 Every clock reads the same in both at every message, so a system gives one answer in both, and only `unplaced` is true in both (`TestReportsAreUnplacedInTwoWorldsThatLookTheSame`). That is why [a reply is a clue](../docs/promises.md) only if the meter could read its clock.
+
+**A boot of the meter that nothing connects.** The grid has like dips at 62 s and 82 s. The meter, the nodes and the homes all have power for 32 s round just one of them, and none from 8 s until then, or from then until 100 s.
+The meter's wall clock is wrong for that whole boot, so its samples are refused or erased, and the operator imports the true recording. In one world the power comes at 40 s, and the meter is 24 h fast. In the other it comes at 60 s,
+and every wall clock is 20 s further behind. Every post, trip and report is the same in both, and so is the import. The system knows that the reports belong to the dip that the meter saw, but not which of the recording's dips that was.
+Only `unplaced` is true in both. Unlike the first case, [the promise does not allow for this one](audits.md#open).
 
 **A recording that is out by just the time between twins.** Let the grid have like dips at 0 and at T, and let the homes answer only the one at T. A recording of the first alone, with its clock T fast, has the same bytes as a true recording of the second.
 The reports and the ties are the same too. So nothing can tell, and the statement says that it trusted the recording. The same goes for `trust wall`. If the dips are unlike, the shard's reports [show it](placement.md#what-it-cannot-know).

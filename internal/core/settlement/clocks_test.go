@@ -59,12 +59,15 @@ func TestAFastRunIsForgottenOnceItIsErased(t *testing.T) {
 	if err := m.AddLive(boot(1), calmFrom(121, 130), nil); err != nil {
 		t.Fatal(err)
 	}
-	if evidence := m.Evidence(); len(evidence.Breaks) > 0 || len(evidence.Ties) != 1 || evidence.Ties[0].Boot != 1 {
-		t.Errorf("the evidence is %+v, want only the first run's tie", evidence)
+	isFast := func(tie timeline.Tie) bool {
+		return !Span(tie.Zero).Holds(at(0)) || Span(tie.Zero).length() > timeline.Sharp
+	}
+	if evidence := m.Evidence(); len(evidence.Breaks) > 0 || len(evidence.Ties) == 0 || slices.ContainsFunc(evidence.Ties, isFast) {
+		t.Errorf("the evidence is %+v, want ties only by the first run's clock", evidence)
 	}
 }
 
-// In each case the meter's wall clock is wrong from 110 s to 140 s, and only then does it read clock 7.
+// In each case the meter's wall clock is wrong from 110 s to 140 s, which is the only time that it reads clock 7.
 func TestTripsOutliveTheSamplesOfAWrongWallClock(t *testing.T) {
 	const day = 86_400
 	first := boot(2)
@@ -79,6 +82,11 @@ func TestTripsOutliveTheSamplesOfAWrongWallClock(t *testing.T) {
 			_ = m.AddLive(first, calmFrom(130, 160), tripsFrom(110, 140, 20))
 			m.Replace(Span{at(130), at(160)}, nil)
 			_ = m.AddLive(timeline.RunID{Boot: 2, Stepped: -20_000}, calmFrom(141, 200), nil)
+		},
+		"it is a day fast for a whole boot, in which it reads a clock that it read before": func(m *Meter) {
+			_ = m.AddLive(boot(1), calmFrom(0, 100), []timeline.Tie{trip(8, 0, 99)})
+			_ = m.AddLive(first, nil, append(tripsFrom(110, 140, day), trip(8, day, day+105)))
+			_ = m.AddLive(boot(3), calmFrom(170, 200), nil)
 		},
 		"it goes a day slow, and reboots": func(m *Meter) {
 			_ = m.AddLive(first, calmFrom(0, 109), nil)

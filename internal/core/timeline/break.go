@@ -28,7 +28,7 @@ func (r Run) has(t Tie) bool { return t.Boot == r.ID.Boot && r.Meets(t.OnTrace()
 // from a time when the meter's wall clock was wrong. The run reaches as far as they do, short of its neighbours.
 func Measured(ties Ties, runs []Run) (evidence Evidence) {
 	byBoot := make(map[uint64]Ties)
-	for _, t := range ties {
+	for _, t := range ties.bridged(runs) {
 		byBoot[t.Boot] = append(byBoot[t.Boot], t)
 	}
 	reached := slices.Clone(runs)
@@ -62,6 +62,57 @@ func Measured(ties Ties, runs []Run) (evidence Evidence) {
 		evidence.Breaks = append(evidence.Breaks, evidence.Ties.breakBetween(reached[i-1], reached[i]))
 	}
 	return evidence
+}
+
+// maxBridges bounds the boots in a row, none with a run, that [Ties.bridged] reaches across.
+const maxBridges = 4
+
+// A bridge says that another boot's first clock was ahead of some boot's by a time in ahead.
+type bridge struct {
+	to    uint64
+	ahead Range
+}
+
+// bridged gives the ties of a boot that has no run to one that has, if both read the same node's clock.
+func (ts Ties) bridged(runs []Run) Ties {
+	hasRun := make(map[uint64]bool)
+	for _, run := range runs {
+		hasRun[run.ID.Boot] = true
+	}
+	ts = slices.Clone(ts)
+	for range maxBridges {
+		bridges := ts.narrowestBridges(hasRun)
+		if len(bridges) == 0 {
+			break
+		}
+		for i, t := range ts {
+			if b, found := bridges[t.Boot]; found {
+				ts[i].Boot = b.to
+				ts[i].Zero = Range{t.Zero.From + b.ahead.From, t.Zero.To + b.ahead.To}
+			}
+		}
+	}
+	return ts
+}
+
+// narrowestBridges returns the best bridge from each boot that has no run, and has a bridge.
+func (ts Ties) narrowestBridges(hasRun map[uint64]bool) map[uint64]bridge {
+	bridges := make(map[uint64]bridge)
+	for i := 1; i < len(ts); i++ {
+		from, to := ts[i-1], ts[i]
+		if from.Clock != to.Clock || hasRun[from.Boot] == hasRun[to.Boot] {
+			continue
+		}
+		drifted := drift(to.From - from.To)
+		if hasRun[from.Boot] {
+			from, to = to, from
+		}
+		ahead := Range{to.Zero.From - from.Zero.To, to.Zero.To - from.Zero.From}.widened(drifted)
+		if best, found := bridges[from.Boot]; !found || ahead.width() < best.ahead.width() {
+			bridges[from.Boot] = bridge{to.Boot, ahead}
+		}
+	}
+	return bridges
 }
 
 // A Break is the stretch of the trace between one run of the meter and the next. The two runs' clocks

@@ -237,6 +237,18 @@ func TestReportsAreUnplacedInTwoWorldsThatLookTheSame(t *testing.T) {
 	}
 }
 
+// The meter is a day fast for the whole of the boot that sees the first of two like dips. The nodes lose power in that
+// boot, so only it reads the clocks that date the reports. But it also read the clocks that the boot before had read.
+func TestAMeterThatNeverHadTheRightTimeStillPlacesReports(t *testing.T) {
+	t.Parallel()
+	o := play(t, parsed(t, `{name: bridged, seed: 1, duration: 130s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
+		frequency: {points: [[0s, 50], [62s, 50], [62.5s, 49.6], [66s, 49.6], [66.5s, 50], [82s, 50], [82.5s, 49.6], [86s, 49.6], [86.5s, 50]]},
+		faults: [{at: 8s, for: 32s, do: reboot_meter}, {at: 15s, for: 65s, do: meter, by: 24h}, {at: 50s, for: 1s, do: kill, node: all},
+			{at: 72s, for: 28s, do: reboot_meter}, {at: 72s, for: 28s, do: kill, node: all}, {at: 72s, for: 28s, do: reboot_devices, share: 1}]}`), powerLoss)
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+	o.demand(t, o.UnplacedRecords == 0, "%d of %d records are unplaced", o.UnplacedRecords, o.Records)
+}
+
 func clockSchedule(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 5))
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
