@@ -11,9 +11,9 @@ A like dip gave 3.1% before the planner spared drained batteries. Deriving the m
 **A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
 Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan the other regions are whole, but after an abrupt recovery the shrinking one was short until about 1.4 s after the release. No test plays that.
 
-**A meter with the wrong time gives no clue, though promise 10 says that it should.** The checker takes such a meter for one that is not live, but it does read the nodes' clocks.
-With `&& f.By == 0` added to `notLive` in `check/clues.go`, reboot schedules 9600040 and 9600153 of the first 240 leave reports `unplaced` that could be placed. In the first the meter boots a day fast,
-sees a dip, and can reach every node for 26 s. The cause was not traced. Until it is mended, the checker is looser than the promise.
+**Promise 10 asks for one thing that no system can do.** It counts a reply as a clue if the meter's boot that saw the dip could read its clock. But that boot may have had the wrong time throughout, and read no node's clock that another boot read.
+Once its samples are replaced, [nothing says which of two like dips it saw](ties.md#what-no-system-can-know). The system then says `unplaced`, and the checker, which follows the promise, calls that broken.
+To see it, give `TestAMeterThatNeverHadTheRightTimeStillPlacesReports` its first `kill` at 8 s, for 32 s. The owners must say whether such a boot counts as having seen the dip.
 
 **A small region fell short once, and [nothing explains it](planner.md#tiny-regions).** It has not happened again, but no fix is known to have cured it.
 
@@ -81,7 +81,7 @@ Each "tightened" below has a doctored history or a planted bug that passed befor
 | old responses count at their peak | Sound. The promise speaks of the responses that began, until those loads are restored. |
 | others may be short by the excess | Tightened. Near the trigger the excess was multiplied by up to 300, so a change of product alone excused any shortfall. |
 | the old cover after a dip | Tightened. A loan may be kept, but not raised. |
-| which replies are clues | Worked out from the faults alone. Tightened three times: one dead or paused node spoiled every reply; a meter that was briefly live did not see a dip; and a faulty sensor's report could be in the wrong event. Still looser for [a meter with the wrong time](#open), and for one that boots under a second before a device notices the dip. |
+| which replies are clues | Worked out from the faults alone. Tightened four times: one dead or paused node spoiled every reply; a meter that was briefly live did not see a dip; one with the wrong time gave no clue; and a faulty sensor's report could be in the wrong event. Still looser for a meter that boots under a second before a device notices the dip. |
 | merged reports | Looser: their energy is in no statement, and their events say `unplaced`. Tightened to one merge for each activation that found the backlog full. |
 | reports in parts | Tightened. Parts were left out of the bytes that a device had stored, so no check covered their quota. |
 | partial cuts | Sound for each home. A cut of a few homes still excuses the whole region's deliverable power. |

@@ -27,8 +27,8 @@ type meterBoot struct {
 // findMeterBoots lists the meter's boots.
 func (w *world) findMeterBoots() {
 	always := span{-forever, w.Duration}
-	// A meter that reads the wrong frequency still reads the nodes' clocks.
-	notLive := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.Hz == 0 })
+	// A meter that reads the wrong frequency, or has the wrong time, still reads the nodes' clocks.
+	notLive := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.Hz == 0 && f.By == 0 })
 	w.meterBoots = nil
 	for _, boot := range always.less(w.faultSpans(func(f history.Fault) bool { return f.Do == "reboot_meter" })) {
 		live := longEnough(boot.less(notLive))

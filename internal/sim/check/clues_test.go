@@ -38,6 +38,10 @@ var clockClues = []doctoring{
 		unread(s, h)
 		s.run.Faults[0].Hz = 49.7
 	}},
+	{"or only has the wrong time", "settlement energy", couldBePlaced, func(s *story, h *home) {
+		unread(s, h)
+		s.run.Faults[0].By = 24 * time.Hour
+	}},
 	{"or it comes back for 5 s", "settlement energy", couldBePlaced, unplacedDespite(faultOf("meter", 30, 70), faultOf("meter", 75, 100), faultOf("kill", 40, 41, 0))},
 	{"for a little less is not enough", "", "", unplacedDespite(faultOf("meter", 30, 70), faultOf("meter", 74.9, 100), faultOf("kill", 40, 41, 0))},
 	{"nor is it if the node is paused", "", "", unplacedDespite(faultOf("meter", 30, 70), faultOf("pause", 69, 100, 0), faultOf("kill", 40, 41, 0))},
