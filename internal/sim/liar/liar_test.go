@@ -95,6 +95,9 @@ func TestSomeStrategyLiesInEveryField(t *testing.T) {
 		l.Wake()
 		lie(l, func(honest, forged *checkin.Request) {
 			note(*honest, *forged)
+			if forged.Part != nil {
+				note(checkin.Report{}, *forged.Part)
+			}
 			for _, report := range forged.Reports {
 				if len(honest.Reports) == 0 { // so the report is made up
 					note(checkin.Report{}, report)

@@ -264,7 +264,7 @@ func (l *Liar) babble(q *checkin.Request) {
 	curve := func() plan.Curve {
 		return pick(l, plan.Curve{}, plan.Curve{Level: plan.Deepest}, plan.Curve{Shape: plan.Line}).WithWatts(watts())
 	}
-	q.AckOnly, q.Frozen, q.Unanswered, q.CanDateAgain = l.oneIn(2), l.oneIn(2), l.oneIn(2), l.oneIn(2)
+	q.AckOnly, q.Frozen, q.Unanswered = l.oneIn(2), l.oneIn(2), l.oneIn(2)
 	q.CanDateAgain = q.AckOnly && q.Frozen
 	q.Calm, q.HeldFor = span(), span()
 	q.Version = pick(l, q.Version, q.Version, l.grants[1].Version, q.Version+1, 0)
@@ -276,8 +276,15 @@ func (l *Liar) babble(q *checkin.Request) {
 		r.Version, r.Curve = pick(l, 0, r.Version, maxCount), curve()
 		r.Baseline, r.ToFull, r.Duration = -watts(), span(), span()
 		r.Power = []checkin.Breakpoint{{After: span(), Watts: watts()}, {After: span(), Watts: -watts()}}
+		r.Skipped = pick(l, 0, 0, 1, checkin.MaxPoints-len(r.Power))
 		l.muddleDating(&r)
 		q.Reports = append(q.Reports, r)
+	}
+	q.Part = nil
+	if last := len(q.Reports) - 1; last >= 0 && l.oneIn(3) {
+		q.Part = new(q.Reports[last])
+		q.Part.Partial = true
+		q.Reports = q.Reports[:last]
 	}
 }
 
