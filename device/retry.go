@@ -46,8 +46,8 @@ const (
 	// round trips. An acknowledgement that changes no curve waits for them. It goes at a random moment
 	// between ackFromPercent and ackUntilPercent of the rest, counted from the release.
 	unheldDelay     = 300 * time.Millisecond
-	ackFromPercent  = 85
-	ackUntilPercent = 200
+	ackFromPercent  = 80
+	ackUntilPercent = 165
 )
 
 type retry struct {
@@ -85,11 +85,13 @@ func (d *Device) Prefer(gateway int) { d.retry.home = gateway % d.config.Gateway
 // holdAcknowledgement returns when to acknowledge a fresh plan that changes no curve, and when the
 // last such acknowledgement is due from any home. Either may have passed. resend is what the reply named.
 func (d *Device) holdAcknowledgement(resend time.Duration) (send, end unit.Instant) {
-	reports := min(resend, maxResendDelay) - unheldDelay
+	reports := resend - unheldDelay
 	if reports <= 0 {
 		return 0, 0
 	}
-	from, until := reports*ackFromPercent/100, reports*ackUntilPercent/100
+	// No reply may keep a device quiet for longer than its envelope allows (promise 9).
+	until := min(reports*ackUntilPercent/100, d.config.Envelope.Silence/2, maxResendDelay)
+	from := until * ackFromPercent / ackUntilPercent
 	return d.exchange.released.Add(from + d.randomDuration(until-from)), d.exchange.released.Add(until)
 }
 

@@ -164,7 +164,7 @@ class Controller {
     this.#noteRearmed(reply);
 
     const refused = grant !== undefined && !taken;
-    const ackAt = firstSinceRelease && !reply.confirm && this.#reports.unsaved.length === 0 ? this.#rearming.since + ackDelay(reply.resend) : 0;
+    const ackAt = firstSinceRelease && !reply.confirm && this.#reports.unsaved.length === 0 ? this.#rearming.since + ackDelay(reply.resend, this.#link.gateways.longestSilence) : 0;
     if (ackAt > this.#now()) {
       this.#ackHeld = true;
       this.#checkInAt = ackAt;

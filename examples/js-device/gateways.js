@@ -20,8 +20,9 @@ function fromRandomStart(list) {
 }
 
 // ackDelay is how long after the release to acknowledge a plan whose curve has not changed, given the reply's resend.
-function ackDelay(resend = 0) {
-  return Math.max(Math.min(resend, MAX_RESEND_WAIT) - UNHELD_WAIT, 0) * (0.85 + 1.15 * Math.random());
+function ackDelay(resend = 0, silence) {
+  const end = Math.min(1.65 * Math.max(resend - UNHELD_WAIT, 0), silence / 2, MAX_RESEND_WAIT);
+  return end * (0.48 + 0.52 * Math.random());
 }
 
 class Gateways {
