@@ -209,6 +209,23 @@ func (t Topology) Members() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.State == Removed })
 }
 
+// Gateways returns the active nodes at which a shard's homes check in. If there is more than one zone,
+// they are not all in the same. The shards' sets overlap round a ring of the nodes, so that load can
+// pass from any node to any other. Seats would not do: they form groups of five that share no shard.
+func (t Topology) Gateways(id checkin.ShardID) (gateways Seats) {
+	active := t.activeInterleaved()
+	count := min(len(active), len(gateways))
+	start := (int(id) - 1) * len(active) / max(len(t.Groups)-1, 1)
+	for i := range count {
+		gateways[i] = active[(start+i)%len(active)]
+	}
+	elsewhere := slices.DeleteFunc(active, func(n NodeID) bool { return t.zoneOf(n) == t.zoneOf(gateways[0]) })
+	if len(elsewhere) > 0 && !slices.ContainsFunc(elsewhere, gateways.Has) {
+		gateways[count-1] = elsewhere[int(id)%len(elsewhere)]
+	}
+	return gateways
+}
+
 // Named returns the member with the given name.
 func (t Topology) Named(name string) (Node, error) {
 	var names []string

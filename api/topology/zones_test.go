@@ -185,6 +185,24 @@ func TestASeatStaysVacantRatherThanGiveAZoneTheMajority(t *testing.T) {
 	checkPlaced(t, top)
 }
 
+func TestAShardsGatewaysAreNeverAllInOneZone(t *testing.T) {
+	for _, zones := range []string{"aaaaabbbbbccccc", "aaaaaaaaaaaabbcc", "aaaab"} {
+		top, used := zoned(zones, len(zones)), map[NodeID]bool{}
+		for _, id := range top.Shards() {
+			gateways := top.Gateways(id)
+			for _, gateway := range gateways {
+				used[gateway] = true
+			}
+			if distinct := slices.Compact(slices.Sorted(slices.Values(gateways[:]))); len(distinct) < Voters || mostInAZone(top, gateways) == Voters {
+				t.Errorf("in %s, shard %d has the gateways %v", zones, id, gateways)
+			}
+		}
+		if len(used) != len(zones) {
+			t.Errorf("in %s, only %d nodes are gateways", zones, len(used))
+		}
+	}
+}
+
 func TestAForgottenZoneIsRefused(t *testing.T) {
 	_, founding := New(append(sites(4), siteIn('a', 5)), []Region{{Name: "north", Devices: 1}})
 	_, adding := zoned("abcab", 1).Add(site(6))

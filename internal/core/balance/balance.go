@@ -1,9 +1,9 @@
 // Package balance says which gateway each home uses, so that in a storm every node is done at the same
 // time, however unlike their machines are.
 //
-// A home's gateways are the five nodes that hold its shard. So they span zones as the seats do, and
-// a node forwards to only as many shards as it has seats, however large the cluster is. The home
-// prefers one of the five, and each shard's homes are divided among them to suit the nodes' costs.
+// All the homes of a shard have the same five gateways. So a node forwards to only a few shards, however
+// large the cluster is. A home prefers one of the five, and each shard's homes are divided among them to
+// suit the nodes' costs.
 package balance
 
 import (
@@ -20,12 +20,15 @@ import (
 const (
 	// MaxRatio bounds a node's part of the homes, either way, against the equal part. Wrong parts are
 	// worse than equal ones, and a node may be wrong about itself, or stolen. With fewer shards
-	// than nodes, the seats may allow no part within the bound.
+	// than nodes, the sets of gateways may allow no part within the bound.
 	MaxRatio = 3
 	// worthwhilePercent is how much shorter the storm must get for homes to be moved. Measurements differ by less.
 	worthwhilePercent = 8
+	// underusedPercent is how many more homes one node must be able to take, for them to be moved
+	// even so. In a large cluster, one machine that has recovered shortens the storm very little.
+	underusedPercent = 40
 	// fittingRounds is enough to fit the shards' divisions to the nodes' parts within 1%.
-	fittingRounds = 40
+	fittingRounds = 200
 )
 
 // Costs are what one home's storm takes of each node: see [storm.Machine.HomeCost]. A node that is
@@ -41,11 +44,11 @@ type Plan struct {
 	shards map[checkin.ShardID]*division
 }
 
-// A division is one shard's homes, by the seat whose holder they prefer.
+// A division is one shard's homes, by the gateway that they prefer.
 type division struct {
-	seats topology.Seats
-	homes [topology.Voters]float64
-	total float64
+	gateways topology.Seats
+	homes    [topology.Voters]float64
+	total    float64
 }
 
 // New returns the plan for a topology. Every node works out the same from the same fleet config.
@@ -55,10 +58,10 @@ func New(t topology.Topology, costs Costs) *Plan {
 	var total float64
 	for _, region := range t.Regions {
 		for _, id := range region.Shards {
-			d := &division{seats: t.Seats(topology.GroupID(id)), total: float64(region.Devices) / float64(len(region.Shards))}
-			for seat, holder := range d.seats {
-				if holder != topology.Nobody {
-					d.homes[seat] = 1
+			d := &division{gateways: t.Gateways(id), total: float64(region.Devices) / float64(len(region.Shards))}
+			for i, node := range d.gateways {
+				if node != topology.Nobody {
+					d.homes[i] = 1
 				}
 			}
 			p.shards[id] = d
@@ -108,19 +111,19 @@ func (c Costs) of(n topology.NodeID) time.Duration {
 }
 
 // fit scales the divisions to the nodes' parts and to the shards' sizes in turn, which is iterative
-// proportional fitting. If the seats allow no exact fit, the shards' sizes win.
+// proportional fitting. If the sets of gateways allow no exact fit, the shards' sizes win.
 func (p *Plan) fit(divisions []*division, wanted map[topology.NodeID]float64) {
 	for range fittingRounds {
 		for _, d := range divisions {
 			var sum float64
-			for seat, holder := range d.seats {
-				if d.homes[seat] > 0 {
-					d.homes[seat] *= wanted[holder] / p.Homes[holder]
-					sum += d.homes[seat]
+			for i, node := range d.gateways {
+				if d.homes[i] > 0 {
+					d.homes[i] *= wanted[node] / p.Homes[node]
+					sum += d.homes[i]
 				}
 			}
-			for seat := range d.homes {
-				d.homes[seat] *= d.total / cmp.Or(sum, 1)
+			for i := range d.homes {
+				d.homes[i] *= d.total / cmp.Or(sum, 1)
 			}
 		}
 		p.addUp(divisions)
@@ -130,9 +133,9 @@ func (p *Plan) fit(divisions []*division, wanted map[topology.NodeID]float64) {
 func (p *Plan) addUp(divisions []*division) {
 	clear(p.Homes)
 	for _, d := range divisions {
-		for seat, holder := range d.seats {
-			if holder != topology.Nobody {
-				p.Homes[holder] += d.homes[seat]
+		for i, node := range d.gateways {
+			if node != topology.Nobody {
+				p.Homes[node] += d.homes[i]
 			}
 		}
 	}
@@ -150,12 +153,12 @@ func (p *Plan) Gateways(id checkin.DeviceID, up func(topology.NodeID) bool) (gat
 	for ; first < topology.Voters-1 && rest >= d.homes[first]; first++ {
 		rest -= d.homes[first]
 	}
-	stride := 1 + int(uint8(id>>16))%(topology.Voters-1) // five is prime, so any stride reaches every seat
+	stride := 1 + int(uint8(id>>16))%(topology.Voters-1) // five is prime, so any stride reaches them all
 	next := 0
 	for _, wantUp := range [...]bool{true, false} {
 		for i := range topology.Voters {
-			if holder := d.seats[(first+i*stride)%topology.Voters]; holder != topology.Nobody && up(holder) == wantUp {
-				gateways[next] = uint16(holder)
+			if node := d.gateways[(first+i*stride)%topology.Voters]; node != topology.Nobody && up(node) == wantUp {
+				gateways[next] = uint16(node)
 				next++
 			}
 		}
@@ -178,6 +181,15 @@ func (p *Plan) Storm(costs Costs) (longest time.Duration) {
 
 // WorthMoving reports whether homes should be moved from this plan to one for newly measured costs.
 func (p *Plan) WorthMoving(t topology.Topology, measured Costs) bool {
-	now, then := p.Storm(measured), New(t, measured).Storm(measured)
-	return now > storm.MinResendDelay && then*100 < now*(100-worthwhilePercent)
+	next := New(t, measured)
+	now, then := p.Storm(measured), next.Storm(measured)
+	if now <= storm.MinResendDelay {
+		return false
+	}
+	for n, homes := range next.Homes {
+		if homes*100 > p.Homes[n]*(100+underusedPercent) {
+			return true
+		}
+	}
+	return then*100 < now*(100-worthwhilePercent)
 }

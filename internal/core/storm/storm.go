@@ -124,14 +124,14 @@ func CommitDelay(took time.Duration) time.Duration {
 
 // These set how long a device waits for a reply before its first resend. A shorter wait finds a dead
 // gateway or a lost packet sooner. But even a merged copy costs a packet, so the wait is as long as
-// the node needs to answer every report. That is reportsPercent of the storm, since homes hold their
-// acknowledgements back for as long, unless their curves have changed.
+// the node needs to answer every report. The reports are half of a storm, but reportsPercent
+// allows for a machine that turns out slower than it measured.
 const (
 	MinResendDelay = 300 * time.Millisecond
 	maxResendDelay = 4 * time.Second
-	reportsPercent = 50
-	// resendLead brings the resend forward a little. Copies of the last few reports cost less than a lost one's wait.
-	resendLead = 150 * time.Millisecond
+	reportsPercent = 70
+	// resendLead brings the resend forward. A short storm is over before copies can pile up, and a lost report would wait.
+	resendLead = 450 * time.Millisecond
 )
 
 // ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing

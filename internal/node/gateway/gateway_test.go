@@ -65,7 +65,10 @@ func withGateway(t *testing.T, test func(*bench)) {
 			Enroll:     []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}},
 		})
 		p.hold(cluster.Secret)
-		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}, Devices: 1}}, Groups: []topology.Seats{{}, {wellNode, deadNode, self}}}
+		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}, Devices: 1}}, Groups: make([]topology.Seats, 2)}
+		for _, id := range []topology.NodeID{self, wellNode, deadNode} {
+			layout.Nodes = append(layout.Nodes, topology.Node{ID: id, State: topology.Active})
+		}
 		homes := balance.New(layout, nil)
 		p.Gateway = gateway.Open(gateway.Config{
 			Conn: socket{bench: p}, Shards: p, Clock: clock.NewRuntime(),
