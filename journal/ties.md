@@ -56,7 +56,7 @@ We first meant a link to be a tie made by hand, but no operator knows what a nod
 
 ## What the schedules found
 
-`TestRebootSchedules` adds faulty sensors, loss of power and reboots of the meter to the clock schedules. Seeds 9600000 to 9601999 were fixed before any was played. Every seed that failed is kept for CI.
+`TestRebootSchedules` adds faulty sensors, loss of power and reboots of the meter to the clock schedules. Seeds 9600000 to 9601999 were fixed before any was played. Every seed that failed and was mended is kept for CI.
 
 | play | failed |
 |---|---|
@@ -66,8 +66,9 @@ We first meant a link to be a tie made by hand, but no operator knows what a nod
 | a third time | 3 |
 | a fourth | 1 |
 | a fifth | none; 1.2% of the 800,000 records were `unplaced` |
+| a sixth, with a meter that has the wrong time counted as live | 1: 9601914, which is [open](audits.md#open) |
 
-Goroutines ran freely, so each play met other orders, and a sixth may find more. Four of those failures broke promise 5, as a region came back from a cut. They stopped once the hand-over had been rewritten: 0 of 60 orders.
+Goroutines ran freely, so each play met other orders, and another may find more. Four of those failures broke promise 5, as a region came back from a cut. They stopped once the hand-over had been rewritten: 0 of 60 orders.
 
 Nearly all were faulty sensors, whose reports have no true shape to fall back on, and so need a sharp date.
 
