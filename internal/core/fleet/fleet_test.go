@@ -209,7 +209,8 @@ func TestRegionsTurnStaticBesideDroopResponses(t *testing.T) {
 	}
 	g.must(Command{Advance: g.Config.NextStep(summaries)})
 	// Three quarters of the way down the line, the old contract meets the new. The north's responses are then 750 W.
-	if got := g.Config.Rollout.Ordered; got.Product != contract.Static || got.Shares["north"] != 600 || got.Shares["coast"] != 1200-750 {
+	// That leaves the coast 450 W, less a quarter of the 150 W that it may borrow.
+	if got := g.Config.Rollout.Ordered; got.Product != contract.Static || got.Shares["north"] != 600 || got.Shares["coast"] != 1200-750-38 {
 		t.Errorf("ordered %+v", got)
 	}
 }
@@ -243,6 +244,46 @@ func TestEveryMixOfStaticAndDroopShardsIsUnderOneContract(t *testing.T) {
 				most += max(owes(contract.Droop, s.Assignment.Share+s.Excess, f), g.Config.Assignment(s.Shard).Share)
 			}
 			if most > max(owes(contract.Droop, old.Total(), f), due.Total())+3 { // a watt of rounding for each shard
+				t.Fatalf("at %v, %d W may be in force under %+v", f, most, g.Config.Rollout.Ordered)
+			}
+		}
+	})
+}
+
+// The same holds whatever has been lent by then. A shard's summary may be from before or after a loan.
+func TestNoLoanTakesAMixOfStaticAndDroopShardsOverBothContracts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		anyShare := rapid.SampledFrom([]unit.Watts{600, 900, 1200})
+		old := sold(contract.Droop, 2400, anyShare.Draw(t, "old coast"))
+		due := sold(contract.Static, anyShare.Draw(t, "north"), anyShare.Draw(t, "coast"))
+		g := founded(t)
+		g.must(Command{Amend: &contract.Schedule{Standing: old}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		g.must(Command{Amend: &contract.Schedule{Standing: due}})
+
+		var summaries []shard.Summary
+		for id := shard.ID(1); id <= 3; id++ {
+			summaries = append(summaries, shard.Summary{Shard: id, Assignment: g.Config.Assignment(id), PlansFit: true})
+		}
+		summaries[0].Excess = unit.Watts(rapid.IntRange(1, 600).Draw(t, "excess"))
+		lender, borrower := &summaries[1], &summaries[2]
+		lent := unit.Watts(rapid.IntRange(0, int(lender.Assignment.Share)).Draw(t, "lent"))
+		if lent > borrower.Assignment.Share.Percent(borrower.Assignment.Cover) || rapid.Bool().Draw(t, "in the summary") {
+			lender.Lent, lender.Loans = lent, []shard.Loan{{Lender: lender.Shard, Borrower: borrower.Shard, Lent: lent}}
+		}
+		step := g.Config.NextStep(summaries)
+		if step == nil || step.Static == nil {
+			t.Fatalf("the fleet stays on droop: %+v", step)
+		}
+		g.must(Command{Advance: step})
+		for f := plan.Full; f <= plan.Trigger; f++ {
+			var most unit.Watts
+			for i, loans := range []unit.Watts{0, -lent, lent} {
+				s := summaries[i]
+				most += max(owes(contract.Droop, s.Assignment.Share+s.Excess+loans, f), g.Config.Assignment(s.Shard).Share+loans)
+			}
+			inUse := summaries[0].Assignment.Share + summaries[0].Excess + lender.Assignment.Share + borrower.Assignment.Share
+			if most > max(owes(contract.Droop, inUse, f), due.Total())+3 { // a watt of rounding for each shard
 				t.Fatalf("at %v, %d W may be in force under %+v", f, most, g.Config.Rollout.Ordered)
 			}
 		}

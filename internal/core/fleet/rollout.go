@@ -114,44 +114,63 @@ func (c *Config) Shrunk(s *shard.Summary) bool { return s.Shrunk && c.isCurrent(
 
 // NextStep returns the step of the rollout that the summaries of all the shards allow, or nil.
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
-	shrunk, lending, excess := true, false, unit.Watts(0)
+	shrunk, excess := true, unit.Watts(0)
 	for i := range summaries {
 		s := &summaries[i]
 		if !s.PlansFit || !c.isCurrent(s) {
 			return nil
 		}
 		shrunk = shrunk && s.Shrunk
-		lending = lending || s.Lent > 0
 		excess = min(excess+s.Excess, c.Rollout.Due.Total()) // a step that no droop line covers has no bound
 	}
-	switch {
-	case shrunk:
+	if shrunk {
 		return &Advance{Shrunk: c.Rollout.Revision}
-	case c.Rollout.awaitsStatic() && !lending && excess < c.Rollout.Due.Total(): // a greater excess would leave the others nothing
-		return &Advance{PlansFit: c.Rollout.Revision, Static: c.staticShares(summaries)}
-	case c.Rollout.room(excess) > 0:
-		return &Advance{PlansFit: c.Rollout.Revision, Excess: excess}
-	default:
-		return nil
 	}
+	if c.Rollout.awaitsStatic() && excess < c.Rollout.Due.Total() { // a greater excess would leave the others nothing
+		if shares := c.staticShares(summaries); shares != nil {
+			return &Advance{PlansFit: c.Rollout.Revision, Static: shares}
+		}
+	}
+	if c.Rollout.room(excess) > 0 {
+		return &Advance{PlansFit: c.Rollout.Revision, Excess: excess}
+	}
+	return nil
 }
 
 // staticShares returns the shares at which regions may turn static, while droop responses outlast the change.
+// It returns nil if no shares are safe.
 //
 // Each shard then either stays under the droop line of the budget that it has in use, or has come down to
-// its static share. So that share is the shard's part of the new contract, in proportion to the budget in
+// its static limit. So that limit is the shard's part of the new contract, in proportion to the budget in
 // use. At every frequency, any mix of the two kinds of shard is then under one contract or the other (promise 5).
+//
+// A loan adds to the limit in full, so the share is cut in its place. A lender may go on lending until it hears of
+// this step, so the cut allows for the most that the shard could borrow.
 func (c *Config) staticShares(summaries []shard.Summary) map[string]unit.Watts {
 	var inUse unit.Watts
+	lentTo := map[shard.ID]unit.Watts{}
 	for i := range summaries {
-		inUse += summaries[i].Assignment.Share + summaries[i].Excess
+		s := &summaries[i]
+		inUse += s.Assignment.Share + s.Excess
+		for _, loan := range s.Loans {
+			if loan.Lender == s.Shard {
+				lentTo[loan.Borrower] += loan.Outstanding()
+			}
+		}
 	}
 	shares := maps.Clone(c.Rollout.Ordered.Shares)
 	for i := range summaries {
 		s := &summaries[i]
+		own := s.Assignment.Share + s.Excess
+		borrowable := min(s.Assignment.Share.Percent(s.Assignment.Cover), inUse-own)
+		loans := max(lentTo[s.Shard], borrowable)
+		share := handover.Portion(c.Rollout.Due.Total(), own+loans, inUse) - loans
+		// A borrower that has also lent may have no share left to cut.
+		if share < 0 || s.Lent > 0 && lentTo[s.Shard] > 0 {
+			return nil
+		}
 		region, _ := c.Topology.RegionOf(s.Shard)
-		part := handover.Portion(c.Rollout.Due.Total(), s.Assignment.Share+s.Excess, inUse)
-		shares[region.Name] = min(shares[region.Name], part*unit.Watts(len(region.Shards)))
+		shares[region.Name] = min(shares[region.Name], share*unit.Watts(len(region.Shards)))
 	}
 	return shares
 }
