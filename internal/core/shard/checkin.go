@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/planner"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -16,6 +17,10 @@ import (
 
 // recallDelay is how soon a device is asked to check in again when its spare power is wanted.
 const recallDelay = time.Second
+
+// promptRecallDelay is the same for a device that reported before the shard had room to make its plan static. The
+// reserve is owed again one second after the release.
+const promptRecallDelay = recallDelay / 4
 
 // maxCheckInGap is the longest mean time that a shard wants between one device's check-in and another's. A
 // small shard shortens the period of devices with spare power to achieve it.
@@ -175,7 +180,7 @@ func (s *Shard) serve(from *arrival, b planner.Budget) {
 		s.noteBreach(i, NeverGranted)
 	}
 	if !q.AckOnly {
-		s.scheduleNext(from.id, c, a, draw, crowded)
+		s.scheduleNext(from.id, c, a, b, draw, crowded)
 	}
 	if a.FalseResponse {
 		if claimedBefore { // one such request may be from a true dip, and only late
@@ -346,7 +351,7 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 }
 
 // scheduleNext decides when the device is to be heard from again.
-func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account, d draw, crowded bool) {
+func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account, b planner.Budget, d draw, crowded bool) {
 	period, reported := s.assignment.Terms.CheckIn, len(s.request.Reports) > 0
 	c.confirm = a.Sent.Curve != a.Held.Curve || a.MissedPlan() || s.ledger.SureFor(a) < 2*period
 
@@ -361,6 +366,9 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 	switch {
 	case a.Recalled:
 		soon := min(recallDelay, period*3/4)
+		if reported && s.turningStatic(b) {
+			soon = min(soon, promptRecallDelay)
+		}
 		c.next = between(soon, soon*5/4, d.interval)
 	case crowded || !a.Sure():
 		c.next = d.intervalAfterCrowd(period)
@@ -371,6 +379,13 @@ func (s *Shard) scheduleNext(id checkin.DeviceID, c *contact, a *ledger.Account,
 		// The device has just been released, and a lender may want its share as soon as its load is restored.
 		c.next = min(c.next, max(a.RestoredBy().End(), recallDelay))
 	}
+}
+
+// turningStatic reports whether the shard is over a static limit, and still has plans from the droop product. It
+// can make none of them static until enough devices have reported that their responses are over.
+func (s *Shard) turningStatic(b planner.Budget) bool {
+	planned := &s.ledger.Planned
+	return b.Over && b.Product == contract.Static && planned.Steps[0] < planned.Total
 }
 
 // reply answers the request that has just been served.
