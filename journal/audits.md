@@ -11,8 +11,8 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 A response ends at the earlier of its restore slot and its own moment after the sustain time, and the id sets those independently, so [two ramps add up](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once).
 A like dip gave 3.1% before the planner spared drained batteries. Deriving the moment from the slot might make the ramps one. It has not been tried.
 
-**A change from droop to static still waits while a loan is out.** If it also shrinks a region that is responding, the whole fleet then [stays on the droop line](contract-changes.md#a-change-in-a-long-dip) until those loads are restored.
-Near the trigger, other regions are short by more than that region's excess. This is known by reading. With no loan the other regions are whole, but after an abrupt recovery the shrinking one was short until about 1.4 s after the release. No test plays that.
+**A change from droop to static in a dip can leave other regions short by more than the excess, if covers are over 35%.** Their static shares are [cut for all that they could borrow](contract-changes.md#a-change-in-a-long-dip).
+With a very large cover, or a shard that both lends and borrows, the fleet stays on the droop line until the shrinking region's loads are restored. This is known by reading, and no test plays it.
 
 **Promise 10 asks for one thing that no system can do.** It counts a reply as a clue if the meter's boot that saw the dip could read its clock. But that boot may have had the wrong time throughout, and read no node's clock that another boot read.
 Once its samples are replaced, [nothing says which of two like dips it saw](ties.md#what-no-system-can-know). The system then says `unplaced`, and the checker, which follows the promise, calls that broken.

@@ -68,10 +68,22 @@ and a region that had not changed was at 37 to 48% of its share for a check-in p
 Let shard *i* have *u* of the budget in use, all shards *U*, and let the new contract be *D*. The shard's static share is at most *uD/U*. While it is over that, it makes no plan static, and so stays under *hu* where the line has height *h*.
 Any mix of shards is thus under the greater of *hU* and *D*, which are within the old contract and the new. The cuts add up to no more than the excess, *U − D*. A droop plan that has no room to become static is ended, which makes room for others.
 
-In twelve runs, with three depths, two cuts of the share and two speeds of recovery, the other region was never short by more than the excess (`virtual.TestAStaticBlockBeginsInADroopDip` has two). What is left:
+In twelve runs, with three depths, two cuts of the share and two speeds of recovery, the other region was never short by more than the excess (`virtual.TestAStaticBlockBeginsInADroopDip` has two).
 
-- After an abrupt recovery the *shrinking* region was itself short near the trigger, in four runs of six. In the two that we looked into, that lasted until about 1.4 s after the release. It can make no plan static until it is under its new limit.
-- The fleet still waits on the droop line while any loan is out, which the argument above does not cover. It also waits while the excess is as large as the new contract, or a shard cannot be heard.
+**With a loan out.** A loan *b* adds to a static limit in full, so the borrower's share is cut to *(u + b)D/U − b*. The argument then holds with *u + b* for *u*, and for any smaller loan.
+
+| which *b* | |
+|---|---|
+| None: wait on droop while a loan is out | Built first. With a third region cut off, a region that had not changed was at 47% of its share (`TestAStaticBlockBeginsInADroopDipWhileALoanIsOut`). |
+| What is lent now | Unsafe, and so was the first. A lender goes on lending between its summary and the new assignment. |
+| **The most that the shard could borrow** | Chosen. That is its cover, or what it has been lent if that is more. The default cover makes the cuts a quarter deeper, even with no loan. |
+
+By arithmetic, up to a cover of 35% the other regions' cuts pass the excess by less than the 3% that a region may be short. With larger covers they [may pass it by more](audits.md#open).
+The fleet still waits on the droop line while a shard cannot be heard, while a shard both lends and borrows, or while the excess would leave a shard no share.
+
+**After an abrupt recovery** all homes report at once. The first find their shard still over its new limit, so their droop plans are ended and they are recalled. That took a second, and the reserve is owed again one second
+after the release. A halved region was then at 65 to 72% of its share. Those homes are now recalled after a quarter of a second, once for each report (`TestAStaticBlockBeginsInADroopDipThatEndsAbruptly`).
+We first guessed that too few were recalled. Recalling more did not mend it, and the shorter delay passed 12 runs of 12 without that. This was measured on 700 homes, not at full size, where the storm itself takes longer.
 
 The fleet's reserve counts plans, not responses, so it reads low meanwhile. With a third of the contract moved in mid-dip it is 67% under the static product, and 54% under droop, where responses keep the top of the line steep. The dip itself gets all that was armed.
 

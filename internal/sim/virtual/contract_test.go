@@ -102,6 +102,46 @@ amendments: [{at: 20s, for: 10m, mw: {north: %[1]s}, product: static}]`, north))
 	}
 }
 
+// All homes are released together, so the first to report find the north's ceiling still full of droop responses.
+func TestAStaticBlockBeginsInADroopDipThatEndsAbruptly(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, hz := range []string{"49.7", "49.55"} {
+		t.Run(hz, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: static-block-and-abrupt-end-%s
+duration: 150s
+contract: {product: droop, lease: 24s}
+regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 400, mw: 0.09}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, %[1]s], [90s, %[1]s], [91s, 50]]}
+amendments: [{at: 20s, for: 10m, mw: {north: 0.09}, product: static}]`, hz)), crash)
+			o.demandRecovery(t)
+			o.demand(t, o.Counts, "a region was still short a second after the release: %+v", o.Regions)
+		})
+	}
+}
+
+// The west is cut off, so the others have its share on loan when the same block begins.
+func TestAStaticBlockBeginsInADroopDipWhileALoanIsOut(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, north := range []string{"0.16", "0.11"} {
+		t.Run(north, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: static-block-and-loan-%s
+duration: 200s
+contract: {product: droop, lease: 24s}
+regions: [{name: north, devices: 400, mw: 0.18}, {name: south, devices: 400, mw: 0.09}, {name: west, devices: 150, mw: 0.03}]
+frequency: {points: [[0s, 50], [40s, 50], [42s, 49.7], [100s, 49.7], [110s, 50]]}
+amendments: [{at: 50s, for: 10m, mw: {north: %[1]s}, product: static}]
+faults: [{at: 1s, do: cut_region, region: west, for: 159s}]`, north)), crash,
+				at(49*time.Second), shows("a loan", func(fleet, _, _ api.Reserve) bool { return fleet.Borrowed > 0 }))
+			o.demandRecovery(t)
+			o.demand(t, o.Counts, "a region was short by more than the north's responses explain: %+v", o.Regions)
+		})
+	}
+}
+
 // The north cannot be told of the release, so the plans that it was given in the dip must fit the block.
 func TestABlockBeginsInADipThatEndsInACut(t *testing.T) {
 	depth.SkipUnlessLong(t)
