@@ -58,3 +58,29 @@ func TestNoServerMovesTheMomentAtWhichAResponseEnds(t *testing.T) {
 		}
 	})
 }
+
+// If devices took the earlier of the two, load would return twice as fast after a dip that ends near the sustain time.
+func TestAResponseEndsInItsSlotOrAtItsOwnMomentButNotAtTheEarlier(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := armedRig(rapid.Uint64().Draw(t, "seed"), plan.Curve{})
+		grant := usualPlan(2)
+		grant.Curve, grant.Sustain = plan.Curve{Watts: 2000}, time.Minute
+		r.run(21*time.Second, plan.Nominal)
+		r.answer(checkin.Reply{Plan: grant})
+		for r.Setpoint() == 0 {
+			r.run(SamplePeriod, 49_600)
+		}
+		sustained, ownMoment := r.now.Add(grant.Sustain), r.HandBack()
+		r.run(time.Duration(rapid.IntRange(30, 90).Draw(t, "seconds of the dip"))*time.Second, 49_600)
+		for r.Activated() {
+			r.run(SamplePeriod, plan.Nominal)
+		}
+		want := ownMoment
+		if r.now <= sustained {
+			want = r.now.Add(r.config.ID.RestoreDelay(grant.Restore))
+		}
+		if r.now < want && (r.Setpoint() == 0 || r.HandBack() != want) {
+			t.Fatalf("released %v after the sustain time, it delivers %d W until %v, not %v", r.now.Sub(sustained), r.Setpoint(), r.HandBack(), want)
+		}
+	})
+}

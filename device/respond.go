@@ -68,8 +68,7 @@ func (d *Device) act(now unit.Instant) {
 		d.release(now)
 	case d.activated && now >= d.meter.blindAt():
 		d.activation.earlyEnd = true
-		d.response.restoreDelay = 0 // nothing says that the dip is over, or that other homes are restoring
-		d.response.earlier = remainder{}
+		d.response.cutShort(now) // nothing says that the dip is over, or that other homes are restoring
 		d.release(now)
 		d.meter = newMeter(now)
 	}
@@ -123,6 +122,7 @@ func (d *Device) startResponse(now unit.Instant) {
 	d.response = response{
 		version:      version,
 		curve:        curve,
+		sustained:    now.Add(d.plan.Sustain),
 		ends:         d.sustainEnd(now),
 		restoreDelay: d.restoreDelay(version),
 		earlier:      earlier,
@@ -183,7 +183,7 @@ func (d *Device) release(now unit.Instant) {
 
 	if r := &d.response; d.responding && !r.released {
 		r.released = true
-		r.ends = min(r.ends, max(now.Add(r.restoreDelay), r.earlier.ends))
+		r.ends = r.endAfterRelease(now)
 		if d.setpoint == 0 {
 			d.handBack(now)
 		}

@@ -27,8 +27,10 @@ const (
 type response struct {
 	version plan.Version // zero for the fallback
 	curve   plan.Curve
-	// ends is when the equipment is handed back: after the sustain time, or
-	// restoreDelay after the release.
+	// sustained is when the sustain time is over.
+	sustained unit.Instant
+	// ends is when the equipment is handed back: at the device's own moment after sustained, or
+	// restoreDelay after a release that comes by then.
 	ends         unit.Instant
 	restoreDelay time.Duration
 	released     bool
@@ -104,4 +106,19 @@ func (r *response) onStair(now unit.Instant, f unit.Millihertz) unit.Watts {
 		return r.curve.Watts
 	}
 	return 0
+}
+
+// endAfterRelease returns when the equipment is handed back after a release. Within the sustain time that is
+// in the restore slot. After it, the fleet is already letting go at its own moments, and carries on.
+// If each device took the earlier of the two, the fleet's two ramps would add up.
+func (r *response) endAfterRelease(released unit.Instant) unit.Instant {
+	if released > r.sustained {
+		return r.ends
+	}
+	return max(released.Add(r.restoreDelay), r.earlier.ends)
+}
+
+// cutShort makes a release at this moment hand the equipment back at once.
+func (r *response) cutShort(now unit.Instant) {
+	r.sustained, r.restoreDelay, r.earlier = now, 0, remainder{}
 }

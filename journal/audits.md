@@ -7,10 +7,6 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 **Reboot schedule 9601914 breaks promise 10.** A report of an activation at 27.2 s, which was in no event, is counted in the event at 30.2 s. The meter was rebooting from 22 s to 39 s, and homes lost power at 24 s and 28 s.
 `scripts/replay TestRebootSchedules/9601914 1-4` fails in three orders at 8368db1, and in two at f5ec897. The cause was not traced, and CI does not play the seed yet.
 
-**Load returns too fast after a dip that ends near the sustain time.** `TestScenarios/drained` fails on that: 3.4% of the contract a second. Its deliverable power is 99.2%.
-A response ends at the earlier of its restore slot and its own moment after the sustain time, and the id sets those independently, so [two ramps add up](restoring.md#a-thief-who-wants-the-fleet-to-let-go-at-once).
-A like dip gave 3.1% before the planner spared drained batteries. Deriving the moment from the slot might make the ramps one. It has not been tried.
-
 **A change from droop to static in a dip can leave other regions short by more than the excess, if covers are over 35%.** Their static shares are [cut for all that they could borrow](contract-changes.md#a-change-in-a-long-dip).
 With a very large cover, or a shard that both lends and borrows, the fleet stays on the droop line until the shrinking region's loads are restored. This is known by reading, and no test plays it.
 

@@ -56,7 +56,8 @@ Weighing slots by a triangle around each was worse (+15% with a third), since it
 | ratings, and every slot that lies in the same 3.5 s | 12,000 | 204% | 7.9% |
 | a sustain time of 4 s, which is refused | 2,000 | 102% | 5.7% |
 | the least sustain time, in a dip that outlasts it | 2,000 | 218% | 8.5% |
-| the same with crowded slots, in a dip that ends as the responses begin to | 12,000 | 209% | **11.2%** |
+| the same with crowded slots, in a dip that ends as the responses begin to | 12,000 | 210% | 5.8%. It was 11.1% with [two ramps](#a-dip-that-ends-near-the-sustain-time) |
+| that, but a long sustain time for all homes but those whose own moments fall on the crowded slots (played once, not in the test) | 12,000 | 210% | **10.5%**. It was 9.4% |
 | other curves and leases of 1 ms, in mid-dip | 2,000 | 218% | 8.2% |
 | plans of 1 W after the release, and then a second dip comes | 2,000 | 217% | 8.5%. It was 77%, at the second crossing, while the new response took the old one's place |
 | no watts | 2,000 | 0% | |
@@ -74,8 +75,6 @@ that come back at independent, even times with no thief to choose them (2,000 dr
 | 1,000 | 10.1%, 8.8 to 11.9% | 53% |
 | 2,000 | 8.5%, 7.7 to 9.6% | 2% |
 
-The two ramps could be made one only if a silent home's ceiling no longer knew its slot, and
-by default they meet only in a dip of a quarter of an hour.
 A plan of no watts still keeps the fallback from acting: about half of the homes hold one in calm, and their fallbacks are not under the ceiling.
 
 **The price.** Homes that have run low now keep their room under the ceiling until their slot. After a dip of 14 minutes the least deliverable power of a region went from 100.2% to 98.5%, while the rate of return fell from 2.7% to 2.4%.
@@ -93,3 +92,22 @@ No rule in the home mends that. At a tenth a second a thief's 217% lets only 14%
 
 The first share applies only where batteries at their ratings offer more than switched loads do. Without that, it armed more of those loads in a mixed fleet, and under droop they came back at 2.56% a second.
 A fleet whose batteries are all limited by their charge, and has little to spare, has no energy for a second long dip however it is planned.
+
+## A dip that ends near the sustain time
+
+A response used to end at the earlier of its restore slot and its own moment. The id sets those independently, so two ramps added up.
+`TestScenarios/drained`, released about 14 s before the sustain time ends, came back at 3.4% a second. `just-outlasted`, released just after it, came back at 3.9%.
+
+| option | |
+|---|---|
+| derive the own moment from the slot | Our first guess. The orders agree only if the sustain time is a multiple of 45 s, or the moments are counted from the envelope's least. A thief would then choose the moment too: about 16% at most, for 13%. Not built. |
+| after any release, only the slot counts | One ramp, even for a thief. But a response could outlast its sustain time by 90 s, and promise 7 is checked at 45 s. Not built. |
+| squeeze the slots into what is left of those 45 s | One ramp for an honest fleet. But through the sustain time a thief could aim a third of the homes at one instant. Not built. |
+| only the slot within the sustain time, and the earlier of the two after it | `drained` passed. It leaves the case of `just-outlasted` as it was. |
+| **only the slot within the sustain time, and only the own moment after it** | Chosen. `drained` is under 2.5%, with 98.7% deliverable where it had 99.2%. `just-outlasted` is at 2.46%. |
+
+**The price.** After a dip that outlasts the sustain time a home may restore later than its slot. The ledger takes the gap in its evidence of calm as the longest that a dip can have been.
+If that reaches the shortest sustain time in force, silent homes stay in the ceiling for the whole 45 s.
+A battery's offer allows for its own moment, so one that was planned to its last joule may reach its reserve before a later slot.
+
+**What stays.** A thief can still put some homes on each ramp, by giving them different sustain times. That is at most the 8.0% of crowded slots and the 4.8% of the own moments.

@@ -212,6 +212,22 @@ test('rule 15: the release is reported at once, re-arming takes two trips, and t
   assert.equal(bench.request.holding.w, 0);
 });
 
+test('rule 15: a release within the sustain time restores the load in its slot, and a later one at its own moment', () => {
+  const slotDelay = Number(BigInt(`0x${ID}`) % 44_800n);
+  const restoredAfter = (sustain, dip) => {
+    const bench = armed({ sustain });
+    const beganAt = bench.home.time;
+    bench.run(dip, DIP);
+    while (bench.watts > 0) bench.run(50, CALM);
+    return bench.home.time - beganAt;
+  };
+  const ownMoment = STAGGER + 45_000;
+  const early = restoredAfter(ownMoment - 100, ownMoment - 1500);
+  assert.ok(Math.abs(early - (ownMoment - 350 + slotDelay)) < 200, `restored after ${early} ms`);
+  const late = restoredAfter(STAGGER + 100, STAGGER - 500);
+  assert.ok(Math.abs(late - ownMoment) < 300, `restored after ${late} ms`);
+});
+
 test('a step above level 0 comes back on after 0.3 s, then after 3.6 s, then not at all', () => {
   const bench = armed({ curve: { w: 2000, level: 10 } });
   for (const [clearFor, watts] of [[350, 0], [3650, 0], [20_000, 2000]]) {

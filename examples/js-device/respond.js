@@ -60,8 +60,9 @@ class Response {
   #sheddings = 0;
   #lowAt; // when the frequency was last not clear of the threshold
 
-  constructor(terms, endsAt) {
+  constructor(terms, sustainedAt, endsAt) {
     this.terms = terms;
+    this.sustainedAt = sustainedAt; // when the sustain time is over
     this.endsAt = endsAt;
   }
 
@@ -107,7 +108,7 @@ class Activation {
     this.#answeredAt = at;
     const ownMoment = this.crossedAt + stagger;
     const windows = Math.ceil((at + terms.sustain - ownMoment) / RESTORE_WINDOW);
-    this.response = new Response(terms, ownMoment + windows * RESTORE_WINDOW);
+    this.response = new Response(terms, at + terms.sustain, ownMoment + windows * RESTORE_WINDOW);
   }
 
   // measure notes a filtered reading, and the watts that the equipment says that it delivers.
@@ -266,8 +267,11 @@ class Responder {
   #end({ earlyEnd }) { // rule 15
     const { activation } = this;
     if (this.state === 'running') {
-      const delay = this.#response.watts > 0 ? this.#restoreDelay(this.#response.terms) : 0;
-      this.#response.endsAt = Math.min(this.#response.endsAt, Math.max(this.sensor.readAt + delay, this.#remainder?.endsAt ?? 0));
+      const response = this.#response;
+      const releasedAt = this.sensor.readAt;
+      const delay = response.watts > 0 ? this.#restoreDelay(response.terms) : 0;
+      const keepsOwnMoment = response.watts > 0 && releasedAt > response.sustainedAt;
+      if (!keepsOwnMoment) response.endsAt = Math.max(releasedAt + delay, this.#remainder?.endsAt ?? 0);
     }
     this.activation = undefined;
     this.tick();

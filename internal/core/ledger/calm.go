@@ -45,9 +45,15 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 	}
 	if began := l.Now.Slow.Add(-c.For); l.released == 0 || began > l.released {
 		l.calmSince = began
+		if release := began.Add(releaseDelay); longestTrue(release.Sub(l.released)) >= l.shortestSustain {
+			l.ownMomentsEnd = release.Add(plan.RestoreWindow)
+		}
 	}
 	l.released = moment
 	l.restored = c.For - releaseDelay
+	if l.Now.Slow < l.ownMomentsEnd {
+		l.restored = 0
+	}
 	return true
 }
 

@@ -20,7 +20,7 @@ func (l *Ledger) Append(b []byte) []byte {
 	for _, t := range []times{l.terms, l.longest} {
 		b = wire.Int(wire.Int(wire.Int(b, t.lease), t.sustain), t.checkIn)
 	}
-	b = wire.Int(b, l.restored)
+	b = wire.Int(wire.Int(b, l.restored), l.shortestSustain)
 	b = appendReadings(wire.Uint(b, l.Now.term), l.Now.lastRead)
 	b = wire.Uint(b, len(l.accounts))
 	for i := range l.accounts {
@@ -38,7 +38,7 @@ func (l *Ledger) Read(r *wire.Reader) {
 	for _, t := range []*times{&l.terms, &l.longest} {
 		*t = times{lease: time.Duration(r.Int()), sustain: time.Duration(r.Int()), checkIn: time.Duration(r.Int())}
 	}
-	l.restored = time.Duration(r.Int())
+	l.restored, l.shortestSustain = time.Duration(r.Int()), time.Duration(r.Int())
 	l.Now.term, l.Now.lastRead = r.Uint(), readReadings(r)
 	l.accounts = make([]Account, r.Count())
 	for i := range l.accounts {
@@ -52,7 +52,7 @@ func (l *Ledger) Len() int { return len(l.accounts) }
 
 func (l *Ledger) instants() []*unit.Instant {
 	return []*unit.Instant{
-		&l.Now.Fast, &l.Now.Slow, &l.Now.lost, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince,
+		&l.Now.Fast, &l.Now.Slow, &l.Now.lost, &l.Now.last, &l.outlived, &l.unknownUntil, &l.quiet, &l.quietSince, &l.released, &l.calmSince, &l.ownMomentsEnd,
 		&l.dueFast, &l.dueSlow, &l.theft.trustFrom, &l.theft.until,
 	}
 }

@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,6 +32,8 @@ type Ledger struct {
 	// earlier terms has ended.
 	terms, longest times
 	outlived       unit.Instant
+	// shortestSustain is the least sustain time of the terms that longest covers.
+	shortestSustain time.Duration
 	// unknownUntil, if not zero, is when the plans that a restore forgot expire.
 	unknownUntil unit.Instant
 	// quiet is a moment, on the slow clock, when no response was running.
@@ -40,6 +43,9 @@ type Ledger struct {
 	// load whose restore delay is at most restored was back on.
 	released unit.Instant
 	restored time.Duration
+	// ownMomentsEnd is when all load is back after the last dip that may have outlasted the sustain time.
+	// After such a dip devices restore at their own moments, and not in their slots.
+	ownMomentsEnd unit.Instant
 	// calmSince is when the calm that ran until released began.
 	calmSince unit.Instant
 	theft     theft
@@ -73,6 +79,7 @@ func (l *Ledger) Allow(t contract.Terms) {
 	}
 	l.outlived = max(l.outlived, l.Now.Slow.Add(longestTrue(l.terms.lease+l.terms.sustain+plan.RestoreWindow)))
 	l.terms = next
+	l.shortestSustain = min(cmp.Or(l.shortestSustain, t.Sustain), t.Sustain)
 	l.longest = times{lease: max(l.longest.lease, t.Lease), sustain: max(l.longest.sustain, t.Sustain), checkIn: max(l.longest.checkIn, t.CheckIn)}
 }
 
@@ -83,7 +90,7 @@ func (l *Ledger) Advance(s Stamp) {
 		l.unknownUntil = 0
 	}
 	if l.Now.Slow >= l.outlived {
-		l.longest = l.terms
+		l.longest, l.shortestSustain = l.terms, l.terms.sustain
 	}
 	if l.Now.Fast >= l.dueFast || l.Now.Slow >= l.dueSlow {
 		l.Sweep()

@@ -180,6 +180,25 @@ func TestSilentHomesLeaveTheCeilingAsTheirLoadsComeBack(t *testing.T) {
 	}
 }
 
+// After such a dip homes restore at their own moments, which may be later than their slots.
+func TestSilentHomesStayInTheCeilingAfterADipThatMayHaveOutlastedTheSustainTime(t *testing.T) {
+	w := armed(t, 5, static, 200)
+	r := w.regions[0]
+	w.quiet = false
+	w.commit(r, shard.Entry{Calm: ledger.Calm{For: time.Minute}})
+	r.cut = true
+	w.run(static.Sustain)
+	for calm := time.Duration(0); calm <= plan.RestoreWindow; calm += time.Second {
+		w.now += time.Second
+		w.commit(r, shard.Entry{Calm: ledger.Calm{Age: time.Second, For: calm}})
+		for _, h := range r.homes {
+			if d, _ := r.Device(h.ID); d.Ceiling < h.plan.Curve.Watts {
+				t.Fatalf("after %v of calm, a home is counted for %d W of %d", calm, d.Ceiling, h.plan.Curve.Watts)
+			}
+		}
+	}
+}
+
 // A fifth of the homes lie, and save their votes for the same beat. A dip begins as the silent homes' leases end.
 func TestLiarsCannotCarryOnePoll(t *testing.T) {
 	w := armed(t, 1, static, 2000)

@@ -61,17 +61,25 @@ func atRating(change func(checkin.DeviceID, *checkin.Request, *plan.Plan)) thief
 	}
 }
 
+// crowdedSlot puts every device that it can into the ten slots that begin at from.
+func crowdedSlot(id checkin.DeviceID, from plan.Slot) plan.Slot {
+	first, second := id.RestoreSlots()
+	if from <= second && second < from+10 {
+		return second
+	}
+	return first
+}
+
 var attempts = map[string]attempt{
 	// Under such terms no home could hold its share again.
 	"one-slot-and-long-terms": {"static", 15 * time.Minute, 5 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
 		p.Lease, p.Sustain = time.Hour, 4*time.Hour
 	})},
 	"crowded-slots": {"static", 15 * time.Minute, 5 * time.Second, atRating(func(id checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
-		first, second := id.RestoreSlots()
-		p.Restore = first
-		if 60 <= second && second < 70 {
-			p.Restore = second
-		}
+		p.Restore = crowdedSlot(id, 60)
+	})},
+	"crowded-slots-as-the-sustain-time-ends": {"static", 20 * time.Second, 20 * time.Second, atRating(func(id checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
+		p.Restore, p.Sustain = crowdedSlot(id, 5), 20*time.Second
 	})},
 	"a-short-sustain-time": {"static", 15 * time.Minute, 10 * time.Second, atRating(func(_ checkin.DeviceID, _ *checkin.Request, p *plan.Plan) {
 		p.Sustain = 4 * time.Second
@@ -111,7 +119,7 @@ func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
 			t.Parallel()
 			// One home is a step, so chance alone can pass a tenth in a small fleet: see journal/restoring.md.
 			homes := 2000
-			if name == "crowded-slots" {
+			if strings.HasPrefix(name, "crowded-slots") {
 				homes = 12_000
 			}
 			ends := 46*time.Second + a.dip

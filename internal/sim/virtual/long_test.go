@@ -25,7 +25,7 @@ func TestScenarios(t *testing.T) {
 		tests["amend"] = func(t *testing.T) { amended(t, shipped(t, "amend")) }
 		tests["power-cut"], tests["no-fleet-group"] = powerCut, noFleetGroup
 		tests["sustain-ends"], tests["dip-as-it-heals"] = sustainEnds, dipAsItHeals
-		tests["drained"] = drained
+		tests["drained"], tests["just-outlasted"] = drained, justOutlasted
 		tests["gb-2019"] = func(t *testing.T) { followsTheLine(t, shipped(t, "gb-2019")) }
 		tests["gb-ordinary"] = func(t *testing.T) { followsTheLine(t, recorded(t, "gb-2019-03-04-ordinary.csv", 280, 240)) }
 		tests["nordic"] = func(t *testing.T) { followsTheLine(t, recorded(t, "nordic-2026-06-01.csv", 0, 180)) }

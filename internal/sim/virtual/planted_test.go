@@ -184,7 +184,7 @@ var plants = []plant{
 	},
 	{
 		"load is not restored", "storm", "owner",
-		in("device:Device.release", "min(r.ends, max(now.Add(r.restoreDelay), r.earlier.ends))", "r.ends + 0"),
+		in("device:Device.release", "r.endAfterRelease(now)", "r.ends + 0"),
 	},
 
 	{

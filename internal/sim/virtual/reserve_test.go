@@ -29,6 +29,21 @@ frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [120s, 49.6], [120.4s, 50]]
 	t.Logf("return rate %v", o.ReturnRateMax)
 }
 
+// justOutlasted is a dip that ends as the responses begin to, so that restore slots and own moments would overlap.
+func justOutlasted(t *testing.T) {
+	o := play(t, parsed(t, `
+name: just-outlasted
+duration: 120s
+contract: {sustain: 60s}
+regions: [{name: north, devices: 12000, mw: 9}]
+frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
+`), crash)
+	o.demandRecovery(t)
+	// The limit is that of sustainEnds: no shard evens out the own moments.
+	o.demand(t, o.RestoreRateMax <= 0.03, "load came back at %v of the contract a second", o.RestoreRateMax)
+	t.Logf("restore rate %v", o.RestoreRateMax)
+}
+
 // drained is a dip of nearly the sustain time, in a fleet of batteries that offers only 120% of its contract.
 // A battery that cannot hold its share again keeps its room under the ceiling until its load is restored.
 func drained(t *testing.T) {
