@@ -4,6 +4,17 @@ Today: [the promises](../docs/promises.md#the-audit) has the latest result. This
 
 ## Open
 
+**Hand-over schedule 9700050 breaks promise 5.** The contract shrinks from 130 to 115 kW as a dip of 30 s begins, under droop, and the region that shrinks is cut off again as it ends.
+At the release, 121,389 W were in force at 49.52 Hz, where the limit is 120,750 W. `scripts/replay TestHandOverSchedules/9700050 1-4` fails in all four orders at 270a420.
+The cause was not traced, so it may lie in the system or in the checker.
+
+**Harsh schedule 9700021 and slow schedule 9700035 fail `contained`.** In each, a region's cut heals just before a dip, while its budget is lent. The loan is then out until 47 s after the release in the first, and 24 s after a second dip's in the other.
+Meanwhile the lender is planned for as little as 32% and 70% of its share, outside the times that are left out. Without liars it is as short, so they are not to blame, but the shortfall is real.
+`scripts/replay TestHarshSchedules/9700021 1-6` and `scripts/replay TestSlowSchedules/9700035 1-6` fail in 11 orders of 12 at d2c7c3d, and in all 12 at 234f812. Both still fail at b633552.
+
+**A replay depends on its surroundings.** One test and order gave one history twice with `PREARM_KEEP`, and another twice without it. Another folder gave a third.
+So keeping the logs of a rare failure may lose it. The cause was not traced.
+
 **Reboot schedule 9601914 breaks promise 10.** A report of an activation at 27.2 s, which was in no event, is counted in the event at 30.2 s. The meter was rebooting from 22 s to 39 s, and homes lost power at 24 s and 28 s.
 `scripts/replay TestRebootSchedules/9601914 1-4` fails in three orders at 8368db1, and in two at f5ec897. The cause was not traced, and CI does not play the seed yet.
 
@@ -36,6 +47,30 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit at d2c7c3d
+
+This followed the new clocks, reports in parts, one-way cuts, given-up disks and the routing of homes by measured capacity. Its author wrote none of them.
+The machine was shared, with a load of 30 to 100 on 32 cores. Nothing that failed was played again to make it pass.
+
+| run | commit | result |
+|---|---|---|
+| the 24 trials, seed 9700000 | d2c7c3d | 23 passed, and **the drill for a stolen node broke promise 9**. There were 11.9 million cases and 135,438 saved reports. No host lagged by more than 123 ms |
+| `sim run --chaos`, seeds 9700001 to 9700006 | d2c7c3d | all kept every promise, and recovered |
+| `storm-kill`, `storm-home-kill` and `storm-uneven` with 60,000 devices, seed 9700000 | d2c7c3d | the same |
+| seeds 9700000 to 9700049 of all nine families, order 1 | d2c7c3d | 448 of 450 passed. **Harsh 9700021 and slow 9700035** are [open](#open) |
+| the drill for a stolen node, seeds 9700000 and 9700100; `TestLiars` and `TestWrongClocks`, seed 9700100 | b633552 | all passed |
+| seeds 9700050 to 9700059 of all nine families, order 1 | b633552 | 89 of 90 passed. **Hand-over 9700050** is [open](#open) |
+
+In the drill that failed, 19 times a home was silent for longer than the 4 s that its credential allows, and one for 13 s. The host lagged by 51 ms. A home held back its acknowledgement
+for as long as the reply's resend delay implied, and the thief named a long one. 0d6cda1 bounds that by the envelope.
+
+A second checker was written from `docs/history.md`, and is not kept here. It judges promises 2, 3 and 4, and the energy of promise 10. It also judges parts of promises 1, 5, 7 and 9: the lease, the start of an activation,
+a step's delivery, the fleet's sum at 49.5 Hz against its largest contract, the owner's limits and the rating. It failed each of twelve doctored histories.
+It found nothing broken in 34 histories of real processes and 542 of virtual time. It cannot tell a thief's replies from the cluster's, so it gives no verdict on the drills for a stolen node,
+and it is too coarse to see the three open failures. Its false alarms were traced one by one. They showed that the page did not say what a rollback repeats, or when a new plan has a `began` record. It now does.
+
+Not run: the tests at the audit's depth, a full-size fleet, separate machines, and the README's timings. Of the commits after b633552, only hand-over 9700050 was played.
 
 ## A second reader
 
