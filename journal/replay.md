@@ -30,6 +30,9 @@ So something had two outcomes, once. Printing the runtime's counters at the star
 A race at start-up decided whether an idle thread was found or a new one made. A thread is an object on the heap, so every later object moved. A map that is keyed by pointers then iterates in another order,
 and `context` cancels its children from one. With more threads than are ever needed, none is made later. We did not try taking the two earlier changes out again.
 
+**A second leak** had the same root. An auditor got other histories with `PREARM_KEEP` set, or set to another folder: the environment is copied to the heap, and writing logs allocates.
+Each run now gets the same variables, of the same lengths, and always writes its logs.
+
 ## Costs
 
 - The patch must be redone for a new release of Go. The script says so if it does not fit.
