@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/balance"
 	"prearm/internal/core/shard"
+	"prearm/internal/core/storm"
 	"prearm/internal/node/gateway"
 	"prearm/internal/sys/clock"
 	"prearm/internal/sys/udp"
@@ -59,11 +61,13 @@ func BenchmarkCrowd(b *testing.B) {
 	const devices, perRead = 48_000, 128
 	c := crowd{in: make(chan []udp.Packet, devices), answered: make(chan int, devices)}
 	keys := &gateway.Keys{Secrets: []seal.Secret{cluster.Secret}}
+	homes := balance.New(topology.Topology{}, nil)
 	g := gateway.Open(gateway.Config{
 		Conn: c, Shards: c, Clock: clock.NewRuntime(),
 		Topology: func() topology.Topology { return topology.Topology{} },
-		Peers:    func() []topology.NodeID { return nil },
-		Keys:     func() *gateway.Keys { return keys },
+		Machine:  func() storm.Machine { return storm.Machine{} }, Plan: func() *balance.Plan { return homes },
+		Peers: func() []topology.NodeID { return nil },
+		Keys:  func() *gateway.Keys { return keys },
 	})
 	defer g.Close()
 
