@@ -1,6 +1,6 @@
 # The audits
 
-Today: [the promises](../docs/promises.md#the-audit) has the latest result. This page has what is still open, and what each audit found.
+[The promises](../docs/promises.md#the-audit) says what an audit covers. This page has what is still open, and what each audit found.
 
 ## Open
 
@@ -11,9 +11,6 @@ The cause was not traced, so it may lie in the system or in the checker.
 **Harsh schedule 9700021 and slow schedule 9700035 fail `contained`.** In each, a region's cut heals just before a dip, while its budget is lent. The loan is then out until 47 s after the release in the first, and 24 s after a second dip's in the other.
 Meanwhile the lender is planned for as little as 32% and 70% of its share, outside the times that are left out. Without liars it is as short, so they are not to blame, but the shortfall is real.
 `scripts/replay TestHarshSchedules/9700021 1-6` and `scripts/replay TestSlowSchedules/9700035 1-6` fail in 11 orders of 12 at d2c7c3d, and in all 12 at 234f812. Both still fail at b633552.
-
-**A replay depends on its surroundings.** One test and order gave one history twice with `PREARM_KEEP`, and another twice without it. Another folder gave a third.
-So keeping the logs of a rare failure may lose it. The cause was not traced.
 
 **Reboot schedule 9601914 breaks promise 10.** A report of an activation at 27.2 s, which was in no event, is counted in the event at 30.2 s. The meter was rebooting from 22 s to 39 s, and homes lost power at 24 s and 28 s.
 `scripts/replay TestRebootSchedules/9601914 1-4` fails in three orders at 8368db1, and in two at f5ec897. The cause was not traced, and CI does not play the seed yet.
@@ -47,6 +44,25 @@ were settled in the wrong event. In 9100319 and 9100390 reports that could have 
 
 The audits at a229329, 27f322c and 382f8c6 each played eighteen trials and 24 chaos schedules on real processes, and none of those failed. The first and the third also cut the power of separate machines.
 All seven of their failures came from the 1,500 schedules in virtual time, whose fleets are so small that one home is up to 3.5% of the contract.
+
+## The audit before the ties
+
+That audit was at 44f36cf, with seed 9200000. Real processes kept every promise, but five of 1,941 schedules failed.
+One was a mistake of the checker, and four break promise 10 under wrong clocks. Of the three clock schedules that failed at af2cd89, 9100296 is mended, though its fix can misplace another report.
+9100319 and 9100390 still broke promise 10: their fix paid false trips, and 599131d took it back. After that only the failing seeds were played again. This audit did not run every test at its full depth.
+
+| run | result |
+|---|---|
+| the 24 trials, twelve at a time, with their data in memory | all passed: 11.9 million cases, 135,346 reports saved and 8,632 operators' steps confirmed |
+| 1,296 clock schedules | 1,291 passed. In 9200590 the checker was [mistaken](checker.md#five-false-alarms). In 9200081 and 9200572 reports were settled in the wrong event. In 9200612 reports that could be placed were left `unplaced`. In 9200741 the fleet was scored on too little power |
+| 129 schedules of each of the five other families | all passed |
+| 150 more clock schedules, with a tenth of the sensors failing | 148 passed, and two broke promise 10 |
+| a scenario aimed at the fix that was taken back | all four seeds broke promise 10: false trips were paid as part of an event. At 599131d all four pass |
+| `sim run --chaos`, seeds 9100001 to 9100015, at af2cd89 | all kept every promise, and recovered |
+| the 24 trials' histories at af2cd89, by a second reader written from [the format](../docs/history.md) | it found promises 2, 3 and 4 kept |
+| `machines-faults.yaml` on five machines of one core, with liars, faulty sensors and the field network added. This was at 382f8c6, and has not been repeated | every promise kept, and no device lapsed, as one, three and five machines lost power in storms of 60,000 devices. All 479,403 saved reports were on three disks at the end |
+
+Every one of those schedules [now passes](ties.md).
 
 ## The audit at d2c7c3d
 

@@ -268,3 +268,85 @@ Run in turn with ours, on the same 20 cores: `engines -dir DIR -engine A-lease -
 lease. They take no device's packets, and decide no plan. Ours is two sealed exchanges with each device, each committed, and
 the plan. Against that, their client shared their cores, while our devices had twelve more. Given batches of 500 records,
 either stores the storm in 0.2 to 0.4 s: the gain is in batching, not in the engine.
+
+## After the resends were changed
+
+This section has every run of 6861651, beside the baseline, 5725bc2, and the [ideal](honest-measure.md#the-ideal): nodes that answer at once and store nothing.
+Each run had a fresh seed. Each with real nodes kept every promise and held every region at 97%. No node of 6861651 is told its speed.
+**One rule has changed since:** 1deba20 dropped a quick resend that [fed an overload](newest-first.md#growth). The rows have not been run again.
+
+### On one machine
+
+240,000 devices and five nodes, on a 32-core AMD EPYC virtual machine. The two commits took turns, each with its own simulator. p99 in seconds, in the order run.
+
+```text
+experiments/row PREARM storm-field 1 [--ideal]
+```
+
+That moves the dip forward and ends the run 8 s after the release, when up to 166 devices were not done. They count as waiting for ever.
+One-core rows ran two at a time, on 16 cores each.
+
+| | cores | target | baseline | 6861651 | ideal | | µs a device: baseline; 6861651 |
+|---|---|---|---|---|---|---|---|
+| `storm` | 4 | 1 | 0.91, 0.74, 0.73 | 0.68, 0.80, 0.68 |  | met | 59, 52, 54; 40, 47, 40 |
+| `storm-kill` | 4 | 2 | 0.88, 0.89, 0.93 | 0.99, 0.99, 0.96 |  | met, but **11% slower** | 55, 51, 53; 43, 43, 47 |
+| `storm-home` | 1 | 2.5 | 3.62, 2.90, 3.01 | 3.20, 4.09, 2.52 | 2.12 | **missed** | 83, 71, 76; 60, 68, 48 |
+| `storm-home-kill` | 1 | 3.5 | 3.44, 3.34, 3.44 | 3.14, 3.27, 3.77 |  | **missed in one** | 66, 64, 67; 48, 50, 59 |
+| `storm-field` | 1 | 3 | 4.10, 3.54, 3.72 | 3.40, 4.49, 3.23 | 2.80 | **missed** | 90, 78, 82; 58, 71, 51 |
+| `storm-field-kill` | 1 | 4 | 4.41, 4.19, 4.27 | 3.57, 3.79, 4.41 |  | **missed in one** | 75, 66, 67; 48, 51, 64 |
+| `storm-field` | 4 | 2.5 | 2.67 | 2.56, 2.47, 2.96 | 2.43 | **missed in two** | 124; 77, 64, 115 |
+| `storm-starved` | 4 | 3.5 | 5.14, 4.91, 5.08 | 3.78, 5.40, 3.38 | 6.45 | **missed in two** | 96, 96, 97; 63, 77, 55 |
+
+**The machine's host was busy, so read differences under a fifth with care.** In one round of four runs its cores waited between 3 and 256 s in all for the host's. The second runs of
+`storm`, `storm-home`, `storm-field` on one core and `storm-starved` had 235 s of that, against 38 to 116 for the other rounds of those rows.
+The other four rows ran on a second such machine. We know the waiting by the round, so it does not prove that the host caused a miss.
+
+The ideal is no floor under overload. It always names a wait of 300 ms and answers every copy, so when starved it is slower than a real node.
+
+### Again on separate machines
+
+Virtual machines with an MTU of 1500, by [this procedure](../docs/simulator.md#on-many-machines). Each node had a machine of 4 cores; a one-core node was pinned to one of them.
+13 or 14 machines played 240,000 devices, and the runs ended 4 to 8 s after the release. `growth` had 15 nodes and 2.4 million devices on 40 machines, and ended 17 s after it.
+A kill struck node 1. On four cores the baseline had its `--packet-rate`: 280,000, or 220,000 for `growth`.
+
+| | cores | target | baseline | 6861651 | ideal | |
+|---|---|---|---|---|---|---|
+| `storm` | 4 | 1 | 1.85, 1.75, 1.72 | 1.21, 1.08, 1.12 | 1.04 | **missed** |
+| `storm-home` | 4 | 3 | 2.47 | 1.95 |  | met |
+| `storm-home` | 1 | 2.5 | 3.20 | 2.89 | 1.65 | **missed** |
+| `storm-home-kill` | 1 | 3.5 | 3.51 | 3.18 | 2.00 | met |
+| `storm-field` | 1 | 3 | 3.83 | 3.18 | 2.63 | **missed** |
+| `storm-field-kill` | 1 | 4 | 4.55 | 3.78 | 2.96 | met |
+| `growth` | 4 | 4 | 8.28 | 9.91 | never | **missed** |
+| `growth-kill` | 4 | 5 |  | 9.69 |  | **missed** |
+
+**All of a machine's packets pass through a tunnel that uses its cores, and machines differ by up to a factor of two.** These were slow: against the ideal, over half of `growth`'s devices were not done when the run ended.
+On a faster set, earlier builds with nearly the same rules gave:
+
+| | p99, s | target | |
+|---|---|---|---|
+| `storm` | 0.87, 0.84 | 1 | met |
+| `storm-home`, 1 core | 2.23 | 2.5 | met |
+| `zone-loss`, with real loss of power: the storm before; the one in which the zone dies; the next | 2.68; 3.44; 2.997 | 3.5 and 3, for the last two | met, narrowly |
+| `growth` | 5.33 | 4 | **missed** |
+| 240,000 devices on one core: 75% in one region; 1% sending everything 100 times | 5%; 4% more | 15% | met |
+| [The same](newest-first.md#why-an-uneven-fleet-took-twice-as-long) with 1.2 million on nine nodes | 3%; 15.4% more | 15% | **missed** for noise |
+
+### What remains
+
+| miss | bottleneck |
+|---|---|
+| One core | The core is full for about 2 s, and about a third of that is the kernel's work on packets. The slowest homes then need most of a second. |
+| `storm-field`, 4 cores | The homes' network: the ideal is 0.07 s under the target. |
+| `storm-starved` | Only replies can tell homes to wait longer, and about half have had none since the cores were taken. Their copies fill the node. |
+| `storm-kill` | Not traced. It was already 5% slower [after the new resends](resends.md#the-figures). |
+| `storm`, separate machines | The tunnel: the ideal misses too. |
+| `growth` | Each machine is 90% busy, and the node has a third of it. The queue outlasts the timer, so homes resend into it. Without the quick resend, a slightly earlier build on the same machines took **7.61 s**. |
+| Half the CPU for each device | On the home network it fell by about a fifth, from 76 to 60 µs by the medians. The ideal used 46. |
+
+### Other targets
+
+| target | measured | |
+|---|---|---|
+| An ailing node adds at most 1 s over a kill | at most 0.28 s, in 36 cases in virtual time | met |
+| 99% are done within 4 s of the end of a cut or an outage | at most 3.7 s, in virtual time | met |

@@ -1,5 +1,8 @@
 # Uneven machines
 
+**Today** each node measures its machine in calm, and the homes are divided to suit. Reports go first, and unchanged acknowledgements fill the second half of the storm.
+That ends the collapse in virtual time. On real machines it gains a tenth of the wait and a quarter of the time to saved, so **the targets for growth are still missed**.
+
 ## Seeing it on one machine
 
 On separate machines, a storm lasted as long as the slowest of them needed. `packets_per_s` and `throttle` [give a node such a link](../docs/simulator.md#faults) on one machine, and in virtual time.
@@ -62,3 +65,50 @@ A gateway's calls no longer grow. Probes, pings and news still go between every 
 each home's part of them is far smaller. The datagrams are trains, which a node keeps sending here because a link with no limit gives it nothing to measure.
 
 A link counts a stream by its bytes, so it is kinder than a real one to these many short writes.
+
+## The design
+
+| question | chosen | lost, and why |
+|---|---|---|
+| How does a node learn its speed? | It sends a train of datagrams that six peers echo, and adds a cost for its spare cores | How busy the machine is in calm. That needs a fitted power, and gives no rate from which to set a timer |
+| Which gateways has a home? | Its shard's five, on a ring of the nodes. It prefers one, and visits another once in each `silence` | Five drawn for each home: every gateway then calls every shard, and five nodes cannot be weighted at all. The shard's own seats: see below |
+| How is it told? | A gateway that should not be preferred says so in its reply | Asking in one renewal of sixteen took five minutes |
+| Who paces acknowledgements? | The home, from the resend delay that the reply names | A slot named by the gateway could follow the storm's real speed. It is not built |
+
+Skipping the acknowledgement of an unchanged curve would read about 3.2 s. But that is only the time to saved under another name, and nothing would prove that a grant arrived. We did not take it.
+
+## On separate machines
+
+`growth` on 15 nodes; p99 in seconds, and every run that finished. Machines differ from set to set, so compare within a set.
+
+| set | build | the wait | saved |
+|---|---|---|---|
+| 1 | df663d5 | 7.29 | 6.63 |
+| 2 | df663d5 | 7.43 | 6.81 |
+| 2 | parts, and held acknowledgements | 7.20 | 6.08 |
+| 2 | and a gateway is late only after half the resend delay | 6.49 | 5.59 |
+| 3 | df663d5 | 6.19, 6.15, 6.05 | 5.50, 5.39, 5.39 |
+| 3 | and no report is deferred for a backlog of acknowledgements | 5.93, 6.19 | 5.35, 5.19 |
+| 3 | and the resend delay is 70% of the storm, not 50% | 5.30 | 3.50 |
+| 3 | and gateways on a ring, not the seats (b633552) | 5.49, 5.82, 5.69 | 3.97, 3.73, 3.87 |
+
+The shares of the storm that set the timers were fitted to these machines.
+
+**A wrong guess: that reports were starving behind acknowledgements.** The time to saved would not move, and we changed the order of deferring twice. Then we read the homes' histories.
+A fifth of them resent their reports after 2 s, while the slower nodes were still answering. Their copies filled the queues, and the 2% who had really lost a packet needed a second resend.
+With a longer delay 6% resent, and the time to saved fell by a third.
+
+**A wrong guess: that a shard's seats would make good gateways.** On 15 nodes the seats form three groups of five that share no shard, so no load can pass between the groups.
+A unit test found it: some nodes were done after 0.65 of the storm. The ring fits within 3%. Yet its three runs were no faster than the one run before it, so on these machines better parts gained nothing that we could see.
+
+**What failed.** A stolen node could name a long resend delay, and so keep a home quiet for 13 s. The hold is now bounded by the envelope.
+
+## What remains
+
+- **The machines are full.** Each was three quarters busy for five seconds, and the node had under half of that. The tunnel had the rest.
+- **Calm predicts a storm only roughly.** A machine carried from 0.48 to 0.77 of its measured rate, perhaps because its neighbours are busy only in the storm. Only feedback within the storm could correct that.
+- **The first node measured itself far too slow in three runs of four,** and got a third to a half of the equal part. It led the fleet group. The cause is not known.
+- **Parts do not yet hold still on real machines.** Homes were moved two to six times in the two minutes of enrolling and arming.
+- With fewer shards than nodes, the sets of gateways may allow no part within a third to three times the equal one.
+- Probes, pings and news still go between every pair of nodes. A tunnel's drops are still sent again by a rule of their own.
+- On one core a node the storm is [slower than it was](../docs/benchmarks.md#on-one-machine).
