@@ -22,8 +22,7 @@ With a very large cover, or a shard that both lends and borrows, the fleet stays
 Once its samples are replaced, [nothing says which of two like dips it saw](ties.md#what-no-system-can-know). The system then says `unplaced`, and the checker, which follows the promise, calls that broken.
 To see it, give `TestAMeterThatNeverHadTheRightTimeStillPlacesReports` its first `kill` at 8 s, for 32 s. The owners must say whether such a boot counts as having seen the dip.
 
-**`TestHandOver/handover-droop` failed once in 16 runs.** At b633552, with goroutines running freely, the fleet's reserve fell to 95.8% at 107 s, as the shorter leases ended. The limit is 97%.
-Eight replayed orders and seven free runs passed, one of them with 98.6% at that moment. Seven runs at df663d5 showed no such low point. The cause was not traced.
+**`TestHandOver/handover-droop` failed once in 16 runs,** at b633552. [Its likely cause is mended](hand-over.md#the-shallow-steps-end-first), but the failure itself was never reproduced.
 
 **A small region fell short once, and [nothing explains it](planner.md#tiny-regions).** It has not happened again, but no fix is known to have cured it.
 

@@ -58,7 +58,7 @@ and the simulator, whose frequency is the same everywhere, could not show it. `s
 
 The longer wait is paid for by ending leases more slowly. If the others' covers let over a fifth of the contract leave a region, half of its homes get a lease that is one
 check-in interval shorter. Its leases then end over 40 s instead of 20. The default cover never allows that much, so by default no lease is shorter.
-Under droop the shallow steps are all in the short half, since a lender must keep the slope of its steepest step.
+Under droop the shallow steps are all in the short half, and [end first](#the-shallow-steps-end-first), since a lender must keep the slope of its steepest step.
 
 | least reserve in virtual time, 30% cut off | 0.5 s | 0.2 s | **1 s, staggered** |
 |---|---|---|---|
@@ -71,6 +71,23 @@ The first and last rows are 8 to 14 runs for each of the older columns. The new 
 **The price.** In such a region a home may lapse after 70 s without the cluster, not 95. Leases are staggered only if that leaves 30 s, for a restart.
 
 **Not built.** Giving the short leases to the homes that restore first would smooth the hand-over after an early dip. But after a later one, all of the long half would be off with no lease, and the true hole would be deeper.
+
+### The shallow steps end first
+
+`TestHandOver/handover-droop` failed once in 16 runs at b633552: the reserve fell to 95.8% at 107 s, where the limit is 97%. The goroutines ran freely, and none of 68 replayed orders failed.
+So we measured what leads up to it: how much more budget the lender kept than its plans added up to. That was largest just as the shorter leases ended, and the runs that kept most had the least reserve then.
+Level 1 has only a few homes. If by chance they were among the last of the short half, each held back thirty times its watts.
+
+Their cut was a random check-in interval, like the others'. It is now the longest interval, which the price above already allows for.
+
+| 48 orders of each | a random cut | **the longest cut** |
+|---|---|---|
+| most budget held back, of a contract of 3,600 kW | 110, 92 and 71 kW | 48, 41 and 36 kW |
+| runs that held back over 50 kW | 8 | 0 |
+| least reserve | 98.2%, 98.6% and 98.8% | 98.4%, 98.9% and 99.2% |
+
+The failed run left no history, so that this was its cause is inferred from the moment at which it fell short.
+Our first guess was a home that misses a grant of no watts, which has the long lease, and so keeps its shallow step in the ceiling. That is possible, but it showed in none of the first 48 runs.
 
 ## Faulty sensors
 

@@ -63,11 +63,20 @@ func Staggered(c contract.Contract, region string) bool {
 	return LeastLeaseLeft(c.Terms, true) >= restartTimeout && min(coverable, c.Shares[region]) > c.Total()/5
 }
 
-// ShorterLease reports whether a home in a staggered region gets the shorter lease. lot is a random number that stays
-// with the home. The first sixth of the droop staircase always does: a lender must keep enough budget for
-// the slope of its steepest step, and a step at level 1 needs thirty times its watts.
-func ShorterLease(lot uint16, c plan.Curve) bool {
-	return lot%2 == 1 || c.Level > 0 && c.Level <= plan.Deepest/6
+// LeaseCut returns how much shorter a home's lease is in a staggered region. lot and interval are a random number and
+// a random check-in interval, which stay with the home.
+//
+// The first sixth of the droop staircase gets the largest cut, so that it ends before the rest. A lender must keep
+// enough budget for the slope of its steepest step, and a step at level 1 needs thirty times its watts.
+func LeaseCut(t contract.Terms, c plan.Curve, lot uint16, interval time.Duration) time.Duration {
+	switch {
+	case c.Level > 0 && c.Level <= plan.Deepest/6:
+		return t.LongestInterval()
+	case lot%2 == 1:
+		return interval
+	default:
+		return 0
+	}
 }
 
 // LeastLeaseLeft returns how little of its lease a home may have left when it renews on time.

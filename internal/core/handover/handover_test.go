@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -28,6 +29,27 @@ func TestOnlyARegionThatCanHandOverMuchIsStaggered(t *testing.T) {
 		sold := contract.Contract{Terms: contract.NewTerms(contract.Static, c.lease, time.Hour), Shares: shares, Covers: c.covers}
 		if got := Staggered(sold, c.region); got != c.want {
 			t.Errorf("with covers of %v and a lease of %v, %s is staggered: %v", c.covers, c.lease, c.region, got)
+		}
+	}
+}
+
+func TestShallowStepsGetTheLargestCut(t *testing.T) {
+	terms := contract.NewTerms(contract.Droop, 2*time.Minute, time.Hour)
+	const interval = 16 * time.Second
+	for _, c := range []struct {
+		curve plan.Curve
+		lot   uint16
+		want  time.Duration
+	}{
+		{plan.Curve{Level: 1}, 0, terms.LongestInterval()},
+		{plan.Curve{Level: 5}, 1, terms.LongestInterval()},
+		{plan.Curve{Level: 6}, 0, 0},
+		{plan.Curve{Level: 6}, 1, interval},
+		{plan.Curve{Shape: plan.Line}, 0, 0},
+		{plan.Curve{Shape: plan.Line}, 1, interval},
+	} {
+		if got := LeaseCut(terms, c.curve, c.lot, interval); got != c.want {
+			t.Errorf("%+v with lot %d is cut by %v, want %v", c.curve, c.lot, got, c.want)
 		}
 	}
 }

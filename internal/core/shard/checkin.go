@@ -290,12 +290,11 @@ func (s *Shard) grant(id checkin.DeviceID, c *contact, a *ledger.Account, others
 // missed a renewal. Each device's cut is fixed, so a renewal never ends sooner than the plan before it. The cuts vary
 // as real intervals do, so that the longer leases start to end just as the shorter ones finish.
 func (a *Assignment) lease(id checkin.DeviceID, c plan.Curve) time.Duration {
-	if a.Staggered {
-		if fixed := newDraw(id, 0); handover.ShorterLease(fixed.phase, c) {
-			return a.Terms.Lease - fixed.usual(a.Terms.CheckIn)
-		}
+	if !a.Staggered {
+		return a.Terms.Lease
 	}
-	return a.Terms.Lease
+	fixed := newDraw(id, 0)
+	return a.Terms.Lease - handover.LeaseCut(a.Terms, c, fixed.phase, fixed.usual(a.Terms.CheckIn))
 }
 
 // maxVersionLead is how far the last grant's version may be ahead of the one that a device names, for
