@@ -22,8 +22,6 @@ With a very large cover, or a shard that both lends and borrows, the fleet stays
 Once its samples are replaced, [nothing says which of two like dips it saw](ties.md#what-no-system-can-know). The system then says `unplaced`, and the checker, which follows the promise, calls that broken.
 To see it, give `TestAMeterThatNeverHadTheRightTimeStillPlacesReports` its first `kill` at 8 s, for 32 s. The owners must say whether such a boot counts as having seen the dip.
 
-**`TestHandOver/handover-droop` failed once in 16 runs,** at b633552. [Its likely cause is mended](hand-over.md#the-shallow-steps-end-first), but the failure itself was never reproduced.
-
 **A small region fell short once, and [nothing explains it](planner.md#tiny-regions).** It has not happened again, but no fix is known to have cured it.
 
 ## What each audit found

@@ -74,7 +74,7 @@ The first and last rows are 8 to 14 runs for each of the older columns. The new 
 
 ### The shallow steps end first
 
-`TestHandOver/handover-droop` failed once in 16 runs at b633552: the reserve fell to 95.8% at 107 s, where the limit is 97%. The goroutines ran freely, and none of 68 replayed orders failed.
+`TestHandOver/handover-droop` failed in CI at b633552 and at a395827: the reserve fell to 95.8% and 96.4% at 107 s, where the limit is 97%. The goroutines ran freely, and none of 68 replayed orders failed.
 So we measured what leads up to it: how much more budget the lender kept than its plans added up to. That was largest just as the shorter leases ended, and the runs that kept most had the least reserve then.
 Level 1 has only a few homes. If by chance they were among the last of the short half, each held back thirty times its watts.
 
@@ -86,7 +86,8 @@ Their cut was a random check-in interval, like the others'. It is now the longes
 | runs that held back over 50 kW | 8 | 0 |
 | least reserve | 98.2%, 98.6% and 98.8% | 98.4%, 98.9% and 99.2% |
 
-The failed run left no history, so that this was its cause is inferred from the moment at which it fell short.
+With goroutines running freely, the random cut then failed 2 runs of 50, with 96.1% and 96.2%. The longest cut failed none of 66, and left at least 98.4%.
+The failed runs did not record their budgets, so their cause is inferred from the moment at which they fell short.
 Our first guess was a home that misses a grant of no watts, which has the long lease, and so keeps its shallow step in the ceiling. That is possible, but it showed in none of the first 48 runs.
 
 ## Faulty sensors
