@@ -1,0 +1,60 @@
+// Package known marks a test that is expected to fail, because it shows a bug that is still open.
+package known
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// playing names the test that this process is to play in earnest.
+const playing = "PREARM_KNOWN"
+
+// Bug marks t as showing the bug with that name in the README's known issues. It comes first in the test:
+//
+//	if known.Bug(t, "N7", "still counts as a copy") {
+//		return
+//	}
+//
+// It plays the test in a process of its own, and passes t only if that fails and prints symptom. So a test
+// that begins to pass is reported, and so is one that fails for another reason.
+// To see the failure itself, set PREARM_KNOWN to the test's name.
+func Bug(t *testing.T, name, symptom string) (played bool) {
+	t.Helper()
+	if os.Getenv(playing) == t.Name() {
+		return false
+	}
+	output, err := alone(t).CombinedOutput()
+	if wrong := judge(output, err != nil, symptom); wrong != "" {
+		t.Errorf("this test is marked as showing bug %s, but %s:\n%s", name, wrong, output)
+	} else {
+		t.Logf("failed as expected: bug %s is open", name)
+	}
+	return true
+}
+
+func alone(t *testing.T) *exec.Cmd {
+	levels := strings.Split(t.Name(), "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"),
+		"-test.timeout="+flag.Lookup("test.timeout").Value.String())
+	cmd.Env = append(os.Environ(), playing+"="+t.Name())
+	return cmd
+}
+
+// judge says what is wrong with a run that was expected to fail, if anything is.
+func judge(output []byte, failed bool, symptom string) string {
+	switch {
+	case !failed:
+		return "it did not fail. If the bug is mended, remove the mark and the known issue"
+	case !bytes.Contains(output, []byte(symptom)):
+		return "it failed without saying " + symptom
+	}
+	return ""
+}
