@@ -231,3 +231,15 @@ We did not build the stronger check, which would work out from each home's repli
 The narrower excuse then raised one false alarm, in harsh 10. A contract shrank in a dip while the north held a loan from the south. The north's responses kept that loan out until their loads were restored,
 so 13 s after the release the south had 27 kW of its 42. With no liars it had 26 kW. Promise 5 allows a region to be short by such an excess, and the measure of deliverable power knew that, but `contained` did not.
 It now allows the excess, to the watt and for the same lease. It does so only within the old excuse, so still nothing that failed before can pass. The same false alarm is possible with no fault of a node, but no schedule has shown it.
+
+## Three more false alarms
+
+Each was judged by someone who wrote neither the check nor its change. Each has doctored histories in `false_alarms_test.go`: one that the old rule failed, and one just beyond it that still fails. The schedules are kept.
+
+| schedule | what the checker said | its mistake |
+|---|---|---|
+| hand-over 9800131 and 9900068 | A heater was not handed back in time. | It counted the sustain time from when the activation began, while the load was still off from the dip before. It now counts from the home's own response. |
+| forgetful 4100170 | The fleet was scored on too much power in an event's last moment. | An undated report's power left the upper bound one tick early. |
+| harsh 4100172 | The plans passed a contract that had shrunk. | The contract had not been confirmed, since three nodes were down. Its lease now begins at the confirmation, but only for as long as more than two are down. |
+
+`contained` in slow 9700035 and harsh 9700021 was not loosened. No liar is to blame there, but the shortfall is the system's, and that is its only alarm.

@@ -210,7 +210,7 @@ func (f *fleet) disturbed(region int) []span {
 		}
 	}
 	for _, c := range f.contracts[1:] {
-		spans = append(spans, span{c.from, c.from + 2*f.Lease})
+		spans = append(spans, span{c.from, c.binds + f.Lease})
 	}
 	return spans
 }

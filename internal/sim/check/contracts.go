@@ -12,6 +12,7 @@ import (
 type contract struct {
 	index  int // in world.contracts
 	from   time.Duration
+	binds  time.Duration // from when the contract before it no longer applies
 	droop  bool
 	shares []float64 // watts, by region
 	total  float64
@@ -26,7 +27,7 @@ func (w *world) takeContracts() error {
 		if len(change.Shares) != len(w.Regions) {
 			return fmt.Errorf("run.json: the change at %v has %d shares for %d regions", change.At, len(change.Shares), len(w.Regions))
 		}
-		c := contract{index: len(w.contracts), from: change.At, droop: change.Droop}
+		c := contract{index: len(w.contracts), from: change.At, binds: w.changedAt(change) + w.Lease, droop: change.Droop}
 		for _, share := range change.Shares {
 			c.shares = append(c.shares, float64(share))
 			c.total = c.total + float64(share)
@@ -36,6 +37,29 @@ func (w *world) takeContracts() error {
 	return nil
 }
 
+// changedAt returns when a change's one lease begins. Until the API confirms a contract the operator knows that it
+// is not set. Only the loss of a majority may delay that, since any three nodes must take changes.
+func (w *world) changedAt(change history.Change) time.Duration {
+	at := change.At
+	for at < change.Taken && w.struck(span{at - backWithin, at + 1}) > 2 {
+		at = min(at+tickInterval, change.Taken)
+	}
+	return at
+}
+
+// struck counts the nodes that were stopped, paused or cut off at some time in a span.
+func (w *world) struck(s span) int {
+	nodes := map[int]bool{}
+	for _, fault := range w.Faults {
+		if slices.Contains([]string{"kill", "pause", "isolate", "wipe", "rollback", "upgrade"}, fault.Do) && w.lasting(fault).meets(s) {
+			for _, node := range fault.Nodes {
+				nodes[node] = true
+			}
+		}
+	}
+	return len(nodes)
+}
+
 // contractsAt returns the contract that is due at t, and the previous one if that may still apply. A plan
 // cannot be recalled, so a change has one lease to take effect. After that, both results are the same.
 func (w *world) contractsAt(t time.Duration) (due, old *contract) {
@@ -43,7 +67,7 @@ func (w *world) contractsAt(t time.Duration) (due, old *contract) {
 	for w.contracts[i].from > t {
 		i--
 	}
-	if i > 0 && t < w.contracts[i].from+w.Lease {
+	if i > 0 && t < w.contracts[i].binds {
 		return &w.contracts[i], &w.contracts[i-1]
 	}
 	return &w.contracts[i], &w.contracts[i]
@@ -78,7 +102,7 @@ func (c *contract) height(level int) float64 {
 func (f *fleet) changes(fitting []bool) (all []Change) {
 	for _, c := range f.contracts[1:] {
 		since := func(holds func(tick int) bool) Millis {
-			first, last := f.totals.tick(c.from), min(f.totals.tick(c.from+f.Lease), f.totals.ticks)-1
+			first, last := f.totals.tick(c.from), min(f.totals.tick(c.binds), f.totals.ticks)-1
 			tick := last
 			for tick >= first && holds(tick) {
 				tick--

@@ -90,7 +90,53 @@ func onlyTheSecondIsSaved(s *story, h *home, second unit.Millijoules) {
 	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.Fallback, Activations: 1}
 }
 
+// respondsAfresh has a home whose load is still off when a second dip begins at 61.1 s. The load comes back,
+// and the home's step is then crossed. That response, of 6 s, begins at 61.85 s.
+func respondsAfresh(s *story, h *home, restored float64) {
+	secondDip(s, 8)
+	s.run.Duration, s.run.Sustain = 118*time.Second, 6*time.Second
+	step := plan.Curve{Watts: 1000, Level: 15}
+	h.rearm(step)
+	h.facts["began 2"], h.facts["responds 2"] = began(61.1, 20, step), responds(61.85)
+	h.facts["full 2"], h.facts["restored 2"] = power(61.85, 1000), power(restored, 0)
+	h.move("restored", 61.3)
+	report := checkin.Report{Number: 2, Version: 20, Crossing: utc(61.1), Energy: unit.FromJoules(7600)}
+	h.facts["report 2"], s.books.Events[1].Rows[0].Energy = sent(69.26, 5, 20, report), report.Energy
+}
+
+// scoredAtTheEnd has an undated home lose power in the dip, having given 67 W. The other homes give 99 kW.
+// The score's last moment is in the same tick as the event's end.
+func scoredAtTheEnd(s *story, h *home, scored unit.Watts) {
+	undated(s, h, 75)
+	h.forget(15, 20)
+	h.facts["filed"] = filed(75.1, 1)
+	h.move("off again", 15)
+	s.forgeScore = func(r *history.Response) {
+		r.From += 45
+		r.Watts = r.Watts[1:]
+		r.Watts[364] = scored // at 18.245 s
+	}
+}
+
+// confirmedLate has a smaller contract fall due one lease before 75 s. The API confirms it some seconds
+// later, while some nodes are down.
+func confirmedLate(s *story, seconds float64, down ...int) {
+	due := after(75) - s.run.Lease
+	s.run.Changes = []history.Change{{At: due, Taken: due + after(seconds), Shares: []unit.Watts{90_000}}}
+	s.run.Faults = []history.Fault{faultOf("kill", due.Seconds()-1, due.Seconds()+3, down...)}
+}
+
 var falseAlarms = []doctoring{
+	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 113.7) }},
+	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 114) }},
+
+	{"undated power may be scored to its event's last moment", "", "", func(s *story, h *home) { scoredAtTheEnd(s, h, 101_040) }},
+	{"but no more than it was", "energy", "is scored on 101060 W", func(s *story, h *home) { scoredAtTheEnd(s, h, 101_060) }},
+
+	{"with no majority, a contract's lease begins when it is confirmed", "overshoot", "at 78.000 s", func(s *story, _ *home) { confirmedLate(s, 3, 0, 1, 2) }},
+	{"and no later, though the nodes stay down", "overshoot", "at 76.000 s", func(s *story, _ *home) { confirmedLate(s, 1, 0, 1, 2) }},
+	{"with a majority, a slow confirmation is no excuse", "overshoot", "at 75.000 s", func(s *story, _ *home) { confirmedLate(s, 3, 0, 1) }},
+
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})
 	}},

@@ -16,7 +16,7 @@ import (
 // oldFrom returns from when a response that began at a time is old, or forever.
 func (w *world) oldFrom(began time.Duration) time.Duration {
 	for _, c := range w.contracts[1:] {
-		if began < c.from+w.Lease {
+		if began < c.binds {
 			return c.from
 		}
 	}
@@ -187,8 +187,8 @@ func (w *world) keptLoan(region int, t time.Duration) (watts float64) {
 		restored := storm.to + restoreWithin + actWithin
 		for i, c := range w.contracts[1:] {
 			oldCover := w.contracts[i].shares[region] * float64(w.Regions[region].CoverPercent()) / 100
-			if storm.from < c.from+w.Lease && (span{c.from + w.Lease, restored + w.Lease}).has(t) {
-				for _, call := range w.answers(span{-forever, c.from + w.Lease}) {
+			if storm.from < c.binds && (span{c.binds, restored + w.Lease}).has(t) {
+				for _, call := range w.answers(span{-forever, c.binds}) {
 					watts = max(watts, min(oldCover, float64(call.regions[region].Borrowed)))
 				}
 			}

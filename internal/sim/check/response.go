@@ -374,14 +374,15 @@ func (d *device) checkHandBack(i int, a activation) {
 			return
 		}
 	}
-	ends, started := min(a.to, released), false
+	ends, asked, started := min(a.to, released), false, false
 	for _, m := range d.during(span{a.from, forever}) {
 		if m.activation != i {
 			return
 		}
-		if m.asked != 0 && !started {
-			ends = min(ends, m.from+d.Sustain)
-			started = true
+		// Until this activation's own response begins, any setpoint is the last one's, whose load is still off.
+		if m.asked != 0 && (!asked || m.started && !started) {
+			ends = min(a.to, released, m.from+d.Sustain)
+			asked, started = true, m.started
 		}
 		if due := ends + restoreWithin + actWithin; m.asked != 0 && m.to > due {
 			d.breaks(&d.findings.Owner, max(m.from, due), "had not been handed back, though its response ended at %s", seconds(ends))

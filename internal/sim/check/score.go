@@ -54,7 +54,8 @@ func (d *device) addAnywhere(a *activation, r *report) {
 	}
 	event := d.stated(d.books.Events[r.event])
 	d.totals.scoredMost.add(d.totals.tick(event.from), int64(peak))
-	d.totals.scoredMost.add(d.totals.tick(event.to), -int64(peak))
+	// A moment is judged at the next tick, so the event's last moments are judged at the tick of its end.
+	d.totals.scoredMost.add(d.totals.tick(event.to)+1, -int64(peak))
 	d.findings.Energy.cannotJudge("an undated report is of a part of a dip, so nothing knows when in its event it gave its power")
 }
 

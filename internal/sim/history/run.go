@@ -74,6 +74,9 @@ type Change struct {
 	At     time.Duration `json:"at_ns"`
 	Droop  bool          `json:"droop"`
 	Shares []unit.Watts  `json:"shares_w"` // in the order of the regions
+	// Taken is when the API confirmed a standing contract, which the operator began to set at At. It is
+	// zero for a booked block, and for a contract that was never confirmed.
+	Taken time.Duration `json:"taken_ns,omitempty"`
 }
 
 // A Point is the true frequency at a time since Zero.

@@ -28,7 +28,7 @@ func (o *Observer) amend(ctx context.Context) {
 	}
 	for _, sale := range sales {
 		if sale.Until == 0 && clock.Sleep(ctx, time.Until(o.zero.Add(sale.At))) {
-			o.sell(ctx, api.Contract{
+			o.sell(ctx, sale.At, api.Contract{
 				Product: sale.Product, Shares: sale.Shares, Blocks: blocks,
 				Lease: api.InSeconds(o.scenario.Contract.Lease), Sustain: api.InSeconds(o.scenario.Contract.Sustain),
 			})
@@ -38,10 +38,13 @@ func (o *Observer) amend(ctx context.Context) {
 
 // sell sets a contract, and retries every second. The checker applies a contract from when it was due,
 // so one that the cluster never accepts fails the run.
-func (o *Observer) sell(ctx context.Context, c api.Contract) {
+func (o *Observer) sell(ctx context.Context, due time.Duration, c api.Contract) {
 	for {
 		_, err := o.client.SetContract(ctx, c)
 		if err == nil {
+			o.mu.Lock()
+			o.taken[due] = time.Since(o.zero)
+			o.mu.Unlock()
 			o.log.Printf("%7.2f s  contract set, with %d blocks", time.Since(o.zero).Seconds(), len(c.Blocks))
 			return
 		}
@@ -53,7 +56,7 @@ func (o *Observer) sell(ctx context.Context, c api.Contract) {
 }
 
 // changes lists every moment at which another contract falls due.
-func changes(s *scenario.Scenario) (all []history.Change) {
+func changes(s *scenario.Scenario, taken map[time.Duration]time.Duration) (all []history.Change) {
 	note := func(at time.Duration, sale scenario.Sale) {
 		change := history.Change{At: at, Droop: sale.Product == contract.Droop}
 		for _, r := range s.Regions {
@@ -67,6 +70,7 @@ func changes(s *scenario.Scenario) (all []history.Change) {
 		note(sale.At, sale)
 		if sale.Until == 0 {
 			standing = sale
+			all[len(all)-1].Taken = taken[sale.At]
 		} else {
 			note(sale.Until, standing)
 		}

@@ -37,9 +37,10 @@ type Observer struct {
 	zero    time.Time // zero until Begin
 	calls   []history.Call
 	faults  []history.Fault
-	struck  map[int]int    // a scenario's fault to its place in faults
-	leaders map[string]int // by region
-	meddled error          // the internal errors that a meddle fault met
+	struck  map[int]int                     // a scenario's fault to its place in faults
+	leaders map[string]int                  // by region
+	taken   map[time.Duration]time.Duration // when the API confirmed the contract that was due at each time
+	meddled error                           // the internal errors that a meddle fault met
 }
 
 // New returns an observer that logs its progress to chatter.
@@ -47,7 +48,7 @@ func New(s *scenario.Scenario, c *client.Client, chatter io.Writer) *Observer {
 	o := &Observer{
 		PollEvery: DefaultPoll,
 		scenario:  s, client: c, log: log.New(chatter, "", 0), epoch: time.Now(), begun: make(chan struct{}),
-		struck: map[int]int{}, leaders: map[string]int{},
+		struck: map[int]int{}, leaders: map[string]int{}, taken: map[time.Duration]time.Duration{},
 	}
 	o.meter = NewMeter(c, o.frequency)
 	return o
@@ -124,7 +125,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 	run := history.Run{
 		Name: s.Name, Seed: s.Seed, Zero: o.Stamp(o.zero), Duration: s.Duration,
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
-		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s),
+		NoiseHz: s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
 	}
 	for _, r := range s.Regions {
 		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: r.Devices, Share: r.Share(), Cover: &s.Contract.Cover})
