@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"runtime/debug"
 	"slices"
@@ -258,4 +259,41 @@ func TestASnapshotThatNeverEndsStopsTheNode(t *testing.T) {
 		c.mustSave(leader, 60)
 		c.stops(f[0], time.Minute+5*time.Second, "saving a snapshot", "has not answered")
 	})
+}
+
+// After a power cut, one read fails on each node as it checks its log: the volumes' network is still
+// coming up, say. No byte on any disk is wrong. A node may stop, and is then started again.
+func TestAReadThatFailsAtStartDeletesNoSavedEntry(t *testing.T) {
+	for _, flaky := range [][]NodeID{{1, 2}, {1, 2, 3}} {
+		t.Run(fmt.Sprint(len(flaky), " nodes"), func(t *testing.T) {
+			inCluster(t, roomy, func(c *cluster) {
+				c.misled.Store(true) // so that the first failure is the loss itself
+				c.settle()
+				c.kill(4, 5)
+				c.mustSave(1, 9)
+				c.kill(everyone...)
+				seats := c.layout.Load().Seats(group)
+				c.seat(topology.Seats{}) // so that no seat is opened yet
+				c.start(flaky...)
+				c.seat(seats)
+				for _, id := range flaky {
+					var reads atomic.Int32
+					c.node(id).fault.Store(new(func(op errorfs.Op) error {
+						if op.Kind == errorfs.OpFileReadAt && bytes.Contains(debug.Stack(), []byte("dropDamaged")) && reads.Add(1) == 6 {
+							return syscall.EIO
+						}
+						return nil
+					}))
+					if _, err := c.open(c.node(id)); err != nil {
+						c.kill(id)
+					}
+				}
+				c.start(everyone...)
+				c.settle()
+				for _, id := range everyone {
+					c.holds(id, c.promised())
+				}
+			})
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/hashicorp/raft"
 	wal "github.com/hashicorp/raft-wal"
@@ -218,8 +219,12 @@ func (l *logStore) dropDamaged(snapshot Position) (lost uint64, err error) {
 		first = snapshot.Index
 	}
 	sound := first
-	for first <= snapshot.Index+1 && sound <= last && l.isValid(sound, snapshot) {
-		sound++
+	for ; first <= snapshot.Index+1 && sound <= last; sound++ {
+		if valid, err := l.isValid(sound, snapshot); err != nil {
+			return 0, fmt.Errorf("reading entry %d of the log: %w", sound, err)
+		} else if !valid {
+			break
+		}
 	}
 	if sound <= last {
 		lost = last + 1 - max(sound, snapshot.Index+1)
@@ -231,10 +236,12 @@ func (l *logStore) dropDamaged(snapshot Position) (lost uint64, err error) {
 }
 
 // isValid reports whether an entry is intact, and not of a log that the snapshot overruled.
-func (l *logStore) isValid(index uint64, snapshot Position) bool {
+// It fails if the disk does: that says nothing of the entry, which may be a saved report's last copy.
+func (l *logStore) isValid(index uint64, snapshot Position) (bool, error) {
 	var entry raft.Log
-	if l.read(index, &entry) != nil {
-		return false
+	err := l.read(index, &entry)
+	if _, failed := errors.AsType[syscall.Errno](err); failed {
+		return false, err
 	}
-	return entry.Term == snapshot.Term || entry.Term > snapshot.Term && index > snapshot.Index
+	return err == nil && (entry.Term == snapshot.Term || entry.Term > snapshot.Term && index > snapshot.Index), nil
 }
