@@ -38,6 +38,9 @@ const (
 type secretStore struct {
 	*Node
 	held []seal.Secret // oldest first
+	// proposed is the secret that this node has made, until a fleet config shows whether it was taken.
+	// On a slow disk that config comes well after the commit.
+	proposed []seal.Secret
 	// seen is the fleet config that held was last brought in line with.
 	seen *fleet.Config
 	// newest is the fingerprint of the fleet config's last secret, and since is when this node first saw it.
@@ -110,7 +113,7 @@ func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 	if c == k.seen && len(offered) == 0 {
 		return nil
 	}
-	named := named(c.Keys.Secrets, slices.Concat(k.held, offered))
+	named := named(c.Keys.Secrets, slices.Concat(k.held, k.proposed, offered))
 	if !slices.Equal(named, k.held) {
 		if err := nodedir.WriteSecret(k.folder.Disk, k.folder.Path(nodedir.SecretsFile), named); err != nil {
 			return err
@@ -125,6 +128,7 @@ func (k *secretStore) keep(c *fleet.Config, offered []seal.Secret) error {
 	}
 	k.held = named
 	k.seen = c
+	k.proposed = slices.DeleteFunc(k.proposed, func(s seal.Secret) bool { return s.Epoch != c.Keys.Epoch+1 })
 	if n := len(c.Keys.Secrets); n > 0 && !bytes.Equal(c.Keys.Secrets[n-1].Fingerprint, k.newest) {
 		k.newest = c.Keys.Secrets[n-1].Fingerprint
 		k.since = k.cfg.World.Clock.Now()
@@ -175,11 +179,13 @@ func (k *secretStore) lead(c *fleet.Config) error {
 	known := k.cfg.World.Clock.Now().Sub(k.since)
 	holdsNewest := len(k.held) > 0 && k.held[len(k.held)-1].Epoch == c.Keys.Epoch
 	step := fleet.Rotate{Revision: c.Keys.Revision}
-	fresh := seal.Secret{Epoch: c.Keys.Epoch + 1}
 	switch {
 	case c.Keys.RotationDue(k.mesh.Time(), known, holdsNewest):
-		rand.Read(fresh.Value[:])
-		step.Fingerprint = fresh.Fingerprint()
+		if len(k.proposed) == 0 {
+			k.proposed = []seal.Secret{{Epoch: c.Keys.Epoch + 1}}
+			rand.Read(k.proposed[0].Value[:])
+		}
+		step.Fingerprint = k.proposed[0].Fingerprint()
 	case !holdsNewest || !c.Keys.RetirementDue(known):
 		return nil
 	}
@@ -188,5 +194,5 @@ func (k *secretStore) lead(c *fleet.Config) error {
 	if err := k.fleetServer.Do(ctx, fleetserver.Itself, fleet.Command{Rotate: &step}); err != nil {
 		k.log.Debug("could not rotate the secrets, and will try again", "why", err)
 	}
-	return k.keep(k.FleetConfig(), []seal.Secret{fresh})
+	return k.keep(k.FleetConfig(), nil)
 }

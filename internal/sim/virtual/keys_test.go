@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 )
@@ -117,4 +118,32 @@ func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
 	th.demandHeardOnlyUntilShutOut(t, o)
 	o.demand(t, o.Promises.Envelope.Checked > 0, "no envelope was put to the test")
 	o.demandHistory(t)
+}
+
+// The keys are rotated, as they are every day, while syncs are slow. The fleet config that names the new
+// secret then reaches its maker long after the commit.
+func TestARotationOnSlowDisksLapsesNobody(t *testing.T) {
+	t.Parallel()
+	for i, c := range []struct {
+		sync  time.Duration
+		whose string
+	}{{time.Second, "the leader's"}, {550 * time.Millisecond, "the leader's"}, {800 * time.Millisecond, "all"}} {
+		t.Run(fmt.Sprintf("%s at %v", c.whose, c.sync), func(t *testing.T) {
+			if i > 0 {
+				depth.SkipUnlessLong(t)
+			}
+			t.Parallel()
+			var leader int
+			slowDown := func(o *operator) error {
+				if c.whose == "all" {
+					return on(slowEverySync(c.sync), allFive...)(o)
+				}
+				return on(slowEverySync(c.sync), leader)(o)
+			}
+			s := parsed(t, `{name: slow-rotation, duration: 240s, contract: {lease: 60s}, regions: [{name: north, devices: 60, mw: 0.035}]}`)
+			o := play(t, s, crash, at(10*time.Second), noteLeader(topology.Fleet, &leader), slowDown,
+				at(20*time.Second), rotateKeys, at(180*time.Second), mendDisks)
+			o.demand(t, o.LapsedDevices == 0, "%d of %d devices' leases ran out", o.LapsedDevices, o.Devices)
+		})
+	}
 }

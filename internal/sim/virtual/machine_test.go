@@ -45,6 +45,8 @@ type machine struct {
 	life   *life                // nil while it is down
 	drag   atomic.Pointer[drag] // nil if syncs take no time
 	bug    atomic.Pointer[bug]  // nil if none is planted
+	// allSlow says that the drag also holds up the fleet config and the secrets, and not only the groups' files.
+	allSlow atomic.Bool
 	// doomed says that it ought to stop itself.
 	doomed atomic.Bool
 

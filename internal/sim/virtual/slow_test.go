@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sim/fault"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
@@ -38,6 +39,9 @@ func stalling(seed uint64, zero time.Time) drag {
 // segments. So those syncs are charged to the write that would wait for them.
 func (l *life) linger(file string) {
 	slow, syncs := l.drag.Load(), 1
+	if slow != nil && l.allSlow.Load() && l.isNodesOwn(file) {
+		time.Sleep((*slow)())
+	}
 	if slow == nil || !strings.Contains(file, "group-") {
 		return
 	}
@@ -56,6 +60,19 @@ func (l *life) linger(file string) {
 		case <-time.After((*slow)()):
 		case <-l.dead:
 		}
+	}
+}
+
+func (m *machine) isNodesOwn(file string) bool {
+	return file == nodedir.DataPath(folder, m.name) || strings.Contains(file, "fleet-config") || strings.Contains(file, nodedir.SecretsFile)
+}
+
+// slowEverySync slows the syncs of the fleet config and the secrets too.
+func slowEverySync(d time.Duration) func(*machine) error {
+	return func(m *machine) error {
+		m.allSlow.Store(true)
+		m.drag.Store(new(steady(d)))
+		return nil
 	}
 }
 
