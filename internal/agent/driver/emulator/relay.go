@@ -78,9 +78,14 @@ func (r *Relay) serve(w http.ResponseWriter, request *http.Request) {
 				result["timer_duration"] = r.timed.Seconds()
 			}
 		case "/rpc/Switch.Set":
-			result["was_on"] = r.on
-			after, _ := time.ParseDuration(request.FormValue("toggle_after") + "s")
-			r.turn(request.FormValue("on") == "true", after)
+			var params struct {
+				On          bool
+				ToggleAfter float64 `json:"toggle_after"`
+			}
+			if json.NewDecoder(request.Body).Decode(&params) == nil {
+				result["was_on"] = r.on
+				r.turn(params.On, time.Duration(params.ToggleAfter*float64(time.Second)))
+			}
 		}
 	})
 	if len(result) == 0 {

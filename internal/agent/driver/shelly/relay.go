@@ -3,6 +3,7 @@
 package shelly
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,12 +30,18 @@ type Config struct {
 	Thermometer *int `yaml:"thermometer"`
 }
 
+// maxLateness is how long a command that got no answer may still reach the relay: TCP goes on sending it
+// after the connection is closed.
+const maxLateness = 2 * time.Minute
+
 // A Relay is for one goroutine at a time.
 type Relay struct {
 	Config
 	client  http.Client
 	vetted  bool // its settings have been checked since it was last silent
 	holding bool // we turned it off, so we may turn it on
+	// Until doubtEnds, a hold that got no answer may be what turned it off.
+	doubtEnds time.Time
 }
 
 // New checks c, but does not connect.
@@ -68,7 +75,10 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 		// the relay's clock.
 		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
 	}
-	r.holding = r.holding && s.Held
+	if !status.Output && !s.Held {
+		r.doubtEnds = time.Time{} // it is off by its owner's wish
+	}
+	r.holding = r.mayHold() && s.Held
 	if r.Thermometer != nil {
 		var probe struct {
 			Celsius *float64 `json:"tC"`
@@ -83,25 +93,30 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
-	var before struct {
-		On bool `json:"was_on"`
-	}
-	renewal := r.holding
+	ours := r.mayHold()
 	r.holding = true // even if the answer is lost
-	if err := r.call(ctx, &before, "Switch.Set?id=%d&on=false&toggle_after=%g", r.Switch, revert.Seconds()); err != nil || before.On || renewal {
+	wasOn, err := r.set(ctx, setting{ToggleAfter: revert.Seconds()})
+	if err != nil {
+		r.doubtEnds = time.Now().Add(maxLateness)
+	}
+	if err != nil || wasOn || ours {
 		return err
 	}
 	// The owner had it off, and our timer would turn it on.
 	r.holding = false
-	return r.call(ctx, &before, "Switch.Set?id=%d&on=false", r.Switch)
+	_, err = r.set(ctx, setting{})
+	return err
 }
+
+// mayHold reports whether a relay that is off may be so by our command. Its timer must then be left running (promise 7).
+func (r *Relay) mayHold() bool { return r.holding || time.Now().Before(r.doubtEnds) }
 
 // Release closes the relay, if it was we who opened it.
 func (r *Relay) Release(ctx context.Context) error {
 	if !r.holding {
 		return nil
 	}
-	err := r.call(ctx, &struct{}{}, "Switch.Set?id=%d&on=true", r.Switch)
+	_, err := r.set(ctx, setting{On: true})
 	r.holding = err != nil
 	return err
 }
@@ -127,19 +142,48 @@ func (r *Relay) vet(ctx context.Context) error {
 	return nil
 }
 
-func (r *Relay) call(ctx context.Context, result any, format string, args ...any) error {
-	method := fmt.Sprintf(format, args...)
-	if err := r.get(ctx, r.URL+"/rpc/"+method, result); err != nil {
-		r.vetted = false
-		return fmt.Errorf("relay: %s: %w", method, err)
-	}
-	return nil
+type setting struct {
+	ID          int     `json:"id"`
+	On          bool    `json:"on"`
+	ToggleAfter float64 `json:"toggle_after,omitempty"`
 }
 
-func (r *Relay) get(ctx context.Context, url string, result any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+// set switches the relay. It posts, because net/http repeats a GET whose answer is lost, and the second
+// answer would tell of the first command as if that were the owner's.
+func (r *Relay) set(ctx context.Context, s setting) (wasOn bool, err error) {
+	s.ID = r.Switch
+	params, err := json.Marshal(s)
+	if err != nil {
+		return false, err
+	}
+	var before struct {
+		On bool `json:"was_on"`
+	}
+	err = r.noteFailure("Switch.Set", r.exchange(ctx, http.MethodPost, "Switch.Set", params, &before))
+	return before.On, err
+}
+
+// call asks the relay something that changes nothing.
+func (r *Relay) call(ctx context.Context, result any, format string, args ...any) error {
+	method := fmt.Sprintf(format, args...)
+	return r.noteFailure(method, r.exchange(ctx, http.MethodGet, method, nil, result))
+}
+
+func (r *Relay) noteFailure(method string, err error) error {
+	if err == nil {
+		return nil
+	}
+	r.vetted = false
+	return fmt.Errorf("relay: %s: %w", method, err)
+}
+
+func (r *Relay) exchange(ctx context.Context, verb, method string, params []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, verb, r.URL+"/rpc/"+method, bytes.NewReader(params))
 	if err != nil {
 		return err
+	}
+	if params != nil {
+		request.Header.Set("Content-Type", "application/json")
 	}
 	response, err := r.client.Do(request)
 	if err != nil {

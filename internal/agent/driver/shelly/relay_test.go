@@ -1,16 +1,21 @@
 package shelly
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/emulator"
 )
 
@@ -51,6 +56,11 @@ func TestAHeaterThatTheOwnerTurnedOffStaysOff(t *testing.T) {
 			peer.Press(false)
 			must(t, relay.Hold(t.Context(), 0, time.Minute))
 		},
+		"since the last reading": func(relay *Relay, peer *emulator.Relay) {
+			read(t, relay)
+			peer.Press(false)
+			must(t, relay.Hold(t.Context(), 0, time.Minute))
+		},
 		"during the hold": func(relay *Relay, peer *emulator.Relay) {
 			must(t, relay.Hold(t.Context(), 0, time.Minute))
 			peer.Press(false)
@@ -65,6 +75,78 @@ func TestAHeaterThatTheOwnerTurnedOffStaysOff(t *testing.T) {
 		if peer.Draw() != 0 {
 			t.Errorf("%s: the release turned it on", name)
 		}
+	}
+}
+
+func read(t *testing.T, relay *Relay) driver.State {
+	t.Helper()
+	s, err := relay.Read(t.Context())
+	must(t, err)
+	return s
+}
+
+// startBehindABadLink gives a relay whose first command gets no answer. That command reaches the
+// heater at once if prompt is set, and otherwise when deliver is called.
+func startBehindABadLink(t *testing.T, prompt bool) (relay *Relay, peer *emulator.Relay, deliver func()) {
+	relay, peer = start(t)
+	target, _ := url.Parse(peer.URL)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	kept := make(chan *http.Request, 1)
+	deliver = func() { forward.ServeHTTP(httptest.NewRecorder(), <-kept) }
+	var spoilt atomic.Bool
+	link := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/rpc/Switch.Set" || spoilt.Swap(true) {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		kept <- httptest.NewRequest(r.Method, r.RequestURI, bytes.NewReader(body))
+		if prompt {
+			deliver()
+		}
+		panic(http.ErrAbortHandler) // hangs up
+	}))
+	t.Cleanup(link.Close)
+	relay.URL = link.URL
+	return relay, peer, deliver
+}
+
+func TestAHeaterIsHandedBackThoughACommandReachesItTwice(t *testing.T) {
+	for _, arrives := range []string{"at once", "before a reading", "after a reading", "between readings"} {
+		t.Run(arrives, func(t *testing.T) {
+			relay, peer, deliver := startBehindABadLink(t, arrives == "at once")
+			read(t, relay)
+			_ = relay.Hold(t.Context(), 0, time.Minute)
+			if arrives == "before a reading" {
+				deliver()
+			}
+			read(t, relay)
+			if arrives == "after a reading" || arrives == "between readings" {
+				deliver()
+			}
+			if arrives == "between readings" {
+				read(t, relay)
+			}
+			must(t, relay.Hold(t.Context(), 0, time.Minute))
+			if s := read(t, relay); s.RevertIn == 0 {
+				t.Error("it is off, and no timer will turn it on")
+			}
+			must(t, relay.Release(t.Context()))
+			if peer.Draw() == 0 {
+				t.Error("the release left it off")
+			}
+		})
+	}
+}
+
+func TestAHeaterThatTheOwnerTurnedOffAfterALostCommandStaysOff(t *testing.T) {
+	relay, peer, _ := startBehindABadLink(t, false)
+	_ = relay.Hold(t.Context(), 0, time.Minute)
+	peer.Press(false)
+	read(t, relay)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if s := read(t, relay); s.RevertIn != 0 {
+		t.Error("a timer would turn it on")
 	}
 }
 
@@ -85,7 +167,7 @@ func TestThePasswordAnswersADigestChallenge(t *testing.T) {
 		for _, m := range regexp.MustCompile(`(\w+)="?([^",]*)`).FindAllStringSubmatch(r.Header.Get("Authorization"), -1) {
 			given[m[1]] = m[2]
 		}
-		if given["response"] != hash(hash("admin", "relay", "secret"), "60dc59c6", given["nc"], given["cnonce"], "auth", hash("GET", r.RequestURI)) {
+		if given["response"] != hash(hash("admin", "relay", "secret"), "60dc59c6", given["nc"], given["cnonce"], "auth", hash(r.Method, r.RequestURI)) {
 			w.Header().Set("WWW-Authenticate", `Digest qop="auth", realm="relay", nonce="60dc59c6", algorithm=SHA-256`)
 			w.WriteHeader(http.StatusUnauthorized)
 		}
