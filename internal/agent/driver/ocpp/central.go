@@ -45,6 +45,10 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 	case "Authorize", "StopTransaction":
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
+		var start struct{ ConnectorID int }
+		if json.Unmarshal(payload, &start) != nil || start.ConnectorID == c.config.Connector {
+			c.started.Store(true)
+		}
 		// The time makes an id that no earlier run of the agent has used.
 		return object{"idTagInfo": accepted, "transactionId": time.Now().Unix() % math.MaxInt32}, nil
 	case "StatusNotification", "DiagnosticsStatusNotification", "FirmwareStatusNotification":

@@ -30,6 +30,13 @@ const (
 	// cannot delay the response.
 	maxSkew  = 3 * time.Second
 	backdate = time.Minute
+
+	// maxMessageSize allows for a StopTransaction that carries the samples of a session of days.
+	maxMessageSize = 4 << 20
+
+	// A paused car draws under pausedBelow. At its least current, 6 A, it draws over chargingAbove.
+	pausedBelow   unit.Watts = 500
+	chargingAbove unit.Watts = 1000
 )
 
 // Config says which charger may dial in, and where.
@@ -53,6 +60,7 @@ type Charger struct {
 	server  http.Server
 	current atomic.Pointer[session]
 	samples chan sample // the newest only
+	started atomic.Bool // a session has begun since the last reading
 
 	transaction int
 	// namesTransactions says that some sample has had a transaction id. A sample without one then
@@ -60,6 +68,7 @@ type Charger struct {
 	namesTransactions bool
 	firstEnergy       *unit.Joules // the meter when we first saw this transaction
 	heldUntil         time.Time    // the end of the last profile that the charger accepted
+	paused            bool         // the car has obeyed that profile
 }
 
 // Listen starts to wait for the charger.
@@ -129,6 +138,7 @@ func (c *Charger) accept(w http.ResponseWriter, r *http.Request) {
 		_ = socket.Close(websocket.StatusProtocolError, "only "+subprotocol+" is spoken here")
 		return
 	}
+	socket.SetReadLimit(maxMessageSize)
 	s := newSession(socket)
 	if old := c.current.Swap(s); old != nil {
 		_ = old.socket.CloseNow()
@@ -154,12 +164,16 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	if skew := time.Since(m.at).Abs(); skew > maxSkew {
 		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
 	}
-	if m.transaction != c.transaction || c.firstEnergy == nil {
+	if c.started.Swap(false) || m.transaction != c.transaction || c.firstEnergy == nil {
 		c.transaction = m.transaction
 		c.firstEnergy = m.energy
 	}
 	c.namesTransactions = c.namesTransactions || m.transaction != 0
 	left := max(time.Until(c.heldUntil), 0)
+	c.paused = left > 0 && (c.paused || *m.power < pausedBelow)
+	if c.paused && *m.power > chargingAbove {
+		left = 0 // the owner has overridden the profile
+	}
 	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left, Idle: c.namesTransactions && m.transaction == 0}
 	if m.energy != nil {
 		s.Charged = max(*m.energy-*c.firstEnergy, 0)
@@ -235,7 +249,7 @@ func (c *Charger) Release(ctx context.Context) error {
 	if _, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID}); err != nil {
 		return err
 	}
-	c.heldUntil = time.Time{}
+	c.heldUntil, c.paused = time.Time{}, false
 	return nil
 }
 

@@ -1,0 +1,213 @@
+package ocpp
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"prearm/internal/agent/driver"
+)
+
+// A scriptedCharger is an OCPP charger with one connector. It answers at once, and its car takes 5 kW.
+type scriptedCharger struct {
+	t      *testing.T
+	socket *websocket.Conn
+	// namesTransaction says whether its MeterValues have the transactionId, which OCPP 1.6 makes optional.
+	namesTransaction bool
+
+	mu          sync.Mutex
+	calls       int
+	transaction int
+	wattHours   int
+	pausedUntil time.Time
+}
+
+func plugIn(t *testing.T, namesTransaction bool) (*Charger, *scriptedCharger) {
+	central, err := Listen(Config{Listen: "127.0.0.1:0", Identity: "garage", Address: "127.0.0.1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket, _, err := websocket.Dial(t.Context(), fmt.Sprintf("ws://%v/garage", central.Addr()), &websocket.DialOptions{Subprotocols: []string{subprotocol}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &scriptedCharger{t: t, socket: socket, namesTransaction: namesTransaction, wattHours: 12_000}
+	var serving sync.WaitGroup
+	serving.Go(c.serve)
+	t.Cleanup(func() { central.Close(); socket.CloseNow(); serving.Wait() })
+	c.await("the central system has the charger", func() bool { return central.current.Load() != nil })
+	c.begin()
+	return central, c
+}
+
+func (c *scriptedCharger) with(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+}
+
+func (c *scriptedCharger) send(parts ...any) {
+	text, _ := json.Marshal(parts)
+	_ = c.socket.Write(context.Background(), websocket.MessageText, text)
+}
+
+func (c *scriptedCharger) call(action string, payload map[string]any) {
+	c.calls++
+	c.send(2, action+strconv.Itoa(c.calls), action, payload)
+}
+
+func (c *scriptedCharger) await(what string, ok func() bool) {
+	c.t.Helper()
+	for deadline, done := time.Now().Add(time.Minute), false; !done; time.Sleep(time.Millisecond) {
+		if c.with(func() { done = ok() }); time.Now().After(deadline) {
+			c.t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+// begin plugs a car in, and waits until it charges.
+func (c *scriptedCharger) begin() {
+	c.with(c.startSession)
+	c.await("the session has begun", func() bool { return c.transaction != 0 })
+}
+
+func (c *scriptedCharger) startSession() {
+	c.call("StartTransaction", map[string]any{"connectorId": 1, "idTag": "owner", "meterStart": c.wattHours, "timestamp": time.Now()})
+}
+
+func (c *scriptedCharger) stopSession() {
+	c.call("StopTransaction", map[string]any{"transactionId": c.transaction, "meterStop": c.wattHours, "timestamp": time.Now()})
+	c.transaction = 0
+}
+
+func (c *scriptedCharger) watts() int {
+	if c.transaction == 0 || time.Now().Before(c.pausedUntil) {
+		return 0
+	}
+	return 5000
+}
+
+func (c *scriptedCharger) serve() {
+	for {
+		_, text, err := c.socket.Read(context.Background())
+		if err != nil {
+			return
+		}
+		var frame []json.RawMessage
+		_ = json.Unmarshal(text, &frame)
+		c.with(func() {
+			if string(frame[0]) == "2" {
+				c.obey(frame[1], string(frame[2]))
+				return
+			}
+			var result struct{ TransactionID int }
+			if json.Unmarshal(frame[2], &result) == nil && result.TransactionID != 0 {
+				c.transaction = result.TransactionID
+			}
+		})
+	}
+}
+
+func (c *scriptedCharger) obey(id json.RawMessage, action string) {
+	c.send(3, id, map[string]any{"status": "Accepted"})
+	switch action {
+	case `"SetChargingProfile"`:
+		c.pausedUntil = time.Now().Add(time.Hour)
+	case `"ClearChargingProfile"`:
+		c.pausedUntil = time.Time{}
+	case `"TriggerMessage"`:
+		values := map[string]any{"connectorId": 1, "meterValue": []any{map[string]any{"timestamp": time.Now(), "sampledValue": []any{
+			map[string]any{"measurand": "Power.Active.Import", "unit": "W", "value": strconv.Itoa(c.watts())},
+			map[string]any{"measurand": "Energy.Active.Import.Register", "unit": "Wh", "value": strconv.Itoa(c.wattHours)},
+		}}}}
+		if c.namesTransaction && c.transaction != 0 {
+			values["transactionId"] = c.transaction
+		}
+		c.call("MeterValues", values)
+	}
+}
+
+func readState(t *testing.T, central *Charger) driver.State {
+	t.Helper()
+	s, err := central.Read(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// The owner's departure limit rests on this figure.
+func TestWhatACarHasTakenIsCountedFromEachSession(t *testing.T) {
+	for _, namesTransaction := range []bool{true, false} {
+		central, charger := plugIn(t, namesTransaction)
+		for night := range 2 {
+			if s := readState(t, central); s.Charged != 0 {
+				t.Errorf("with ids %v, night %d begins with %d J", namesTransaction, night, s.Charged)
+			}
+			charger.with(func() { charger.wattHours += 25_000 })
+			if s := readState(t, central); s.Charged != 25_000*driver.WattHour {
+				t.Errorf("with ids %v, night %d ends with %d J", namesTransaction, night, s.Charged)
+			}
+			charger.with(charger.stopSession)
+			readState(t, central)
+			charger.begin()
+		}
+	}
+}
+
+func TestACarThatChargesAgainIsNoLongerHeld(t *testing.T) {
+	central, charger := plugIn(t, true)
+	readState(t, central)
+	if err := central.Hold(t.Context(), 0, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	if s := readState(t, central); !s.Held || s.Draw != 0 {
+		t.Fatalf("while paused: %+v", s)
+	}
+	charger.with(func() { charger.pausedUntil = time.Time{} }) // the owner presses "charge now"
+	if s := readState(t, central); s.Held {
+		t.Errorf("after the override: %+v", s)
+	}
+}
+
+// A charger may put a session's samples in its StopTransaction. It must send that message again after
+// each reconnection, ahead of every later one about a transaction, until it is answered.
+func TestALongSessionCanBeStopped(t *testing.T) {
+	for _, hours := range []int{1, 8} {
+		t.Run(fmt.Sprint(hours, " h"), func(t *testing.T) {
+			central, err := Listen(Config{Listen: "127.0.0.1:0", Identity: "garage", Address: "127.0.0.1"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer central.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			socket, _, err := websocket.Dial(ctx, fmt.Sprintf("ws://%v/garage", central.Addr()), &websocket.DialOptions{Subprotocols: []string{subprotocol}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer socket.CloseNow()
+
+			var samples []object
+			for minute := range 60 * hours {
+				value := object{"value": fmt.Sprint(12_000 + 117*minute), "context": "Sample.Periodic", "measurand": measureEnergy, "unit": "Wh"}
+				samples = append(samples, object{"timestamp": stamp(time.Now()), "sampledValue": []object{value}})
+			}
+			stop := object{"transactionId": 1, "meterStop": 68_000, "timestamp": stamp(time.Now()), "transactionData": samples}
+			text, _ := json.Marshal([]any{kindCall, "1", "StopTransaction", stop})
+			if err := socket.Write(ctx, websocket.MessageText, text); err != nil {
+				t.Fatal(err)
+			}
+			if _, answer, err := socket.Read(ctx); err != nil || !strings.HasPrefix(string(answer), "[3,") {
+				t.Errorf("a StopTransaction of %d bytes got %q, %v", len(text), answer, err)
+			}
+		})
+	}
+}
