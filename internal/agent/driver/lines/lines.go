@@ -68,6 +68,9 @@ func (s *Sensor) Frequency(ctx context.Context) (unit.Millihertz, error) {
 		n, err := s.port.Read(s.buffer)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, serial.ErrTimeout):
+			if p, ok := s.port.(pipe); ok && !p.isAt(s.config.Path) {
+				return 0, errors.Join(fmt.Errorf("%s has been removed", s.config.Path), s.Close())
+			}
 			return 0, fmt.Errorf("no line from %s for %v", s.config.Path, readTimeout)
 		case n <= 0:
 			return 0, errors.Join(fmt.Errorf("%s has hung up", s.config.Path), s.Close())
@@ -109,6 +112,13 @@ func open(c Config) (io.ReadCloser, error) {
 }
 
 type pipe struct{ *os.File }
+
+// isAt reports whether path still names this pipe.
+func (p pipe) isAt(path string) bool {
+	opened, err := p.Stat()
+	named, nameErr := os.Stat(path)
+	return err == nil && nameErr == nil && os.SameFile(opened, named)
+}
 
 func (p pipe) Read(b []byte) (int, error) {
 	if err := p.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {

@@ -46,6 +46,28 @@ func TestAPipeGivesItsNewestWholeLine(t *testing.T) {
 	}
 }
 
+// The sensor's program restarts, and makes its pipe again. systemd does that to a RuntimeDirectory.
+func TestAPipeThatIsMadeAgainIsReadAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "hz")
+	sensor := must(New(Config{Path: path}))
+	defer sensor.Close()
+	for _, hz := range []unit.Millihertz{50_000, 49_900} {
+		must(0, unix.Mkfifo(path, 0o600))
+		writer := must(os.OpenFile(path, os.O_RDWR, 0))
+		var got unit.Millihertz
+		var err error
+		for try := 0; got != hz; try++ {
+			if try == 4 {
+				t.Fatalf("want %v, got %v, %v", hz, got, err)
+			}
+			must(fmt.Fprintf(writer, "\n%g\n", hz.Hz()))
+			got, err = sensor.Frequency(t.Context())
+		}
+		must(0, writer.Close())
+		must(0, os.Remove(path))
+	}
+}
+
 func TestASerialPort(t *testing.T) {
 	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
