@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/internal/agent/flash"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -20,6 +21,9 @@ const (
 
 	// maxSamples bounds the backlog, at 55 hours of calm. backlog.shrink says what is dropped then.
 	maxSamples = 200_000
+
+	// afterDip is how long after a dip the samples keep to its clock, so that the trace shows its end.
+	afterDip = 10 * time.Second
 )
 
 type sample struct {
@@ -28,11 +32,14 @@ type sample struct {
 	f   unit.Millihertz
 }
 
+func (s sample) isDip() bool { return s.f < plan.Trigger }
+
 // A backlog turns readings into the samples that are yet to be posted.
 type backlog struct {
 	window  []sample // the last five readings
 	skipped sample   // the newest filtered reading, if it was not kept
 	last    sample   // the newest one kept
+	lastDip sample   // the newest one kept that is in a dip
 	samples []sample
 	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
 	trips   map[runID][]api.Trip
@@ -79,6 +86,9 @@ func (b *backlog) keep(s sample) {
 	}
 	b.samples = append(b.samples, s)
 	b.last = s
+	if s.isDip() {
+		b.lastDip = s
+	}
 }
 
 // shrink drops the calm samples between dips. If over half of maxSamples are still left, it drops the
@@ -130,6 +140,57 @@ func (s stretch) trace() api.Trace {
 		trace.Samples = append(trace.Samples, api.Sample{Time: sample.at.Time(), Hz: sample.f.Hz()})
 	}
 	return trace
+}
+
+// datedBy returns a copy of s, with the times that another run of its boot would have given it.
+func (s stretch) datedBy(other runID) stretch {
+	step := time.Duration(other.steppedMillis-s.run().steppedMillis) * time.Millisecond
+	var dated stretch
+	for _, old := range s.samples {
+		dated.samples = append(dated.samples, sample{other, old.at.Add(step), old.f})
+	}
+	for _, trip := range s.trips {
+		trip.Sent = trip.Sent.Add(step)
+		dated.trips = append(dated.trips, trip)
+	}
+	return dated
+}
+
+// redate gives the oldest waiting stretch of a run, and the run's trips, to another run of its boot.
+func (b *backlog) redate(run, other runID) {
+	for _, s := range byRun(b.samples) {
+		if s.run() != run {
+			continue
+		}
+		dated := stretch{s.samples, b.trips[run]}.datedBy(other)
+		copy(s.samples, dated.samples)
+		if len(dated.trips) > 0 {
+			delete(b.trips, run)
+			b.trips[other] = client.KeepTrips(b.trips[other], dated.trips)
+			slices.SortStableFunc(b.trips[other], func(a, b api.Trip) int { return a.Sent.Compare(b.Sent) })
+		}
+		return
+	}
+}
+
+// dipOf returns the first waiting sample of a batch's run that is in a dip, or else one just before the batch.
+func (b *backlog) dipOf(batch stretch) (dip sample, found bool) {
+	if i := slices.IndexFunc(b.samples, func(s sample) bool { return s.run == batch.run() && s.isDip() }); i >= 0 {
+		return b.samples[i], true
+	}
+	return b.lastDip, b.lastDip.run == batch.run() && batch.samples[0].at.Sub(b.lastDip.at) < afterDip
+}
+
+// passOver drops the older half of a full batch with no dip, whose times the cluster already has. Otherwise
+// the run's later samples would never get their turn.
+func (b *backlog) passOver(batch stretch) {
+	if len(batch.samples) < batchSize || slices.ContainsFunc(batch.samples, sample.isDip) {
+		return
+	}
+	if i := slices.Index(b.samples, batch.samples[0]); i >= 0 && slices.Equal(b.samples[i:min(i+batchSize, len(b.samples))], batch.samples) {
+		b.samples = slices.Delete(b.samples, i, i+batchSize/2)
+		b.dropped += batchSize / 2
+	}
 }
 
 // byRun cuts samples wherever their run changes.

@@ -42,3 +42,16 @@ func (r run) following(wall time.Time) run {
 	}
 	return r
 }
+
+// pastAFastRun returns clocks for a dip that came just after the start. The boot before may have been up to
+// a minute fast, which the cluster allows, and so have used the dip's times. The least that is taken is best.
+func (r run) pastAFastRun(dip sample) (clocks []runID) {
+	const most, step = time.Minute, 15 * time.Second
+	if started := unit.FromTime(r.wall) + unit.UTC(dip.run.steppedMillis); dip.at.Sub(started) > most {
+		return nil
+	}
+	for ahead := step; ahead <= most; ahead += step {
+		clocks = append(clocks, runID{r.boot, dip.run.steppedMillis + ahead.Milliseconds()})
+	}
+	return clocks
+}

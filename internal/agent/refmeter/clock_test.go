@@ -1,0 +1,134 @@
+package refmeter
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/unit"
+)
+
+// postTo takes a meter's posts into the real books, and refuses them as the API does.
+func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.Context, api.Trace) error {
+	firstClocks := make(map[uint64]int64)
+	return func(_ context.Context, post api.Trace) error {
+		if _, err := api.CheckSamples(post.Samples, time.Now()); err != nil {
+			return &api.Problem{Status: http.StatusUnprocessableEntity}
+		}
+		var trace settlement.Trace
+		for _, s := range post.Samples {
+			trace = append(trace, settlement.Sample{At: unit.FromTime(s.Time), Frequency: unit.FromHz(s.Hz)})
+		}
+		for _, trip := range post.Trips {
+			// The node booted at zero, so its reading is the true time of the trip.
+			first := trip.Sent.Sub(zero).Milliseconds() - post.Stepped - trip.Millis
+			if was, seen := firstClocks[post.Boot]; seen && was != first {
+				t.Errorf("a trip has the boot's first clock out by %d ms, and another by %d ms", first, was)
+			}
+			firstClocks[post.Boot] = first
+		}
+		if books.AddLive(timeline.RunID{Boot: post.Boot, Stepped: timeline.Millis(post.Stepped)}, trace, nil) != nil {
+			return &api.Problem{Status: http.StatusConflict}
+		}
+		return nil
+	}
+}
+
+// measure runs a meter from now until the time end. Times are counted from zero. There is a dip of
+// 10 s at each of dips, and ahead says how far the box's clock is out.
+func measure(t *testing.T, books *settlement.Meter, zero time.Time, end time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) {
+	m := &Meter{ReadClocks: oneNode(zero), Post: postTo(t, books, zero), State: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	m.Wall = func() time.Time { return time.Now().Add(ahead(time.Since(zero))) }
+	m.Read = func(context.Context) (unit.Millihertz, error) {
+		time.Sleep(50 * time.Millisecond)
+		at := time.Since(zero)
+		noise := unit.Millihertz(at / time.Second % 2)
+		for _, dip := range dips {
+			if dip <= at && at < dip+10*time.Second {
+				return 49_600 + noise, nil
+			}
+		}
+		return 50_000 + noise, nil
+	}
+	ctx, cancel := context.WithDeadline(t.Context(), zero.Add(end))
+	defer cancel()
+	if err := m.Run(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// stepAt returns the error of a clock that is out by before until the given time, and then by after.
+func stepAt(step, before, after time.Duration) func(time.Duration) time.Duration {
+	return func(at time.Duration) time.Duration {
+		if at < step {
+			return before
+		}
+		return after
+	}
+}
+
+func TestEveryDipIsAnEventWhateverTheWallClockDoes(t *testing.T) {
+	const s, m, h = time.Second, time.Minute, time.Hour
+	for _, c := range []struct {
+		name   string
+		ahead  func(time.Duration) time.Duration
+		reboot time.Duration // how long the meter is down after its first minute
+		dips   []time.Duration
+		stated []time.Duration
+	}{
+		{"it is set back well before a dip", stepAt(m, 40*s, 0), 0, []time.Duration{110 * s, 4 * m}, []time.Duration{110 * s, 4 * m}},
+		{"it is set back just before a dip", stepAt(m, 40*s, 0), 0, []time.Duration{70 * s, 4 * m}, []time.Duration{110 * s, 4 * m}},
+		{"it is set back while the meter is down", stepAt(61*s, 40*s, 0), 5 * s, []time.Duration{75 * s, 4 * m}, []time.Duration{105 * s, 4 * m}},
+		{"it jumps a day ahead", stepAt(m, 0, 24*h), 0, []time.Duration{70 * s, 4 * m}, []time.Duration{70 * s, 4 * m}},
+		{"it jumps a day back", stepAt(m, 0, -24*h), 0, []time.Duration{70 * s, 4 * m}, []time.Duration{70 * s, 4 * m}},
+		{"it is set only after a dip", func(at time.Duration) time.Duration {
+			return stepAt(90*s, 0, -h)(at) + stepAt(4*m, 0, h)(at)
+		}, m, []time.Duration{3 * m, 5 * m}, []time.Duration{3 * m, 5 * m}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var books settlement.Meter
+				zero := time.Now().Add(48 * h) // a bubble's clock starts in 2000, and the API takes nothing earlier
+				time.Sleep(time.Until(zero))
+				if c.reboot > 0 {
+					measure(t, &books, zero, m, c.ahead)
+					time.Sleep(c.reboot)
+				}
+				measure(t, &books, zero, 6*m, c.ahead, c.dips...)
+				if len(books.Events) != len(c.stated) {
+					t.Fatalf("of %d dips, %d are events", len(c.dips), len(books.Events))
+				}
+				for i, e := range books.Events {
+					if from, lasts := e.Crossing.Time().Sub(zero), e.End.Sub(e.Crossing); (from-c.stated[i]).Abs() > s/5 || lasts < 10*s || lasts > 12*s {
+						t.Errorf("the dip at %v is stated at %v, for %v: want %v", c.dips[i], from, lasts, c.stated[i])
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCalmThatRepeatsDoesNotHoldBackLaterSamples(t *testing.T) {
+	const ended = batchSize + 100
+	var taken bool
+	m := &Meter{Post: func(_ context.Context, post api.Trace) error {
+		if unit.FromTime(post.Samples[len(post.Samples)-1].Time) <= ended {
+			return &api.Problem{Status: http.StatusConflict}
+		}
+		taken = true
+		return nil
+	}}
+	for at := range unit.UTC(ended + 100) {
+		m.backlog.keep(sample{runID{boot: 1}, at + 1, 50_000})
+	}
+	_ = m.post(t.Context())
+	if err := m.post(t.Context()); err != nil || !taken {
+		t.Errorf("nothing was taken: %v", err)
+	}
+}
