@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // tripTimeout is the longest that a reading of a node's clock may take. A slower one would prove little.
 const tripTimeout = 900 * time.Millisecond
+
+// maxListed bounds the addresses that are taken from one node's answer, so that a stolen node cannot swamp the reader.
+const maxListed = 256
 
 // A ClockReader reads every node's monotonic clock for a live meter. Those readings are what
 // matches reports to the meter's events. It is not safe for concurrent use.
@@ -37,7 +41,7 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 			began := time.Now()
 			sent := now()
 			err := node.Call(ctx, http.MethodGet, "/v1/clock", nil, &answers[i])
-			if took := time.Since(began); err == nil && took <= tripTimeout {
+			if took := time.Since(began); err == nil && took <= tripTimeout && wellFormed(answers[i].Reading) {
 				made[i] = api.Trip{Reading: answers[i].Reading, Sent: sent.UTC(), Took: took.Milliseconds()}
 			}
 		})
@@ -48,13 +52,20 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 	for i, trip := range made {
 		if trip.Clock != "" {
 			trips = append(trips, trip)
-			listed = append(listed, answers[i].Nodes...)
+			listed = append(listed, answers[i].Nodes[:min(len(answers[i].Nodes), maxListed)]...)
 		}
 	}
 	if len(listed) > 0 {
 		r.listed = listed
 	}
 	return trips
+}
+
+// wellFormed reports whether the cluster would take a reading. It refuses a whole post for one that it would not.
+func wellFormed(r api.Reading) bool {
+	const maxClockName, maxMillis = 16, 1_000_000_000_000
+	_, err := strconv.ParseUint(r.Clock, 16, 64)
+	return err == nil && len(r.Clock) <= maxClockName && r.Millis >= 0 && r.Millis <= maxMillis
 }
 
 // KeepTrips adds fresh trips to those that wait to be posted. Whenever there are more than one
