@@ -80,7 +80,7 @@ func merge(earlier, later *checkin.Report) checkin.Report {
 		Number:   earlier.Number,
 		Dating:   checkin.Dating{NotBefore: notBefore},
 		Duration: min(earlier.Duration+later.Duration, maxDuration),
-		Energy:   earlier.Energy + later.Energy,
+		Energy:   min(earlier.Energy+later.Energy, checkin.MaxEnergy),
 		Merged:   max(earlier.Merged, 1) + max(later.Merged, 1),
 	}
 }

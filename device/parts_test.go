@@ -131,3 +131,33 @@ func TestANoisyPowerMeterCannotOutgrowAReport(t *testing.T) {
 		}
 	}
 }
+
+// Frequency turns every 4 s, by 120 mHz, which makes nearly 64 points in 10 s.
+func TestAWobbleKeepsItsShapeToTheEndOfALongSustainTime(t *testing.T) {
+	for _, sustain := range []time.Duration{30 * time.Minute, time.Hour, 4 * time.Hour} {
+		r := newRig(1)
+		r.config.Sustain, r.config.Fallback = sustain, plan.Curve{Watts: 2000, Shape: plan.Line}
+		r.boot()
+		r.run(2*time.Second, plan.Nominal)
+		var gave []checkin.Breakpoint
+		for step := range int(sustain / SamplePeriod) {
+			swing := unit.Millihertz(step%160) * 3 / 2
+			r.run(SamplePeriod, 49_780-min(swing, 240-swing))
+			gave = append(gave, checkin.Breakpoint{After: r.activation.age(r.now), Watts: r.obeyed})
+		}
+		points := r.activation.power.points
+		var off float64
+		lastMinute := gave[len(gave)-int(time.Minute/SamplePeriod):]
+		for _, g := range lastMinute {
+			for len(points) > 2 && points[1].After < g.After {
+				points = points[1:]
+			}
+			stated := float64(points[0].Watts) + slope(points[0], points[1], 0)*float64(g.After-points[0].After)
+			off += math.Abs(stated-float64(g.Watts)) / float64(len(lastMinute))
+		}
+		// The battery moves in steps of 8 mHz, which is 53 W, and a straight line may cut across those.
+		if off > 53.0/2 {
+			t.Errorf("with a sustain time of %v, the last minute is out by %.0f W on average", sustain, off)
+		}
+	}
+}

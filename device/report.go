@@ -29,6 +29,7 @@ type activation struct {
 	curve    plan.Curve
 	baseline unit.Watts
 
+	lastLow             unit.Instant    // when frequency was last at or below plan.Release
 	depth               unit.Millihertz // of the lowest reading, below plan.Trigger
 	lateStart, earlyEnd bool
 
@@ -80,14 +81,14 @@ func (a *activation) report(now unit.Instant) checkin.Report {
 		EarlyEnd:  a.earlyEnd,
 		ToFull:    a.toFull,
 		Duration:  a.age(now),
-		Energy:    unit.FromJoules(a.energy),
+		Energy:    min(unit.FromJoules(a.energy), checkin.MaxEnergy),
 		Power:     a.power.points,
 	}
 }
 
-// A polyline's points come in stretches. A full stretch is closed once it covers stretchTime. Until then
-// it makes room by dropping corners, so that a noisy power meter cannot use up the device's quota. The
-// last stretch that fits in checkin.MaxPoints is never closed, and is reached after 21 minutes at the soonest.
+// A polyline's points come in stretches. A full stretch is closed once it covers stretchTime, or longer if the
+// stretches would otherwise run out before the response does. Until then it makes room by dropping corners, so
+// that a noisy power meter cannot use up the device's quota. The last that fits in checkin.MaxPoints is never closed.
 const (
 	stretchPoints = 64
 	stretchTime   = 10 * time.Second
@@ -100,6 +101,8 @@ type polyline struct {
 	points []checkin.Breakpoint
 	// closed counts the points of the closed stretches. Those never change, and so can be sent ahead.
 	closed int
+	// horizon is how long after the crossing the response can last.
+	horizon time.Duration
 	// shallowest and steepest bound the slope of such a line, in watts per nanosecond.
 	shallowest, steepest float64
 }
@@ -130,11 +133,17 @@ func (o *polyline) makeRoom(at time.Duration) {
 	open := o.points[o.closed:]
 	switch {
 	case len(open) < stretchPoints:
-	case at-open[0].After >= stretchTime && len(o.points) < checkin.MaxPoints:
+	case at-open[0].After >= o.leastStretch() && len(o.points) < checkin.MaxPoints:
 		o.closed = len(o.points)
 	default:
 		o.dropLeastCorner()
 	}
+}
+
+// leastStretch returns how long the open stretch must cover, so that every part of a long response gets its share of the points.
+func (o *polyline) leastStretch() time.Duration {
+	left := (checkin.MaxPoints - o.closed) / stretchPoints
+	return max(stretchTime, (o.horizon-o.points[o.closed].After)/time.Duration(left))
 }
 
 func (o *polyline) reaches(corner, p checkin.Breakpoint) bool {

@@ -36,7 +36,12 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	delivered := d.delivered(now)
-	if d.affectsDraw(now) && e.Draw != d.equipment.Draw {
+	switch {
+	case !d.affectsDraw(now):
+		d.resumption.noteRest(e.Draw-d.equipment.Draw, d.config.Rating.Percent(2))
+	case d.resumption.noisy() && d.isBattery():
+		d.resumption.assumeLag()
+	case e.Draw != d.equipment.Draw:
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
 	lastResponseOver := d.resumption.done && !d.activation.answered
@@ -61,12 +66,15 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 // act opens or ends an activation, starts a response and updates the setpoint, as far as any of these is due.
 func (d *Device) act(now unit.Instant) {
 	d.awaitBattery(now)
+	if d.meter.frequency <= plan.Release {
+		d.activation.lastLow = now
+	}
 	switch {
 	case !d.activated && d.meter.frequency < plan.Trigger:
 		d.activate(now)
 	case d.activated && d.meter.highFor(now) >= plan.ReleaseDwell:
 		d.release(now)
-	case d.activated && now >= d.meter.blindAt():
+	case d.activated && d.blind(now):
 		d.activation.earlyEnd = true
 		d.response.cutShort(now) // nothing says that the dip is over, or that other homes are restoring
 		d.release(now)
@@ -86,6 +94,12 @@ func (d *Device) act(now unit.Instant) {
 	}
 }
 
+// blind reports whether the readings can no longer show a release: they have stopped, or they say that the dip
+// is over, but with gaps that never leave a whole second of calm.
+func (d *Device) blind(now unit.Instant) bool {
+	return now >= d.meter.blindAt() || now.Sub(d.activation.lastLow) >= plan.ReleaseDwell+plan.BlindTimeout
+}
+
 // currentCurve returns the plan's version and curve if its lease is valid now. Otherwise it returns
 // version zero and the fallback (promise 1).
 func (d *Device) currentCurve(now unit.Instant) (plan.Version, plan.Curve) {
@@ -100,7 +114,7 @@ func (d *Device) activate(now unit.Instant) {
 	d.disk.makeRoom()
 	d.activated = true
 	d.due = now
-	d.activation = activation{crossed: now.Add(-filterDelay), lateStart: !d.meter.sawCalm}
+	d.activation = activation{crossed: now.Add(-filterDelay), lastLow: now, lateStart: !d.meter.sawCalm}
 	d.activation.use(d.currentCurve(now))
 	d.activation.baseline = d.baseline
 	d.activation.measure(now, d.delivered(now), 0)
@@ -131,6 +145,7 @@ func (d *Device) startResponse(now unit.Instant) {
 	d.activation.use(version, curve)
 	d.activation.baseline = d.baseline
 	d.activation.answered = true
+	d.activation.power.horizon = d.activation.age(d.response.ends)
 	d.activation.owedFrom = now.Add(-filterDelay)
 }
 

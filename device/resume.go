@@ -1,6 +1,7 @@
 package device
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,6 +34,26 @@ type resumption struct {
 	// and not by a timeout.
 	read  unit.Instant
 	shown bool
+	// jitters has a bit for each of the last readings at rest, which is set if the draw moved by a little.
+	jitters uint8
+}
+
+// noteRest takes the change in the draw between two readings under no command. Up to small, it may be noise.
+func (r *resumption) noteRest(change, small unit.Watts) {
+	r.jitters <<= 1
+	if change != 0 && max(change, -change) <= small {
+		r.jitters |= 1
+	}
+}
+
+// noisy reports whether the draw moves even at rest. A change then shows neither a battery's lag nor that it has
+// resumed, so only time can tell. That needs Config.Actuation.
+func (r *resumption) noisy() bool { return r.actuation > 0 && bits.OnesCount8(r.jitters) >= 3 }
+
+// assumeLag takes the equipment's lag to be anything up to its longest.
+func (r *resumption) assumeLag() {
+	r.timing = false
+	r.leastLag, r.lag = 0, r.actuation
 }
 
 // command records a new setpoint. atRest says that the equipment was under no command until now.

@@ -66,3 +66,29 @@ func (h *served) beMisled(random *rand.Rand) {
 		h.serve()
 	}
 }
+
+// A report's energy has a limit on the wire and on disk. "Whatever you
+// store can then be read back, and whatever you send can be decoded" (docs/protocol.md).
+func TestAReportIsReadableAfterALongSuspend(t *testing.T) {
+	for _, days := range []time.Duration{1, 14} {
+		r := newRig(1)
+		r.config.Rating, r.config.Fallback = checkin.MaxWatts, plan.Curve{Watts: checkin.MaxWatts}
+		r.natural = Equipment{Least: -checkin.MaxWatts, Lasting: -checkin.MaxWatts}
+		r.boot()
+		r.run(2*time.Second, plan.Nominal)
+		r.run(2*time.Second, plan.Full)
+		r.now = r.now.Add(days * 24 * time.Hour)
+		state := r.Checkpoint(r.now)
+		if err := new(State).Decode(state.Append(nil)); err != nil {
+			t.Errorf("suspended for %d days in a response of 1 MW, it writes a report of %v J: %v", days, state.Reports[0].Energy, err)
+		}
+	}
+}
+
+func TestMergedReportsStayReadable(t *testing.T) {
+	full := checkin.Report{Number: 1, Energy: checkin.MaxEnergy}
+	state := State{Filed: 1, Reports: []checkin.Report{merge(&full, &full)}}
+	if err := new(State).Decode(state.Append(nil)); err != nil {
+		t.Error(err)
+	}
+}

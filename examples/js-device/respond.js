@@ -10,10 +10,11 @@ const SENSOR_TIMEOUT = 1000;
 const READING_INTERVAL = 50;
 const SLOT_LENGTH = 350;
 
-// A report's points come in stretches. A full one is closed once it covers 10 s, and until then is thinned (rule 18).
+// A report's points come in stretches. A full one is closed once it covers 10 s, or its share of a long response, and until then is thinned (rule 18).
 const STRETCH_POINTS = 64;
 const STRETCH_TIME = 10_000;
 const MAX_POINTS = 8192;
+const MAX_MILLIJOULES = 2 ** 50;
 
 // A step above level 0 comes back on after the frequency has stayed clear of it for this long:
 // after its first shedding, its second, and its third.
@@ -130,7 +131,9 @@ class Activation {
     const areas = open.slice(1, -1).map((point, i) => triangleArea(open[i], point, open[i + 2]));
     const least = Math.min(...areas);
     const overfull = open.length > STRETCH_POINTS;
-    const mayClose = open.at(-1)[0] - open[0][0] >= STRETCH_TIME && this.#power.length < MAX_POINTS;
+    const timeLeft = (this.response?.endsAt ?? this.crossedAt) - this.crossedAt - open[0][0];
+    const leastTime = Math.max(STRETCH_TIME, (timeLeft * STRETCH_POINTS) / (MAX_POINTS - this.#closed));
+    const mayClose = open.at(-1)[0] - open[0][0] >= leastTime && this.#power.length < MAX_POINTS;
     if (least === 0 || (overfull && !mayClose)) this.#power.splice(this.#closed + areas.indexOf(least) + 1, 1);
     else if (overfull) this.#closed += STRETCH_POINTS;
   }
@@ -147,7 +150,7 @@ class Activation {
       baseline: 0, // this battery is idle between responses
       toFull: this.#toFull,
       duration: this.#power.at(-1)[0],
-      energy: Math.round(this.#millijoules),
+      energy: Math.min(Math.round(this.#millijoules), MAX_MILLIJOULES),
       power: [...this.#power],
     };
   }

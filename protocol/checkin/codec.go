@@ -139,7 +139,7 @@ func (p *Report) Read(r *wire.Reader) {
 	p.Baseline = unit.Watts(r.Within(int64(MaxWatts)))
 	p.ToFull = r.Millis()
 	p.Duration = r.Millis()
-	p.Energy = unit.Millijoules(r.Within(1 << 50))
+	p.Energy = unit.Millijoules(r.Within(int64(MaxEnergy)))
 	n := int(r.UpTo(uint64(min(r.Len(), MaxPoints-p.Skipped))))
 	p.Power = slices.Grow(p.Power[:0], n)[:n]
 	var after time.Duration

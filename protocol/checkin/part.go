@@ -13,6 +13,9 @@ import (
 // MaxPoints is the most points that a report's power has, counting those that went ahead in parts.
 const MaxPoints = 8192
 
+// MaxEnergy is the most energy that a report can state.
+const MaxEnergy unit.Millijoules = 1 << 50
+
 // Flatten replaces the report's power by one step, which begins when the power did and holds the same
 // energy. If the first points are not at hand, the step begins at the crossing.
 func (p *Report) Flatten() {
