@@ -25,6 +25,18 @@ const (
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
+// isOwn refuses another device's folder, since the probe's result, the keys and the opt-out would be shared.
+func (f folder) isOwn(id checkin.DeviceID) error {
+	const meterFile = "reference.state" // a reference meter keeps nothing else here, and so may share it
+	files, _ := os.ReadDir(string(f))   // a folder that is not there is nobody's
+	for _, file := range files {
+		if name := file.Name(); filepath.Ext(name) == ".state" && name != id.String()+".state" && name != meterFile {
+			return fmt.Errorf("%s is another device's folder: give each agent a state of its own, or remove %s if that device is gone", f, name)
+		}
+	}
+	return nil
+}
+
 // openState locks and reads the device's state.
 func (f folder) openState(id checkin.DeviceID) (*flash.Ring, device.State, error) {
 	if err := durable.MakeDir(durable.OS, string(f)); err != nil {

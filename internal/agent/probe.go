@@ -20,6 +20,9 @@ import (
 // maxSensorStep is the coarsest resolution that a probe accepts. It is the gap between two levels of a plan.
 const maxSensorStep unit.Millihertz = 10
 
+// sensorAllowance is how much later a sensor that reads a few millihertz high may see a slow crossing.
+const sensorAllowance = 200 * time.Millisecond
+
 // Findings are what a probe measured, and its verdict.
 type Findings struct {
 	// Hardware is a hash of the settings that were tried.
@@ -31,6 +34,8 @@ type Findings struct {
 	Refresh    api.Seconds     `json:"refresh_s"`
 	Resolution unit.Millihertz `json:"resolution_mhz"`
 
+	// Switched says that the equipment is a load, which is either on or off.
+	Switched bool `json:"switched"`
 	// Asked is the response that was tried, and Delivered the most that was read back.
 	Asked     unit.Watts  `json:"asked_w"`
 	Delivered unit.Watts  `json:"delivered_w"`
@@ -45,7 +50,15 @@ type Findings struct {
 	Refusals []string `json:"refusals"`
 }
 
-func (f *Findings) actuation() time.Duration { return (f.SlowestRead + f.ToFull).Duration() }
+// actuation returns the part of the second that is not left for the readings. A battery's rise counts twice:
+// it follows a line by a stream of commands, and may finish obeying one before it looks at the next.
+func (f *Findings) actuation() time.Duration {
+	rise := f.ToFull.Duration()
+	if !f.Switched {
+		rise *= 2
+	}
+	return f.SlowestRead.Duration() + rise + sensorAllowance
+}
 
 // Response returns the longest time from a crossing to full power.
 func (f *Findings) Response() time.Duration {
@@ -65,6 +78,9 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return Findings{}, err
 	}
 	dir := folder(c.State)
+	if err := dir.isOwn(credential.ID); err != nil {
+		return Findings{}, err
+	}
 	lock, _, err := dir.openState(credential.ID)
 	if err != nil {
 		return Findings{}, err
@@ -88,7 +104,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 
 func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api.Applicant, limits Limits) (Findings, error) {
 	// Test the sensor and the equipment at once, as they are used in service, since they may share a bus.
-	f := Findings{Refusals: []string{}}
+	f := Findings{Switched: enrolled.Kind.Switched(), Refusals: []string{}}
 	var readings []reading
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() (err error) {
@@ -101,7 +117,7 @@ func probe(ctx context.Context, sensor Sensor, equipment Equipment, enrolled api
 	}
 	f.judgeSensor(readings)
 	if len(f.Refusals) == 0 && f.Response() > maxResponseDelay {
-		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment; the limit is %v",
+		f.refuse("too slow: %v from a crossing to full power, of which %v is %d new readings and %v the equipment and the margin; the limit is %v",
 			f.Response(), f.Response()-f.actuation(), filterReadings, f.actuation(), maxResponseDelay)
 	}
 	return f, nil

@@ -134,6 +134,31 @@ func TestAnAgentStartsWithoutItsStateButNotBesideAnother(t *testing.T) {
 	}
 }
 
+// The second probe would replace the first one's findings, and the first agent would never start again.
+func TestAProbeRefusesAnotherDevicesFolder(t *testing.T) {
+	dir := installed(t)
+	if err := start(t, dir, batteryFile); err != nil {
+		t.Fatal(err)
+	}
+	second := enrolled
+	second.ID++
+	text, _ := json.Marshal(second)
+	put(t, filepath.Join(dir, "second.json"), string(text))
+	put(t, filepath.Join(dir, "second.yaml"), strings.Replace(batteryFile, "c.json", "second.json", 1))
+	c, err := LoadConfig(filepath.Join(dir, "second.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Probe(ctx, c); err == nil || !strings.Contains(err.Error(), "another device's folder") {
+		t.Errorf("the second probe: %v", err)
+	}
+	if err := start(t, dir, batteryFile); err != nil {
+		t.Errorf("the first agent: %v", err)
+	}
+}
+
 func TestAnOptOutIsKept(t *testing.T) {
 	dir := folder(t.TempDir())
 	for _, out := range []bool{false, true, true, false} {
