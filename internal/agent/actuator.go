@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/agent/driver"
+	"prearm/internal/sys/clock"
 	"prearm/protocol/unit"
 )
 
@@ -44,16 +45,33 @@ type actuator struct {
 	changed  time.Time // when sent last changed
 	switched time.Time // when sent.hold last changed
 	refusal  error
+	lastRead time.Time
+	// timed says that the equipment has shown our revert timer since sent.hold last changed.
+	timed bool
+	// foreign is when a command that was not ours was last seen.
+	foreign time.Time
+}
+
+// settle comes before run. An earlier agent's command may be in force, or have only just ended, and the
+// draw is no baseline until the equipment has had its lag to follow that.
+func (a *actuator) settle(ctx context.Context, lag time.Duration) {
+	a.read(ctx)
+	clock.Sleep(ctx, lag)
 }
 
 func (a *actuator) run(ctx context.Context, observe func(observation)) {
 	defer a.send(context.WithoutCancel(ctx), command{})
 	poll := time.NewTimer(0)
 	for {
+		commands := a.commands
+		if a.sent.hold && time.Since(a.lastRead) >= idlePollInterval {
+			commands = nil // a stream of commands must not keep the equipment from being read
+			poll.Reset(0)
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case c := <-a.commands:
+		case c := <-commands:
 			if changed := c != a.sent; a.send(ctx, c) && changed {
 				poll.Reset(0)
 			}
@@ -61,9 +79,12 @@ func (a *actuator) run(ctx context.Context, observe func(observation)) {
 				a.onAccepted(c)
 			}
 		case <-poll.C:
-			observe(a.read(ctx))
+			o := a.read(ctx)
+			a.lastRead = time.Now()
+			observe(o)
 			poll.Reset(idlePollInterval)
-			if time.Since(a.changed) < followTimeout {
+			// After a failure, a second try must fit into silenceTimeout.
+			if time.Since(a.changed) < followTimeout || a.sent.hold && o.failure != nil {
 				poll.Reset(fastPollInterval)
 			}
 		}
@@ -85,6 +106,7 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	}
 	if c.hold != a.sent.hold {
 		a.switched = now
+		a.timed = false
 	}
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -107,14 +129,24 @@ func (a *actuator) read(ctx context.Context) observation {
 	if err != nil || a.failure != nil {
 		return observation{failure: errors.Join(err, a.failure)}
 	}
+	ourTimer := state.RevertIn > 0 && state.RevertIn <= 2*revertTimeout
+	a.timed = a.timed || a.sent.hold && ourTimer
 	switch {
 	case errors.Is(a.refusal, errNoTimer), time.Since(a.switched) < followTimeout:
 	case a.sent.hold && !state.Held:
 		a.refusal = errOverridden
-	case a.sent.hold && (state.RevertIn == 0 || state.RevertIn > 2*revertTimeout):
+	case a.sent.hold && !ourTimer && a.timed:
+		// The timer works, so this command is another's. If it has a timer of its own, do not release it.
+		a.refusal, a.foreign = errForeign, time.Now()
+		if state.RevertIn > 0 {
+			a.sent = command{}
+		}
+	case a.sent.hold && !ourTimer:
 		a.refusal = errNoTimer
 	case !a.sent.hold && state.Held:
-		a.refusal = errForeign
+		a.refusal, a.foreign = errForeign, time.Now()
+	case time.Since(a.foreign) < idlePollInterval+followTimeout:
+		// The draw may still show that command, and is no baseline.
 	default:
 		a.refusal = nil
 	}

@@ -21,7 +21,10 @@ import (
 	"prearm/protocol/unit"
 )
 
-var errSlowSensor = errors.New("the frequency readings are late")
+var (
+	errSlowSensor = errors.New("the frequency readings are late")
+	errUnread     = errors.New("it has not been read lately")
+)
 
 // A world is all of an agent's input and output, so that a test can replace it.
 type world struct {
@@ -76,6 +79,7 @@ type agent struct {
 	readings    [filterReadings + 1]unit.Instant // when the last few came, oldest first
 	seen        observation
 	answered    unit.Instant // when the equipment last answered
+	stepped     unit.Instant // when the device was last called
 	heard       time.Time    // when the cluster last answered
 	checkpoints device.Checkpoints
 	sensorFault error
@@ -95,20 +99,29 @@ func newAgent(w world, s setup) *agent {
 	a.sender = newSender(w, s, func(ctx context.Context, d delivery) {
 		a.post(ctx, func(now unit.Instant) { a.receive(now, d) })
 	})
-	if s.state.Sustain == 0 {
-		s.state.Sustain = s.credential.Sustain.Duration()
+	return a
+}
+
+// boot starts the device.
+func (a *agent) boot() {
+	if a.state.Sustain == 0 {
+		a.state.Sustain = a.credential.Sustain.Duration()
 	}
 	a.device = device.Boot(device.Config{
-		ID: s.credential.ID, Rating: s.credential.Rating, Fallback: s.credential.Fallback.Plan(),
-		Envelope: s.credential.Envelope.Plan(), Gateways: min(len(s.credential.Gateways), len(checkin.Gateways{})), Seed: s.seed,
-		Actuation: s.actuation,
-	}, s.state, w.clock.Now())
-	a.device.NoteDirectory(w.clock.Now(), s.kept.LastTheft())
-	return a
+		ID: a.credential.ID, Rating: a.credential.Rating, Fallback: a.credential.Fallback.Plan(),
+		Envelope: a.credential.Envelope.Plan(), Gateways: min(len(a.credential.Gateways), len(checkin.Gateways{})), Seed: a.seed,
+		Actuation: a.actuation,
+	}, a.state, a.clock.Now())
+	a.device.NoteDirectory(a.clock.Now(), a.kept.LastTheft())
 }
 
 // run returns once ctx has ended, the equipment has been handed back and the state is written.
 func (a *agent) run(ctx context.Context) {
+	actuator := &actuator{equipment: a.equipment, commands: a.commands}
+	actuator.onAccepted = func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
+	actuator.settle(ctx, a.actuation)
+	a.boot()
+
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		driver.Watch(ctx, a.sensor.Frequency, func(f unit.Millihertz, err error) {
@@ -116,8 +129,7 @@ func (a *agent) run(ctx context.Context) {
 		})
 	})
 	workers.Go(func() {
-		onAccepted := func(c command) { a.post(ctx, func(now unit.Instant) { a.noteAccepted(now, c) }) }
-		(&actuator{equipment: a.equipment, commands: a.commands, onAccepted: onAccepted}).run(ctx, func(o observation) {
+		actuator.run(ctx, func(o observation) {
 			a.post(ctx, func(now unit.Instant) { a.observe(now, o) })
 		})
 	})
@@ -133,11 +145,14 @@ func (a *agent) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case event := <-a.events:
-			event(a.clock.Now())
+			now := a.clock.Now()
+			a.noteSilence(now)
+			event(now)
 		case <-wake.C:
 		case <-ctx.Done():
 		}
 		now := a.clock.Now()
+		a.noteSilence(now)
 		a.step(ctx, now)
 		wake.Reset(min(a.device.Due(), now.Add(maxSleepInterval)).Sub(now))
 	}
@@ -159,6 +174,21 @@ func (a *agent) post(ctx context.Context, event func(unit.Instant)) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// noteSilence stops counting on the equipment's last reading once that is old (promise 10). No read need
+// have failed: the driver may be stuck, or this process may have stood still. So delivery is counted only
+// up to the last time that the device was called.
+func (a *agent) noteSilence(now unit.Instant) {
+	if now.Sub(a.answered) > silenceTimeout {
+		if a.seen.failure == nil {
+			a.observe(a.stepped, observation{failure: errUnread})
+		}
+		if a.device.Setpoint() > 0 {
+			a.updateEquipment(now)
+		}
+	}
+	a.stepped = now
 }
 
 // step does what the device asks for after any event. It commands the equipment first, and then sends and writes.

@@ -147,7 +147,10 @@ var (
 	}
 )
 
-func (h *home) start() {
+func (h *home) start() { h.startOn(h, 200*time.Millisecond) }
+
+// startOn starts an agent on some battery. The sensor, the disk and the cluster are the home's.
+func (h *home) startOn(battery Equipment, actuation time.Duration) {
 	var state device.State
 	if f := h.now(); f.disk != nil {
 		if err := state.Decode(f.disk); err != nil {
@@ -157,13 +160,13 @@ func (h *home) start() {
 	h.set(func(*facts) { h.dead = false })
 	cluster.Enroll(enrolled.ID, enrolled.PublicKey)
 	a := newAgent(world{
-		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: h,
+		clock: clock.NewRuntime(), log: slog.New(slog.DiscardHandler), sensor: h, equipment: battery,
 		udp: h.carrier(false), https: h.carrier(true), save: h.save,
 		saveKept:   func(kept handshake.Kept) error { return h.act(func(f *facts) bool { f.kept = kept; return true }) },
 		saveOptOut: func(out bool) error { return h.act(func(f *facts) bool { f.optedOut = out; return !f.diskDead }) },
 	}, setup{
 		key: ownKey, kept: h.now().kept,
-		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: 200 * time.Millisecond,
+		credential: enrolled, limits: Limits{ReservePercent: 20}, state: state, optedOut: h.now().optedOut, actuation: actuation,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
