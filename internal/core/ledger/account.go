@@ -125,10 +125,14 @@ func (a *Account) grant(p plan.Plan, now *Clock) {
 
 // grantRest records a plan that is about to be sent in answer to a request, and cuts its lease to what
 // the request said was left of the held plan's. A lease runs from the request, so the two end together,
-// and the device takes up no room for longer if the reply does reach it.
+// and the device takes up no room for longer if the reply does reach it. The planner has not chosen this
+// plan, so it never outlasts the held one, whatever the request says (promise 8).
 func (a *Account) grantRest(p plan.Plan, left time.Duration, now *Clock) {
-	p.Lease = left
-	a.Sent = Grant{Plan: p, at: now.Fast, ends: a.expires}
+	if p.Lease < left {
+		a.sureUntil = min(a.sureUntil, a.Held.at.Add(shortest(p.Lease)))
+	}
+	p.Lease = min(p.Lease, left)
+	a.Sent = Grant{Plan: p, at: now.Fast, ends: min(a.expires, a.Held.ends)}
 	a.allowRestore(p)
 	// The device takes its margin for drift off the new lease too.
 	a.sureUntil = max(0, a.sureUntil.Add(-plan.Drift(left)))

@@ -29,8 +29,8 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 			a.missed = min(a.missed+1, handover.DeafAfter)
 		}
 	case a.Sent.Version:
+		replanned = !a.Frozen && !a.Deaf() // a deaf device was only sent what it held
 		a.missed = 0
-		replanned = !a.Frozen
 		a.Held = a.Sent
 		a.sureUntil = 0
 	default:
@@ -58,6 +58,10 @@ func (l *Ledger) hear(a *Account, q *checkin.Request) (neverGranted bool) {
 	}
 	a.Sent = a.Held
 	a.Offer = q.Offer
+	if a.Holding.Watts > 0 && holding.Watts == 0 {
+		// The response that was taken for false is over, and a claim to be in a dip is judged afresh.
+		a.FalseResponse = false
+	}
 	a.Holding = holding
 	a.Frozen = q.Frozen
 	switch {

@@ -57,6 +57,18 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 	return true
 }
 
+// ageCalm dates the last calm back by the time that the slow clock has missed in a failover. A dip is
+// measured from that calm, and must not seem shorter than it was (promise 5).
+func (l *Ledger) ageCalm(before Clock) {
+	missed := l.Now.Fast.Sub(before.Fast)
+	if l.Now.lost != before.lost {
+		missed = max(missed, l.longest.sustain) // nothing bounds it
+	}
+	if l.released != 0 {
+		l.released = max(0, l.released.Add(-missed))
+	}
+}
+
 // ended reports whether no response can be running under the account's expired plans.
 func (l *Ledger) ended(a *Account) bool {
 	if a.stillResponding() {

@@ -85,7 +85,11 @@ func (l *Ledger) Allow(t contract.Terms) {
 
 // Advance moves time on to a log entry's stamp, and expires what is due.
 func (l *Ledger) Advance(s Stamp) {
+	before := l.Now
 	l.Now.advance(s, l.longest.lease+time.Second)
+	if s.Term != before.term {
+		l.ageCalm(before)
+	}
 	if l.Learning() && l.Over(l.unknownUntil) {
 		l.unknownUntil = 0
 	}
@@ -134,7 +138,7 @@ func (l *Ledger) CheckIn(i int, q *checkin.Request, rating unit.Watts, decide De
 		a.Recalled = recall
 		switch {
 		case p.Version == 0:
-		case a.Deaf() && p.Curve.Watts > 0 && !q.Answered() && q.Left < p.Lease:
+		case a.Deaf() && p.Curve.Watts > 0 && !q.Answered():
 			// A running response keeps its room anyway, and a plan of no watts takes none.
 			a.grantRest(p, q.Left, &l.Now)
 		default:

@@ -26,6 +26,8 @@ const (
 	minPollInterval = handover.CommitInterval * 3 / 4
 	// minQuorum keeps a faulty meter or two from deciding a small shard's poll.
 	minQuorum = 3
+	// minVoters is enough homes to decide a poll, however many others are away.
+	minVoters = 20 * minQuorum
 	// maxSurplus bounds the votes against calm, beyond its quorum, that a poll carries over to the
 	// next. With no carry-over, liars would by chance decide one in 70 of a small shard's polls.
 	maxSurplus = 2 * minQuorum
@@ -141,7 +143,7 @@ func (s *Shard) closePoll() {
 			return
 		}
 	}
-	if p.against < quorum {
+	if p.against < quorum && s.enoughVoters() {
 		slices.Sort(p.moments)
 		slices.Sort(p.lengths)
 		rank := quorum - p.against - 1
@@ -157,6 +159,13 @@ func (s *Shard) closePoll() {
 	}
 	surplus := min(max(p.against-quorum, 0), maxSurplus)
 	*p = poll{opened: now.Fast, against: surplus, moments: p.moments[:0], lengths: p.lengths[:0]}
+}
+
+// enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
+// cannot, and the rest of the fleet then decides (promise 8). They still count as many until the others' leases end,
+// but the shard is silent meanwhile.
+func (s *Shard) enoughVoters() bool {
+	return s.ledger.Present >= min(s.enrolled()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
 }
 
 // ownCalm returns the result of the last poll that found calm.

@@ -113,3 +113,42 @@ func TestOneLateRequestMakesNoSuspect(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that was paused hands on one request from the last dip. The home's next requests come from a true
+// dip, and claim no response at all.
+func TestALateRequestAndThenATrueDipMakeNoSuspect(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	l := w.liar(0)
+	l.ask(checkin.Request{Offer: l.Rating})
+	l.ask(claiming(l.held, l.Rating))
+	late := claiming(l.held, l.Rating)
+	late.Frozen, late.Holding = true, late.Curve
+	w.run(2 * static.Lease)
+	l.ask(late)
+
+	w.quiet = false
+	w.run(3 * time.Second)
+	l.ask(checkin.Request{Frozen: true, Unanswered: true, Offer: l.Rating, Version: l.held.Version})
+	if d, _ := w.regions[0].Device(l.ID); d.Breaches != 0 {
+		t.Errorf("it is suspected of %v", d.Breaches.Names())
+	}
+}
+
+// The home is next heard in another dip, to which it gives its fallback.
+func TestALateRequestIsNotHeldAgainstTheNextDip(t *testing.T) {
+	w := newWorld(t, 1, static, 400)
+	l := w.liar(0)
+	l.ask(checkin.Request{Offer: l.Rating})
+	l.ask(claiming(l.held, l.Rating))
+	late := claiming(l.held, l.Rating)
+	late.Frozen, late.Holding = true, late.Curve
+	w.run(2 * static.Lease)
+	l.ask(late)
+	w.now += static.Lease // no home has confirmed calm since
+	for range 2 {
+		l.ask(checkin.Request{Version: l.held.Version, Frozen: true})
+	}
+	if s := w.regions[0].Summary(); s.Suspects != 0 {
+		t.Errorf("suspects: %+v", s.NamedSuspects)
+	}
+}
