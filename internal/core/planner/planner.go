@@ -120,7 +120,7 @@ type decision struct {
 func (d *decision) waitsItsTurn() bool {
 	held := d.a.Held.Curve
 	switch {
-	case held.Watts-d.keep.Watts <= d.Target.Percent(largeLoss), d.a.Recalled:
+	case held.Watts-d.keep.Watts <= d.Target.Percent(largeLoss), d.a.Recalled, d.a.MissedPlan():
 		return false
 	case d.a.Frozen, d.others.Holding > 0:
 		return false // in an event or just after, a home that withdraws has stopped
@@ -237,8 +237,9 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 		form.Shape = plan.Line
 	case d.keep.Level > 0 && want > d.keep.Watts && d.keep.Level < d.shallowest(want):
 		// Refuse the raise. Otherwise a load could take a shallow step with one watt, and
-		// then grow at that level.
-		return d.keep
+		// then grow at that level. It must still move down if the staircase is too steep.
+		want = d.keep.Watts
+		form.Level = d.flatten(want)
 	case d.keep.Level > 0:
 		form.Level = d.flatten(want)
 	default:

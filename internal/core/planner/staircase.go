@@ -13,7 +13,9 @@ func (d *decision) shallowest(watts unit.Watts) plan.Level {
 	offered := d.others.Offered + d.a.Offer
 	// In parts per thousand, since multiplying two powers can overflow.
 	switched := 1000 * (d.others.OfferedSwitched + d.a.Offer) / offered
-	height := max(d.others.PlannedSwitched+watts, d.Target.Percent(Aim)*switched/1000)
+	// The first homes to be heard may all be switched loads, and would leave the batteries no room.
+	expected := min(d.Target.Percent(Aim)*switched/1000, d.others.OfferedSwitched+d.a.Offer)
+	height := max(d.others.PlannedSwitched+watts, expected)
 
 	first, sum := plan.Level(1), watts
 	for level := first; level < plan.Deepest; level++ {

@@ -299,3 +299,24 @@ func TestLargeSharesLeaveASmallRegionOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+// A few heaters check in before any battery, and take steps so shallow that they leave no room under the line.
+func TestShallowStepsDoNotKeepATinyRegionShort(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newWorld(t, seed, droop(), 40)
+		r, heaters := w.regions[0], 0
+		for _, h := range r.homes {
+			h.offer, h.dark = 3000, !h.Kind.Switched()
+			if h.Kind.Switched() {
+				if heaters++; heaters > 3 {
+					h.offer = 0
+				}
+			}
+		}
+		w.run(2 * time.Second)
+		for _, h := range r.homes {
+			h.dark = false
+		}
+		w.until("filling the share", 8*time.Second, func() bool { return w.deliverable(r) >= 90 })
+	}
+}
