@@ -71,7 +71,7 @@ func Staggered(c contract.Contract, region string) bool {
 func LeaseCut(t contract.Terms, c plan.Curve, lot uint16, interval time.Duration) time.Duration {
 	switch {
 	case c.Level > 0 && c.Level <= plan.Deepest/6:
-		return t.LongestInterval()
+		return t.LongestInterval().Truncate(time.Millisecond) // as a reply and a snapshot write it
 	case lot%2 == 1:
 		return interval
 	default:

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -252,6 +253,33 @@ func BenchmarkStorm(b *testing.B) {
 					}
 					b.StartTimer()
 					w.commit(r, e)
+				}
+			}
+		})
+	}
+}
+
+// With a lease of 100 s the check-in period is 16.666 s, and the cut of a shallow step's lease is 20.8325 s.
+func TestAReplicaFromASnapshotStaysTheSameInAStaggeredRegion(t *testing.T) {
+	for _, lease := range []time.Duration{120 * time.Second, 100 * time.Second} {
+		t.Run(lease.String(), func(t *testing.T) {
+			w := newWorld(t, 1, contract.NewTerms(contract.Droop, lease, 15*time.Minute), 200)
+			r := w.regions[0]
+			r.assignment.Staggered = true
+			r.assignment.Revision++
+			w.run(time.Minute)
+			twin, err := shard.Restore(r.Snapshot())
+			if err != nil {
+				t.Fatal(err)
+			}
+			for range lease / tick { // the region is cut off
+				w.now += tick
+				e := w.stamped(r, shard.Entry{})
+				r.index++
+				r.Apply(r.index, r.term, &e, false)
+				twin.Apply(r.index, r.term, &e, false)
+				if !bytes.Equal(r.Snapshot(), twin.Snapshot()) {
+					t.Fatalf("the replicas' states differ at entry %d", r.index)
 				}
 			}
 		})
