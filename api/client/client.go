@@ -65,7 +65,22 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if p.Authority != nil {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
-	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: &http.Client{Transport: transport}}, nil
+	web := &http.Client{Transport: transport, CheckRedirect: onlySameRequest}
+	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web}, nil
+}
+
+// onlySameRequest lets a node send a request to another node, but not change what it asks. The client
+// shows the authority's certificate wherever it goes, and the node that redirects may be stolen (promise 9).
+func onlySameRequest(next *http.Request, earlier []*http.Request) error {
+	const maxRedirects = 10
+	first := earlier[0]
+	if len(earlier) >= maxRedirects {
+		return fmt.Errorf("the nodes sent %s %s on %d times: try again once they agree on a leader", first.Method, first.URL.Path, maxRedirects)
+	}
+	if next.URL.Scheme != "https" || next.Method != first.Method || next.URL.RequestURI() != first.URL.RequestURI() {
+		return fmt.Errorf("a node sent %s %s on to %v: treat it as stolen", first.Method, first.URL.Path, next.URL)
+	}
+	return nil
 }
 
 // At returns a client that calls only the profile's i-th node, and shares c's connections.
@@ -181,6 +196,9 @@ func undelivered(err error) bool {
 func (c *Client) try(ctx context.Context, node string, r request, payload []byte) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	req, err := http.NewRequestWithContext(ctx, r.method, "https://"+node+r.path, bytes.NewReader(payload))
+	if err == nil && req.URL.Host != node {
+		err = fmt.Errorf("%q is not a host and a port", node) // it may have come from a stolen node
+	}
 	if err != nil {
 		cancel(err)
 		return nil, err
