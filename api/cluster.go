@@ -162,6 +162,7 @@ type Rotation struct {
 // A Publication is a new directory.
 type Publication struct {
 	Directory []byte `json:"directory"`
+	Follows   uint64 `json:"follows,omitempty" doc:"The serial of the directory that this one was worked out from. If the cluster holds another by now, this one is refused."`
 }
 
 // An AuditEntry is one change, and who asked for it.

@@ -235,6 +235,6 @@ func (c *Client) RotateKeys(ctx context.Context, r api.Rotation) (api.Keys, erro
 }
 
 // Publish gives the cluster a newer directory that the authority has signed.
-func (c *Client) Publish(ctx context.Context, directory []byte) error {
-	return c.Call(ctx, http.MethodPut, "/v1/keys/directory", api.Publication{Directory: directory}, nil)
+func (c *Client) Publish(ctx context.Context, p api.Publication) error {
+	return c.Call(ctx, http.MethodPut, "/v1/keys/directory", p, nil)
 }

@@ -150,7 +150,11 @@ func (f restoreFlags) run(w io.Writer, path string) error {
 		return err
 	}
 	fmt.Fprintf(w, "Restored %q as it was at %s, from a backup that node %d signed.\n", backup.FleetConfig.Name, when(backup.Begun.Time()), backup.Signer)
-	fmt.Fprintln(w, "Its tokens are those of that time. If any has been revoked since, run prearm token reset.")
+	if afterTheft {
+		fmt.Fprintln(w, "Its only token is the one in the new profile: make new ones for the meter, Prometheus and each operator.")
+	} else {
+		fmt.Fprintln(w, "Its tokens are those of that time. If any has been revoked since, run prearm token reset.")
+	}
 	printFolders(w, f.out, spec.Nodes)
 	return nil
 }

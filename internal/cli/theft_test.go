@@ -2,14 +2,21 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api/client"
+	"prearm/internal/core/fleet"
 	"prearm/internal/node/bootstrap"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/command"
+	"prearm/protocol/unit"
 )
 
 func TestAnOperatorShutsOutAThief(t *testing.T) {
@@ -113,4 +120,34 @@ func TestARestoreAfterATheftTakesNoLaterBackup(t *testing.T) {
 	flags += " --audit audit.jsonl --nodes cluster.yaml"
 	o.types("restore after.backup"+flags, command.ExitFailed, "after the theft")
 	o.types("restore before.backup"+flags, command.ExitOK, "Restored")
+}
+
+// "When a node is stolen" ends the tokens that the thief saw in step 3, and restores an earlier backup in step 4.
+func TestARestoreAfterATheftDoesNotBringBackTheStolenTokens(t *testing.T) {
+	o := newOperator(t)
+	stolen, err := client.LoadProfile(bootstrap.ProfilePath("."))
+	o.ok(err)
+	o.types("backup before.backup", command.ExitOK)
+	time.Sleep(100 * time.Millisecond)
+	since := time.Now().UTC().Format(time.RFC3339Nano)
+
+	o.types("token reset", command.ExitOK)
+	o.types("audit copy audit.jsonl", command.ExitOK)
+	nodes := "nodes:\n"
+	for i := range 5 {
+		nodes += fmt.Sprintf("  - {name: n%d, mesh: 'n%[1]d:1', gateway: 'n%[1]d:2', api: 'n%[1]d:3'}\n", i)
+	}
+	o.writes("nodes.yaml", nodes)
+	o.types("restore before.backup --audit audit.jsonl --nodes nodes.yaml --out restored --stolen-since "+since+" --authority "+bootstrap.AuthorityPath("."), command.ExitOK)
+
+	config, err := nodedir.At(vfs.Default, nodedir.DataPath("restored", "n0")).LoadFleetConfig()
+	o.ok(err)
+	if token, refusal := config.Authorize(fleet.HashSecret(stolen.Token), fleet.Administer, unit.FromTime(time.Now())); refusal == nil {
+		t.Errorf("the stolen token %q may administer the restored cluster", token.Name)
+	}
+	fresh, err := client.LoadProfile(bootstrap.ProfilePath("restored"))
+	o.ok(err)
+	if _, refusal := config.Authorize(fleet.HashSecret(fresh.Token), fleet.Administer, unit.FromTime(time.Now())); refusal != nil {
+		t.Errorf("the new profile's token: %v", refusal)
+	}
 }

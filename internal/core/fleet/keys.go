@@ -133,7 +133,7 @@ func (s *State) rotate(r Rotate) (string, *Refusal) {
 // publish takes a newer directory. It also asks for a new secret, which brings
 // every home to a handshake, and so to the directory. If the directory tells of a
 // theft, the same step destroys the old secrets and tells the shards.
-func (s *State) publish(signed []byte) (string, *Refusal) {
+func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 	next, err := directory.Open(s.Config.Keys.Authority, signed)
 	if err != nil {
 		return "", refuse(Invalid, "%v: sign it with this cluster's authority.json", err)
@@ -141,8 +141,12 @@ func (s *State) publish(signed []byte) (string, *Refusal) {
 	if slices.Equal(signed, s.Config.Keys.Directory) {
 		return "", nil
 	}
-	if held, err := s.Config.Keys.OpenDirectory(); err == nil && next.Serial <= held.Serial {
+	switch held, err := s.Config.Keys.OpenDirectory(); {
+	case err != nil:
+	case next.Serial <= held.Serial:
 		return "", refuse(Conflict, "directory %d is no newer than the cluster's %d: sign another", next.Serial, held.Serial)
+	case follows != 0 && follows != held.Serial:
+		return "", refuse(Conflict, "directory %d would undo directory %d, which was signed meanwhile: sign another", next.Serial, held.Serial)
 	}
 	keys := s.changeKeys()
 	keys.Directory = signed

@@ -24,7 +24,7 @@ func (s *Server) keyRoutes() {
 			if len(in.Body.Directory) == 0 {
 				return nil, invalid("the directory is empty: prearm cluster add signs one")
 			}
-			return nil, s.do(ctx, fleet.Command{Publish: in.Body.Directory})
+			return nil, s.do(ctx, fleet.Command{Publish: in.Body.Directory, Follows: in.Body.Follows})
 		})
 }
 

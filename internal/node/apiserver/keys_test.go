@@ -41,7 +41,7 @@ func TestNoNodeTakesAForgedDirectory(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		before := must(w.Keys(w.ctx))
 		forged := directory.Directory{Serial: before.Serial + 1, Nodes: before.Nodes[:1]}.Sign(handshake.SigningKey{1}.Private())
-		if err := w.authority.Publish(w.ctx, forged.Signed); err == nil || !strings.Contains(err.Error(), "signature") {
+		if err := w.authority.Publish(w.ctx, api.Publication{Directory: forged.Signed}); err == nil || !strings.Contains(err.Error(), "signature") {
 			w.Errorf("a forged directory: %v", err)
 		}
 		if after := must(w.Keys(w.ctx)); after.Serial != before.Serial {

@@ -27,16 +27,21 @@ func (a Authority) listing(n topology.Node) directory.Node {
 	return directory.Node{ID: uint16(n.ID), Key: a.nodeKey(n.ID).Public(), UDP: n.Gateway, HTTPS: n.API, Name: n.Name}
 }
 
-// successor returns the directory that follows another, not yet signed. Its serial is the time in
-// milliseconds, or the last serial plus one if that is higher. So a cluster restored from an old
-// backup has a higher serial than any signed since that backup.
+// successor returns the directory that follows another, not yet signed. Its serial is only one higher. So
+// whenever it is signed, and whoever is shown it, it cannot displace one that has told of a theft meanwhile.
 func successor(before *directory.Directory, nodes []directory.Node) directory.Directory {
-	serial := max(uint64(time.Now().UnixMilli()), before.Serial+1)
-	next := directory.Directory{Serial: serial, LastTheft: before.LastTheft, Nodes: nodes, LastNode: before.LastNode}
+	next := directory.Directory{Serial: before.Serial + 1, LastTheft: before.LastTheft, Nodes: nodes, LastNode: before.LastNode}
 	for _, n := range nodes {
 		next.LastNode = max(next.LastNode, n.ID)
 	}
 	return next
+}
+
+// overriding returns the serial of a directory that must displace all others: a new or restored cluster's, or
+// one that tells of a theft. It is above any successor of before. It is also at least the time in
+// milliseconds, and so above any that was signed since an old backup.
+func overriding(before *directory.Directory) uint64 {
+	return max(uint64(time.Now().UnixMilli()), before.Serial+2)
 }
 
 func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }
@@ -58,7 +63,9 @@ func (a Authority) foundKeys(c *fleet.Config) (fleet.Keys, error) {
 		nodes = append(nodes, a.listing(n))
 	}
 	before.LastNode = 0 // a new cluster numbers its nodes afresh
-	keys.Directory = a.sign(successor(before, nodes))
+	next := successor(before, nodes)
+	next.Serial = overriding(before)
+	keys.Directory = a.sign(next)
 	keys.LastTheft = before.LastTheft
 	return keys, nil
 }

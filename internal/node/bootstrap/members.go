@@ -27,7 +27,11 @@ const (
 	// agreementTimeout is how long a majority may take to show a step that one node says it has taken.
 	agreementTimeout  = 5 * time.Second
 	agreementInterval = 100 * time.Millisecond
+	// maxTurns is how often a change is tried while others get in before it.
+	maxTurns = 5
 )
+
+var errOvertaken = errors.New("another change of the nodes got in first")
 
 var errNoMajority = errors.New("no majority of the nodes confirms it: start those that are down or new, and if they all run, treat the node that answered as stolen")
 
@@ -43,10 +47,25 @@ type Change struct {
 // authority's powers. If the node replaces one that was stolen, the secrets are then destroyed.
 // After a failure, admit the same node again.
 func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
-	last, err := a.lastDirectory(ctx, c)
-	if err != nil {
-		return Change{}, err
+	return a.inTurn(ctx, c, func(last *directory.Directory) (Change, error) { return a.admit(ctx, c, last, newcomer, disk, dir) })
+}
+
+// inTurn makes a change to the last directory. If another operator's gets in first, the cluster refuses
+// this one, which is then made again from theirs.
+func (a Authority) inTurn(ctx context.Context, c *client.Client, change func(last *directory.Directory) (Change, error)) (Change, error) {
+	for turn := 1; ; turn++ {
+		last, err := a.lastDirectory(ctx, c)
+		if err != nil {
+			return Change{}, err
+		}
+		made, err := change(last)
+		if !errors.Is(err, errOvertaken) || turn == maxTurns {
+			return made, err
+		}
 	}
+}
+
+func (a Authority) admit(ctx context.Context, c *client.Client, last *directory.Directory, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
 	change := Change{Kept: except(last.Nodes, newcomer.Name, newcomer.Replaces), Removed: last.Named(newcomer.Replaces)}
 	if signed := cmp.Or(change.Removed, last.Named(newcomer.Name)); signed != nil {
 		newcomer.Gateway = cmp.Or(newcomer.Gateway, signed.UDP)
@@ -59,7 +78,7 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Joi
 
 	var admission api.Admission
 	nodes := committee{c, change.Kept}
-	err = nodes.take(ctx, func(one *client.Client) (err error) {
+	err := nodes.take(ctx, func(one *client.Client) (err error) {
 		admission, err = one.AddNode(ctx, newcomer)
 		if err != nil {
 			return err
@@ -77,21 +96,23 @@ func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.Joi
 	change.Added = new(a.listing(added))
 	next := successor(last, append(slices.Clone(change.Kept), *change.Added))
 	if newcomer.Stolen {
+		next.Serial = overriding(last)
 		next.LastTheft = next.Serial
 	}
 	change.Serial = next.Serial
-	if err := nodes.publish(ctx, a.sign(next)); err != nil {
+	if err := nodes.publish(ctx, a.sign(next), last); err != nil {
 		return Change{}, fmt.Errorf("%s was added, but homes may not have been told: %w; run the same command again", added.Name, err)
 	}
 	return change, a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
 }
 
 // checkAdmission returns an error unless the node that was added is the one that the operator asked for.
-// Its id must be new, since its key is derived from that, unless it is being admitted again unchanged.
+// Its key is derived from its id, so that must not be listed, unless it is being admitted again unchanged.
+// After an interrupted try the id may be below the last one signed for. A majority confirms that it is no removed node's.
 func (a Authority) checkAdmission(admission api.Admission, asked api.JoinRequest, last *directory.Directory) error {
 	added, _ := admission.Topology.Node(admission.Node)
 	listed := last.Named(asked.Name)
-	fresh := uint16(added.ID) > last.LastNode && (listed == nil || asked.Name == asked.Replaces)
+	fresh := last.Node(uint16(added.ID)) == nil && (listed == nil || asked.Name == asked.Replaces)
 	again := listed != nil && *listed == a.listing(added) && asked.Name != asked.Replaces
 	if added.ID != admission.Node || added.State == topology.Removed || !asked.Describes(added.Site) || !fresh && !again {
 		return fmt.Errorf("a node answered that it had added node %d, %s at %s, which is not what was asked: treat it as stolen", added.ID, added.Name, added.Gateway)
@@ -106,13 +127,13 @@ func sameNode(shown api.Node, n topology.Node) bool {
 // Dismiss removes a drained node, and signs a directory without it. The client
 // must have the authority's powers. After a failure, dismiss the node again.
 func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) (Change, error) {
-	last, err := a.lastDirectory(ctx, c)
-	if err != nil {
-		return Change{}, err
-	}
+	return a.inTurn(ctx, c, func(last *directory.Directory) (Change, error) { return a.dismiss(ctx, c, last, name) })
+}
+
+func (a Authority) dismiss(ctx context.Context, c *client.Client, last *directory.Directory, name string) (Change, error) {
 	change := Change{Kept: except(last.Nodes, name), Removed: last.Named(name)}
 	nodes := committee{c, change.Kept}
-	err = nodes.take(ctx, func(one *client.Client) error {
+	err := nodes.take(ctx, func(one *client.Client) error {
 		return one.RemoveNode(ctx, name)
 	}, func(ctx context.Context, one *client.Client) bool {
 		cluster, err := one.Cluster(ctx)
@@ -123,7 +144,7 @@ func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) (
 	}
 	next := successor(last, change.Kept)
 	change.Serial = next.Serial
-	return change, nodes.publish(ctx, a.sign(next))
+	return change, nodes.publish(ctx, a.sign(next), last)
 }
 
 func except(nodes []directory.Node, names ...string) []directory.Node {
@@ -175,13 +196,18 @@ type committee struct {
 	nodes  []directory.Node
 }
 
-func (m committee) publish(ctx context.Context, signed []byte) error {
-	return m.take(ctx, func(one *client.Client) error {
-		return one.Publish(ctx, signed)
+// publish has the cluster take a directory in place of last, and of no other.
+func (m committee) publish(ctx context.Context, signed []byte, last *directory.Directory) error {
+	err := m.take(ctx, func(one *client.Client) error {
+		return one.Publish(ctx, api.Publication{Directory: signed, Follows: last.Serial})
 	}, func(ctx context.Context, one *client.Client) bool {
 		keys, err := one.Keys(ctx)
 		return err == nil && slices.Equal(keys.Directory, signed)
 	})
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusConflict {
+		return fmt.Errorf("%w: %w", errOvertaken, err)
+	}
+	return err
 }
 
 // take asks one node after another to take a step, until a majority show that it is taken. So no one

@@ -41,15 +41,17 @@ func sitesOf(c *fleet.Config) (sites []topology.Site) {
 }
 
 // NoteTheft makes the restored cluster tell homes that a node was stolen, as
-// [Authority.Admit] does. A backup from before the theft knows nothing of it.
+// [Authority.Admit] does, and ends its tokens. A backup from before the theft knows nothing of it.
 func (b *Backup) NoteTheft(authority Authority) error {
 	before, err := b.FleetConfig.Keys.OpenDirectory()
 	if err != nil {
 		return err
 	}
 	next := successor(before, before.Nodes)
+	next.Serial = overriding(before)
 	next.LastTheft = next.Serial
 	b.FleetConfig.Keys.Directory = authority.sign(next)
+	b.FleetConfig.Tokens = nil // the thief may have seen any of them
 	return nil
 }
 
