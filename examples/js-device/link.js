@@ -25,7 +25,9 @@ class Link {
   #open; // the request that awaits a reply
   #newest; // the same, but kept after its reply
   #helloNonce = randomBytes(16);
-  #download; // { gateway, bytes } of a directory that is coming in pieces
+  #asked = new Map(); // from a gateway's address to the nonce of our last hello to it
+  #downloads = new Map(); // from a gateway's address to the start of a directory that it is sending in pieces
+  #greeted = new Set(); // the addresses whose notices have drawn a hello since the last turn
   #nextGateway; // overrides the next turn, after a theft
 
   constructor({ now, credential, deviceKey, disk, transport, log }) {
@@ -63,7 +65,7 @@ class Link {
     const gateway = this.#nextGateway ?? turn.gateway;
     this.#nextGateway = undefined;
     this.#open.resendAt = this.#now() + turn.wait;
-    this.#open.mayGreet = true;
+    this.#greeted.clear();
     if (this.#trust.key) this.#sendAttempt(gateway);
     else this.#sayHello(gateway); // step 2
   }
@@ -81,7 +83,9 @@ class Link {
     this.#post(gateway, await protocol.seal(this.#credential.id, key, open.id, attempt, open.body), open);
   }
 
-  #sayHello(gateway, offset = 0) {
+  #sayHello(gateway) {
+    this.#asked.set(gateway.udp, this.#helloNonce);
+    const offset = this.#downloads.get(gateway.udp)?.length ?? 0;
     const serial = this.#trust.directory?.serial ?? 0;
     this.#post(gateway, protocol.encodeHello(this.#credential.id, this.#helloNonce, serial, offset));
   }
@@ -94,7 +98,7 @@ class Link {
   async #receive(gateway, answer, asked) {
     switch (answer[0]) {
       case Kind.REPLY: return this.#takeReply(gateway, answer, asked);
-      case Kind.NOTICE: return this.#takeNotice(gateway, answer);
+      case Kind.NOTICE: return this.#takeNotice(gateway, answer, asked);
       case Kind.PIECE: return this.#takePiece(gateway, answer);
       case Kind.WELCOME: return this.#takeWelcome(gateway, answer);
       default: return undefined;
@@ -124,27 +128,28 @@ class Link {
     this.onReply(reply, open.request, open.sentAt);
   }
 
-  #takeNotice(gateway, notice) { // step 3
-    const newest = this.#newest;
-    if (!newest.mayGreet || !newest.id?.equals(notice.subarray(1))) return;
-    newest.mayGreet = false;
+  #takeNotice(gateway, notice, asked) { // step 3
+    const awaited = asked === this.#newest || this.#open !== undefined; // on a slow line it has been given up by now
+    if (!awaited || !asked?.id.equals(notice.subarray(1)) || this.#greeted.has(gateway.udp)) return;
+    this.#greeted.add(gateway.udp);
     this.#sayHello(gateway);
   }
 
   async #takePiece(gateway, message) { // step 5
     const piece = await orNothing(() => protocol.decodePiece(message));
-    if (!piece?.nonce.equals(this.#helloNonce) || piece.bytes.length === 0) return;
-    if (piece.offset === 0) this.#download = { gateway, bytes: Buffer.alloc(0) };
-    const download = this.#download;
-    if (download?.gateway.udp !== gateway.udp || download.bytes.length !== piece.offset) return;
+    if (!piece?.bytes.length || ![...this.#asked.values()].some((nonce) => nonce.equals(piece.nonce))) return;
+    const before = this.#downloads.get(gateway.udp) ?? Buffer.alloc(0);
+    const follows = piece.offset === 0 ? !before.subarray(0, piece.bytes.length).equals(piece.bytes) : piece.offset === before.length;
+    if (!follows) return;
 
-    download.bytes = Buffer.concat([download.bytes, piece.bytes]);
-    if (download.bytes.length < piece.size) {
-      this.#sayHello(gateway, download.bytes.length);
+    const bytes = Buffer.concat([before.subarray(0, piece.offset), piece.bytes]);
+    if (bytes.length < piece.size) {
+      this.#downloads.set(gateway.udp, bytes);
+      this.#sayHello(gateway);
       return;
     }
-    this.#download = undefined;
-    const directory = await orNothing(() => protocol.openDirectory(this.#credential.authority, download.bytes));
+    this.#downloads.delete(gateway.udp);
+    const directory = await orNothing(() => protocol.openDirectory(this.#credential.authority, bytes));
     if (directory) this.#takeDirectory(gateway, directory);
   }
 
@@ -153,6 +158,7 @@ class Link {
     if (directory.serial <= (old?.serial ?? 0) || directory.serial < this.#credential.directory_serial) return;
     const stolen = old !== undefined && directory.lastTheft > old.serial;
     this.#trust.directory = directory;
+    this.#downloads.clear();
     if (stolen) delete this.#trust.key;
     this.onDirectory(directory);
     this.#disk.sync();

@@ -57,13 +57,13 @@ class Bench {
     }
   }
 
-  async welcome(number = 1) {
+  async welcome(number = 1, serial = this.trust.directory.serial) {
     const nonce = this.last.message.subarray(9, 25);
     const recipientPublicKey = await hpke.kem.deserializePublicKey(hex(vector('public_key')));
-    const info = join(Buffer.from('prearm key'), hex(ID), nonce);
+    const info = join(Buffer.from('prearm key'), hex(ID), nonce, uint(serial));
     const { enc, ct } = await hpke.seal({ recipientPublicKey, info }, hex(`0001${vector('traffic_key')}`));
     const welcome = join(Kind.WELCOME, nonce, uint(number), Buffer.from(enc), Buffer.from(ct));
-    await this.answer(signed('node_seed', [Buffer.from('prearm welcome'), hex(ID)], welcome));
+    await this.answer(signed('node_seed', [Buffer.from('prearm welcome'), hex(ID), uint(serial)], welcome));
   }
 }
 
@@ -116,6 +116,39 @@ test('after a theft the key is forgotten, and a new request starts at the same g
   assert.deepEqual([bench.trust.key, bench.last.gateway.number], [undefined, 1]);
   await bench.welcome();
   assert.notDeepEqual(bench.lastAttempt.id, id);
+});
+
+test('a welcome for a hello with another serial is not taken', async () => {
+  const bench = new Bench();
+  await bench.sendDirectory(directory());
+  await bench.welcome(1, 200);
+  assert.equal(bench.trust.key, undefined);
+});
+
+test('no gateway makes the device start the directory of another again', async () => {
+  const bench = new Bench();
+  await bench.sendDirectory(directory());
+  const bytes = directory({ serial: 200, count: 30 });
+  const nonce = bench.last.message.subarray(9, 25);
+  const piece = (offset) => [Kind.PIECE, nonce, uint(bytes.length), uint(offset), bytes.subarray(offset, offset + 570)];
+  const thief = bench.last;
+  bench.home.time += 1000;
+  bench.link.tick();
+  const honest = bench.last;
+  for (let offset = 0; offset < bytes.length; offset += 570) {
+    await thief.answer(join(Kind.PIECE, nonce, uint(2000), uint(0), crypto.randomBytes(570)));
+    await honest.answer(join(piece(offset)));
+  }
+  assert.equal(bench.trust.directory.serial, 200);
+});
+
+test('a notice for a request that has been given up draws a hello', async () => {
+  const bench = await keyed();
+  const [{ id }, slow] = [bench.lastAttempt, bench.last];
+  bench.link.ask(REQUEST, {});
+  await new Promise(setImmediate);
+  await slow.answer(join(Kind.NOTICE, id));
+  assert.equal(bench.last.message[0], Kind.HELLO);
 });
 
 test('a new credential takes over', async () => {

@@ -149,10 +149,10 @@ async function openWelcome(id, deviceKey, directory, nonce, message) {
 
   const node = directory?.nodes.find((listed) => listed.number === number);
   if (!node) throw new Error(`node ${number} is not in the directory`);
-  verify(node.publicKey, [Buffer.from('prearm welcome'), hex(id)], message);
+  verify(node.publicKey, [Buffer.from('prearm welcome'), hex(id), uint(directory.serial)], message);
 
   const recipientKey = await hpke.kem.deserializePrivateKey(hex(deviceKey));
-  const info = join(Buffer.from('prearm key'), hex(id), nonce);
+  const info = join(Buffer.from('prearm key'), hex(id), nonce, uint(directory.serial));
   const plain = Buffer.from(await hpke.open({ recipientKey, enc, info }, ciphertext));
   return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
 }

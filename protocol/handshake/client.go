@@ -66,18 +66,22 @@ type Client struct {
 
 	sent       bool             // iv has been used
 	waiting    bool             // for the open request's reply
-	greeted    bool             // a notice has been answered with a hello since the last Send
 	protocol   checkin.Protocol // not kept on disk: each boot begins with the first
 	unanswered int
 	gateways   [len(checkin.Gateways{})]*directory.Node
+	// greeted says whose notices have been answered with a hello since the last Send.
+	greeted [len(checkin.Gateways{})]bool
 
 	kept   Kept
 	config *Config
 	// nonce goes in every hello until the next welcome. It is zero while no handshake is under way.
 	nonce Nonce
-	// partial is the start of a newer directory, from the gateway partialFrom.
-	partial     []byte
-	partialFrom int
+	// asked is the nonce of the last hello to each gateway. A piece may bear any of them, so a stolen
+	// node cannot make the device ignore one by welcoming it meanwhile (promise 9).
+	asked [len(checkin.Gateways{})]Nonce
+	// partial has the start of a newer directory from each gateway. On a slow line several are sending
+	// at once, and neither they nor a stolen node may make the device start another's again.
+	partial map[int][]byte
 }
 
 // NewClient returns a client that starts with the directory and the key in kept, if there are any.
@@ -118,7 +122,7 @@ func (c *Client) Open(q *checkin.Request) {
 // Send appends the next attempt at the open request to b or, if the device has
 // no key, a hello. Ask for the [Client.Gateway] afterwards: this may change it.
 func (c *Client) Send(b []byte, gateway int) []byte {
-	c.greeted = false
+	clear(c.greeted[:])
 	c.unanswered++
 	if c.unanswered > maxUnanswered {
 		c.protocol = checkin.FirstProtocol // the cluster may have been restored from before its upgrade
@@ -158,10 +162,9 @@ func (c *Client) appendHello(b []byte, gateway int) []byte {
 	if c.nonce == (Nonce{}) {
 		rand.Read(c.nonce[:])
 	}
+	c.asked[gateway%len(c.asked)] = c.nonce
 	hello := c.hello()
-	if gateway == c.partialFrom {
-		hello.Offset = len(c.partial)
-	}
+	hello.Offset = len(c.partial[gateway])
 	return hello.Append(b)
 }
 
@@ -198,13 +201,13 @@ func (c *Client) Receive(message []byte, gateway int, reply *checkin.Reply) Resu
 	if len(message) == 0 {
 		return Result{}
 	}
-	answersHello := c.nonce != (Nonce{}) && bytes.HasPrefix(message[1:], c.nonce[:])
+	bears := func(nonce Nonce) bool { return nonce != (Nonce{}) && bytes.HasPrefix(message[1:], nonce[:]) }
 	switch kind := message[0]; {
 	case kind == kindNotice:
 		return c.receiveNotice(message[1:], gateway)
-	case kind == kindPiece && answersHello:
+	case kind == kindPiece && slices.ContainsFunc(c.asked[:], bears):
 		return c.receivePiece(message[1+len(c.nonce):], gateway)
-	case kind == kindWelcome && answersHello:
+	case kind == kindWelcome && bears(c.nonce):
 		return c.receiveWelcome(message, gateway)
 	default:
 		return c.receiveReply(message, gateway, reply)
@@ -263,13 +266,16 @@ func (c *Client) useGateways(asked checkin.Gateways) int {
 }
 
 // receiveNotice answers a notice with a hello. It keeps the key in use, since the notice may be
-// forged, or from a gateway that has yet to get the newest secret.
+// forged, or from a gateway that has yet to get the newest secret. On a slow line every notice is
+// for a request that has been given up, so those count too.
 func (c *Client) receiveNotice(request []byte, gateway int) Result {
-	open := c.iv.Request()
-	if c.greeted || !c.sent || !bytes.Equal(request, open[:]) {
+	named := func(id seal.RequestID) bool { return bytes.Equal(request, id[:]) }
+	ours := c.sent && named(c.iv.Request()) || slices.ContainsFunc(c.givenUp, named)
+	greeted := &c.greeted[gateway%len(c.greeted)]
+	if *greeted || !ours {
 		return Result{}
 	}
-	c.greeted = true
+	*greeted = true
 	return Result{Send: c.appendHello(nil, gateway)}
 }
 
@@ -278,16 +284,20 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	total := int(r.UpTo(directory.MaxSize))
 	offset := int(r.UpTo(directory.MaxSize))
 	piece := r.Take(r.Len())
-	follows := offset == 0 || gateway == c.partialFrom && offset == len(c.partial)
+	partial := c.partial[gateway]
+	follows := offset == 0 || offset == len(partial)
 	if r.Failed() || !follows || len(piece) < min(minPieceSize, total-offset) {
 		return Result{}
 	}
-	if offset == 0 && gateway == c.partialFrom && bytes.HasPrefix(c.partial, piece) {
+	if offset == 0 && bytes.HasPrefix(partial, piece) {
 		return Result{} // a copy, which must not start a second exchange
 	}
-	c.partial = append(c.partial[:offset], piece...)
-	c.partialFrom = gateway
-	if len(c.partial) < total {
+	partial = append(partial[:offset], piece...)
+	if len(partial) < total {
+		if c.partial == nil {
+			c.partial = map[int][]byte{}
+		}
+		c.partial[gateway] = partial
 		return Result{Send: c.appendHello(nil, gateway)}
 	}
 
@@ -295,12 +305,13 @@ func (c *Client) receivePiece(rest []byte, gateway int) Result {
 	if c.config.OpenDirectory != nil {
 		open = c.config.OpenDirectory
 	}
-	d, err := open(c.config.Authority, c.partial)
-	c.partial = nil
+	d, err := open(c.config.Authority, partial)
+	delete(c.partial, gateway)
 	if err != nil || d.Serial < c.config.Serial || d.Serial <= c.hello().Serial {
 		return Result{}
 	}
 	theft := c.kept.Directory != nil && d.LastTheft > c.kept.Directory.Serial
+	c.partial = nil
 	c.useDirectory(d)
 	if !theft {
 		return Result{Changed: true, Send: c.appendHello(nil, gateway)}

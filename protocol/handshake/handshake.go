@@ -156,10 +156,13 @@ func (h *Hello) openWelcome(message []byte, d *directory.Directory, own DeviceKe
 	return TrafficKey{Epoch: checkin.Epoch(binary.BigEndian.Uint16(plain)), Value: [32]byte(plain[2:])}, true
 }
 
+// keyInfo covers the hello's serial. A signature alone would not do, since a stolen node can make one of its own.
 func (h *Hello) keyInfo() []byte {
-	return append(wire.Fixed([]byte(keyLabel), h.Device), h.Nonce[:]...)
+	return wire.Uint(append(wire.Fixed([]byte(keyLabel), h.Device), h.Nonce[:]...), h.Serial)
 }
 
+// signedPart covers the hello's serial. Otherwise a stolen node could raise that, and so fetch a home's
+// new key without the directory that tells of the theft (promise 9).
 func (h *Hello) signedPart(welcome []byte) []byte {
-	return slices.Concat(wire.Fixed([]byte(welcomeLabel), h.Device), welcome)
+	return slices.Concat(wire.Uint(wire.Fixed([]byte(welcomeLabel), h.Device), h.Serial), welcome)
 }

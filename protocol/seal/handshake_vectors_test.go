@@ -45,6 +45,13 @@ func TestTheHandshakeVectorsOfTheProtocolDocument(t *testing.T) {
 	if got := openWelcome(v, node); !bytes.Equal(got, append([]byte{0, 1}, v["traffic_key"]...)) {
 		t.Errorf("the welcome holds %x", got)
 	}
+
+	// The vector is random, so it says nothing of the code. One that the code makes now must open too.
+	key := handshake.TrafficKey{Epoch: 1, Value: [32]byte(v["traffic_key"])}
+	v["welcome"], _ = hello.AppendWelcome(nil, handshake.Signer{Node: 1, Key: node.Private()}, ownKey, key)
+	if got := openWelcome(v, node); !bytes.Equal(got, append([]byte{0, 1}, v["traffic_key"]...)) {
+		t.Errorf("by the page's words, a gateway's welcome holds %x", got)
+	}
 }
 
 func openWelcome(v map[string][]byte, node handshake.SigningKey) []byte {
@@ -53,11 +60,12 @@ func openWelcome(v map[string][]byte, node handshake.SigningKey) []byte {
 	if len(welcome) != head+82+ed25519.SignatureSize {
 		return nil
 	}
+	serial := binary.AppendUvarint(nil, 1_767_225_600_000)
 	signed, signature, signer := welcome[:head+82], welcome[head+82:], node.Public()
-	if !ed25519.Verify(signer[:], slices.Concat([]byte("prearm welcome"), id, signed), signature) {
+	if !ed25519.Verify(signer[:], slices.Concat([]byte("prearm welcome"), id, serial, signed), signature) {
 		return nil
 	}
 	own, _ := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(v["device_key"])
-	plain, _ := hpke.Open(own, hpke.HKDFSHA256(), hpke.AES256GCM(), slices.Concat([]byte("prearm key"), id, v["nonce"]), signed[head:])
+	plain, _ := hpke.Open(own, hpke.HKDFSHA256(), hpke.AES256GCM(), slices.Concat([]byte("prearm key"), id, v["nonce"], serial), signed[head:])
 	return plain
 }

@@ -227,7 +227,7 @@ func (g *Gateway) welcome(batch []greeting, publicKeys []checkin.PublicKey) {
 		greeting := &batch[i]
 		message, outcome := greeting.answer(keys, keyring, publicKeys[i], began)
 		outcomes[outcome]++
-		if outcome == Welcomed {
+		if message != nil {
 			packets = greeting.from.deliver(packets, message)
 		} else {
 			greeting.from.answerNothing()
@@ -264,6 +264,9 @@ func (g *greeting) answer(keys *Keys, keyring *seal.Keyring, to checkin.PublicKe
 		return nil, Refused
 	case len(keys.Secrets) == 0, now.Sub(g.arrived) > helloTimeout:
 		return nil, Overflow
+	case g.Serial < keys.Directory.Serial:
+		// The directory changed while the hello waited. With the new key, the home would not ask for it.
+		return g.AppendPiece(nil, keys.Directory), Directed
 	}
 	key := handshake.TrafficKey{Epoch: keys.newest().Epoch}
 	key.Value, _ = keyring.Key(seal.Sender{Device: g.Device, Epoch: key.Epoch})
