@@ -131,3 +131,48 @@ func TestAnEntryIsBounded(t *testing.T) {
 		t.Errorf("an entry took %d bytes; want %d", got, storm.MaxEntry)
 	}
 }
+
+func TestReadersCannotCrowdOutCheckIns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.sync.Store(int64(100 * time.Millisecond))
+		var readers sync.WaitGroup
+		var failed atomic.Int64
+		for i := range 4 * maxJobs {
+			readers.Go(func() {
+				time.Sleep(time.Duration(i) * 50 * time.Microsecond)
+				if _, err := c.gateway.Members(t.Context(), theShard, 0, 1); err != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		time.Sleep(60 * time.Millisecond)
+		c.ask()
+		readers.Wait()
+		c.sync.Store(0)
+		if failed.Load() > 0 {
+			t.Errorf("%d readers were turned away", failed.Load())
+		}
+	})
+}
+
+// A reader that shared an entry already in flight could be answered by a leader that had since been deposed.
+func TestAReaderWaitsForACommitThatBeginsAfterItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit = 200 * time.Millisecond
+		c := startCluster(t)
+		c.sync.Store(int64(commit))
+		var readers sync.WaitGroup
+		for i := range 40 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(i) * commit / 10)
+				began := time.Now()
+				if _, err := c.gateway.Members(t.Context(), theShard, 0, 1); err != nil || time.Since(began) < commit {
+					t.Errorf("a reader was answered after %v, with error %v", time.Since(began), err)
+				}
+			})
+		}
+		readers.Wait()
+		c.sync.Store(0)
+	})
+}

@@ -101,17 +101,13 @@ func onSeat[Q, A any](s *Server, serve func(context.Context, *proposer, Q) (A, e
 }
 
 func serveSummary(ctx context.Context, p *proposer, _ struct{}) (shard.Summary, error) {
-	j := job{patient: true}
-	if err := p.do(ctx, &j); err != nil {
-		return shard.Summary{}, err
-	}
-	return j.result.summary, nil
+	return p.barrier(ctx, true)
 }
 
 // handleQuery has the leader answer a call from its state, once a commit has shown that it still leads.
 func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*shard.Shard, Q) (A, error)) {
 	c.Handle(s.cfg.Host, onSeat(s, func(ctx context.Context, p *proposer, question Q) (answer A, err error) {
-		if err := p.do(ctx, new(job)); err != nil {
+		if _, err := p.barrier(ctx, false); err != nil {
 			return answer, err
 		}
 		if unread := p.read(ctx, func(state *shard.Shard) { answer, err = read(state, question) }); unread != nil {

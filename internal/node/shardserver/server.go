@@ -81,7 +81,10 @@ func (s *Server) Open(id shard.ID) error {
 		return fmt.Errorf("shard %d: %w", id, err)
 	}
 	ctx, leave := context.WithCancel(s.ctx)
-	p := &proposer{server: s, id: id, shelf: shelf, leads: leads, group: group, jobs: make(chan *job, maxJobs), leave: leave, left: ctx.Done()}
+	p := &proposer{
+		server: s, id: id, shelf: shelf, leads: leads, group: group, leave: leave, left: ctx.Done(),
+		jobs: make(chan *job, maxJobs), barriers: make(map[bool]*job),
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.proposers[id] = p
