@@ -1,14 +1,20 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble panics, beyond recovery, when its write-ahead log cannot be written. So
 // it is not told: the archive breaks instead, which fails the call in progress
 // and every later one, and the log on disk ends there as at a power cut.
+// It panics too when it cannot finish a blob file, so those are shielded alike. Once the
+// archive is broken no other file takes a write, so that no manifest names a file that is not whole.
 type shieldedFS struct {
 	vfs.FS
 	archive *Archive
@@ -20,6 +26,29 @@ func (fs shieldedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 func (fs shieldedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.shield(name, func() (vfs.File, error) { return fs.FS.ReuseForWrite(old, name, category) })
+}
+
+// Open checks a blob file first. Pebble panics if it finds one missing, or its footer damaged, so the
+// error that it is given says neither.
+func (fs shieldedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, ".blob") {
+		if err := checkFooter(fs.FS, name); err != nil {
+			return nil, fs.archive.fail(errors.New(err.Error()))
+		}
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func checkFooter(fs vfs.FS, name string) error {
+	file, err := fs.Open(name)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return errors.Join(err, file.Close())
 }
 
 // OpenDir is shielded because each new log's directory entry is synced.
@@ -40,8 +69,15 @@ func (fs shieldedFS) Remove(name string) error {
 }
 
 func (fs shieldedFS) shield(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	if !strings.HasSuffix(name, ".log") {
-		return open()
+	if !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".blob") {
+		if err := fs.archive.failure(); err != nil {
+			return nil, err
+		}
+		file, err := open()
+		if err != nil {
+			return nil, err
+		}
+		return gatedFile{file, fs.archive}, nil
 	}
 	f := shieldedFile{vfs.NewMemFile(nil), fs.archive}
 	f.try(func() error {
@@ -52,6 +88,19 @@ func (fs shieldedFS) shield(name string, open func() (vfs.File, error)) (vfs.Fil
 		return err
 	})
 	return f, nil
+}
+
+// A gatedFile takes no writes once the archive is broken.
+type gatedFile struct {
+	vfs.File
+	archive *Archive
+}
+
+func (f gatedFile) Write(p []byte) (int, error) {
+	if err := f.archive.failure(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(p)
 }
 
 type shieldedFile struct {
