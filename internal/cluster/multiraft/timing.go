@@ -66,6 +66,9 @@ const (
 	// commitNoticeDelay is how long an idle leader may take to tell followers of a commit.
 	commitNoticeDelay = 200 * time.Millisecond
 	callTimeout       = 10 * time.Second
+	// slowestRefill, in bytes a second, lengthens that for a snapshot or a chunk of history. All of
+	// a node's groups share its line, and the mesh notices by itself if the node has gone.
+	slowestRefill = 16 << 10
 )
 
 // Upkeep.

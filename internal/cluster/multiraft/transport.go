@@ -37,9 +37,13 @@ func (rep *Replica) call(ctx context.Context, to int, method string, body func([
 	if err := rep.checkFence(to, node); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	request, timeout := body(address{rep.id, rep.seat, to, rep.store.Loss()}.append(nil)), callTimeout
+	if method == methodInstall || method == methodHistory {
+		timeout += time.Duration(len(request)/slowestRefill) * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	reply, err := rep.host.Mesh.Call(ctx, node, method, body(address{rep.id, rep.seat, to, rep.store.Loss()}.append(nil)))
+	reply, err := rep.host.Mesh.Call(ctx, node, method, request)
 	if err != nil {
 		return nil, err
 	}
