@@ -196,7 +196,7 @@ func overHTTPS() transport {
 	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			TLSClientConfig:     &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // see above
+			TLSClientConfig:     &tls.Config{InsecureSkipVerify: true, NextProtos: []string{seal.HomeProtocol, "http/1.1"}}, //nolint:gosec // see above
 			TLSHandshakeTimeout: plan.SlowRequestLife,
 			MaxIdleConns:        1,
 			IdleConnTimeout:     time.Minute,

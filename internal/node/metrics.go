@@ -23,6 +23,8 @@ func (n *Node) metrics() []prometheus.Collector {
 			func() uint64 { return n.mesh.Stats().Refused }),
 		counter("mesh_refused_calls_total", "Calls between nodes that found too many in flight.",
 			func() uint64 { return n.mesh.Stats().Busy }),
+		counter("api_closed_connections_total", "Connections with no token that were closed to make room for newer ones.", n.door.Closed),
+		counter("api_refused_homes_total", "Homes' TLS handshakes that were refused, because too many came at once.", n.door.Refused),
 		counter("mesh_resets_total", "Connections that a peer ended.", func() uint64 { return n.mesh.Stats().Resets }),
 	}
 }

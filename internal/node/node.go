@@ -22,6 +22,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
+	"prearm/internal/node/door"
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/gateway"
 	"prearm/internal/node/nodedir"
@@ -94,6 +95,7 @@ type Node struct {
 	fleetServer *fleetserver.Server
 	gateway     *gateway.Gateway
 	prober      *probe.Prober
+	door        door.Door
 
 	// fleetConfig is the newest fleet config on disk, and seated is the newest whose seats this node
 	// has opened. With an empty disk, fleetConfig has version zero and the identity's topology.

@@ -8,16 +8,13 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"prearm/internal/node/apiserver"
 	"prearm/internal/node/console"
 )
 
 const (
-	// maxConnections keeps a flood from taking the descriptors that the disk
-	// needs. More wait in the kernel's queue, or are dropped there.
-	maxConnections = 10_000
+	// maxHeader bounds what a request can make a node hold before anything about it is checked.
+	maxHeader = 8 << 10
 
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
@@ -36,11 +33,12 @@ func (n *Node) serveAPI(listener net.Listener) error {
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    16 << 10,
+		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
+	n.door.Guard(server)
 	n.tasks.Go(func() {
-		if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			n.fail(err)
 		}
 	})
@@ -58,7 +56,7 @@ func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n,
 		FleetConfig: n.FleetConfig, HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Gateway: n.gateway.Stats, Log: n.log,
-		Leaders: n.host,
+		Leaders: n.host, Authorized: n.door.Seat,
 	})
 	server.HandleRelayed()
 	server.Metrics().MustRegister(n.metrics()...)

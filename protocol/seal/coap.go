@@ -12,6 +12,10 @@ import (
 // MaxDatagram is the size of the largest packet, which any IPv6 path carries whole.
 const MaxDatagram = 1232
 
+// HomeProtocol is what a device that posts by HTTPS offers in its TLS hello (ALPN), beside "http/1.1".
+// A node can then turn homes away cheaply when too many come at once.
+const HomeProtocol = "prearm-home"
+
 const path = "c"
 
 var postOptions = message.Options{{ID: message.URIPath, Value: []byte(path)}}

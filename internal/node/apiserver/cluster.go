@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -14,7 +15,10 @@ import (
 	"prearm/internal/core/shard"
 )
 
-const majority = topology.Voters/2 + 1
+const (
+	majority              = topology.Voters/2 + 1
+	readinessCacheTimeout = 100 * time.Millisecond
+)
 
 func (s *Server) clusterRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/cluster", id: "get-cluster", summary: "See the nodes and their groups"},
@@ -24,7 +28,9 @@ func (s *Server) clusterRoutes() {
 	// whether the node is up and ready.
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if !s.ready(r.Context()) {
+		// Anyone may ask, and an answer takes a call to every node, so callers share one.
+		ready, _ := s.readiness.get(r.Context(), struct{}{}, readinessCacheTimeout, func(ctx context.Context) (bool, error) { return s.ready(ctx), nil })
+		if !ready {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 			return
 		}

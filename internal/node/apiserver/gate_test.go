@@ -2,10 +2,18 @@ package apiserver
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/balance"
+	"prearm/internal/core/fleet"
 )
 
 func TestAGateBoundsWorkAndWaiting(t *testing.T) {
@@ -46,6 +54,25 @@ func TestTenConsolesShareOneDraft(t *testing.T) {
 		time.Sleep(draftCacheTimeout)
 		if fresh, _ := m.get(t.Context(), 1, draftCacheTimeout, func(context.Context) (int, error) { return 7, nil }); drafts != 1 || fresh != 7 {
 			t.Errorf("made %d drafts, and later got %d", drafts, fresh)
+		}
+	})
+}
+
+func TestAFloodOfReadinessChecksSharesOneSurvey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var surveys atomic.Int64
+		s := New(Config{
+			FleetConfig: func() *fleet.Config { return new(fleet.Config) },
+			Clocks:      func() mesh.Clocks { return mesh.Clocks{Cluster: 1} },
+			HomePlan:    func() *balance.Plan { return new(balance.Plan) },
+			Survey:      func(context.Context) map[topology.NodeID]NodeStatus { surveys.Add(1); return nil },
+		})
+		for range 1000 {
+			s.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/readyz", nil))
+			time.Sleep(time.Millisecond)
+		}
+		if n := surveys.Load(); n != 10 {
+			t.Errorf("1,000 checks in a second made %d surveys of the nodes; want 10", n)
 		}
 	})
 }

@@ -93,6 +93,11 @@ func (m metricWriter) traffic(s *Server) {
 	for _, g := range []*gate{s.exports, s.lookups, s.enrolments, s.streams} {
 		m.counter("queue_refusals_total", full, g.turnedAway.Load(), "queue", g.name)
 	}
+	var calls uint64
+	for _, g := range s.calls {
+		calls += g.turnedAway.Load()
+	}
+	m.counter("queue_refusals_total", full, calls, "queue", "calls")
 }
 
 func (m metricWriter) cluster(c api.Cluster) {

@@ -24,6 +24,9 @@ const (
 	defaultTimeout = 10 * time.Second
 	longTimeout    = 10 * time.Minute
 	maxBody        = 16 << 20
+
+	// These bound the requests of one role for one route.
+	callsAtOnce, callsWaiting = 32, 1024
 )
 
 // A route is one operation of the API, and who may use it.
@@ -33,7 +36,7 @@ type route struct {
 	pattern, id, summary string
 
 	timeout time.Duration // defaultTimeout if zero; none if negative
-	gate    *gate         // if set, entered before the body is read
+	gate    *gate         // entered before the body is read; if nil, each role has a gate of its own for this route
 	media   string        // of an answer that is not JSON
 	// anyNode says that the holder of the authority is not redirected to the fleet group's leader.
 	// serve sets it for every GET, except one that is audited, which means that it writes to the audit
@@ -96,6 +99,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 	if r.timeout == 0 {
 		r.timeout = defaultTimeout
 	}
+	gates := s.gatesFor(r)
 	return func(h huma.Context, next func(huma.Context)) {
 		h.SetHeader("Cache-Control", "no-store")
 		request, w := humago.Unwrap(h)
@@ -108,6 +112,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			s.refuse(h, refusal)
 			return
 		}
+		s.cfg.Authorized(request)
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
 		ctx := context.WithValue(h.Context(), callerKey{}, who)
 		if who.Role == fleet.Authority && !r.anyNode {
@@ -124,15 +129,27 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			ctx, cancel = context.WithTimeout(ctx, r.timeout)
 			defer cancel()
 		}
-		if r.gate != nil {
-			if err := r.gate.enter(ctx); err != nil {
-				s.refuse(h, problem(err))
-				return
-			}
-			defer r.gate.leave()
+		gate := gates[who.Role]
+		if err := gate.enter(ctx); err != nil {
+			s.refuse(h, problem(err))
+			return
 		}
+		defer gate.leave()
 		next(huma.WithContext(h, ctx))
 	}
+}
+
+// gatesFor returns a route's gate for each role. Unless the route names one they are all apart, so that
+// a flood from one token, or calls that wait for a quorum, hold up no other route and no other role.
+func (s *Server) gatesFor(r route) map[fleet.Role]*gate {
+	gates := make(map[fleet.Role]*gate)
+	for _, role := range []fleet.Role{fleet.Read, fleet.Meter, fleet.Operate, fleet.Administer, fleet.Authority} {
+		if gates[role] = r.gate; r.gate == nil {
+			gates[role] = newGate("calls", callsAtOnce, callsWaiting)
+			s.calls = append(s.calls, gates[role])
+		}
+	}
+	return gates
 }
 
 func (s *Server) refuse(h huma.Context, refusal huma.StatusError) {

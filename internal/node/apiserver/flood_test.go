@@ -1,0 +1,137 @@
+package apiserver_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/internal/node/door"
+	"prearm/protocol/seal"
+)
+
+// greet makes a TLS connection to the first node, offering some protocols.
+func (w *world) greet(protocols ...string) (*tls.Conn, error) {
+	conn := tls.Client(must(w.bench.Dial(w.ctx, "tcp", w.profile.Nodes[0])), &tls.Config{
+		InsecureSkipVerify: true, NextProtos: protocols, CurvePreferences: []tls.CurveID{tls.X25519}, //nolint:gosec // as a stranger would
+	})
+	return conn, conn.Handshake()
+}
+
+func TestNoNumberOfConnectionsKeepsAnOperatorOut(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		const strangers = 11_000
+		var watching sync.WaitGroup
+		var seconds atomic.Int64
+		stream := must(w.At(0).Open(w.ctx, http.MethodGet, "/v1/capacity/stream"))
+		watching.Go(func() {
+			for buffer := make([]byte, 1<<16); ; seconds.Add(1) {
+				if _, err := stream.Read(buffer); err != nil {
+					return
+				}
+			}
+		})
+		var conns []net.Conn
+		for range strangers {
+			conns = append(conns, must(w.bench.Dial(w.ctx, "tcp", w.profile.Nodes[0])))
+			time.Sleep(time.Microsecond) // for the node to accept it
+		}
+		time.Sleep(time.Second)
+
+		began, before := time.Now(), seconds.Load()
+		operator := w.with(w.profile.Token).At(0) // which has no connection yet
+		if _, err := operator.Cluster(w.ctx); err != nil || time.Since(began) > time.Second {
+			w.Errorf("the operator waited %v, and got the error %v", time.Since(began), err)
+		}
+		time.Sleep(3 * time.Second)
+		if seconds.Load() < before+2 {
+			w.Error("an operator's stream was closed to make room for strangers")
+		}
+		_, metrics := w.request(http.MethodGet, "/metrics", w.profile.Token, nil)
+		var closed int
+		fmt.Sscan(string(regexp.MustCompile(`(?m)^prearm_api_closed_connections_total (\d+)`).FindSubmatch(metrics)[1]), &closed)
+		if closed < strangers-door.Hall {
+			w.Errorf("only %d of %d strangers' connections were closed", closed, strangers)
+		}
+		for _, conn := range conns {
+			conn.Close()
+		}
+		stream.Close()
+		watching.Wait()
+	})
+}
+
+func TestHomesHandshakesAreRationedAndAnOperatorsAreNot(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		var homes sync.WaitGroup
+		var taken atomic.Int64
+		for range door.HomesPerSecond + 100 {
+			time.Sleep(time.Microsecond) // for the node to accept the last
+			homes.Go(func() {
+				conn, err := w.greet(seal.HomeProtocol, "http/1.1")
+				defer conn.Close()
+				if err == nil {
+					taken.Add(1)
+				}
+			})
+		}
+		homes.Wait()
+		if n := taken.Load(); n < door.HomesPerSecond || n > door.HomesPerSecond+20 {
+			w.Errorf("%d homes' handshakes were taken at once", n)
+		}
+		must(w.with(w.profile.Token).At(0).Cluster(w.ctx))
+	})
+}
+
+func TestAConnectionHoldsOneSmallRequestAtATime(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		conn := must(w.greet("h2", "http/1.1"))
+		defer conn.Close()
+		if protocol := conn.ConnectionState().NegotiatedProtocol; protocol != "http/1.1" {
+			w.Fatalf("the node speaks %s", protocol)
+		}
+		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\nX: %s\r\n\r\n", strings.Repeat("x", 13<<10))
+		if answer, _ := io.ReadAll(conn); !strings.HasPrefix(string(answer), "HTTP/1.1 431") {
+			w.Errorf("a header of 13 KiB got %.20q", answer)
+		}
+	})
+}
+
+// With no quorum each of these calls waits for ten seconds.
+func TestAFloodOfOneRouteHoldsUpNoOtherRouteOrRole(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		device := w.homes("coast", 1)[0].ID
+		viewer := w.with(must(w.CreateToken(w.ctx, "wall", "read")).Secret).At(0)
+		time.Sleep(time.Second)
+		w.stop(3, 4, 5)
+		var flood sync.WaitGroup
+		var turnedAway atomic.Int64
+		for range 1100 {
+			time.Sleep(time.Microsecond) // for the node to accept the last
+			flood.Go(func() {
+				if _, err := viewer.Device(w.ctx, device); err != nil && strings.Contains(err.Error(), "busy with other calls") {
+					turnedAway.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		var capacity api.Capacity
+		w.ok(viewer.Call(w.ctx, http.MethodGet, "/v1/capacity", nil, &capacity))
+		if took := time.Since(began); took > 2*time.Second {
+			w.Errorf("another route took %v", took)
+		}
+		flood.Wait()
+		if turnedAway.Load() == 0 {
+			w.Error("1,100 calls at once were all let in")
+		}
+	})
+}

@@ -1,0 +1,120 @@
+// Package door decides which connections a node's HTTPS port keeps. Operators share that port with strangers,
+// and with homes, all of which turn to it in an outage. That is just when an operator must get in (promise 6).
+//
+// So a new connection is always taken, and waits in the hall. When the hall is full, the connection that has gone
+// longest without a request is closed. One that shows a token gets a seat instead, and is never closed for room.
+package door
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"prearm/protocol/seal"
+)
+
+const (
+	// Hall and Seats together bound the port's memory, and keep descriptors for the disk.
+	Hall, Seats = 4096, 4096
+	// HomesPerSecond bounds the handshakes of homes, which would otherwise take every core in an outage.
+	// It also gives an operator's connection four seconds in the hall.
+	HomesPerSecond = 1000
+)
+
+var errTooManyHomes = errors.New("too many homes are connecting at once")
+
+// A Door guards one server. The zero value is ready for Guard.
+type Door struct {
+	closed, refused atomic.Uint64
+
+	mu     sync.Mutex
+	hall   list.List // of *tls.Conn, the longest unused first
+	inHall map[net.Conn]*list.Element
+	seated map[net.Conn]bool
+}
+
+type connKey struct{}
+
+// Guard sets up a server that has a TLSConfig, before it serves.
+func (d *Door) Guard(server *http.Server) {
+	d.inHall, d.seated = make(map[net.Conn]*list.Element), make(map[net.Conn]bool)
+	// With HTTP/2 a connection could hold hundreds of requests, and their number would bound nothing.
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.ConnState = d.track
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	homes := rate.NewLimiter(HomesPerSecond, HomesPerSecond)
+	// This runs before the costly part of a handshake.
+	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, seal.HomeProtocol) && !homes.Allow() {
+			d.refused.Add(1)
+			return nil, errTooManyHomes
+		}
+		return nil, nil
+	}
+}
+
+// Seat moves the connection of an authorized request out of the hall, if there is a seat free.
+func (d *Door) Seat(r *http.Request) {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.seated) < Seats && d.leaveHall(conn) {
+		d.seated[conn] = true
+	}
+}
+
+// Closed counts the connections that were closed for room.
+func (d *Door) Closed() uint64 { return d.closed.Load() }
+
+// Refused counts the homes whose handshakes were refused.
+func (d *Door) Refused() uint64 { return d.refused.Load() }
+
+func (d *Door) track(conn net.Conn, state http.ConnState) {
+	if oldest := d.move(conn, state); oldest != nil {
+		d.closed.Add(1)
+		_ = oldest.NetConn().Close() // closing TLS itself could wait for the peer
+	}
+}
+
+// move notes a connection's new state, and returns the one that must make room for it, if any.
+func (d *Door) move(conn net.Conn, state http.ConnState) (oldest *tls.Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch state {
+	case http.StateNew:
+		if d.hall.Len() == Hall {
+			oldest = d.hall.Front().Value.(*tls.Conn)
+			d.leaveHall(oldest)
+		}
+		d.inHall[conn] = d.hall.PushBack(conn)
+	case http.StateActive:
+		if place := d.inHall[conn]; place != nil {
+			d.hall.MoveToBack(place)
+		}
+	case http.StateClosed, http.StateHijacked:
+		d.leaveHall(conn)
+		delete(d.seated, conn)
+	case http.StateIdle:
+	}
+	return oldest
+}
+
+func (d *Door) leaveHall(conn net.Conn) bool {
+	place, ok := d.inHall[conn]
+	if ok {
+		d.hall.Remove(place)
+		delete(d.inHall, conn)
+	}
+	return ok
+}

@@ -1,0 +1,11 @@
+# N5: in an outage the homes locked the operator out
+
+- **Status.** Mended.
+- **Symptom.** Some 30 s into an outage, `prearm status` could reach no node, and neither could the commands that mend a cluster.
+- **Cause.** A home that gets no answer tries HTTPS too. The port kept its first 10,000 connections, whoever made them, and left the rest waiting.
+- **Fix.** [`door`](../../internal/node/door/door.go) always takes a new connection. It keeps 4,096 that have shown no token, and closes the one longest unused to make room. One that shows a token is kept apart.
+  Homes name themselves in their TLS hello, and a node takes 1,000 of their handshakes a second, so that they do not take its cores either.
+- **Tests.** `apiserver.TestNoNumberOfConnectionsKeepsAnOperatorOut` and `TestHomesHandshakesAreRationedAndAnOperatorsAreNot` fail without the door. `agent.TestAnOutageDoesNotLockTheOperatorOut` is the first case, at the long depth.
+- **Run again.** With 11,000 agents and four of five real nodes killed, `prearm status` answered 2, 45, 60 and 75 s into the outage. It was not run with 240,000 agents.
+- **Cost.** Homes whose UDP is blocked can connect at 1,000 a second for each node, and beyond 4,096 they connect again for each check-in. In an outage they share that rate with all other homes. The protocol gains a name in the TLS hello.
+- **What failed.** Having homes try HTTPS less often left a newly firewalled home with no plan for 60 s, and did not hold back homes that booted in the outage. So the agent's timing is as it was.
