@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,10 @@ after a restore, which forgets entries: keep that copy, and start another.`,
 			return err
 		}
 		defer file.Close()
+		// Two writers would each append the same entries, and break the chain for good.
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+			return fmt.Errorf("another prearm audit copy is keeping %s up to date: leave it to that one, or stop it first", args[0])
+		}
 		c := auditCopy{session: s, file: file}
 		whole, err := client.ReadAudit(file, func(e api.AuditEntry) { c.last = e })
 		if err == nil {
