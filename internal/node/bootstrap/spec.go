@@ -63,12 +63,17 @@ func (s EnvelopeSpec) apply(e plan.Envelope, terms contract.Terms) (plan.Envelop
 	if e.Silence < terms.CheckIn {
 		return e, fmt.Errorf("an envelope's silence of %v is shorter than the check-in period: use %v or more", e.Silence, terms.CheckIn)
 	}
+	if longest := max(e.Silence, e.Lease, e.Hold); longest > maxEnvelopeTime {
+		return e, fmt.Errorf("a time of %v in the envelope is out of range: use %v or less", longest, maxEnvelopeTime)
+	}
 	return e, terms.CheckEnvelope(e)
 }
 
 const (
 	defaultLease   = 2 * time.Minute
 	defaultSustain = 15 * time.Minute
+	// maxEnvelopeTime keeps the times that follow from an envelope within what a log entry can hold.
+	maxEnvelopeTime = 7 * 24 * time.Hour
 )
 
 // LoadSpec reads a cluster file.

@@ -13,7 +13,7 @@ import (
 	"github.com/goccy/go-yaml"
 )
 
-// Decode fills v from text, and refuses a key that v lacks. An error gives the
+// Decode fills v from text, and refuses a key that v lacks, or a number that would be misread. An error gives the
 // line and column, and none of the lines round them, which may hold a password.
 func Decode(text []byte, v any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
@@ -24,6 +24,9 @@ func Decode(text []byte, v any) error {
 		return nil
 	case err == nil && decoder.Decode(&more) == nil && more != nil:
 		return errors.New("what follows --- would be ignored: make the file one document")
+	}
+	if err == nil {
+		return checkNumbers(text, reflect.TypeOf(v))
 	}
 	bad, ok := errors.AsType[yaml.Error](err)
 	if !ok || bad.GetToken() == nil {
