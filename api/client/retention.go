@@ -9,6 +9,9 @@ import (
 	"prearm/api"
 )
 
+// confirmTimeout is long because a node says nothing while it makes the whole export again.
+const confirmTimeout = 12 * time.Hour
+
 // Retention returns the retention period, and the exports that have put it into effect.
 func (c *Client) Retention(ctx context.Context) (api.Retention, error) {
 	return fetch[api.Retention](ctx, c, get("/v1/retention"))
@@ -40,5 +43,5 @@ func (c *Client) DownloadExport(ctx context.Context, plan api.ExportPlan, w io.W
 // ConfirmExport tells the nodes to delete what an export holds. They do so only if the receipt's
 // checksum is right. It needs the authority.
 func (c *Client) ConfirmExport(ctx context.Context, receipt api.ExportReceipt) (api.Retention, error) {
-	return fetch[api.Retention](ctx, c, request{method: http.MethodPost, path: "/v1/retention/receipts", body: receipt, timeout: longTimeout})
+	return fetch[api.Retention](ctx, c, request{method: http.MethodPost, path: "/v1/retention/receipts", body: receipt, timeout: confirmTimeout})
 }
