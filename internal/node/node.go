@@ -32,6 +32,7 @@ import (
 	"prearm/internal/sys/cpu"
 	"prearm/internal/sys/udp"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // A World is all of a node's input and output, so that a test can run it in memory.
@@ -265,6 +266,7 @@ func (n *Node) assemble(p ports) {
 	n.shardServer = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
 		Assignment: func(id shard.ID) shard.Assignment { return n.fleetConfig.Load().Assignment(id) },
+		LeastShare: func(id shard.ID) unit.Watts { return n.fleetConfig.Load().LeastShare(id) },
 		Format:     n.format, Build: n.cfg.Build,
 	})
 	n.onClose(n.shardServer.Close)

@@ -111,3 +111,10 @@ func (c *Config) Assignment(id shard.ID) shard.Assignment {
 		Staggered: handover.Staggered(c.Rollout.Ordered, region.Name),
 	}
 }
+
+// LeastShare returns a shard's part of the least share that its region is sold for, for [shard.Entry]. It is never zero.
+func (c *Config) LeastShare(id shard.ID) unit.Watts {
+	region, _ := c.Topology.RegionOf(id)
+	least, _ := c.Schedule.ShareRange(region.Name)
+	return max(least/unit.Watts(max(len(region.Shards), 1)), 1)
+}

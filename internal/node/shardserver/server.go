@@ -16,6 +16,7 @@ import (
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // Config holds a Server's dependencies.
@@ -24,9 +25,10 @@ type Config struct {
 	Host    *multiraft.Host
 	Archive *archive.Archive
 	Clock   clock.Clock
-	// Topology and Assignment return the newest that the node knows.
+	// Topology, Assignment and LeastShare return the newest that the node knows.
 	Topology   func() topology.Topology
 	Assignment func(shard.ID) shard.Assignment
+	LeastShare func(shard.ID) unit.Watts
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build
