@@ -93,6 +93,11 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 	if faults := api.CheckApplicants(applicants, config.Regions()); len(faults) > 0 {
 		return nil, huma.Error422UnprocessableEntity("some devices are not valid, so none was enrolled", details(faults)...)
 	}
+	release, err := s.enrolling.hold(ctx, applicants)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	batches := sortIntoShards(applicants, config.Topology)
 	var newcomers atomic.Int64
 	if err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
@@ -117,7 +122,10 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		for i, m := range members {
 			result[own.rows[i]] = admitted{ID: m.ID, Fallback: api.CurveOf(m.Fallback)}
 		}
-		return own.explain(err)
+		if errors.Is(err, shard.ErrRefused) { // other shards may have taken theirs, so this is no 4xx
+			return fmt.Errorf("the enrolment is only partly done: %s", err.Error())
+		}
+		return err
 	})
 }
 

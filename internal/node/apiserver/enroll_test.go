@@ -1,0 +1,81 @@
+package apiserver_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/contract"
+	"prearm/protocol/handshake/handshaketest"
+	"prearm/protocol/unit"
+)
+
+// Two operators enrol one name at the same moment, with different keys, each in a list with another home.
+// One must be refused, and "after a 4xx nothing has changed".
+func TestAnEnrolmentThatLosesARaceChangesNothing(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.bench.Net.SetDelay(time.Millisecond)
+		applicant := func(name, region, key string) api.Applicant {
+			return api.Applicant{Name: name, Region: region, Rating: share, PublicKey: handshaketest.UnusedKey(key)}
+		}
+		var errs [2]error
+		var both sync.WaitGroup
+		for i := range errs {
+			list := []api.Applicant{applicant(fmt.Sprint("other-", i), "north", fmt.Sprint("other-", i)), applicant("twin", "coast", fmt.Sprint("twin-", i))}
+			both.Go(func() {
+				errs[i] = w.At(i).Call(w.ctx, http.MethodPost, "/v1/devices", api.Applications{Devices: list}, nil)
+			})
+		}
+		both.Wait()
+		loser := slices.IndexFunc(errs[:], func(err error) bool {
+			problem, ok := errors.AsType[*api.Problem](err)
+			return ok && problem.Status/100 == 4
+		})
+		if loser < 0 || errs[1-loser] != nil {
+			t.Fatalf("one should be confirmed and one refused: %v", errs)
+		}
+
+		other := fmt.Sprint("other-", loser)
+		if found := must(w.Devices(w.ctx, client.DeviceFilter{Name: other})).Devices; len(found) > 0 {
+			t.Errorf("%s is enrolled, by a request that was refused: %v", other, errs[loser])
+		}
+		for _, entry := range must(w.Audit(w.ctx, 0)) {
+			if strings.Contains(entry.Action, other) {
+				t.Errorf("of the refused request, the audit log says: %s", entry.Action)
+			}
+		}
+		// The refusal says to enrol the new key under a new name.
+		if _, err := w.Enroll(w.ctx, []api.Applicant{applicant("twin-b", "coast", fmt.Sprint("twin-", loser))}, nil); err != nil {
+			t.Errorf("the refused key, which no device has, cannot be enrolled: %v", err)
+		}
+	})
+}
+
+// A region grows: its standing share is raised, a block keeps the old one at night, and more homes are enrolled.
+func TestFallbacksKeepToAFifthOfEveryBookedShare(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		sold := must(w.Contract(w.ctx)).Contract
+		night := time.Now().Add(time.Hour).Truncate(time.Second)
+		sold.Shares["coast"] = 4 * share
+		sold.Blocks = []api.Block{{From: night, To: night.Add(time.Hour), Shares: map[string]unit.Watts{"coast": share}}}
+		must(w.SetContract(w.ctx, sold))
+		w.await("the larger share is ordered", func() bool { return !must(w.Contract(w.ctx)).Changing })
+		time.Sleep(2 * time.Second)
+
+		must(w.Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+		time.Sleep(2 * time.Second)
+		coast := must(w.Capacity(w.ctx)).Regions[1]
+		if limit := share.Percent(contract.FallbackPercent); coast.Fallbacks > limit || coast.Devices.Enrolled != 40 {
+			w.Errorf("%d homes have fallbacks of %d W, where the night's limit is %d W", coast.Devices.Enrolled, coast.Fallbacks, limit)
+		}
+	})
+}
