@@ -6,10 +6,13 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"prearm/internal/cli/clitest"
 	"prearm/internal/node/console/browser"
@@ -47,6 +50,8 @@ func TestAShiftInTheControlRoom(t *testing.T) {
 	s.signInAgain()
 	s.loseEveryNode()
 	s.mendEverything()
+	s.bookALongBlock()
+	s.seeADipThoughASampleIsInTheFuture()
 }
 
 func (s shift) seeTheReserve() {
@@ -55,6 +60,8 @@ func (s shift) seeTheReserve() {
 	s.Await("#hz", `^(49\.9|50\.0)`)
 	s.want("the address", s.Eval("location.hash"), "#/")
 	s.want("regions shown", s.Eval(`document.querySelectorAll(".regions tbody tr").length`), "9")
+	// Homes tell of a dip at their usual check-in, with a share or without, so that is no count of those that respond.
+	s.want("the last column", s.Eval(`document.querySelector(".regions thead th:last-child").textContent`), "Told of a dip")
 	s.want("the page fits the screen", s.Eval("document.documentElement.scrollHeight <= innerHeight"), "true")
 }
 
@@ -135,6 +142,11 @@ func (s shift) loseTheQuorum() {
 	s.Await("#warnings", "no leader")
 	s.want("zeros in the regions' table", s.Eval(`[...document.querySelectorAll(".regions td")].filter((td) => /^[0.%]+$/.test(td.innerText)).length`), "0")
 	s.Photograph("console-no-quorum")
+
+	s.Eval(`location.hash = "#/events/1"`)
+	s.Await(".event .wide .stale", "Not known")
+	s.Await(".statement", "Not known")
+	s.Click(`nav a[href="#/"]`)
 }
 
 func (s shift) signInAgain() {
@@ -162,6 +174,40 @@ func (s shift) mendEverything() {
 	s.Await("#margin", "^Can lose 2 nodes$")
 	s.Await("#verdict", "^Covered$")
 	s.want("marks of age", s.Eval(`document.querySelectorAll(".verdict.old, .cluster.old, #banner:not([hidden])").length`), "0")
+}
+
+// run runs the program as the demo's operator.
+func (s shift) run(args ...string) string {
+	s.Helper()
+	out, err := exec.CommandContext(s.Context(), clitest.Program(s.T), append(args, "--profile", s.demo.Profile)...).Output()
+	if err != nil {
+		s.Fatalf("prearm %v: %v: %s", args, err, out)
+	}
+	return string(out)
+}
+
+func (s shift) bookALongBlock() {
+	from := time.Now().UTC().Add(2 * time.Hour).Truncate(time.Hour)
+	to, file := from.Add(50*time.Hour), filepath.Join(s.TempDir(), "contract.yaml")
+	block := fmt.Sprintf("blocks: [{from: %s, to: %s, product: droop}]\n", from.Format(time.RFC3339), to.Format(time.RFC3339))
+	if err := os.WriteFile(file, []byte(s.run("contract", "show")+block), 0o600); err != nil {
+		s.Fatal(err)
+	}
+	s.run("contract", "set", file)
+	s.Click(`nav a[href="#/books"]`)
+	s.Await(".books tbody tr", to.Format(time.DateTime)+`\s+droop`)
+	s.Click(`nav a[href="#/"]`)
+}
+
+// The API takes samples up to a minute ahead, as from a meter whose clock was briefly fast.
+func (s shift) seeADipThoughASampleIsInTheFuture() {
+	ahead := time.Now().UTC().Add(55 * time.Second).Format(time.RFC3339)
+	s.Eval(`fetch("v1/meter", {method: "POST", headers: {"Content-Type": "application/json", Authorization: "Bearer ` + s.demo.Token + `"},
+		body: JSON.stringify({samples: [{t: "` + ahead + `", hz: 49.987}]})})
+		.then((answer) => document.body.append(Object.assign(document.createElement("b"), {id: "posted", innerText: answer.status})))`)
+	s.Await("#posted", "^2")
+	s.Click("#trip")
+	s.Await("#hz.active", `^49\.[0-7]`)
 }
 
 func (s shift) want(what, got, want string) {

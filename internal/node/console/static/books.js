@@ -2,7 +2,7 @@
 import { get } from "./api.js";
 import { el, figures, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
-import { dateTime, duration, percent, powerScale, timeOfDay } from "./format.js";
+import { dateTime, duration, percent, powerScale } from "./format.js";
 import { seconds } from "./watch.js";
 
 const HALF_HOUR = 1800;
@@ -49,7 +49,7 @@ function terms({ contract, changing }) {
     ]),
     changing && el("p.warning", "A change is rolling out: shares shrink first, and none may grow yet."),
     contract.blocks && table(["Block from, UTC", "To", "Product", power.unit], contract.blocks.map((block) =>
-      [dateTime(block.from), timeOfDay(block.to), block.product ?? contract.product, power.text(total(block.shares_w))])),
+      [dateTime(block.from), dateTime(block.to), block.product ?? contract.product, power.text(total(block.shares_w))])),
   ];
 }
 

@@ -180,7 +180,7 @@ function statementPanel(path, user, event, changed) {
     for (const button of files) button.hidden = !s;
     [settle.hidden, close.hidden] = [!open, !open || !s?.revision];
     fill(corner(node), s && standing(s));
-    fill(body, s ? totals(s) : el("p.quiet", "There is none yet."));
+    fill(body, s ? totals(s) : event() ? el("p.quiet", "There is none yet.") : el("p.stale", "Not known."));
   }
   return { node, update };
 }

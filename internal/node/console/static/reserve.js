@@ -111,7 +111,7 @@ export function regionsPanel({ capacity }) {
     const power = powerScale(Math.max(...(capacity.value?.regions.map((r) => r.share_w) ?? [0])));
     date(node, capacity, `power in ${power.unit}`);
     show(body, capacity, ({ regions }) => table(
-      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", "Responding"],
+      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", "Told of a dip"],
       regions.map((region) => row(region, power))));
     fill(loans, capacity.value && describeLoans(capacity.value, power));
   }
