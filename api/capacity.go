@@ -42,6 +42,7 @@ type Reserve struct {
 	Offered   unit.Watts `json:"offered_w" doc:"What devices say they could deliver."`
 	Fallbacks unit.Watts `json:"fallbacks_w" doc:"Every enrolled device's fallback."`
 	Exposed   unit.Watts `json:"exposed_w" doc:"The fallbacks of devices that may hold no plan."`
+	Overdue   unit.Watts `json:"overdue_w" doc:"The part of the ceiling that is with devices which have missed two check-ins."`
 
 	ArmedCurve   []unit.Watts `json:"armed_curve_w" doc:"The floor just under 49.80 Hz, at 49.79 Hz, and so on down to 49.50 Hz."`
 	CeilingCurve []unit.Watts `json:"ceiling_curve_w" doc:"The ceiling at the same frequencies."`

@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "The devices in {{ $labels.region }} have fallen silent, and their leases are running out."
 
+      - alert: PrearmDevicesOverdue
+        expr: max by (region) (prearm_region_overdue_watts / (prearm_region_ceiling_watts > 0)) > 0.2
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the power in {{ $labels.region }} is with devices that have missed two check-ins."
+
       - alert: PrearmDevicesOnFallback
         expr: 1 - max by (region) (prearm_region_leased_devices / (prearm_region_enrolled_devices > 0)) > 0.05
         for: 5m

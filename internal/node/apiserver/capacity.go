@@ -190,6 +190,7 @@ func addReading(sum *api.Reserve, r *reading, now unit.UTC) {
 	sum.Offered += r.Offered
 	sum.Fallbacks += r.Fallbacks
 	sum.Exposed += r.Exposed
+	sum.Overdue += r.Overdue
 	sum.Reports += r.Reports
 	if r.CutOff() {
 		sum.Silent++

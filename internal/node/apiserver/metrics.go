@@ -158,6 +158,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		}
 		gauge("silent_shards", "Shards that have stopped hearing their devices, or are not heard by them.", float64(r.Silent))
 		gauge("ceiling_watts", "What might respond.", float64(r.Ceiling))
+		gauge("overdue_watts", "The part of the ceiling that is with devices which have missed two check-ins.", float64(r.Overdue))
 		gauge("offered_watts", "What its devices say they could deliver.", float64(r.Offered))
 		gauge("enrolled_devices", "Devices enrolled and not revoked.", float64(r.Devices.Enrolled))
 		gauge("leased_devices", "Devices that surely hold a valid plan.", float64(r.Devices.Leased))

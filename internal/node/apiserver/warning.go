@@ -16,6 +16,8 @@ const (
 	// fallbackPercent is how many of a region's devices may be without a plan before there is a
 	// warning. Fewer is normal churn.
 	fallbackPercent = 5
+	// overduePercent is how much of a region's ceiling may be with overdue devices before there is a warning.
+	overduePercent = 20
 )
 
 type warnings []api.Warning
@@ -76,6 +78,9 @@ func (w *warnings) region(r api.Region) {
 		w.add("devices_on_fallback", api.Degraded, r.Name,
 			"Check that the region's devices have power, and can reach the nodes' gateways over UDP.",
 			"%d of the %d devices in %s may have no plan, and would use their fallback.", d.Fallback, d.Enrolled, r.Name)
+	case r.Overdue > r.Ceiling.Percent(overduePercent):
+		w.add("devices_overdue", api.Degraded, r.Name, "Check the region's network and power.",
+			"%.2f MW in %s is with devices that have missed two check-ins. If they have lost power, it is not there.", r.Overdue.MW(), r.Name)
 	case short && r.Offered < r.Ordered:
 		w.add("region_exhausted", api.Degraded, r.Name, "Wait for its devices to charge, enrol more, or lower its share.",
 			"The devices in %s can deliver %.2f MW, of a share of %.2f MW.", r.Name, r.Offered.MW(), r.Ordered.MW())
