@@ -209,8 +209,8 @@ func TestRegionsTurnStaticBesideDroopResponses(t *testing.T) {
 	}
 	g.must(Command{Advance: g.Config.NextStep(summaries)})
 	// Three quarters of the way down the line, the old contract meets the new. The north's responses are then 750 W.
-	// That leaves the coast 450 W, less a quarter of the 150 W that it may borrow.
-	if got := g.Config.Rollout.Ordered; got.Product != contract.Static || got.Shares["north"] != 600 || got.Shares["coast"] != 1200-750-38 {
+	// That leaves the coast 450 W.
+	if got := g.Config.Rollout.Ordered; got.Product != contract.Static || got.Shares["north"] != 600 || got.Shares["coast"] != 1200-750 {
 		t.Errorf("ordered %+v", got)
 	}
 }
@@ -256,6 +256,8 @@ func TestNoLoanTakesAMixOfStaticAndDroopShardsOverBothContracts(t *testing.T) {
 		anyShare := rapid.SampledFrom([]unit.Watts{600, 900, 1200})
 		old := sold(contract.Droop, 2400, anyShare.Draw(t, "old coast"))
 		due := sold(contract.Static, anyShare.Draw(t, "north"), anyShare.Draw(t, "coast"))
+		old.Covers = map[string]int{"coast": rapid.SampledFrom([]int{contract.DefaultCover, contract.MaxCover}).Draw(t, "cover")}
+		due.Covers = old.Covers
 		g := founded(t)
 		g.must(Command{Amend: &contract.Schedule{Standing: old}})
 		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
@@ -280,7 +282,9 @@ func TestNoLoanTakesAMixOfStaticAndDroopShardsOverBothContracts(t *testing.T) {
 			var most unit.Watts
 			for i, loans := range []unit.Watts{0, -lent, lent} {
 				s := summaries[i]
-				most += max(owes(contract.Droop, s.Assignment.Share+s.Excess+loans, f), g.Config.Assignment(s.Shard).Share+loans)
+				static := g.Config.Assignment(s.Shard)
+				usable := min(loans, loans*unit.Watts(shard.WholeCut-static.LoanCut)/shard.WholeCut)
+				most += max(owes(contract.Droop, s.Assignment.Share+s.Excess+loans, f), static.Share+usable)
 			}
 			inUse := summaries[0].Assignment.Share + summaries[0].Excess + lender.Assignment.Share + borrower.Assignment.Share
 			if most > max(owes(contract.Droop, inUse, f), due.Total())+3 { // a watt of rounding for each shard

@@ -85,7 +85,7 @@ func (s *State) advance(step *Advance) string {
 		return "ordered " + describe(rollout.Due) + " in full"
 	case step.PlansFit == rollout.Revision && step.Static != nil && rollout.awaitsStatic():
 		s.Config = s.Config.next()
-		s.Config.Rollout = rollout.turnStatic(step.Static)
+		s.Config.Rollout = rollout.turnStatic(step.Static, step.Excess)
 		return fmt.Sprintf("ordered %s, while responses under droop run on", describe(s.Config.Rollout.Ordered))
 	case step.PlansFit == rollout.Revision && step.Excess >= 0 && rollout.room(step.Excess) > 0:
 		s.Config = s.Config.next()

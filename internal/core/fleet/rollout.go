@@ -4,8 +4,10 @@ import (
 	"maps"
 
 	"prearm/internal/core/handover"
+	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -23,6 +25,10 @@ type Rollout struct {
 	Due   contract.Contract
 	// Ordered is what shards are told.
 	Ordered contract.Contract
+	// LoanCut is as in each [shard.Assignment].
+	LoanCut int `json:",omitempty"`
+	// Replaced is the total of the static contract that droop has been ordered in place of, while its responses may run.
+	Replaced unit.Watts `json:",omitempty"`
 	// Limit and CoverLimit hold the shares and covers that bound the plans in force.
 	Limit      map[string]unit.Watts
 	CoverLimit map[string]int `json:",omitempty"`
@@ -35,9 +41,22 @@ func (r Rollout) begin(due contract.Contract, now unit.UTC) Rollout {
 	r.Revision++
 	r.Since = now
 	r.Due = due
+	if r.Ordered.Product == contract.Static && due.Product == contract.Droop {
+		r.Replaced = r.Ordered.Total()
+	}
 	r.Ordered = r.Ordered.Within(due)
 	r.Shrinking = true
 	return r
+}
+
+// crossing returns [shard.Assignment.Crossing]. While static responses run, the fleet may have the greater of the two
+// contracts in force (promise 5). A sum that is under the due line from this level on is under the static one before it.
+func (r Rollout) crossing() plan.Level {
+	if r.Replaced > 0 && r.Due.Product == contract.Static {
+		return plan.Deepest // the product is turning back, so only the watts count
+	}
+	deepest := unit.Watts(plan.Deepest)
+	return plan.Level(min(deepest, deepest*r.Replaced/max(1, r.Due.Total())))
 }
 
 // relearn begins an epoch in which the shards have forgotten who lent what.
@@ -80,9 +99,22 @@ func (r Rollout) awaitsStatic() bool {
 	return r.Shrinking && !r.Relearning && r.Due.Product == contract.Static && r.Ordered.Product == contract.Droop
 }
 
-// turnStatic orders the static product, at shares from [Config.staticShares].
-func (r Rollout) turnStatic(shares map[string]unit.Watts) Rollout {
+// mayTurnStatic reports whether the static product may be ordered, while shards hold the given excess.
+func (r Rollout) mayTurnStatic(excess unit.Watts) bool {
+	old := contract.Contract{Shares: r.Limit}.Total()
+	if r.Replaced > 0 {
+		old = r.Replaced // static responses are under no line, so only a static contract bounds them
+	}
+	return r.awaitsStatic() && r.Ordered.Total()+excess <= max(old, r.Due.Total())
+}
+
+// turnStatic orders the static product, at shares from [Config.staticShares]. Loans are cut by the same fraction.
+func (r Rollout) turnStatic(shares map[string]unit.Watts, excess unit.Watts) Rollout {
 	r.Revision++
+	if inUse := r.Ordered.Total() + excess; inUse > r.Due.Total() {
+		r.LoanCut = max(r.LoanCut, shard.WholeCut-int(shard.WholeCut*r.Due.Total()/inUse))
+	}
+	r.Replaced = 0
 	r.Ordered.Product = contract.Static
 	ordered := maps.Clone(r.Ordered.Shares)
 	for region, share := range ordered {
@@ -93,12 +125,13 @@ func (r Rollout) turnStatic(shares map[string]unit.Watts) Rollout {
 }
 
 func (r Rollout) finish() Rollout {
-	if r.Relearning || !r.Ordered.Equal(r.Due) {
+	if r.Relearning || r.LoanCut > 0 || r.Replaced > 0 || !r.Ordered.Equal(r.Due) {
 		r.Revision++
 	}
 	r.Relearning = false
 	r.Shrinking = false
 	r.Ordered = r.Due
+	r.LoanCut, r.Replaced = 0, 0
 	r.Limit = r.Due.Shares
 	r.CoverLimit = r.Due.Covers
 	return r
@@ -109,68 +142,50 @@ func (r Rollout) BorrowLimit(region string) unit.Watts {
 	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
 }
 
-// Shrunk reports whether a shard has come within the fleet config's assignment.
-func (c *Config) Shrunk(s *shard.Summary) bool { return s.Shrunk && c.isCurrent(s) }
+// Shrunk reports whether a shard has come within the fleet config's assignment, or within the static one that is to follow.
+func (c *Config) Shrunk(s *shard.Summary) bool {
+	return c.isCurrent(s) && (s.Shrunk || s.FitsStatic && c.Rollout.awaitsStatic())
+}
 
 // NextStep returns the step of the rollout that the summaries of all the shards allow, or nil.
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
-	shrunk, excess := true, unit.Watts(0)
+	r := &c.Rollout
+	shrunk, plansFit, excess := true, true, unit.Watts(0)
 	for i := range summaries {
 		s := &summaries[i]
-		if !s.PlansFit || !c.isCurrent(s) {
-			return nil
-		}
-		shrunk = shrunk && s.Shrunk
-		excess = min(excess+s.Excess, c.Rollout.Due.Total()) // a step that no droop line covers has no bound
+		shrunk = shrunk && c.Shrunk(s)
+		plansFit = plansFit && s.PlansFit && c.isCurrent(s)
+		excess = min(excess+s.Excess, ledger.Unbounded)
 	}
-	if shrunk {
-		return &Advance{Shrunk: c.Rollout.Revision}
+	switch {
+	case shrunk:
+		return &Advance{Shrunk: r.Revision}
+	case plansFit && r.mayTurnStatic(excess):
+		return &Advance{PlansFit: r.Revision, Excess: excess, Static: c.staticShares(summaries, excess)}
+	case plansFit && r.room(excess) > 0:
+		return &Advance{PlansFit: r.Revision, Excess: excess}
+	default:
+		return nil
 	}
-	if c.Rollout.awaitsStatic() && excess < c.Rollout.Due.Total() { // a greater excess would leave the others nothing
-		if shares := c.staticShares(summaries); shares != nil {
-			return &Advance{PlansFit: c.Rollout.Revision, Static: shares}
-		}
-	}
-	if c.Rollout.room(excess) > 0 {
-		return &Advance{PlansFit: c.Rollout.Revision, Excess: excess}
-	}
-	return nil
 }
 
 // staticShares returns the shares at which regions may turn static, while droop responses outlast the change.
-// It returns nil if no shares are safe.
 //
 // Each shard then either stays under the droop line of the budget that it has in use, or has come down to
 // its static limit. So that limit is the shard's part of the new contract, in proportion to the budget in
 // use. At every frequency, any mix of the two kinds of shard is then under one contract or the other (promise 5).
 //
-// A loan adds to the limit in full, so the share is cut in its place. A lender may go on lending until it hears of
-// this step, so the cut allows for the most that the shard could borrow.
-func (c *Config) staticShares(summaries []shard.Summary) map[string]unit.Watts {
-	var inUse unit.Watts
-	lentTo := map[shard.ID]unit.Watts{}
-	for i := range summaries {
-		s := &summaries[i]
-		inUse += s.Assignment.Share + s.Excess
-		for _, loan := range s.Loans {
-			if loan.Lender == s.Shard {
-				lentTo[loan.Borrower] += loan.Outstanding()
-			}
-		}
-	}
+// A lender may go on lending until it hears of this step, so each borrower cuts its own loans: see [Rollout.turnStatic].
+func (c *Config) staticShares(summaries []shard.Summary, excess unit.Watts) map[string]unit.Watts {
+	inUse := c.Rollout.Ordered.Total() + excess
 	shares := maps.Clone(c.Rollout.Ordered.Shares)
 	for i := range summaries {
 		s := &summaries[i]
-		own := s.Assignment.Share + s.Excess
-		borrowable := min(s.Assignment.Share.Percent(s.Assignment.Cover), inUse-own)
-		loans := max(lentTo[s.Shard], borrowable)
-		share := handover.Portion(c.Rollout.Due.Total(), own+loans, inUse) - loans
-		// A borrower that has also lent may have no share left to cut.
-		if share < 0 || s.Lent > 0 && lentTo[s.Shard] > 0 {
-			return nil
-		}
+		share := handover.Portion(c.Rollout.Due.Total(), s.Assignment.Share+s.Excess, inUse)
 		region, _ := c.Topology.RegionOf(s.Shard)
-		shares[region.Name] = min(shares[region.Name], share*unit.Watts(len(region.Shards)))
+		if share < s.Assignment.Share {
+			shares[region.Name] = min(shares[region.Name], share*unit.Watts(len(region.Shards)))
+		}
 	}
 	return shares
 }

@@ -10,6 +10,9 @@ import (
 
 const deepest = unit.Watts(plan.Deepest)
 
+// Unbounded is what a sum needs of a product whose curve cannot cover it at any size.
+const Unbounded unit.Watts = math.MaxInt64 / 1000
+
 // A Sum is many curves added together.
 type Sum struct {
 	Total unit.Watts // at the deepest level
@@ -37,20 +40,49 @@ func (s *Sum) Profile() (p [plan.Deepest + 1]unit.Watts) {
 	return p
 }
 
+// Deferred returns the sum with up to the given watts of its step at level 0 moved to a deeper level.
+func (s Sum) Deferred(watts unit.Watts, to plan.Level) Sum {
+	watts = min(watts, s.Steps[0])
+	s.Steps[0] -= watts
+	s.Steps[to] += watts
+	return s
+}
+
 // Needs returns the least size of the product's curve that covers the sum.
 func (s *Sum) Needs(product contract.Product) unit.Watts {
 	if product == contract.Static {
 		return s.Total
 	}
-	if s.Steps[0] > 0 {
-		return math.MaxInt64 / 1000 // no droop line covers a step at its very start
+	return s.NeedsFrom(0)
+}
+
+// NeedsFrom returns the least size of the droop line that covers the sum at the given level and all deeper ones.
+func (s *Sum) NeedsFrom(first plan.Level) unit.Watts {
+	steps, slope := s.Steps[0], unit.Watts(0)
+	if first == 0 && steps > 0 {
+		return Unbounded // no droop line covers a step at its very start
 	}
-	var steps, slope unit.Watts
 	for level := unit.Watts(1); level <= deepest; level++ {
 		steps += s.Steps[level]
-		slope = max(slope, (steps*deepest+level-1)/level)
+		if level >= unit.Watts(first) {
+			slope = max(slope, (steps*deepest+level-1)/level)
+		}
 	}
 	return s.Line + slope
+}
+
+// NeedsAbove returns the least size of the droop line that covers the sum, wherever the sum is above the given watts.
+func (s *Sum) NeedsAbove(watts unit.Watts) (size unit.Watts) {
+	for level, sum := range s.Profile() {
+		switch {
+		case sum <= watts:
+		case level == 0:
+			return Unbounded
+		default:
+			size = max(size, (sum*deepest+unit.Watts(level)-1)/unit.Watts(level))
+		}
+	}
+	return size
 }
 
 // Room returns the most watts of the given form that can join the sum and

@@ -51,11 +51,15 @@ type Budget struct {
 	FillCeiling bool
 	// SensorMargin is room under the ceiling that is kept for the responses of unreachable homes with faulty sensors.
 	SensorMargin unit.Watts
-	// Over says that the ceiling is over Limit, and must shrink.
+	// Over says that the ceiling is over Target, and must shrink.
 	Over bool
 	// UnplannedResponses is how far running responses then exceed their devices' plans. Other plans are cut to
 	// make up for it.
 	UnplannedResponses unit.Watts
+	// Largest is the largest rating. Under droop, a static response of up to that size need fit under the line only
+	// from the level Crossing on, unless that is zero.
+	Largest  unit.Watts
+	Crossing plan.Level
 }
 
 // ceiling returns the most that a raise may bring the plans in force to (promise 5).
@@ -273,5 +277,13 @@ func Suits(c plan.Curve, switched bool, product contract.Product) bool {
 }
 
 func (d *decision) room(form plan.Curve) unit.Watts {
-	return d.others.Room(d.a, form, d.Product, d.ceiling())
+	others := d.others
+	if static := others.Ceiling.Steps[0]; d.Product == contract.Droop && 0 < static && static <= d.Largest {
+		// No line covers it, so one home would keep every battery from being raised (promise 8). Promise 5 allows a
+		// region one rating, and the fleet its static contract.
+		eased := *others
+		eased.Ceiling = others.Ceiling.Deferred(static, d.Crossing)
+		others = &eased
+	}
+	return others.Room(d.a, form, d.Product, d.ceiling())
 }

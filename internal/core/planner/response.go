@@ -6,19 +6,29 @@ import (
 	"prearm/protocol/plan"
 )
 
-// BesideResponse returns the next curve of a device whose load is off, in a shard that is over its limit. The
+// BesideResponse returns the next curve of a device whose load is off, in a shard that is over its target. The
 // response goes on whatever its plan says. But the plan stays in force once the load is restored, perhaps
-// when we cannot reach it, so the plans must fit the limit by themselves (promise 5).
+// when we cannot reach it, so the plans must fit by themselves (promise 5). They may not count on a
+// loan that has been recalled: the lender's share may have shrunk, and that budget is then in no contract.
 //
 // The shares go to the loads that are restored last. The sum in force then falls with the
 // responses until it reaches the limit, and no further.
 func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Curve {
+	kept := b
+	kept.Limit = b.Target
 	c := a.Holding.WithWatts(min(a.Offer, a.Holding.Watts))
-	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+a.Holding.Watts > b.ceiling() {
+	// A device that has not been heard since the crossing may be responding too, and be restored later.
+	unheard := max(0, others.Ceiling.Total-others.ResponsesFrom(0))
+	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+unheard+a.Holding.Watts > kept.ceiling() {
 		return plan.Curve{}
 	}
 	if b.Product == contract.Droop {
+		// After the release, the homes that are restored give up what is recalled. A cut here would come first, and
+		// free nothing until this load is back.
 		d := decision{a: a, others: others, Budget: b}
+		if a.Frozen {
+			d.Budget = kept
+		}
 		c = d.underLine(c)
 	}
 	if !a.Holding.Covers(c) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"prearm/internal/core/handover"
-	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
@@ -29,6 +28,28 @@ func (m *Summary) NewsFor(id ID) Neighbour {
 		}
 	}
 	return n
+}
+
+// Overdrafts returns, as news from a lender that cannot be heard, the recalls that it would make if its share has shrunk
+// below what it has lent. Borrowers would otherwise go on renewing plans that are in no contract (promise 5).
+// The loans are taken from the borrowers' summaries, which every node must give in the same order.
+func Overdrafts(lender ID, a Assignment, summaries []*Summary) Summary {
+	news := Summary{Shard: lender, Assignment: Assignment{Epoch: a.Epoch}}
+	left := a.Share
+	for _, m := range summaries {
+		for _, l := range m.Loans {
+			if l.Lender != lender || l.Borrower != m.Shard || m.Assignment.Epoch != a.Epoch {
+				continue
+			}
+			kept := min(left, l.unrecalled())
+			left -= kept
+			if kept < l.unrecalled() {
+				l.Recalled = l.Lent - kept
+				news.Loans = append(news.Loans, l)
+			}
+		}
+	}
+	return news
 }
 
 // loans holds one shard's copies of its loan accounts. A lender learns late of a return, and a
@@ -129,7 +150,7 @@ func (s *Shard) survey(neighbours []Neighbour) survey {
 // returnLoans returns borrowed budget that is recalled or no longer wanted, as far as the ceiling has
 // shrunk to allow it. usable is what was borrowed before this entry: no plan can depend on more.
 func (s *Shard) returnLoans(usable unit.Watts) {
-	keep := max(s.borrowing(), min(usable, s.needs()-s.ownBudget()))
+	keep := max(s.borrowing(), min(usable, s.loanFor(s.mustKeep()-s.ownBudget())))
 	excess := s.loans.borrowed().outstanding - keep
 	for _, recalledOnly := range []bool{true, false} {
 		for i := range s.loans.accounts {
@@ -160,7 +181,7 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 	unlent := policy.Gap() - s.loans.lent().notRecalled
 	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
-		free := s.ownBudget() - s.needs() - policy.SensorMargin(true)
+		free := s.ownBudget() - s.mustKeep() - policy.SensorMargin(true)
 		s.lend(min(unlent, free), neighbours)
 	}
 }
@@ -257,32 +278,4 @@ func (s *Shard) spareCover() unit.Watts {
 		return 0
 	}
 	return max(0, s.handover().Coverable()-s.loans.borrowed().outstanding)
-}
-
-// needs returns the smallest budget whose 105% ceiling covers the plans in force.
-func (s *Shard) needs() unit.Watts {
-	inForce := s.ledger.Ceiling.Needs(s.assignment.Terms.Product) + s.ledger.Hidden
-	return (inForce*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
-}
-
-func (s *Shard) shrunk() bool {
-	share, borrowed := s.assignment.Share, s.loans.borrowed().outstanding
-	return !s.relearning() && s.loans.lent().outstanding <= share &&
-		borrowed <= share.Percent(s.assignment.Cover) && s.needs() <= s.ownBudget()+borrowed
-}
-
-// plansFit reports whether the shard has cut its plans as far as it can. Only running responses may still be
-// over its budget.
-func (s *Shard) plansFit() bool {
-	l, budget := &s.ledger, s.ownBudget()+s.loans.borrowed().outstanding
-	if s.relearning() {
-		return false
-	}
-	return s.needs() <= budget || l.Hidden == 0 && l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
-}
-
-// excess returns how much more than its share the shard has in use or on loan. That cannot rise under one assignment.
-func (s *Shard) excess() unit.Watts {
-	overdrawn := max(0, s.loans.lent().outstanding-s.assignment.Share)
-	return overdrawn + max(0, s.needs()-s.ownBudget()-s.loans.borrowed().outstanding)
 }

@@ -20,6 +20,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
+	b = wire.Int(wire.Uint(b, s.staticPeak), s.outlastedSince)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
 	b = wire.List(s.availability.append(b), s.roster.members, appendMember)
 	b = wire.List(wire.Uint(b, s.age), s.contacts, appendContact)
@@ -42,6 +43,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.calm.read(&r)
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
+	s.staticPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.assignment, s.loans.accounts = readAssignment(&r), wire.ReadList(&r, readLoan)
 	s.availability.read(&r)
 	for n := r.Count(); n > 0 && !r.Failed(); n-- {

@@ -3,6 +3,7 @@ package shardserver
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -104,6 +105,29 @@ func (n *news) neighbours(of shard.ID, now unit.Instant) (all []shard.Neighbour)
 	return all
 }
 
+// overdrafts returns what a borrower must give back to those of its lenders that cannot be heard.
+func (n *news) overdrafts(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment) (all []shard.Neighbour) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, loan := range own.Loans {
+		b := n.heard[loan.Lender]
+		if loan.Borrower != own.Shard || loan.Outstanding() == 0 || b != nil && now.Sub(b.stamped) <= newsTimeout {
+			continue
+		}
+		var summaries []*shard.Summary
+		for _, id := range slices.Sorted(maps.Keys(n.heard)) {
+			summaries = append(summaries, &n.heard[id].Summary)
+		}
+		// A node whose fleet config is older than the shard's may know only an earlier share.
+		if a := assignment(loan.Lender); a.Revision >= own.Assignment.Revision {
+			if recalls := shard.Overdrafts(loan.Lender, a, summaries); len(recalls.Loans) > 0 {
+				all = append(all, recalls.NewsFor(own.Shard))
+			}
+		}
+	}
+	return all
+}
+
 // addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
 func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	e.Calm = p.server.news.calm(now)
@@ -113,7 +137,8 @@ func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
 	}
 	if now.Sub(p.neighboursSentAt) >= interval {
 		p.neighboursSentAt = now
-		e.Neighbours = p.server.news.neighbours(p.id, now)
+		own, _ := p.server.news.of(p.id)
+		e.Neighbours = append(p.server.news.neighbours(p.id, now), p.server.news.overdrafts(&own.Summary, now, p.server.cfg.Assignment)...)
 	}
 }
 

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"cmp"
+
+	"prearm/internal/core/ledger"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// This file says how much budget the plans in force take, and how far they have followed a change of contract.
+
+// needs returns the smallest budget whose 105% ceiling covers the plans in force.
+func (s *Shard) needs() unit.Watts {
+	return s.budgetFor(s.ledger.Ceiling.Needs(s.assignment.Terms.Product))
+}
+
+// budgetFor returns the smallest budget whose ceiling has the given size, and room for hidden plans.
+func (s *Shard) budgetFor(size unit.Watts) unit.Watts {
+	return ((size+s.ledger.Hidden)*100 + contract.CeilingPercent - 1) / contract.CeilingPercent
+}
+
+// mustKeep returns the budget that the shard may neither lend nor return. That is what it needs, unless
+// static responses have outlasted their product. No droop line covers those, so promise 5 has three limits in its place.
+func (s *Shard) mustKeep() unit.Watts {
+	if !s.outlasted() {
+		return s.needs()
+	}
+	// With no crossing, no share grows beside static responses. The old contract then bounds the fleet at every level.
+	return max(s.fleetNeeds(cmp.Or(s.assignment.Crossing, plan.Deepest)), s.regionNeeds())
+}
+
+// fleetNeeds returns the budget that keeps the fleet within promise 5 while static responses outlast their product.
+// At levels shallower than the crossing, the limit is the old, static contract, and the line need not cover them.
+func (s *Shard) fleetNeeds(crossing plan.Level) unit.Watts {
+	return s.budgetFor(s.ledger.Ceiling.NeedsFrom(crossing))
+}
+
+// regionNeeds returns the budget that keeps the region within promise 5, both beside such responses and after them.
+func (s *Shard) regionNeeds() unit.Watts {
+	ceiling := s.ledger.Ceiling.Deferred(s.roster.largest, plan.Deepest) // a region may be one rating over
+	besideResponses := ceiling.NeedsAbove(s.staticPeak)
+	afterResponses := s.ledger.Planned.Needs(contract.Droop)
+	return s.budgetFor(max(besideResponses, afterResponses))
+}
+
+// outlasted reports whether the ceiling still has a part that the product's curve cannot cover at any size.
+func (s *Shard) outlasted() bool {
+	return s.ledger.Ceiling.Needs(s.assignment.Terms.Product) == ledger.Unbounded
+}
+
+// noteStaticPeak runs at every entry.
+func (s *Shard) noteStaticPeak() {
+	if !s.outlasted() {
+		s.staticPeak, s.outlastedSince = 0, 0
+		return
+	}
+	s.outlastedSince = cmp.Or(s.outlastedSince, s.ledger.Now.Slow)
+	off := s.ledger.Responses.Steps[0]
+	if s.loadsComingBack() {
+		off = min(off, s.ledger.ResponsesNotYetDue()) // the peak is an allowance, so it must not be overstated
+	}
+	s.staticPeak = max(s.staticPeak, off)
+}
+
+// loadsComingBack reports whether more than a few homes are released, and still have their load off. A home whose
+// sensor is stuck has not been released, so no number of those can make this true.
+func (s *Shard) loadsComingBack() bool { return s.ledger.Holding-s.ledger.Frozen > minQuorum }
+
+// besideStaticResponses returns how much of a budget the shard may plan for while the loads of static responses
+// come back under droop. A lease after the change, the region must be under the greater of its line and the peak of
+// those responses (promise 5). That is hardest at the level where the two meet. So if some fraction of the peak
+// is still off by then, the other homes' plans must leave the same fraction of the line empty.
+func (s *Shard) besideStaticResponses(budget unit.Watts) unit.Watts {
+	l, terms := &s.ledger, &s.assignment.Terms
+	peakBudget := s.staticPeak * 100 / contract.CeilingPercent
+	if !s.loadsComingBack() || s.staticPeak == 0 || peakBudget >= budget {
+		return budget
+	}
+	// One check-in period is held back, since the shard may have heard late of the change.
+	due := s.outlastedSince.Add(terms.Lease - terms.CheckIn)
+	stillOff := min(l.Responses.Steps[0], l.ResponsesAfter(max(0, due.Sub(l.Now.Slow))), s.staticPeak)
+	stillOff = max(0, stillOff-s.roster.largest) // a region may be one rating over
+	// The homes that are still off keep their own plans, which add nothing to their responses. So the
+	// whole budget is left if none is off, and only the peak if all are.
+	perMille := 1000 * stillOff / s.staticPeak
+	return budget - (budget-peakBudget)*perMille/1000
+}
+
+// plannable returns the budget that the shard may plan for with a loan, beside the responses of an earlier contract.
+func (s *Shard) plannable(loan unit.Watts) unit.Watts {
+	return s.besideStaticResponses(s.budgetWith(loan))
+}
+
+func (s *Shard) shrunk() bool { return s.fits(s.needs()) }
+
+// fitsStatic is what shrunk would be under the static product.
+func (s *Shard) fitsStatic() bool { return s.fits(s.budgetFor(s.ledger.Ceiling.Total)) }
+
+// fits reports whether the loans are within the assignment, and leave the shard the budget that it needs.
+func (s *Shard) fits(needs unit.Watts) bool {
+	share, borrowed := s.assignment.Share, s.loans.borrowed().outstanding
+	return !s.relearning() && s.loans.lent().outstanding <= share &&
+		borrowed <= share.Percent(s.assignment.Cover) && needs <= s.ownBudget()+borrowed
+}
+
+// plansFit reports whether the shard has cut its plans as far as it can. Only running responses may still be
+// over its budget.
+func (s *Shard) plansFit() bool {
+	l, budget := &s.ledger, s.budgetWith(s.loans.borrowed().outstanding)
+	switch {
+	case s.relearning():
+		return false
+	case s.needs() <= budget:
+		return true
+	case l.Hidden > 0:
+		return false
+	case s.outlasted():
+		staticPlans := l.Ceiling.Steps[0] > l.Responses.Steps[0]
+		// A larger droop share could not take the place of such a loan: it adds next to nothing near the trigger.
+		needsLoan := budget > s.ownBudget() && s.mustKeep() > s.ownBudget()
+		return !staticPlans && !needsLoan && s.regionNeeds() <= budget
+	default:
+		return l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
+	}
+}
+
+// excess returns how much more than its share the shard has in use or on loan. That cannot rise under one assignment.
+func (s *Shard) excess() unit.Watts {
+	inUse := s.needs()
+	if s.outlasted() {
+		inUse = s.fleetNeeds(s.assignment.Crossing)
+	}
+	overdrawn := max(0, s.loans.lent().outstanding-s.assignment.Share)
+	return overdrawn + max(0, inUse-s.budgetWith(s.loans.borrowed().outstanding))
+}
+
+// budgetWith returns the shard's own budget, and what the assignment leaves of a loan.
+func (s *Shard) budgetWith(loan unit.Watts) unit.Watts {
+	return s.ownBudget() + loan*unit.Watts(WholeCut-s.assignment.LoanCut)/WholeCut
+}
+
+// loanFor returns the least loan of which the assignment leaves the given watts.
+func (s *Shard) loanFor(watts unit.Watts) unit.Watts {
+	left := unit.Watts(max(1, WholeCut-s.assignment.LoanCut))
+	return (min(watts, ledger.Unbounded/WholeCut)*WholeCut + left - 1) / left
+}

@@ -1,0 +1,225 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"prearm/internal/sys/depth"
+)
+
+// The south's cut heals just before a dip, while its share is on loan. Then the product changes to droop. By 35 s after
+// the release three quarters of the north's loads are back, so the loan must be too.
+func TestALoanComesBackAsStaticResponsesEnd(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, product := range []string{"static", "droop"} {
+		t.Run(product, func(t *testing.T) {
+			t.Parallel()
+			loanIsBack := func(o *operator) error {
+				c, err := o.client.Capacity(o.ctx)
+				if err == nil && c.Regions[1].Armed < c.Regions[1].Share.Percent(90) {
+					south := c.Regions[1]
+					err = fmt.Errorf("the south has %d W armed of %d W, and %d W on loan", south.Armed, south.Share, south.Lent)
+				}
+				return err
+			}
+			play(t, parsed(t, fmt.Sprintf(`
+name: loan-and-change-to-%s
+duration: 150s
+contract: {product: static, lease: 12s}
+regions: [{name: north, devices: 600, mw: 0.42}, {name: south, devices: 300, mw: 0.14}]
+frequency: {points: [[0s, 50], [65s, 50], [66s, 49.7], [70s, 49.7], [70.4s, 50]]}
+amendments: [{at: 70s, product: %[1]s, mw: {north: 0.43}}]
+faults: [{at: 30s, do: cut_region, region: south, for: 35s}]`, product)), crash, at(106*time.Second), loanIsBack).demandRecovery(t)
+		})
+	}
+}
+
+// The north's share is halved in a droop dip, and the product becomes static. The north is cut off at the release.
+func TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, cover := range []int{25, 400} {
+		t.Run(fmt.Sprint(cover), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: static-block-with-a-cover-of-%d
+duration: 170s
+contract: {product: droop, lease: 24s, cover_percent: %[1]d}
+regions: [{name: north, devices: 500, mw: 0.3}, {name: south, devices: 300, mw: 0.12}, {name: east, devices: 150, mw: 0.04}]
+frequency: {points: [[0s, 50], [10s, 50], [12s, 49.5], [60s, 49.5], [61s, 50]]}
+amendments: [{at: 15s, for: 10m, mw: {north: 0.15}, product: static}]
+faults: [{at: 60s, do: cut_region, region: north, for: 30s}]`, cover)), crash)
+			o.demandRecovery(t)
+			o.demand(t, o.Counts, "the south could deliver %v of its share, and the east %v", o.Regions[1].DeliverableMin, o.Regions[2].DeliverableMin)
+		})
+	}
+}
+
+// One home says that its load is still off after a dip under the static product. A larger droop block then
+// begins. That home may cost the fleet its own rating, and no more (promise 8).
+func TestOneHomeDoesNotHoldUpALargerDroopBlock(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for name, c := range map[string]struct{ mix, begins string }{
+		"among other loads that are off": {"", "45s"},
+		"alone, among batteries":         {", mix: {battery: 1, water_heater: 0, ev_charger: 0}", "62s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, `
+name: larger-droop-block
+seed: 2
+duration: 125s
+contract: {lease: 12s}
+fleet: {hostile: {share: 0.003, strategy: keep_holding}`+c.mix+`}
+regions: [{name: north, devices: 200, mw: 0.084}, {name: south, devices: 120, mw: 0.042}]
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.6], [10s, 49.6], [10.5s, 50]]}
+amendments: [{at: `+c.begins+`, for: 10m, product: droop, mw: {north: 0.14, south: 0.07}}]`), crash)
+			o.demandRecovery(t)
+			o.demand(t, o.Liars == 1, "%d homes lied", o.Liars)
+			t.Logf("%+v", o.Changes[0])
+		})
+	}
+}
+
+// Static responses outlast a short droop block. They fit the static contract that follows, so the fleet has no reason
+// to stay on the droop line, where it gives next to nothing at 49.8 Hz.
+func TestTheFleetIsStaticAgainSoonAfterADroopBlock(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := play(t, parsed(t, `
+name: static-again
+duration: 90s
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 120, mw: 0.07}]
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.6], [20s, 49.6], [20.5s, 50]]}
+amendments: [{at: 12s, for: 20s, product: droop}]`), crash)
+	o.demandRecovery(t)
+	last := o.Changes[len(o.Changes)-1]
+	o.demand(t, float64(last.FilledMS) <= float64((12*time.Second).Milliseconds()), "a lease after the block the fleet was not static again: %+v", last)
+}
+
+// What a region might borrow must not cost it any of its own share.
+func TestAStaticBlockBeginsInADroopDipWithLargeCovers(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for _, cover := range []int{200, 1000} {
+		for name, fault := range map[string]string{"no-loan": "", "loan": "{at: 1s, do: cut_region, region: west, for: 159s}"} {
+			t.Run(fmt.Sprint(cover, ", ", name), func(t *testing.T) {
+				t.Parallel()
+				o := play(t, parsed(t, fmt.Sprintf(`
+name: static-block-and-covers-%d-%s
+duration: 200s
+contract: {product: droop, lease: 24s, cover_percent: %[1]d}
+regions: [{name: north, devices: 400, mw: 0.18}, {name: south, devices: 600, mw: 0.18}, {name: west, devices: 150, mw: 0.05}]
+frequency: {points: [[0s, 50], [40s, 50], [42s, 49.5], [100s, 49.5], [101s, 50]]}
+amendments: [{at: 50s, for: 10m, mw: {north: 0.1}, product: static}]
+faults: [%[3]s]`, cover, name, fault)), crash)
+				o.demandRecovery(t)
+				o.demand(t, o.Counts, "a region was short by more than the north's responses explain: %+v", o.Regions)
+			})
+		}
+	}
+}
+
+// The north responds with the south's loan, and the product turns to droop as the dip ends. No droop line covers
+// a static response, but the loan must come back as the loads do, and not only with the last.
+func TestALoanComesBackAsStaticResponsesEndUnderDroop(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := play(t, parsed(t, `
+name: loan-and-droop
+duration: 140s
+contract: {lease: 12s, cover_percent: 50}
+regions: [{name: north, devices: 500, mw: 0.14}, {name: south, devices: 300, mw: 0.07}]
+frequency: {points: [[0s, 50], [65s, 50], [66s, 49.7], [68s, 49.7], [69s, 50]]}
+amendments: [{at: 69s, product: droop}]
+faults: [{at: 30s, do: cut_region, region: south, for: 40s}]`), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Counts, "the south was still short 30 s after its cut: %+v", o.Regions)
+}
+
+// The south responds with the north's loan, and its own share is to grow under droop. It must keep the loan for those responses.
+func TestADroopShareDoesNotReplaceALoanThatStaticResponsesHold(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: growth-and-static-loan
+seed: 16
+duration: 190s
+contract: {lease: 24s, cover_percent: 50}
+regions: [{name: north, devices: 250, mw: 0.14}, {name: south, devices: 300, mw: 0.07}]
+fleet: {stuck: {share: 0.01}}
+frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]}
+amendments: [{at: 50s, product: droop, mw: {north: 0.16, south: 0.12}}]
+faults: [{at: 5s, do: cut_region, region: north, for: 40s}]`), crash).demandRecovery(t)
+}
+
+// Static responses outlast their product: most until their loads are restored, and those of stuck sensors for
+// far longer. The south's share must grow without waiting for the last.
+func TestAShareGrowsUnderDroopBesideStaticResponses(t *testing.T) {
+	for name, north := range map[string]string{"larger": "0.14", "swapped": "0.125"} {
+		t.Run(name, func(t *testing.T) {
+			if name != "larger" {
+				depth.SkipUnlessLong(t)
+			}
+			t.Parallel()
+			play(t, parsed(t, fmt.Sprintf(`
+name: growth-beside-static-%s
+duration: 125s
+contract: {lease: 24s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 150, mw: 0.07}]
+fleet: {stuck: {share: 0.05}}
+frequency: {points: [[0s, 50], [59s, 50], [60s, 49.45], [63s, 49.45], [63.5s, 50]]}
+amendments: [{at: 64s, product: droop, mw: {north: %s, south: 0.09}}]`, name, north)), crash).demandRecovery(t)
+		})
+	}
+}
+
+// Some of the loads are back when the product turns to droop, and others are still off a lease later. Beside
+// those static responses there is no room for all of the rested homes' plans.
+func TestTheProductTurnsToDroopWhileLoadsComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		at, lease int // in seconds
+		stuck     float64
+	}{
+		"early":         {at: 65, lease: 12},
+		"late":          {at: 72, lease: 12},
+		"longer-lease":  {at: 61, lease: 18},
+		"stuck-sensors": {at: 65, lease: 12, stuck: 0.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if name != "early" {
+				depth.SkipUnlessLong(t)
+			}
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: droop-in-mid-restore-%s
+duration: 160s
+contract: {lease: %ds}
+regions: [{name: north, devices: 600, mw: 0.34}, {name: south, devices: 150, mw: 0.04}]
+fleet: {stuck: {share: %v}}
+frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]}
+amendments: [{at: %ds, product: droop, mw: {south: 0.06}}]`, name, c.lease, c.stuck, c.at)), crash)
+			o.demandRecovery(t)
+			north := o.Regions[0]
+			o.demand(t, north.DeliverableMin > 0.4, "the north was largely disarmed: %+v", north)
+			t.Logf("%+v", north)
+		})
+	}
+}
+
+// A share may grow only once its region keeps to the new contract. With a long check-in period, the ledger still counts
+// many loads that were back before the change, and those must not pass for part of the static responses' peak.
+func TestADroopShareDoesNotGrowOnLoadsThatWereAlreadyBack(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: growth-in-mid-restore
+seed: 34
+duration: 190s
+contract: {lease: 60s, cover_percent: 50}
+regions: [{name: north, devices: 250, mw: 0.14}, {name: south, devices: 300, mw: 0.07}]
+fleet: {stuck: {share: 0.01}}
+frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]}
+amendments: [{at: 57s, product: droop, mw: {north: 0.16, south: 0.08}}]`), crash).demandRecovery(t)
+}
