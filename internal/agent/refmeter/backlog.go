@@ -156,6 +156,28 @@ func (s stretch) datedBy(other runID) stretch {
 	return dated
 }
 
+// clockLike returns the clock of s's boot that shows the same time as another stretch's, if that can be known.
+func (s stretch) clockLike(other stretch) (clock runID, known bool) {
+	if other.run().boot == s.run().boot {
+		return other.run(), true
+	}
+	zeros := make(map[string]int64) // when each node's clock read zero, by s
+	for _, trip := range s.trips {
+		zeros[trip.Clock] = trip.Sent.UnixMilli() - trip.Millis
+	}
+	var steps []int64
+	for _, trip := range other.trips {
+		if zero, read := zeros[trip.Clock]; read {
+			steps = append(steps, trip.Sent.UnixMilli()-trip.Millis-zero)
+		}
+	}
+	if len(steps) == 0 {
+		return runID{}, false
+	}
+	slices.Sort(steps) // the median, since one node may lie
+	return runID{s.run().boot, s.run().steppedMillis + steps[len(steps)/2]}, true
+}
+
 // redate gives the oldest waiting stretch of a run, and the run's trips, to another run of its boot.
 func (b *backlog) redate(run, other runID) {
 	for _, s := range byRun(b.samples) {

@@ -42,8 +42,8 @@ func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.
 
 // measure runs a meter from now until the time end. Times are counted from zero. There is a dip of
 // 10 s at each of dips, and ahead says how far the box's clock is out.
-func measure(t *testing.T, books *settlement.Meter, zero time.Time, end time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) {
-	m := &Meter{ReadClocks: oneNode(zero), Post: postTo(t, books, zero), State: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+func measure(t *testing.T, books *settlement.Meter, state string, zero time.Time, end time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) {
+	m := &Meter{ReadClocks: oneNode(zero), Post: postTo(t, books, zero), State: state, Log: slog.New(slog.DiscardHandler)}
 	m.Wall = func() time.Time { return time.Now().Add(ahead(time.Since(zero))) }
 	m.Read = func(context.Context) (unit.Millihertz, error) {
 		time.Sleep(50 * time.Millisecond)
@@ -97,10 +97,10 @@ func TestEveryDipIsAnEventWhateverTheWallClockDoes(t *testing.T) {
 				zero := time.Now().Add(48 * h) // a bubble's clock starts in 2000, and the API takes nothing earlier
 				time.Sleep(time.Until(zero))
 				if c.reboot > 0 {
-					measure(t, &books, zero, m, c.ahead)
+					measure(t, &books, t.TempDir(), zero, m, c.ahead)
 					time.Sleep(c.reboot)
 				}
-				measure(t, &books, zero, 6*m, c.ahead, c.dips...)
+				measure(t, &books, t.TempDir(), zero, 6*m, c.ahead, c.dips...)
 				if len(books.Events) != len(c.stated) {
 					t.Fatalf("of %d dips, %d are events", len(c.dips), len(books.Events))
 				}
@@ -112,6 +112,21 @@ func TestEveryDipIsAnEventWhateverTheWallClockDoes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The box's clock is an hour slow in a dip, and is right only after a restart. Both boots have read one node's clock.
+func TestADipOfABootThatNeverHadTheRightTimeIsDatedByTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero, state := time.Now(), t.TempDir()
+		measure(t, &books, state, zero, time.Minute, stepAt(0, 0, 0))
+		measure(t, &books, state, zero, 3*time.Minute, stepAt(0, 0, -time.Hour), 2*time.Minute)
+		measure(t, &books, state, zero, 5*time.Minute, stepAt(0, 0, 0))
+		if len(books.Events) != 1 || (books.Events[0].Crossing.Time().Sub(zero)-2*time.Minute).Abs() > time.Second/5 {
+			t.Errorf("the events are %+v", books.Events)
+		}
+	})
 }
 
 func TestCalmThatRepeatsDoesNotHoldBackLaterSamples(t *testing.T) {

@@ -41,7 +41,7 @@ func plugIn(t *testing.T, namesTransaction bool) (*Charger, *scriptedCharger) {
 	c := &scriptedCharger{t: t, socket: socket, namesTransaction: namesTransaction, wattHours: 12_000}
 	var serving sync.WaitGroup
 	serving.Go(c.serve)
-	t.Cleanup(func() { central.Close(); socket.CloseNow(); serving.Wait() })
+	t.Cleanup(func() { central.Close(); _ = socket.CloseNow(); serving.Wait() })
 	c.await("the central system has the charger", func() bool { return central.current.Load() != nil })
 	c.begin()
 	return central, c
@@ -193,7 +193,7 @@ func TestALongSessionCanBeStopped(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer socket.CloseNow()
+			defer func() { _ = socket.CloseNow() }()
 
 			var samples []object
 			for minute := range 60 * hours {
