@@ -27,7 +27,7 @@ With 5 mHz of noise in the sensors, 64 points passed on both measured traces: no
 | all parts after the release | Simpler, but ten more round trips in the storm after a long event. As built, p99 of the wait after those 15 minutes is 1.1 s, as before. |
 
 **The bounds.** Those 14 minutes take 2,523 points and 10 kB for one battery, of a quota of 128 KiB and 8 KiB a day. A noisy power meter could make a point at every reading, so a
-device keeps at most 64 for any 10 s. At that rate 8,192 points last 21 minutes, and in the wobble 45. After that the last 64 cover all the rest, so a restless event of hours is still scored roughly at its end.
+device keeps at most 64 for any 10 s. At that rate 8,192 points last 21 minutes, and in the wobble 45. A response that can last longer [spreads them over its whole time](bugs/B15-long-wobble-runs-out-of-points.md).
 The flash ring doubled to 1 MiB, to hold a full backlog beside a running activation of that length.
 
 **The price.** Settling holds one shard's points in memory, at 16 bytes each: some 800 MB for 20,000 batteries after such a wobble.

@@ -1,0 +1,9 @@
+# The departure limit held only on the first night
+
+- **Status.** Mended.
+- **Symptom.** With a charger whose samples have no `transactionId`, a car that had taken nothing was offered and paused.
+- **Cause.** The driver began a new count of energy only when the id in the samples changed, so the last night's charge counted for this one.
+- **Fix.** A `StartTransaction` on our connector begins a new count too.
+- **Tests.** `ocpp.TestWhatACarHasTakenIsCountedFromEachSession`, which failed before.
+- **Run again.** The review's second night, with a whole agent, offers nothing.
+- **Cost.** None.

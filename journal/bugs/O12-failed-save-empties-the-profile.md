@@ -1,0 +1,9 @@
+# A failed save emptied the profile
+
+- **Status.** Mended.
+- **Symptom.** With a full disk, `prearm token reset` left `profile.json` empty.
+- **Cause.** The file was cut before it was written.
+- **Fix.** A new file is written, synced and renamed over it.
+- **Tests.** `client.TestASaveThatFailsLeavesTheOldProfile`, which failed before.
+- **Run again.** With five real nodes and no room for files, the profile stays whole, and the next `token reset` gets back in.
+- **Cost.** The profile's folder must be writable, and a saved profile is always readable only by its owner.
