@@ -37,8 +37,8 @@ sample and its last is forgotten. False events are withdrawn, and statements get
 revisions. Earlier revisions stay as they are. This needs the cluster's authority.`,
 		Args: cobra.ExactArgs(1),
 	}, func(s session, args []string) (err error) {
-		if !replace && (recording.Reopen || recording.Reason != "") {
-			return errors.New("--reason and --reopen go with --replace: add it, or leave them out")
+		if !replace && (recording.Reopen || recording.Forged || recording.Reason != "") {
+			return errors.New("--forged, --reason and --reopen go with --replace: add it, or leave them out")
 		}
 		if recording.Samples, err = readSamples(args[0], start.Time); err != nil {
 			return err
@@ -84,6 +84,7 @@ func meterEraseCommand() *cobra.Command {
 func replacementFlags(cmd *cobra.Command, r *api.Recording) {
 	cmd.Flags().StringVar(&r.Reason, "reason", "", "what was wrong, for the audit log")
 	cmd.Flags().BoolVar(&r.Reopen, "reopen", false, "reopen the period's closed statements")
+	cmd.Flags().BoolVar(&r.Forged, "forged", false, "also forget the readings of the nodes' clocks that were posted in the period, as by a stolen token")
 }
 
 func (s session) importSamples(samples []api.Sample) error {

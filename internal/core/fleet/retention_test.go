@@ -88,3 +88,15 @@ func TestAnExportThatOnlyTheConfigKnowsOfStillHolds(t *testing.T) {
 		})
 	}
 }
+
+// A revision that can still be closed must stay readable, however far back it had to read.
+func TestAnExportKeepsWhatAnOpenStatementRead(t *testing.T) {
+	g := founded(t)
+	g.post(lowBetween(50*time.Minute, 51*time.Minute).record(0, time.Hour, time.Second))
+	r := g.cut(1, 1, 1, 1)
+	r.Cuts[0].FirstMinute = 7
+	g.must(Command{Revise: r})
+	if needed := g.Expiring(zero.Add(10 * time.Minute)).Needed; needed[r.Cuts[0].Shard] != 7 {
+		t.Errorf("the minutes that are needed are %v", needed)
+	}
+}

@@ -17,8 +17,10 @@ import (
 const (
 	// maxTies bounds Meter.Ties. A sound meter adds a few for each event, and up to 200 a day for each node.
 	maxTies = 16_384
-	// maxRuns bounds Meter.Runs. The oldest go first.
+	// maxRuns bounds Meter.Runs: see [Meter.leastNeededRun].
 	maxRuns = 1024
+	// StartTime is how long a live meter may take to read the nodes' clocks, once it has begun a run.
+	StartTime = 5 * time.Second
 	// tieMargin is how far round a period all ties are used to date it.
 	tieMargin = 10 * time.Minute
 )
@@ -135,7 +137,38 @@ func (m *Meter) extendRun(id timeline.RunID, s Span) {
 		}
 	}
 	m.Runs = slices.DeleteFunc(m.Runs, func(r Run) bool { return r.From > r.To })
-	m.Runs = append(m.Runs[max(len(m.Runs)-maxRuns+1, 0):], Run{ID: id, Span: s, Left: s})
+	if len(m.Runs) >= maxRuns {
+		i := m.leastNeededRun()
+		m.Runs = slices.Delete(m.Runs, i, i+1)
+	}
+	m.Runs = append(m.Runs, Run{ID: id, Span: s, Left: s})
+}
+
+// leastNeededRun returns the index of the shortest run that is near no event, or else of the oldest.
+// Two meters that post in turn make a run with each post, and those must not push out the runs that date events.
+// The last run is spared, since its trace may yet become an event.
+func (m *Meter) leastNeededRun() int {
+	least := -1
+	for i, r := range m.Runs[:len(m.Runs)-1] {
+		if (least < 0 || r.length() < m.Runs[least].length()) && len(m.Near(r.Span)) == 0 {
+			least = i
+		}
+	}
+	return max(least, 0)
+}
+
+// starting is [Surroundings.Starting].
+func (m *Meter) starting() bool {
+	if n := len(m.Runs); n < 2 || m.Runs[n-1].length() >= StartTime || m.TrustWall {
+		return false
+	}
+	breaks := m.Evidence().Breaks
+	return len(breaks) > 0 && !breaks[len(breaks)-1].Measured()
+}
+
+// ForgetTies drops the readings of the nodes' clocks that were posted in a period, whatever time they claim to be of.
+func (m *Meter) ForgetTies(posted Span) {
+	m.Ties = slices.DeleteFunc(m.Ties, func(t timeline.Tie) bool { return posted.Holds(t.Posted) })
 }
 
 // cutRuns notes that the samples of a period have been replaced or erased.
@@ -151,6 +184,9 @@ func (m *Meter) cutRuns(period Span) {
 // Evidence returns all that puts the nodes' clocks on the trace.
 func (m *Meter) Evidence() timeline.Evidence {
 	evidence := timeline.Measured(m.Ties, m.standingRuns())
+	for _, replaced := range m.Replaced {
+		evidence.Redate(timeline.Range(replaced))
+	}
 	evidence.Links = m.Links
 	evidence.TrustWall = m.TrustWall
 	return evidence
@@ -183,6 +219,7 @@ func (m *Meter) evidenceAround(s, horizon Span) timeline.Evidence {
 		horizon = horizon.Hull(Span(tie.OnTrace()))
 	}
 	evidence.Breaks = slices.DeleteFunc(evidence.Breaks, func(b timeline.Break) bool { return !horizon.meets(Span(b.Range)) })
+	evidence.Redated = slices.DeleteFunc(evidence.Redated, func(b timeline.Break) bool { return !horizon.meets(Span(b.Range)) })
 	evidence.Links = slices.DeleteFunc(slices.Clone(m.Links), func(l timeline.Link) bool { return !horizon.meets(Span(l.OnTrace())) })
 	return evidence
 }

@@ -256,7 +256,7 @@ func TestReportsArePlacedThoughTheMeterWasDeadForADay(t *testing.T) {
 					x.Reports = append(x.Reports, f)
 				}
 			}
-			records, _ := Fold(e, around, x)
+			records := (&Revision{Event: e, Around: around}).Fold(&x).Records
 			for _, record := range records {
 				own := func(r *checkin.Report) bool { return e.Shown().Holds(at(d.happenedAt[r.Number-1])) }
 				if record.Status() == Missing || len(record.Reports) > 1 || len(record.Reports) == 1 && !slices.ContainsFunc(record.Reports, own) {

@@ -3,11 +3,16 @@ package settlement
 import (
 	"time"
 
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
-// maxUnseen is how long an event is taken to have run, at most, while the meter was silent.
-const maxUnseen = time.Hour
+const (
+	// maxUnseen is how long an event is taken to have run, at most, while the meter was silent.
+	maxUnseen = time.Hour
+	// maxStep is the longest time between two samples in which a line says well enough when an event began or ended.
+	maxStep = 2 * time.Second
+)
 
 // Holes are the spans in which the meter was silent, from its first sample on, in order of time.
 type Holes []Span
@@ -48,6 +53,7 @@ type Unmeasured struct {
 // Unmeasured returns what the trace does not show of an event. For an
 // event that is still running, that is the time from the newest sample on.
 func (tr Trace) Unmeasured(e Event) (u Unmeasured) {
+	u.Before, u.After = tr.silences(e)
 	if first := tr.search(e.Start); !tr.joined(first) {
 		u.Before = Span{e.Start.Add(-maxUnseen), e.Start}
 		if first > 0 {
@@ -62,6 +68,20 @@ func (tr Trace) Unmeasured(e Event) (u Unmeasured) {
 		}
 	}
 	return u
+}
+
+// silent reports whether sample i comes over maxStep after the one before.
+func (tr Trace) silent(i int) bool { return tr[i].At.Sub(tr[i-1].At) > maxStep }
+
+// silences returns the gaps, too short to be holes, in which an event began and ended. Each is zero if there is none.
+func (tr Trace) silences(e Event) (start, end Span) {
+	before := func(i int) Span {
+		if !tr.joined(i) || !tr.silent(i) || (tr[i-1].Frequency < plan.Release) == (tr[i].Frequency < plan.Release) {
+			return Span{}
+		}
+		return Span{tr[i-1].At, tr[i].At}
+	}
+	return before(tr.search(e.Start + 1)), before(tr.search(e.End))
 }
 
 // AsOf leaves out a hole that is not over at the given time, since the meter may yet fill it.

@@ -13,7 +13,7 @@ import (
 
 func TestOneHomeAddsNoMoreThanItsRating(t *testing.T) {
 	const rating = 5000
-	revision := Revision{Event: theDip, Longest: Longest(theDip, dip)}
+	revision := Revision{Event: theDip, Longest: metered(dip).Spell(theDip).Longest(0)}
 	watts := rapid.Map(rapid.SampledFrom([]int{-1e6, 0, rating, 1e6}), func(w int) unit.Watts { return unit.Watts(w) })
 	rapid.Check(t, func(t *rapid.T) {
 		liar := Record{Member: &shard.Member{Applicant: shard.Applicant{Rating: rating}}}
@@ -43,7 +43,35 @@ func TestOneHomeAddsNoMoreThanItsRating(t *testing.T) {
 func TestASlowRecoveryAllowsForANoisyRelease(t *testing.T) {
 	trace := corners(0, 50, 1, 49.6, 10, 49.6, 11, 49.85, 21, 49.88)
 	e := metered(trace).Events[0]
-	if extra := Longest(e, trace) - e.End.Sub(e.Start); extra < 4*time.Second || extra > 5*time.Second {
+	if extra := metered(trace).Spell(e).Longest(0) - e.End.Sub(e.Start); extra < 4*time.Second || extra > 5*time.Second {
 		t.Errorf("at 3 mHz a second, a device may deliver for %v after the event", extra)
+	}
+}
+
+func TestASpellLastsUntilEverySoundSensorHasReleased(t *testing.T) {
+	trace := func(values ...float64) Trace { return corners(values...).sampled(Tick) }
+	onset := trace(0, 50, 10, 50, 10.1, 49.6, 20, 49.6)
+	for name, c := range map[string]struct {
+		traces []Trace
+		// ends is the end of the first event's spell, and joined whether the last event is in it.
+		ends   float64
+		joined bool
+	}{
+		"a brisk recovery, and another dip": {[]Trace{trace(20, 49.6, 20.1, 50, 30, 50, 30.1, 49.6, 40, 49.6, 40.1, 50, 50, 50)}, 22, false},
+		"a rest between two dips":           {[]Trace{trace(20, 49.6, 20.1, 49.852, 30, 49.852, 30.1, 49.6, 40, 49.6, 40.1, 50, 50, 50)}, 41.3, true},
+		"a rest with one clear moment":      {[]Trace{trace(20, 49.6, 20.1, 49.852, 29, 49.852, 29.2, 49.87, 29.4, 49.852, 40, 49.852, 40.1, 50, 50, 50)}, 41.2, false},
+		"a hole with a dip after it":        {[]Trace{trace(70, 49.6, 90, 49.6, 90.1, 50, 100, 50)}, 91.3, true},
+		"a hole with calm after it":         {[]Trace{trace(70, 50, 80, 50, 80.1, 49.6, 90, 49.6, 90.1, 50, 100, 50)}, 71.2, false},
+		"a brief silence round the end":     {[]Trace{trace(45, 50, 60, 50)}, 46.2, false},
+		"a hole of hours":                   {[]Trace{trace(9000, 49.6, 9010, 49.6, 9010.1, 50, 9020, 50)}, 3621.2, false},
+	} {
+		m := metered(append(c.traces, onset)...)
+		first, last := m.Events[0], m.Events[len(m.Events)-1]
+		if spell := m.Spell(first); spell.Open || spell.To.Sub(at(c.ends)).Abs() > 100*time.Millisecond {
+			t.Errorf("%s: the spell ends after %v; open: %v", name, spell.To.Sub(zero), spell.Open)
+		}
+		if since := m.Spell(last).Since; (since == first.Start) != c.joined {
+			t.Errorf("%s: the last event's spell is since %v", name, since)
+		}
 	}
 }

@@ -278,3 +278,62 @@ func TestAnEventOfVeryManyDipsDoesNotMakeItsFirstReportLate(t *testing.T) {
 		}
 	}
 }
+
+// A home with a faulty sensor begins to respond 0.6 s before a dip, and loses power in it. Its date is good to
+// 20 ms. If its power is moved to fit the dip, the fleet is scored on power that came after the home went dark.
+func TestAGoodDateJustBeforeADipIsNotMoved(t *testing.T) {
+	dip := square{100, 6, 49.6}
+	report := changed(dip.dated(99.4, 0.02), func(r *checkin.Report) {
+		r.Duration, r.Depth, r.EarlyEnd, r.PowerLost = 4600*time.Millisecond, 100, true, true
+	})
+	p := place(surroundingsOf(dip), report)[0]
+	if moved := p.Crossing.Sub(report.Crossing); moved.Abs() > 100*time.Millisecond {
+		t.Errorf("it is in event %d, and was moved by %v", p.Event, moved)
+	}
+}
+
+// A home with a stuck sensor has power for a second, shortly before a dip. All that it can report
+// is a part of a dip, which fits anywhere in one. So its date alone must keep it out of the event.
+func TestALooselyDatedFalseTripStaysOutOfTheNextEvent(t *testing.T) {
+	around := surroundingsOf(square{100, 6, 49.6})
+	part := func(date, uncertainty float64) checkin.Report {
+		r := checkin.Report{Duration: time.Second, Depth: 100, LateStart: true, EarlyEnd: true, PowerLost: true}
+		r.Crossing, r.Dating.Uncertainty = at(date), seconds(uncertainty)
+		return r
+	}
+	// placeLoosely is place, but the first report's era is known only to lie within a span of the trace.
+	placeLoosely := func(loose Span, reports ...checkin.Report) EventID {
+		placer := NewPlacer(around, new(shard.Extract))
+		placements := make([]Placement, len(reports))
+		for i, r := range reports {
+			placements[i] = Placement{Filed: &shard.Filed{Report: r}, date: placer.dateOf(&r)}
+		}
+		placements[0].date = date{Span: loose, told: reports[0].Date(), loose: true}
+		return placer.placeDated(placements)[0].Event
+	}
+	falseTrip := part(97, 0.02)
+	falseTrip.Dating.Era = 7
+	if event := placeLoosely(Span{at(97), at(99.2)}, falseTrip); event != 0 {
+		t.Errorf("its date ends 0.8 s before the dip, yet it is in event %d", event)
+	}
+
+	next := part(104, 0.02)
+	next.Dating.Others = []checkin.Date{{Moment: checkin.Moment{Era: 7, Time: at(104)}, Uncertainty: seconds(0.02)}}
+	if event := placeLoosely(Span{at(97), at(101)}, falseTrip, next); event != 0 {
+		t.Errorf("by one clock it was 7 s before a report that is dated 4 s into the dip, yet it is in event %d", event)
+	}
+}
+
+// While the meter is dead, a node's clock drifts. Its time may then be too late, and yet fit the dip.
+func TestASteepDipDatesAReportBetterThanAClockThatNobodyRead(t *testing.T) {
+	dip := square{100, 4, 49.6}
+	placer := NewPlacer(surroundingsOf(dip), new(shard.Extract))
+	for _, drifted := range []float64{99.7, 100.35} {
+		r := dip.dated(drifted, 0.02)
+		wide := date{Span: Span{at(97), at(103)}, best: r.Crossing, told: r.Date(), loose: true}
+		p := placer.placeDated([]Placement{{Filed: &shard.Filed{Report: r}, date: wide}})[0]
+		if late := p.Crossing.Sub(at(dip.at)); p.Event != 1 || late < 0 || late > sensorLag+Tick/2 {
+			t.Errorf("dated %v s, it is in event %d, and %v late", drifted, p.Event, late)
+		}
+	}
+}

@@ -43,7 +43,10 @@ func statusOf(r *checkin.Report) Status {
 type Record struct {
 	*shard.Member
 	Reports []*checkin.Report // its activations, in order
-	// Unplaced says that a saved report which is in no record may belong in this one.
+	// Carried, unless nil, began in an earlier event of the same [Spell], and was still running when this one began.
+	// Its power counts here, and its energy there.
+	Carried *checkin.Report
+	// Unplaced says that a saved report which is in no record may belong in this one, or that one is carried.
 	Unplaced bool
 	// Inferred says that it holds a report whose date alone could not place it.
 	Inferred bool
@@ -51,14 +54,29 @@ type Record struct {
 	Excluded string
 }
 
-// Fold returns exactly one record for each device of a shard that was enrolled
-// during the event (promise 4), and the times at which it looked for events.
-// The records point into the extract, whose placed reports get their true crossings.
-func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reach Span) {
-	placer, reports := NewPlacer(around, &x), ByDevice(&x)
-	records = make([]Record, 0, len(x.Members))
-	var placed int
-	var outOfStep []Placement
+// running returns the activations that ran during the event, in order.
+func (r Record) running() []*checkin.Report {
+	if r.Carried == nil {
+		return r.Reports
+	}
+	return append([]*checkin.Report{r.Carried}, r.Reports...)
+}
+
+// Folded is the records of some of a shard's devices. They are final once a [Tally] of the whole shard has been applied.
+type Folded struct {
+	Records []Record
+	// reach holds the times at which it looked for events.
+	reach Span
+	// outOfStep are the reports whose good dates are not when a recording says that they began.
+	outOfStep []Placement
+}
+
+// Fold returns exactly one record for each device of an extract that was enrolled during the revision's
+// event (promise 4). The records point into the extract, whose placed reports get their true crossings.
+func (r *Revision) Fold(x *shard.Extract) *Folded {
+	e := r.Event
+	placer, reports := NewPlacer(r.Around, x), ByDevice(x)
+	f := &Folded{Records: make([]Record, 0, len(x.Members))}
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
 		// A report that was not read may be this event's.
@@ -69,11 +87,13 @@ func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reac
 				p.Report.Crossing = p.Crossing
 				record.Reports = append(record.Reports, &p.Report)
 				record.Inferred = record.Inferred || p.date.loose
-				placed++
 				if p.byShape != 0 && !p.options[0].live {
-					outOfStep = append(outOfStep, p)
+					f.outOfStep = append(f.outOfStep, p)
 				}
-			case p.Event == 0 && placer.mayBeIn(&p, e):
+			case p.Event != 0 && r.carries(&p):
+				p.Report.Crossing = p.Crossing
+				record.Carried, record.Unplaced = &p.Report, true
+			case p.Event == 0 && (placer.mayBeIn(&p, e) || p.Report.Crossing != 0 && r.carries(&p)):
 				record.Unplaced = true
 			}
 		}
@@ -81,15 +101,16 @@ func Fold(e Event, around Surroundings, x shard.Extract) (records []Record, reac
 		if absent && len(record.Reports) == 0 {
 			continue
 		}
-		records = append(records, record)
+		f.Records = append(f.Records, record)
 	}
-	// If most dates are out of step with a recording, then its clock is a little wrong, and not their sensors.
-	if 2*len(outOfStep) > placed {
-		for _, p := range outOfStep {
-			p.Report.Crossing = p.byShape
-		}
-	}
-	return records, placer.Reach
+	f.reach = placer.Reach
+	return f
+}
+
+// carries reports whether an activation began earlier in the event's spell, and outlasted its crossing.
+func (r *Revision) carries(p *Placement) bool {
+	earlier := Span{r.Since.Add(-nearby), r.Event.Start}
+	return r.Since != 0 && earlier.Holds(p.Crossing) && p.Crossing.Add(p.Report.Duration) > r.Event.Crossing
 }
 
 // Main returns the first of the activations that decide the record's status,

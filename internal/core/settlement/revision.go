@@ -37,7 +37,9 @@ type Revision struct {
 	// Around holds the events among which its reports were placed.
 	Around Surroundings
 	// Longest, times a device's rating, is the most energy that its record can have.
-	Longest  time.Duration
+	Longest time.Duration
+	// Since is [Spell.Since].
+	Since    unit.UTC `json:",omitempty"`
 	Excluded Exclusions
 
 	Cuts    []Cut      // in order of shard

@@ -42,11 +42,13 @@ type Chart struct {
 	Owed, Lower, Upper, Response []unit.Watts
 	Baseline                     unit.Watts
 	Sale                         Sale
+
+	trace Trace
 }
 
 // Chart sets a series against the contract.
 func (s *Series) Chart(trace Trace, sale Sale) *Chart {
-	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale}
+	c := &Chart{From: s.From, Frequency: s.Frequency(trace), Response: s.Response(), Baseline: s.Baseline, Sale: sale, trace: trace}
 	c.Owed = owed(c.Frequency, sale)
 	c.Lower, c.Upper = c.band(leastLag, fastRampPercent)
 	return c
@@ -103,8 +105,17 @@ func (c *Chart) LenientScore(e Event) Score {
 
 func (c *Chart) score(e Event, lower, upper []unit.Watts) Score {
 	var outside []unit.Watts
+	// Where the meter was silent, nobody knows what was owed.
+	scored := e.stay()
+	start, end := c.trace.silences(e)
+	if start != (Span{}) {
+		scored.From = start.To.Add(time.Second) // the crossing may have come at the last moment
+	}
+	if end != (Span{}) {
+		scored.To = end.From
+	}
 	for i, response := range c.Response {
-		if e.stay().Holds(c.Time(i)) {
+		if scored.Holds(c.Time(i)) {
 			outside = append(outside, max(lower[i]-response, response-upper[i], 0))
 		}
 	}

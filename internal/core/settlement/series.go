@@ -45,19 +45,29 @@ func (s *Series) Time(i int) unit.UTC { return s.From + unit.UTC(i)*tickMillis }
 func (s *Series) Add(records []Record) {
 	for _, r := range records {
 		from := s.From
-		for i, report := range r.Reports {
+		reports := r.running()
+		for i, report := range reports {
 			if i == 0 {
 				s.Baseline += min(max(report.Baseline, -r.Rating), r.Rating)
 			}
 			// A report may tell of load that is still off after its activation.
 			// From the next crossing on, that load is the next report's.
 			limit := s.Time(len(s.jumps))
-			if i+1 < len(r.Reports) {
-				limit = max(from, r.Reports[i+1].Crossing)
+			if i+1 < len(reports) {
+				limit = max(from, reports[i+1].Crossing)
 			}
 			s.addReport(report, from, limit)
 			from = limit
 		}
+	}
+}
+
+// Merge adds another series of the same event.
+func (s *Series) Merge(other *Series) {
+	s.Baseline += other.Baseline
+	for i := range s.jumps {
+		s.jumps[i] += other.jumps[i]
+		s.bends[i] += other.bends[i]
 	}
 }
 

@@ -29,8 +29,7 @@ var theDip = metered(dip).Events[0]
 var aroundTheDip = metered(dip).Surroundings(theDip.Shown())
 
 func fold(x shard.Extract) []Record {
-	records, _ := Fold(theDip, aroundTheDip, x)
-	return records
+	return (&Revision{Event: theDip, Around: aroundTheDip}).Fold(&x).Records
 }
 
 // step reports a response that rises in 100 ms, after the given delay.

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"prearm/protocol/checkin"
 )
@@ -55,3 +57,26 @@ func (a Allowance) Take(reports []Filed) []Filed {
 
 // Exceeded reports whether Take has dropped some of a device's reports.
 func (a Allowance) Exceeded(id checkin.DeviceID) bool { return a[id] > allowance }
+
+// Bytes is about how much memory a filed report takes.
+func (f *Filed) Bytes() int { return 256 + 16*len(f.Report.Power) }
+
+// Shed drops the reports and parts of the devices with the highest ids, until at most the given bytes are left,
+// or one device. It returns the lowest id that it dropped, or zero, and the bytes that are left.
+func (x *Extract) Shed(bytes int) (end checkin.DeviceID, left int) {
+	taken := map[checkin.DeviceID]int{}
+	for _, list := range [][]Filed{x.Reports, x.Parts} {
+		for i := range list {
+			taken[list[i].Device] += list[i].Bytes()
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(taken)) {
+		if left > 0 && left+taken[id] > bytes {
+			dropped := func(f Filed) bool { return f.Device >= id }
+			x.Reports, x.Parts = slices.DeleteFunc(x.Reports, dropped), slices.DeleteFunc(x.Parts, dropped)
+			return id, left
+		}
+		left += taken[id]
+	}
+	return 0, left
+}

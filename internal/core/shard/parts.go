@@ -54,6 +54,10 @@ func (x *Extract) JoinParts() {
 		if points := ahead[k]; r.Skipped <= len(points) {
 			r.Power = append(points[:r.Skipped], r.Power...)
 			r.Skipped = 0
+			// Each part counts its times from the crossing. One that went back would add its power twice (promise 8).
+			for j := 1; j < len(r.Power); j++ {
+				r.Power[j].After = max(r.Power[j].After, r.Power[j-1].After)
+			}
 		} else {
 			r.Flatten()
 		}

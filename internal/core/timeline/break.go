@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"slices"
+	"sort"
 
 	"prearm/protocol/unit"
 )
@@ -47,7 +48,7 @@ func Measured(ties Ties, runs []Run) (evidence Evidence) {
 			}
 		}
 		for _, t := range byBoot[run.ID.Boot] {
-			t.Zero = t.Zero.shifted(run.ID.Stepped)
+			t.Zero, t.Posted = t.Zero.shifted(run.ID.Stepped), 0
 			t.From = max(t.From, Millis(room.From-t.Zero.From))
 			t.To = min(t.To, Millis(room.To-t.Zero.To))
 			if t.From <= t.To {
@@ -121,6 +122,24 @@ type Break struct {
 	Range
 	// The later run's clock is at most Slow behind the earlier one's, and at most Fast ahead of it.
 	Slow, Fast Millis
+}
+
+// Measured reports whether the runs on both sides of the break have read one node's clock.
+func (b Break) Measured() bool { return b.Slow < Millis(farOff) }
+
+// Redate notes that a recording has replaced a stretch of the trace. If the meter's clock was set afterwards,
+// the recording may have either time: the one that the meter had then, or the one that it was set to.
+func (e *Evidence) Redate(stretch Range) {
+	next := sort.Search(len(e.Breaks), func(i int) bool { return e.Breaks[i].To > stretch.From })
+	for _, b := range e.Breaks[next:] {
+		if !b.Measured() {
+			return
+		}
+		if set := max(b.Slow-b.Fast, b.Fast-b.Slow); set > Millis(Sharp.Milliseconds()) {
+			e.Redated = append(e.Redated, Break{Range: stretch, Slow: b.Slow, Fast: b.Fast})
+			return
+		}
+	}
 }
 
 // breakBetween returns the break between two runs. A node's clock that both runs have read measures it.

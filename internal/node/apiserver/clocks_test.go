@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -399,6 +400,48 @@ func TestALiveMetersStatementTrustsNoClock(t *testing.T) {
 		}
 		if s := must(w.Settle(w.ctx, 1)); s.Clock != "measured" || s.Activations != len(homes) {
 			w.Errorf("by the clock %q the totals are %+v", s.Clock, s.Totals)
+		}
+	})
+}
+
+// A stolen token posts readings of the nodes' clocks that are two minutes out, and claim to be of the time round an earlier event.
+// They come from a boot with no samples, so there is no trace of the thief's to replace.
+func TestAStolenMeterTokensReadingsCanBeUndone(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustMeter))
+		live := func(hz ...float64) []api.Sample {
+			trace := recording(time.Now().Add(time.Second), hz...)
+			w.postLive(trace, 0, func(int) uint64 { return 1 })
+			return trace
+		}
+		crossing := live(slices.Concat(steady(50, 30), []float64{49.8, 49.6, 49.6, 49.6, 49.8}, steady(50, 180))...)[30].Time
+		for _, h := range homes {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		before := must(w.Settle(w.ctx, 1))
+
+		since := time.Now()
+		thief := w.with(must(w.CreateToken(w.ctx, "stolen", "meter")).Secret)
+		var trips []api.Trip
+		for _, trip := range thief.ClockReader().Read(w.ctx, time.Now) {
+			trips = append(trips, trip) // one true reading ties the thief's boot to the meter's
+			for second := -20; second <= 20; second++ {
+				when := crossing.Add(time.Duration(second) * time.Second)
+				reading := api.Reading{Clock: trip.Clock, Millis: trip.Millis + when.Sub(trip.Sent).Milliseconds()}
+				trips = append(trips, api.Trip{Reading: reading, Sent: when.Add(2 * time.Minute)})
+			}
+		}
+		_ = thief.PostLive(w.ctx, api.Trace{Boot: 7, Trips: trips, Samples: recording(time.Now().Add(day), 50)}) // its sample is refused
+		w.ok(w.RevokeToken(w.ctx, "stolen"))
+		calm := live(steady(50, 60)...)
+		if during := must(w.Settle(w.ctx, 1)); during.Totals == before.Totals {
+			w.Fatal("the forgery did nothing, so this test shows nothing")
+		}
+
+		must(w.authority.ReplaceMeter(w.ctx, api.Recording{From: since, Samples: calm, Reason: "a stolen token", Forged: true}))
+		if after := must(w.Settle(w.ctx, 1)); before.Activations != len(homes) || after.Totals != before.Totals {
+			w.Errorf("the totals were %+v, and after the guide's steps they are %+v", before.Totals, after.Totals)
 		}
 	})
 }

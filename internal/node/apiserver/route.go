@@ -171,7 +171,7 @@ func problem(err error) huma.StatusError {
 	if errors.Is(err, settler.ErrExpired) {
 		return huma.Error410Gone(err.Error())
 	}
-	if errors.Is(err, settler.ErrPaidTwice) {
+	if errors.Is(err, settler.ErrPaidTwice) || errors.Is(err, settler.ErrUndated) {
 		return huma.Error409Conflict(err.Error())
 	}
 	if errors.Is(err, shard.ErrNotEnrolled) {

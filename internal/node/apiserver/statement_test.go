@@ -201,3 +201,38 @@ func TestAQuietYearOfStraysTakesFewReads(t *testing.T) {
 		}
 	})
 }
+
+// Promise 8. Each part counts its points' times from the crossing, and nothing makes one part's
+// times follow the last one's. So a joined report might cover the same seconds again and again.
+func TestOneHomesPartsAddNoMoreThanItsRatingToTheFleetsPower(t *testing.T) {
+	const parts = 300
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		crossing := w.dip()
+		liar, honest := homes[0], homes[1:]
+		for _, h := range honest {
+			w.checkIn(h, h.report(1, crossing))
+		}
+		without := must(w.Settle(w.ctx, 1))
+
+		report := liar.report(1, crossing)
+		report.Power = []checkin.Breakpoint{{Watts: liar.Rating}, {After: report.Duration, Watts: liar.Rating}}
+		for range parts {
+			part := report
+			part.Partial = true
+			if reply := w.exchange(liar, checkin.Request{Part: &part}); !reply.PartSaved {
+				break // refusing it is one right answer
+			}
+			report.Skipped += len(part.Power)
+			time.Sleep(200 * time.Millisecond) // within the gateway's limit for one device
+		}
+		w.checkIn(liar, report)
+
+		with := must(w.Settle(w.ctx, 1))
+		w.Logf("the liar is rated %d W, and its breaches are %v", liar.Rating, must(w.Device(w.ctx, liar.ID)).Breaches)
+		if added := with.Peak - without.Peak; added > liar.Rating {
+			w.Errorf("one home of %d W added %d W to the fleet's power, and moved the score's error from %.2f to %.2f of the contract",
+				liar.Rating, added, without.Score.Error, with.Score.Error)
+		}
+	})
+}

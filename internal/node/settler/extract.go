@@ -1,12 +1,16 @@
 package settler
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
 )
 
 const (
@@ -15,38 +19,85 @@ const (
 	stormPause = time.Second
 	// maxSummaryAge is the age beyond which a shard's summary says nothing of a storm.
 	maxSummaryAge = 10 * time.Second
+
+	// sliceBytes bounds the reports that one reader holds, beside a page. A full shard's storm takes a sixth of it.
+	// A node has up to seven readers, and its garbage collector doubles what they hold.
+	sliceBytes = 96 << 20
+	// maxUndated is how many reports of each home may be of any time, before reading them all is no use.
+	maxUndated = 64
 )
 
-// Extract reads a shard's reports a page at a time, so that no call grows with what
-// is stored. Unless q names one device, it keeps only a [shard.Allowance] of each one's.
-func (s *Settler) Extract(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
-	var whole shard.Extract
+// noDevices asks for no reports.
+var noDevices = shard.DeviceRange{First: 1, End: 1}
+
+// ErrUndated is returned if months of reports may all be of the time that was asked for.
+var ErrUndated = errors.New("no meter read the nodes' clocks while they were made")
+
+// Slices visits the reports that a query asks for, with all of one device's together, in order of id. Nearly always one
+// slice holds them all. If not, the shard is read again for each, so that memory does not grow with what is stored.
+// more says that another slice follows. visit may change q.NoParts for those.
+func (s *Settler) Slices(ctx context.Context, id shard.ID, q *shard.Query, visit func(x *shard.Extract, more bool)) error {
+	for first := checkin.DeviceID(0); ; {
+		x, end, err := s.slice(ctx, id, *q, first)
+		if err != nil {
+			return err
+		}
+		if end != 0 && x.MostlyUndated(q.Clocks, maxUndated) {
+			return fmt.Errorf("most homes of shard %d have over %d reports that may be of that time, since %w: "+
+				"say how far cluster time was out in all of that period, with prearm clock link", id, maxUndated, ErrUndated)
+		}
+		q.Through = x.Through
+		if visit(&x, end != 0); end == 0 {
+			return nil
+		}
+		first = end
+	}
+}
+
+// slice reads the reports of as many devices as fit in sliceBytes, from the id first on, and returns the id at which it stopped,
+// or zero. It reads a page at a time, so that no call grows with what is stored. Unless q names one device,
+// it keeps only a [shard.Allowance] of each one's.
+func (s *Settler) slice(ctx context.Context, id shard.ID, q shard.Query, first checkin.DeviceID) (whole shard.Extract, end checkin.DeviceID, err error) {
+	q.Devices = shard.DeviceRange{First: first}
 	// Parts have an allowance of their own, so that they never push out a report.
 	allowance, partsAllowance := make(shard.Allowance), make(shard.Allowance)
-	for {
+	for held := 0; ; {
 		page, err := s.ExtractPage(ctx, id, q)
 		if err != nil {
-			return shard.Extract{}, err
+			return shard.Extract{}, 0, err
 		}
 		if q.Device == 0 {
 			page.Reports = allowance.Take(page.Reports)
 			page.Parts = partsAllowance.Take(page.Parts)
 		}
+		held += bytesOf(page.Reports) + bytesOf(page.Parts)
 		if q.After == 0 {
 			whole = page
 		} else {
 			whole.Reports = append(whole.Reports, page.Reports...)
 			whole.Parts = append(whole.Parts, page.Parts...)
 		}
+		if most := cmp.Or(s.sliceBytes, sliceBytes); held > most {
+			end, held = whole.Shed(most * 7 / 8)
+			q.Devices.End = cmp.Or(end, q.Devices.End)
+		}
 		if page.More == 0 {
+			whole.Members = slices.DeleteFunc(whole.Members, func(m shard.Member) bool { return !q.Devices.Holds(m.ID) })
 			whole.Allowance = allowance
 			whole.JoinParts()
-			return whole, nil
+			return whole, q.Devices.End, nil
 		}
 		q.After = page.More
 		q.Through = page.Through
 		q.NoMembers = true
 	}
+}
+
+func bytesOf(reports []shard.Filed) (bytes int) {
+	for i := range reports {
+		bytes += reports[i].Bytes()
+	}
+	return bytes
 }
 
 // ExtractPage reads one page of a shard's reports.

@@ -48,7 +48,7 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) (sh
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	flooded := &floodedShard{blocks: 100}
 	s := &Settler{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}
-	x, err := s.Extract(t.Context(), 1, shard.Query{From: floodTime, To: floodTime})
+	x, _, err := s.slice(t.Context(), 1, shard.Query{From: floodTime, To: floodTime}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,48 +41,56 @@ func (s *Settler) CheckPaidOnce(ctx context.Context, r *settlement.Revision) err
 // checkCut is CheckPaidOnce for one shard. It replays only the closed statements
 // that could have placed one of the revision's reports, which is usually none.
 func (s *Settler) checkCut(ctx context.Context, r *settlement.Revision, cut settlement.Cut, closed []settlement.Revision) error {
-	own := s.readPortion(ctx, r, cut)
-	if own.err != nil || len(own.records) == 0 {
+	paid := map[paidReport]bool{}
+	own := s.readPortion(ctx, r, cut, eachReport(func(report paidReport) { paid[report] = true }))
+	if own.err != nil || len(paid) == 0 {
 		return own.err
 	}
-	// The records have corrected dates, so the reports are read again as they were saved.
-	q := queryFor(r, cut.Through)
-	q.NoMembers = true
-	x, err := s.Extract(ctx, cut.Shard, q)
+	suspects, err := s.mayHold(ctx, r, cut, closed, paid)
 	if err != nil {
 		return err
 	}
-	// Another statement's cut may be the later one, so this read is for the present timeline.
-	q.Through = 0
-	q.Device = own.records[0].ID
-	present, err := s.ExtractPage(ctx, cut.Shard, q)
-	if err != nil {
-		return err
-	}
-	x.Timeline = present.Timeline
-	paid := paidIn(own.records)
-	x.Reports = slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return !paid[paidReport{f.Device, f.Report.ID()}] })
-
-	for i := range closed {
-		other := &closed[i]
+	for _, other := range suspects {
+		var shared []paidReport
 		otherCut, _ := other.Cut(cut.Shard)
-		if !other.MayHold(otherCut, &x) {
-			continue
-		}
-		theirs := s.readPortion(ctx, other, otherCut)
+		theirs := s.readPortion(ctx, other, otherCut, eachReport(func(report paidReport) {
+			if paid[report] && shared == nil {
+				shared = append(shared, report)
+			}
+		}))
 		if theirs.err != nil {
 			return theirs.err
 		}
-		for _, record := range theirs.records {
-			for _, report := range record.Reports {
-				if paid[paidReport{record.ID, report.ID()}] {
-					return fmt.Errorf("report %d of device %v %w, since the closed statement of event %d holds it too: settle event %d again, "+
-						"and if it still holds the report, reopen event %[4]d or leave the device out", report.Number, record.ID, ErrPaidTwice, other.Event.ID, r.Event.ID)
-				}
-			}
+		if shared != nil {
+			return fmt.Errorf("report %d of device %v %w, since the closed statement of event %d holds it too: settle event %d again, "+
+				"and if it still holds the report, reopen event %[4]d or leave the device out", shared[0].id.Number, shared[0].device, ErrPaidTwice, other.Event.ID, r.Event.ID)
 		}
 	}
 	return nil
+}
+
+// mayHold returns the closed revisions that could have placed one of the reports that a cut pays.
+func (s *Settler) mayHold(ctx context.Context, r *settlement.Revision, cut settlement.Cut, closed []settlement.Revision, paid map[paidReport]bool) ([]*settlement.Revision, error) {
+	// Another statement's cut may be the later one, so this read is for the present timeline.
+	present, err := s.ExtractPage(ctx, cut.Shard, shard.Query{After: cut.Through, Devices: noDevices, NoMembers: true, Clocks: r.Around.Clocks})
+	if err != nil {
+		return nil, err
+	}
+	// The records have corrected dates, so the reports are read again as they were saved.
+	q := queryFor(r, cut.Through)
+	q.NoMembers, q.NoParts = true, true
+	var suspects []*settlement.Revision
+	err = s.Slices(ctx, cut.Shard, &q, func(x *shard.Extract, _ bool) {
+		x.Timeline = present.Timeline
+		x.Reports = slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return !paid[paidReport{f.Device, f.Report.ID()}] })
+		for i := range closed {
+			other := &closed[i]
+			if otherCut, _ := other.Cut(cut.Shard); !slices.Contains(suspects, other) && other.MayHold(otherCut, x) {
+				suspects = append(suspects, other)
+			}
+		}
+	})
+	return suspects, err
 }
 
 // A paidReport names one report among all of a shard's.
@@ -91,12 +99,13 @@ type paidReport struct {
 	id     checkin.ReportID
 }
 
-func paidIn(records []settlement.Record) map[paidReport]bool {
-	paid := make(map[paidReport]bool, len(records))
-	for _, record := range records {
-		for _, report := range record.Reports {
-			paid[paidReport{record.ID, report.ID()}] = true
+// eachReport returns a keeper that visits the reports which the records pay.
+func eachReport(visit func(paidReport)) keeper {
+	return func(_ *portion, _ *settlement.Revision, records []settlement.Record) {
+		for _, record := range records {
+			for _, report := range record.Reports {
+				visit(paidReport{record.ID, report.ID()})
+			}
 		}
 	}
-	return paid
 }

@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
+	"prearm/protocol/unit"
+)
+
+// lowBetween is a grid with one dip.
+func lowBetween(from, to time.Duration) grid {
+	return func(t time.Duration) unit.Millihertz {
+		if from <= t && t < to {
+			return 49_600
+		}
+		return 50_000
+	}
+}
+
+// closeWithAnyGap settles an event as it now is, and closes its statement.
+func (g *group) closeWithAnyGap(id settlement.EventID) {
+	g.t.Helper()
+	r := g.cut(id, 1, 1, 1)
+	r.Unmeasured = g.Meter.Trace.Unmeasured(r.Event)
+	g.must(Command{Revise: r})
+	c := g.closing(id, len(g.Statements[id]))
+	c.AcceptGap = "there is no other recording"
+	g.must(Command{Close: c})
+}
+
+// The meter is silent for a minute in a dip, which makes two events. Both are closed, and then the missing
+// minute arrives. Reopening one statement must not take its event out of the books.
+func TestReopeningAStatementDoesNotWithdrawItsEvent(t *testing.T) {
+	g := founded(t)
+	hz := lowBetween(10*time.Minute, 13*time.Minute)
+	g.post(slices.Concat(hz.record(0, 11*time.Minute, time.Second), hz.record(12*time.Minute, time.Hour, time.Second)))
+	g.closeWithAnyGap(1)
+	g.closeWithAnyGap(2)
+	g.post(hz.record(11*time.Minute, 12*time.Minute, time.Second))
+
+	g.must(Command{Reopen: 1})
+	if at := zero.Add(10*time.Minute + 30*time.Second); len(g.Meter.EventsMeeting(settlement.Span{From: at, To: at})) == 0 {
+		t.Errorf("no event holds the start of the dip. The events are %+v, and settling event 1 gives: %v",
+			g.Meter.Events, g.Apply(g.entry(Command{Revise: g.cut(1, 1, 1, 1)})))
+	}
+}
+
+// The meter saw only the middle of a dip of six minutes, and the statement is closed. The whole recording then arrives.
+func TestAReopenedEventHasBothEndsThatWerePostedWhileItWasClosed(t *testing.T) {
+	for name, reopenFirst := range map[string]bool{"reopened and then posted": true, "posted and then reopened": false} {
+		t.Run(name, func(t *testing.T) {
+			g := founded(t)
+			hz := lowBetween(10*time.Minute, 16*time.Minute)
+			g.post(slices.Concat(hz.record(0, 9*time.Minute, time.Second), hz.record(11*time.Minute, 12*time.Minute, time.Second),
+				hz.record(20*time.Minute, time.Hour, time.Second)))
+			g.closeWithAnyGap(1)
+			if reopenFirst {
+				g.must(Command{Reopen: 1})
+			}
+			g.post(hz.record(9*time.Minute, 20*time.Minute, time.Second))
+			g.must(Command{Reopen: 1})
+			if e := g.Meter.Event(1); e == nil || e.End.Sub(e.Start) < 6*time.Minute || !e.Over {
+				t.Errorf("the whole dip of six minutes was posted, and event 1 lasts %v: %+v", e.End.Sub(e.Start), g.Meter.Events)
+			}
+		})
+	}
+}
+
+// The recording begins two seconds before the dip, so nothing is unmeasured. The time before it is posted after the close.
+func TestAClosedRevisionKeepsItsTraceWhenAnEarlierRecordingIsPosted(t *testing.T) {
+	g := founded(t)
+	hz := lowBetween(10*time.Minute, 11*time.Minute)
+	g.post(hz.record(10*time.Minute-2*time.Second, time.Hour, time.Second))
+	g.closeWithAnyGap(1)
+	earlier := grid(func(time.Duration) unit.Millihertz { return 49_900 })
+	g.post(earlier.record(9*time.Minute, 10*time.Minute-2*time.Second, time.Second))
+
+	c, _ := g.Case(1)
+	closed := &c.Revisions[0]
+	if trace := c.TraceOf(closed); trace.Sum() != closed.Trace {
+		t.Errorf("the closed revision's series began at 50000 mHz, and now begins at %d mHz", trace.At(closed.Event.Shown().From))
+	}
+}

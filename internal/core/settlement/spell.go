@@ -1,0 +1,101 @@
+package settlement
+
+import (
+	"slices"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const (
+	// releaseDelay is the longest from an event's end until an honest device's release, if frequency recovers briskly.
+	releaseDelay = plan.ReleaseDwell + time.Second
+	// A noisy sensor may not release until frequency has stayed at clearOfRelease for clearTime.
+	clearOfRelease = plan.Release + 10
+	clearTime      = plan.ReleaseDwell + 200*time.Millisecond
+)
+
+// A Spell is the time in which an honest home may have been responding to an event. It lasts until the trace
+// shows that every sound sensor has released. So it reaches across a hole, or a rest just above plan.Release,
+// and one activation can last through several events.
+type Spell struct {
+	// Span begins with the event.
+	Span
+	// Since, unless zero, is the start of the first earlier event whose spell reaches into this one.
+	Since unit.UTC `json:",omitempty"`
+	// Open says that the trace ends before the spell does.
+	Open bool `json:",omitempty"`
+}
+
+// Spell returns an event's.
+func (m *Meter) Spell(e Event) Spell {
+	s := m.Trace.spell(e, e.End.Add(longestStay))
+	earlier, _ := bounds(m.Events, e.stay(), Event.stay)
+	next := e
+	for _, before := range slices.Backward(m.Events[:earlier]) {
+		if e.Start.Sub(before.End) > longestStay || m.Trace.spell(before, next.Start).To < next.Start {
+			break
+		}
+		s.Since, next = before.Start, before
+	}
+	return s
+}
+
+// spell follows the trace from an event's end until frequency is clear, but to no sample that is later than limit.
+func (tr Trace) spell(e Event, limit unit.UTC) Spell {
+	start, _ := tr.silences(e)
+	s := Spell{Span: Span{e.Start, e.End}}
+	if start != (Span{}) {
+		s.From = start.From
+	}
+	var cleared unit.UTC // when frequency became clear, if it still is
+	i := tr.search(e.End)
+	for ; i < len(tr) && s.To < limit; i++ {
+		if cleared != 0 && (tr[i-1].At.Sub(cleared) >= clearTime || !tr.joined(i)) {
+			break
+		}
+		if tr[i].At.Sub(s.To) > maxUnseen {
+			s.To = s.To.Add(maxUnseen)
+			break
+		}
+		switch s.To = tr[i].At; {
+		case tr[i].Frequency < clearOfRelease:
+			if cleared != 0 && tr.passing(i, clearOfRelease).Sub(cleared) >= clearTime {
+				return s.endedAt(cleared, e)
+			}
+			cleared = 0
+		case cleared != 0:
+		case !tr.joined(i) || tr[i-1].Frequency >= clearOfRelease || tr.silent(i) && tr[i-1].Frequency < plan.Release:
+			cleared = tr[i].At // and nobody knows how much sooner
+		default:
+			cleared = tr.passing(i, clearOfRelease)
+		}
+	}
+	if cleared != 0 {
+		return s.endedAt(cleared, e)
+	}
+	s.Open = i == len(tr)
+	return s.endedAt(s.To, e)
+}
+
+func (s Spell) endedAt(cleared unit.UTC, e Event) Spell {
+	s.To = max(e.End.Add(releaseDelay), cleared.Add(clearTime))
+	return s
+}
+
+// Longest returns the longest that an honest device can have delivered, by the given time, in an activation that began in the event.
+func (s Spell) Longest(now unit.UTC) time.Duration {
+	if s.Open {
+		s.To = min(max(s.To, now), s.To.Add(maxUnseen))
+	}
+	return s.length()
+}
+
+// Reports returns the times for which to ask a shard for the reports of the spell's activations.
+func (s Spell) Reports() Span {
+	if s.Since != 0 {
+		s.From = s.Since
+	}
+	return ReportsFor(s.Span)
+}

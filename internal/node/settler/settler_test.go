@@ -1,0 +1,281 @@
+package settler
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/fleet"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/shard"
+	"prearm/internal/sys/depth"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+	"prearm/protocol/wire"
+)
+
+const crossing unit.UTC = 1_800_000_000_000
+
+// A madeUpFleet has one event, and shards that are all alike. It makes up each block when it is asked for, and so holds no memory.
+type madeUpFleet struct {
+	meter         settlement.Meter
+	homes, blocks int
+	// block adds the reports of the nth block, from zero.
+	block func(n int, add func(home int, r *checkin.Report))
+}
+
+func (*madeUpFleet) LastKnown(shard.ID) (shard.Summary, bool) { return shard.Summary{}, false }
+
+func (f *madeUpFleet) Surroundings(_ context.Context, s settlement.Span) (settlement.Surroundings, error) {
+	return f.meter.Surroundings(s), nil
+}
+
+func (*madeUpFleet) Closed(context.Context, settlement.Span) ([]settlement.Revision, error) {
+	return nil, nil
+}
+
+func (f *madeUpFleet) Extract(_ context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+	// Ids are not in order of enrolment.
+	device := func(home int) checkin.DeviceID {
+		return checkin.DeviceID(id)<<48 | checkin.DeviceID(uint32(home+1)*2654435761)
+	}
+	x := shard.Extract{Through: uint64(f.blocks)}
+	for i := 0; i < f.homes && !q.NoMembers; i++ {
+		x.Members = append(x.Members, shard.Member{Applicant: shard.Applicant{ID: device(i), Rating: 3000}, Enrolled: 1})
+	}
+	w := shard.NewExtractWriter(q, x)
+	var block []byte
+	for n := int(q.After); n < f.blocks; n++ {
+		block = block[:0]
+		f.block(n, func(home int, r *checkin.Report) { block = r.Append(wire.Fixed(block, device(home))) })
+		if err := w.Add(uint64(n+1), block); errors.Is(err, shard.ErrPageFull) {
+			break
+		} else if err != nil {
+			return shard.Extract{}, err
+		}
+	}
+	return shard.DecodeExtract(w.Bytes())
+}
+
+// dips gives the fleet its event.
+func (f *madeUpFleet) dips(to unit.Millihertz, length time.Duration) *madeUpFleet {
+	var trace settlement.Trace
+	for at := -time.Minute; at < length+time.Minute; at += time.Second {
+		hz := plan.Nominal
+		if 0 <= at && at < length {
+			hz = to
+		}
+		trace = append(trace, settlement.Sample{At: crossing.Add(at), Frequency: hz})
+	}
+	f.meter.TrustWall = true
+	f.meter.Add(trace)
+	return f
+}
+
+func (f *madeUpFleet) settler(shards ...shard.ID) *Settler {
+	config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: shards}}}}
+	return &Settler{Shards: f, Fleet: f, FleetConfig: func() *fleet.Config { return config }, Now: func() unit.UTC { return crossing.Add(time.Hour) }}
+}
+
+func (f *madeUpFleet) event(basis settlement.Basis) *fleet.Case {
+	e := f.meter.Events[0]
+	return &fleet.Case{Event: e, Trace: f.meter.Trace, Basis: basis, Spell: f.meter.Spell(e)}
+}
+
+// wobbling returns batteries that have all followed the droop line through a long event.
+// Each has sent a part of 60 points with every renewal, as in journal/long-reports.md.
+func wobbling(batteries, renewals int) *madeUpFleet {
+	const points, perBlock = 60, 200
+	length, blocksPerRenewal := time.Duration(renewals)*20*time.Second, batteries/perBlock
+	f := &madeUpFleet{homes: batteries, blocks: renewals * blocksPerRenewal}
+	f.block = func(n int, add func(int, *checkin.Report)) {
+		renewal := n / blocksPerRenewal
+		r := checkin.Report{
+			Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: crossing, Energy: 100_000_000,
+			Duration: time.Duration(renewal+1) * 20 * time.Second, Skipped: renewal * points, Partial: renewal < renewals-1,
+		}
+		for p := r.Skipped; p < r.Skipped+points; p++ {
+			r.Power = append(r.Power, checkin.Breakpoint{After: time.Duration(p) * 333 * time.Millisecond, Watts: unit.Watts(90 + p%3*45)})
+		}
+		for i := range perBlock {
+			add(n%blocksPerRenewal*perBlock+i, &r)
+		}
+	}
+	return f.dips(49_760, length-time.Second)
+}
+
+func delivered(r *settlement.Revision) (homes int) {
+	for _, cut := range r.Cuts {
+		homes += cut.Totals.Devices[settlement.Delivered]
+	}
+	return homes
+}
+
+func TestAShardIsHeldASliceAtATime(t *testing.T) {
+	s := wobbling(400, 5).settler(1)
+	s.sliceBytes = 200_000
+	homes := 0
+	err := s.Slices(t.Context(), 1, &shard.Query{From: crossing, To: crossing}, func(x *shard.Extract, _ bool) {
+		if homes += len(x.Members); bytesOf(x.Reports) > s.sliceBytes || len(x.Reports) != len(x.Members) {
+			t.Errorf("a slice of %d homes has %d reports, which take %d bytes", len(x.Members), len(x.Reports), bytesOf(x.Reports))
+		}
+	})
+	if err != nil || homes != 400 {
+		t.Errorf("the slices had %d homes, and the error is %v", homes, err)
+	}
+}
+
+// What most of a shard's homes say of a recording's clock holds for all, whichever slice they are in.
+func TestAStatementIsTheSameHoweverItIsSliced(t *testing.T) {
+	most := func(change func(*checkin.Report)) *madeUpFleet {
+		f := &madeUpFleet{homes: 100, blocks: 100}
+		f.block = func(home int, add func(int, *checkin.Report)) {
+			r := checkin.Report{Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: crossing - 500, Duration: 21 * time.Second, Energy: 5_000_000}
+			r.Power = []checkin.Breakpoint{{After: time.Second, Watts: unit.Watts(home)}}
+			if home < 55 {
+				change(&r)
+			}
+			add(home, &r)
+		}
+		return f.dips(49_600, 20*time.Second)
+	}
+	for name, c := range map[string]struct {
+		fleet     *madeUpFleet
+		delivered int
+	}{
+		"a long event":            {wobbling(200, 3), 200},
+		"most are out of step":    {most(func(r *checkin.Report) { r.Crossing += 3000 }), 100},
+		"most are of another dip": {most(func(r *checkin.Report) { r.Duration *= 2 }), 45},
+		"most are an hour sooner": {most(func(r *checkin.Report) { r.Crossing -= 3_600_000 }), 45},
+	} {
+		var drafts [2]Charted
+		var files [2]bytes.Buffer
+		for i, sliceBytes := range []int{0, 2000 * c.fleet.homes / c.fleet.blocks / 2} {
+			s := c.fleet.settler(1)
+			s.sliceBytes = sliceBytes
+			var err error
+			if drafts[i], err = s.Draft(t.Context(), c.fleet.event(settlement.Wall), nil); err != nil {
+				t.Fatal(err)
+			}
+			if err := s.WriteRecords(t.Context(), &drafts[0].Revision, settlement.NewCSV(&files[i])); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		whole, sliced := &drafts[0], &drafts[1]
+		if !whole.Revision.Same(&sliced.Revision) || !slices.Equal(whole.Chart.Response, sliced.Chart.Response) || files[0].String() != files[1].String() {
+			t.Errorf("%s: the cuts are %+v when whole, and %+v in slices, or their files differ", name, whole.Revision.Cuts, sliced.Revision.Cuts)
+		}
+		if delivered(&whole.Revision) != c.delivered {
+			t.Errorf("%s: the cuts are %+v", name, whole.Revision.Cuts)
+		}
+	}
+}
+
+// Months went by with the wall clocks trusted, and now they are not. Any report may be of any event.
+func TestAnUndatedPastIsRefusedWithItsRemedy(t *testing.T) {
+	f := &madeUpFleet{homes: 20, blocks: 150}
+	f.block = func(event int, add func(int, *checkin.Report)) {
+		for home := range f.homes {
+			add(home, &checkin.Report{Number: checkin.ReportNumber(event + 1), Crossing: crossing.Add(time.Duration(event) * 29 * time.Hour), Duration: 6 * time.Second})
+		}
+	}
+	f.dips(49_600, 5*time.Second).meter.TrustWall = false
+	s := f.settler(1)
+	s.sliceBytes = 200_000
+	if _, err := s.Draft(t.Context(), f.event(settlement.Recording), nil); !errors.Is(err, ErrUndated) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// Promise 8. Homes that stay within their quotas must not keep the rest of their shard out of a statement.
+func TestAFewHomesCannotKeepTheirShardOutOfAStatement(t *testing.T) {
+	// The quick test has a fiftieth of the homes, and of the memory.
+	scale := 50
+	if depth.Long() {
+		scale = 1
+	}
+	f := &madeUpFleet{homes: topology.ShardSize / scale, blocks: topology.ShardSize / scale}
+	f.block = func(home int, add func(int, *checkin.Report)) {
+		const overhead = 32 // what the quota charges beside a report's bytes
+		r := checkin.Report{Nonce: 1, Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: crossing, Duration: 5 * time.Second, Energy: 5_000_000}
+		for spent := 0; r.Number == 1 || home < 250/scale; {
+			if spent += len(r.Append(nil)) + overhead; spent > shard.QuotaBurst {
+				break
+			}
+			add(home, &r)
+			r = checkin.Report{Nonce: 1, Number: r.Number + 1, Crossing: crossing}
+		}
+	}
+	s := f.dips(49_600, 5*time.Second).settler(1)
+	s.sliceBytes = sliceBytes / scale
+	draft, err := s.Draft(t.Context(), f.event(settlement.Measured), nil)
+	if err != nil || delivered(&draft.Revision) != f.homes {
+		t.Errorf("the statement has the cuts %+v, and lacks the shards %v; error: %v", draft.Revision.Cuts, draft.Revision.Lacking, err)
+	}
+}
+
+// The operating guide gives a node 4 GB, of which it uses over 1 GB for a large fleet. It makes two statements at a time, and
+// the console asks for one by itself once an event is over. So one statement may take a third of the machine at the very most.
+func TestSettlingALongEventFitsInANodesMemory(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	const batteries = 20_000 // of a shard of 50,000 homes
+	f := wobbling(batteries, 42)
+	runtime.GC()
+	var peak uint64
+	var watching sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	watching.Go(func() {
+		held := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			metrics.Read(held)
+			peak = max(peak, held[0].Value.Uint64()-held[1].Value.Uint64())
+		}
+	})
+	draft, err := f.settler(1, 2, 3, 4, 5).Draft(t.Context(), f.event(settlement.Measured), nil)
+	stop()
+	watching.Wait()
+	if err != nil || delivered(&draft.Revision) != 5*batteries {
+		t.Fatalf("%d batteries were settled, and the shards %v are lacking; error: %v", delivered(&draft.Revision), draft.Revision.Lacking, err)
+	}
+	if t.Logf("one statement of 250,000 homes took %d MB", peak>>20); peak > 4<<30/3 {
+		t.Error("that is over a third of a node's memory")
+	}
+}
+
+// A year has 300 events, and a statement's surroundings only 64 each way. All of a shard's homes reported
+// the first event, and none has reported the last: their region was dark, or that recording's clock is far out.
+func TestOnlyAReportOfNoOtherEventMakesADarkRegionUnplaced(t *testing.T) {
+	const events, apart = 72, 10 * time.Minute
+	for name, c := range map[string]struct {
+		reported time.Duration
+		want     settlement.Status
+	}{"of the first event": {0, settlement.Missing}, "of a time with no event": {apart / 2, settlement.Unplaced}} {
+		f := &madeUpFleet{homes: 3, blocks: 3}
+		f.block = func(home int, add func(int, *checkin.Report)) {
+			add(home, &checkin.Report{Number: 1, Crossing: crossing.Add(c.reported), Duration: 6 * time.Second})
+		}
+		trace := slices.Clone(f.dips(49_600, 5*time.Second).meter.Trace)
+		for range events {
+			for i := range trace {
+				trace[i].At = trace[i].At.Add(apart)
+			}
+			f.meter.Add(trace)
+		}
+		s, last := f.settler(1), f.meter.Events[events]
+		draft, err := s.Draft(t.Context(), &fleet.Case{Event: last, Trace: trace, Basis: settlement.Wall, Spell: f.meter.Spell(last)}, nil)
+		if err != nil || draft.Revision.Cuts[0].Totals.Devices[c.want] != f.homes {
+			t.Fatalf("%s: the cuts are %+v, want all %v; error: %v", name, draft.Revision.Cuts, c.want, err)
+		}
+		if _, err := s.Chart(t.Context(), &draft.Revision, trace); err != nil {
+			t.Errorf("%s: reading it again: %v", name, err)
+		}
+	}
+}
