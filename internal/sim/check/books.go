@@ -51,7 +51,7 @@ func (d *device) checkSettlement() {
 	}
 	for i, outcome := range d.outcomes {
 		event := d.stated(d.books.Events[i])
-		if outcome == history.Unplaced && !slices.ContainsFunc(d.reports, func(r report) bool { return r.mayBeIn(event) }) {
+		if outcome == history.Unplaced && !slices.ContainsFunc(d.reports, func(r report) bool { return r.mayBeIn(event) || d.runsInto(&r, event) }) {
 			d.breaks(promise, event.from, "is recorded as unplaced, but has no report that is in doubt and could be of this event")
 		}
 	}
@@ -69,6 +69,14 @@ func (d *device) checkSettlement() {
 // it could be of that event.
 func (r *report) mayBeIn(event span) bool {
 	return !r.placed && (r.event == noEvent || !r.knowable && r.between.meets(event.widened(actWithin)))
+}
+
+// runsInto reports whether a report is in an earlier event's record, though its activation was still running
+// when this event began. That justifies an unplaced record too, if a sound sensor need not have released between them.
+func (d *device) runsInto(r *report, event span) bool {
+	a := &d.activations[r.activation]
+	unbroken := func(s span) bool { return s.has(a.from+actWithin) && s.to+actWithin > event.from }
+	return r.placed && a.from < event.from && a.to > event.from && slices.ContainsFunc(d.latestReleases, unbroken)
 }
 
 // listings returns how often a report's number is listed as fitting no event.
@@ -175,12 +183,11 @@ func (d *device) mistakable(r *report) bool {
 
 // capped reports whether a record has all that the home's rating could give in the
 // event (promise 8). Only a faulty sensor keeps an honest home going for longer,
-// or a release that is over a second late, as a stalled device's is (promise 7 judges that).
+// or a release that is over a second later than any sound sensor's, as a stalled device's is (promise 7 judges that).
 func (d *device) capped(event int, row history.Row) bool {
 	stated, rating := d.stated(d.books.Events[event]), float64(d.life.Rating)
-	overran := slices.ContainsFunc(d.activations, func(a activation) bool {
-		return a.meets(stated) && a.to-releaseDwell-actWithin > stated.to
-	})
+	latest := stated.from + d.longestActivation(stated)
+	overran := slices.ContainsFunc(d.activations, func(a activation) bool { return a.meets(stated) && a.to > latest })
 	if d.misreadsFrom == forever && !overran {
 		return false
 	}
