@@ -81,7 +81,8 @@ func (r *Revision) Fold(x *shard.Extract) *Folded {
 		record := Record{Member: &x.Members[i]}
 		// A report that was not read may be this event's.
 		record.Unplaced = x.Allowance.Exceeded(record.ID)
-		for _, p := range placer.Place(reports[record.ID]) {
+		placements := placer.Place(reports[record.ID])
+		for j, p := range placements {
 			switch {
 			case p.Event == e.ID:
 				p.Report.Crossing = p.Crossing
@@ -93,8 +94,8 @@ func (r *Revision) Fold(x *shard.Extract) *Folded {
 			case p.Event != 0 && r.carries(&p):
 				p.Report.Crossing = p.Crossing
 				record.Carried, record.Unplaced = &p.Report, true
-			case p.Event == 0 && (placer.mayBeIn(&p, e) || p.Report.Crossing != 0 && r.carries(&p)):
-				record.Unplaced = true
+			case p.Event == 0 && !record.Unplaced:
+				record.Unplaced = placer.mayBeIn(&p, e) && !outOfOrder(placements, j, e) || p.Report.Crossing != 0 && r.carries(&p)
 			}
 		}
 		absent := record.Enrolled > e.End || record.Revoked != 0 && record.Revoked < e.Start
