@@ -104,6 +104,7 @@ type Contract struct {
 	Covers   map[string]int        `json:"cover_percent,omitempty" doc:"By region, how much it may take on for others, as a percentage of its own share. A region that is left out stays as it is; at first that is 25."`
 	Shares   map[string]unit.Watts `json:"shares_w" doc:"For every region."`
 	Blocks   []Block               `json:"blocks,omitempty" doc:"To book, or to change those with the same start. Other booked blocks stay."`
+	BasedOn  string                `json:"based_on,omitempty" doc:"Names the contract that was read. If it is sent back, and the contract has changed since, the answer is 409."`
 }
 
 // A Block is a period of delivery with shares of its own.
@@ -116,10 +117,11 @@ type Block struct {
 
 // ContractStatus is the contract, and how far it has come into force.
 type ContractStatus struct {
-	Contract Contract `json:"contract"`
-	Ordered  Contract `json:"ordered" doc:"What shards are ordered to provide now."`
-	Revision uint64   `json:"revision" doc:"Of the assignment."`
-	Changing bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
+	Contract    Contract `json:"contract"`
+	Ordered     Contract `json:"ordered" doc:"What shards are ordered to provide now."`
+	Revision    uint64   `json:"revision" doc:"Of the assignment."`
+	Changing    bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
+	Unconfirmed bool     `json:"unconfirmed,omitempty" doc:"This node cannot reach the fleet group's leader, so the contract may have changed."`
 }
 
 // A Token is a credential for this API.

@@ -68,13 +68,21 @@ func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
 	return fetch[api.Cluster](ctx, c, quick("/v1/cluster"))
 }
 
-// Contract returns the contract.
+// Contract returns the contract. It is Unconfirmed only if no node that answers can confirm it.
 func (c *Client) Contract(ctx context.Context) (api.ContractStatus, error) {
-	return fetch[api.ContractStatus](ctx, c, quick("/v1/contract"))
+	status, err := fetch[api.ContractStatus](ctx, c, quick("/v1/contract"))
+	for i := 0; err == nil && status.Unconfirmed && i < len(c.nodes) && len(c.nodes) > 1; i++ {
+		if other, err := fetch[api.ContractStatus](ctx, c.At(i), quick("/v1/contract")); err == nil && !other.Unconfirmed {
+			c.Prefer(i)
+			status = other
+		}
+	}
+	return status, err
 }
 
 // SetContract sets the standing contract, and books or changes blocks. Other
-// booked blocks stay. It returns once the change has begun.
+// booked blocks stay. It returns once the change has begun. An edit of what Contract
+// returned is refused if the contract has changed since, unless BasedOn is cleared.
 func (c *Client) SetContract(ctx context.Context, contract api.Contract) (api.ContractStatus, error) {
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodPut, path: "/v1/contract", body: contract})
 }

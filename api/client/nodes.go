@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -29,7 +31,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 }
 
 // Decide sends a decision to every reachable node. It calls each one directly, since no node accepts a
-// decision from another.
+// decision from another. It fails unless each of them takes it.
 func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult, error) {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
@@ -43,8 +45,11 @@ func (c *Client) Decide(ctx context.Context, d api.Decision) (api.DecisionResult
 			told.Nodes = append(told.Nodes, n.Name)
 		}
 	}
-	if len(told.Nodes) == 0 {
-		return told, cmp.Or(failures...)
+	if err := cmp.Or(failures...); err != nil {
+		if len(told.Nodes) > 0 {
+			err = fmt.Errorf("only %s took the decision, so give it again: %w", strings.Join(told.Nodes, ", "), err)
+		}
+		return told, err
 	}
 	return told, nil
 }

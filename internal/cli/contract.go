@@ -28,6 +28,7 @@ type contractFile struct {
 	Shares   map[string]float64 `yaml:"shares_mw"`
 	Covers   map[string]int     `yaml:"cover_percent,omitempty"`
 	Blocks   []blockFile        `yaml:"blocks,omitempty"`
+	BasedOn  string             `yaml:"based_on,omitempty"`
 }
 
 type blockFile struct {
@@ -48,7 +49,7 @@ func convertShares[A, B any](shares map[string]A, convert func(A) B) map[string]
 func fileOfContract(c api.Contract) contractFile {
 	f := contractFile{
 		Product: &c.Product, Lease: c.Lease.Duration(), CheckIn: c.CheckIn.Duration(), Sustain: c.Sustain.Duration(),
-		Fallback: c.Fallback, Covers: c.Covers, Shares: convertShares(c.Shares, unit.Watts.MW),
+		Fallback: c.Fallback, Covers: c.Covers, Shares: convertShares(c.Shares, unit.Watts.MW), BasedOn: c.BasedOn,
 	}
 	for _, b := range c.Blocks {
 		f.Blocks = append(f.Blocks, blockFile{b.From, b.To, b.Product, convertShares(b.Shares, unit.Watts.MW)})
@@ -72,7 +73,7 @@ func parseContract(text []byte) (api.Contract, error) {
 	}
 	c := api.Contract{
 		Product: *f.Product, Lease: api.InSeconds(f.Lease), CheckIn: api.InSeconds(f.CheckIn), Sustain: api.InSeconds(f.Sustain),
-		Fallback: f.Fallback, Covers: f.Covers, Shares: convertShares(f.Shares, watts),
+		Fallback: f.Fallback, Covers: f.Covers, Shares: convertShares(f.Shares, watts), BasedOn: f.BasedOn,
 	}
 	for _, b := range f.Blocks {
 		c.Blocks = append(c.Blocks, api.Block{From: b.From, To: b.To, Product: b.Product, Shares: convertShares(b.Shares, watts)})
@@ -91,6 +92,9 @@ func contractCommand() *cobra.Command {
 			return err
 		}
 		return s.show(status, func(t table) {
+			if status.Unconfirmed {
+				t.line("# This may be old: no node that answered can reach the fleet group's leader.")
+			}
 			if status.Changing {
 				t.line("# Not yet in force: shares are shrinking first.")
 			}
@@ -138,11 +142,11 @@ blocks:                  # optional: periods with other shares, or the other pro
 `
 
 func contractSetCommand() *cobra.Command {
-	var wait bool
+	var wait, overwrite bool
 	cmd := remote(&cobra.Command{
 		Use:   "set CONTRACT.yaml",
 		Short: "Set the contract, and book delivery blocks",
-		Long:  "Set the contract, and book delivery blocks. Shares shrink first, and grow once\nevery shard has shrunk. Terms that cannot be safe are refused. What the file does\nnot mention stays as it is: only prearm contract cancel removes a block.\n\n" + exampleContract,
+		Long:  "Set the contract, and book delivery blocks. Shares shrink first, and grow once\nevery shard has shrunk. Terms that cannot be safe are refused. What the file does\nnot mention stays as it is: only prearm contract cancel removes a block.\nA file from prearm contract show is refused if the contract has changed since.\n\n" + exampleContract,
 		Args:  cobra.ExactArgs(1),
 	}, func(s session, args []string) error {
 		text, err := os.ReadFile(args[0])
@@ -152,6 +156,9 @@ func contractSetCommand() *cobra.Command {
 		c, err := parseContract(text)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if overwrite {
+			c.BasedOn = ""
 		}
 		status, err := s.SetContract(s.ctx, c)
 		if err == nil && wait {
@@ -170,6 +177,7 @@ func contractSetCommand() *cobra.Command {
 		})
 	})
 	cmd.Flags().BoolVar(&wait, "wait", false, "return only when every shard has shrunk, and shares may grow")
+	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "set it even if the contract has changed since the file was shown")
 	return cmd
 }
 

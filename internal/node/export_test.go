@@ -26,3 +26,8 @@ func (n *Node) ShardServer() *shardserver.Server { return n.shardServer }
 func (n *Node) GatewayKeys() *gateway.Keys       { return n.gatewayKeys.Load() }
 
 func (n *Node) WriteContents(ctx context.Context, w io.Writer) error { return n.writeContents(ctx, w) }
+
+// An Offer is a fleet config on its way to a peer.
+type Offer = offer
+
+func (o *offer) Signed() []byte { return o.signed() }

@@ -2,24 +2,17 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
-	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/node/nodedir"
 )
-
-// offerMethod sends a peer a fleet config, as undecoded JSON. Offers from different peers are compared
-// as bytes. And a config in a newer format must reach adopt, which says why the node has to stop.
-var offerMethod = rpc.JSON[json.RawMessage, struct{}]("node.config")
 
 // FleetConfig returns the newest fleet config on this node's disk: nil, if the node has
 // lost its disk and has yet to hear from a peer.
@@ -43,7 +36,7 @@ func (n *Node) format() *format.Format {
 
 // adopt stores a committed fleet config, if it is newer than this node's. It syncs the config before
 // anything acts on it, so that a seat which was taken from a node stays fenced after a crash.
-func (n *Node) adopt(c *fleet.Config) {
+func (n *Node) adopt(c *fleet.Config, proof []mesh.Signature) {
 	n.adopting <- struct{}{}
 	defer func() { <-n.adopting }()
 	if !c.Newer(n.fleetConfig.Load()) {
@@ -53,11 +46,12 @@ func (n *Node) adopt(c *fleet.Config) {
 		n.diskFault(fmt.Errorf("its cluster has been upgraded: %w", err))
 		return
 	}
-	if err := n.folder.SaveFleetConfig(c); err != nil {
+	if err := n.folder.SaveFleetConfig(c, proof...); err != nil {
 		n.diskFault(nodedir.Explain(err))
 		return
 	}
 	n.fleetConfig.Store(c)
+	n.proven.Store(&provenConfig{c, proof})
 	n.dialPeers()
 	n.log.Info("took a new fleet config", "epoch", c.Epoch, "version", c.Version, "format", c.Format)
 	for _, changed := range []chan struct{}{n.seatsChanged, n.configChanged, n.secretsChanged} {
@@ -85,23 +79,18 @@ func (n *Node) dialPeers() {
 	n.mesh.SetPeers(nodes)
 }
 
-func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, offer json.RawMessage) (heard struct{}, _ error) {
-	if !n.offers.confirm(from, offer, n.fleetConfig.Load()) {
-		return heard, nil
-	}
-	c := new(fleet.Config)
-	if err := json.Unmarshal(offer, c); err != nil {
-		return heard, err
-	}
-	n.adopt(c)
-	return heard, nil
+// A provenConfig is a fleet config, and the signatures on which this node took it.
+type provenConfig struct {
+	*fleet.Config
+	proof []mesh.Signature
 }
 
 // spreadFleetConfig offers each new fleet config to every node, this one too, and again to a peer that has
-// restarted, since it may have lost its disk. So a node gets the newest config that a quorum of
-// reachable peers holds, even if it has no seat in the fleet group, or that group has no leader.
+// restarted, since it may have lost its disk. So a node gets the newest config that any reachable
+// peer holds, even if it has no seat in the fleet group, or that group has no leader.
 func (n *Node) spreadFleetConfig() {
-	heldSent, appliedSent := deliveries{}, deliveries{}
+	var held, applied signedConfig
+	couriers := map[mesh.NodeID]chan []*offer{} // one for each node, so that a slow one holds up no other
 	ticker := time.NewTicker(mesh.PingInterval)
 	defer ticker.Stop()
 	for {
@@ -111,38 +100,64 @@ func (n *Node) spreadFleetConfig() {
 		case <-n.configChanged:
 		case <-ticker.C:
 		}
-		held := n.FleetConfig()
-		if held == nil {
+		own := n.proven.Load()
+		if own.Version == 0 {
 			continue
 		}
-		n.offer(held, heldSent)
-		if applied := n.applied.Load(); applied != nil && applied.Newer(held) {
-			n.offer(applied, appliedSent)
+		current := []*offer{held.renew(n, own.Config, offer{Held: true, Proof: own.proof})}
+		if c := n.applied.Load(); c != nil && c.Newer(own.Config) {
+			current = append(current, applied.renew(n, c, offer{}))
+		}
+		for _, node := range n.reachable() {
+			if couriers[node] == nil {
+				due := make(chan []*offer, 1)
+				couriers[node] = due
+				n.tasks.Go(func() { n.deliverOffers(node, due) })
+			}
+			select {
+			case <-couriers[node]: // it is busy, and these replace those that wait
+			default:
+			}
+			couriers[node] <- current
 		}
 	}
 }
 
-// deliveries holds the fleet config that each node was last offered, and in which of its runs.
-type deliveries map[mesh.NodeID]delivery
+// A signedConfig keeps an offer for as long as its config stays the same.
+type signedConfig struct {
+	config *fleet.Config
+	offer  *offer
+}
 
+func (s *signedConfig) renew(n *Node, c *fleet.Config, o offer) *offer {
+	if c != s.config {
+		o.Config, _ = json.Marshal(c)                                // it came from JSON
+		o.Signature, _ = n.cfg.Identity.Credentials.Sign(o.signed()) // the mesh has used the same key
+		s.config, s.offer = c, &o
+	}
+	return s.offer
+}
+
+// A delivery is an offer that a node has heard, and in which of its runs.
 type delivery struct {
-	config      *fleet.Config
+	offer       *offer
 	incarnation uint64
 }
 
-// offer sends a fleet config to the nodes within reach that have not been sent it yet.
-func (n *Node) offer(c *fleet.Config, sent deliveries) {
-	due := deliveries{}
-	for _, node := range n.reachable() {
-		if heard, _ := n.mesh.Heard(node); sent[node] != (delivery{c, heard.Incarnation}) {
-			due[node] = delivery{c, heard.Incarnation}
+// deliverOffers sends a node the offers that it has yet to hear.
+func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*offer) {
+	var sent [2]delivery // of the config that is held, and of the one that is applied
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case offers := <-due:
+			heard, _ := n.mesh.Heard(node)
+			for i, o := range offers {
+				if d := (delivery{o, heard.Incarnation}); d != sent[i] && len(askEach(n.ctx, n.mesh, []mesh.NodeID{node}, offerMethod, *o)) > 0 {
+					sent[i] = d
+				}
+			}
 		}
-	}
-	if len(due) == 0 {
-		return
-	}
-	offer, _ := json.Marshal(c) // it came from JSON
-	for node := range askEach(n.ctx, n.mesh, slices.Collect(maps.Keys(due)), offerMethod, offer) {
-		sent[node] = due[node]
 	}
 }

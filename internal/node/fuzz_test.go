@@ -74,7 +74,7 @@ func FuzzPeer(f *testing.F) {
 			for _, method := range []string{"checkin", "extract", "enroll", "vet", "revoke", "device", "members"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 1, "shard/"+method, message)
 			}
-			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
+			for _, method := range []string{"backup.history", "api.enrol", "api.suspend", "fleet.command", "fleet.edition", "fleet.case", "fleet.events", "fleet.periods", "fleet.audit", "fleet.frequency"} {
 				_, _ = nodes[0].Host().AskLeader(ctx, 0, method, message)
 			}
 			time.Sleep(time.Second)

@@ -108,7 +108,10 @@ type Node struct {
 	gatewayKeys                 atomic.Pointer[gateway.Keys]
 	cachedHomePlan              atomic.Pointer[homePlan]
 	toRefill                    chan topology.GroupID
-	offers                      offers
+	proven                      atomic.Pointer[provenConfig] // follows fleetConfig
+	signatures                  signatures
+	holders                     holders
+	compared, caughtUp          atomic.Bool // see standing
 	removalNotices              removalNotices
 
 	ctx     context.Context
@@ -175,6 +178,7 @@ func (n *Node) start() (err error) {
 	n.seatsChanged <- struct{}{}
 	n.tasks.Go(n.followFleetConfig)
 	n.tasks.Go(n.spreadFleetConfig)
+	n.tasks.Go(n.catchUp)
 	n.tasks.Go(n.moveSeats)
 	n.tasks.Go(n.balanceHomes)
 	n.tasks.Go(secrets.run)
@@ -220,7 +224,7 @@ func (n *Node) listen() (p ports, err error) {
 }
 
 func (n *Node) openDisk() error {
-	c, err := n.folder.LoadFleetConfig()
+	c, proof, err := n.folder.LoadProvenConfig()
 	if err != nil {
 		return nodedir.Explain(err)
 	}
@@ -231,6 +235,7 @@ func (n *Node) openDisk() error {
 		return fmt.Errorf("the data folder %s: %w", n.cfg.Data, err)
 	}
 	n.fleetConfig.Store(c)
+	n.proven.Store(&provenConfig{c, proof})
 	n.seated.Store(new(fleet.Config))
 	if n.archive, err = archive.Open(n.folder.Disk, n.folder.Path(nodedir.ArchiveDir), n.diskFault); err != nil {
 		return err
@@ -272,7 +277,7 @@ func (n *Node) assemble(p ports) {
 	n.onClose(n.shardServer.Close)
 	n.fleetServer = fleetserver.New(fleetserver.Config{
 		Host: n.host, Shards: n.shardServer, FleetConfig: n.FleetConfig, Applied: n.noteApplied, Mesh: n.mesh, Log: n.log,
-		Shelf: n.archive.Shelf(topology.Fleet), Build: n.cfg.Build,
+		Shelf: n.archive.Shelf(topology.Fleet), Build: n.cfg.Build, AwaitInForce: n.awaitInForce,
 	})
 	n.onClose(n.fleetServer.Close)
 	n.prober = probe.Open(probe.Config{

@@ -1,20 +1,29 @@
 package node
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/fleet"
 )
 
-// A node takes a fleet config when three nodes offer exactly the same one, and it may be one of the three.
-// A node offers the config that it holds, and a newer one that its seat in the fleet group has
+// A node takes a fleet config when three nodes have signed exactly the same one, and it may be one of the three.
+// A node signs the config that it holds, and a newer one that its seat in the fleet group has
 // applied. So neither a stolen node nor a seat whose state is wrong can put a config in force, even on its own node.
 //
-// Any node that the authority has certified can offer one, and not only one with a seat. So a node
+// It saves the signatures with the config, so one holder can prove a config to all the rest. Without that, nodes
+// that hold different configs could never agree while the fleet group has no leader, nor elect one until they did.
+//
+// Any node that the authority has certified can sign, and not only one with a seat. So a node
 // that was away while every seat moved needs no chain of configs to know whom to trust.
 const (
 	// fleetConfigQuorum is a majority of a group's seats.
@@ -22,36 +31,94 @@ const (
 	// emptyDiskQuorum is the quorum for a node that has no fleet config at all. After the loss of
 	// three disks of five, only two nodes are left to offer one.
 	emptyDiskQuorum = 2
+	// signaturesKept is how many of a node's latest offers are remembered. Seats apply a burst of changes at different times.
+	signaturesKept = 8
 )
 
-// offers remembers the last two fleet configs that each node offered, by their digests.
-type offers struct {
-	mu sync.Mutex
-	by map[mesh.NodeID][2][sha256.Size]byte
+var offerMethod = rpc.JSON[offer, struct{}]("node.config")
+
+// An offer is a fleet config that one node vouches for.
+type offer struct {
+	// Config is not decoded, since it is signed as bytes. And a config in a newer format must
+	// reach adopt, which says why the node has to stop.
+	Config    json.RawMessage
+	Signature mesh.Signature
+	// Held says that the sender has it on its disk, and Proof is the signatures on which it took it.
+	Held  bool             `json:",omitempty"`
+	Proof []mesh.Signature `json:",omitempty"`
 }
 
-// confirm records a node's offer, and reports whether enough nodes now offer
-// the same to a node that holds the given fleet config.
-func (o *offers) confirm(from mesh.NodeID, offer []byte, held *fleet.Config) bool {
-	digest := sha256.Sum256(offer)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.by == nil {
-		o.by = make(map[mesh.NodeID][2][sha256.Size]byte)
+// signed returns what a signature covers. The certificates are of this cluster alone.
+func (o *offer) signed() []byte {
+	return fmt.Appendf(nil, "prearm fleet config\n%x", sha256.Sum256(o.Config))
+}
+
+func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (heard struct{}, _ error) {
+	c := new(fleet.Config)
+	if err := json.Unmarshal(o.Config, c); err != nil {
+		return heard, err
 	}
-	if newest := o.by[from][0]; newest != digest {
-		o.by[from] = [2][sha256.Size]byte{digest, newest}
+	if o.Held {
+		n.holders.note(from, c.Edition())
 	}
-	agreeing := 0
-	for id, offered := range o.by {
-		if peer, _ := held.Topology.Node(id); slices.Contains(offered[:], digest) && peer.State != topology.Removed {
-			agreeing++
+	held := n.fleetConfig.Load()
+	if !c.Newer(held) {
+		return heard, nil
+	}
+	authority, message := n.cfg.Identity.Credentials.Authority, o.signed()
+	if signer, err := o.Signature.Verify(authority, message); err != nil || signer != from || len(o.Proof) > fleetConfigQuorum {
+		return heard, errors.New("the fleet config is not rightly signed")
+	}
+	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), emptyDiskQuorum
+	// A proof does not show that a config is recent. A node with none to compare would take an old one from a lone thief.
+	if held.Version > 0 {
+		quorum = fleetConfigQuorum
+		for _, s := range o.Proof {
+			if signer, err := s.Verify(authority, message); err == nil {
+				signers[signer] = s
+			}
 		}
 	}
-	if held.Version == 0 {
-		return agreeing >= emptyDiskQuorum
+	var proof []mesh.Signature
+	for _, id := range slices.Sorted(maps.Keys(signers)) {
+		if peer, _ := held.Topology.Node(id); peer.State != topology.Removed && len(proof) < quorum {
+			proof = append(proof, signers[id])
+		}
 	}
-	return agreeing >= fleetConfigQuorum
+	if len(proof) == quorum {
+		n.adopt(c, proof)
+	}
+	return heard, nil
+}
+
+// signatures remembers each node's latest signatures of configs that were newer than this node's.
+type signatures struct {
+	mu sync.Mutex
+	by map[mesh.NodeID][]signature // oldest first
+}
+
+type signature struct {
+	message string
+	mesh.Signature
+}
+
+// note records a node's signature, and returns all that are known of the same message.
+func (s *signatures) note(from mesh.NodeID, signed signature) map[mesh.NodeID]mesh.Signature {
+	same := func(other signature) bool { return other.message == signed.message }
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.by == nil {
+		s.by = make(map[mesh.NodeID][]signature)
+	}
+	latest := append(slices.DeleteFunc(s.by[from], same), signed)
+	s.by[from] = latest[max(len(latest)-signaturesKept, 0):]
+	signers := make(map[mesh.NodeID]mesh.Signature)
+	for id, list := range s.by {
+		if i := slices.IndexFunc(list, same); i >= 0 {
+			signers[id] = list[i].Signature
+		}
+	}
+	return signers
 }
 
 // removalNotices remembers the peers that have said that this node was removed. They refuse its

@@ -40,8 +40,8 @@ func (b bench) identity(dir, name string) nodedir.Identity {
 	return id
 }
 
-// impostor joins the mesh of the cluster in /first with a node's stolen identity.
-func (b bench) impostor(name string) *mesh.Mesh {
+// impostor joins the mesh of the cluster in /first with a node's stolen identity, and any handlers that prepare gives it.
+func (b bench) impostor(name string, prepare ...func(*mesh.Mesh)) *mesh.Mesh {
 	id := b.identity("/first", name)
 	_, self, err := id.Holder()
 	b.must(err)
@@ -53,6 +53,9 @@ func (b bench) impostor(name string) *mesh.Mesh {
 		Log: slog.New(slog.DiscardHandler), Removed: func(mesh.NodeID) {},
 	})
 	b.must(err)
+	for _, f := range prepare {
+		f(m)
+	}
 	m.SetPeers(id.Topology.Nodes)
 	m.Start()
 	b.Cleanup(m.Close)
@@ -75,10 +78,20 @@ func (b bench) marshal(v any) []byte {
 	return text
 }
 
-// offer sends a fleet config to each node, three times in case repeats were counted.
+// signed makes an offer that of a node's identity.
+func (b bench) signed(o node.Offer, by mesh.NodeID) node.Offer {
+	var err error
+	o.Signature, err = b.identity("/first", spec().Nodes[by-1].Name).Credentials.Sign(o.Signed())
+	b.must(err)
+	return o
+}
+
+// offer sends a fleet config to each node, three times in case repeats were counted. Its proof is made of repeats too.
 func (b bench) offer(from *mesh.Mesh, c *fleet.Config, nodes ...*node.Node) {
+	o := b.signed(node.Offer{Config: b.marshal(c), Held: true}, from.Self())
+	o.Proof = []mesh.Signature{o.Signature, b.signed(o, from.Self()).Signature, b.signed(o, from.Self()).Signature}
 	for _, n := range slices.Repeat(nodes, 3) {
-		_, err := from.Call(b.Context(), n.Self().ID, node.OfferMethod.Name, b.marshal(c))
+		_, err := from.Call(b.Context(), n.Self().ID, node.OfferMethod.Name, b.marshal(o))
 		b.must(err)
 	}
 	time.Sleep(time.Second)

@@ -61,10 +61,25 @@ func Found(name string, t topology.Topology, c contract.Contract, secret string,
 	return config, nil
 }
 
-// Newer reports whether c replaces old, which may be nil.
-func (c *Config) Newer(old *Config) bool {
-	return old == nil || cmp.Or(cmp.Compare(c.Epoch, old.Epoch), cmp.Compare(c.Version, old.Version)) > 0
+// An Edition puts fleet configs in order. The fleet group's last accepted loss comes first: a log that
+// was given up may have gone on to any epoch and version, and its configs must replace no later ones.
+type Edition struct{ Loss, Epoch, Version uint64 }
+
+// Before reports whether e is replaced by other.
+func (e Edition) Before(other Edition) bool {
+	return cmp.Or(cmp.Compare(e.Loss, other.Loss), cmp.Compare(e.Epoch, other.Epoch), cmp.Compare(e.Version, other.Version)) < 0
 }
+
+// Edition returns the config's place among the others. That of nil is zero.
+func (c *Config) Edition() Edition {
+	if c == nil {
+		return Edition{}
+	}
+	return Edition{c.Losses[topology.Fleet], c.Epoch, c.Version}
+}
+
+// Newer reports whether c replaces old, which may be nil.
+func (c *Config) Newer(old *Config) bool { return old == nil || old.Edition().Before(c.Edition()) }
 
 // Restored returns the fleet config of a cluster that is restored from a backup of c.
 func (c *Config) Restored(t topology.Topology) *Config {

@@ -54,8 +54,23 @@ func (s *Server) authorize(r *http.Request, need fleet.Role) (principal, huma.St
 		return principal{Token: token, secret: secret, time: dateOf(r)}, nil
 	case isAuthority:
 		return principal{Token: fleet.Token{Name: authorityActor, Role: fleet.Authority}, time: dateOf(r)}, nil
+	case refusal.Ground == fleet.Unauthenticated && !s.inTouch():
+		return principal{}, problem(errors.New("this node does not take the token, but it is out of touch with the others, and would not know a new one"))
 	}
 	return principal{}, problem(refusal)
+}
+
+// admitCaller is authorize, on a fleet config that is good enough for the route. No stranger is kept waiting.
+func (s *Server) admitCaller(request *http.Request, r route) (principal, huma.StatusError) {
+	trusted := s.cfg.Standing() >= r.needs()
+	who, refusal := s.authorize(request, r.role)
+	if trusted || refusal != nil {
+		return who, refusal
+	}
+	if err := s.awaitStanding(request.Context(), r.needs()); err != nil {
+		return principal{}, problem(err)
+	}
+	return s.authorize(request, r.role)
 }
 
 // do commits a command to the fleet group, in the caller's name.

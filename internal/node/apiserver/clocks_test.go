@@ -33,6 +33,7 @@ func (w *world) restartAfter(outage, clocksMoved time.Duration) {
 func TestAClockThatIsAheadDropsNoBlock(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		bare := must(w.Contract(w.ctx)).Contract
+		bare.BasedOn = "" // it is set again and again
 		book := func(from time.Time, length time.Duration) []api.Block {
 			c := bare
 			c.Blocks = []api.Block{{From: from, To: from.Add(length), Shares: map[string]unit.Watts{"coast": 15_000}}}

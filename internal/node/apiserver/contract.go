@@ -2,6 +2,9 @@ package apiserver
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,7 +24,10 @@ const longSummaryTimeout = 3 * time.Second
 func (s *Server) contractRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
 		func(context.Context, *struct{}) (*body[api.ContractStatus], error) {
-			return reply(s.contractStatus(), nil)
+			inTouch := s.inTouch()
+			status := s.contractStatus()
+			status.Unconfirmed = !inTouch
+			return reply(status, nil)
 		})
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/contract/blocks/{from}", id: "cancel-block", summary: "Cancel a booked block"}, s.cancelBlock)
@@ -33,14 +39,22 @@ func (s *Server) contractStatus() api.ContractStatus {
 		Contract: contractOf(config.Schedule.Standing), Ordered: contractOf(config.Rollout.Ordered),
 		Revision: config.Rollout.Revision, Changing: config.Rollout.Shrinking,
 	}
+	status.Contract.BasedOn = digestOf(config.Schedule)
 	status.Contract.Blocks = each(config.Schedule.Blocks, func(b contract.Block) api.Block {
 		return api.Block{From: b.From.Time(), To: b.To.Time(), Product: &b.Product, Shares: b.Shares}
 	})
 	return status
 }
 
+// digestOf names a schedule, so that a client can say which one it has edited.
+func digestOf(schedule contract.Schedule) string {
+	text, _ := json.Marshal(schedule) // it is kept as JSON
+	digest := sha256.Sum256(text)
+	return hex.EncodeToString(digest[:8])
+}
+
 func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body[api.ContractStatus], error) {
-	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, in.Body.BasedOn, func(old contract.Schedule) (contract.Schedule, error) {
 		given := scheduleOf(in.Body, old)
 		if err := given.Check(s.cfg.FleetConfig().Regions()); err != nil {
 			return given, invalid("%v", err)
@@ -60,7 +74,7 @@ type blockPath struct {
 
 func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.ContractStatus], error) {
 	from := unit.FromTime(in.From)
-	return s.amend(ctx, func(old contract.Schedule) (contract.Schedule, error) {
+	return s.amend(ctx, "", func(old contract.Schedule) (contract.Schedule, error) {
 		if _, ok := old.Booked(from); !ok {
 			return old, huma.Error404NotFound(fmt.Sprintf("no block is booked from %v: see prearm contract show", from))
 		}
@@ -69,8 +83,9 @@ func (s *Server) cancelBlock(ctx context.Context, in *blockPath) (*body[api.Cont
 }
 
 // amend commits an edit of the schedule. If the fleet config has changed meanwhile it
-// edits the new one, so that two operators cannot undo each other's blocks.
-func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
+// edits the new one, so that two operators cannot undo each other's blocks. But an edit that the
+// client made, of the schedule that basedOn names, is refused if that has been replaced.
+func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.Schedule) (contract.Schedule, error)) (*body[api.ContractStatus], error) {
 	for {
 		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
 		ended := func(b contract.Block) bool { return b.To <= now }
@@ -79,6 +94,10 @@ func (s *Server) amend(ctx context.Context, edit func(contract.Schedule) (contra
 			return nil, err
 		}
 		schedule = schedule.Without(ended)
+		repeated := digestOf(schedule) == digestOf(config.Schedule.Without(ended))
+		if basedOn != "" && basedOn != digestOf(config.Schedule) && !repeated {
+			return nil, conflict("the contract has changed since this one was read, and it would undo that: start again from prearm contract show, or give --overwrite")
+		}
 		if err := schedule.Check(config.Regions()); err != nil {
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}

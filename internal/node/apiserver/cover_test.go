@@ -9,6 +9,7 @@ import (
 func TestACoverIsSetForOneRegionAtATime(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		c := must(w.Contract(w.ctx)).Contract
+		c.BasedOn = "" // it is set again and again
 		set := func(covers map[string]int) (map[string]int, error) {
 			c.Covers = covers
 			status, err := w.SetContract(w.ctx, c)

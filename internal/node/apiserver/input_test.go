@@ -16,6 +16,7 @@ import (
 func TestSettingAContractKeepsWhatItDoesNotMention(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		bare := must(w.Contract(w.ctx)).Contract
+		bare.BasedOn = "" // it is set again and again
 		bare.CheckIn, bare.Fallback = 0, nil
 		block := func(hour int, region string) api.Contract {
 			c, from := bare, time.Now().Truncate(time.Hour).Add(time.Duration(hour)*time.Hour)

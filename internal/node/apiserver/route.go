@@ -103,7 +103,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 	return func(h huma.Context, next func(huma.Context)) {
 		h.SetHeader("Cache-Control", "no-store")
 		request, w := humago.Unwrap(h)
-		who, refusal := s.authorize(request, r.role)
+		who, refusal := s.admitCaller(request, r)
 		if refusal != nil {
 			s.unauthorized.Add(1)
 			if refusal.GetStatus() == http.StatusUnauthorized {
@@ -121,6 +121,12 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 				s.refuse(h, problem(err))
 			}
 			if redirected || err != nil {
+				return
+			}
+		}
+		if r.restsOnConfig() {
+			if err := s.catchUp(ctx); err != nil {
+				s.refuse(h, problem(err))
 				return
 			}
 		}

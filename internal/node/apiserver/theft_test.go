@@ -209,6 +209,7 @@ func TestAFloodOfChangesIsSlowedAndStarvesNoHigherRole(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		thief := w.token("thief", "operate").At(0)
 		contract := must(w.Contract(w.ctx)).Contract
+		contract.BasedOn = "" // it is set again and again
 		for from := time.Now().Truncate(day).Add(day); len(contract.Blocks) < 300; from = from.Add(time.Hour) {
 			contract.Blocks = append(contract.Blocks, api.Block{From: from, To: from.Add(time.Hour), Shares: contract.Shares})
 		}

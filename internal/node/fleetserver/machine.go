@@ -26,10 +26,10 @@ func NewMachine(applied func(*fleet.Config)) multiraft.Machine {
 	return &machine{build: format.Shipped, applied: applied, committed: func([]fleet.Outcome) {}}
 }
 
-// An outcome is the result of a command, with the version of the fleet config just after it.
+// An outcome is the result of a command, with the edition of the fleet config just after it.
 type outcome struct {
 	Refusal *fleet.Refusal `json:",omitempty"`
-	Version uint64
+	Edition fleet.Edition
 }
 
 func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, err error) {
@@ -44,9 +44,7 @@ func (m *machine) Apply(_, _ uint64, entry []byte) (applied multiraft.Applied, e
 		return applied, err
 	}
 	after := m.state.Config
-	if after != nil {
-		out.Version = after.Version
-	}
+	out.Edition = after.Edition()
 	if audited := m.state.LastAudit; audited.Number != auditedBefore {
 		applied.Block, err = json.Marshal(audited)
 		applied.Minutes = []int64{int64(audited.Number)}

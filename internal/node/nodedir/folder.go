@@ -17,6 +17,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
+	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
@@ -158,10 +159,12 @@ func (f *Folder) WithArchive(use func(*archive.Archive) error) error {
 type savedFleetConfig struct {
 	Sum         uint32          `json:"crc32"`
 	FleetConfig json.RawMessage `json:"config"`
+	// Proof is the signatures on which the node took it. The config that a cluster is founded with has none.
+	Proof []mesh.Signature `json:"proof,omitempty"`
 }
 
 // SaveFleetConfig replaces the folder's fleet config durably.
-func (f *Folder) SaveFleetConfig(c *fleet.Config) error {
+func (f *Folder) SaveFleetConfig(c *fleet.Config, proof ...mesh.Signature) error {
 	if err := f.raiseFormat(c.Format); err != nil {
 		return err
 	}
@@ -169,7 +172,7 @@ func (f *Folder) SaveFleetConfig(c *fleet.Config) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(f.Disk, f.Path(fleetConfigFile), savedFleetConfig{crc32.ChecksumIEEE(text), text})
+	return writeJSON(f.Disk, f.Path(fleetConfigFile), savedFleetConfig{crc32.ChecksumIEEE(text), text, proof})
 }
 
 // raiseFormat makes older programs refuse the folder.
@@ -184,16 +187,22 @@ func (f *Folder) raiseFormat(to format.Number) error {
 
 // LoadFleetConfig returns nil if the folder has none.
 func (f *Folder) LoadFleetConfig() (*fleet.Config, error) {
+	c, _, err := f.LoadProvenConfig()
+	return c, err
+}
+
+// LoadProvenConfig is LoadFleetConfig, with the signatures that were saved beside the config.
+func (f *Folder) LoadProvenConfig() (*fleet.Config, []mesh.Signature, error) {
 	var saved savedFleetConfig
 	if err := ReadJSON(f.Disk, f.Path(fleetConfigFile), &saved); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var text bytes.Buffer
 	if json.Compact(&text, saved.FleetConfig) != nil || crc32.ChecksumIEEE(text.Bytes()) != saved.Sum {
-		return nil, fmt.Errorf("%s fails its checksum", f.Path(fleetConfigFile))
+		return nil, nil, fmt.Errorf("%s fails its checksum", f.Path(fleetConfigFile))
 	}
 	c := new(fleet.Config)
-	return c, json.Unmarshal(saved.FleetConfig, c)
+	return c, saved.Proof, json.Unmarshal(saved.FleetConfig, c)
 }

@@ -2,6 +2,7 @@ package thief
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,13 +61,26 @@ func (n *Node) askLeader(ctx context.Context, group topology.GroupID, method str
 	return err
 }
 
+// signedOffer offers a fleet config as a node does, with the one signature that the thief has in place of every other.
+func (n *Node) signedOffer(c *fleet.Config) ([]byte, error) {
+	text, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	own, err := n.identity.Credentials.Sign(fmt.Appendf(nil, "prearm fleet config\n%x", sha256.Sum256(text)))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]any{"Config": json.RawMessage(text), "Signature": own, "Held": true, "Proof": []mesh.Signature{own, own, own}})
+}
+
 // BypassTheAPI asks the groups' leaders directly for what the API would refuse or audit, in part with
 // a token that the node has seen. It returns an error if anything changes.
 func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 	forged := *n.config
 	forged.Version = 1 << 60
 	forged.Tokens = append(slices.Clone(forged.Tokens), fleet.NewToken("ghost", fleet.Administer, "mine", forged.Tokens[0].Created))
-	offer, err := json.Marshal(forged)
+	offer, err := n.signedOffer(&forged)
 	n.askAll(ctx, "node.config", offer)
 
 	home := n.homes[0]

@@ -322,8 +322,15 @@ func TestStatesWithNoMajorityRaiseAnAlarmAndAreKept(t *testing.T) {
 		}
 		return err
 	}
+	// No three seats arrive at the same fleet config, so the token never works, and must not be confirmed.
+	makeTokenInVain := func(o *operator) error {
+		if _, err := o.client.CreateToken(o.ctx, "planted", "read"); err == nil || !strings.Contains(err.Error(), "not yet in force") {
+			return fmt.Errorf("making the token gave: %w", err)
+		}
+		return nil
+	}
 	play(t, upkeep("disputed"), crash,
-		at(3*time.Second), plantBug(misreadName(topology.Fleet, "misread"), 0, 1), plantBug(misreadName(topology.Fleet, "mangled"), 2), makeToken,
-		at(40*time.Second), warns("states_disputed", "fleet"), hasMetric(`prearm_seat_disputed{group="fleet"} 1`), untouched,
+		at(3*time.Second), plantBug(misreadName(topology.Fleet, "misread"), 0, 1), plantBug(misreadName(topology.Fleet, "mangled"), 2), makeTokenInVain,
+		at(40*time.Second), warns("states_disputed", "fleet"), hasMetric(`prearm_seat_disputed{group="fleet"} 1`), untouched, backUp,
 	).demandNoLapse(t)
 }

@@ -108,6 +108,7 @@ func (d *drill) undo(o *operator) error {
 }
 
 func (d *drill) setContract(o *operator) error {
+	d.contract.BasedOn = "" // as --overwrite does
 	status, err := o.client.SetContract(o.ctx, d.contract)
 	o.noteSale(d.contract, time.Now())
 	for _, block := range status.Contract.Blocks {

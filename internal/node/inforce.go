@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/fleet"
+	"prearm/internal/node/apiserver"
+	"prearm/internal/sys/clock"
+)
+
+// A node's fleet config is only a copy. It lags the fleet group's log, and after a start it may come from an old disk.
+// So a change is confirmed only once it is in force, and a node knows how far its own copy can be trusted.
+
+const (
+	// inForceTimeout is enough for a disk that takes 2 s a sync.
+	inForceTimeout = 10 * time.Second
+	// laggardTimeout is how long a change waits for a node that is within reach, once three hold it.
+	laggardTimeout      = time.Second
+	inForcePollInterval = 2 * time.Millisecond
+)
+
+var errNotInForce = errors.New("the fleet group's last change is not yet in force: that takes three seats that can apply it, and three nodes within reach that hold it")
+
+// holders remembers which fleet config each node has said that it holds, since this one started.
+type holders struct {
+	mu sync.Mutex
+	by map[mesh.NodeID]fleet.Edition
+}
+
+func (h *holders) note(node mesh.NodeID, held fleet.Edition) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.by == nil {
+		h.by = make(map[mesh.NodeID]fleet.Edition)
+	}
+	h.by[node] = held
+}
+
+func (h *holders) all() map[mesh.NodeID]fleet.Edition {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.by)
+}
+
+// awaitInForce waits until this node and two others hold an edition, or a later one, so that it outlasts
+// two old disks. If it is news, the other nodes within reach are given a moment to take it too.
+func (n *Node) awaitInForce(edition fleet.Edition, news bool) error {
+	ctx, cancel := context.WithTimeout(n.ctx, inForceTimeout)
+	defer cancel()
+	for !n.isInForce(edition) {
+		if !clock.Sleep(ctx, inForcePollInterval) || n.Err() != nil {
+			return errNotInForce
+		}
+	}
+	ctx, cancel = context.WithTimeout(n.ctx, laggardTimeout)
+	defer cancel()
+	for news && n.hasLaggards(edition) && clock.Sleep(ctx, inForcePollInterval) {
+	}
+	return nil
+}
+
+func (n *Node) isInForce(edition fleet.Edition) bool {
+	holding := 1
+	for node, held := range n.holders.all() {
+		if node != n.self.ID && !held.Before(edition) {
+			holding++
+		}
+	}
+	return holding >= fleetConfigQuorum && !n.FleetConfig().Edition().Before(edition)
+}
+
+func (n *Node) hasLaggards(edition fleet.Edition) bool {
+	held := n.holders.all()
+	for _, peer := range n.topology().Members() {
+		if n.mesh.Reachable(peer.ID) && held[peer.ID].Before(edition) {
+			return true
+		}
+	}
+	return false
+}
+
+// standing says how far this node's fleet config can be trusted. A confirmed change is on three disks,
+// and at most two are old (promise 6). So a node has caught up once no member holds a newer config, or
+// the fleet group's leader has said so. It then stays so until it stops.
+func (n *Node) standing() apiserver.Standing {
+	own := n.FleetConfig()
+	switch {
+	case own == nil:
+		return apiserver.Unchecked
+	case n.caughtUp.Load():
+		return apiserver.CaughtUp
+	}
+	members, held, agreeing := own.Topology.Members(), n.holders.all(), 0
+	for _, peer := range members {
+		if edition, heard := held[peer.ID]; heard && peer.ID != n.self.ID && !own.Edition().Before(edition) {
+			agreeing++
+		}
+	}
+	if agreeing >= max(len(members)-1, fleetConfigQuorum) {
+		n.caughtUp.Store(true)
+		return apiserver.CaughtUp
+	}
+	if agreeing >= fleetConfigQuorum {
+		n.compared.Store(true)
+	}
+	if n.compared.Load() {
+		return apiserver.Compared
+	}
+	return apiserver.Unchecked
+}
+
+// catchUp returns once the node has caught up. It does not wait for a request to ask, as the quorum may be gone by then.
+func (n *Node) catchUp() {
+	for clock.Sleep(n.ctx, mesh.PingInterval) && n.standing() != apiserver.CaughtUp {
+		if n.fleetServer.Leader() == topology.Nobody {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(n.ctx, inForceTimeout)
+		if n.fleetServer.CatchUp(ctx) == nil {
+			n.caughtUp.Store(true)
+		}
+		cancel()
+	}
+}
