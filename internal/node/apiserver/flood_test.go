@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,8 +57,7 @@ func TestNoNumberOfConnectionsKeepsAnOperatorOut(t *testing.T) {
 			w.Error("an operator's stream was closed to make room for strangers")
 		}
 		_, metrics := w.request(http.MethodGet, "/metrics", w.profile.Token, nil)
-		var closed int
-		fmt.Sscan(string(regexp.MustCompile(`(?m)^prearm_api_closed_connections_total (\d+)`).FindSubmatch(metrics)[1]), &closed)
+		closed := must(strconv.Atoi(string(regexp.MustCompile(`(?m)^prearm_api_closed_connections_total (\d+)`).FindSubmatch(metrics)[1])))
 		if closed < strangers-door.Hall {
 			w.Errorf("only %d of %d strangers' connections were closed", closed, strangers)
 		}
@@ -77,10 +77,10 @@ func TestHomesHandshakesAreRationedAndAnOperatorsAreNot(t *testing.T) {
 			time.Sleep(time.Microsecond) // for the node to accept the last
 			homes.Go(func() {
 				conn, err := w.greet(seal.HomeProtocol, "http/1.1")
-				defer conn.Close()
 				if err == nil {
 					taken.Add(1)
 				}
+				conn.Close()
 			})
 		}
 		homes.Wait()

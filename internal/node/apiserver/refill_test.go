@@ -20,9 +20,15 @@ import (
 
 // fullSizeRegions are those of the full-size scenarios.
 var fullSizeRegions = []bootstrap.RegionSpec{
-	{Name: "north", Devices: 72_000, MW: 54}, {Name: "central", Devices: 54_000, MW: 40.5}, {Name: "south", Devices: 36_000, MW: 27},
-	{Name: "east", Devices: 26_000, MW: 19.5}, {Name: "west", Devices: 20_000, MW: 15}, {Name: "coast", Devices: 14_000, MW: 10.5},
-	{Name: "valley", Devices: 10_000, MW: 7.5}, {Name: "uplands", Devices: 6000, MW: 4.5}, {Name: "islands", Devices: 2000, MW: 1.5},
+	{Name: "north", Devices: 72_000, MW: 54},
+	{Name: "central", Devices: 54_000, MW: 40.5},
+	{Name: "south", Devices: 36_000, MW: 27},
+	{Name: "east", Devices: 26_000, MW: 19.5},
+	{Name: "west", Devices: 20_000, MW: 15},
+	{Name: "coast", Devices: 14_000, MW: 10.5},
+	{Name: "valley", Devices: 10_000, MW: 7.5},
+	{Name: "uplands", Devices: 6000, MW: 4.5},
+	{Name: "islands", Devices: 2000, MW: 1.5},
 }
 
 // A slowLine is the line into one node. Its senders take turns, a TLS record at a time. It loses nothing and has no queue.

@@ -65,10 +65,12 @@ var plants = []plant{
 	},
 	{
 		"a leader reads its floor without committing an entry", "stalled-disks", "capacity",
-		in("internal/node/shardserver:proposer.do", "j.done = make(chan struct{})", `if j.done = make(chan struct{}); j.patient {
-			_ = p.read(ctx, func(sh *shard.Shard) { j.result = &result{summary: sh.Summary()} })
-			return nil
-		}`),
+		in("internal/node/shardserver:proposer.barrier", "j, err := p.nextBarrier(patient)", `if patient {
+			var summary shard.Summary
+			_ = p.read(ctx, func(sh *shard.Shard) { summary = sh.Summary() })
+			return summary, nil
+		}
+		j, err := p.nextBarrier(patient)`),
 	},
 	{
 		"the API reports a floor that it could not read", "lost-majority", "capacity",
