@@ -243,3 +243,18 @@ Each was judged by someone who wrote neither the check nor its change. Each has 
 | harsh 4100172 | The plans passed a contract that had shrunk. | The contract had not been confirmed, since three nodes were down. Its lease now begins at the confirmation, but only for as long as more than two are down. |
 
 `contained` in slow 9700035 and harsh 9700021 was not loosened. No liar is to blame there, but the shortfall is the system's, and that is its only alarm.
+
+## Three that had stayed open
+
+| what the checker said | its mistake | what must still fail |
+|---|---|---|
+| Reports could have been placed, though the meter's boot that saw their dip never had the right time, and nothing connected it. | [No system can place them](ties.md#what-no-system-can-know). | The same, with one second of the right time, or a node's clock that the boot before or after also read. |
+| Homes were not handed back within 46 s of the contract's sustain time, on plans that a thief had given a longer one. | A home knows the contract only from its plan. A thief's plan is now held to the envelope. | Such a home 46 s after the release, and any home on a plan of the cluster's. |
+| A sloping spike of 30 ms was an event with no statement. | It knew only spikes with sheer edges. A fall and rise of under 150 ms in all may now make an event or not. | A spike that lasts for three samples, and a slow brief touch. |
+
+## Checks that were too loose
+
+A cut of some of a region's homes excused any shortfall of the whole region. It now excuses only those homes' ratings. Three guards that had no test have one:
+that only an early response is old, that `contained` allows an excess only near a fault, and that a fall is measured at any frequency above the release level.
+
+`faulty-sensors` has 5% of its sensors fail again, as it first had, and `sustain-ends` demands the promised 2.5% a second. `just-outlasted` still allows 3%, since it misses 2.5% now and then: that is [H20](bugs/H20-uneven-ends-of-the-sustain-time.md).

@@ -95,10 +95,11 @@ In the middle of such a day a date is about 90 s wide, so a faulty sensor's repo
 **Two worlds.** The meter is dead, and nodes and homes have power only round one of two like dips, 20 s apart. In one world that is the first dip, and the nodes' clocks are right. In the other it is the second, and they are 20 s slow.
 Every clock reads the same in both at every message, so a system gives one answer in both, and only `unplaced` is true in both (`TestReportsAreUnplacedInTwoWorldsThatLookTheSame`). That is why [a reply is a clue](../docs/promises.md) only if the meter could read its clock.
 
-**A boot of the meter that nothing connects.** The grid has like dips at 62 s and 82 s. The meter, the nodes and the homes all have power for 32 s round just one of them, and none from 8 s until then, or from then until 100 s.
-The meter's wall clock is wrong for that whole boot, so its samples are refused or erased, and the operator imports the true recording. In one world the power comes at 40 s, and the meter is 24 h fast. In the other it comes at 60 s,
+**A boot of the meter that nothing connects.** The grid has like dips at 62 s and 82 s. The meter, the nodes and the homes all have power for 24 s round just one of them, and none from 8 s until then, or from then until 100 s.
+The meter's wall clock is wrong for that whole boot, so its samples are refused or erased, and the operator imports the true recording. In one world the power comes at 48 s, and the meter is 24 h fast. In the other it comes at 68 s,
 and every wall clock is 20 s further behind. Every post, trip and report is the same in both, and so is the import. The system knows that the reports belong to the dip that the meter saw, but not which of the recording's dips that was.
-Only `unplaced` is true in both. Unlike the first case, [the promise does not allow for this one](audits.md#open).
+Only `unplaced` is true in both (`TestReportsAreUnplacedInTwoWorldsWithABootThatNothingConnects`). So such a boot counts as having seen a dip only if a sound run, or a node's clock that another boot also read, connects it.
+As first written this pair was unsound: with 32 s of power, the second world held both dips.
 
 **A recording that is out by just the time between twins.** Let the grid have like dips at 0 and at T, and let the homes answer only the one at T. A recording of the first alone, with its clock T fast, has the same bytes as a true recording of the second.
 The reports and the ties are the same too. So nothing can tell, and the statement says that it trusted the recording. The same goes for `trust wall`. If the dips are unlike, the shard's reports [show it](placement.md#what-it-cannot-know).

@@ -22,6 +22,15 @@ type meterBoot struct {
 	saw []span
 	// unread are the times at which some node was running, with a clock that the meter could not read.
 	unread []span
+	// read are the clocks that it could read, and sound says that it had the right time at some moment.
+	read  []nodeClock
+	sound bool
+}
+
+// A nodeClock is the monotonic clock of one boot of a node.
+type nodeClock struct {
+	node int
+	boot span
 }
 
 // findMeterBoots lists the meter's boots.
@@ -29,25 +38,47 @@ func (w *world) findMeterBoots() {
 	always := span{-forever, w.Duration}
 	// A meter that reads the wrong frequency, or has the wrong time, still reads the nodes' clocks.
 	notLive := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.Hz == 0 && f.By == 0 })
+	wrongTime := w.faultSpans(func(f history.Fault) bool { return f.Do == "meter" && f.By != 0 })
 	w.meterBoots = nil
 	for _, boot := range always.less(w.faultSpans(func(f history.Fault) bool { return f.Do == "reboot_meter" })) {
 		live := longEnough(boot.less(notLive))
 		if len(live) == 0 {
 			continue
 		}
-		var unread []span
+		b := meterBoot{
+			saw:   append(boot.less(notLive), span{live[0].from, live[len(live)-1].to}),
+			sound: len(boot.less(slices.Concat(notLive, wrongTime))) > 0,
+		}
 		for node := range w.nodeCount() {
 			away := w.faultSpans(func(f history.Fault) bool { return slices.Contains(f.Nodes, node) && (stops(f) || f.Do == "pause") })
 			reached := longEnough(boot.less(slices.Concat(notLive, away)))
 			for _, nodeBoot := range w.bootsOf(node) {
-				if !slices.ContainsFunc(reached, func(s span) bool { return s.from < nodeBoot.to && nodeBoot.from < s.to }) {
-					unread = append(unread, nodeBoot.less(away)...)
+				if slices.ContainsFunc(reached, func(s span) bool { return s.from < nodeBoot.to && nodeBoot.from < s.to }) {
+					b.read = append(b.read, nodeClock{node, nodeBoot})
+				} else {
+					b.unread = append(b.unread, nodeBoot.less(away)...)
 				}
 			}
 		}
-		saw := append(boot.less(notLive), span{live[0].from, live[len(live)-1].to})
-		w.meterBoots = append(w.meterBoots, meterBoot{saw, unread})
+		w.meterBoots = append(w.meterBoots, b)
 	}
+	for i := range w.meterBoots {
+		if !w.isConnected(i) {
+			w.meterBoots[i].saw = nil
+		}
+	}
+}
+
+// isConnected reports whether anything can say when a boot of the meter was: a time at which its own clock
+// was right, or a node's clock that another boot also read. If not, nothing can say which dip it saw.
+func (w *world) isConnected(i int) bool {
+	boot := w.meterBoots[i]
+	for j, other := range w.meterBoots {
+		if j != i && slices.ContainsFunc(boot.read, func(c nodeClock) bool { return slices.Contains(other.read, c) }) {
+			return true
+		}
+	}
+	return boot.sound
 }
 
 func longEnough(spans []span) []span {

@@ -28,7 +28,22 @@ func unread(s *story, h *home) {
 	unplacedDespite(faultOf("meter", 30, 100), faultOf("kill", 40, 41, 0, 1, 2, 3, 4))(s, h)
 }
 
+// neverRight is such a story in which the meter's boot that saw the dip, from 2 s to 60 s, had the wrong time
+// until the given second. The nodes lose power at the others.
+func neverRight(until float64, kills ...float64) func(*story, *home) {
+	faults := []history.Fault{faultOf("reboot_meter", 2, 2), faultOf("reboot_meter", 60, 60), {Do: "meter", From: at(2), Until: at(until), By: time.Hour}}
+	for _, kill := range kills {
+		faults = append(faults, faultOf("kill", kill, kill, 0, 1, 2, 3, 4))
+	}
+	return unplacedDespite(faults...)
+}
+
 var clockClues = []doctoring{
+	{"nothing connects a boot of the meter that never had the right time", "", "", neverRight(60, 2, 60)},
+	{"a second of the right time does", "settlement energy", couldBePlaced, neverRight(59, 2, 60)},
+	{"so does a clock that the boot before read", "settlement energy", couldBePlaced, neverRight(60, 60)},
+	{"or the boot after", "settlement energy", couldBePlaced, neverRight(60, 2)},
+
 	{"the meter never reads the clocks that the nodes boot with", "", "", unread},
 	{"but they only crashed, and kept their clocks", "settlement energy", couldBePlaced, func(s *story, h *home) {
 		unread(s, h)

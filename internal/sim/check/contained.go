@@ -110,7 +110,7 @@ func (f *fleet) checkHonestPlans(i int) {
 		tick, said := f.totals.tick(call.from), call.regions[i]
 		// With no liars the region would have its share, if its homes could spare it.
 		due := min(enough*f.share(i, call.from), float64(sums.able[tick])*usable)
-		slack := found.liars + found.rating
+		slack := found.liars + found.rating + max(f.partlyCut(i, call.from), f.partlyCut(i, call.to))
 		switch planned, acknowledged := float64(sums.planned[tick]), float64(sums.acknowledged[c]); {
 		case planned < due-slack-f.heldByOldResponses(i, call):
 			promise.breaks(func() string {

@@ -22,7 +22,7 @@ const (
 
 func (f *fleet) checkEvents() {
 	promise := &f.findings.Settlement
-	sure := f.trace.without(readThrice - 1)
+	sure := f.trace.without(readThrice - 1).withoutSpikes(readThrice - 1)
 	for _, event := range sure.stays(releaseHz-meterUncertaintyHz, triggerHz-meterUncertaintyHz, eventGap-meterUncertainty) {
 		// The meter stops with the run, and must have had time to see the dip.
 		event.to = min(event.to, f.Duration-actWithin)

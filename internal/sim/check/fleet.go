@@ -256,25 +256,36 @@ func (f *fleet) excused(region int) []span {
 	return spans
 }
 
-// dipsAndCuts returns each dip with the target wait after it, and each of the region's cuts with the 30 s after it.
+// dipsAndCuts returns each dip with the target wait after it, and each cut of the whole region with the 30 s after it.
 func (f *fleet) dipsAndCuts(region int) (spans []span) {
 	wait := targetWait(&f.Run)
 	for _, s := range f.trace.activations(0) {
 		spans = append(spans, span{s.from, s.to + wait})
 	}
 	for _, c := range f.cuts {
-		if c.region == region {
+		if c.region == region && !c.partial {
 			spans = append(spans, span{c.from, c.to + afterCut})
 		}
 	}
 	return spans
 }
 
+// partlyCut returns the ratings of a region's homes that a cut of only some has struck, at a time or in the 30 s before it.
+// Such a cut excuses no more than that.
+func (f *fleet) partlyCut(region int, t time.Duration) (watts float64) {
+	for i, c := range f.cuts {
+		if c.region == region && c.partial && (span{c.from, c.to + afterCut}).has(t) {
+			watts += f.findings.cuts[i].ratings
+		}
+	}
+	return watts
+}
+
 // shortfall returns how far a region's deliverable power is under 97% of its share, less one device.
 func (f *fleet) shortfall(region, tick int) float64 {
 	t := f.totals.time(tick)
 	watts := float64(f.totals.regions[region].deliverable(f.droopAt(t))[tick])
-	return max(0, enough*f.share(region, t)-f.findings.regions[region].rating-watts)
+	return max(0, enough*f.share(region, t)-f.findings.regions[region].rating-watts-f.partlyCut(region, t))
 }
 
 // measureRegion returns a region's figures, and whether it never had a shortfall that nothing allows.
@@ -291,7 +302,7 @@ func (f *fleet) measureRegion(i int, excused [][]span) (_ Region, kept bool) {
 			r.LiarsRating = part(liars, share)
 		}
 		if !anyHas(excused[i], t) {
-			r.DeliverableMin = min(r.DeliverableMin, r.DeliverableEnd)
+			r.DeliverableMin = min(r.DeliverableMin, part(watts+f.partlyCut(i, t), share))
 			kept = kept && (f.shortfall(i, tick) == 0 || f.shortByExcess(i, tick, excused))
 		}
 	}

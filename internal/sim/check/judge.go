@@ -87,7 +87,10 @@ type regionFindings struct {
 	liars   float64 // the sum of the liars' ratings
 }
 
-type cutFindings struct{ plan, saved []Millis }
+type cutFindings struct {
+	plan, saved []Millis
+	ratings     float64 // of the homes that it struck
+}
 
 func newFindings(w *world) *findings {
 	return &findings{
@@ -123,7 +126,7 @@ func (f *findings) add(o *findings) {
 		f.dips[i].OnFallback += dip.OnFallback
 	}
 	for i, c := range o.cuts {
-		f.cuts[i] = cutFindings{append(f.cuts[i].plan, c.plan...), append(f.cuts[i].saved, c.saved...)}
+		f.cuts[i] = cutFindings{append(f.cuts[i].plan, c.plan...), append(f.cuts[i].saved, c.saved...), f.cuts[i].ratings + c.ratings}
 	}
 	for i, duty := range o.duty {
 		f.duty[i] = append(f.duty[i], duty...)

@@ -162,6 +162,20 @@ func TestACutOfSomeHomesExcusesNoOthers(t *testing.T) {
 	}
 }
 
+func TestACutOfSomeHomesExcusesOnlyTheirRatings(t *testing.T) {
+	s := faultless()
+	s.run.Faults = []history.Fault{{Do: "cut_region", Region: "north", Share: 0.02, From: at(30), Until: at(35)}}
+	for _, h := range s.homes[:10] {
+		h.facts["weak"], h.facts["strong"] = able(31, 0), able(60, 2000)
+	}
+	for _, h := range s.homes[:2] {
+		h.facts["cut off"] = fact{30, func(l *history.Lane, at history.Time, i int) { l.CutOff(at, i, after(30)) }}
+	}
+	summary := s.judge(t)
+	expect(t, "the least deliverable", summary.Regions[0].DeliverableMin, 0.94)
+	expect(t, "whether waits count", summary.Counts, false)
+}
+
 func TestAHomeWithAFaultySensorLapsesLikeAnyOther(t *testing.T) {
 	s := faultless()
 	h := s.homes[0]

@@ -129,8 +129,18 @@ var changesInADip = []doctoring{
 	{"the south grows as far as the larger contract has room", "", "", func(s *story, _ *home) { movedSouth(s, 50_000, 5) }},
 	{"or further", "overshoot", "at 18.000 s the plans in force in the fleet", func(s *story, _ *home) { movedSouth(s, 50_000, 6) }},
 	{"a liar is not blamed for the north's excess", "", "", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 43) }},
+	{"unless no node has had a fault", "contained", "the honest homes of south", func(s *story, _ *home) {
+		shortBesideALiar(s, 53_000, 43)
+		s.run.Faults = nil
+	}},
 	{"but is for more than that", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_200, 43) }},
 	{"or over a lease after it", "contained", "the honest homes of south", func(s *story, _ *home) { shortBesideALiar(s, 53_000, 45.5) }},
+}
+
+func TestOnlyAResponseThatBeganWithinALeaseOfAChangeIsOld(t *testing.T) {
+	w := world{contracts: []contract{{}, {from: after(12), binds: after(17)}}}
+	expect(t, "from when an early response is old", w.oldFrom(after(16.9)), after(12))
+	expect(t, "from when a later one is", w.oldFrom(after(17)), forever)
 }
 
 // The north's responses are 47.5 kW over its new limit, until 39 s. The south owes 97% of its share, less 2 kW.

@@ -215,6 +215,8 @@ var doctorings = []doctoring{
 	{"a glitch is passed over", "", "", func(s *story, _ *home) { glitch(s, 0, 0.1) }},
 	{"a glitch is settled", "settlement", "covers 0 events", func(s *story, _ *home) { glitch(s, 0, 0.1); invent(s) }},
 	{"a dip of three samples is passed over", "settlement", "0 statements", func(s *story, _ *home) { glitch(s, 0, 0.15) }},
+	{"a sloping spike is passed over", "", "", func(s *story, _ *home) { glitch(s, 0.033, 0.03) }},
+	{"one that lasts for three samples is passed over", "settlement", "0 statements", func(s *story, _ *home) { glitch(s, 0.033, 0.12) }},
 	{"a brief touch is passed over", "settlement", "0 statements", func(s *story, _ *home) { glitch(s, 1, 0.01) }},
 
 	{"105% in force", "", "", func(s *story, _ *home) { raise(s, 5, plan.Curve{Watts: 2000}) }},

@@ -183,6 +183,9 @@ func (d *device) replay(life *history.Life) {
 		d.findings.unsaved += count(d.awaitsSaving())
 	}
 	d.findings.lapsed += count(d.lapsed)
+	for i, c := range d.cuts {
+		d.findings.cuts[i].ratings += float64(d.life.Rating) * float64(count(d.struckBy(c)))
+	}
 }
 
 // struckBy reports whether a cut strikes this home.

@@ -85,3 +85,14 @@ func TestAFallIsMeasuredOverOneSecondAfterTheRelease(t *testing.T) {
 		t.Errorf("a ramp falls by %v of the contract in a second, and all homes at once by %v", ramp, atOnce)
 	}
 }
+
+func TestAFallIsMeasuredWhileFrequencyMovesAboveTheReleaseLevel(t *testing.T) {
+	s := faultless()
+	s.run.Frequency = append(s.run.Frequency, history.Point{At: after(25), Hz: 50}, history.Point{At: after(35), Hz: 49.9})
+	for _, h := range s.homes {
+		h.move("restored", 30)
+	}
+	if fall := s.judge(t).FallMax; fall < 0.99 {
+		t.Errorf("all homes at once fall by %v of the contract in a second", fall)
+	}
+}

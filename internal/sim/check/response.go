@@ -381,7 +381,7 @@ func (d *device) checkHandBack(i int, a activation) {
 		}
 		// Until this activation's own response begins, any setpoint is the last one's, whose load is still off.
 		if m.asked != 0 && (!asked || m.started && !started) {
-			ends = min(a.to, released, m.from+d.Sustain)
+			ends = min(a.to, released, m.from+d.sustainOf(m.version))
 			asked, started = true, m.started
 		}
 		if due := ends + restoreWithin + actWithin; m.asked != 0 && m.to > due {

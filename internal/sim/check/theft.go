@@ -81,6 +81,15 @@ func (d *device) isThiefs(version uint64, by time.Duration) bool {
 	})
 }
 
+// sustainOf returns the longest sustain time that a plan may have. A home knows the contract only from its
+// plans, so a thief's is held to the envelope alone.
+func (d *device) sustainOf(version uint64) time.Duration {
+	if g := d.grant(version); g != nil && g.forged {
+		return d.life.Envelope.Hold - restoreWithin
+	}
+	return d.Sustain
+}
+
 // clustersInForce returns the curves in force at a moment, less those that are the thief's.
 func (d *device) clustersInForce(m *moment) [3]history.Curve {
 	curves := m.inForce()

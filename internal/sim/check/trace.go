@@ -107,6 +107,23 @@ func (f trace) without(longest time.Duration) trace {
 	return f
 }
 
+// withoutSpikes returns the trace less any fall and rise that together take no longer than the given time, however
+// they slope. A meter reads those too seldom to be sure of them.
+func (f trace) withoutSpikes(longest time.Duration) trace {
+	f = slices.Clone(f)
+	for i := 0; i+2 < len(f); i++ {
+		lowest := f[i+1].Hz
+		for j := i + 2; j < len(f) && f[j].At-f[i].At <= longest; j++ {
+			if min(f[i].Hz, f[j].Hz)-lowest >= releaseHz-triggerHz {
+				f = slices.Delete(f, i+1, j)
+				break
+			}
+			lowest = min(lowest, f[j].Hz)
+		}
+	}
+	return f
+}
+
 // stays returns the spans in which the frequency is under one level and reaches a lower one. Spans
 // that are less than gap apart count as one, even if only one of them reaches the lower level.
 func (f trace) stays(under, touch float64, gap time.Duration) []span {

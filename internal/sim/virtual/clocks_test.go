@@ -237,6 +237,28 @@ func TestReportsAreUnplacedInTwoWorldsThatLookTheSame(t *testing.T) {
 	}
 }
 
+// Like dips at 62 s and 82 s. All has power for 24 s round just one of them, and the meter has the wrong time for that whole boot.
+// In the second world that is 20 s later, and every wall clock is 20 s further behind. Only unplaced is true in both.
+func TestReportsAreUnplacedInTwoWorldsWithABootThatNothingConnects(t *testing.T) {
+	const text = `{name: unconnected-%d, seed: 1, duration: 130s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
+		frequency: {points: [[0s, 50], [62s, 50], [62.5s, 49.6], [66s, 49.6], [66.5s, 50], [82s, 50], [82.5s, 49.6], [86s, 49.6], [86.5s, 50]]},
+		faults: [%s]}`
+	dark := func(from, to int) string {
+		return fmt.Sprintf(`{at: %ds, for: %ds, do: reboot_meter}, {at: %[1]ds, for: %[2]ds, do: kill, node: all}, {at: %[1]ds, for: %[2]ds, do: reboot_devices, share: 1}, `, from, to-from)
+	}
+	for world, faults := range []string{
+		dark(8, 48) + dark(72, 100) + "{at: 15s, for: 80s, do: meter, by: 24h}",
+		dark(8, 68) + dark(92, 100) + "{at: 15s, for: 80s, do: meter, by: 23h59m40s}, {at: 10s, for: 85s, do: clock, node: all, by: -20s}",
+	} {
+		t.Run(fmt.Sprint(world), func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(text, world, faults)), powerLoss)
+			o.demand(t, o.Records == 120 && o.UnplacedRecords == 120, "%d of %d records are unplaced, want all 120", o.UnplacedRecords, o.Records)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		})
+	}
+}
+
 // The meter is a day fast for the whole of the boot that sees the first of two like dips. The nodes lose power in that
 // boot, so only it reads the clocks that date the reports. But it also read the clocks that the boot before had read.
 func TestAMeterThatNeverHadTheRightTimeStillPlacesReports(t *testing.T) {

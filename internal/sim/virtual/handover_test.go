@@ -106,7 +106,7 @@ func TestHandOver(t *testing.T) {
 		},
 		"faulty-sensors": func(t *testing.T) *scenario.Scenario {
 			s := northCut(t)
-			s.Fleet.Stuck.Share = 0.02 // as many as a lender keeps room for
+			s.Fleet.Stuck.Share = 0.05
 			return s
 		},
 		"replies-lost":      func(t *testing.T) *scenario.Scenario { return losing(northCut(t), scenario.Replies, 0) },

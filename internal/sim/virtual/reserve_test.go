@@ -1,6 +1,10 @@
 package virtual
 
-import "testing"
+import (
+	"testing"
+
+	"prearm/internal/sys/known"
+)
 
 func TestAGlitchIsNoEvent(t *testing.T) {
 	t.Parallel()
@@ -24,8 +28,8 @@ regions: [{name: north, devices: 4000, mw: 3}]
 frequency: {points: [[0s, 50], [2s, 50], [3s, 49.6], [120s, 49.6], [120.4s, 50]]}
 `), crash)
 	o.demandRecovery(t)
-	// All at once would be 0.1. Chance moves so small a fleet's rate by a tenth.
-	o.demand(t, o.ReturnRateMax <= 0.03, "load came back at %v of the contract a second", o.ReturnRateMax)
+	// All at once would be 0.1.
+	o.demand(t, o.ReturnRateMax <= 0.025, "load came back at %v of the contract a second", o.ReturnRateMax)
 	t.Logf("return rate %v", o.ReturnRateMax)
 }
 
@@ -39,9 +43,25 @@ regions: [{name: north, devices: 12000, mw: 9}]
 frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
 `), crash)
 	o.demandRecovery(t)
-	// The limit is that of sustainEnds: no shard evens out the own moments.
+	// The promise is 0.025, which this fleet misses now and then: see the next test.
 	o.demand(t, o.RestoreRateMax <= 0.03, "load came back at %v of the contract a second", o.RestoreRateMax)
 	t.Logf("restore rate %v", o.RestoreRateMax)
+}
+
+// No shard evens out the moments at which responses that outlast the sustain time end.
+func TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "H20", "load came back at") {
+		return
+	}
+	o := play(t, parsed(t, `
+name: outlasted-by-few
+duration: 120s
+contract: {sustain: 60s}
+regions: [{name: north, devices: 400, mw: 0.3}]
+frequency: {points: [[0s, 50], [4s, 50], [5s, 49.6], [66s, 49.6], [66.4s, 50]]}
+`), crash)
+	o.demand(t, o.RestoreRateMax <= 0.025, "load came back at %v of the contract a second", o.RestoreRateMax)
 }
 
 // drained is a dip of nearly the sustain time, in a fleet of batteries that offers only 120% of its contract.
