@@ -12,7 +12,7 @@ import (
 type Capacity struct {
 	Time    time.Time        `json:"time" doc:"When the reading began, by the cluster's clock."`
 	Node    int              `json:"node" doc:"The node that read it."`
-	Product contract.Product `json:"product" enum:"static,droop" doc:"The product that shards are ordered to provide now."`
+	Product contract.Product `json:"product" enum:"static,droop" doc:"The product that is sold now."`
 	Change  *Change          `json:"change,omitempty" doc:"Present while a change of contract rolls out."`
 
 	Fleet    Reserve        `json:"fleet"`
@@ -35,7 +35,7 @@ type Reserve struct {
 	Ordered    unit.Watts `json:"ordered_w" doc:"The share that shards are ordered to fill now. During a change it is the lesser of the old and the new."`
 	ShareLimit unit.Watts `json:"share_limit_w" doc:"The share that bounds the plans in force. During a change it is still the old one."`
 
-	Armed     unit.Watts `json:"armed_w" doc:"The floor: what is surely armed. A shard that was not heard adds nothing."`
+	Armed     unit.Watts `json:"armed_w" doc:"The floor: what is surely armed for the product that is sold. Under static, that is the floor at the trigger. A shard that was not heard adds nothing."`
 	Ceiling   unit.Watts `json:"ceiling_w" doc:"What might respond."`
 	Shortfall unit.Watts `json:"shortfall_w" doc:"How far armed_w is below share_w."`
 	Planned   unit.Watts `json:"planned_w" doc:"The newest plans sent, acknowledged or not."`

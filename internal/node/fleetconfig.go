@@ -11,6 +11,7 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
+	"prearm/internal/core/shard"
 	"prearm/internal/node/nodedir"
 )
 
@@ -160,4 +161,10 @@ func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*offer) {
 			}
 		}
 	}
+}
+
+// assignment returns what is asked of a shard now, by the fleet config and its schedule.
+func (n *Node) assignment(id shard.ID) shard.Assignment {
+	clocks := n.mesh.Clocks()
+	return n.fleetConfig.Load().At(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)).Assignment(id)
 }

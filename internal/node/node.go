@@ -270,7 +270,7 @@ func (n *Node) assemble(p ports) {
 	n.onClose(n.host.Shutdown)
 	n.shardServer = shardserver.New(shardserver.Config{
 		Mesh: n.mesh, Host: n.host, Archive: n.archive, Clock: n.cfg.World.Clock, Topology: n.topology, Expiry: n.expiry, Barred: n.barred,
-		Assignment: func(id shard.ID) shard.Assignment { return n.fleetConfig.Load().Assignment(id) },
+		Assignment: n.assignment,
 		LeastShare: func(id shard.ID) unit.Watts { return n.fleetConfig.Load().LeastShare(id) },
 		Format:     n.format, Build: n.cfg.Build,
 	})

@@ -38,6 +38,18 @@ func (s Schedule) At(t unit.UTC) Contract {
 	return s.Standing
 }
 
+// LastEdge returns the last time, up to t, at which a block began or ended; or zero.
+func (s Schedule) LastEdge(t unit.UTC) (last unit.UTC) {
+	for _, block := range s.Blocks {
+		for _, edge := range []unit.UTC{block.From, block.To} {
+			if edge <= t {
+				last = edge
+			}
+		}
+	}
+	return last
+}
+
 // Check says what is wrong with the schedule, for a fleet with the given regions.
 func (s Schedule) Check(regions []string) error {
 	if err := s.Standing.Check(regions); err != nil {

@@ -123,7 +123,7 @@ func (c *Config) Assignment(id shard.ID) shard.Assignment {
 		Hold: c.Rollout.Relearning, Loss: c.Losses[topology.GroupID(id)],
 		LastTheft: c.Keys.LastTheft, ReturnTimeout: c.Envelope.ReturnTimeout(),
 		Share: share, Cover: c.Rollout.Ordered.Cover(region.Name), Devices: (region.Devices + shards - 1) / shards,
-		LoanCut: c.Rollout.LoanCut, Crossing: c.Rollout.crossing(),
+		Sold: c.Rollout.Due.Product, LoanCut: c.Rollout.LoanCut, Crossing: c.Rollout.crossing(),
 		Staggered: handover.Staggered(c.Rollout.Ordered, region.Name),
 	}
 }

@@ -25,7 +25,7 @@ func (s *State) found(c *Config) string {
 // than the books, so they get its sale and its last export.
 func (s *State) adopt(c *Config) {
 	s.Config = c
-	s.sell(c.Rollout)
+	s.Sales.adopt(c.Schedule, c.Rollout.Since, s.Time)
 	if since := s.exportedBefore(); c.Retention.Before > since {
 		s.Exports = append(s.Exports, Export{Since: since, Before: c.Retention.Before, SHA256: c.Retention.SHA256})
 	}
@@ -40,7 +40,7 @@ func (s *State) reshape(r *Reshape) (string, *Refusal) {
 	return r.Why, nil
 }
 
-func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refusal) {
+func (s *State) amend(schedule contract.Schedule, version uint64, now Now) (string, *Refusal) {
 	if version != 0 && version != s.Config.Version {
 		return "", refuse(Conflict, "the contract may have changed meanwhile: try again")
 	}
@@ -58,7 +58,8 @@ func (s *State) amend(schedule contract.Schedule, version uint64) (string, *Refu
 	}
 	s.Config = s.Config.next()
 	s.Config.Schedule = schedule
-	s.advance(&Advance{})
+	s.Sales.sell(schedule, now.Cluster, max(now.Cluster, now.Meter))
+	s.advance(&Advance{}, now)
 	return action, nil
 }
 
@@ -72,12 +73,11 @@ func describeSchedule(s contract.Schedule) string {
 	return text.String()
 }
 
-func (s *State) advance(step *Advance) string {
+func (s *State) advance(step *Advance, now Now) string {
 	switch rollout := s.Config.Rollout; {
-	case s.Config.ChangeDue(s.Time):
+	case s.Config.ChangeDue(now):
 		s.Config = s.Config.next()
-		s.Config.Rollout = rollout.begin(s.Config.Schedule.At(s.Time), s.Time)
-		s.sell(s.Config.Rollout)
+		s.Config.Rollout = rollout.begin(s.Config.due(now), s.Time)
 		return "began a scheduled change to " + describe(s.Config.Rollout.Due)
 	case rollout.Shrinking && step.Shrunk == rollout.Revision:
 		s.Config = s.Config.next()

@@ -193,6 +193,3 @@ func (c *Config) staticShares(summaries []shard.Summary, excess unit.Watts) map[
 func (c *Config) isCurrent(s *shard.Summary) bool {
 	return s.Assignment.Epoch == c.Epoch && s.Assignment.Revision == c.Rollout.Revision
 }
-
-// ChangeDue reports whether the schedule asks for a change that has not begun.
-func (c *Config) ChangeDue(now unit.UTC) bool { return !c.Schedule.At(now).Equal(c.Rollout.Due) }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/core/timeline"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 func droop() contract.Terms {
@@ -318,5 +320,22 @@ func TestShallowStepsDoNotKeepATinyRegionShort(t *testing.T) {
 			h.dark = false
 		}
 		w.until("filling the share", 8*time.Second, func() bool { return w.deliverable(r) >= 90 })
+	}
+}
+
+// The static product is sold, and the shard is still on the droop line. That gives next to nothing at the trigger.
+func TestDroopPlansAreNotAvailableToAStaticContract(t *testing.T) {
+	paid := func(sold contract.Product) (wattMillis int64) {
+		w := newWorld(t, 1, droop(), 100)
+		r := w.regions[0]
+		w.reorder(r, func(o *shard.Assignment) { o.Sold = sold })
+		w.run(2 * time.Minute)
+		for _, period := range r.Availability(0, unit.LastUTC, timeline.Evidence{TrustWall: true}) {
+			wattMillis += period.WattMillis
+		}
+		return wattMillis
+	}
+	if static, droop := paid(contract.Static), paid(contract.Droop); droop == 0 || static > droop/50 {
+		t.Errorf("the same plans count for %d watt-milliseconds under droop, and %d under static", droop, static)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -72,7 +73,8 @@ func (s *Server) read(ctx context.Context, t topology.Topology, timeout time.Dur
 func (s *Server) capacity(ctx context.Context) api.Capacity {
 	began := s.now()
 	readings := s.read(ctx, s.cfg.FleetConfig().Topology, summaryTimeout)
-	c := capacityOf(s.cfg.FleetConfig(), readings, began)
+	clocks := s.cfg.Clocks()
+	c := capacityOf(s.cfg.FleetConfig().At(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)), readings, began)
 	c.Node = int(s.cfg.Self)
 	return c
 }
@@ -109,7 +111,7 @@ func (s *Server) stream(h huma.Context) {
 
 func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capacity {
 	rollout := config.Rollout
-	c := api.Capacity{Time: now.Time(), Product: rollout.Ordered.Product, Loans: loans(config, readings)}
+	c := api.Capacity{Time: now.Time(), Product: rollout.Due.Product, Loans: loans(config, readings)}
 	c.Fleet = reserve(config, readings, now, func(string) bool { return true }, c.Loans)
 	for _, name := range config.Regions() {
 		region := api.Region{Name: name, Reserve: reserve(config, readings, now, func(r string) bool { return r == name }, c.Loans)}
@@ -126,7 +128,7 @@ func capacityOf(config *fleet.Config, readings []reading, now unit.UTC) api.Capa
 	for i := range readings {
 		r := &readings[i]
 		var own api.Reserve
-		addReading(&own, r, now)
+		addReading(&own, r, rollout.Due.Product, now)
 		c.Shards = append(c.Shards, api.ShardReading{
 			ID: r.Shard, Region: r.region, Heard: r.heard, Learning: r.Learning, Ordered: config.Assignment(r.Shard).Share,
 			Armed: own.Armed, Ceiling: own.Ceiling, Devices: own.Devices, LastKnown: own.LastKnown,
@@ -152,7 +154,7 @@ func reserve(config *fleet.Config, readings []reading, now unit.UTC, in func(reg
 	}
 	for i := range readings {
 		if in(readings[i].region) {
-			addReading(&sum, &readings[i], now)
+			addReading(&sum, &readings[i], config.Rollout.Due.Product, now)
 		}
 	}
 	for _, loan := range loans {
@@ -167,20 +169,20 @@ func reserve(config *fleet.Config, readings []reading, now unit.UTC, in func(reg
 	return sum
 }
 
-func addReading(sum *api.Reserve, r *reading, now unit.UTC) {
+func addReading(sum *api.Reserve, r *reading, sold contract.Product, now unit.UTC) {
 	if !r.heard {
 		sum.Unknown++
 		if r.known {
 			old := cmp.Or(sum.LastKnown, &api.LastKnown{})
 			old.Age = max(old.Age, api.InSeconds(now.Sub(r.Time)))
-			old.Armed += r.Floor[plan.Deepest]
+			old.Armed += shard.Armed(r.Floor, sold)
 			old.Ceiling += r.Ceiling[plan.Deepest]
 			addHeadcount(&old.Devices, &r.Summary)
 			sum.LastKnown = old
 		}
 		return
 	}
-	sum.Armed += r.Floor[plan.Deepest]
+	sum.Armed += shard.Armed(r.Floor, sold)
 	sum.Ceiling += r.Ceiling[plan.Deepest]
 	for level := range sum.ArmedCurve {
 		sum.ArmedCurve[level] += r.Floor[level]

@@ -8,6 +8,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -18,10 +19,10 @@ func TestLoansArePublishedAtTheLargerViewEvenIfItIsOld(t *testing.T) {
 	}}}
 	config.Rollout.Limit = map[string]unit.Watts{"north": 1000}
 	readings := []reading{
-		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{plan.Deepest: 500}, Loans: []shard.Loan{
+		{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: shard.Profile{0: 500, plan.Deepest: 500}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 1, Lent: 70}, {Lender: 2, Borrower: 1, Lent: 9},
 		}}},
-		{region: "north", known: true, Summary: shard.Summary{Shard: 2, Floor: shard.Profile{plan.Deepest: 400}, Loans: []shard.Loan{
+		{region: "north", known: true, Summary: shard.Summary{Shard: 2, Floor: shard.Profile{0: 400, plan.Deepest: 400}, Loans: []shard.Loan{
 			{Lender: 3, Borrower: 2, Lent: 30},
 		}}},
 		{region: "coast", heard: true, known: true, Summary: shard.Summary{Shard: 3, Loans: []shard.Loan{
@@ -69,6 +70,19 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 		}, 1).Loans
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: loans = %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyWhatIsArmedForTheProductThatIsSoldCoversIt(t *testing.T) {
+	for product, want := range map[contract.Product]unit.Watts{contract.Static: 120, contract.Droop: 1000} {
+		config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
+		config.Rollout.Due = contract.Contract{Terms: contract.Terms{Product: product}, Shares: map[string]unit.Watts{"north": 1000}}
+		floor := shard.Profile{0: 120, plan.Deepest: 1000}
+		c := capacityOf(config, []reading{{region: "north", heard: true, known: true, Summary: shard.Summary{Shard: 1, Floor: floor}}}, 1)
+		short := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "contract_short" && w.Severity != api.Notice })
+		if c.Product != product || c.Fleet.Armed != want || c.Regions[0].Armed != want || c.Shards[0].Armed != want || short != (want < 1000) {
+			t.Errorf("under %v, want %d W armed, not %+v", product, want, c)
 		}
 	}
 }

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"prearm/api"
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // playDeaf checks in as a home that ignores every grant but one with the curve that it holds, and
@@ -42,5 +46,65 @@ func TestOneHomeHoldsUpNoContractForTheWholeFleet(t *testing.T) {
 		}
 		sell(contract.Droop)
 		sell(contract.Static)
+	})
+}
+
+// A block is sold for just one half hour.
+func TestAvailabilityGivesEachHalfHourTheContractThatWasSoldForIt(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		from := time.Now().Truncate(30 * time.Minute).Add(30 * time.Minute)
+		contract := must(w.Contract(w.ctx)).Contract
+		contract.Blocks = []api.Block{{From: from, To: from.Add(30 * time.Minute), Shares: map[string]unit.Watts{"north": 2 * share}}}
+		must(w.SetContract(w.ctx, contract))
+		// Only the seconds round the block's start and its end are played.
+		w.bench.Clock.Skip(time.Until(from) - 10*time.Second)
+		time.Sleep(20 * time.Second)
+		if due := must(w.Capacity(w.ctx)).Fleet.Share; due != 3*share {
+			w.Fatalf("in the block, %d W is due", due)
+		}
+		w.bench.Clock.Skip(30*time.Minute - 20*time.Second)
+		time.Sleep(20 * time.Second)
+
+		var got []unit.Watts
+		for _, halfHour := range must(w.Availability(w.ctx, from, from.Add(time.Hour-time.Second))) {
+			got = append(got, halfHour.Share)
+		}
+		if want := []unit.Watts{3 * share, 2 * share}; !slices.Equal(got, want) {
+			w.Errorf("the block's half hour and the next were sold at %v W, and are listed at %v W", want, got)
+		}
+	})
+}
+
+// skipTo stops every node, and starts them again at a later time, which is quicker than running until then.
+func (w *world) skipTo(when time.Time) {
+	w.stop(1, 2, 3, 4, 5)
+	time.Sleep(time.Until(when))
+	for id := topology.NodeID(1); id <= 5; id++ {
+		w.start(id)
+	}
+	w.awaitHealth()
+}
+
+// Capacity is sold and paid by the half hour, so blocks begin and end on the half hour.
+func TestAvailabilityGivesEachHalfHourTheShareOfItsOwnBlock(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		from := time.Now().Truncate(shard.Period).Add(shard.Period)
+		to := from.Add(shard.Period)
+		contract := must(w.Contract(w.ctx)).Contract
+		contract.Blocks = []api.Block{{From: from, To: to, Shares: map[string]unit.Watts{"coast": 15_000}}}
+		must(w.SetContract(w.ctx, contract))
+		for _, edge := range []time.Time{from, to} {
+			// In virtual time the nodes start on the very second, and so tick on the very half hour. Real ones do not.
+			w.skipTo(edge.Add(-30*time.Second + 77*time.Millisecond))
+			time.Sleep(time.Until(edge.Add(30 * time.Second)))
+		}
+
+		halfHours := must(w.Availability(w.ctx, from, time.Now()))
+		for i, want := range []unit.Watts{share + 15_000, 2 * share} {
+			if got := halfHours[i]; got.Share != want {
+				w.Errorf("the half hour from %s has a share of %d W, and %d W were sold", got.From.UTC().Format(time.TimeOnly), got.Share, want)
+			}
+		}
 	})
 }

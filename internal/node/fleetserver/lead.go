@@ -16,6 +16,8 @@ const (
 	leaderInterval     = 200 * time.Millisecond
 	noteClocksInterval = 15 * time.Second
 	shardTimeout       = time.Second
+	// meterGrace is how long a live meter may take to be heard by a node that has just started.
+	meterGrace = 15 * time.Second
 )
 
 func (s *Server) whileLeading(ctx context.Context, every time.Duration, step func(context.Context) error) {
@@ -39,7 +41,7 @@ func (s *Server) whileLeading(ctx context.Context, every time.Duration, step fun
 // advanceConfig commits the next change to the fleet config that needs no operator, if one is due: a
 // new epoch after an accepted loss, the first config, or the next step of a contract's rollout.
 func (s *Server) advanceConfig(ctx context.Context) error {
-	c := fleet.Command{Actor: Itself}
+	c, clocks := fleet.Command{Actor: Itself}, s.cfg.Mesh.Clocks()
 	switch config, loss := s.committed(), s.unansweredLoss(ctx); {
 	case loss != nil:
 		c.Loss = loss
@@ -48,9 +50,9 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 		if c.Found == nil {
 			return nil
 		}
-	case config.ChangeDue(s.cfg.Mesh.Time()):
+	case config.ChangeDue(fleet.NowBy(clocks.Cluster, clocks.MeterHeld)):
 		c.Advance = &fleet.Advance{}
-	case config.Rollout.Shrinking:
+	case config.Rollout.Shrinking && (clocks.MeterHeld != 0 || !s.awaitsMeter(ctx, config)):
 		c.Advance = s.nextStep(ctx, config)
 		if c.Advance == nil {
 			return nil
@@ -60,6 +62,15 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	}
 	_, err := s.propose(c)
 	return err
+}
+
+// awaitsMeter reports whether this node has only just started, in a cluster that has blocks and has had a live meter.
+// No share grows meanwhile: after a power cut every clock may be wrong, and only the meter can say so.
+func (s *Server) awaitsMeter(ctx context.Context, config *fleet.Config) (awaits bool) {
+	if time.Since(s.started) < meterGrace && len(config.Schedule.Blocks) > 0 {
+		_ = s.read(ctx, func(state *fleet.State) { awaits = len(state.Meter.Ties) > 0 && !state.Meter.TrustWall })
+	}
+	return awaits
 }
 
 // nextStep asks every shard how far it has come down to the new contract, and returns what that allows. A

@@ -1,0 +1,50 @@
+package fleet
+
+import (
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Now is the time by which blocks begin and end.
+type Now struct {
+	Cluster unit.UTC
+	// Meter, unless zero, is the meter's time, which disagrees with the cluster's.
+	Meter unit.UTC
+}
+
+// NowBy returns the time by the cluster's clock and the meter's. Either is zero if it is not known.
+func NowBy(cluster, meter unit.UTC) Now {
+	if meter.Sub(cluster).Abs() <= unit.MeterTolerance {
+		meter = 0
+	}
+	return Now{cluster, meter}
+}
+
+// due returns the contract that the schedule asks for. While the two clocks disagree nothing says which is right, so
+// it is no more than either would have (promise 5).
+func (c *Config) due(now Now) contract.Contract {
+	due := c.Schedule.At(now.Cluster)
+	if now.Meter == 0 {
+		return due
+	}
+	if other := c.Schedule.At(now.Meter); !other.Equal(due) {
+		return other.Within(due)
+	}
+	return due
+}
+
+// ChangeDue reports whether the schedule asks for a change that has not begun.
+func (c *Config) ChangeDue(now Now) bool { return !c.due(now).Equal(c.Rollout.Due) }
+
+// At returns the fleet config as it will be once the fleet group has begun the change that is due, but with the
+// present revision. Every node holds the schedule, so shards come down to a block on time even while that group is
+// away (promise 5). A share grows only by the fleet group's order, since other shards must have shrunk first.
+func (c *Config) At(now Now) *Config {
+	if now.Cluster == 0 || !c.ChangeDue(now) {
+		return c
+	}
+	begun := *c
+	begun.Rollout = c.Rollout.begin(c.due(now), max(c.Rollout.Since, c.Schedule.LastEdge(now.Cluster)))
+	begun.Rollout.Revision = c.Rollout.Revision
+	return &begun
+}
