@@ -1,0 +1,65 @@
+package check
+
+import (
+	"prearm/internal/sim/history"
+	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// takesAShareLate has a home cross with no share while its load is still off, and take one at 12.1 s. It loses power
+// in the dip, and later its disk, which goes back to the given time. Its record says no_share.
+func takesAShareLate(s *story, h *home, copied float64) {
+	h.forget(11.2, 80)
+	h.arm(plan.Curve{}, 120)
+	h.facts["checkpoint"] = filed(11.3, 1)
+	h.facts["share asked"] = sent(11.9, 3, 10)
+	h.facts["share granted"], h.facts["share"] = got(12, granting(3, 11, kilowatt, 120)), holds(12.05, 11, kilowatt)
+	h.facts["turns"], h.facts["full"] = began(12.1, 11, kilowatt), power(12.3, 1000)
+	h.facts["still off"] = fact{11.15, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
+	h.facts["off"], h.facts["on"] = fact{18, (*history.Lane).Off}, fact{30.2, (*history.Lane).On}
+	h.facts["old disk"] = fact{30.1, func(l *history.Lane, now history.Time, i int) { l.RolledBack(now, i, at(copied), 10, 1) }}
+	report := checkin.Report{Number: 1, Version: 10, Energy: unit.FromJoules(1000 * (copied - 11.15))}
+	h.facts["report"] = sent(31.5, 4, 10, report)
+	h.facts["saved"] = got(31.6, checkin.Reply{Number: 4, Saved: 1})
+	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.NoShare, Activations: 1, Energy: report.Energy}
+}
+
+// outlasts has frequency come back only to the given level, until 33 s. The first home responds until a second after that.
+func outlasts(s *story, h *home, hz, settled float64) {
+	s.run.Frequency = s.run.Frequency[:len(s.run.Frequency)-1]
+	for _, p := range [][2]float64{{18.25, 49.85}, {18.26, hz}, {33.2, hz}, {33.25, 50}} {
+		s.run.Frequency = append(s.run.Frequency, history.Point{At: after(p[0]), Hz: p[1]})
+	}
+	stalls(s, h, settled)
+}
+
+// runsOn has the first home respond right through both of two dips, with frequency at the given level between them.
+// Its record of the second says unplaced.
+func runsOn(s *story, h *home, hz float64) {
+	s.run.Frequency = s.run.Frequency[:len(s.run.Frequency)-1]
+	for _, p := range [][2]float64{{18.25, 49.85}, {18.26, hz}, {59.99, hz}} {
+		s.run.Frequency = append(s.run.Frequency, history.Point{At: after(p[0]), Hz: p[1]})
+	}
+	first := len(s.run.Frequency)
+	secondDip(s, 8)
+	s.run.Frequency[first].At, s.run.Frequency[first].Hz = after(60.74), hz
+	for _, name := range []string{"began 2", "full 2", "ended 2", "filed 2", "report 2", "restored 2", "saved 2"} {
+		delete(h.facts, name)
+	}
+	for name, f := range h.facts {
+		if f.at >= 19.25 {
+			h.move(name, f.at+50)
+		}
+	}
+	unplace(s, 1)
+}
+
+var lateFacts = []doctoring{
+	{"a share is lost with the disk, and the record says no_share", "", "", func(s *story, h *home) { takesAShareLate(s, h, 11.6) }},
+	{"but the disk had it", "settlement", "as no_share", func(s *story, h *home) { takesAShareLate(s, h, 17) }},
+	{"a home rests just above the release, and is paid in full", "", "", func(s *story, h *home) { outlasts(s, h, 49.852, 22_950) }},
+	{"or is cut to the cap", "settlement energy", "not what it reported", func(s *story, h *home) { outlasts(s, h, 49.852, 19_000) }},
+	{"a rest carries an activation into the next event, where it is unplaced", "", "", func(s *story, h *home) { runsOn(s, h, 49.852) }},
+	{"but frequency was clear between them", "settlement owner", "no report that is in doubt", func(s *story, h *home) { runsOn(s, h, 49.9) }},
+}
