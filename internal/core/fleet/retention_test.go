@@ -100,3 +100,15 @@ func TestAnExportKeepsWhatAnOpenStatementRead(t *testing.T) {
 		t.Errorf("the minutes that are needed are %v", needed)
 	}
 }
+
+// An open event was imported with its clock an hour ahead. An export stops at it, and then the true recording comes.
+func TestAnExportLeavesRoomForAnOpenEventToBeAnHourSooner(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Retain: new(30 * day)})
+	g.post(lowBetween(3*day+time.Hour, 3*day+time.Hour+time.Minute).record(3*day+50*time.Minute, 3*day+2*time.Hour, time.Second))
+	due := g.Expiring(zero.Add(10 * day))
+	g.must(Command{Replace: replacing(lowBetween(3*day, 3*day+time.Minute).record(3*day-time.Minute, 3*day+2*time.Hour, time.Second))})
+	if e := g.Meter.Events[0]; due.Open != 1 || (Retention{Before: due.Before}).Expired(e) {
+		t.Errorf("the export stopped at event %d, at %v, and the event began at %v", due.Open, due.Before, e.Start)
+	}
+}

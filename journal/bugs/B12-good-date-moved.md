@@ -1,0 +1,9 @@
+# A good date was moved by 0.6 s to fit a dip
+
+- **Status.** Mended.
+- **Symptom.** The fleet was scored on power that came after a home had gone dark.
+- **Cause.** A date that just missed its event was fitted to the dip's shape, however good it was.
+- **Fix.** The shape moves it no further than its uncertainty, as for any other good date.
+- **Tests.** `settlement.TestAGoodDateJustBeforeADipIsNotMoved`, which failed before, and reboot 4100069.
+- **Run again.** That schedule passes in three orders.
+- **Cost.** None.

@@ -1,0 +1,9 @@
+# A saved report that could not be placed left its record missing
+
+- **Status.** Mended.
+- **Symptom.** Forgetful schedule 4200043 failed in every order.
+- **Cause.** The system's. A sensor became biased, so its undated report of the third dip was too deep for it, and fitted the first two. Only those two records said `unplaced`.
+- **Fix.** A report that several events fit also makes `unplaced` any other that its loose date takes in.
+- **Tests.** That schedule, which is kept.
+- **Run again.** It passes in three orders.
+- **Cost.** A few more records say `unplaced` where the home had no report of that event.

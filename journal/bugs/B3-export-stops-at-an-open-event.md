@@ -1,0 +1,10 @@
+# An export stopped at an open event's first millisecond
+
+- **Status.** Mended.
+- **Symptom.** A recording that put the dip 20 ms sooner made the event expired, with its statement in no export.
+- **Cause.** The export left no room for the event to move.
+- **Fix.** It stops short by the retention period, but by at least two minutes and at most 26 hours, which covers a wrong time zone.
+- **Tests.** `apiserver.TestAnOpenEventCanStillBeSettledAfterAnExportStoppedAtIt`, which failed before, and `fleet.TestAnExportLeavesRoomForAnOpenEventToBeAnHourSooner`.
+- **Run again.** The first is the review's case.
+- **Cost.** Up to 26 hours of reports wait for the next export. The books gain a field.
+- **What failed.** No margin covers every error. An event that turns out to lie in time that was already exported cannot be settled, and the refusal says so. Its reports are in that export.

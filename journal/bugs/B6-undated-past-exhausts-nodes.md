@@ -1,0 +1,10 @@
+# One request loaded every report, and exhausted three nodes
+
+- **Status.** Mended.
+- **Symptom.** Once a live meter followed months without one, `strays` or `settle` took nodes past 4 GB.
+- **Cause.** Nothing dates those reports, so each may be of any time, and a shard's were all read into memory.
+- **Fix.** That of [B7](B7-long-event-exhausts-a-node.md): a reader holds 96 MB at most. If most homes have over 64 such reports, placing them is hopeless, and the answer is 409 with the remedy, `prearm clock link`.
+- **Tests.** `settler.TestAnUndatedPastIsRefusedWithItsRemedy` and `TestAShardIsHeldASliceAtATime`. `TestAFewHomesCannotKeepTheirShardOutOfAStatement` guards promise 8.
+- **Run again.** With 240,000 homes and 150 events, on five processes: both are refused in 4 s, and no node passed 720 MB for `strays`, or 1,496 MB for `settle`. SIZE2
+- **Cost.** A request that is not refused can take minutes.
+- **What failed.** A bound on the whole extract let 250 homes keep their shard out of a statement.

@@ -1,0 +1,10 @@
+# A stolen meter token's readings of the clocks could not be undone
+
+- **Status.** Mended.
+- **Symptom.** Forged readings turned a past event's records to `missing`, and the guide's steps left them so.
+- **Cause.** A reading names the time that it is of, and stays when samples are replaced. That is right for a meter whose wall clock was wrong, so a plain replacement cannot drop it.
+- **Fix.** Each tie notes when it was posted. A replacement with `--forged` forgets those that were posted in its period, and the guide says to use it.
+- **Tests.** `apiserver.TestAStolenMeterTokensReadingsCanBeUndone`. It first shows that the forgery spoils the statement. The flag did not exist before.
+- **Run again.** That test is the review's forgery, with the guide's new step.
+- **Cost.** The API and the fleet group's format gain a field. True readings from the time of the theft go too, so that time is dated by the readings on each side.
+- **What failed.** Posting a reading is still not audited, since a live meter does it all day. A thief who posts over 16,000 ties can thin out true ones, which makes dates wider but never wrong.
