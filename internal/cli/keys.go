@@ -48,6 +48,8 @@ handshake before it is heard again, so do that only if a secret may have been st
 		}
 		return s.show(keys, func(t table) { printSecrets(t, keys) })
 	})
+	// --discard ends a leaked secret at once. It is off because every home must then shake hands again: for 240,000 homes
+	// that came back together, p99 was 20 s. Turn it on only after a leak. See journal/keys.md.
 	cmd.Flags().BoolVar(&rotation.Discard, "discard", false, "destroy the old secrets now")
 	return cmd
 }

@@ -46,6 +46,9 @@ until it is closed. The exit status is 1 if it lacks a shard.`,
 	}, f.run)
 	flags := cmd.Flags()
 	flags.IntVar(&f.revision, "revision", 0, "use this revision, and make none")
+	// --close fixes a statement for billing. It is off because late reports then no longer count: turn it on once they are
+	// in. --reopen lets a closed one be corrected, and is off because that one may have been paid. Neither gain was
+	// measured. See journal/access.md.
 	flags.BoolVar(&f.close, "close", false, "make the statement final")
 	flags.StringVar(&f.acceptGap, "accept-gap", "", "with --close: close it though the meter missed the event's end, for this `REASON`")
 	flags.BoolVar(&f.reopen, "reopen", false, "first reopen the statement, if it is closed; needs --authority")

@@ -117,6 +117,7 @@ that strike nodes are announced, for you to apply. Exits as sim run does.`,
 	flags.IntVar(&r.Hosts, "hosts", 1, "how many hosts share the devices")
 	flags.DurationVar(&r.Notice, "notice", 5*time.Second, "the time from being armed until time zero")
 	flags.TimeVar(&r.Zero, "zero", time.Time{}, []string{time.RFC3339}, "fix time zero, as in 2027-01-04T12:00:00Z, and give up if the fleet is not armed --notice before")
+	// --expect-recovery and --ideal are off for the reasons that sim_run.go gives, and are turned on when it says.
 	flags.BoolVar(&recovery, "expect-recovery", false, "also exit 1 unless the fleet ends re-armed, with every record settled")
 	flags.Int64Var(&quotaGB, "quota", 32, "the most gigabytes of history to take in")
 	flags.BoolVar(&r.Ideal, "ideal", false, "give only the waits: you will put prearm sim ideal in each node's place before time zero")

@@ -42,6 +42,8 @@ func statusCommand() *cobra.Command {
 		}
 		return nil
 	})
+	// --check lets a monitor act on the exit status. It is off so that a status which was read is a success. Turn it on in
+	// scripts. Its gain was not measured, and the journal has no entry on it.
 	cmd.Flags().BoolVar(&check, "check", false, "exit with status 1 if there is anything worse than a notice")
 	return cmd
 }

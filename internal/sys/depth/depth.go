@@ -3,6 +3,9 @@
 //	go test ./...                  quick: a little of everything, in under five minutes on two cores
 //	PREARM_LONG=1 go test ./...    long: every case, and a few dozen seeds of each kind
 //	PREARM_AUDIT=1 go test ./...   audit: the long run, with hundreds of seeds
+//
+// The deeper two reach rarer faults, and are off because of the time that they take. CI turns on the first, and
+// scripts/audit the second, before a release. What each finds beyond the one before was not measured: see journal/audits.md.
 package depth
 
 import (
