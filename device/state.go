@@ -24,6 +24,8 @@ type State struct {
 	Receipts []checkin.Report
 	// LastTheft is the directory's LastTheft when the receipts were last sent again. See [Device.NoteDirectory].
 	LastTheft uint64
+	// EpochMark is that of the last reply, and so of the cluster that saved the receipts.
+	EpochMark uint32
 
 	// Passed is a lower bound on the cluster's time when the state was written. After a reboot it is
 	// all that the device knows of the time.
@@ -99,7 +101,7 @@ func (s *State) Append(b []byte) []byte {
 	b = s.Passed.Append(b)
 	b = appendReports(b, s.Reports)
 	b = appendReports(b, s.Receipts)
-	return wire.Uint(b, s.LastTheft)
+	return wire.Uint(wire.Uint(b, s.LastTheft), s.EpochMark)
 }
 
 func appendReports(b []byte, reports []checkin.Report) []byte {
@@ -131,5 +133,6 @@ func (s *State) Decode(b []byte) error {
 	s.Reports = readReports(&r, MaxBacklog+maxReceipts)
 	s.Receipts = readReports(&r, maxReceipts)
 	s.LastTheft = r.Uint()
+	s.EpochMark = uint32(r.UpTo(math.MaxUint32))
 	return r.End()
 }

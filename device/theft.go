@@ -9,7 +9,8 @@ import (
 
 // A stolen node can say "saved" of a report that it throws away. So a device keeps
 // the newest reports that it was told were saved, as receipts on its disk, and sends
-// them again when it learns of a theft.
+// them again when it learns of a theft. It does the same when the cluster has been
+// restored, or has accepted a loss.
 
 const (
 	// receiptBytes keeps a state with no unsaved report inside one 4,096-byte page of
@@ -51,7 +52,22 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 		return
 	}
 	k.LastTheft = lastTheft
-	d.exchange.partsSent, d.exchange.partsSaved = partProgress{}, partProgress{} // the thief may have said that they were saved
+	d.resendReceipts()
+	d.due = now
+}
+
+// noteEpoch takes a reply's EpochMark. If that has changed, the cluster may have lost reports that it called saved.
+func (d *Device) noteEpoch(mark uint32) {
+	if mark != d.disk.EpochMark {
+		d.disk.EpochMark = mark
+		d.resendReceipts()
+	}
+}
+
+// resendReceipts makes the receipts unsaved reports again, and forgets which parts were saved.
+func (d *Device) resendReceipts() {
+	k := &d.disk
+	d.exchange.partsSent, d.exchange.partsSaved = partProgress{}, partProgress{}
 	if len(k.Receipts) > 0 {
 		// A reply to the open request would seem to cover the receipts, which it does not carry.
 		d.exchange.lastReport = 0
@@ -59,7 +75,6 @@ func (d *Device) NoteDirectory(now unit.Instant, lastTheft uint64) {
 	k.Reports = slices.Insert(k.Reports, 0, k.Receipts...)
 	k.Receipts = nil
 	k.changes++
-	d.due = now
 }
 
 // NoteTheft tells the device that a node which it trusted has turned out to be stolen. The device

@@ -99,12 +99,77 @@ func TestReceiptsFitOnePageOfFlashAndKeepTheirEnergy(t *testing.T) {
 		point := checkin.Breakpoint{After: time.Duration(i) * 50 * time.Second, Watts: checkin.MaxWatts - unit.Watts(i)}
 		largest.Power = append(largest.Power, point)
 	}
-	k := disk{State: State{Boot: 1 << 31, Version: checkin.MaxVersion, Filed: 1 << 52, LastTheft: 1 << 52}}
+	k := disk{State: State{Boot: 1 << 31, Version: checkin.MaxVersion, Filed: 1 << 52, LastTheft: 1 << 52, EpochMark: 1 << 31}}
 	for n := range 2 * maxReceipts {
 		k.keepReceipts([]checkin.Report{largest})
 		size := len(k.Append(nil))
 		if size > pageLessHeader || len(k.Receipts) != min(n+1, maxReceipts) || k.Receipts[0].Energy != largest.Energy {
 			t.Fatalf("after %d reports the state has %d receipts in %d bytes; the oldest is %+v", n+1, len(k.Receipts), size, k.Receipts[0])
+		}
+	}
+}
+
+// A thief files empty reports under a home's next numbers. The true report must be stored, whenever the home
+// learns of the theft.
+func TestAReportUnderAForgedNumberIsSaved(t *testing.T) {
+	for _, learns := range []string{"before the dip", "in the dip", "after the dip", "never"} {
+		t.Run(learns, func(t *testing.T) {
+			h := newServed(t)
+			h.live(30*time.Second, plan.Nominal)
+			// The home is told how many have been filed, so the second batch is numbered from beyond that count.
+			for _, after := range []checkin.ReportNumber{0, 2 * checkin.MaxReports} {
+				forged := checkin.Request{Number: h.request.Number, Version: h.request.Version, AckOnly: true}
+				for number := range checkin.ReportNumber(checkin.MaxReports) {
+					forged.Reports = append(forged.Reports, checkin.Report{Nonce: h.nonce, Number: after + number + 1, Crossing: epoch})
+				}
+				if reply, _ := h.ask(forged); reply.Saved != after+checkin.MaxReports {
+					t.Fatalf("the forged reports were not saved: %+v", reply)
+				}
+			}
+			learn := func(when string) {
+				if when == learns {
+					h.NoteDirectory(h.now, 2)
+					h.NoteTheft(h.now, 0)
+				}
+			}
+			learn("before the dip")
+			h.live(5*time.Second, plan.Nominal)
+			h.live(4*time.Second, 49_500)
+			learn("in the dip")
+			h.live(4*time.Second, 49_500)
+			h.live(time.Minute, plan.Nominal)
+			learn("after the dip")
+			h.live(5*time.Minute, plan.Nominal)
+			for _, r := range h.stored {
+				if r.Energy > 0 {
+					return
+				}
+			}
+			t.Errorf("the true report is not stored, and the home has %d unsaved", h.Backlog())
+		})
+	}
+}
+
+func TestReceiptsAreSentAgainOnceInEachEpoch(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.swallow(3)
+	for _, mark := range []uint32{9, 4} { // marks have no order
+		for _, want := range [][]checkin.ReportNumber{{1, 2, 3}, nil} {
+			r.boot()
+			var resent []checkin.ReportNumber
+			for range 5 {
+				r.run(2*time.Second, plan.Nominal)
+				if !r.exchange.open {
+					continue
+				}
+				for _, report := range r.request.Reports {
+					resent = append(resent, report.Number)
+				}
+				r.answer(checkin.Reply{Saved: r.exchange.lastReport, EpochMark: mark})
+			}
+			if !slices.Equal(resent, want) {
+				t.Errorf("with the mark %d it sent %v, want %v", mark, resent, want)
+			}
 		}
 	}
 }

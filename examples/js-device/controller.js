@@ -196,6 +196,7 @@ class Controller {
     this.#reports.markSaved(saved);
     this.#reports.numberAbove(reply.lastReport ?? 0);
     if (request.part && reply.partSaved) this.#reports.markPartSaved(request.part);
+    this.#reports.noteEpoch(reply.epochMark);
     const toldTime = this.#reports.hearTime(reply, sentAt);
     const allSaved = saved.length === request.reports.length && (!request.part || reply.partSaved);
     const datedAgain = toldTime && this.#reports.dateInPresentEra();

@@ -434,3 +434,14 @@ test('a report beyond the quota waits for next, and a theft makes saved ones uns
   bench.link.onTheft();
   assert.deepEqual([bench.request.reports, bench.request.nonce], [refused.reports, refused.reports[0].nonce]);
 });
+
+test('a new epoch mark makes saved reports unsaved, once', () => {
+  const bench = armed({ curve: { w: 0 } });
+  bench.dip();
+  bench.reply({ saved: 1 });
+  bench.dip();
+  bench.reply({ saved: 2, epochMark: 9 });
+  assert.deepEqual(bench.request.reports.map((report) => report.number), [1, 2]);
+  bench.reply({ saved: 2, epochMark: 9 });
+  assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.unsaved, []);
+});

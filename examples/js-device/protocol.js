@@ -86,6 +86,7 @@ function decodeReply(body) {
   if (options.has(2)) reply.gateways = Array.from({ length: 5 }, () => options.get(2).uint());
   if (options.has(8)) reply.restart = options.get(8).uint(MAX_COUNTER);
   if (options.has(9)) reply.lastReport = options.get(9).uint(MAX_LAST_REPORT);
+  if (options.has(10)) reply.epochMark = options.get(10).uint(MAX_COUNTER);
   read.end();
   return reply;
 }

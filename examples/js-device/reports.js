@@ -44,7 +44,7 @@ function combine(a, b) {
 class Reports {
   #now;
   #nonce;
-  #kept; // { number, unsaved, receipts, lastTheft, checkpoint, passed }, on disk
+  #kept; // { number, unsaved, receipts, lastTheft, epochMark, checkpoint, passed }, on disk
   #passedAtBoot;
   #fix;
   #earlierFixes = []; // the best of each of the last few eras before that of #fix
@@ -203,6 +203,17 @@ class Reports {
   noteDirectory({ lastTheft }) {
     if (lastTheft <= this.#kept.lastTheft) return;
     this.#kept.lastTheft = lastTheft;
+    this.#resendReceipts();
+  }
+
+  // noteEpoch does the same whenever a reply's epoch mark changes: the cluster may have lost them.
+  noteEpoch(mark = 0) {
+    if (mark === (this.#kept.epochMark ?? 0)) return;
+    this.#kept.epochMark = mark;
+    this.#resendReceipts();
+  }
+
+  #resendReceipts() {
     this.#savedPart = undefined;
     this.#kept.unsaved = [...this.#kept.receipts, ...this.unsaved].sort(byNumber);
     this.#kept.receipts = [];

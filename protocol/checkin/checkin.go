@@ -105,6 +105,8 @@ type Reply struct {
 	// LastReport answers a request that has a nonce. The device must give its later reports higher
 	// numbers than this.
 	LastReport ReportNumber
+	// EpochMark changes whenever the cluster may have lost reports that it had saved. It is zero until then.
+	EpochMark uint32
 	// Restart, unless zero, says that the request was not served, because its number has been used or
 	// is too high. It is the boot count that the device must use from now on.
 	Restart uint32
@@ -128,7 +130,7 @@ type Reply struct {
 // A ReportNumber counts one device's activations, from 1, across reboots.
 type ReportNumber uint64
 
-// A ReportID tells one device's reports apart. Copies of a report have the same.
+// A ReportID tells one device's reports apart. Copies of a report have the same, and so may one that a thief forged.
 type ReportID struct {
 	Nonce  Nonce
 	Number ReportNumber

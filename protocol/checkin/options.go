@@ -32,6 +32,7 @@ const (
 
 	optionRestart    optionTag = 8
 	optionLastReport optionTag = 9
+	optionEpochMark  optionTag = 10
 )
 
 func appendOption(b []byte, tag optionTag, value []byte) []byte {
@@ -128,6 +129,9 @@ func (a *Reply) appendOptions(b []byte) []byte {
 	if a.LastReport != 0 {
 		b = appendOption(b, optionLastReport, wire.Uint(nil, a.LastReport))
 	}
+	if a.EpochMark != 0 {
+		b = appendOption(b, optionEpochMark, wire.Uint(make([]byte, 0, 8), a.EpochMark))
+	}
 	return append(b, endOfOptions)
 }
 
@@ -143,6 +147,8 @@ func (a *Reply) readOptions(r *wire.Reader) {
 			a.Restart = uint32(options.value.UpTo(math.MaxUint32))
 		case optionLastReport:
 			a.LastReport = ReportNumber(options.value.UpTo(maxCount / 2))
+		case optionEpochMark:
+			a.EpochMark = uint32(options.value.UpTo(math.MaxUint32))
 		default: // skipped
 		}
 	}

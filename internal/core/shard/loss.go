@@ -1,6 +1,12 @@
 package shard
 
-import "time"
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"prearm/protocol/plan"
+)
 
 // NoteLoss says that the shard's log may lack entries that were committed, so devices may hold plans,
 // and neighbours loans, that it knows nothing of. It empties the floor (promise 2) and raises no share
@@ -21,4 +27,28 @@ func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
 	s.loans = loans{self: s.id}
 	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
+}
+
+// markEpoch has every device send its receipts again, since the shard may have lost reports that it
+// called saved (promise 4). The epoch's number would not do: two restores of one backup have the same.
+func (s *Shard) markEpoch() {
+	random := rand.NewPCG(uint64(s.timeline.Era()), uint64(s.timeline.Now)+s.index)
+	s.epochMark = uint32(1 + random.Uint64()%math.MaxUint32)
+}
+
+const (
+	// versionInterval is less than the mean time between two grants to one device.
+	versionInterval = time.Second / 4
+	// maxVersionFloor is reached in 25 years. A device with a blank disk still takes such a version.
+	maxVersionFloor = plan.UsualJump / 4 * 3
+)
+
+// raiseVersionFloor puts later grants above any that the shard has forgotten (promise 3). The floor goes
+// by the time since the shard began, so it also clears the grants of an earlier restore of the same backup.
+func (s *Shard) raiseVersionFloor() {
+	lifetime := time.Duration(s.ledger.Now.Slow) // all that is left to go by, if the wall clocks are behind
+	if len(s.roster.members) > 0 {
+		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[0].Enrolled))
+	}
+	s.versionFloor = max(s.versionFloor, min(plan.Version(lifetime/versionInterval), maxVersionFloor))
 }

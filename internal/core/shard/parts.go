@@ -12,7 +12,7 @@ func (s *Shard) filePart(from *arrival, part *checkin.Report, into *Block) bool 
 	c := &s.contacts[from.position]
 	s.encoded = part.Append(s.encoded[:0])
 	checksum := crc32.ChecksumIEEE(s.encoded)
-	if checksum == c.filing.lastPart || c.filing.holds(part.ID()) {
+	if checksum == c.filing.lastPart {
 		return true
 	}
 	if clampReport(part, c.rating) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,29 +29,43 @@ const (
 	activeTimeSlack = time.Minute
 )
 
-// maxRuns is how many runs of saved reports a shard remembers for one device. A
-// report from before those is stored again, and readers skip the copy by its ID.
-const maxRuns = 8
+// maxStubs is how many saved reports a shard remembers for one device: its receipts, and one
+// request more. A report from before those is stored again, and readers skip the copy.
+const maxStubs = 42 + checkin.MaxReports
 
-// A run is reports with consecutive numbers from one boot, all of them saved.
-type run struct {
-	nonce       checkin.Nonce
-	first, last checkin.ReportNumber
+// A stub is what a shard remembers of a saved report. A copy has the same, though it may have other dates, or only its
+// mean power. The ID alone will not do, since a thief can file a report under a number that its home has yet to use.
+type stub struct {
+	nonce  checkin.Nonce
+	number uint32 // its low bits
+	millis uint32
+	energy float32
 }
 
-func (r run) holds(id checkin.ReportID) bool {
-	return r.nonce == id.Nonce && r.first <= id.Number && id.Number <= r.last
+func stubOf(r *checkin.Report) stub {
+	return stub{r.Nonce, uint32(r.Number), uint32(min(r.Duration.Milliseconds(), math.MaxUint32)), float32(r.Energy)}
 }
 
-func (r run) isFollowedBy(id checkin.ReportID) bool {
-	return r.last != 0 && r.nonce == id.Nonce && id.Number == r.last+1
+// covers reports whether r adds nothing to the saved report: it is a copy, or a checkpoint of the
+// same activation that an old disk has brought back.
+func (saved stub) covers(r *checkin.Report) bool {
+	if saved.number != uint32(r.Number) || saved.nonce != r.Nonce {
+		return false
+	}
+	s := stubOf(r)
+	return s == saved || r.EarlyEnd && s.millis <= saved.millis && s.energy <= saved.energy
+}
+
+// Repeats reports whether a reader is to skip r, given a report with the same ID that was saved earlier.
+// It also knows a checkpoint by its baseline, since an activation's energy can fall.
+func Repeats(r, earlier *checkin.Report) bool {
+	return stubOf(earlier).covers(r) || r.EarlyEnd && r.Duration < earlier.Duration && r.Baseline == earlier.Baseline
 }
 
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
-	// newest is the latest run, and earlier are those before it, oldest first.
-	newest  run
-	earlier []run
+	// stubs are those of the latest, oldest first.
+	stubs []stub
 	// count is the highest report number saved. It rises by at most one with each report, so that a
 	// forged number cannot make it jump.
 	count checkin.ReportNumber
@@ -65,33 +80,19 @@ type filing struct {
 }
 
 // holds reports whether a report is known to be saved.
-func (f *filing) holds(id checkin.ReportID) bool {
-	switch {
-	case f.newest.holds(id):
-		return true
-	case f.newest.isFollowedBy(id): // as nearly every report of a storm is
-		return false
-	default:
-		return slices.ContainsFunc(f.earlier, func(r run) bool { return r.holds(id) })
-	}
+func (f *filing) holds(r *checkin.Report) bool {
+	return slices.ContainsFunc(f.stubs, func(saved stub) bool { return saved.covers(r) })
 }
 
 // add notes that a report has been saved.
-func (f *filing) add(id checkin.ReportID) {
-	if id.Number > f.count {
+func (f *filing) add(r *checkin.Report) {
+	if r.Number > f.count {
 		f.count++
 	}
-	if f.newest.isFollowedBy(id) {
-		f.newest.last++
-		return
+	if len(f.stubs) >= maxStubs {
+		f.stubs = slices.Delete(f.stubs, 0, 1)
 	}
-	if len(f.earlier) >= maxRuns-1 {
-		f.earlier = slices.Delete(f.earlier, 0, 1)
-	}
-	if f.newest.last != 0 {
-		f.earlier = append(f.earlier, f.newest)
-	}
-	f.newest = run{nonce: id.Nonce, first: id.Number, last: id.Number}
+	f.stubs = append(f.stubs, stubOf(r))
 }
 
 // fileReports stores those of a request's reports that are new, in order, until
@@ -100,8 +101,11 @@ func (f *filing) add(id checkin.ReportID) {
 func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (saved checkin.ReportNumber) {
 	for i := range q.Reports {
 		report := &q.Reports[i]
-		held := s.contacts[from.position].filing.holds(report.ID())
-		if !held && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
+		c := &s.contacts[from.position]
+		if clampReport(report, c.rating) {
+			s.noteBreach(from.position, OverRating)
+		}
+		if !c.filing.holds(report) && (s.awaitsDate(q, report) || !s.fileReport(from, report, into)) {
 			break
 		}
 		saved = report.Number
@@ -111,11 +115,7 @@ func (s *Shard) fileReports(from *arrival, q *checkin.Request, into *Block) (sav
 
 // fileReport stores one report, and reports whether there was room for it.
 func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) bool {
-	c := &s.contacts[from.position]
-	f := &c.filing
-	if clampReport(report, c.rating) {
-		s.noteBreach(from.position, OverRating)
-	}
+	f := &s.contacts[from.position].filing
 	activeUntil := f.activeUntil + report.Duration - 2*plan.Drift(report.Duration)
 	if activeUntil > s.age+activeTimeSlack {
 		s.noteBreach(from.position, OverTime)
@@ -125,7 +125,7 @@ func (s *Shard) fileReport(from *arrival, report *checkin.Report, into *Block) b
 		return false
 	}
 	f.activeUntil = activeUntil
-	f.add(report.ID())
+	f.add(report)
 	s.reports++
 	return true
 }

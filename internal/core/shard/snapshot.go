@@ -19,6 +19,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
+	b = wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor)
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = wire.Int(wire.Uint(b, s.staticPeak), s.outlastedSince)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
@@ -41,6 +42,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.reboots = reboots{index: r.Uint(), clocks: wire.ReadList(&r, (*wire.Reader).Fixed)}
 	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.calm.read(&r)
+	s.epochMark, s.versionFloor = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.staticPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
@@ -89,8 +91,8 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(b, c.granted)
 	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
-	b = wire.List(b, f.earlier, appendRun)
-	b = wire.Int(wire.Int(wire.Uint(appendRun(b, f.newest), f.count), f.quotaFull), f.activeUntil)
+	b = wire.List(b, f.stubs, appendStub)
+	b = wire.Int(wire.Int(wire.Uint(b, f.count), f.quotaFull), f.activeUntil)
 	b = wire.Uint(b, f.lastPart)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
 }
@@ -104,7 +106,7 @@ func readContact(r *wire.Reader) contact {
 	c.granted = plan.Version(r.Uint())
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
-		earlier: wire.ReadList(r, readRun), newest: readRun(r), count: checkin.ReportNumber(r.Uint()),
+		stubs: wire.ReadList(r, readStub), count: checkin.ReportNumber(r.Uint()),
 		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()), lastPart: uint32(r.UpTo(math.MaxUint32)),
 	}
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))
@@ -112,14 +114,16 @@ func readContact(r *wire.Reader) contact {
 	return c
 }
 
-func appendRun(b []byte, saved run) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, saved.nonce), saved.first), saved.last)
+func appendStub(b []byte, s stub) []byte {
+	b = wire.Fixed(b, uint64(s.nonce)<<32|uint64(math.Float32bits(s.energy)))
+	return wire.Uint(wire.Uint(b, s.number), s.millis)
 }
 
-func readRun(r *wire.Reader) run {
-	return run{
-		nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
-		first: checkin.ReportNumber(r.Uint()), last: checkin.ReportNumber(r.Uint()),
+func readStub(r *wire.Reader) stub {
+	both := r.Fixed()
+	return stub{
+		nonce: checkin.Nonce(both >> 32), energy: math.Float32frombits(uint32(both)),
+		number: uint32(r.UpTo(math.MaxUint32)), millis: uint32(r.UpTo(math.MaxUint32)),
 	}
 }
 

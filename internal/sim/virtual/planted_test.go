@@ -104,8 +104,8 @@ var plants = []plant{
 		in("internal/node/shardserver:machine.Apply", "Block: r.Saved.Data, ", ""),
 	},
 	{"a report that is sent twice is settled twice", "bad-network", "settlement", []mutant.Edit{
-		{In: "internal/core/shard:filing.holds", Old: "case f.newest.holds(id):", New: "case false:"},
-		{In: "internal/core/settlement:withoutCopies", Old: "return a.Report.ID() == b.Report.ID()", New: "return false"},
+		{In: "internal/core/shard:filing.holds", Old: "return saved.covers(r)", New: "return false"},
+		{In: "internal/core/settlement:withoutCopies", Old: "return shard.Repeats(&f.Report, &earlier.Report)", New: "return false"},
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",

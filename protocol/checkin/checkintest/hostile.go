@@ -38,6 +38,7 @@ func HostileReply(r *rand.Rand, q *checkin.Request) checkin.Reply {
 			Restore: oneOf(r, 0, plan.LastSlot),
 		},
 	}
+	a.EpochMark = oneOf[uint32](r, 0, 0, 1, math.MaxUint32)
 	var decoded checkin.Reply
 	if err := decoded.Decode(a.Append(nil)); err != nil {
 		panic(err) // every value above is within the limits

@@ -1,0 +1,67 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
+)
+
+// The reply to the last request before the disaster comes late, or the home's own disk is put back too.
+// The first restore may go wrong, and the same backup be restored again, however old it is.
+func TestARestoredShardGrantsNoVersionAgain(t *testing.T) {
+	for _, old := range []time.Duration{0, 90 * 24 * time.Hour} {
+		w, l := armedLiar(t, static, 0)
+		r := w.regions[0]
+		backup := r.Snapshot()
+		w.now += old
+		for range 3 {
+			l.ask(claiming(l.held, l.Rating))
+			held := l.held
+			before, _ := l.ask(claiming(held, l.Rating))
+			w.now += time.Second
+			w.restore(r, backup)
+			after, _ := l.ask(claiming(held, 0))
+			if after.Plan.Version <= before.Plan.Version || after.EpochMark == before.EpochMark {
+				t.Errorf("before the restore it was sent %+v, and after it %+v", before, after)
+			}
+		}
+	}
+}
+
+// Each group that goes on after an accepted loss begins an epoch in every shard, so two disasters can make sixteen.
+func TestManyEpochsAndThenARestoreMakeNoSuspects(t *testing.T) {
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	for range 17 {
+		r.assignment.Epoch++
+		w.run(time.Second)
+	}
+	w.run(5 * time.Minute)
+	backup := r.Snapshot()
+	w.run(time.Minute)
+	w.restore(r, backup)
+	w.run(5 * time.Minute) // fails if an honest home is a suspect
+}
+
+func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
+	saved := checkin.Report{Nonce: 1, Number: 2, Crossing: 5, Baseline: 300, Duration: time.Minute, Energy: 9000}
+	for name, c := range map[string]struct {
+		edit    func(*checkin.Report)
+		repeats bool
+	}{
+		"another date":    {func(r *checkin.Report) { r.Crossing++ }, true},
+		"a checkpoint":    {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 150 }, true},
+		"an earlier peak": {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 9100 }, true},
+		"another energy":  {func(r *checkin.Report) { r.Energy++ }, false},
+		"another boot":    {func(r *checkin.Report) { r.Nonce++ }, false},
+		"a longer one":    {func(r *checkin.Report) { r.EarlyEnd, r.Duration = true, time.Hour }, false},
+	} {
+		r := saved
+		c.edit(&r)
+		if got := shard.Repeats(&r, &saved); got != c.repeats {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
