@@ -40,12 +40,13 @@ type TermsRequest struct {
 	Devices []checkin.DeviceID `json:"devices"`
 }
 
-// DeviceTerms are the parts of credentials that the cluster chose. A client asks a
-// second node for them, so that it need not trust the node that enrolled the devices.
+// DeviceTerms are the parts of credentials that the cluster chose, and what it has enrolled. A client
+// asks a second node for them, so that it need not trust the node that enrolled the devices.
 type DeviceTerms struct {
-	Lease     Seconds `json:"lease_s"`
-	Sustain   Seconds `json:"sustain_s"`
-	Fallbacks []Curve `json:"fallbacks" doc:"In the order of the request."`
+	Lease     Seconds     `json:"lease_s"`
+	Sustain   Seconds     `json:"sustain_s"`
+	Fallbacks []Curve     `json:"fallbacks" doc:"In the order of the request."`
+	Enrolled  []Applicant `json:"enrolled" doc:"What the roster holds of each, in the same order."`
 }
 
 // A Credential is all that a device is given at enrolment. It holds no secret.

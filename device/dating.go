@@ -125,7 +125,12 @@ func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool
 			k.waiting = append(k.waiting, reportCrossing{r.Number, crossed})
 		}
 		if waits && crossed != earlierBoot {
-			addDate(r, c.best.extrapolate(crossed))
+			fix := c.best.extrapolate(crossed)
+			if k.doubtDates && fix.contradicts(r) {
+				r.Crossing = 0 // so that addDate keeps none of its dates
+				r.Dating.Others = nil
+			}
+			addDate(r, fix)
 		} else if waits {
 			// The report is from an earlier boot, so its activation had ended before this boot began.
 			r.Dating.NotAfter = c.best.extrapolate(c.booted).latest()
@@ -133,7 +138,7 @@ func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool
 		}
 	}
 	if good {
-		k.waiting = nil
+		k.waiting, k.doubtDates = nil, false
 	}
 	// A running activation's checkpoint must get its date before the power can fail.
 	if len(waiting) > 0 || d.activated && !known {
@@ -141,6 +146,25 @@ func (d *Device) learnTime(now unit.Instant, gateway int, a *checkin.Reply) bool
 	}
 	datedAgain := d.dateInPresentEra()
 	return datedAgain || len(k.sendable()) > ready
+}
+
+// doubtDates holds back each unsaved report of this boot until a true node has told the time (promise 10).
+func (d *Device) doubtDates() {
+	k := &d.disk
+	for i := range k.Reports {
+		r := &k.Reports[i]
+		_, waits := k.crossed(r.Number)
+		if crossed, known := d.crossingOf(r); known && !waits {
+			k.waiting = append(k.waiting, reportCrossing{r.Number, crossed})
+		}
+	}
+	k.doubtDates = true
+}
+
+// contradicts reports whether a fix of a report's crossing rules out any of its dates, in whatever era.
+func (f timeFix) contradicts(r *checkin.Report) bool {
+	ruledOut := func(date checkin.Date) bool { return f.Time.Sub(date.Time).Abs() > f.uncertainty+date.Uncertainty }
+	return ruledOut(r.Date()) || slices.ContainsFunc(r.Dating.Others, ruledOut)
 }
 
 // dateInPresentEra adds a date to each unsaved report of this boot that has none in the era of the

@@ -46,8 +46,10 @@ type disk struct {
 
 	// crossings are those of this boot's latest reports, and waiting those of the reports whose date the next fix will improve.
 	crossings, waiting []reportCrossing
-	lastCrossed        unit.Instant // of the newest report of this boot, or never
-	lastEra            checkin.Era  // of its date
+	// doubtDates says that a stolen node may have told the time by which the waiting reports were dated.
+	doubtDates  bool
+	lastCrossed unit.Instant // of the newest report of this boot, or never
+	lastEra     checkin.Era  // of its date
 }
 
 // Unsynced returns the state if it has changed since the last call. Encode it before calling the

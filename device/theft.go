@@ -82,6 +82,7 @@ func (d *Device) resendReceipts() {
 func (d *Device) NoteTheft(now unit.Instant, gateway int) {
 	d.noteReply(now, gateway, defaultResendDelay) // the thief may have named a long wait
 	d.calendar.forgetFixes()
+	d.doubtDates()
 
 	x := &d.exchange
 	x.open = false

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -171,5 +172,61 @@ func TestReceiptsAreSentAgainOnceInEachEpoch(t *testing.T) {
 				t.Errorf("with the mark %d it sent %v, want %v", mark, resent, want)
 			}
 		}
+	}
+}
+
+// misdated has a stolen node tell the time an hour fast, and then lets a dip pass. It returns the true crossing.
+func (h *served) misdated() unit.UTC {
+	h.live(30*time.Second, plan.Nominal)
+	h.offline = true
+	for !h.exchange.open {
+		h.live(SamplePeriod, plan.Nominal)
+	}
+	h.Receive(h.now, 0, &checkin.Reply{Number: h.request.Number, Time: epoch.Add(time.Duration(h.now) + time.Hour), Era: h.calendar.best.Era, Next: 20 * time.Second})
+	crossing := epoch.Add(time.Duration(h.now))
+	h.live(5*time.Second, 49_600)
+	h.live(2*time.Second, plan.Nominal)
+	return crossing
+}
+
+// wantStoredAfterTheft has the device hear of a theft, and demands that a report with the true crossing is then stored.
+func (h *served) wantStoredAfterTheft(crossing unit.UTC) {
+	h.t.Helper()
+	h.offline = false
+	h.NoteDirectory(h.now, 2)
+	h.NoteTheft(h.now, 0)
+	h.live(2*time.Minute, plan.Nominal)
+	if !slices.ContainsFunc(h.stored, func(r checkin.Report) bool { return r.Crossing.Sub(crossing).Abs() < time.Second }) {
+		h.t.Errorf("no stored report has the true crossing, of %d stored and %d unsaved", len(h.stored), h.Backlog())
+	}
+}
+
+func TestAReportThatAThiefMisdatedAndThrewAwayIsDatedAgain(t *testing.T) {
+	h := newServed(t)
+	crossing := h.misdated()
+	h.Receive(h.now, 0, &checkin.Reply{Number: h.request.Number, Saved: 1})
+	h.wantStoredAfterTheft(crossing)
+}
+
+func TestAReportThatAThiefMisdatedAndTheClusterSavedIsDatedAgain(t *testing.T) {
+	if known.Bug(t, "S13", "no stored report has the true crossing") {
+		return
+	}
+	h := newServed(t)
+	crossing := h.misdated()
+	h.ask(h.request)
+	h.wantStoredAfterTheft(crossing)
+}
+
+func TestEveryReportThatAThiefThrewAwayIsSentAgain(t *testing.T) {
+	if known.Bug(t, "S13", "were sent again") {
+		return
+	}
+	r := armedRig(1, plan.Curve{Watts: 1000})
+	r.swallow(maxReceipts + 1)
+	r.NoteDirectory(r.now, 7)
+	r.request = checkin.Request{}
+	if resent := r.saveAll(); len(resent) != maxReceipts+1 {
+		t.Errorf("only %d of %d reports were sent again", len(resent), maxReceipts+1)
 	}
 }

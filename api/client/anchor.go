@@ -50,10 +50,13 @@ func (c *Client) checkCredentials(ctx context.Context, issuer string, applicants
 	if err != nil {
 		return fmt.Errorf("asking a second node about the new credentials: %w", err)
 	}
-	if len(terms.Fallbacks) != len(credentials) {
+	if len(terms.Fallbacks) != len(credentials) || len(terms.Enrolled) != len(credentials) {
 		return untrusted(issuer, errors.New("a second node knows of another number of devices"))
 	}
 	for i := range credentials {
+		if terms.Enrolled[i] != applicants[i] {
+			return untrusted(issuer, fmt.Errorf("a second node has other equipment, or another key, enrolled as %q", applicants[i].Name))
+		}
 		want := api.Credential{
 			ID: asked.Devices[i], Applicant: applicants[i], Authority: c.anchor.Authority, Serial: listed.Serial,
 			Fallback: terms.Fallbacks[i], Envelope: c.anchor.Envelope, Lease: terms.Lease, Sustain: terms.Sustain,

@@ -22,12 +22,14 @@ func (s *State) found(c *Config) string {
 }
 
 // adopt takes a fleet config from outside the log, as after a restore. It may be newer
-// than the books, so they get its sale and its last export.
+// than the books, so they get its sale and its latest exports.
 func (s *State) adopt(c *Config) {
 	s.Config = c
 	s.Sales.adopt(c.Schedule, c.Rollout.Since, s.Time)
-	if since := s.exportedBefore(); c.Retention.Before > since {
-		s.Exports = append(s.Exports, Export{Since: since, Before: c.Retention.Before, SHA256: c.Retention.SHA256})
+	for _, x := range c.Retention.Latest {
+		if since := s.exportedBefore(); x.Before > since {
+			s.Exports = append(s.Exports, Export{Since: since, Before: x.Before, SHA256: x.SHA256})
+		}
 	}
 }
 

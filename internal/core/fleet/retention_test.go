@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -110,5 +111,25 @@ func TestAnExportLeavesRoomForAnOpenEventToBeAnHourSooner(t *testing.T) {
 	g.must(Command{Replace: replacing(lowBetween(3*day, 3*day+time.Minute).record(3*day-time.Minute, 3*day+2*time.Hour, time.Second))})
 	if e := g.Meter.Events[0]; due.Open != 1 || (Retention{Before: due.Before}).Expired(e) {
 		t.Errorf("the export stopped at event %d, at %v, and the event began at %v", due.Open, due.Before, e.Start)
+	}
+}
+
+func TestEachExportThatOnlyTheConfigKnowsOfIsAdopted(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Retain: new(day)})
+	books := g.Snapshot()
+	for i, sum := range []string{"first", "second"} {
+		g.now = zero.Add(time.Duration(i+2) * day)
+		export := g.expiry()
+		export.Expire.SHA256 = sum
+		g.must(export)
+	}
+	made, config := g.Exports, g.Config
+	if err := g.Restore(books); err != nil {
+		t.Fatal(err)
+	}
+	g.must(Command{Found: config.Restored(config.Topology)})
+	if len(made) != 2 || !slices.Equal(g.Exports, made) {
+		t.Errorf("the exports were %+v, and after the restore they are %+v", made, g.Exports)
 	}
 }

@@ -210,6 +210,9 @@ func (l *Ledger) Forget(lease time.Duration) {
 	l.unknownUntil = max(l.unknownUntil, l.Now.Slow.Add(longestTrue(lease)))
 }
 
+// LearnUntil says that a forgotten plan may last until a moment on the slow clock.
+func (l *Ledger) LearnUntil(t unit.Instant) { l.unknownUntil = max(l.unknownUntil, t) }
+
 // Learning reports whether devices may hold plans that the ledger never saw.
 func (l *Ledger) Learning() bool { return l.unknownUntil != 0 }
 

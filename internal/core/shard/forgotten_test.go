@@ -1,11 +1,15 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"prearm/internal/core/shard"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // The reply to the last request before the disaster comes late, or the home's own disk is put back too.
@@ -63,5 +67,45 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 		if got := shard.Repeats(&r, &saved); got != c.repeats {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+// After the backup the lease is lengthened. Some homes are cut off with such plans, and it is shortened again.
+// The homes that the restored shard can hear then tell of nothing.
+func TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *testing.T) {
+	if known.Bug(t, "O2", "in force") {
+		return
+	}
+	w := armed(t, 1, static, 100)
+	r := w.regions[0]
+	backup := r.Snapshot()
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.run(time.Minute)
+	for _, h := range r.homes[:30] {
+		h.dark = true
+	}
+	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = static.Lease })
+	w.run(time.Minute)
+	w.restore(r, backup)
+	w.run(5*time.Minute, w.every(time.Second, func() {
+		if inForce := w.inForce(r, plan.Full); inForce > r.assignment.Share.Percent(110) {
+			t.Fatalf("%d W are in force, of a share of %d W", inForce, r.assignment.Share)
+		}
+	}))
+}
+
+func TestReceiptsThatAreHeldAreNotStoredAgain(t *testing.T) {
+	_, l := armedLiar(t, static, 0)
+	file := func(first checkin.ReportNumber, energy unit.Millijoules) (stored int) {
+		for number := range checkin.ReportNumber(50) {
+			q := claiming(l.held, l.Rating)
+			q.Reports = []checkin.Report{{Nonce: 1, Number: first + number, Crossing: 1, Duration: time.Millisecond, Energy: energy}}
+			_, out := l.ask(q)
+			stored += len(storedIn(t, out))
+		}
+		return stored
+	}
+	if got := []int{file(1, 5), file(1, 5), file(1<<51+1, 5), file(1<<51+1, 6)}; !slices.Equal(got, []int{50, 0, 50, 50}) {
+		t.Errorf("it stored %v of the reports, their copies, some with other numbers, and some with another energy", got)
 	}
 }

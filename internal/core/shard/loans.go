@@ -94,6 +94,16 @@ func (ls *loans) account(lender, borrower ID) *Loan {
 	return &ls.accounts[i]
 }
 
+// doubt treats all that is borrowed as recalled, since a stolen node may have forged the news of it, and
+// no lender would then recall it (promise 5). What a true lender gets back, it lends again.
+func (ls *loans) doubt() {
+	for i := range ls.accounts {
+		if l := &ls.accounts[i]; l.Lender != ls.self {
+			l.Recalled = l.Lent
+		}
+	}
+}
+
 // handover returns the shard as the policy for hand-overs sees it.
 func (s *Shard) handover() handover.Shard {
 	l := &s.ledger
@@ -119,7 +129,10 @@ func (s *Shard) trade(neighbours []Neighbour) {
 			} else {
 				ours.Lent = max(ours.Lent, theirs.Lent)
 				ours.Recalled = max(ours.Recalled, theirs.Recalled)
+				ours.Returned = max(ours.Returned, theirs.Returned)
 			}
+			// Only forged news makes a lender hear of more returned than either knows of. The two copies then go on from that total.
+			ours.Lent = max(ours.Lent, ours.Returned)
 		}
 	}
 	fleet := s.survey(neighbours)

@@ -1,7 +1,8 @@
 package shard
 
 import (
-	"math"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -29,43 +30,47 @@ const (
 	activeTimeSlack = time.Minute
 )
 
-// maxStubs is how many saved reports a shard remembers for one device: its receipts, and one
-// request more. A report from before those is stored again, and readers skip the copy.
-const maxStubs = 42 + checkin.MaxReports
+// A shard remembers a stub of each of a device's last few reports, and a fingerprint of as many before those as
+// the device has receipts. An older report that comes again is stored again, and readers skip the copy.
+const (
+	maxStubs        = checkin.MaxReports
+	maxFingerprints = 42
+)
 
 // A stub is what a shard remembers of a saved report. A copy has the same, though it may have other dates, or only its
 // mean power. The ID alone will not do, since a thief can file a report under a number that its home has yet to use.
 type stub struct {
-	nonce  checkin.Nonce
-	number uint32 // its low bits
-	millis uint32
-	energy float32
+	id       checkin.ReportID
+	duration time.Duration
+	energy   unit.Millijoules
 }
 
-func stubOf(r *checkin.Report) stub {
-	return stub{r.Nonce, uint32(r.Number), uint32(min(r.Duration.Milliseconds(), math.MaxUint32)), float32(r.Energy)}
-}
+func stubOf(r *checkin.Report) stub { return stub{r.ID(), r.Duration, r.Energy} }
 
 // covers reports whether r adds nothing to the saved report: it is a copy, or a checkpoint of the
 // same activation that an old disk has brought back.
-func (saved stub) covers(r *checkin.Report) bool {
-	if saved.number != uint32(r.Number) || saved.nonce != r.Nonce {
-		return false
-	}
-	s := stubOf(r)
-	return s == saved || r.EarlyEnd && s.millis <= saved.millis && s.energy <= saved.energy
+func (s stub) covers(r *checkin.Report) bool {
+	return s == stubOf(r) || s.id == r.ID() && r.EarlyEnd && r.Duration <= s.duration && r.Energy <= s.energy
 }
 
-// Repeats reports whether a reader is to skip r, given a report with the same ID that was saved earlier.
+// fingerprint is a hash that no thief can match with another stub.
+func (s stub) fingerprint() uint64 {
+	sum := sha256.Sum256(appendStub(make([]byte, 0, 4*binary.MaxVarintLen64), s))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Repeats reports whether a reader is to skip r, given a report that was saved earlier.
 // It also knows a checkpoint by its baseline, since an activation's energy can fall.
 func Repeats(r, earlier *checkin.Report) bool {
-	return stubOf(earlier).covers(r) || r.EarlyEnd && r.Duration < earlier.Duration && r.Baseline == earlier.Baseline
+	checkpoint := r.ID() == earlier.ID() && r.EarlyEnd && r.Duration < earlier.Duration && r.Baseline == earlier.Baseline
+	return checkpoint || stubOf(earlier).covers(r)
 }
 
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
-	// stubs are those of the latest, oldest first.
-	stubs []stub
+	// stubs are those of the latest, and fingerprints of those before them; each oldest first.
+	stubs        []stub
+	fingerprints []uint64
 	// count is the highest report number saved. It rises by at most one with each report, so that a
 	// forged number cannot make it jump.
 	count checkin.ReportNumber
@@ -81,7 +86,8 @@ type filing struct {
 
 // holds reports whether a report is known to be saved.
 func (f *filing) holds(r *checkin.Report) bool {
-	return slices.ContainsFunc(f.stubs, func(saved stub) bool { return saved.covers(r) })
+	return slices.ContainsFunc(f.stubs, func(saved stub) bool { return saved.covers(r) }) ||
+		len(f.fingerprints) > 0 && slices.Contains(f.fingerprints, stubOf(r).fingerprint())
 }
 
 // add notes that a report has been saved.
@@ -89,7 +95,11 @@ func (f *filing) add(r *checkin.Report) {
 	if r.Number > f.count {
 		f.count++
 	}
+	if len(f.fingerprints) >= maxFingerprints {
+		f.fingerprints = slices.Delete(f.fingerprints, 0, 1)
+	}
 	if len(f.stubs) >= maxStubs {
+		f.fingerprints = append(f.fingerprints, f.stubs[0].fingerprint())
 		f.stubs = slices.Delete(f.stubs, 0, 1)
 	}
 	f.stubs = append(f.stubs, stubOf(r))

@@ -19,7 +19,7 @@ func (s *Shard) Snapshot() []byte {
 	b = wire.Int(s.timeline.Append(b), s.roster.openedAt)
 	b = wire.List(wire.Uint(b, s.reboots.index), s.reboots.clocks, wire.Fixed)
 	b = s.calm.append(wire.Int(wire.Uint(b, s.roster.pool), s.loans.shortSince))
-	b = wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor)
+	b = s.inquiry.append(wire.Uint(wire.Uint(b, s.epochMark), s.versionFloor))
 	b = wire.Flags(wire.Uint(b, s.loss), s.loans.fleetHandingOver, s.loans.recalling)
 	b = wire.Int(wire.Uint(b, s.staticPeak), s.outlastedSince)
 	b = wire.List(appendAssignment(b, s.assignment), s.loans.accounts, appendLoan)
@@ -43,6 +43,7 @@ func Restore(snapshot []byte) (*Shard, error) {
 	s.roster.pool, s.loans.shortSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
 	s.calm.read(&r)
 	s.epochMark, s.versionFloor = uint32(r.UpTo(math.MaxUint32)), plan.Version(r.Uint())
+	s.inquiry.read(&r)
 	s.loss = r.Uint()
 	r.Flags(&s.loans.fleetHandingOver, &s.loans.recalling)
 	s.staticPeak, s.outlastedSince = unit.Watts(r.Uint()), unit.Instant(r.Int())
@@ -87,11 +88,11 @@ func readMember(r *wire.Reader) Member {
 func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.number), c.version), c.heard)
 	b = wire.Uint(wire.Uint(wire.Millis(b, c.next), c.rating), c.nonce)
-	b = wire.Flags(b, c.confirm, c.suspended)
+	b = wire.Flags(b, c.confirm, c.suspended, c.testified)
 	b = wire.Uint(b, c.granted)
 	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
-	b = wire.List(b, f.stubs, appendStub)
+	b = wire.List(wire.List(b, f.stubs, appendStub), f.fingerprints, wire.Fixed)
 	b = wire.Int(wire.Int(wire.Uint(b, f.count), f.quotaFull), f.activeUntil)
 	b = wire.Uint(b, f.lastPart)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
@@ -102,11 +103,12 @@ func readContact(r *wire.Reader) contact {
 		number: checkin.Number(r.Uint()), version: plan.Version(r.Uint()), heard: unit.UTC(r.Uint()),
 		next: r.Millis(), rating: unit.Watts(r.Uint()), nonce: checkin.Nonce(r.UpTo(math.MaxUint32)),
 	}
-	r.Flags(&c.confirm, &c.suspended)
+	r.Flags(&c.confirm, &c.suspended, &c.testified)
 	c.granted = plan.Version(r.Uint())
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
-		stubs: wire.ReadList(r, readStub), count: checkin.ReportNumber(r.Uint()),
+		stubs: wire.ReadList(r, readStub), fingerprints: wire.ReadList(r, (*wire.Reader).Fixed),
+		count:     checkin.ReportNumber(r.Uint()),
 		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()), lastPart: uint32(r.UpTo(math.MaxUint32)),
 	}
 	c.breaches = Breaches(r.UpTo(math.MaxUint8))
@@ -114,17 +116,24 @@ func readContact(r *wire.Reader) contact {
 	return c
 }
 
+func (in *inquiry) append(b []byte) []byte {
+	b = wire.Int(wire.Int(wire.Int(b, in.lease), in.until), in.latest)
+	return wire.Flags(wire.Uint(wire.Uint(b, in.heard), in.longer), in.restored)
+}
+
+func (in *inquiry) read(r *wire.Reader) {
+	in.lease, in.until, in.latest = time.Duration(r.Int()), unit.Instant(r.Int()), unit.Instant(r.Int())
+	in.heard, in.longer = int(r.Uint()), int(r.Uint())
+	r.Flags(&in.restored)
+}
+
 func appendStub(b []byte, s stub) []byte {
-	b = wire.Fixed(b, uint64(s.nonce)<<32|uint64(math.Float32bits(s.energy)))
-	return wire.Uint(wire.Uint(b, s.number), s.millis)
+	return wire.Int(wire.Millis(wire.Uint(wire.Uint(b, s.id.Nonce), s.id.Number), s.duration), s.energy)
 }
 
 func readStub(r *wire.Reader) stub {
-	both := r.Fixed()
-	return stub{
-		nonce: checkin.Nonce(both >> 32), energy: math.Float32frombits(uint32(both)),
-		number: uint32(r.UpTo(math.MaxUint32)), millis: uint32(r.UpTo(math.MaxUint32)),
-	}
+	id := checkin.ReportID{Nonce: checkin.Nonce(r.UpTo(math.MaxUint32)), Number: checkin.ReportNumber(r.Uint())}
+	return stub{id: id, duration: r.Millis(), energy: unit.Millijoules(r.Int())}
 }
 
 // readPosition reads a position in a roster of the given size.

@@ -74,11 +74,14 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 		rows[id.Shard()] = append(rows[id.Shard()], row)
 	}
 	ordered := config.Rollout.Ordered.Terms
-	terms := api.DeviceTerms{Lease: api.InSeconds(ordered.Lease), Sustain: api.InSeconds(ordered.Sustain), Fallbacks: make([]api.Curve, len(ids))}
+	terms := api.DeviceTerms{Lease: api.InSeconds(ordered.Lease), Sustain: api.InSeconds(ordered.Sustain)}
+	terms.Fallbacks, terms.Enrolled = make([]api.Curve, len(ids)), make([]api.Applicant, len(ids))
 	return reply(terms, inParallel(rows, func(id shard.ID, own []int) error {
-		fallbacks, err := s.cfg.Shards.Fallbacks(ctx, id, each(own, func(row int) checkin.DeviceID { return ids[row] }))
-		for i := range min(len(own), len(fallbacks)) {
-			terms.Fallbacks[own[i]] = api.CurveOf(fallbacks[i])
+		members, err := s.cfg.Shards.Enrolments(ctx, id, each(own, func(row int) checkin.DeviceID { return ids[row] }))
+		region, _ := config.Topology.RegionOf(id)
+		for i, m := range members[:min(len(own), len(members))] {
+			terms.Fallbacks[own[i]] = api.CurveOf(m.Fallback)
+			terms.Enrolled[own[i]] = api.Applicant{Name: m.Name, Region: region.Name, Kind: m.Kind, Rating: m.Rating, PublicKey: m.PublicKey}
 		}
 		return err
 	}))

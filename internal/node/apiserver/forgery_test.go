@@ -2,16 +2,27 @@ package apiserver_test
 
 import (
 	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"prearm/api"
+	"prearm/api/client"
 	"prearm/device"
+	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/protocol/checkin"
+	"prearm/protocol/handshake"
+	"prearm/protocol/handshake/handshaketest"
 	"prearm/protocol/seal"
 	"prearm/protocol/unit"
 )
@@ -98,4 +109,95 @@ func TestAReportMadeAfterAThiefWasReplacedIsSaved(t *testing.T) {
 			w.Errorf("four leases after the recovery the home delivered %d W, and has %d unsaved reports. The totals are %+v", delivered, victim.Backlog(), s.Totals)
 		}
 	})
+}
+
+// The thief does not edit the credential's terms. It enrols other equipment under the same name and
+// key, with the operator's token, so that the second node confirms those terms.
+func TestAStolenNodeCannotEnrolOtherEquipmentThanWasAsked(t *testing.T) {
+	for name, edit := range map[string]func(*api.Applicant){
+		"nothing":    func(*api.Applicant) {},
+		"rating":     func(a *api.Applicant) { a.Rating = 1 },
+		"kind":       func(a *api.Applicant) { a.Kind = checkin.WaterHeater },
+		"public key": func(a *api.Applicant) { a.PublicKey = applicants("north", 1)[0].PublicKey },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				var honest *client.Client
+				honest = w.answerAsFirstNode(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+					var in api.Applications
+					var enrolment api.Enrolment
+					_ = json.NewDecoder(r.Body).Decode(&in)
+					asked := in.Devices[0]
+					edit(&in.Devices[0])
+					token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+					w.ok(honest.WithToken(token).Call(r.Context(), http.MethodPost, "/v1/devices", in, &enrolment))
+					enrolment.Devices[0].Applicant = asked
+					_ = json.NewEncoder(out).Encode(enrolment)
+				}))
+				w.Prefer(0)
+				_, err := w.Enroll(w.ctx, applicants("coast", 1), nil)
+				if refused := err != nil && strings.Contains(err.Error(), "not to be trusted"); refused == (name == "nothing") {
+					w.Errorf("the enrolment gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+// Promise 5. The thief takes no part in Raft and claims to lead nothing: it only answers when it is asked for news.
+// It tells each shard that another has lent it a megawatt, in a summary that no true one is ever newer than.
+func TestAStolenNodesNewsLeavesNoLoanBehind(t *testing.T) {
+	for name, forge := range map[string]func(lender, borrower shard.ID) shard.Loan{
+		"lent by a shard": func(lender, borrower shard.ID) shard.Loan {
+			return shard.Loan{Lender: lender, Borrower: borrower, Lent: unit.Megawatt}
+		},
+		"lent by nobody": func(_, borrower shard.ID) shard.Loan {
+			return shard.Loan{Lender: 999, Borrower: borrower, Lent: unit.Megawatt}
+		},
+		"given back": func(from, to shard.ID) shard.Loan {
+			return shard.Loan{Lender: to, Borrower: from, Returned: share}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				homes := w.armedFleet()
+				shards, epoch := must(w.Capacity(w.ctx)).Shards, must(w.Cluster(w.ctx)).Epoch
+				var forged []struct{ Summary shard.Summary }
+				for i, from := range shards {
+					loans := []shard.Loan{forge(from.ID, shards[(i+1)%len(shards)].ID)}
+					summary := shard.Summary{Shard: from.ID, Index: 1 << 40, Assignment: shard.Assignment{Epoch: epoch}, Loans: loans}
+					forged = append(forged, struct{ Summary shard.Summary }{summary})
+				}
+
+				w.stop(5)
+				identity := must(nodedir.LoadIdentity(w.bench.Disk, nodedir.IdentityPath(folder, "n5")))
+				host := w.bench.Net.Host(5)
+				thief := must(mesh.New(mesh.Config{
+					Credentials: identity.Credentials, Listener: must(host.Listen("127.0.1.5:1")), Dial: host.Dial, Clock: w.bench.Clock,
+					Log: slog.New(slog.DiscardHandler), Removed: func(mesh.NodeID) {},
+				}))
+				thief.Handle("shard/news", func(context.Context, mesh.NodeID, []byte) ([]byte, error) { return cbor.Marshal(forged) })
+				thief.SetPeers(identity.Topology.Nodes)
+				thief.Start()
+				time.Sleep(3 * time.Second)
+				thief.Close()
+
+				authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+				must(authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("x"), Replaces: "n5", Stolen: true}, w.bench.Disk, folder))
+				for _, h := range homes { // their old keys are gone
+					h.client = handshake.NewClient(h.Handshake(handshaketest.DeviceKey(h.Name)), handshake.Kept{})
+				}
+				time.Sleep(time.Second)
+				w.live(homes, 4*lease)
+
+				var held unit.Watts
+				for _, h := range homes {
+					held += h.plan.Curve.Watts
+				}
+				if held > (2*share).Percent(105) || held < (2*share).Percent(97) {
+					w.Errorf("four leases after the recovery the cluster's own plans add up to %d W, of a contract of %d W", held, 2*share)
+				}
+			})
+		})
+	}
 }

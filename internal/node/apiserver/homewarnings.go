@@ -26,16 +26,27 @@ const (
 // homeWarnings warns of what the nodes' gateways have noticed about the homes.
 func homeWarnings(c *fleet.Config, statuses map[topology.NodeID]NodeStatus, now unit.UTC) []api.Warning {
 	var w warnings
-	var active, oldKeys, impersonated int
+	var active, oldKeys, impersonated, superseded, planned int
 	var source string
 	for _, n := range c.Topology.Members() {
 		homes := statuses[n.ID].Homes
 		active += homes.Active
 		oldKeys += homes.OldKeys
 		impersonated += homes.Impersonated
+		if homes.Superseded {
+			superseded++
+		}
 		if source == "" && homes.Impersonator.IsValid() {
 			source = describeSource(c.Topology, homes.Impersonator)
 		}
+	}
+	for _, region := range c.Topology.Regions {
+		planned += region.Devices
+	}
+	// A stranger can forge the hellos, so they count only in a restored cluster that hears few of its homes.
+	if c.Epoch > 1 && superseded > len(c.Topology.Members())/2 && active*2 < planned {
+		w.add("directory_superseded", api.Critical, "", "If a later restore has been run, stop these nodes, and restore this cluster's backup again.",
+			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
 	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
 		w.add("homes_impersonated", api.Critical, "", `Follow "When a node is stolen" in operating.md.`,

@@ -88,6 +88,8 @@ type Gateway struct {
 	// stormUntil is the instant at which the storm ends: storm.Node.Span after the latest
 	// report to any shard.
 	stormUntil atomic.Int64
+	// supersededUntil is a minute after the last hello that named a newer directory than this node has.
+	supersededUntil atomic.Int64
 
 	// mu guards the fields below it, and keeps a task from starting after Close. It is taken
 	// once for a whole batch of packets, so that their cache misses overlap.

@@ -101,6 +101,9 @@ func (g *Gateway) greet(from returnPath, message []byte, keys *Keys, now unit.In
 		}
 		return Directed
 	}
+	if hello.Serial > keys.Directory.Serial {
+		g.supersededUntil.Store(int64(now.Add(time.Minute)))
+	}
 	queues := g.hellos(hello.Device.Shard())
 	if queues == nil {
 		return Refused

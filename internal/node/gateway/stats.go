@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/netip"
 	"sync/atomic"
+
+	"prearm/protocol/unit"
 )
 
 // An Outcome is what became of a packet. Each packet has exactly one.
@@ -57,6 +59,8 @@ type Homes struct {
 	Impersonated int
 	// Impersonator is the address from which most of those came, if any came through this gateway.
 	Impersonator netip.AddrPort
+	// Superseded says that a hello has lately named a newer directory than this node has. Anyone can send one.
+	Superseded bool
 }
 
 // Homes returns what the gateway has noticed.
@@ -66,6 +70,7 @@ func (g *Gateway) Homes() Homes {
 	defer g.mu.Unlock()
 	homes := g.homes
 	homes.Impersonated, homes.Impersonator = g.impersonations.count(keys)
+	homes.Superseded = g.cfg.Clock.Now() < unit.Instant(g.supersededUntil.Load())
 	return homes
 }
 

@@ -44,6 +44,8 @@ type bulletin struct {
 	shard.Summary
 	// stamped is a time on this node's clock, at or before the stamp of the summary's entry.
 	stamped unit.Instant
+	// from is the node that gave it.
+	from topology.NodeID
 }
 
 // An answer is a bulletin on its way to another node. Nodes pull news instead of pushing it, so that
@@ -69,7 +71,7 @@ func (n *news) of(id shard.ID) (bulletin, bool) {
 	return bulletin{}, false
 }
 
-func (n *news) note(s shard.Summary, stamped unit.Instant) {
+func (n *news) note(s shard.Summary, stamped unit.Instant, from topology.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	old := n.heard[s.Shard]
@@ -78,7 +80,7 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 	}
 	// A shard that has lost entries goes back to a lower index, and perhaps to an earlier epoch.
 	if cmp.Or(cmp.Compare(s.Loss, old.Loss), cmp.Compare(s.Assignment.Epoch, old.Assignment.Epoch), cmp.Compare(s.Index, old.Index)) > 0 {
-		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped}
+		n.heard[s.Shard] = &bulletin{Summary: s, stamped: stamped, from: from}
 		if s.HandingOver {
 			n.handOverUntil = max(n.handOverUntil, stamped.Add(newsTimeout))
 		}
@@ -86,6 +88,17 @@ func (n *news) note(s shard.Summary, stamped unit.Instant) {
 			n.dipUntil = max(n.dipUntil, stamped.Add(newsTimeout))
 		}
 	}
+}
+
+// dropRemoved forgets what nodes said that have been removed since. One may have been stolen, and have
+// given a summary that no true one would ever replace.
+func (n *news) dropRemoved(t topology.Topology) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.heard, func(_ shard.ID, b *bulletin) bool {
+		from, _ := t.Node(b.from)
+		return from.State == topology.Removed
+	})
 }
 
 // neighbours returns what one shard needs to know of the others.
@@ -130,6 +143,7 @@ func (n *news) overdrafts(own *shard.Summary, now unit.Instant, assignment func(
 
 // addNews adds to a new entry the fleet's evidence of calm and, if they are due, the other shards' summaries.
 func (p *proposer) addNews(e *shard.Entry, now unit.Instant) {
+	p.server.news.dropRemoved(p.server.cfg.Topology())
 	e.Calm = p.server.news.calm(now)
 	interval := newsInterval
 	if p.server.handingOver() {
@@ -157,6 +171,7 @@ func (s *Server) gatherNews() {
 	// A peer that is slow to answer is not asked again meanwhile, and holds up no other.
 	var asking sync.Map
 	for clock.Sleep(s.ctx, s.untilNews()) {
+		s.news.dropRemoved(s.cfg.Topology())
 		for _, node := range s.cfg.Topology().Members() {
 			if node.ID == s.cfg.Mesh.Self() {
 				continue
@@ -190,8 +205,11 @@ func (s *Server) askForNews(peer topology.NodeID) {
 		return // it is asked again soon
 	}
 	for _, a := range answers {
+		if _, exists := s.cfg.Topology().RegionOf(a.Summary.Shard); !exists {
+			continue
+		}
 		age := max(a.Age, 0)
-		s.news.note(a.Summary, asked.Add(-age-plan.Drift(age)))
+		s.news.note(a.Summary, asked.Add(-age-plan.Drift(age)), peer)
 	}
 }
 
@@ -201,7 +219,7 @@ func (s *Server) serveNews(context.Context, topology.NodeID, struct{}) ([]answer
 		if _, leading := p.group.Leading(); !leading {
 			continue
 		}
-		if b, ok := s.news.of(p.id); ok {
+		if b, ok := s.news.of(p.id); ok && b.from == s.cfg.Mesh.Self() { // hearsay would outlast its source
 			led = append(led, answer{Summary: b.Summary, Age: s.cfg.Clock.Now().Sub(b.stamped)})
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
-	"prearm/protocol/plan"
 )
 
 // A call is put to a shard's leader. These are rare, so they are encoded as CBOR, by reflection.
@@ -27,7 +26,7 @@ var (
 	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
 	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
 	deviceCall       = newCall[checkin.DeviceID, shard.Device]("shard/device")
-	fallbacksCall    = newCall[[]checkin.DeviceID, []plan.Curve]("shard/fallbacks")
+	enrolmentsCall   = newCall[[]checkin.DeviceID, []shard.Member]("shard/enrolments")
 	membersCall      = newCall[page, []shard.Device]("shard/members")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
@@ -74,7 +73,7 @@ func (s *Server) handleCalls() {
 	handleOrder(s, suspendCall, func(order shard.Suspension) *job { return &job{suspension: order} })
 
 	handleQuery(s, deviceCall, (*shard.Shard).Device)
-	handleQuery(s, fallbacksCall, (*shard.Shard).Fallbacks)
+	handleQuery(s, enrolmentsCall, (*shard.Shard).Enrolments)
 	handleQuery(s, vetCall, func(state *shard.Shard, applicants []shard.Applicant) (int, error) {
 		return state.Newcomers(applicants), state.Vet(applicants)
 	})

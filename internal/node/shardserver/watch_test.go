@@ -38,7 +38,7 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 		n := news{heard: map[shard.ID]*bulletin{}}
 		for i, summary := range c.shards {
 			summary.Shard, summary.Index = shard.ID(i+1), 1
-			n.note(summary, start)
+			n.note(summary, start, 1)
 		}
 		got := n.calm(start.Add(c.after))
 		if got.For != c.want.For || got.Age < c.want.Age || got.Age > c.want.Age+time.Millisecond {
@@ -50,8 +50,8 @@ func TestWhoseWordOfCalmIsTaken(t *testing.T) {
 func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
 	n := news{heard: map[shard.ID]*bulletin{}}
 	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 5}, {Lender: 3, Borrower: 2, Lent: 7}}
-	n.note(shard.Summary{Shard: 2, Index: 9, SpareCover: 100, Loans: loans}, 0)
-	n.note(shard.Summary{Shard: 2, Index: 8, SpareCover: 900}, 0)
+	n.note(shard.Summary{Shard: 2, Index: 9, SpareCover: 100, Loans: loans}, 0, 1)
+	n.note(shard.Summary{Shard: 2, Index: 8, SpareCover: 900}, 0, 1)
 	if got := n.neighbours(1, 0); len(got) != 1 || got[0].SpareCover != 100 || len(got[0].Loans) != 1 {
 		t.Errorf("shard 1 is told %+v", got)
 	}

@@ -1,9 +1,14 @@
 package virtual
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"prearm/api"
+	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
 )
 
@@ -42,4 +47,78 @@ func TestARestoreGrantsNoVersionAgainToAHomeWithAnOldDisk(t *testing.T) {
 	o := play(t, s, powerLoss,
 		at(2*time.Second), backUp, at(30*time.Second), on(destroy, allFive...), at(33*time.Second), restore, on(start, allFive...))
 	o.demand(t, o.Promises.Version.Broken == 0, "%d times a version went back: %v", o.Promises.Version.Broken, o.Promises.Version.Examples)
+}
+
+func setLease(lease time.Duration) chore {
+	return func(o *operator) error {
+		status, err := o.client.Contract(o.ctx)
+		if err != nil {
+			return err
+		}
+		status.Contract.Lease = api.InSeconds(lease)
+		_, err = o.client.SetContract(o.ctx, status.Contract)
+		return err
+	}
+}
+
+// The lease is lengthened after the backup. Homes are then cut off with such plans, and the cluster is restored.
+// It must not give their watts to others while those are valid (promise 5).
+func TestARestoreAllowsForALeaseThatWasLengthenedAfterTheBackup(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		scenario string
+		chores   []chore
+	}{
+		"half of a region": {
+			`{name: restore-and-lease-after-the-backup, duration: 190s, contract: {lease: 30s},
+  regions: [{name: north, devices: 300, mw: 0.1}, {name: south, devices: 100, mw: 0.04}],
+  frequency: {points: [[0s, 50], [160s, 50], [161s, 49.6], [165s, 49.6], [166s, 50]]},
+  faults: [{at: 30s, do: cut_region, region: north, share: 0.5, for: 140s}]}`,
+			[]chore{at(time.Second), backUp, at(8 * time.Second), setLease(5 * time.Minute), at(32 * time.Second)},
+		},
+		"a whole region": {
+			`{name: longer-lease, duration: 200s, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}, {name: south, devices: 300, mw: 0.18}],
+  frequency: {points: [[0s, 50], [150s, 50], [151s, 49.6], [156s, 49.6], [157s, 50]]},
+  faults: [{at: 20s, do: cut_region, region: south, for: 150s}]}`,
+			[]chore{at(time.Second), backUp, at(2 * time.Second), setLease(5 * time.Minute), at(25 * time.Second)},
+		},
+		"a few homes": {
+			`{name: longer-lease-and-restore, duration: 170s, contract: {lease: 12s},
+  regions: [{name: north, devices: 300, mw: 0.18}],
+  faults: [{at: 59s, do: cut_region, region: north, share: 0.3, for: 60s}]}`,
+			[]chore{at(2 * time.Second), backUp, setLease(2 * time.Minute), at(time.Minute)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, c.scenario), powerLoss, append(c.chores, on(destroy, allFive...), restore, on(start, allFive...))...)
+			o.demand(t, o.Kept(), "%.1f%% of the contract was in force; broken: %v", 100*o.InForceMax, o.Broken())
+		})
+	}
+}
+
+// Two backups are restored. The later restore is started first, and is then given up for the earlier one, whose
+// directory no home may take any more. The operator is told so, and restores again.
+func TestARestoreThatALaterOneHasSupersededSaysSo(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	earlier := vfs.NewCrashableMem()
+	restoreAside := func(o *operator) error {
+		backup, err := bootstrap.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()), o.authority)
+		if err != nil {
+			return err
+		}
+		return backup.Restore(earlier, o.authority, backup.Sites(), folder)
+	}
+	s := parsed(t, `{name: superseded, duration: 100s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
+	o := play(t, s, powerLoss,
+		at(3*time.Second), backUp, restoreAside,
+		at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...),
+		at(20*time.Second), notWarned("directory_superseded", 0),
+		on(destroy, allFive...), func(o *operator) error { return o.install(earlier) }, on(start, allFive...),
+		warned("directory_superseded", "newer directory", 20*time.Second),
+		on(destroy, allFive...), restore, on(start, allFive...), allLeased(30*time.Second))
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }

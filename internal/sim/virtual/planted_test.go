@@ -207,7 +207,7 @@ var plants = []plant{
 		in("device:Device.startResponse", "d.sustainEnd(now)", "now.Add(1000 * d.plan.Sustain)"),
 	},
 	{"reports are told apart by their numbers alone", "old-cards", "settlement", []mutant.Edit{
-		{In: "internal/core/shard:run.holds", Old: "r.nonce == id.Nonce && r.first", New: "r.first"},
+		{In: "internal/core/shard:filing.holds", Old: "return saved.covers(r)", New: "return saved.id.Number == r.Number"},
 		{In: "internal/core/shard:Shard.reply", Old: "reply.LastReport = c.filing.count", New: "reply.LastReport = 0"},
 	}},
 	{

@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A backup knows nothing of a lease that was lengthened after it was taken, and a silent home may hold
+// such a plan (promise 5). To wait out the longest lease that there can be would freeze the reserve for
+// an hour after every restore. So the shard asks the homes that it can hear, which had the same terms.
+
+// longerPercent of the homes that are heard must name a longer lease, so that a few liars delay nothing (promise 8).
+const longerPercent = 10
+
+// An inquiry finds out, while a shard is learning, how long the forgotten leases were.
+type inquiry struct {
+	// lease is the longest that the shard knows of. By until, on the slow clock, any lease has ended.
+	lease time.Duration
+	until unit.Instant
+	// restored says that the fleet config may have forgotten a change of terms too.
+	restored bool
+	// heard counts the homes heard since, and longer those of them that had more than lease left. The last of those ends at latest.
+	heard, longer int
+	latest        unit.Instant
+}
+
+func (s *Shard) beginInquiry(lease time.Duration, restored bool) {
+	restored = restored || s.inquiry.restored
+	s.inquiry = inquiry{lease: lease, until: s.ledger.Now.Slow.Add(contract.MaxLease), restored: restored}
+	for i := range s.contacts {
+		s.contacts[i].testified = false
+	}
+}
+
+// testify takes note of how long the plan lasts that a home names in its first request.
+func (s *Shard) testify(c *contact, q *checkin.Request) {
+	in := &s.inquiry
+	if in.until == 0 || c.testified {
+		return
+	}
+	c.testified = true
+	in.heard++
+	if q.Left > in.lease {
+		in.longer++
+		in.latest = max(in.latest, s.ledger.Now.Slow.Add(q.Left+q.Left/8)) // a silent home's may be a little newer
+	}
+}
+
+// pursueInquiry keeps the ledger learning until most homes have been heard, and the leases that they tell of have ended.
+func (s *Shard) pursueInquiry() {
+	in := &s.inquiry
+	if !s.ledger.Learning() {
+		*in = inquiry{}
+		return
+	}
+	if in.restored && in.heard*2 < s.enrolled() {
+		s.ledger.LearnUntil(min(s.ledger.Now.Slow, in.until))
+	} else if in.longer*100 >= in.heard*longerPercent && in.longer > 1 {
+		s.ledger.LearnUntil(min(in.latest, in.until))
+	}
+}
