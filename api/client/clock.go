@@ -14,14 +14,15 @@ import (
 // tripTimeout is the longest that a reading of a node's clock may take. A slower one would prove little.
 const tripTimeout = 900 * time.Millisecond
 
-// maxListed bounds the addresses that are taken from one node's answer, so that a stolen node cannot swamp the reader.
-const maxListed = 256
+// The reader takes at most maxListed addresses from each of the first maxListers nodes that answer. So a
+// stolen node cannot swamp it, even by answering at the addresses that it names.
+const maxListed, maxListers = 256, 3
 
 // A ClockReader reads every node's monotonic clock for a live meter. Those readings are what
 // matches reports to the meter's events. It is not safe for concurrent use.
 type ClockReader struct {
 	client *Client
-	listed []string // the nodes' addresses, by their last answers
+	listed []string // the nodes' addresses, by their last answers; the longest known first
 }
 
 // ClockReader returns a reader of the profile's nodes, and of any others that those name.
@@ -32,7 +33,7 @@ func (c *Client) ClockReader() *ClockReader { return &ClockReader{client: c} }
 func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []api.Trip) {
 	ctx, cancel := context.WithTimeout(ctx, tripTimeout)
 	defer cancel()
-	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.client.nodes, r.listed))))
+	nodes := withoutRepeats(slices.Concat(r.client.nodes, r.listed))
 	made, answers := make([]api.Trip, len(nodes)), make([]api.NodeClock, len(nodes))
 	var reading sync.WaitGroup
 	for i, address := range nodes {
@@ -50,15 +51,27 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 
 	var listed []string
 	for i, trip := range made {
-		if trip.Clock != "" {
-			trips = append(trips, trip)
+		if trip.Clock == "" {
+			continue
+		}
+		if trips = append(trips, trip); len(trips) <= maxListers {
 			listed = append(listed, answers[i].Nodes[:min(len(answers[i].Nodes), maxListed)]...)
 		}
 	}
 	if len(listed) > 0 {
-		r.listed = listed
+		known := slices.DeleteFunc(r.listed, func(address string) bool { return !slices.Contains(listed, address) })
+		r.listed = withoutRepeats(append(known, listed...))
 	}
 	return trips
+}
+
+func withoutRepeats(addresses []string) (once []string) {
+	for _, address := range addresses {
+		if !slices.Contains(once, address) {
+			once = append(once, address)
+		}
+	}
+	return once
 }
 
 // wellFormed reports whether the cluster would take a reading. It refuses a whole post for one that it would not.

@@ -2,9 +2,12 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +50,32 @@ func TestOneAnswerNamesOnlySoManyNodes(t *testing.T) {
 		r := readerOf(api.NodeClock{Reading: api.Reading{Clock: "abc"}, Nodes: slices.Repeat([]string{"other:1"}, 10_000)})
 		if r.Read(t.Context(), time.Now); len(r.listed) > 1000 {
 			t.Errorf("it would call %d nodes", len(r.listed))
+		}
+	})
+}
+
+// A stolen node answers at every address that it names, and each time names as many new ones as it may.
+type thiefOfManyAddresses struct{ named *atomic.Int64 }
+
+func (f thiefOfManyAddresses) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := api.NodeClock{Reading: api.Reading{Clock: "abc"}, Nodes: []string{"joined:1"}}
+	if strings.HasPrefix(r.URL.Host, "a-thief") {
+		answer.Nodes = nil
+		for range maxListed {
+			answer.Nodes = append(answer.Nodes, fmt.Sprintf("a-thief-%d:1", f.named.Add(1)))
+		}
+	}
+	return fixedAnswer{answer}.RoundTrip(r)
+}
+
+func TestTheNodesThatAnswersNameDoNotMultiply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := thiefOfManyAddresses{new(atomic.Int64)}
+		r := (&Client{nodes: []string{"a-thief:1", "node:1"}, http: &http.Client{Transport: transport}}).ClockReader()
+		for range 4 {
+			if r.Read(t.Context(), time.Now); len(r.listed) > 1000 || !slices.Contains(r.listed, "joined:1") {
+				t.Fatalf("it would call %d nodes; the one that joined: %v", len(r.listed), slices.Contains(r.listed, "joined:1"))
+			}
 		}
 	})
 }

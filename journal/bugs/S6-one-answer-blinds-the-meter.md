@@ -7,3 +7,6 @@
 - **Tests.** `client.TestOnlyAReadingThatTheClusterWouldTakeMakesATrip` and `TestOneAnswerNamesOnlySoManyNodes`, which failed before.
 - **Run again.** In the review's case, with five nodes and a real meter, the dip is an event.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's case again, and then had a stolen identity answer on 256 ports, each naming 256 more. A real meter grew from 17 to 93 MB, and for seconds on end read no node's clock.
+  Now only the first three nodes that answer may name others, the longest known first, and the same meter stays at 33 MB and logs no failure. `client.TestTheNodesThatAnswersNameDoNotMultiply` failed before.
+  Not tried: a thief's many clocks crowding true trips out of the 1,000 that wait in an outage.
