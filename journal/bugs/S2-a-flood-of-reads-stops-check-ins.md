@@ -9,3 +9,7 @@
   `TestAReaderWaitsForACommitThatBeginsAfterItsCall` guards against a stale read.
 - **Run again.** On five real nodes, with 100 and 5,000 connections to `/readyz`, and 80 and 5,000 that read: each time all 2,100 check-ins were answered, with the usual wait.
 - **Cost.** `/readyz` may be 100 ms old. A role's 33rd request for one route at one node waits.
+- **Attacked.** A tester of this fix flooded five real nodes: 3,000 connections to `/readyz`, and 4,000 to each of a device, `retention`, `cluster`, `events` and `/metrics`. Every check-in was answered.
+  But 40 connections of a read token that never read their answers kept a route's gate for good, even once the token was revoked, and every other reader of `/metrics` got 503.
+  An answer must now be read within a minute of its route's timeout, so after 70 s on most routes and 11 minutes on the slowest. `apiserver.TestACallerThatReadsNoAnswersIsCutOff` failed before.
+  Until it is revoked, a token can still keep others of its role from a route.

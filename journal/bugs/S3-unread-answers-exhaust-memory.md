@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAConnectionHoldsOneSmallRequestAtATime` fails without it.
 - **Run again.** A real node grew by 29 MB with 400 such connections, and by 288 MB with 9,000.
 - **Cost.** A browser opens at most six connections to a host, and each open console keeps one. So one browser can show five consoles of the same node at once.
+- **Attacked.** A tester of this fix opened 6,000 connections to a real node, with large headers, and read no answer. It grew by 232 MB, and answered every check-in.

@@ -135,3 +135,18 @@ func TestAFloodOfOneRouteHoldsUpNoOtherRouteOrRole(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise it would keep its place in the route's gate for ever, even once its token was revoked.
+func TestACallerThatReadsNoAnswersIsCutOff(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		const requests = 200 // whose answers are more than a connection holds
+		conn := must(w.greet("http/1.1"))
+		defer conn.Close()
+		fmt.Fprint(conn, strings.Repeat("GET /metrics HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "+w.profile.Token+"\r\n\r\n", requests))
+		time.Sleep(90 * time.Second)
+		answers, _ := io.ReadAll(conn)
+		if n := strings.Count(string(answers), "200 OK"); n == 0 || n == requests {
+			w.Errorf("after 90 s with nothing read, %d of %d requests were answered", n, requests)
+		}
+	})
+}

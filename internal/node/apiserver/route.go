@@ -24,6 +24,8 @@ const (
 	defaultTimeout = 10 * time.Second
 	longTimeout    = 10 * time.Minute
 	maxBody        = 16 << 20
+	// answerTimeout is how long after a route's timeout its answer may still be unread, and keep its place in the gate.
+	answerTimeout = time.Minute
 
 	// These bound the requests of one role for one route.
 	callsAtOnce, callsWaiting = 32, 1024
@@ -134,6 +136,7 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, r.timeout)
 			defer cancel()
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(r.timeout + answerTimeout)) // where there are deadlines
 		}
 		gate := gates[who.Role]
 		if err := gate.enter(ctx); err != nil {
