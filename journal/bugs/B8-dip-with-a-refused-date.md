@@ -1,9 +1,17 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
-- **Status.** Mended.
+- **Status.** Mended, but for a meter that takes over from another during a dip.
 - **Symptom.** A dip just after the meter's clock stepped back stopped all later posts. A dip before the clock was set was thrown away.
 - **Cause.** The cluster refuses a dip at times that it already has, or in the future. The meter offered the same batch for ever, or forgot it once a later run was taken.
 - **Fix.** A refused dip is dated again, by a later run of its boot or by the last that was taken: the steps between them are known. A dip from before a restart is dated through a node's clock that both boots read. One in a boot's first minute may be moved by up to a minute, past a boot that ran fast. Refused calm no longer holds back what follows it.
 - **Tests.** `refmeter.TestEveryDipIsAnEventWhateverTheWallClockDoes`, `TestADipOfABootThatNeverHadTheRightTimeIsDatedByTheNext` and `TestCalmThatRepeatsDoesNotHoldBackLaterSamples`, which failed before.
 - **Run again.** In both of the review's cases every dip is an event.
 - **Cost.** A dip just after a step back is stated by the old clock, and so is as wrong in UTC as that was. While a boot's clock has never been right, its refused dip waits, and later samples wait behind it. If that boot ends and shares no node's clock with the next, nothing can date the dip.
+- **Attacked.** A tester of this fix ran the review's cases again, played 400 random mixes of steps, outages, lost answers and restarts in virtual time, and restarted and doubled a real meter in a dip. No real clock was stepped. That found three faults:
+  - *A dip was posted twice.* A second meter that started in a dip took the refusal for a fast boot, and moved the dip by 15 s: on real processes, 8 s became an event of 23 s. A move is now tried only once the moved time is 5 s past, when a live meter has used it. The same run gives 8.1 s. (`TestAMeterThatStartsBesideAnotherDoesNotRepeatItsDip`)
+  - *A dip was lost* if the clock stepped and the meter restarted, both in an outage: the last clock that the cluster took was only in memory. It is now on disk with the dips, which changes `reference.state`. (`TestADipWithARefusedDateSurvivesARestartInAnOutage`)
+  - *One dip was dated by two clocks,* and so was too long, if the clock stepped again while half of it was posted. The rest now keeps to the clock of the start. (`TestADipIsAllDatedByOneClock`)
+
+  Each test failed before, and all 400 mixes now pass. A dip behind a fast boot is now posted up to 65 s late. The second meter still posts nothing more until it is restarted.
+- **Open.** If the first meter stops within about a minute of that dip, the second still posts it again, up to a minute late. Waiting did not mend this, since a stopped meter looks like a fast boot; only the cluster can tell that the dip is the same.
+  `TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip` is expected to fail.

@@ -42,7 +42,9 @@ type backlog struct {
 	lastDip sample   // the newest one kept that is in a dip
 	samples []sample
 	// trips are the readings of the nodes' clocks that are yet to be posted, by run.
-	trips   map[runID][]api.Trip
+	trips map[runID][]api.Trip
+	// taken is the clock of the last post that the cluster took. The disk keeps it with the dips.
+	taken   runID
 	dropped int
 }
 
@@ -239,6 +241,7 @@ func (b *backlog) batches() []stretch {
 
 // posted forgets a batch, and the samples before it.
 func (b *backlog) posted(batch stretch) {
+	b.taken = batch.run()
 	last := batch.samples[len(batch.samples)-1]
 	for i, s := range slices.Backward(b.samples) {
 		if s.run == last.run && s.at <= last.at {
@@ -278,12 +281,15 @@ func (b *backlog) restore(s stretch) {
 	b.addTrips(s.run(), s.trips)
 }
 
-// encode writes as much as a flash ring holds, oldest first: some 25 minutes of dips.
-func encode(stretches []stretch) []byte {
+// encode writes as much as a flash ring holds, oldest first: some 25 minutes of dips. With no dips it writes nothing.
+func encode(taken runID, stretches []stretch) []byte {
 	const longestSample = 2 * 10
-	var b []byte
+	if len(stretches) == 0 {
+		return nil
+	}
+	b := appendRun(nil, taken)
 	for _, s := range stretches {
-		head := wire.List(wire.Int(wire.Uint(nil, s.run().boot), s.run().steppedMillis), s.trips, appendTrip)
+		head := wire.List(appendRun(nil, s.run()), s.trips, appendTrip)
 		var body []byte
 		var last sample
 		for _, sample := range s.samples {
@@ -301,6 +307,10 @@ func encode(stretches []stretch) []byte {
 	return b
 }
 
+func appendRun(b []byte, r runID) []byte { return wire.Int(wire.Uint(b, r.boot), r.steppedMillis) }
+
+func readRun(r *wire.Reader) runID { return runID{r.Uint(), r.Within(1 << 43)} }
+
 func appendTrip(b []byte, t api.Trip) []byte {
 	b = wire.Uint(wire.Bytes(b, []byte(t.Clock)), t.Millis)
 	return wire.Uint(wire.Uint(b, unit.FromTime(t.Sent)), t.Took)
@@ -311,10 +321,13 @@ func readTrip(r *wire.Reader) api.Trip {
 	return api.Trip{Reading: reading, Sent: unit.UTC(r.UpTo(1 << 43)).Time(), Took: int64(r.UpTo(1000))}
 }
 
-func decode(b []byte) (stretches []stretch, err error) {
+func decode(b []byte) (taken runID, stretches []stretch, err error) {
 	r := wire.NewReader(b)
+	if r.More() {
+		taken = readRun(&r)
+	}
 	for r.More() {
-		last := sample{run: runID{r.Uint(), r.Within(1 << 43)}}
+		last := sample{run: readRun(&r)}
 		s := stretch{trips: wire.ReadList(&r, readTrip)}
 		body := wire.NewReader(r.Bytes())
 		for body.More() {
@@ -327,5 +340,5 @@ func decode(b []byte) (stretches []stretch, err error) {
 		}
 		stretches = append(stretches, s)
 	}
-	return stretches, r.End()
+	return taken, stretches, r.End()
 }

@@ -45,12 +45,14 @@ func (r run) following(wall time.Time) run {
 
 // pastAFastRun returns clocks for a dip that came just after the start. The boot before may have been up to
 // a minute fast, which the cluster allows, and so have used the dip's times. The least that is taken is best.
+// Each is offered only once the dip's time by it has passed: if it is another meter that has the dip, that one has used those times too.
 func (r run) pastAFastRun(dip sample) (clocks []runID) {
-	const most, step = time.Minute, 15 * time.Second
-	if started := unit.FromTime(r.wall) + unit.UTC(dip.run.steppedMillis); dip.at.Sub(started) > most {
+	const most, step, postingTime = time.Minute, 15 * time.Second, 5 * time.Second
+	sinceStart := dip.at.Sub(unit.FromTime(r.wall) + unit.UTC(dip.run.steppedMillis))
+	if sinceStart > most {
 		return nil
 	}
-	for ahead := step; ahead <= most; ahead += step {
+	for ahead := step; ahead <= min(most, time.Since(r.began)-sinceStart-postingTime); ahead += step {
 		clocks = append(clocks, runID{r.boot, dip.run.steppedMillis + ahead.Milliseconds()})
 	}
 	return clocks

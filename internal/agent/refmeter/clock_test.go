@@ -2,8 +2,10 @@ package refmeter
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/timeline"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -43,6 +46,10 @@ func postTo(t *testing.T, books *settlement.Meter, zero time.Time) func(context.
 // measure runs a meter from now until the time end. Times are counted from zero. There is a dip of
 // 10 s at each of dips, and ahead says how far the box's clock is out.
 func measure(t *testing.T, books *settlement.Meter, state string, zero time.Time, end time.Duration, ahead func(time.Duration) time.Duration, dips ...time.Duration) {
+	runUntil(t, meterOf(t, books, state, zero, ahead, dips...), zero.Add(end))
+}
+
+func meterOf(t *testing.T, books *settlement.Meter, state string, zero time.Time, ahead func(time.Duration) time.Duration, dips ...time.Duration) *Meter {
 	m := &Meter{ReadClocks: oneNode(zero), Post: postTo(t, books, zero), State: state, Log: slog.New(slog.DiscardHandler)}
 	m.Wall = func() time.Time { return time.Now().Add(ahead(time.Since(zero))) }
 	m.Read = func(context.Context) (unit.Millihertz, error) {
@@ -56,10 +63,33 @@ func measure(t *testing.T, books *settlement.Meter, state string, zero time.Time
 		}
 		return 50_000 + noise, nil
 	}
-	ctx, cancel := context.WithDeadline(t.Context(), zero.Add(end))
+	return m
+}
+
+var errUnreachable = errors.New("no node answers")
+
+// cutOff keeps a meter from the cluster, from the given time on.
+func cutOff(m *Meter, from time.Time) {
+	post, readClocks := m.Post, m.ReadClocks
+	m.Post = func(ctx context.Context, trace api.Trace) error {
+		if time.Now().After(from) {
+			return errUnreachable
+		}
+		return post(ctx, trace)
+	}
+	m.ReadClocks = func(ctx context.Context, now func() time.Time) []api.Trip {
+		if time.Now().After(from) {
+			return nil
+		}
+		return readClocks(ctx, now)
+	}
+}
+
+func runUntil(t *testing.T, m *Meter, end time.Time) {
+	ctx, cancel := context.WithDeadline(t.Context(), end)
 	defer cancel()
 	if err := m.Run(ctx); err != nil {
-		t.Fatal(err)
+		t.Error(err)
 	}
 }
 
@@ -125,6 +155,101 @@ func TestADipOfABootThatNeverHadTheRightTimeIsDatedByTheNext(t *testing.T) {
 		measure(t, &books, state, zero, 5*time.Minute, stepAt(0, 0, 0))
 		if len(books.Events) != 1 || (books.Events[0].Crossing.Time().Sub(zero)-2*time.Minute).Abs() > time.Second/5 {
 			t.Errorf("the events are %+v", books.Events)
+		}
+	})
+}
+
+// The cluster is out of reach from before the step until after the restart, so only the disk knows the clock that it last took.
+func TestADipWithARefusedDateSurvivesARestartInAnOutage(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		ahead  func(time.Duration) time.Duration
+		stated time.Duration
+	}{
+		"the clock is set back just before": {stepAt(60*s, 40*s, 0), 110 * s},
+		"it jumps an hour back":             {stepAt(60*s, 0, -time.Hour), 70 * s},
+		"it jumps an hour ahead":            {stepAt(60*s, 0, time.Hour), 70 * s},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var books settlement.Meter
+				time.Sleep(48 * time.Hour)
+				zero, state := time.Now(), t.TempDir()
+				m := meterOf(t, &books, state, zero, c.ahead, 70*s)
+				cutOff(m, zero.Add(55*s))
+				runUntil(t, m, zero.Add(90*s))
+				measure(t, &books, state, zero, 4*time.Minute, stepAt(0, 0, 0))
+				if len(books.Events) != 1 || (books.Events[0].Crossing.Time().Sub(zero)-c.stated).Abs() > s/5 {
+					t.Errorf("the events are %+v", books.Events)
+				}
+			})
+		})
+	}
+}
+
+// The clock is 40 s slow when the dip begins, and is 3 s fast just after it.
+func TestADipIsAllDatedByOneClock(t *testing.T) {
+	const s = time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var books settlement.Meter
+		time.Sleep(48 * time.Hour)
+		zero := time.Now()
+		ahead := func(at time.Duration) time.Duration { return stepAt(60*s, 0, -40*s)(at) + stepAt(75*s, 0, 43*s)(at) }
+		m := meterOf(t, &books, t.TempDir(), zero, ahead, 70*s)
+		post := m.Post
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			if at := time.Since(zero); 75*s < at && at < 85*s {
+				return errUnreachable
+			}
+			return post(ctx, trace)
+		}
+		runUntil(t, m, zero.Add(3*time.Minute))
+		if len(books.Events) != 1 || books.Events[0].End.Sub(books.Events[0].Crossing) > 11*s {
+			t.Errorf("a dip of 10 s makes the events %+v", books.Events)
+		}
+	})
+}
+
+// twoMeters has a dip of 10 s at 30 s, in which a second meter starts. It returns the events.
+func twoMeters(t *testing.T, firstStops time.Duration) []settlement.Event {
+	const s = time.Second
+	var books settlement.Meter
+	time.Sleep(48 * time.Hour)
+	zero := time.Now()
+	var meters sync.WaitGroup
+	var posting sync.Mutex
+	post := postTo(t, &books, zero)
+	for starts, stops := range map[time.Duration]time.Duration{0: firstStops, 33*s + s/2: 3 * time.Minute} {
+		m := meterOf(t, &books, t.TempDir(), zero, stepAt(0, 0, 0), 30*s)
+		m.Post = func(ctx context.Context, trace api.Trace) error {
+			posting.Lock()
+			defer posting.Unlock()
+			return post(ctx, trace)
+		}
+		meters.Go(func() {
+			time.Sleep(starts)
+			runUntil(t, m, zero.Add(stops))
+		})
+	}
+	meters.Wait()
+	return books.Events
+}
+
+func TestAMeterThatStartsBesideAnotherDoesNotRepeatItsDip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if events := twoMeters(t, 3*time.Minute); len(events) != 1 || events[0].End.Sub(events[0].Crossing) > 11*time.Second {
+			t.Errorf("a dip of 10 s makes the events %+v", events)
+		}
+	})
+}
+
+func TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip(t *testing.T) {
+	if known.Bug(t, "B8", "a dip of 10 s makes the events") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if events := twoMeters(t, time.Minute); len(events) != 1 || events[0].End.Sub(events[0].Crossing) > 11*time.Second {
+			t.Errorf("a dip of 10 s makes the events %+v", events)
 		}
 	})
 }

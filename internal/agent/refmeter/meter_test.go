@@ -158,10 +158,10 @@ func TestAFullBacklogGivesUpCalmFirst(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	samples := []sample{{runID{7, -100}, 1_767_225_600_000, 49_990}, {runID{7, -100}, 1_767_225_600_050, 49_700}}
-	f.Add(encode([]stretch{{samples, []api.Trip{{Reading: api.Reading{Clock: "a", Millis: 5}, Sent: samples[0].at.Time(), Took: 3}}}}))
+	f.Add(encode(runID{1, 2}, []stretch{{samples, []api.Trip{{Reading: api.Reading{Clock: "a", Millis: 5}, Sent: samples[0].at.Time(), Took: 3}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if samples, err := decode(b); err == nil && len(b) < 10_000 {
-			if again, err := decode(encode(samples)); err != nil || !reflect.DeepEqual(again, samples) {
+		if taken, samples, err := decode(b); err == nil && len(b) < 10_000 {
+			if _, again, err := decode(encode(taken, samples)); err != nil || !reflect.DeepEqual(again, samples) {
 				t.Errorf("%v became %v, %v", samples, again, err)
 			}
 		}
