@@ -7,3 +7,4 @@
 - **Tests.** `device.TestAWobbleKeepsItsShapeToTheEndOfALongSustainTime`, for 30 minutes, one hour and four. Its last minute was out by 257 to 354 W on average, and now is by 2, 9 and 15 W.
 - **Run again.** The review's wobble of 29 minutes keeps every promise, in virtual time. Longer ones were not played with a cluster.
 - **Cost.** With a long sustain time a busy report is coarser from its start: at four hours, 64 points for 112 s.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

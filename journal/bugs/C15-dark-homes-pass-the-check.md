@@ -7,3 +7,4 @@
 - **Tests.** `virtual.TestLosingMostOfTheHomesFailsTheCheck`, which failed before, and a new row of `deploy.TestEachTroubleFiresItsAlertsAndNoOthers`.
 - **Run again.** That is the review's case: a minute on, there is a warning.
 - **Cost.** Homes that are only cut off raise it too. Nothing can show before two check-ins have been missed, 40 s by default.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

@@ -7,3 +7,4 @@
 - **Tests.** Four more steps of `console.TestAShiftInTheControlRoom`, each of which failed before.
 - **Run again.** Those are the review's cases, in a browser, but for its comparison of the renamed column with the statement.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's cases again, as tests in a browser, and read the change. Nothing was found.

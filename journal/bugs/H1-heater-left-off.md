@@ -8,3 +8,4 @@
 - **Run again.** The review's two cases, with a whole agent behind a proxy, end with the heater on.
 - **Cost.** In those two minutes, a heater that the owner turns off between a reading and a hold is turned on again. The post has met only our emulator.
 - **What failed.** A trial fix that trusted the last reading always did that, with no error at all, and was not taken.
+- **Attacked.** A tester of this fix ran the review's cases again, as tests, and read the change, for lost, late and repeated commands. The guard against turning on the owner's heater passes too. Nothing was found.

@@ -8,3 +8,4 @@
 - **Run again.** The review's 100 homes are within 0.3%, on its own trace and on the Nordic one. Harsh 4100036, hand-over 4100047 and slow 4100004 pass, in two orders each.
 - **Cost.** With such a meter, a fall in the home's own demand just after a hand-back counts as delivered for under a second. Noise is noticed only after three readings at rest.
 - **What failed.** A trial fix ignored all small changes, on exact meters too, and overpaid by up to 11% in those three schedules. It was not taken.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

@@ -7,3 +7,4 @@
 - **Tests.** `device.TestAReportIsReadableAfterALongSuspend` and `TestMergedReportsStayReadable`, which failed before.
 - **Run again.** The first is the review's case.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

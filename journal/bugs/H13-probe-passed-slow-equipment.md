@@ -7,3 +7,4 @@
 - **Tests.** `agent.TestAProbe` refuses a battery that takes 0.4 s, which passed before.
 - **Run again.** Not done, for want of those homes. The field test's equipment still passes its probes.
 - **Cost.** More equipment is refused: a battery must rise in about 0.3 s, and a load in about 0.6 s. `probe.json` gains `switched`; a load that was probed without it should be probed again.
+- **Attacked.** A tester of this fix only read it, and saw real agents pass the probe on an emulated inverter. The row of `TestAProbe` that was replaced is now stricter. Nothing was found.

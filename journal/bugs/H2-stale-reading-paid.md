@@ -7,3 +7,4 @@
 - **Tests.** `agent.TestAStalledAgentReportsOnlyWhatWasDelivered` and `TestAResponseIsGivenUpWithin3SecondsThoughTheDriverHangs` failed before. `TestOneLostReadDoesNotEndAResponse` and `TestABusyLinkDoesNotEndADroopResponse` are guards.
 - **Run again.** The review's real agent under SIGSTOP is paid no more than it gave, and its inverter that leaves the LAN is given up in time.
 - **Cost.** What the equipment gives between a stall and the end of its revert timer, at most 10 s, is not paid. A hung driver's last reading still counts for up to 3 s.
+- **Attacked.** A tester of this fix ran the review's four tests again, and its real agent under SIGSTOP, and read the change for a stall at each point of the loop. Nothing was found.

@@ -7,3 +7,4 @@
 - **Tests.** `ocpp.TestWhatACarHasTakenIsCountedFromEachSession`, which failed before.
 - **Run again.** The review's second night, with a whole agent, offers nothing.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change, for a stale sample, a repeated start and a meter that restarts at zero: each counts too little, which is the safe side. Nothing was found.

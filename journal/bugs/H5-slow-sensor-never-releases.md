@@ -7,3 +7,4 @@
 - **Tests.** `agent.TestASlowSensorDoesNotKeepAResponseGoing`, which failed before.
 - **Run again.** That is the review's case.
 - **Cost.** One more sentence in the protocol.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

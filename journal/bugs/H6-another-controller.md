@@ -7,3 +7,4 @@
 - **Tests.** `agent.TestAnotherControllerInAResponseIsLeftAloneAndCostsOnlyThatResponse`, which failed before.
 - **Run again.** In the review's case the battery is armed the next day, and delivers.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

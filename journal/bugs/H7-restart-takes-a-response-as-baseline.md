@@ -8,3 +8,4 @@
 - **Run again.** The review's case gives the fallback.
 - **Cost.** An agent starts up to 0.85 s later, and one read. After a foreign command the offer returns up to 2.5 s later.
 - **What failed.** Waiting *before* the first read was not enough: the old timer can run out during the wait.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

@@ -7,3 +7,4 @@
 - **Tests.** `agent.TestAProbeRefusesAnotherDevicesFolder`, which failed before.
 - **Run again.** The review's second probe, on an emulated inverter, is refused.
 - **Cost.** A box that is enrolled again under a new name needs its old state file removed. The refusal names it.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

@@ -7,3 +7,4 @@
 - **Tests.** `lines.TestAPipeThatIsMadeAgainIsReadAgain`, which failed before.
 - **Run again.** The review's case reads again.
 - **Cost.** None.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

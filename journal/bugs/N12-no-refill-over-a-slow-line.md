@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAnEmptiedNodeCatchesUpOverASlowLine`, at the long depth, fails without it.
 - **Run again.** The node caught up in 15 s at 20 Mbit/s, in 39 s at 8, and in 92 s at 5.
 - **Cost.** A refill whose receiver stalls, but stays connected, is given up later: after about 200 s for a snapshot of 3 MB.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.

@@ -6,3 +6,5 @@
 - **Fix.** A blob file's failed write breaks the archive, as the log's does, and from then on no file takes a write. A blob file's footer is checked before Pebble opens it.
 - **Tests.** `archive.TestAFailedBlobFileStopsTheNodeWithTheRemedy`, which is the first case, and `TestAnArchiveWithATruncatedBlobFileFailsAndCloses`. Both panicked before.
 - **Cost.** One more small read when a blob file is opened.
+- **Attacked.** A tester of this fix ran the review's case again, and by test changed single bytes of a blob file (221 places) and of a table (every place). None gave a panic or a wrong block.
+  A blob file that is missing at the start still gave a panic at the first read, since Pebble never tries to open it. That is part of N7.

@@ -7,3 +7,4 @@
 - **Tests.** `cli.TestACopyOfTheAuditLogSurvivesASecondCopier`, which failed before.
 - **Run again.** That is the review's case, and its restore succeeds.
 - **Cost.** None, where the file system has locks.
+- **Attacked.** A tester of this fix ran second copiers against five real nodes, through a symbolic and a hard link, and four at once six times over. The chain stayed whole.

@@ -7,3 +7,4 @@
 - **Tests.** `client.TestASaveThatFailsLeavesTheOldProfile`, which failed before.
 - **Run again.** With five real nodes and no room for files, the profile stays whole, and the next `token reset` gets back in.
 - **Cost.** The profile's folder must be writable, and a saved profile is always readable only by its owner.
+- **Attacked.** A tester of this fix ran the review's script again on real nodes, and saved through a symbolic link, which was kept. Nothing was found.

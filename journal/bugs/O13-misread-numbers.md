@@ -7,3 +7,4 @@
 - **Tests.** `yamlfile.TestAMistakeIsPlacedAndPutInTheFilesTerms`, `bootstrap.TestAClusterFilesNumbersAreTakenAsWrittenOrRefused` and `TestAClusterFileThatIsTakenGivesAnAssignmentThatDecodes`, which failed before.
 - **Run again.** The last two are the review's cases.
 - **Cost.** Such files must be put right.
+- **Attacked.** A tester of this fix gave the real `prearm init` 34 odd numbers: quoted, tagged, anchored, signed, in other bases and out of range. Each was refused or read as written, but for a share under 1 W, which is 0.

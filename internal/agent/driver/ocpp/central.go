@@ -51,7 +51,16 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 		}
 		// The time makes an id that no earlier run of the agent has used.
 		return object{"idTagInfo": accepted, "transactionId": time.Now().Unix() % math.MaxInt32}, nil
-	case "StatusNotification", "DiagnosticsStatusNotification", "FirmwareStatusNotification":
+	case "StatusNotification":
+		var n struct {
+			ConnectorID int
+			Status      string
+		}
+		if json.Unmarshal(payload, &n) == nil && n.ConnectorID == c.config.Connector {
+			c.status.Store(n.Status)
+		}
+		return object{}, nil
+	case "DiagnosticsStatusNotification", "FirmwareStatusNotification":
 		return object{}, nil
 	case "DataTransfer":
 		return object{"status": "UnknownVendorId"}, nil

@@ -59,8 +59,9 @@ type Charger struct {
 	addr    net.Addr
 	server  http.Server
 	current atomic.Pointer[session]
-	samples chan sample // the newest only
-	started atomic.Bool // a session has begun since the last reading
+	samples chan sample  // the newest only
+	started atomic.Bool  // a session has begun since the last reading
+	status  atomic.Value // the connector's last, as a string
 
 	transaction int
 	// namesTransactions says that some sample has had a transaction id. A sample without one then
@@ -69,6 +70,7 @@ type Charger struct {
 	firstEnergy       *unit.Joules // the meter when we first saw this transaction
 	heldUntil         time.Time    // the end of the last profile that the charger accepted
 	paused            bool         // the car has obeyed that profile
+	suspended         bool         // the charger has said that it obeys it
 }
 
 // Listen starts to wait for the charger.
@@ -171,7 +173,10 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	c.namesTransactions = c.namesTransactions || m.transaction != 0
 	left := max(time.Until(c.heldUntil), 0)
 	c.paused = left > 0 && (c.paused || *m.power < pausedBelow)
-	if c.paused && *m.power > chargingAbove {
+	// The status tells first: a car may take longer to wake than the profile takes to be renewed.
+	status := c.status.Load()
+	c.suspended = left > 0 && (c.suspended || status == "SuspendedEVSE")
+	if c.paused && *m.power > chargingAbove || c.suspended && (status == "Charging" || status == "SuspendedEV") {
 		left = 0 // the owner has overridden the profile
 	}
 	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left, Idle: c.namesTransactions && m.transaction == 0}
@@ -249,7 +254,7 @@ func (c *Charger) Release(ctx context.Context) error {
 	if _, err := s.call(ctx, "ClearChargingProfile", object{"id": profileID}); err != nil {
 		return err
 	}
-	c.heldUntil, c.paused = time.Time{}, false
+	c.heldUntil, c.paused, c.suspended = time.Time{}, false, false
 	return nil
 }
 

@@ -177,6 +177,30 @@ func TestACarThatChargesAgainIsNoLongerHeld(t *testing.T) {
 	}
 }
 
+// A car can take longer to wake than the agent takes to renew its profile.
+func TestAnOverrideIsSeenBeforeTheCarDraws(t *testing.T) {
+	for _, c := range []struct {
+		connector int
+		status    string
+		held      bool
+	}{{1, "SuspendedEV", false}, {1, "Charging", false}, {1, "SuspendedEVSE", true}, {2, "Charging", true}} {
+		central, charger := plugIn(t, true)
+		heldAfter := func(connector int, status string) bool {
+			charger.with(func() { charger.call("StatusNotification", object{"connectorId": connector, "status": status}) })
+			return readState(t, central).Held
+		}
+		if err := central.Hold(t.Context(), 0, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		if !heldAfter(1, "Charging") || !heldAfter(1, "SuspendedEVSE") {
+			t.Error("it is not held while it obeys")
+		}
+		if held := heldAfter(c.connector, c.status); held != c.held {
+			t.Errorf("after %s on connector %d, held is %v", c.status, c.connector, held)
+		}
+	}
+}
+
 // A charger may put a session's samples in its StopTransaction. It must send that message again after
 // each reconnection, ahead of every later one about a transaction, until it is answered.
 func TestALongSessionCanBeStopped(t *testing.T) {
