@@ -7,3 +7,4 @@
 - **Tests.** `settlement.TestAGoodDateJustBeforeADipIsNotMoved`, which failed before, and reboot 4100069.
 - **Run again.** That schedule passes in three orders.
 - **Cost.** None.
+- **Attacked.** By reading, and by the review's test. That schedule passes in orders 1 and 2, and is now kept.

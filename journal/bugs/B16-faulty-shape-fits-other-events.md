@@ -7,3 +7,4 @@
 - **Tests.** That schedule, which is kept.
 - **Run again.** It passes in three orders.
 - **Cost.** A few more records say `unplaced` where the home had no report of that event.
+- **Attacked.** By reading, and by playing the schedule in orders 1 and 2, which pass. It had not been kept, and now is.

@@ -5,3 +5,4 @@ C for changes of contract, and H for the home. A bug that was seen later takes t
 
 A page says how the bug showed, what caused it, how it was mended, which test shows it, what the fix cost, and what was tried and failed.
 Those that are still open are in the README's [known issues](../../README.md#known-issues).
+Changes to the checker and the fault tests have [verdicts](checker.md) of their own.

@@ -242,12 +242,13 @@ const maxDeadEnds = 1 << 17
 
 // outcomesOf returns the outcomes that are allowed for a record which holds only this report, with the
 // given energy. A share that delivered nothing may be recorded as either delivered or no share.
-// So may one that was taken after the last checkpoint that survived, since the report need not know of it.
+// So may one that was taken after the last checkpoint that survived, if the report names a plan with none.
 func (d *device) outcomesOf(r *report, energy int64, capped bool) (outcomes []history.Outcome) {
 	a := &d.activations[r.activation]
 	hadShare := a.answer.Watts > 0
-	lost := a.curve.Watts == 0 && a.responded > a.recorded
 	for _, f := range r.forms {
+		g := d.grant(f.version)
+		lost := a.shared > a.recorded && (g == nil || g.curve.Watts == 0)
 		switch {
 		case f.energy < energy, f.energy > energy && !capped:
 		case f.version == 0:

@@ -83,6 +83,7 @@ type activation struct {
 	filed  uint64 // the number under which it last went to the device's disk
 	// recorded is how far its report must go: to its end, or its last checkpoint.
 	recorded  time.Duration
+	shared    time.Duration // when it first took up a share, or forever
 	responded time.Duration // when it reached its own threshold, or forever
 	// The boot in which it happened ran from booted to powerLost.
 	booted, powerLost time.Duration

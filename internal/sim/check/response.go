@@ -24,14 +24,17 @@ func (d *device) began(r *history.Record) {
 		}
 	} else {
 		d.activations = append(d.activations, activation{
-			span: span{now.from, forever}, version: r.Version, curve: r.Curve, responded: forever, recorded: forever, booted: d.booted, powerLost: forever,
+			span: span{now.from, forever}, version: r.Version, curve: r.Curve, shared: forever, responded: forever, recorded: forever, booted: d.booted, powerLost: forever,
 		})
 		now.active = true
 		now.started = false
 		now.activation = len(d.activations) - 1
 		d.countActivation(r)
 	}
-	d.activations[now.activation].answer = r.Curve
+	a := &d.activations[now.activation]
+	if a.answer = r.Curve; r.Curve.Watts > 0 {
+		a.shared = min(a.shared, now.from)
+	}
 	if now.asked > 0 && now.follows.Watts >= now.carried.Watts {
 		now.carried = now.follows
 		now.carriedFallback = now.fallback

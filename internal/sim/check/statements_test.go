@@ -25,6 +25,21 @@ func takesAShareLate(s *story, h *home, copied float64) {
 	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.NoShare, Activations: 1, Energy: report.Energy}
 }
 
+// takesADeepStepLate has a home cross with no share while its load is still off, and take a step that the dip
+// does not reach. It keeps its power and its disk. Its record says no_share.
+func takesADeepStepLate(s *story, h *home) {
+	step := plan.Curve{Watts: 1000, Level: 25}
+	h.forget(19.3, 19.9)
+	h.arm(plan.Curve{}, 120)
+	h.facts["share asked"] = sent(11.9, 3, 10)
+	h.facts["share granted"], h.facts["share"] = got(12, granting(3, 11, step, 120)), holds(12.05, 11, step)
+	h.facts["turns"] = began(12.1, 11, step)
+	h.facts["full"] = fact{11.15, func(l *history.Lane, at history.Time, i int) { l.Power(at, i, 0, 1000) }}
+	report := checkin.Report{Number: 1, Version: 11, Energy: unit.FromJoules(8100)}
+	h.facts["report"], h.facts["saved"] = sent(19.26, 4, 11, report), got(19.45, checkin.Reply{Number: 4, Recorded: 11, Saved: 1})
+	s.books.Events[0].Rows[0] = history.Row{Device: 1, Outcome: history.NoShare, Activations: 1, Energy: report.Energy}
+}
+
 // outlasts has frequency come back only to the given level, until 33 s. The first home responds until a second after that.
 func outlasts(s *story, h *home, hz, settled float64) {
 	s.run.Frequency = s.run.Frequency[:len(s.run.Frequency)-1]
@@ -58,6 +73,11 @@ func runsOn(s *story, h *home, hz float64) {
 var lateFacts = []doctoring{
 	{"a share is lost with the disk, and the record says no_share", "", "", func(s *story, h *home) { takesAShareLate(s, h, 11.6) }},
 	{"but the disk had it", "settlement", "as no_share", func(s *story, h *home) { takesAShareLate(s, h, 17) }},
+	{"or it might have, and the report shows that it did", "settlement", "as no_share", func(s *story, h *home) {
+		takesAShareLate(s, h, 12.2)
+		h.facts["report"] = sent(31.5, 4, 10, checkin.Report{Number: 1, Version: 11, Energy: s.books.Events[0].Rows[0].Energy})
+	}},
+	{"or nothing was lost, and the share's step was never reached", "settlement", "as no_share", takesADeepStepLate},
 	{"a home rests just above the release, and is paid in full", "", "", func(s *story, h *home) { outlasts(s, h, 49.852, 22_950) }},
 	{"or is cut to the cap", "settlement energy", "not what it reported", func(s *story, h *home) { outlasts(s, h, 49.852, 19_000) }},
 	{"a rest carries an activation into the next event, where it is unplaced", "", "", func(s *story, h *home) { runsOn(s, h, 49.852) }},

@@ -120,16 +120,26 @@ func TestAStolenNodeIsShutOutWithNoHomeTouched(t *testing.T) {
 	o.demandHistory(t)
 }
 
-// The keys are rotated, as they are every day, while the leader's syncs are slow. The fleet config that names
-// the new secret then reaches its maker long after the commit.
+// The keys are rotated, as they are every day, while syncs are slow. The fleet config that names the new
+// secret then reaches its maker long after the commit.
 func TestARotationOnSlowDisksLapsesNobody(t *testing.T) {
-	depth.SkipUnlessLong(t)
 	t.Parallel()
-	for _, sync := range []time.Duration{550 * time.Millisecond, time.Second} {
-		t.Run(sync.String(), func(t *testing.T) {
+	for i, c := range []struct {
+		sync  time.Duration
+		whose string
+	}{{time.Second, "the leader's"}, {550 * time.Millisecond, "the leader's"}, {800 * time.Millisecond, "all"}} {
+		t.Run(fmt.Sprintf("%s at %v", c.whose, c.sync), func(t *testing.T) {
+			if i > 0 {
+				depth.SkipUnlessLong(t)
+			}
 			t.Parallel()
 			var leader int
-			slowDown := func(o *operator) error { return on(slowEverySync(sync), leader)(o) }
+			slowDown := func(o *operator) error {
+				if c.whose == "all" {
+					return on(slowEverySync(c.sync), allFive...)(o)
+				}
+				return on(slowEverySync(c.sync), leader)(o)
+			}
 			s := parsed(t, `{name: slow-rotation, duration: 240s, contract: {lease: 60s}, regions: [{name: north, devices: 60, mw: 0.035}]}`)
 			o := play(t, s, crash, at(10*time.Second), noteLeader(topology.Fleet, &leader), slowDown,
 				at(20*time.Second), rotateKeys, at(180*time.Second), mendDisks)
