@@ -41,7 +41,7 @@ type ShardCut struct {
 type NextExport struct {
 	Plan *ExportPlan `json:"plan,omitempty" doc:"Left out if nothing can be exported."`
 	More bool        `json:"more" doc:"Another export can follow at once."`
-	Open uint64      `json:"open_event,omitempty" doc:"An event that is past the period, and holds up what follows until its statement is closed."`
+	Open uint64      `json:"open_event,omitempty" doc:"An event that is past the period or near it, and holds up what follows until its statement is closed."`
 }
 
 // An ExportReceipt proves that its sender has a copy of an export, so that the nodes may delete what is in it.

@@ -115,7 +115,7 @@ func (s session) exportExpired(folder string) error {
 	if err := s.showRetention(s.Retention(s.ctx)); err != nil || next.Open == 0 {
 		return err
 	}
-	return command.Broken(fmt.Errorf("event %d is past the period, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
+	return command.Broken(fmt.Errorf("event %d is past the period or near it, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
 }
 
 // keepExport makes an export durable, and returns the checksum of what it then reads back.

@@ -6,4 +6,5 @@
 - **Fix.** That of [B2](B2-meter-silent-in-a-dip.md). The checker now excuses a cap only after the latest release of a sound sensor. It allows `unplaced` for an activation that ran on from an earlier event, but only if frequency was never clear between them.
 - **Tests.** `virtual.TestEnergyIsSettledThoughFrequencyRestsAtTheReleaseLevel`, of which three cases failed before. `check.TestDoctoredHistories` has two histories that the new rules must fail.
 - **Run again.** That test is the review's case.
-- **Cost.** Calm trace is kept for only 40 s after an event. If frequency is not clear by then, a statement that is made over ten minutes later lets a liar claim its rating for up to an hour more.
+- **Cost.** The trace after an event is kept until frequency is clear, and a liar may claim its rating for that time.
+- **Attacked.** By test. Only 40 s of that trace were kept at first, so once the rest was thinned a cap of 191 s became 23 minutes, against promise 8. That is mended (`settlement.TestASpellIsNoLongerOnceItsTraceIsOld`).

@@ -7,3 +7,4 @@
 - **Tests.** `apiserver.TestReplacingASlowMetersRecordingOfADipPlacesItsReports`, which failed before.
 - **Run again.** That test is the review's case.
 - **Cost.** Dates in a replaced stretch are loose after any later step of over 0.4 s, so a faulty sensor's report there may be `unplaced`. So may those of two like dips that are closer than the step. The meter's clock must be set before settling.
+- **Attacked.** By reading, and by the review's test. Nothing was found.

@@ -7,4 +7,7 @@
 - **Tests.** `apiserver.TestEnergyIsSettledThoughTheMeterWasSilentInTheDip`, of which both cases failed before, and `settlement.TestASpellLastsUntilEverySoundSensorHasReleased`.
 - **Run again.** That test is the review's case.
 - **Cost.** A liar may claim its rating for that longer time. A recording with samples over 2 s apart is not scored on its onset. A revision gains a field.
-- **What failed.** Joining the two events was not chosen: the meter may truly have died in one dip and come back in another. Reports that began in a silence, before the line crosses 49.85 Hz, stay `unplaced` until it is filled.
+- **What failed.** Joining the two events was not chosen: the meter may truly have died in one dip and come back in another. A report that began and ended in a silence may be of a dip that nobody saw, so it stays `unplaced` until that is filled.
+- **Attacked.** On five real nodes with 600 homes, 35 s of silence in a dip paid the same energy as the whole trace. Tests showed two faults, both now mended.
+  A report that began in a brief silence and ran on into the event could be `unplaced` (`settlement.TestAReportThatBeganInABriefSilenceIsOfTheEventThatItRanInto`).
+  And a statement could not be closed while a silence at its end was dated ahead of cluster time (`cli.TestAnOperatorsDay`).

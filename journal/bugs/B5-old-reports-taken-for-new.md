@@ -8,3 +8,4 @@
 - **Run again.** The review's two cases, with 72 events on five nodes, failed before and pass. They take two minutes each, so they are not kept.
 - **Cost.** A revision that had to search also stores the times of the events that it looked at.
 - **What failed.** Passing over everything beyond the 64 would have made a recording that is months out read `missing`.
+- **Attacked.** By reading, and by the review's tests. Nothing was found.

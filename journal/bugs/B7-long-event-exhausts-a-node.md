@@ -7,3 +7,4 @@
 - **Tests.** `settler.TestSettlingALongEventFitsInANodesMemory`, at the long depth, is the review's case. `TestAShardIsHeldASliceAtATime` and `TestAStatementIsTheSameHoweverItIsSliced` are quick.
 - **Run again.** One statement of 250,000 homes and 14 minutes took 870 MB, and 49 s on a busy machine.
 - **Cost.** The archive is read again for each slice. While homes are still responding each page waits a second, so a draft of such an event can time out until it is over. A query between nodes gains two fields.
+- **Attacked.** By reading the slicing, and by the review's test and its guard, which pass. Nothing was found. A long event was not settled on real processes.

@@ -7,3 +7,4 @@
 - **Tests.** `apiserver.TestOneHomesPartsAddNoMoreThanItsRatingToTheFleetsPower`, which failed before.
 - **Run again.** That test is the review's case.
 - **Cost.** None.
+- **Attacked.** By reading how times are decoded, joined and summed, and by the review's two tests. Nothing was found. It was not tried on real processes.

@@ -7,4 +7,6 @@
 - **Tests.** `apiserver.TestAStolenMeterTokensReadingsCanBeUndone`. It first shows that the forgery spoils the statement. The flag did not exist before.
 - **Run again.** That test is the review's forgery, with the guide's new step.
 - **Cost.** The API and the fleet group's format gain a field. True readings from the time of the theft go too, so that time is dated by the readings on each side.
-- **What failed.** Posting a reading is still not audited, since a live meter does it all day. A thief who posts over 16,000 ties can thin out true ones, which makes dates wider but never wrong.
+- **What failed.** Posting a reading is still not audited, since a live meter does it all day. A thief who posts over 16,000 ties can push out true ones that are near no open event, which makes dates wider but never wrong.
+- **Attacked.** By test. Such a flood also pushed out the ties of open events, for good. Those now have half of the room, in the order that they were posted (`settlement.TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent`).
+  The review's own test still fails, since it does not give `--forged`.

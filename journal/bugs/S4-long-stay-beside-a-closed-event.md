@@ -7,3 +7,4 @@
 - **Tests.** `apiserver.TestALongStayBesideAClosedEventChangesNothingAndHaltsNothing`, which failed before.
 - **Run again.** That test is the review's case.
 - **Cost.** None.
+- **Attacked.** On five real nodes: a stay of over a day was imported up to 25 s before a closed event, and all five were killed and started. The series kept its bytes, and posts were still taken. The review's test passes.

@@ -83,3 +83,22 @@ func TestAClosedRevisionKeepsItsTraceWhenAnEarlierRecordingIsPosted(t *testing.T
 		t.Errorf("the closed revision's series began at 50000 mHz, and now begins at %d mHz", trace.At(closed.Event.Shown().From))
 	}
 }
+
+// A silence that is too short to be a hole is still listed as unmeasured, so it too can be filled while the statement is closed.
+func TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed(t *testing.T) {
+	g := founded(t)
+	from, to := 10*time.Minute, 12*time.Minute
+	hz := lowBetween(from, to)
+	g.post(slices.Concat(hz.record(0, from-time.Second, time.Second), hz.record(from+25*time.Second, to-25*time.Second, time.Second),
+		hz.record(to+time.Second, time.Hour, time.Second)))
+	g.closeWithAnyGap(1)
+	g.post(hz.record(0, time.Hour, time.Second))
+	if c, _ := g.Case(1); c.TraceOf(&c.Revisions[0]).Sum() != c.Revisions[0].Trace {
+		t.Error("the closed revision's trace has changed")
+	}
+
+	g.must(Command{Reopen: 1})
+	if c, _ := g.Case(1); c.Unmeasured != (settlement.Unmeasured{}) || c.Event.End.Sub(c.Event.Start) < to-from-time.Second {
+		t.Errorf("the whole dip of two minutes was posted, and the event lasts %v, with %+v unmeasured", c.Event.End.Sub(c.Event.Start), c.Unmeasured)
+	}
+}

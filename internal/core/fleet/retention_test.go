@@ -33,7 +33,7 @@ func TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue(t *testing.T) {
 	}
 	g.refuses(g.expiry(), "not past a retention period")
 	g.refuses(Command{Retain: new(time.Second)}, "at least")
-	g.must(Command{Retain: new(day)})
+	g.must(Command{Retain: new(10 * time.Minute)}) // and so is the room that is left before the last event, which is open
 
 	stale := g.expiry()
 	g.must(Command{Reopen: 3})
@@ -131,5 +131,19 @@ func TestEachExportThatOnlyTheConfigKnowsOfIsAdopted(t *testing.T) {
 	g.must(Command{Found: config.Restored(config.Topology)})
 	if len(made) != 2 || !slices.Equal(g.Exports, made) {
 		t.Errorf("the exports were %+v, and after the restore they are %+v", made, g.Exports)
+	}
+}
+
+// The export would end before the open event anyway, and a closed one lies between.
+func TestAnExportLeavesThatRoomThoughAClosedEventComesFirst(t *testing.T) {
+	g := founded(t)
+	g.must(Command{Retain: new(30 * day)})
+	for _, at := range []time.Duration{3 * day, 3*day + 20*time.Minute} {
+		g.post(lowBetween(at, at+time.Minute).record(at-time.Minute, at+2*time.Minute, time.Second))
+	}
+	g.closeWithAnyGap(1)
+	due := g.Expiring(zero.Add(3*day - 10*time.Minute))
+	if room := g.Meter.Event(2).Start.Sub(due.Before); due.Open != 2 || room < mostOpenMargin {
+		t.Errorf("the export stops %v short of the open event, and names event %d", room, due.Open)
 	}
 }

@@ -105,10 +105,15 @@ func (m *Meter) addTrips(run timeline.RunID, trips []timeline.Tie) {
 	for _, r := range m.standingRuns() {
 		steps[r.ID.Boot] = append(steps[r.ID.Boot], unit.UTC(r.ID.Stepped))
 	}
-	m.Ties = m.Ties.Thinned(maxTies*3/4, func(t timeline.Tie) bool {
-		on := t.OnTrace()
-		return slices.ContainsFunc(steps[t.Boot], func(step unit.UTC) bool { return len(m.Near(Span{on.From + step, on.To + step})) > 0 })
-	})
+	near := func(counts func(Event) bool) func(timeline.Tie) bool {
+		return func(t timeline.Tie) bool {
+			on := t.OnTrace()
+			return slices.ContainsFunc(steps[t.Boot], func(step unit.UTC) bool {
+				return slices.ContainsFunc(m.Near(Span{on.From + step, on.To + step}), counts)
+			})
+		}
+	}
+	m.Ties = m.Ties.Thinned(maxTies*3/4, near(func(Event) bool { return true }), near(func(e Event) bool { return !e.Closed }))
 }
 
 // endBefore returns the last sample that is left of any run but the given one, or zero.
@@ -144,13 +149,14 @@ func (m *Meter) extendRun(id timeline.RunID, s Span) {
 	m.Runs = append(m.Runs, Run{ID: id, Span: s, Left: s})
 }
 
-// leastNeededRun returns the index of the shortest run that is near no event, or else of the oldest.
-// Two meters that post in turn make a run with each post, and those must not push out the runs that date events.
+// leastNeededRun returns the index of the shortest run that dates no event, or else of the oldest.
+// Two meters that post in turn make a run with each post. Those are too brief to date anything, even in an event,
+// and must not push out the runs that do.
 // The last run is spared, since its trace may yet become an event.
 func (m *Meter) leastNeededRun() int {
 	least := -1
 	for i, r := range m.Runs[:len(m.Runs)-1] {
-		if (least < 0 || r.length() < m.Runs[least].length()) && len(m.Near(r.Span)) == 0 {
+		if (least < 0 || r.length() < m.Runs[least].length()) && (r.length() < StartTime || len(m.Near(r.Span)) == 0) {
 			least = i
 		}
 	}

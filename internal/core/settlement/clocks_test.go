@@ -271,3 +271,42 @@ func TestReportsArePlacedThoughTheMeterWasDeadForADay(t *testing.T) {
 		t.Logf("seed %d: %d of %d reports are placed", seed, placed, len(d.Reports))
 	}
 }
+
+// Two live meters post in turn through a dip of ten minutes, so that all of their runs are near an event.
+func TestTwoMetersInALongDipLeaveAnEarlierEventMeasured(t *testing.T) {
+	var m Meter
+	post := func(boot uint64, samples Trace) {
+		if err := m.AddLive(timeline.RunID{Boot: boot}, samples, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	post(1, corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick))
+	for i := range maxRuns + 200 {
+		post(uint64(2+i%2), Trace{{at(1000 + float64(i)/2), 49_700}})
+	}
+	if basis := m.Basis(m.Events[0]); basis != Measured {
+		t.Errorf("the first event's clock is now %v", basis)
+	}
+}
+
+// A stolen token posts readings of more clocks than the books hold, and the operator then has those forgotten.
+func TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent(t *testing.T) {
+	var m Meter
+	run, theft := timeline.RunID{Boot: 1}, at(1000)
+	tie := func(clock uint64, seconds float64, posted unit.UTC) timeline.Tie {
+		return timeline.Tie{Clock: clock, Zero: timeline.Range{From: at(seconds), To: at(seconds)}, Posted: posted}
+	}
+	if err := m.AddLive(run, corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 50, 100, 50).sampled(Tick), []timeline.Tie{tie(1, 10, at(10))}); err != nil {
+		t.Fatal(err)
+	}
+	var forged []timeline.Tie
+	for i := range uint64(maxTies) {
+		forged = append(forged, tie(2+i, 15, theft))
+	}
+	if err := m.AddLive(run, nil, forged); err != nil || len(m.Ties) > maxTies {
+		t.Fatalf("%d ties are kept; error: %v", len(m.Ties), err)
+	}
+	if m.ForgetTies(Span{theft, theft}); len(m.Ties) != 1 {
+		t.Errorf("the ties that are left are %+v", m.Ties)
+	}
+}

@@ -73,10 +73,26 @@ func (tr Trace) Unmeasured(e Event) (u Unmeasured) {
 // silent reports whether sample i comes over maxStep after the one before.
 func (tr Trace) silent(i int) bool { return tr[i].At.Sub(tr[i-1].At) > maxStep }
 
+// hidesEdge reports whether frequency passed plan.Release in a silence before sample i, which is too short to be a hole.
+func (tr Trace) hidesEdge(i int) bool {
+	return tr.joined(i) && tr.silent(i) && (tr[i-1].Frequency < plan.Release) != (tr[i].Frequency < plan.Release)
+}
+
+// measured returns the times that the trace covers, less its holes and the silences in which a stay began or ended.
+func (tr Trace) measured() (spans []Span) {
+	for first, i := 0, 1; i <= len(tr); i++ {
+		if !tr.joined(i) || tr.hidesEdge(i) {
+			spans = append(spans, tr[first:i].span())
+			first = i
+		}
+	}
+	return spans
+}
+
 // silences returns the gaps, too short to be holes, in which an event began and ended. Each is zero if there is none.
 func (tr Trace) silences(e Event) (start, end Span) {
 	before := func(i int) Span {
-		if !tr.joined(i) || !tr.silent(i) || (tr[i-1].Frequency < plan.Release) == (tr[i].Frequency < plan.Release) {
+		if !tr.hidesEdge(i) {
 			return Span{}
 		}
 		return Span{tr[i-1].At, tr[i].At}

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +73,20 @@ func TestASpellLastsUntilEverySoundSensorHasReleased(t *testing.T) {
 		}
 		if since := m.Spell(last).Since; (since == first.Start) != c.joined {
 			t.Errorf("%s: the last event's spell is since %v", name, since)
+		}
+	}
+}
+
+// Promise 8. Calm trace is thinned away after ten minutes, but not the part that shows when every sensor had released.
+func TestASpellIsNoLongerOnceItsTraceIsOld(t *testing.T) {
+	trace := corners(0, 50, 10, 50, 10.1, 49.6, 20, 49.6, 20.1, 49.852, 200, 49.852, 200.1, 50, 2000, 50).sampled(Tick)
+	for _, chunk := range []int{20, 2000, len(trace)} {
+		m := metered(slices.Collect(slices.Chunk(trace, chunk))...)
+		if spell := m.Spell(m.Events[0]); spell.To.Sub(at(201.2)).Abs() > grain {
+			t.Errorf("posted %d at a time, a spell that ended after 201.2 s ends after %v", chunk, spell.To.Sub(zero))
+		}
+		if kept := m.Trace.during(Span{at(210), at(1300)}); len(kept) > 0 {
+			t.Errorf("posted %d at a time, %d calm samples are kept", chunk, len(kept))
 		}
 	}
 }

@@ -60,6 +60,22 @@ func without(spans []Span, gap Span) []Span {
 	return left
 }
 
+// outside returns what is left of one union outside another.
+func outside(spans, gaps []Span) (left []Span) {
+	for _, s := range spans {
+		for _, gap := range spansMeeting(gaps, s) {
+			if s.From < gap.From {
+				left = append(left, Span{s.From, gap.From - 1})
+			}
+			s.From = gap.To + 1
+		}
+		if s.From <= s.To {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
 // anyMeets reports whether s meets one of the spans of a union.
 func anyMeets(spans []Span, s Span) bool {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].To >= s.From })

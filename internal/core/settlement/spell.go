@@ -42,6 +42,23 @@ func (m *Meter) Spell(e Event) Spell {
 	return s
 }
 
+// spellsIn returns the times after an event in which a stretch of the trace, which is under review, does not yet show
+// that frequency is clear. Without those samples the spell would seem to last until the next that is kept.
+func (m *Meter) spellsIn(tr Trace) (spans []Span) {
+	if len(tr) == 0 {
+		return nil
+	}
+	for _, e := range meeting(m.Events, Span{tr[0].At.Add(-maxUnseen), tr.span().To}) {
+		if e.End < tr[0].At && m.Trace.spell(e, tr[0].At).To < tr[0].At {
+			continue
+		}
+		if last := len(spans) - 1; last < 0 || spans[last].To < e.End {
+			spans = append(spans, Span{e.End, tr.spell(e, e.End.Add(longestStay)).To.Add(maxStep)})
+		}
+	}
+	return spans
+}
+
 // spell follows the trace from an event's end until frequency is clear, but to no sample that is later than limit.
 func (tr Trace) spell(e Event, limit unit.UTC) Spell {
 	start, _ := tr.silences(e)

@@ -283,3 +283,29 @@ func TestADeviceWhoseReportsWereNotAllReadIsNotMissing(t *testing.T) {
 		t.Errorf("the flapping home is %v and the silent one %v, want unplaced and missing", records[0].Status(), records[1].Status())
 	}
 }
+
+// The meter is silent from 9 s to 35 s, so its line passes 49.85 Hz nine seconds after the dip truly began.
+func TestAReportThatBeganInABriefSilenceIsOfTheEventThatItRanInto(t *testing.T) {
+	m := metered(corners(0, 50, 9, 50).sampled(Tick), corners(35, 49.6, 50, 49.6, 50.1, 50, 100, 50).sampled(Tick))
+	m.TrustWall = true
+	e := m.Events[0]
+	for name, c := range map[string]struct {
+		report checkin.Report
+		want   Status
+	}{
+		"to the event's end":      {checkin.Report{Duration: 41 * time.Second}, Fallback},
+		"until it lost power":     {checkin.Report{Duration: 30 * time.Second, EarlyEnd: true, PowerLost: true}, Fallback},
+		"only in the silence":     {checkin.Report{Duration: 3 * time.Second}, Unplaced},
+		"briefly, and lost power": {checkin.Report{Duration: 3 * time.Second, EarlyEnd: true, PowerLost: true}, Unplaced},
+	} {
+		c.report.Number, c.report.Crossing = 1, at(10)
+		x := shard.Extract{
+			Members: []shard.Member{{Applicant: shard.Applicant{ID: 1}}},
+			Reports: []shard.Filed{{Device: 1, Report: c.report}},
+		}
+		record := (&Revision{Event: e, Around: m.Surroundings(e.Shown())}).Fold(&x).Records[0]
+		if record.Status() != c.want || c.want != Unplaced && record.Reports[0].Crossing != at(10) {
+			t.Errorf("a home that responded %s is %v, with the reports %+v", name, record.Status(), record.Reports)
+		}
+	}
+}

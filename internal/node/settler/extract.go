@@ -42,16 +42,40 @@ func (s *Settler) Slices(ctx context.Context, id shard.ID, q *shard.Query, visit
 		if err != nil {
 			return err
 		}
-		if end != 0 && x.MostlyUndated(q.Clocks, maxUndated) {
-			return fmt.Errorf("most homes of shard %d have over %d reports that may be of that time, since %w: "+
-				"say how far cluster time was out in all of that period, with prearm clock link", id, maxUndated, ErrUndated)
-		}
 		q.Through = x.Through
+		if end != 0 {
+			if err := s.refuseUndated(ctx, id, q.Through, shard.DeviceRange{First: first, End: end}, x.Undated(q.Clocks, maxUndated)); err != nil {
+				return err
+			}
+		}
 		if visit(&x, end != 0); end == 0 {
 			return nil
 		}
 		first = end
 	}
+}
+
+// refuseUndated returns ErrUndated if most of the homes in a range are undated. It counts the homes on the
+// roster: a few that lie could be most of those that have reports (promise 8).
+func (s *Settler) refuseUndated(ctx context.Context, id shard.ID, through uint64, ids shard.DeviceRange, undated int) error {
+	if undated == 0 {
+		return nil
+	}
+	homes, err := s.roster(ctx, id, through)
+	if err != nil {
+		return err
+	}
+	if homes = slices.DeleteFunc(homes, func(m shard.Member) bool { return !ids.Holds(m.ID) }); 2*undated <= len(homes) {
+		return nil
+	}
+	return fmt.Errorf("most homes of shard %d have over %d reports that may be of that time, since %w: "+
+		"say how far cluster time was out in all of that period, with prearm clock link", id, maxUndated, ErrUndated)
+}
+
+// roster returns a shard's members as of a log entry, in order of enrolment.
+func (s *Settler) roster(ctx context.Context, id shard.ID, through uint64) ([]shard.Member, error) {
+	x, err := s.ExtractPage(ctx, id, shard.Query{Through: through, After: through, Devices: noDevices})
+	return x.Members, err
 }
 
 // slice reads the reports of as many devices as fit in sliceBytes, from the id first on, and returns the id at which it stopped,

@@ -222,6 +222,25 @@ func TestAFewHomesCannotKeepTheirShardOutOfAStatement(t *testing.T) {
 	}
 }
 
+// Promise 8. The other homes have no report of that time, so these few are most of those that have.
+func TestAFewHomesCannotPassForAnUndatedPast(t *testing.T) {
+	f := &madeUpFleet{homes: 1000, blocks: 10}
+	f.block = func(home int, add func(int, *checkin.Report)) {
+		for n := range 200 {
+			add(home, &checkin.Report{Number: checkin.ReportNumber(n + 1), Crossing: crossing, Dating: checkin.Dating{Era: 999}})
+		}
+	}
+	f.dips(49_600, 5*time.Second).meter.TrustWall = false
+	s := f.settler(1)
+	s.sliceBytes = 200_000
+	if _, err := s.Draft(t.Context(), f.event(settlement.Measured), nil); err != nil {
+		t.Errorf("settling: %v", err)
+	}
+	if err := s.Slices(t.Context(), 1, &shard.Query{From: crossing, To: crossing, NoMembers: true}, func(*shard.Extract, bool) {}); err != nil {
+		t.Errorf("looking for strays: %v", err)
+	}
+}
+
 // The operating guide gives a node 4 GB, of which it uses over 1 GB for a large fleet. It makes two statements at a time, and
 // the console asks for one by itself once an event is over. So one statement may take a third of the machine at the very most.
 func TestSettlingALongEventFitsInANodesMemory(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/client"
+	"prearm/internal/sys/known"
 )
 
 // expectReportsSettled fails unless the statements together hold, to 2%, the energy of the saved reports, and call no record missing.
@@ -98,7 +99,7 @@ func TestADeviceRevokedBeforeAnEventHasNoRecord(t *testing.T) {
 			}
 			if s.Records != 59 {
 				_, err = o.client.CloseStatement(o.ctx, events[0].ID, s.Revision)
-				return fmt.Errorf("revision %d has %d records, %d of them missing, for 59 enrolled devices; closing it gave the error %v", s.Revision, s.Records, s.Missing, err)
+				return fmt.Errorf("revision %d has %d records, %d of them missing, for 59 enrolled devices; closing it gave the error %w", s.Revision, s.Records, s.Missing, err)
 			}
 			return nil
 		}
@@ -110,4 +111,49 @@ func TestADeviceRevokedBeforeAnEventHasNoRecord(t *testing.T) {
 			play(t, parsed(t, fmt.Sprintf(text, away)), crash, at(20*time.Second), revoke, at(39*time.Second), closeAtOnce)
 		})
 	}
+}
+
+// A device is revoked ten seconds before a dip, while the meter reboots. The nodes lose power before it can read their clocks again.
+func TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "B9", "60 records for 59") {
+		return
+	}
+	revoke := func(o *operator) error {
+		page, err := o.client.Devices(o.ctx, client.DeviceFilter{Limit: 1})
+		if err != nil {
+			return err
+		}
+		return o.client.Revoke(o.ctx, page.Devices[0].ID)
+	}
+	count := func(o *operator) error {
+		s, err := o.client.Settle(o.ctx, 1)
+		if err == nil && s.Records != 59 {
+			return fmt.Errorf("the statement has %d records for 59 enrolled devices", s.Records)
+		}
+		return err
+	}
+	play(t, parsed(t, `{name: revoked-before-a-blackout, seed: 1, duration: 80s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
+		frequency: {points: [[0s, 50], [30s, 50], [30.5s, 49.6], [33s, 49.6], [33.5s, 50]]},
+		faults: [{at: 15s, for: 30s, do: reboot_meter}, {at: 40s, for: 10s, do: kill, node: all}]}`), powerLoss,
+		at(20*time.Second), revoke, at(75*time.Second), count)
+}
+
+// Homes whose sensors have stuck have power for 3 s, and no way to learn the time. They have none in the dip that follows.
+func TestAFalseTripWithNoDateIsInNoRecord(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "B11", "though no home had power") {
+		return
+	}
+	count := func(o *operator) error {
+		s, err := o.client.Settle(o.ctx, 1)
+		if err == nil && s.Activations > 0 {
+			return fmt.Errorf("the statement has %d activations, though no home had power in the dip", s.Activations)
+		}
+		return err
+	}
+	play(t, parsed(t, `{name: undated-false-trips, seed: 1, duration: 90s, contract: {lease: 12s}, fleet: {stuck: {share: 0.5}},
+		regions: [{name: north, devices: 100, mw: 0.03}], frequency: {points: [[0s, 50], [45s, 50], [45.5s, 49.6], [51s, 49.6], [51.5s, 50]]},
+		faults: [{at: 29s, do: cut_region, region: north, for: 30s}, {at: 30s, do: reboot_devices, share: 1, for: 2s},
+			{at: 35s, do: reboot_devices, share: 1, for: 25s}]}`), crash, at(85*time.Second), count)
 }
