@@ -7,3 +7,4 @@
 - **Tests.** `apiserver.TestFallbacksKeepToAFifthOfEveryBookedShare`, which failed before.
 - **Run again.** That is the review's case, with the sum read before the block begins.
 - **Cost.** The format: one more number in such an entry. The bound is each shard's own, and is that of the schedule in force when the entry is made.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found; a booking that races an enrolment was not tried.

@@ -9,3 +9,6 @@
 - **Run again.** With 11,000 agents and four of five real nodes killed, `prearm status` answered 2, 45, 60 and 75 s into the outage. It was not run with 240,000 agents.
 - **Cost.** Homes whose UDP is blocked can connect at 1,000 a second for each node, and beyond 4,096 they connect again for each check-in. In an outage they share that rate with all other homes. The protocol gains a name in the TLS hello.
 - **What failed.** Having homes try HTTPS less often left a newly firewalled home with no plan for 60 s, and did not hold back homes that booted in the outage. So the agent's timing is as it was.
+- **Attacked.** A tester of this fix ran the case of 11,000 agents and real nodes again, and `prearm status` answered all four times. Two earlier tries on the overloaded machine never reached the outage, since too few agents had a plan after 30 s.
+  While a stranger opened up to 9,000 silent connections a second to a real node, an operator with a round trip of 100 ms got in 24 times of 24.
+  By reading: a stranger who opens 4,096 within an operator's two round trips still pushes that connection out, and one who sends homes' hellos can use up the homes' ration.

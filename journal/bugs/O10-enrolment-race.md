@@ -7,3 +7,4 @@
 - **Tests.** `apiserver.TestAnEnrolmentThatLosesARaceChangesNothing`, which failed before.
 - **Run again.** That is the review's case.
 - **Cost.** Enrolments that share a name wait for each other.
+- **Attacked.** A tester of this fix ran the review's case again, as a test, and read the change. Nothing was found.
