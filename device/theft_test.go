@@ -209,12 +209,22 @@ func TestAReportThatAThiefMisdatedAndThrewAwayIsDatedAgain(t *testing.T) {
 }
 
 func TestAReportThatAThiefMisdatedAndTheClusterSavedIsDatedAgain(t *testing.T) {
+	h := newServed(t)
+	crossing := h.misdated()
+	h.ask(h.request)
+	h.wantStoredAfterTheft(crossing)
+}
+
+// A reboot loses the only clock that could tell how long ago the crossing was.
+func TestAReportThatAThiefMisdatedBeforeARebootIsDatedAgain(t *testing.T) {
 	if known.Bug(t, "S13", "no stored report has the true crossing") {
 		return
 	}
 	h := newServed(t)
 	crossing := h.misdated()
 	h.ask(h.request)
+	h.live(time.Second, plan.Nominal)
+	h.boot()
 	h.wantStoredAfterTheft(crossing)
 }
 

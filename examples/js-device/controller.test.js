@@ -416,6 +416,7 @@ test('reports stay in rising order when a theft is heard of while a request is o
   bench.reply({ saved: 1 });
   bench.link.onDirectory({ lastTheft: 8 });
   bench.link.onTheft();
+  bench.reply();
   assert.deepEqual(bench.request.reports.map((report) => report.number), [1, 2]);
 });
 
@@ -432,7 +433,9 @@ test('a report beyond the quota waits for next, and a theft makes saved ones uns
   assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.receipts.map((report) => report.number), [1]);
   bench.link.onDirectory({ lastTheft: 7 });
   bench.link.onTheft();
-  assert.deepEqual([bench.request.reports, bench.request.nonce], [refused.reports, refused.reports[0].nonce]);
+  assert.deepEqual([bench.request.reports, bench.request.nonce], [[], refused.reports[0].nonce]);
+  bench.reply();
+  assert.deepEqual(bench.request.reports, refused.reports);
 });
 
 test('a new epoch mark makes saved reports unsaved, once', () => {
@@ -444,4 +447,19 @@ test('a new epoch mark makes saved reports unsaved, once', () => {
   assert.deepEqual(bench.request.reports.map((report) => report.number), [1, 2]);
   bench.reply({ saved: 2, epochMark: 9 });
   assert.deepEqual(JSON.parse(bench.home.disk.synced).reports.unsaved, []);
+});
+
+test('after a theft, a report drops a date that the true time rules out', () => {
+  const bench = new Bench(undefined, EPOCH + 3_600_000);
+  bench.run(50, CALM);
+  bench.reply();
+  bench.run(2000, CALM);
+  const crossedAt = bench.dip();
+  bench.reply({ saved: 1 });
+  bench.bootTime = EPOCH;
+  bench.link.onDirectory({ lastTheft: 7 });
+  bench.link.onTheft();
+  bench.reply({ era: 2 });
+  const [{ crossing, others }] = bench.request.reports;
+  assert.deepEqual([crossing.time, others], [EPOCH + crossedAt, undefined]);
 });

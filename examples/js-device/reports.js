@@ -50,6 +50,7 @@ class Reports {
   #earlierFixes = []; // the best of each of the last few eras before that of #fix
   #crossedAt = new WeakMap(); // of each report that this boot has filed
   #replies = 0;
+  #doubtDates = false; // a stolen node may have told the time by which the held reports were dated
   #held = new Map(); // from a report that awaits a better date to its crossedAt, if that was in this boot
   #previous; // { report, crossedAt } of this boot's last
   #savedPart; // the last that the cluster has saved
@@ -167,9 +168,15 @@ class Reports {
       const old = this.#fix && dateBy(this.#fix, fix.at);
       if (old && old.era !== era) this.#earlierFixes = [...this.#earlierFixes, this.#fix].slice(-MAX_OTHERS);
       if (!old || !agree(old, fix) || fix.uncertainty <= old.uncertainty) this.#fix = fix;
-      for (const [report, crossedAt] of this.#held) redate(report, crossedAt, fix);
+      for (const [report, crossedAt] of this.#held) {
+        if (this.#doubtDates && crossedAt !== undefined) dropContradicted(report, dateBy(fix, crossedAt));
+        redate(report, crossedAt, fix);
+      }
     }
-    if (this.#fix && !this.#vague) this.#held.clear();
+    if (this.#fix && !this.#vague) {
+      this.#held.clear();
+      this.#doubtDates = false;
+    }
     return believable;
   }
 
@@ -185,8 +192,12 @@ class Reports {
     return behind.length > 0;
   }
 
-  // forgetFix is for when a stolen node may have told the time.
+  // forgetFix is for when a stolen node may have told the time. This boot's reports then wait for a true one.
   forgetFix() {
+    for (const report of this.unsaved) {
+      if (this.canDateAgain([report])) this.#held.set(report, this.#crossedAt.get(report));
+    }
+    this.#doubtDates = true;
     this.#fix = undefined;
     this.#earlierFixes = [];
     this.#replies = 0;
@@ -238,6 +249,13 @@ function addDate(report, date) {
   const old = report.crossing;
   if (old && old.era !== date.era) report.others = [...(report.others ?? []), old].slice(-MAX_OTHERS);
   report.crossing = old?.era === date.era ? combine(old, date) : date;
+}
+
+// dropContradicted drops all of a report's dates if a true one rules out any, in whatever era.
+function dropContradicted(report, date) {
+  if (!report.crossing || [report.crossing, ...report.others ?? []].every((old) => agree({ ...old, era: date.era }, date))) return;
+  delete report.crossing;
+  delete report.others;
 }
 
 function redate(report, crossedAt, fix) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,6 +86,7 @@ type Config struct {
 type Node struct {
 	cfg     Config
 	cluster string
+	started time.Time
 	self    topology.Node
 	log     *slog.Logger
 
@@ -133,7 +135,7 @@ func Start(cfg Config) (*Node, error) {
 		cfg.Build = format.Shipped
 	}
 	n := &Node{
-		cfg: cfg, cluster: cluster, self: self, log: cfg.Log.With("node", self.Name),
+		cfg: cfg, cluster: cluster, started: time.Now(), self: self, log: cfg.Log.With("node", self.Name),
 		adopting: make(chan struct{}, 1), seatsChanged: make(chan struct{}, 1), configChanged: make(chan struct{}, 1),
 		secretsChanged: make(chan struct{}, 1),
 		toRefill:       make(chan topology.GroupID),

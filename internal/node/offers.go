@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
@@ -31,6 +32,9 @@ const (
 	// emptyDiskQuorum is the quorum for a node that has no fleet config at all. After the loss of
 	// three disks of five, only two nodes are left to offer one.
 	emptyDiskQuorum = 2
+	// emptyDiskPatience is how long such a node first waits for three. It cannot know who has been removed
+	// since its identity was written, so two retired identities must not get in before a cluster that is running.
+	emptyDiskPatience = 3 * time.Second
 	// signaturesKept is how many of a node's latest offers are remembered. Seats apply a burst of changes at different times.
 	signaturesKept = 8
 )
@@ -69,10 +73,13 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 	if signer, err := o.Signature.Verify(authority, message); err != nil || signer != from || len(o.Proof) > fleetConfigQuorum {
 		return heard, errors.New("the fleet config is not rightly signed")
 	}
-	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), emptyDiskQuorum
+	signers, quorum := n.signatures.note(from, signature{string(message), o.Signature}), fleetConfigQuorum
+	patient := held.Version == 0 && time.Since(n.started) < emptyDiskPatience
+	if held.Version == 0 && !patient {
+		quorum = emptyDiskQuorum
+	}
 	// A proof does not show that a config is recent. A node with none to compare would take an old one from a lone thief.
 	if held.Version > 0 {
-		quorum = fleetConfigQuorum
 		for _, s := range o.Proof {
 			if signer, err := s.Verify(authority, message); err == nil {
 				signers[signer] = s
@@ -87,6 +94,8 @@ func (n *Node) hearFleetConfig(_ context.Context, from mesh.NodeID, o offer) (he
 	}
 	if len(proof) == quorum {
 		n.adopt(c, proof)
+	} else if patient {
+		return heard, errors.New("its disk is empty, and it waits for three offers") // so that this one is made again
 	}
 	return heard, nil
 }

@@ -30,6 +30,7 @@ import (
 	"prearm/internal/node/fleetserver"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/clock"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
 )
@@ -142,6 +143,47 @@ func TestANodeWithAnEmptyDiskTakesNoFleetConfigFromOnePeer(t *testing.T) {
 		b.demandFleetConfig(nil, empty)
 		b.start("/first", "c")
 		b.demandFleetConfig(honest[0].FleetConfig(), empty)
+	})
+}
+
+// forgeForEmptyNode starts node f with an empty disk. The identities of a and b, whose removal it could not know of,
+// offer it a forged fleet config. Then the given nodes start.
+func (b bench) forgeForEmptyNode(others string) (empty *node.Node, genuine *fleet.Config) {
+	first := b.start("/first", "c")[0]
+	genuine = first.FleetConfig()
+	first.Close()
+	thieves := []*mesh.Mesh{b.impostor("a"), b.impostor("b")}
+	b.must(b.Disk.RemoveAll(nodedir.DataPath("/first", "f")))
+	empty, err := b.Start(nodedir.IdentityPath("/first", "f"), nodedir.DataPath("/first", "f"), nil)
+	b.must(err)
+	forge := func() {
+		for _, thief := range thieves {
+			o := b.signed(node.Offer{Config: b.marshal(forgery(genuine)), Held: true}, thief.Self())
+			_, _ = node.OfferMethod.Call(b.Context(), thief.Peer(empty.Self().ID), o) // it may be told to wait
+		}
+	}
+	time.Sleep(time.Second)
+	forge()
+	b.start("/first", others)
+	forge()
+	return empty, genuine
+}
+
+func TestTwoRetiredIdentitiesDoNotGetInBeforeARunningCluster(t *testing.T) {
+	onBench(t, func(b bench) {
+		empty, genuine := b.forgeForEmptyNode("c d e")
+		b.demandFleetConfig(genuine, empty)
+	})
+}
+
+// To the empty node this is just like the loss of three disks, after which it must believe two peers.
+func TestTwoRetiredIdentitiesGiveNoFleetConfigToAnEmptyNodeThatIsAlone(t *testing.T) {
+	if known.Bug(t, "S13", "ghost") {
+		return
+	}
+	onBench(t, func(b bench) {
+		empty, _ := b.forgeForEmptyNode("")
+		b.demandFleetConfig(nil, empty)
 	})
 }
 

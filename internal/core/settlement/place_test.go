@@ -337,3 +337,18 @@ func TestASteepDipDatesAReportBetterThanAClockThatNobodyRead(t *testing.T) {
 		}
 	}
 }
+
+// A stolen node told a home a wrong time, or forged a copy of its report with one.
+func TestAReportWithTwoDatesIsPlacedOnceWhereItFits(t *testing.T) {
+	dip := square{100, 4, 49.6}
+	placer := NewPlacer(surroundingsOf(dip), new(shard.Extract))
+	for _, dates := range [][]float64{{100, 125}, {125, 100}, {75, 100}, {101, 100}, {125, 150, 100}} {
+		x := new(shard.Extract)
+		for _, date := range dates {
+			x.Reports = append(x.Reports, shard.Filed{Report: dip.dated(date, 0.1)})
+		}
+		if got := placer.Place(ByDevice(x)[0]); len(got) != 1 || got[0].Event != 1 {
+			t.Errorf("dated %v, it is placed as %+v", dates, got)
+		}
+	}
+}

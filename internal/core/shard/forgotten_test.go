@@ -55,7 +55,11 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 		edit    func(*checkin.Report)
 		repeats bool
 	}{
-		"another date":    {func(r *checkin.Report) { r.Crossing++ }, true},
+		"another date": {func(r *checkin.Report) { r.Crossing++ }, true},
+		"a far date":   {func(r *checkin.Report) { r.Crossing = r.Crossing.Add(time.Hour) }, false},
+		"another era too": {func(r *checkin.Report) {
+			r.Dating.Others, r.Crossing = []checkin.Date{r.Date()}, r.Crossing.Add(time.Hour)
+		}, true},
 		"a checkpoint":    {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 150 }, true},
 		"an earlier peak": {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 9100 }, true},
 		"another energy":  {func(r *checkin.Report) { r.Energy++ }, false},
@@ -107,5 +111,30 @@ func TestReceiptsThatAreHeldAreNotStoredAgain(t *testing.T) {
 	}
 	if got := []int{file(1, 5), file(1, 5), file(1<<51+1, 5), file(1<<51+1, 6)}; !slices.Equal(got, []int{50, 0, 50, 50}) {
 		t.Errorf("it stored %v of the reports, their copies, some with other numbers, and some with another energy", got)
+	}
+}
+
+// A thief files reports in a home's name until no more are taken.
+func TestAThiefUsesUpNoHomesAllowanceBeyondTheTheft(t *testing.T) {
+	for name, duration := range map[string]time.Duration{"bytes": 0, "time": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			w, l := armedLiar(t, static, 0)
+			number := checkin.ReportNumber(0)
+			saved := func() bool {
+				number++
+				q := claiming(l.held, l.Rating)
+				q.Reports = []checkin.Report{{Nonce: 1, Number: number, Crossing: 1, Duration: duration}}
+				reply, _ := l.ask(q)
+				return reply.Saved == number
+			}
+			for saved() {
+			}
+			w.reorder(w.regions[0], func(o *shard.Assignment) { o.LastTheft++ })
+			for range 10 {
+				if !saved() {
+					t.Fatal("after the theft a report is not saved")
+				}
+			}
+		})
 	}
 }

@@ -37,6 +37,9 @@ const (
 	maxFingerprints = 42
 )
 
+// leastRedating is how far two dates of a report may miss each other, and still be taken for the same.
+const leastRedating = 500 * time.Millisecond
+
 // A stub is what a shard remembers of a saved report. A copy has the same, though it may have other dates, or only its
 // mean power. The ID alone will not do, since a thief can file a report under a number that its home has yet to use.
 type stub struct {
@@ -53,6 +56,30 @@ func (s stub) covers(r *checkin.Report) bool {
 	return s == stubOf(r) || s.id == r.ID() && r.EarlyEnd && r.Duration <= s.duration && r.Energy <= s.energy
 }
 
+// A datedStub has the date with which its report was saved.
+type datedStub struct {
+	stub
+	date checkin.Date
+}
+
+// covers is as for a stub, unless r gives the report a new date.
+func (s datedStub) covers(r *checkin.Report) bool { return s.stub.covers(r) && !s.redatedBy(r) }
+
+// redatedBy reports whether r is the same activation, with no date that fits the saved one. A home
+// sends such a report when it finds that a stolen node told it a wrong time (promise 10).
+func (s datedStub) redatedBy(r *checkin.Report) bool {
+	fits := func(d checkin.Date) bool {
+		return d.Time.Sub(s.date.Time).Abs() <= d.Uncertainty+s.date.Uncertainty+leastRedating
+	}
+	dated := s.date.Time != 0 && r.Crossing != 0
+	return dated && s.stub == stubOf(r) && !fits(r.Date()) && !slices.ContainsFunc(r.Dating.Others, fits)
+}
+
+func datedStubOf(r *checkin.Report) datedStub { return datedStub{stubOf(r), r.Date()} }
+
+// Redates reports whether r is an earlier report again, with a date that contradicts it. A reader must take only one.
+func Redates(r, earlier *checkin.Report) bool { return datedStubOf(earlier).redatedBy(r) }
+
 // fingerprint is a hash that no thief can match with another stub.
 func (s stub) fingerprint() uint64 {
 	sum := sha256.Sum256(appendStub(make([]byte, 0, 4*binary.MaxVarintLen64), s))
@@ -63,13 +90,13 @@ func (s stub) fingerprint() uint64 {
 // It also knows a checkpoint by its baseline, since an activation's energy can fall.
 func Repeats(r, earlier *checkin.Report) bool {
 	checkpoint := r.ID() == earlier.ID() && r.EarlyEnd && r.Duration < earlier.Duration && r.Baseline == earlier.Baseline
-	return checkpoint || stubOf(earlier).covers(r)
+	return checkpoint || datedStubOf(earlier).covers(r)
 }
 
 // A filing is what a shard knows of the reports that it has saved for one device.
 type filing struct {
 	// stubs are those of the latest, and fingerprints of those before them; each oldest first.
-	stubs        []stub
+	stubs        []datedStub
 	fingerprints []uint64
 	// count is the highest report number saved. It rises by at most one with each report, so that a
 	// forged number cannot make it jump.
@@ -86,7 +113,7 @@ type filing struct {
 
 // holds reports whether a report is known to be saved.
 func (f *filing) holds(r *checkin.Report) bool {
-	return slices.ContainsFunc(f.stubs, func(saved stub) bool { return saved.covers(r) }) ||
+	return slices.ContainsFunc(f.stubs, func(saved datedStub) bool { return saved.covers(r) }) ||
 		len(f.fingerprints) > 0 && slices.Contains(f.fingerprints, stubOf(r).fingerprint())
 }
 
@@ -102,8 +129,11 @@ func (f *filing) add(r *checkin.Report) {
 		f.fingerprints = append(f.fingerprints, f.stubs[0].fingerprint())
 		f.stubs = slices.Delete(f.stubs, 0, 1)
 	}
-	f.stubs = append(f.stubs, stubOf(r))
+	f.stubs = append(f.stubs, datedStubOf(r))
 }
+
+// renewAllowances forgets how much a device has filed. A thief may have used up its bounds in its name.
+func (f *filing) renewAllowances() { f.quotaFull, f.activeUntil = 0, 0 }
 
 // fileReports stores those of a request's reports that are new, in order, until
 // one awaits a new date or is beyond the device's bounds. It returns the number of the last that is

@@ -92,7 +92,7 @@ func appendContact(b []byte, c contact) []byte {
 	b = wire.Uint(b, c.granted)
 	b = wire.Int(wire.Int(b, c.voter.votedAgainstAt), c.voter.votedCalmAt)
 	f := c.filing
-	b = wire.List(wire.List(b, f.stubs, appendStub), f.fingerprints, wire.Fixed)
+	b = wire.List(wire.List(b, f.stubs, appendDatedStub), f.fingerprints, wire.Fixed)
 	b = wire.Int(wire.Int(wire.Uint(b, f.count), f.quotaFull), f.activeUntil)
 	b = wire.Uint(b, f.lastPart)
 	return wire.Int(wire.Uint(b, c.breaches), c.breachedAt)
@@ -107,7 +107,7 @@ func readContact(r *wire.Reader) contact {
 	c.granted = plan.Version(r.Uint())
 	c.voter = voter{votedAgainstAt: unit.Instant(r.Int()), votedCalmAt: unit.Instant(r.Int())}
 	c.filing = filing{
-		stubs: wire.ReadList(r, readStub), fingerprints: wire.ReadList(r, (*wire.Reader).Fixed),
+		stubs: wire.ReadList(r, readDatedStub), fingerprints: wire.ReadList(r, (*wire.Reader).Fixed),
 		count:     checkin.ReportNumber(r.Uint()),
 		quotaFull: unit.Instant(r.Int()), activeUntil: time.Duration(r.Int()), lastPart: uint32(r.UpTo(math.MaxUint32)),
 	}
@@ -134,6 +134,14 @@ func appendStub(b []byte, s stub) []byte {
 func readStub(r *wire.Reader) stub {
 	id := checkin.ReportID{Nonce: checkin.Nonce(r.UpTo(math.MaxUint32)), Number: checkin.ReportNumber(r.Uint())}
 	return stub{id: id, duration: r.Millis(), energy: unit.Millijoules(r.Int())}
+}
+
+func appendDatedStub(b []byte, s datedStub) []byte {
+	return wire.Millis(s.date.Append(appendStub(b, s.stub)), s.date.Uncertainty)
+}
+
+func readDatedStub(r *wire.Reader) datedStub {
+	return datedStub{readStub(r), checkin.Date{Moment: checkin.ReadMoment(r), Uncertainty: r.Millis()}}
 }
 
 // readPosition reads a position in a roster of the given size.

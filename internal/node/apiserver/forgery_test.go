@@ -20,6 +20,7 @@ import (
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
 	"prearm/protocol/handshake/handshaketest"
@@ -34,6 +35,9 @@ type runningHome struct {
 	request checkin.Request
 	// nonce is that of its boot. It is in the traffic, and on every node's disk.
 	nonce checkin.Nonce
+	// reply is the last, and replied is when it came.
+	reply   checkin.Reply
+	replied time.Time
 }
 
 func (w *world) boot(h *home) *runningHome {
@@ -67,10 +71,50 @@ func (d *runningHome) run(w *world, f unit.Millihertz, length time.Duration) {
 			}
 			if result.Replied {
 				d.Receive(clock.Now(), 0, &reply)
+				d.reply, d.replied = reply, time.Now()
 			}
 			message = result.Send
 		}
 	}
+}
+
+// forgeUntilReplaced steals the fifth node's disk, and files reports in a home's name. The node is then replaced.
+func (w *world) forgeUntilReplaced(victim *runningHome, reports ...checkin.Report) {
+	w.stop(5)
+	secrets := must(node.ReadSecrets(w.bench.Disk, nodedir.DataPath(folder, "n5")))
+	time.Sleep(5 * time.Second)
+	sender := seal.Sender{Device: victim.home.ID, Epoch: secrets[0].Epoch}
+	key, _ := seal.NewKeyring(secrets...).Key(sender)
+	q := checkin.Request{Number: victim.request.Number + 1, AckOnly: true, Reports: reports}
+	if resp, _ := w.request(http.MethodPost, "/c", "", seal.AppendRequest(nil, sender, seal.Expand(key), seal.NewIV(1), q.Append(nil))); resp.StatusCode != http.StatusOK {
+		w.Fatal(resp.Status)
+	}
+	authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+	must(authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("x"), Replaces: "n5", Stolen: true}, w.bench.Disk, folder))
+}
+
+// The home's sensor saw no dip. A thief reports in its name that it delivered.
+func TestAForgedReportIsInNoStatementOnceTheTheftIsKnown(t *testing.T) {
+	if known.Bug(t, "S13", "is credited with") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		victim := w.boot(w.homes("coast", 1)[0])
+		victim.run(w, 50_000, lease)
+		crossing := time.Now()
+		victim.run(w, 50_000, 20*time.Second)
+		w.ok(w.PostMeter(w.ctx, recording(crossing.Add(-time.Second), 50, 49.8, 49.6, 49.6, 49.6, 49.8, 50, 50, 50, 50, 50, 50, 50)))
+
+		w.forgeUntilReplaced(victim, checkin.Report{
+			Nonce: victim.nonce, Number: 1, Crossing: victim.reply.Time.Add(crossing.Sub(victim.replied)), Dating: checkin.Dating{Era: victim.reply.Era},
+			Duration: 5 * time.Second, Energy: unit.Watts(1000).For(5 * time.Second),
+		})
+		victim.run(w, 50_000, 4*lease)
+		if s := must(w.Settle(w.ctx, 1)); s.Energy != 0 {
+			w.Errorf("the home is credited with %v J", s.Energy)
+		}
+	})
 }
 
 // Promises 4 and 9. One request with a stolen disk's secret files empty reports under a home's next eight
@@ -81,23 +125,12 @@ func TestAReportMadeAfterAThiefWasReplacedIsSaved(t *testing.T) {
 		victim := w.boot(w.homes("coast", 1)[0])
 		victim.run(w, 50_000, lease)
 
-		w.stop(5)
-		secrets := must(node.ReadSecrets(w.bench.Disk, nodedir.DataPath(folder, "n5")))
-		time.Sleep(5 * time.Second)
-		sender := seal.Sender{Device: victim.home.ID, Epoch: secrets[0].Epoch}
-		key, _ := seal.NewKeyring(secrets...).Key(sender)
-		q := checkin.Request{Number: victim.request.Number + 1, AckOnly: true}
+		var forged []checkin.Report
 		for number := range checkin.ReportNumber(checkin.MaxReports) {
 			// The home will be told that it has filed eight, so these are the eight after those.
-			report := checkin.Report{Nonce: victim.nonce, Number: checkin.MaxReports + number + 1, Crossing: unit.FromTime(time.Now())}
-			q.Reports = append(q.Reports, report)
+			forged = append(forged, checkin.Report{Nonce: victim.nonce, Number: checkin.MaxReports + number + 1, Crossing: unit.FromTime(time.Now())})
 		}
-		if resp, _ := w.request(http.MethodPost, "/c", "", seal.AppendRequest(nil, sender, seal.Expand(key), seal.NewIV(1), q.Append(nil))); resp.StatusCode != http.StatusOK {
-			w.Fatal(resp.Status)
-		}
-
-		authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
-		must(authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("x"), Replaces: "n5", Stolen: true}, w.bench.Disk, folder))
+		w.forgeUntilReplaced(victim, forged...)
 		victim.run(w, 50_000, 4*lease)
 
 		crossing := time.Now()

@@ -11,6 +11,7 @@ import (
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sim/thief"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -143,6 +144,24 @@ func TestAStolenNodeCannotMakeTheFleetLetGoAtOnce(t *testing.T) {
 				t.Logf("across the second dip it fell by up to %.1f%%", 100*fall)
 			}
 			t.Logf("the fleet gave up to %.0f%% of the contract, and fell by up to %.1f%% in a second", 100*slices.Max(o.Series.Fleet.Delivered)/s.Share().MW(), 100*o.FallMax)
+		})
+	}
+}
+
+func TestTheFleetKeepsToItsContractWhileANodeIsStolen(t *testing.T) {
+	for _, name := range []string{"one-slot-and-long-terms", "no-watts"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if known.Bug(t, "S13", "the fleet gave") {
+				return
+			}
+			s := parsed(t, fmt.Sprintf(commandeered, name, time.Minute, "static", 15*time.Minute, 100, 0.075, 51*time.Second, 52*time.Second))
+			th := new(thieves)
+			o := play(t, s, crash, at(2*time.Second), th.stealNode, th.use(attempts[name].tactic), th.impersonate,
+				at(4*time.Second), th.impersonate, at(55*time.Second), th.shutOutNode)
+			if gave := slices.Max(o.Series.Fleet.Delivered) / s.Share().MW(); gave < 0.9 || gave > 1.1 {
+				t.Errorf("the fleet gave %.0f%% of the contract", 100*gave)
+			}
 		})
 	}
 }
