@@ -58,7 +58,8 @@ func (l *Ledger) NoteCalm(c Calm) (news bool) {
 }
 
 // ageCalm dates the last calm back by the time that the slow clock has missed in a failover. A dip is
-// measured from that calm, and must not seem shorter than it was (promise 5).
+// measured from that calm, and must not seem shorter than it was (promise 5). If the missed time can hide a dip,
+// the quiet spell begins again.
 func (l *Ledger) ageCalm(before Clock) {
 	missed := l.Now.Fast.Sub(before.Fast)
 	if l.Now.lost != before.lost {
@@ -66,6 +67,9 @@ func (l *Ledger) ageCalm(before Clock) {
 	}
 	if l.released != 0 {
 		l.released = max(0, l.released.Add(-missed))
+	}
+	if l.quiet != 0 && l.Now.Slow.Sub(l.quiet)+missed > quietGap {
+		l.quietSince = l.Now.Slow.Add(quietMargin)
 	}
 }
 

@@ -138,3 +138,27 @@ func TestAThiefUsesUpNoHomesAllowanceBeyondTheTheft(t *testing.T) {
 		})
 	}
 }
+
+// The backup is taken in a dip. The restored shard hears of calm from others, and next hears this home in another dip.
+func TestARestoreFromTheMiddleOfADipMakesNoSuspect(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	r := w.regions[0]
+	w.run(time.Minute)
+	respond := func() {
+		w.quiet = false
+		w.run(3 * time.Second)
+		for range 2 {
+			l.ask(checkin.Request{Version: l.held.Version, Frozen: true})
+		}
+	}
+	respond()
+	backup := r.Snapshot()
+	w.now += time.Hour
+	w.restore(r, backup)
+	w.quiet = true
+	w.run(30 * time.Second)
+	respond()
+	if d, _ := r.Device(l.ID); d.Breaches != 0 {
+		t.Errorf("it is suspected of %v", d.Breaches.Names())
+	}
+}

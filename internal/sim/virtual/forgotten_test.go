@@ -10,6 +10,7 @@ import (
 	"prearm/api"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 // Every home is told that its report is saved, and keeps it on flash as a receipt. The cluster is then restored
@@ -99,11 +100,9 @@ func TestARestoreAllowsForALeaseThatWasLengthenedAfterTheBackup(t *testing.T) {
 	}
 }
 
-// Two backups are restored. The later restore is started first, and is then given up for the earlier one, whose
-// directory no home may take any more. The operator is told so, and restores again.
-func TestARestoreThatALaterOneHasSupersededSaysSo(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
+// fallBack restores a backup twice. The later restore is started first, and is then given up for the earlier one,
+// whose directory no home may take any more.
+func fallBack(t *testing.T, then ...chore) outcome {
 	earlier := vfs.NewCrashableMem()
 	restoreAside := func(o *operator) error {
 		backup, err := bootstrap.OpenBackup(bytes.NewReader(o.backup.Bytes()), int64(o.backup.Len()), o.authority)
@@ -113,12 +112,40 @@ func TestARestoreThatALaterOneHasSupersededSaysSo(t *testing.T) {
 		return backup.Restore(earlier, o.authority, backup.Sites(), folder)
 	}
 	s := parsed(t, `{name: superseded, duration: 100s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.03}]}`)
-	o := play(t, s, powerLoss,
-		at(3*time.Second), backUp, restoreAside,
-		at(5*time.Second), on(destroy, allFive...), restore, on(start, allFive...),
-		at(20*time.Second), notWarned("directory_superseded", 0),
+	return play(t, s, powerLoss, append([]chore{
+		at(3 * time.Second), backUp, restoreAside,
+		at(5 * time.Second), on(destroy, allFive...), restore, on(start, allFive...),
+		at(20 * time.Second), notWarned("directory_superseded", 0),
 		on(destroy, allFive...), func(o *operator) error { return o.install(earlier) }, on(start, allFive...),
-		warned("directory_superseded", "newer directory", 20*time.Second),
+	}, then...)...)
+}
+
+// The operator is told so, and restores again.
+func TestARestoreThatALaterOneHasSupersededSaysSo(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := fallBack(t, warned("directory_superseded", "newer directory", 20*time.Second),
 		on(destroy, allFive...), restore, on(start, allFive...), allLeased(30*time.Second))
 	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+}
+
+func TestHomesComeBackToARestoreThatALaterOneHasSuperseded(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "O5", "60 devices hold no plan") {
+		return
+	}
+	o := fallBack(t)
+	o.demand(t, o.UnleasedAtEnd == 0, "%d devices hold no plan", o.UnleasedAtEnd)
+}
+
+// The backup is taken while a share is being halved. The restored cluster cannot know that the change was finished.
+func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
+	if known.Bug(t, "O16", "was published as covering") {
+		return
+	}
+	s := parsed(t, `{name: restore-in-a-change, duration: 45s, contract: {lease: 12s},
+  regions: [{name: north, devices: 40, mw: 0.02}, {name: south, devices: 20, mw: 0.01}], amendments: [{at: 5s, mw: {north: 0.01}}]}`)
+	o := play(t, s, powerLoss, at(5200*time.Millisecond), backUp, at(25*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
+	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
