@@ -1,0 +1,9 @@
+# O16: after a restore, a region shows an old cover as its loan
+
+- **Status.** Open. The review of 4872d94 saw it in 19 random restores. It came again in 5 of some 35.
+- **Symptom.** A share is lowered shortly before the backup, or just after the restore. `borrowed_w` is then the old contract's cover until the shards have relearnt their plans, though the change was confirmed over a lease ago. In those runs no plans were over their limit.
+- **Cause.** A region that is learning publishes the most that it can be covering, and a change of contract cannot finish while any shard is learning.
+- **Test.** `virtual.TestARestorePublishesNoCoverOfAContractThatHasEnded` is expected to fail.
+- **Why it was left.** A response that began on the old loan may run for its sustain time. The restored shard has forgotten its loans, and does not know whether the grid has been calm.
+  To publish the new cover would understate the limit in just that case, and the present figure errs on the safe side. No change was tried.
+- **What is left to try.** Lower the figure once every forgotten plan of the old contract must have ended, which can be sooner than the end of the learning.

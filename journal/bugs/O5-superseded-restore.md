@@ -1,0 +1,11 @@
+# O5: falling back to an earlier restore locks every home out
+
+- **Status.** Open, but no longer silent. Found by the review of 4872d94.
+- **Symptom.** Two backups are restored. The later restore is run, and is then given up for the earlier one. No home is heard, and `status` blamed the network.
+- **Cause.** Each restore has new node keys, in a directory whose serial is the time of the restore. Homes that have taken the later one refuse the earlier.
+- **What was done.** A restored cluster that hears under half of its homes, while most of its nodes get hellos with a newer serial, now gives the critical warning `directory_superseded`. Its remedy is to restore that backup again, which signs a newer directory.
+- **Tests.** `virtual.TestARestoreThatALaterOneHasSupersededSaysSo` fails without the warning, and shows that the remedy brings every home back. `TestHomesComeBackToARestoreThatALaterOneHasSuperseded` is expected to fail.
+- **Run again.** `operator-restore-order.sh`, on real nodes, **still exits 1**. Its first warning is the new one.
+- **Why the nodes cannot mend it.** The earlier restore's folders hold only what the authority signed before the later restore. So do the folders of a cluster that was stolen and then replaced by a restore.
+  A home that believed the first would believe the second (promise 9). Only a new signature tells them apart, and the authority is off line.
+- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
