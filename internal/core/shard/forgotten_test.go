@@ -64,7 +64,10 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 		"an earlier peak": {func(r *checkin.Report) { r.EarlyEnd, r.Duration, r.Energy = true, time.Second, 9100 }, true},
 		"another energy":  {func(r *checkin.Report) { r.Energy++ }, false},
 		"another boot":    {func(r *checkin.Report) { r.Nonce++ }, false},
-		"a longer one":    {func(r *checkin.Report) { r.EarlyEnd, r.Duration = true, time.Hour }, false},
+		"a later dip": {func(r *checkin.Report) {
+			r.EarlyEnd, r.Duration, r.Energy, r.Crossing = true, time.Second, 150, r.Crossing.Add(time.Hour)
+		}, false},
+		"a longer one": {func(r *checkin.Report) { r.EarlyEnd, r.Duration = true, time.Hour }, false},
 	} {
 		r := saved
 		c.edit(&r)
@@ -160,5 +163,20 @@ func TestARestoreFromTheMiddleOfADipMakesNoSuspect(t *testing.T) {
 	respond()
 	if d, _ := r.Device(l.ID); d.Breaches != 0 {
 		t.Errorf("it is suspected of %v", d.Breaches.Names())
+	}
+}
+
+// A thief files a long report under a home's next number, with a date so vague that any would fit. The home then loses power in a dip.
+func TestAReportThatEndedEarlyIsNoCheckpointOfAForgedOne(t *testing.T) {
+	_, l := armedLiar(t, static, 0)
+	for _, r := range []checkin.Report{
+		{Nonce: 1, Number: 1, Crossing: 1, Dating: checkin.Dating{Uncertainty: 2 * time.Hour}, Duration: 20 * time.Second, Energy: 9000},
+		{Nonce: 1, Number: 1, Crossing: unit.UTC(1).Add(time.Hour), Duration: time.Second, Energy: 150, EarlyEnd: true},
+	} {
+		q := claiming(l.held, l.Rating)
+		q.Reports = []checkin.Report{r}
+		if _, out := l.ask(q); len(storedIn(t, out)) != 1 {
+			t.Errorf("%+v is not stored", r)
+		}
 	}
 }

@@ -50,20 +50,29 @@ type stub struct {
 
 func stubOf(r *checkin.Report) stub { return stub{r.ID(), r.Duration, r.Energy} }
 
-// covers reports whether r adds nothing to the saved report: it is a copy, or a checkpoint of the
-// same activation that an old disk has brought back.
-func (s stub) covers(r *checkin.Report) bool {
-	return s == stubOf(r) || s.id == r.ID() && r.EarlyEnd && r.Duration <= s.duration && r.Energy <= s.energy
-}
-
 // A datedStub has the date with which its report was saved.
 type datedStub struct {
 	stub
 	date checkin.Date
 }
 
-// covers is as for a stub, unless r gives the report a new date.
-func (s datedStub) covers(r *checkin.Report) bool { return s.stub.covers(r) && !s.redatedBy(r) }
+// covers reports whether r adds nothing to the saved report: it is a copy with no new date, or a checkpoint of the
+// same activation that an old disk has brought back.
+func (s datedStub) covers(r *checkin.Report) bool {
+	if s.stub == stubOf(r) {
+		return !s.redatedBy(r)
+	}
+	return s.id == r.ID() && r.EarlyEnd && r.Duration <= s.duration && r.Energy <= s.energy && beganAt(r, s.date)
+}
+
+// beganAt reports whether a checkpoint may have the crossing of a saved report. A thief cannot know when a later dip
+// will be. Nor does a vague date help it, since a report is dated no worse than its checkpoint.
+func beganAt(checkpoint *checkin.Report, saved checkin.Date) bool {
+	fits := func(d checkin.Date) bool {
+		return d.Time.Sub(saved.Time).Abs() <= d.Uncertainty+min(d.Uncertainty, saved.Uncertainty)+leastRedating
+	}
+	return checkpoint.Crossing == 0 || fits(checkpoint.Date()) || slices.ContainsFunc(checkpoint.Dating.Others, fits)
+}
 
 // redatedBy reports whether r is the same activation, with no date that fits the saved one. A home
 // sends such a report when it finds that a stolen node told it a wrong time (promise 10).
@@ -90,7 +99,8 @@ func (s stub) fingerprint() uint64 {
 // It also knows a checkpoint by its baseline, since an activation's energy can fall.
 func Repeats(r, earlier *checkin.Report) bool {
 	checkpoint := r.ID() == earlier.ID() && r.EarlyEnd && r.Duration < earlier.Duration && r.Baseline == earlier.Baseline
-	return checkpoint || datedStubOf(earlier).covers(r)
+	fits := func(saved checkin.Date) bool { return beganAt(r, saved) }
+	return datedStubOf(earlier).covers(r) || checkpoint && (fits(earlier.Date()) || slices.ContainsFunc(earlier.Dating.Others, fits))
 }
 
 // A filing is what a shard knows of the reports that it has saved for one device.
