@@ -53,6 +53,11 @@ type steadyClock struct {
 	heldAt unit.Instant
 }
 
+// vouchesFor reports whether the meter has confirmed this clock, and it agrees with the given offset.
+func (c *steadyClock) vouchesFor(offset time.Duration) bool {
+	return c.confirmed && (c.offset-c.held-offset).Abs() <= unit.MeterTolerance
+}
+
 // read takes the wall clock's offset, and returns the steadied one.
 func (c *steadyClock) read(now unit.Instant, offset time.Duration, meter meterClock) time.Duration {
 	if step := offset - c.offset; c.confirmed && step.Abs() > unit.StepTolerance {

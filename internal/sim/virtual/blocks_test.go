@@ -169,3 +169,16 @@ func TestABlockDoesNotBeginByClocksThatTheLiveMeterContradicts(t *testing.T) {
 		})
 	}
 }
+
+// The meter has confirmed the nodes' clocks, and then leaps five minutes back. One wrong clock must not outvote five.
+func TestAMeterThatLeapsKeepsNoBlockOutOfForce(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: block-beside-a-slow-meter
+duration: 60s
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.1}]
+faults: [{at: 5s, for: 40s, do: meter, by: -5m}]
+amendments: [{at: 20s, for: 10m, mw: {north: 0.14}}]`), crash, at(35*time.Second), armedFor(140_000)).demandRecovery(t)
+}
