@@ -67,6 +67,13 @@ func (b Budget) ceiling() unit.Watts {
 	return max(0, b.Limit.Percent(contract.CeilingPercent)-b.SensorMargin)
 }
 
+// kept returns the budget without the loans that are on their way back. Nothing is raised into those: the lender's
+// share may have shrunk, and that budget is then in no contract (promise 5).
+func (b Budget) kept() Budget {
+	b.Limit = min(b.Limit, b.Target)
+	return b
+}
+
 // mark returns low, Aim or high in watts, adjusted for UnplannedResponses and FillCeiling.
 func (b Budget) mark(percent int) unit.Watts {
 	usual := b.Target.Percent(percent)
@@ -285,5 +292,5 @@ func (d *decision) room(form plan.Curve) unit.Watts {
 		eased.Ceiling = others.Ceiling.Deferred(static, d.Crossing)
 		others = &eased
 	}
-	return others.Room(d.a, form, d.Product, d.ceiling())
+	return others.Room(d.a, form, d.Product, d.kept().ceiling())
 }

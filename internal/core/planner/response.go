@@ -4,6 +4,7 @@ import (
 	"prearm/internal/core/ledger"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // BesideResponse returns the next curve of a device whose load is off, in a shard that is over its target. The
@@ -14,12 +15,14 @@ import (
 // The shares go to the loads that are restored last. The sum in force then falls with the
 // responses until it reaches the limit, and no further.
 func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Curve {
-	kept := b
-	kept.Limit = b.Target
 	c := a.Holding.WithWatts(min(a.Offer, a.Holding.Watts))
-	// A device that has not been heard since the crossing may be responding too, and be restored later.
-	unheard := max(0, others.Ceiling.Total-others.ResponsesFrom(0))
-	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+unheard+a.Holding.Watts > kept.ceiling() {
+	// In a dip, a device that has not been heard since the crossing may be responding too, and be restored later.
+	// After the release, the plans that are not responses are those of rested homes, which give way themselves.
+	var unheard unit.Watts
+	if a.Frozen {
+		unheard = max(0, others.Ceiling.Total-others.ResponsesFrom(0))
+	}
+	if c.Watts == 0 || others.ResponsesFrom(a.RestoredBy())+unheard+a.Holding.Watts > b.kept().ceiling() {
 		return plan.Curve{}
 	}
 	if b.Product == contract.Droop {
@@ -27,7 +30,7 @@ func BesideResponse(a *ledger.Account, others *ledger.Totals, b Budget) plan.Cur
 		// free nothing until this load is back.
 		d := decision{a: a, others: others, Budget: b}
 		if a.Frozen {
-			d.Budget = kept
+			d.Budget = b.kept()
 		}
 		c = d.underLine(c)
 	}

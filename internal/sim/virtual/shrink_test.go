@@ -104,3 +104,18 @@ faults: [{at: 10s, do: cut_region, region: south, for: 80s}, {at: 50s, do: kill,
 		at(49*time.Second), shows("a loan", func(fleet, _, _ api.Reserve) bool { return fleet.Borrowed > 60*unit.Kilowatt }),
 	).demandRecovery(t)
 }
+
+// A block ends 18 s after a release, while many loads are still off.
+func TestAShareThatShrinksWhileLoadsComeBackStaysWhole(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := play(t, parsed(t, `
+name: shrink-as-loads-come-back
+duration: 75s
+contract: {lease: 12s}
+regions: [{name: north, devices: 600, mw: 0.47}]
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [16s, 49.6], [16.5s, 50]]}
+amendments: [{at: 35s, mw: {north: 0.28}}]`), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
+}
