@@ -121,6 +121,10 @@ func (s *Shard) plansFit() bool {
 		// A larger droop share could not take the place of such a loan: it adds next to nothing near the trigger.
 		needsLoan := budget > s.ownBudget() && s.mustKeep() > s.ownBudget()
 		return !staticPlans && !needsLoan && s.regionNeeds() <= budget
+	case l.Responses.Total > 0 && s.budgetFor(l.Planned.Needs(s.assignment.Terms.Product)) <= budget &&
+		s.needs() <= budget+s.roster.largest*100/contract.CeilingPercent:
+		// A region may be one rating over. So a stuck sensor's response costs the others its excess, and no more (promise 8).
+		return true
 	default:
 		return l.Ceiling.Within(s.assignment.Terms.Product, budget.Percent(contract.CeilingPercent), &l.Responses)
 	}

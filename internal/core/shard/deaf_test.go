@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,23 @@ func TestAHomeKeepsNoShallowStepInARegionThatLends(t *testing.T) {
 				t.Errorf("for one home of %d W, %d W are not lent. The fleet's reserve is %.1f%%", l.Rating, kept, w.reserve())
 			}
 		})
+	}
+}
+
+// A sensor sticks, and its load stays off at a step of the old line. The share then shrinks. The plans can fit the
+// new line, but not with that response, which must cost other regions only its excess.
+func TestOneStuckResponseDoesNotHoldUpASmallerDroopShare(t *testing.T) {
+	for _, seed := range []uint64{95, 130} { // in most fleets the plans leave room by chance
+		w := armed(t, seed, droop(), 60)
+		r := w.regions[0]
+		w.quiet = false
+		i := slices.IndexFunc(r.homes, func(h *home) bool { return h.plan.Curve.Level > 0 })
+		r.homes[i].stuck = r.homes[i].plan.Curve
+		w.run(time.Minute)
+		w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(60) })
+		w.run(3 * time.Minute)
+		if s := r.Summary(); !s.PlansFit {
+			t.Errorf("seed %d: three minutes after the change, an excess of %d W keeps every region from growing", seed, s.Excess)
+		}
 	}
 }

@@ -76,6 +76,7 @@ type home struct {
 	void, dark     bool
 	deaf           bool // no reply reaches it
 	lying          bool
+	stuck          plan.Curve // the response that its stuck sensor keeps going
 	open           []byte
 	opened, next   time.Duration
 	confirm        bool
@@ -233,6 +234,9 @@ func (w *world) live(r *region, h *home) {
 		}
 		if w.quiet {
 			q.Calm, q.HeldFor = plan.QuietAfter, w.now-h.taken
+		}
+		if h.stuck.Watts > 0 {
+			q.Frozen, q.Holding, q.Calm = true, h.stuck, 0
 		}
 		h.open, h.opened, h.acked, h.confirm = q.Append(nil), w.now, h.plan.Version, false
 	}
