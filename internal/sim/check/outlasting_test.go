@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/history"
+	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -190,4 +191,23 @@ func TestARegionsOwnExcessExcusesNoShortfall(t *testing.T) {
 	summary := s.judge(t)
 	expect(t, "that the promises are kept", summary.Kept(), true)
 	expect(t, "whether waits count", summary.Counts, false)
+}
+
+// aBlockPassesInACall has a block of 120 kW from 61 s to 66 s, and an answer with a loan that was asked for at 60 s.
+func aBlockPassesInACall(answered float64, loan unit.Watts) *story {
+	s := faultless()
+	s.run.Lease = 5 * time.Second
+	s.run.Changes = []history.Change{{At: after(61), Shares: []unit.Watts{120_000}}, {At: after(66), Shares: []unit.Watts{100_000}}}
+	s.answer(60, answered, 99_000)
+	s.calls[len(s.calls)-1].Regions[0].Borrowed = loan
+	return s
+}
+
+func TestAnAnswerMayShowTheLoanOfABlockThatPassedDuringItsCall(t *testing.T) {
+	if known.Bug(t, "C17", "where its cover allows 25000 W") {
+		return
+	}
+	if summary := aBlockPassesInACall(67, 30_000).judge(t); !summary.Kept() {
+		t.Errorf("a loan within the block's cover was called a breach: %+v", summary.Promises.Overshoot)
+	}
 }
