@@ -115,6 +115,12 @@ const LendDelay = 3 * time.Second
 // Gap returns the part of its share that the shard's homes cannot fill.
 func (s Shard) Gap() unit.Watts { return max(0, s.Share-s.Fillable) }
 
+// Closing reports whether the gap has narrowed from its widest by more than one home or chance explains. Homes are then
+// coming back, and the gap must last anew: a response that began under a loan would hold it until its load was restored.
+func (s Shard) Closing(widest unit.Watts) bool {
+	return widest-s.Gap() > max(s.Share.Percent(5), 2*s.Largest)
+}
+
 // Step returns the least amount worth lending or recalling, unless the gap is nothing or the whole share.
 func (s Shard) Step() unit.Watts { return s.Share.Percent(2) }
 

@@ -50,7 +50,17 @@ func TestALiarInARegionThatIsCutOffCannotVoteADipAway(t *testing.T) {
 // A dip begins as the north is cut off, and its homes respond for ten minutes. The cut misses a few of them.
 func TestAFewVotersCannotVoteADipAway(t *testing.T) {
 	for _, c := range []struct{ north, liars, honest int }{
-		{1000, 0, 2}, {1000, 1, 1}, {1000, 2, 0}, {1000, 3, 0}, {1000, 5, 0}, {1000, 10, 0}, {100, 1, 0}, {100, 2, 0}, {30, 0, 3}, {30, 1, 2}, {25, 1, 1},
+		{1000, 0, 2},
+		{1000, 1, 1},
+		{1000, 2, 0},
+		{1000, 3, 0},
+		{1000, 5, 0},
+		{1000, 10, 0},
+		{100, 1, 0},
+		{100, 2, 0},
+		{30, 0, 3},
+		{30, 1, 2},
+		{25, 1, 1},
 		{29, 2, 0},
 	} {
 		for _, start := range []time.Duration{0, 4 * time.Second, 8 * time.Second, 12 * time.Second, 16 * time.Second} {

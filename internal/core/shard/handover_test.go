@@ -421,3 +421,43 @@ func TestCalmFromBeforeAnOutageIsNotPassedOffAsFresh(t *testing.T) {
 		}
 	}
 }
+
+// The south has no leader, and so has filled none of the north's loan when the north's homes come back.
+func TestALoanThatIsNotYetFilledIsRecalledAtOnce(t *testing.T) {
+	w := armed(t, 1, static, 1000, 4000)
+	north, south := w.regions[0], w.regions[1]
+	north.cut = true
+	w.run(time.Minute)
+	w.failover(south, time.Hour, false)
+	w.until("lending", 2*static.Lease, func() bool { return north.Summary().Lent > north.assignment.Share/3 })
+	north.cut = false
+	w.until("recalling the loan", 30*time.Second, func() bool {
+		loan := north.Summary().Loans[0]
+		return loan.Recalled == loan.Lent
+	})
+}
+
+// The cut heals as the leases are ending, and the homes come back over 25 s. A dip would hold whatever was lent meanwhile.
+func TestARegionWhoseHomesAreComingBackLendsNoMore(t *testing.T) {
+	w := armed(t, 1, static, 1000, 4000)
+	north := w.regions[0]
+	north.cut = true
+	w.until("lending", 2*static.Lease, func() bool { return north.Summary().Lent > 0 })
+	for _, h := range north.homes {
+		h.dark = true
+	}
+	north.cut = false
+	var lent unit.Watts
+	for i, h := range north.homes {
+		h.dark = false
+		if i%4 == 0 {
+			w.run(tick)
+		}
+		if i == len(north.homes)/10 {
+			lent = north.Summary().Loans[0].Lent
+		}
+	}
+	if more := north.Summary().Loans[0].Lent - lent; more > 0 {
+		t.Errorf("%d W more were lent after a tenth of the homes were back", more)
+	}
+}

@@ -13,6 +13,7 @@ type Neighbour struct {
 	Shard      ID
 	Epoch      uint64
 	SpareCover unit.Watts
+	Unfilled   unit.Watts
 	// Share and Overdue are as in its summary. Lending says that it has budget on loan.
 	Share, Overdue unit.Watts
 	Lending        bool
@@ -21,7 +22,7 @@ type Neighbour struct {
 
 // NewsFor returns the part of a summary that concerns another shard.
 func (m *Summary) NewsFor(id ID) Neighbour {
-	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, SpareCover: m.SpareCover, Share: m.Assignment.Share, Overdue: m.Overdue, Lending: m.Lent > 0}
+	n := Neighbour{Shard: m.Shard, Epoch: m.Assignment.Epoch, SpareCover: m.SpareCover, Unfilled: m.Unfilled, Share: m.Assignment.Share, Overdue: m.Overdue, Lending: m.Lent > 0}
 	for _, l := range m.Loans {
 		if l.Lender == id || l.Borrower == id {
 			n.Loans = append(n.Loans, l)
@@ -57,8 +58,10 @@ func Overdrafts(lender ID, a Assignment, summaries []*Summary) Summary {
 type loans struct {
 	self     ID
 	accounts []Loan
-	// shortSince is when, on the slow clock, the present gap opened; zero if none.
+	// shortSince is when, on the slow clock, the present gap opened or was last closing; zero if none.
 	shortSince unit.Instant
+	// widestGap is the most that the gap has been since then.
+	widestGap unit.Watts
 	// fleetHandingOver says that a hand-over is under way in the fleet as a whole.
 	fleetHandingOver bool
 	// recalling says that the shard could fill budget that is still on loan.
@@ -188,9 +191,10 @@ func (s *Shard) lendUnfillable(neighbours []Neighbour) {
 		s.loans.shortSince = 0
 		return
 	}
-	if s.loans.shortSince == 0 {
-		s.loans.shortSince = now
+	if s.loans.shortSince == 0 || policy.Closing(s.loans.widestGap) {
+		s.loans.shortSince, s.loans.widestGap = now, 0
 	}
+	s.loans.widestGap = max(s.loans.widestGap, policy.Gap())
 	unlent := policy.Gap() - s.loans.lent().notRecalled
 	if !policy.Ignores(unlent) && now.Sub(s.loans.shortSince) >= handover.LendDelay && s.mayLend() {
 		// Lend only budget that no device of this shard can be using (promise 5).
@@ -236,7 +240,8 @@ func (s *Shard) spareCoverOf(n Neighbour) unit.Watts {
 }
 
 // recallFillable recalls the lent budget that the shard's devices could fill, but only as fast as they do fill
-// it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other.
+// it. Each borrower has its own part of what may be in transit, so a slow borrower delays no other. What a
+// borrower has yet to fill is recalled at once: a response that began under it would hold it until its load was back.
 func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 	policy, lent := s.handover(), s.loans.lent()
 	wanted := lent.notRecalled - policy.Gap()
@@ -270,11 +275,31 @@ func (s *Shard) recallFillable(neighbours []Neighbour, fleet survey) {
 		}
 		awaited := l.Outstanding() - l.unrecalled()
 		allowed := handover.Portion(max(0, transit), weight(l), weights) - awaited
-		back := min(wanted, l.unrecalled(), max(allowed, overdrawn))
+		back := min(wanted, l.unrecalled(), max(allowed, overdrawn, unfilledOf(l, neighbours)))
 		l.Recalled = max(l.Recalled, l.Returned) + back
 		wanted -= back
 		overdrawn = max(0, overdrawn-back)
 	}
+}
+
+// unfilledOf returns how much of a loan its borrower has yet to fill, counting the loans and recalls that it has not heard of.
+func unfilledOf(l *Loan, neighbours []Neighbour) unit.Watts {
+	i := slices.IndexFunc(neighbours, func(n Neighbour) bool { return n.Shard == l.Borrower })
+	if i < 0 {
+		return 0
+	}
+	unfilled := neighbours[i].Unfilled + l.unrecalled()
+	for _, theirs := range neighbours[i].Loans {
+		if theirs.Lender == l.Lender {
+			unfilled -= theirs.unrecalled()
+		}
+	}
+	return unfilled
+}
+
+// unfilled returns how much of what the shard means to borrow is in no plan yet.
+func (s *Shard) unfilled() unit.Watts {
+	return min(s.borrowing(), max(0, s.budgetWith(s.borrowing())-s.ledger.Planned.Total))
 }
 
 // ownBudget is the share, less what others may be using of it.

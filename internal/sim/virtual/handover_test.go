@@ -10,6 +10,7 @@ import (
 	"prearm/internal/sim/check"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 )
 
@@ -263,4 +264,23 @@ faults: [{at: 5s, do: cut_region, region: north, for: 22s}]
 		}
 	}
 	play(t, losing(s, lose, 0), crash, at(4*time.Second), wantSilent(), at(25*time.Second), wantSilent("north"), at(35*time.Second), wantSilent()).demandRecovery(t)
+}
+
+// The north's whole share is on loan when its cut heals, and a dip begins half a second later. The borrowers' responses
+// hold the loan until their loads are back, which is long after the north's 30 s of grace.
+func TestARegionIsWholeSoonAfterADipThatBeganAsItsCutHealed(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C7", "the north could deliver only") {
+		return
+	}
+	o := play(t, parsed(t, `
+name: long-dip-as-it-heals
+duration: 125s
+contract: {lease: 12s, cover_percent: 100}
+regions: [{name: north, devices: 200, mw: 0.12}, {name: south, devices: 300, mw: 0.14}]
+frequency: {points: [[0s, 50], [40s, 50], [40.5s, 49.6], [70s, 49.6], [70.5s, 50]]}
+faults: [{at: 5s, do: cut_region, region: north, for: 34.5s}]`), crash)
+	o.demandRecovery(t)
+	o.demand(t, o.Counts, "the north could deliver only %v of its share", o.Regions[0].DeliverableMin)
 }
