@@ -30,6 +30,11 @@ type Sale struct {
 	Until time.Duration
 }
 
+// undoes reports whether s follows the change last, and sells again just what was sold before it. None may be a block.
+func (s Sale) undoes(last, before Sale) bool {
+	return s.At > last.At && s.Until+last.Until+before.Until == 0 && s.Product == before.Product && maps.Equal(s.Shares, before.Shares)
+}
+
 // Sales returns the first contract, and then the contract that results from each amendment.
 func (s *Scenario) Sales() []Sale {
 	standing := Sale{Product: s.Contract.Product, Shares: map[string]unit.Watts{}}
@@ -64,12 +69,13 @@ func (a Amendment) scaled(factor float64) Amendment {
 }
 
 // reviewAmendments checks the amendments. Changes must be a lease apart, so that the checker can tell
-// which contract applies.
+// which contract applies. One that only undoes the last may come sooner, since it brings no third contract.
 func (s *Scenario) reviewAmendments(r *review) {
 	var free time.Duration
+	sales := s.Sales()
 	for i, a := range s.Amendments {
 		key, lease := fmt.Sprintf("amendments[%d]", i), s.Contract.Lease
-		r.need(a.At >= free, key+".at", "a change may take a lease, so this one can come at %v or later", free)
+		r.need(a.At >= free || i > 0 && sales[i+1].undoes(sales[i], sales[i-1]), key+".at", "a change may take a lease, so this one can come at %v or later", free)
 		r.need(a.At <= s.Duration, key+".at", "%v is outside the run, which lasts %v", a.At, s.Duration)
 		r.need(a.For == 0 || a.For >= lease, key+".for", "make a block last at least one lease, %v", lease)
 		for _, region := range slices.Sorted(maps.Keys(a.MW)) {
