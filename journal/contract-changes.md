@@ -42,7 +42,7 @@ The highest ceiling read was 18.47 MW. So the fleet is short by most of what mov
 A delivery block begins its change at its start time, since growing early would break promise 5. Where a moment's
 shortfall forfeits a half hour, set a block that raises shares to start a lease before the one that was sold.
 
-A shard that cannot be heard holds up all growth, for as long as it is away. `prearm status` names it. We prefer that to guessing.
+A shard that cannot be heard holds up all growth, for as long as it is away, [unless it has nothing to give up](bugs/C18-absent-shard-stopped-all-growth.md). `prearm status` names it. We prefer that to guessing.
 
 ## A change in a long dip
 
@@ -76,10 +76,10 @@ In twelve runs, with three depths, two cuts of the share and two speeds of recov
 |---|---|
 | None: wait on droop while a loan is out | Built first. With a third region cut off, a region that had not changed was at 47% of its share (`TestAStaticBlockBeginsInADroopDipWhileALoanIsOut`). |
 | What is lent now | Unsafe, and so was the first. A lender goes on lending between its summary and the new assignment. |
-| **The most that the shard could borrow** | Chosen. That is its cover, or what it has been lent if that is more. The default cover makes the cuts a quarter deeper, even with no loan. |
+| The most that the shard could borrow | Built next. The cuts grew with the cover, even with no loan, and [a large cover kept the fleet on droop](bugs/C9-large-cover-left-regions-on-droop.md). |
+| **None: each borrower cuts its own loans by *D/U*** | Chosen. The share is then *uD/U*, whatever is lent. |
 
-By arithmetic, up to a cover of 35% the other regions' cuts pass the excess by less than the 3% that a region may be short. With larger covers they [may pass it by more](audits.md#open).
-The fleet still waits on the droop line while a shard cannot be heard, while a shard both lends and borrows, or while the excess would leave a shard no share.
+The fleet still waits on the droop line while a shard cannot be heard.
 
 **After an abrupt recovery** all homes report at once. The first find their shard still over its new limit, so their droop plans are ended and they are recalled. That took a second, and the reserve is owed again one second
 after the release. A halved region was then at 65 to 72% of its share. Those homes are now recalled after a quarter of a second, once for each report (`TestAStaticBlockBeginsInADroopDipThatEndsAbruptly`).

@@ -137,6 +137,14 @@ func (r Rollout) finish() Rollout {
 	return r
 }
 
+// takesNothingFrom reports whether a region still has all that it had when the last change finished, and may keep it. Its
+// shards were within their assignments then, so they still are, and the change need not hear from them.
+func (r Rollout) takesNothingFrom(region string) bool {
+	sameProduct := r.Ordered.Product == r.Due.Product && r.Replaced == 0 && r.LoanCut == 0
+	return sameProduct && !r.Relearning && r.Ordered.Shares[region] >= r.Limit[region] &&
+		r.Ordered.Cover(region) >= contract.Contract{Covers: r.CoverLimit}.Cover(region)
+}
+
 // BorrowLimit returns the most that a region may be covering for others.
 func (r Rollout) BorrowLimit(region string) unit.Watts {
 	return r.Limit[region].Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
@@ -147,12 +155,16 @@ func (c *Config) Shrunk(s *shard.Summary) bool {
 	return c.isCurrent(s) && (s.Shrunk || s.FitsStatic && c.Rollout.awaitsStatic())
 }
 
-// NextStep returns the step of the rollout that the summaries of all the shards allow, or nil.
+// NextStep returns the step of the rollout that the summaries of all the shards allow, or nil. They are in the
+// topology's order, and that of a shard which was not heard is empty.
 func (c *Config) NextStep(summaries []shard.Summary) *Advance {
 	r := &c.Rollout
 	shrunk, plansFit, excess := true, true, unit.Watts(0)
-	for i := range summaries {
+	for i, id := range c.Topology.Shards() {
 		s := &summaries[i]
+		if region, _ := c.Topology.RegionOf(id); !c.isCurrent(s) && r.takesNothingFrom(region.Name) {
+			continue
+		}
 		shrunk = shrunk && c.Shrunk(s)
 		plansFit = plansFit && s.PlansFit && c.isCurrent(s)
 		excess = min(excess+s.Excess, ledger.Unbounded)

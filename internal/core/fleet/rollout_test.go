@@ -45,3 +45,35 @@ func TestTheFleetTurnsBackToASmallerStaticContractBesideStaticResponses(t *testi
 		t.Errorf("ordered %+v", got)
 	}
 }
+
+// The north is to grow from 1,000 W, and the coast's shard cannot be heard. The coast has 500 W.
+func TestGrowthWaitsOnlyForShardsThatMustGiveSomethingUp(t *testing.T) {
+	lessCover := sold(contract.Static, 1200, 500)
+	lessCover.Covers = map[string]int{"coast": 0}
+	for name, c := range map[string]struct {
+		amendments []contract.Contract
+		waits      bool
+	}{
+		"its share stays":       {[]contract.Contract{sold(contract.Static, 1200, 500)}, false},
+		"it grows too":          {[]contract.Contract{sold(contract.Static, 1200, 600)}, false},
+		"it shrinks":            {[]contract.Contract{sold(contract.Static, 1200, 499)}, true},
+		"its cover shrinks":     {[]contract.Contract{lessCover}, true},
+		"the product changes":   {[]contract.Contract{sold(contract.Droop, 1200, 500)}, true},
+		"and then changes back": {[]contract.Contract{sold(contract.Droop, 1200, 500), sold(contract.Static, 1200, 500)}, true},
+	} {
+		g := founded(t)
+		g.must(Command{Amend: &contract.Schedule{Standing: sold(contract.Static, 1000, 500)}})
+		g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+		for _, due := range c.amendments {
+			g.must(Command{Amend: &contract.Schedule{Standing: due}})
+		}
+		summaries := make([]shard.Summary, 3)
+		for i := range 2 {
+			id := shard.ID(i + 1)
+			summaries[i] = shard.Summary{Shard: id, Assignment: g.Config.Assignment(id), Shrunk: true, PlansFit: true}
+		}
+		if step := g.Config.NextStep(summaries); (step == nil) != c.waits {
+			t.Errorf("%s: the next step is %+v", name, step)
+		}
+	}
+}

@@ -74,7 +74,7 @@ func (s *Server) awaitsMeter(ctx context.Context, config *fleet.Config) (awaits 
 }
 
 // nextStep asks every shard how far it has come down to the new contract, and returns what that allows. A
-// shard that does not answer allows nothing, so its share is never given to another.
+// shard that does not answer has given up nothing, so its share is never given to another.
 func (s *Server) nextStep(ctx context.Context, config *fleet.Config) *fleet.Advance {
 	summaries := make([]shard.Summary, len(config.Topology.Shards()))
 	s.eachShard(ctx, config, func(i int, summary *shard.Summary, err error) {

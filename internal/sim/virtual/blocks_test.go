@@ -182,3 +182,17 @@ regions: [{name: north, devices: 200, mw: 0.1}]
 faults: [{at: 5s, for: 40s, do: meter, by: -5m}]
 amendments: [{at: 20s, for: 10m, mw: {north: 0.14}}]`), crash, at(35*time.Second), armedFor(140_000)).demandRecovery(t)
 }
+
+// Only the east's shard lacks a majority, and the block changes only the north's share.
+func TestAShareGrowsWhileAnotherRegionsShardIsAway(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	play(t, parsed(t, `
+name: block-without-a-shard
+duration: 80s
+cluster: {nodes: 7}
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.1}, {name: south, devices: 70, mw: 0.04}, {name: east, devices: 70, mw: 0.03}]
+faults: [{at: 8s, for: 40s, do: kill, node: [2, 4, 5]}]
+amendments: [{at: 15s, for: 10m, mw: {north: 0.14}}]`), crash, at(35*time.Second), armedFor(180_000)).demandRecovery(t)
+}
