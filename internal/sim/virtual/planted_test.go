@@ -109,7 +109,7 @@ var plants = []plant{
 	}},
 	{
 		"a device with no report has no record", "still-off", "settlement",
-		in("internal/core/settlement:Fold", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
+		in("internal/core/settlement:Revision.Fold", "absent && len(record.Reports) == 0", "absent || len(record.Reports) == 0"),
 	},
 
 	{
@@ -220,7 +220,7 @@ var plants = []plant{
 	},
 	{
 		"an import forgets the events after it", "meddler", "settlement",
-		in("internal/core/settlement:Meter.review", "m.replaceEvents(spans, events)", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), events)"),
+		in("internal/core/settlement:Meter.review", "m.replaceEvents(spans, slices.Compact(events))", "m.replaceEvents(append(slices.Clip(spans), Span{spans[len(spans)-1].To + 1, endOfTime}), slices.Compact(events))"),
 	},
 }
 
