@@ -29,6 +29,12 @@ func (n *Node) writeContents(ctx context.Context, w io.Writer) error {
 			return fmt.Errorf("backing up %v: %w", g, err)
 		}
 	}
+	// A restore puts this config in the place of the fleet group's, so it must be no older.
+	brief, cancel := context.WithTimeout(ctx, inForceTimeout)
+	defer cancel()
+	if err := n.fleetServer.CatchUp(brief); err != nil {
+		return fmt.Errorf("backing up the fleet config: %w", err)
+	}
 	if err := backup.WriteMember(out, backup.ManifestName, backup.Manifest{FleetConfig: n.FleetConfig()}); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -263,6 +264,41 @@ func TestANodeThatHangsHoldsUpNoOtherNodesFleetConfig(t *testing.T) {
 				if !slices.ContainsFunc(n.FleetConfig().Tokens, func(k fleet.Token) bool { return k.Name == name }) {
 					t.Errorf("%s is confirmed, and node %s lacks it", name, n.Self().Name)
 				}
+			}
+		}
+	})
+}
+
+// The node that takes the backup is slow to save a fleet config, so its copy lacks the last change.
+func TestABackupHasEveryChangeThatWasConfirmedBeforeIt(t *testing.T) {
+	onBench(t, func(b bench) {
+		var slow atomic.Value
+		nodes := b.startWatched("a b c d e f", func(name string, op errorfs.Op) error {
+			if name == slow.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "fleet-config") {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		})
+		at := slices.IndexFunc(nodes, func(n *node.Node) bool { return n.Self().ID != n.FleetServer().Leader() })
+		operator, _ := b.clients()
+		operator = operator.At((at + 1) % len(nodes))
+		leaver, err := operator.CreateToken(b.Context(), "leaver", "administer")
+		b.must(err)
+		slow.Store(nodes[at].Self().Name)
+		b.must(operator.RevokeToken(b.Context(), "leaver"))
+		var file bytes.Buffer
+		_, err = nodes[at].Backup(b.Context(), &file)
+		b.must(err)
+		for _, n := range nodes {
+			n.Close()
+		}
+
+		opened, err := openBytes(file.Bytes(), b.authority("/first"))
+		b.must(err)
+		b.must(opened.Restore(b.Disk, b.authority("/first"), opened.Sites(), "/third"))
+		for _, token := range b.start("/third", "a b c d e f")[0].FleetConfig().Tokens {
+			if token.Name == leaver.Name {
+				b.Error("the restored cluster honours a token that was revoked before the backup")
 			}
 		}
 	})

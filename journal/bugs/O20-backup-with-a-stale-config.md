@@ -1,0 +1,9 @@
+# A backup through a slow node dropped confirmed changes
+
+- **Status.** Mended.
+- **Found by** a tester of the operator's tools, on real processes.
+- **Symptom.** A token was revoked and a block booked. A backup was then taken through a node whose syncs took 1.5 s. After the restore the token worked, and the block was gone.
+- **Cause.** The backup held that node's copy of the fleet config, and a restore puts it in the place of the fleet group's newer one.
+- **Fix.** The node catches up with the fleet group's leader after it has copied the groups, and fails the backup if it cannot.
+- **Test.** `node.TestABackupHasEveryChangeThatWasConfirmedBeforeIt`, which failed before.
+- **Cost.** A backup fails if the fleet group has no leader for 10 s as it ends.
