@@ -30,6 +30,8 @@ func (r *Revision) Limit(records []Record) {
 		record := &records[i]
 		if at, found := r.Excluded.Find(record.ID); found {
 			*record = Record{Member: record.Member, Excluded: r.Excluded[at].Reason}
+		} else if record.DisownedIndex != 0 {
+			*record = Record{Member: record.Member, Excluded: "it was disowned"}
 		}
 		left := record.Rating.For(r.Longest)
 		for _, report := range record.Reports {

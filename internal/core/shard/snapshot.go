@@ -77,13 +77,14 @@ func Restore(snapshot []byte) (*Shard, error) {
 
 func appendMember(b []byte, m Member) []byte {
 	b = checkin.AppendCurve(appendApplicant(b, m.Applicant), m.Fallback)
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked), m.Index), m.RevokedIndex)
+	b = wire.Uint(wire.Uint(b, m.Enrolled), m.Revoked)
+	return wire.Uint(wire.Uint(wire.Uint(b, m.Index), m.RevokedIndex), m.DisownedIndex)
 }
 
 func readMember(r *wire.Reader) Member {
 	return Member{
 		Applicant: readApplicant(r), Fallback: checkin.ReadCurve(r),
-		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(), RevokedIndex: r.Uint(),
+		Enrolled: unit.UTC(r.Uint()), Revoked: unit.UTC(r.Uint()), Index: r.Uint(), RevokedIndex: r.Uint(), DisownedIndex: r.Uint(),
 	}
 }
 

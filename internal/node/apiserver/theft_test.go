@@ -359,3 +359,20 @@ func TestAFloodOfChangesDoesNotPushOutAThiefsFirst(t *testing.T) {
 		}
 	})
 }
+
+// A thief's own device has reported a dip. Once it is disowned it is paid nothing, and the revision before stays as it was.
+func TestADisownedDeviceIsLeftOutOfLaterRevisions(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.armedFleet()
+		w.settledDip(homes, 1)
+		first, records := must(w.Settle(w.ctx, 1)), must(w.file(1, client.RecordsCSV))
+		w.ok(w.authority.Disown(w.ctx, homes[1].ID))
+		second := must(w.Settle(w.ctx, 1))
+		if second.Excluded != 1 || second.Energy >= first.Energy || second.Records != first.Records {
+			w.Errorf("the totals were %+v, and are %+v", first.Totals, second.Totals)
+		}
+		if must(w.file(1, client.RecordsCSV)) != records {
+			w.Error("the first revision has changed")
+		}
+	})
+}
