@@ -51,3 +51,63 @@ func (b *Books) exclude(x *Exclude, byToken bool) (string, *Refusal) {
 	b.Exclusions[x.Event] = list
 	return action, nil
 }
+
+// excluding returns the open events that leave devices out. Give them to [Books.carryExclusions] once the trace has changed.
+func (b *Books) excluding() (events []settlement.Event) {
+	if len(b.Exclusions) == 0 {
+		return nil
+	}
+	for _, e := range b.Meter.Events {
+		if !e.Closed && len(b.Exclusions[e.ID]) > 0 {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+// carryExclusions gives the exclusions of events as they were to those that they have merged or split into.
+func (b *Books) carryExclusions(were []settlement.Event) {
+	for _, old := range were {
+		for _, heir := range heirs(&b.Meter, old) {
+			b.copyExclusions(old.ID, heir.ID)
+		}
+	}
+}
+
+func heirs(m *settlement.Meter, old settlement.Event) []settlement.Event {
+	return m.EventsMeeting(settlement.Span{From: old.Start, To: old.End})
+}
+
+func (b *Books) copyExclusions(from, to settlement.EventID) {
+	if from == to {
+		return
+	}
+	for _, x := range b.Exclusions[from] {
+		if i, found := b.Exclusions[to].Find(x.Device); !found {
+			b.Exclusions[to] = slices.Insert(b.Exclusions[to], i, x)
+		}
+	}
+}
+
+// movedExclusions says which new event is the same dip as each that a replacement would withdraw with exclusions. Dips are paired
+// in order, if it shows as many as it withdraws. Otherwise nothing says where the exclusions belong, and it is refused.
+func (b *Books) movedExclusions(r *Replace) (moves [][2]settlement.EventID, refusal *Refusal) {
+	near := b.Meter.Near(r.Span)
+	if !slices.ContainsFunc(near, func(e settlement.Event) bool { return len(b.Exclusions[e.ID]) > 0 }) {
+		return nil, nil
+	}
+	after := b.Meter.AsReplaced(r.Span, r.Samples)
+	withdrawn := slices.DeleteFunc(slices.Clone(near), func(e settlement.Event) bool { return len(heirs(after, e)) > 0 })
+	shown := slices.DeleteFunc(slices.Clone(after.Near(r.Span)), func(e settlement.Event) bool { return len(heirs(&b.Meter, e)) > 0 })
+	for i, e := range withdrawn {
+		switch n := len(b.Exclusions[e.ID]); {
+		case n == 0:
+		case len(shown) == len(withdrawn):
+			moves = append(moves, [2]settlement.EventID{e.ID, shown[i].ID})
+		default:
+			return nil, refuse(Conflict, "that would withdraw event %d, which leaves out %d devices: import a recording that has the same dips with --replace, "+
+				"or first put them back with prearm device include", e.ID, n)
+		}
+	}
+	return moves, nil
+}

@@ -376,7 +376,7 @@ func noisyDip(start unit.UTC, length time.Duration) (trace settlement.Trace) {
 func (g *group) cut(event settlement.EventID, reports ...int) *settlement.Revision {
 	g.now++
 	c, _ := g.Case(event)
-	r := &settlement.Revision{Made: g.now, Event: c.Event, Trace: c.Trace.Sum(), Sale: c.Sale}
+	r := &settlement.Revision{Made: g.now, Epoch: g.Config.Epoch, Event: c.Event, Trace: c.Trace.Sum(), Sale: c.Sale}
 	for i, n := range reports {
 		if n < 0 {
 			r.Lacking = append(r.Lacking, shard.ID(i+1))
@@ -514,4 +514,15 @@ func TestTokensCannotSwellTheBooks(t *testing.T) {
 	r := g.cut(events, 1)
 	r.Excluded = g.Exclusions[events]
 	g.must(Command{Revise: r})
+}
+
+// After a loss, homes send their reports again. The figures are then the same, but lie further on in the log.
+func TestARevisionOfAnEarlierEpochIsMadeAgainBeforeItIsClosed(t *testing.T) {
+	g := founded(t)
+	g.post(noisyDip(zero, time.Minute))
+	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
+	g.refuses(Command{Close: g.closing(1, 1)}, "settle again")
+	g.must(Command{Revise: g.cut(1, 5, 4, 2)})
+	g.must(Command{Close: g.closing(1, 2)})
 }

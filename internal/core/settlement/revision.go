@@ -24,6 +24,8 @@ func (s Sale) SameTerms(other Sale) bool { return s.Product == other.Product && 
 type Revision struct {
 	Number int // from 1; zero for a draft
 	Made   unit.UTC
+	// Epoch is the fleet's when it was begun. In a later one, the logs may no longer hold the same up to its cuts.
+	Epoch uint64
 	// Closed says that it was made final. It stays so if the event is reopened.
 	Closed bool
 	// Event, Trace and Sale are what it was made from, besides the reports.
@@ -86,7 +88,7 @@ func (r *Revision) MayHold(cut Cut, x *shard.Extract) bool {
 // Same reports whether two revisions have the same inputs and figures. It ignores
 // the log indexes, which rise with every check-in.
 func (r *Revision) Same(other *Revision) bool {
-	return r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis && r.Unmeasured == other.Unmeasured &&
+	return r.Epoch == other.Epoch && r.Event == other.Event && r.Trace == other.Trace && r.Basis == other.Basis && r.Unmeasured == other.Unmeasured &&
 		r.Sale.SameTerms(other.Sale) && slices.Equal(r.Excluded, other.Excluded) &&
 		r.Score == other.Score && r.Lenient == other.Lenient && r.Peak == other.Peak &&
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })

@@ -177,7 +177,7 @@ func problem(err error) huma.StatusError {
 			fleet.Unauthenticated: http.StatusUnauthorized, fleet.Forbidden: http.StatusForbidden, fleet.TooLarge: http.StatusRequestEntityTooLarge,
 		}[refusal.Ground], refusal.Reason)
 	}
-	if errors.Is(err, settler.ErrExpired) {
+	if errors.Is(err, settler.ErrExpired) || errors.Is(err, settler.ErrLost) {
 		return huma.Error410Gone(err.Error())
 	}
 	if errors.Is(err, settler.ErrPaidTwice) || errors.Is(err, settler.ErrUndated) {

@@ -1,0 +1,55 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"prearm/internal/core/settlement"
+)
+
+func dipAt(start time.Duration) settlement.Trace {
+	return lowBetween(start, start+8*time.Second).record(0, 10*time.Minute, time.Second)
+}
+
+func (g *group) wantExcludedEverywhere(events int) {
+	g.t.Helper()
+	if len(g.Meter.Events) != events {
+		g.t.Fatalf("the events are %+v", g.Meter.Events)
+	}
+	for _, e := range g.Meter.Events {
+		if _, found := g.Exclusions[e.ID].Find(7); !found {
+			g.t.Fatalf("event %d no longer leaves the device out", e.ID)
+		}
+	}
+}
+
+func TestAnExclusionFollowsItsDipToTheTrueTime(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(time.Minute))
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	g.must(Command{Replace: replacing(dipAt(100 * time.Second))})
+	g.wantExcludedEverywhere(1)
+}
+
+func TestAnExclusionOutlastsAMergeAndASplit(t *testing.T) {
+	g := founded(t)
+	long := lowBetween(time.Minute, 4*time.Minute)
+	g.post(long.record(0, 2*time.Minute, time.Second))
+	g.post(long.record(3*time.Minute, 10*time.Minute, time.Second))
+	g.must(Command{Exclude: &Exclude{Event: 2, Device: 7, Reason: "its meter was bypassed"}})
+	g.post(long.record(2*time.Minute, 3*time.Minute, time.Second))
+	g.wantExcludedEverywhere(1)
+	g.must(Command{Replace: replacing(lowBetween(0, 0).record(2*time.Minute, 3*time.Minute, time.Second))})
+	g.wantExcludedEverywhere(2)
+}
+
+func TestAnEventIsNotErasedFromUnderItsExclusions(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(time.Minute))
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	erase := Command{Replace: &Replace{Span: settlement.Span{From: zero, To: zero.Add(time.Hour)}, Reason: "it was slow"}}
+	g.refuses(erase, "leaves out 1 devices")
+	g.wantExcludedEverywhere(1)
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
+	g.must(erase)
+}
