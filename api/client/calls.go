@@ -92,6 +92,11 @@ func (c *Client) CancelBlock(ctx context.Context, from time.Time) (api.ContractS
 	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano)})
 }
 
+// DeclareSale states what was sold in a time that a restore or an accepted loss has forgotten. It needs the authority.
+func (c *Client) DeclareSale(ctx context.Context, d api.Declaration) error {
+	return c.Call(ctx, http.MethodPost, "/v1/contract/declarations", d, nil)
+}
+
 // Device returns what the cluster knows of a device.
 func (c *Client) Device(ctx context.Context, id checkin.DeviceID) (api.Device, error) {
 	return fetch[api.Device](ctx, c, get("/v1/devices/"+id.String()))

@@ -98,7 +98,8 @@ func restoreCommand() *cobra.Command {
 Stop every node of the old cluster first: two clusters would each hand out the whole
 contract. Devices need no change, so long as the gateways keep their addresses.
 
-What happened after the backup is lost. Enrol, revoke and settle again whatever was.`,
+What happened after the backup is lost. Enrol, revoke, set and settle again whatever was,
+and say what was sold since with prearm contract declare.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.OutOrStdout(), args[0]) },
 	}

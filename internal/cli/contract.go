@@ -112,7 +112,44 @@ func contractCommand() *cobra.Command {
 		}
 		return s.show(status, func(t table) { printBookings(t, nil, status.Contract.Blocks) })
 	})
-	return command.Group("contract", "See and change what has been sold", show, contractSetCommand(), cancel)
+	return command.Group("contract", "See and change what has been sold", show, contractSetCommand(), cancel, contractDeclareCommand())
+}
+
+func contractDeclareCommand() *cobra.Command {
+	var (
+		from, to timeFlag
+		product  string
+		mw       float64
+		d        api.Declaration
+	)
+	cmd := byAuthority(&cobra.Command{
+		Use:   "declare --from TIME --to TIME --product NAME --mw TOTAL --reason TEXT",
+		Short: "State what was sold in a time that a restore has forgotten",
+		Long: `State what was sold in a period after a backup, or in one that an accepted loss has
+forgotten. Until then its contract is only assumed, and no statement of it can be closed.
+Then settle again.
+
+This changes the books alone, and only in the forgotten time. Where declarations
+overlap, the later one counts. A statement that rests on one says so.`,
+	}, func(s session, _ []string) error {
+		if from.IsZero() || to.IsZero() || d.Reason == "" || !(mw >= 0 && mw <= contract.MaxShare.MW()) {
+			return errors.New("give the period, with --from and --to, the sum of the shares, with --mw, and how you know, with --reason")
+		}
+		if err := d.Product.UnmarshalText([]byte(product)); err != nil {
+			return err
+		}
+		d.From, d.To, d.Share = from.Time, to.Time, unit.FromMW(mw)
+		if err := s.DeclareSale(s.ctx, d); err != nil {
+			return err
+		}
+		return s.show(d, func(t table) { t.line("done: settle the events of that period again") })
+	})
+	cmd.Flags().Var(&from, "from", "the start of the period")
+	cmd.Flags().Var(&to, "to", "the end of the period")
+	cmd.Flags().StringVar(&product, "product", "", "static or droop")
+	cmd.Flags().Float64Var(&mw, "mw", -1, "the sum of the regions' shares")
+	cmd.Flags().StringVar(&d.Reason, "reason", "", "how you know, for the audit log")
+	return cmd
 }
 
 // printBookings says how the blocks that are booked differ from those that were given.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -230,7 +231,7 @@ func availabilityCommand() *cobra.Command {
 		return s.show(halfHours, func(t table) {
 			t.row("FROM", "SHARE MW", "MEAN ARMED", "LOWEST ARMED")
 			for _, h := range halfHours {
-				t.row(when(h.From), megawatts(h.Share), megawatts(h.Mean), megawatts(h.Lowest))
+				t.row(when(h.From), strings.TrimSpace(megawatts(h.Share)+" "+h.ShareSource), megawatts(h.Mean), megawatts(h.Lowest))
 			}
 		})
 	})

@@ -159,6 +159,11 @@ func printStatement(t table, st api.Statement) {
 	}
 	t.line("event %d, revision %d of %s, %s", st.Event, st.Revision, when(st.Made), state)
 	t.line("%s", clockTrusted[st.Clock])
+	if st.ShareSource == api.ShareAssumed {
+		t.line("THE CONTRACT IS ASSUMED: a restore or an accepted loss has forgotten what was sold then; see prearm contract declare")
+	} else if st.ShareSource != "" {
+		t.line("the contract is as the authority has declared it")
+	}
 	for _, gap := range st.Unmeasured {
 		t.line("not measured, and not scored: %s to %s", when(gap.From), when(gap.To))
 	}

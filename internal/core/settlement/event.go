@@ -64,6 +64,26 @@ func stays(run Trace) []Event {
 	return found
 }
 
+// cutTo returns the part of an event that lies in one of a run's stays. It has no Crossing if it never touches plan.Trigger.
+func (e Event) cutTo(stay Event, run Trace) Event {
+	part := Event{ID: e.ID, Start: max(e.Start, stay.Start), End: min(e.End, stay.End), Nadir: plan.Release, Over: e.Over}
+	if part.End == stay.End {
+		part.Over = stay.Over
+	}
+	run = run.tamed()
+	from, to := run.within(part.stay())
+	for i := from; i < to; i++ {
+		part.Nadir = min(part.Nadir, run[i].Frequency)
+		if part.Crossing == 0 && run[i].Frequency <= plan.Trigger {
+			part.Crossing = part.Start
+			if i > 0 && run[i-1].Frequency > plan.Trigger {
+				part.Crossing = max(part.Start, run.passing(i, plan.Trigger))
+			}
+		}
+	}
+	return part
+}
+
 // passing returns when the line that ends at sample i passes a level.
 func (tr Trace) passing(i int, level unit.Millihertz) unit.UTC {
 	if i == 0 {

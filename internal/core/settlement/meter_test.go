@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"encoding/csv"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -298,4 +299,71 @@ func FuzzTrace(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Each case is some recordings, as seconds and hertz. Where one has a single number, that event is closed.
+func TestEventsBesideAClosedOneNeverOverlap(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps [][]float64
+		holds []float64
+	}{
+		"a later recording splits an open event": {[][]float64{
+			{27, 49.6, 29, 50, 58, 49.84, 103, 49.6, 132, 50}, {69, 49.84, 73, 49.6, 74, 49.6, 94, 49.6}, {1, 49.6, 5, 49.6, 12, 50, 16, 49.84},
+			{1}, {37, 49.6, 82, 49.6, 84, 50}, {116, 50, 120, 49.6, 149, 50, 151, 50, 180, 50},
+		}, []float64{27, 73, 120}},
+		"an open event lies beyond what is reviewed": {[][]float64{
+			{175, 49.84, 179, 49.84}, {141, 49.6, 170, 50}, {1}, {108, 49.6, 153, 50}, {104, 50, 108, 50}, {137, 49.84}, {196, 49.6, 203, 49.6},
+		}, []float64{108, 141, 196}},
+	} {
+		var m Meter
+		for _, step := range c.steps {
+			if len(step) == 1 {
+				m.Close(m.Event(EventID(step[0])))
+			} else {
+				m.Add(corners(step...))
+			}
+		}
+		if overlap(m.Events) {
+			t.Errorf("%s: events overlap: %+v", name, m.Events)
+		}
+		for _, second := range c.holds {
+			if n := len(m.EventsMeeting(Span{at(second), at(second)})); n != 1 {
+				t.Errorf("%s: %d events hold second %v", name, n, second)
+			}
+		}
+	}
+}
+
+func overlap(events []Event) bool {
+	for i := 1; i < len(events); i++ {
+		if events[i-1].End >= events[i].Start {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoOrderOfPostsAndClosingsMakesEventsOverlap(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		var m Meter
+		for range 20 {
+			if k := r.IntN(10); k < 6 || len(m.Events) == 0 {
+				var values []float64
+				now := float64(r.IntN(200))
+				for range 1 + r.IntN(5) {
+					values = append(values, now, []float64{50, 50, 49.84, 49.6, 49.6}[r.IntN(5)])
+					now += []float64{1, 2, 4, 7, 20, 29, 45}[r.IntN(7)]
+				}
+				m.Add(corners(values...))
+			} else if e := &m.Events[r.IntN(len(m.Events))]; k < 9 && !e.Closed {
+				m.Close(e)
+			} else if k == 9 && e.Closed {
+				m.Reopen(e)
+			}
+			if overlap(m.Events) {
+				t.Fatalf("seed %d: %+v", seed, m.Events)
+			}
+		}
+	}
 }

@@ -14,10 +14,22 @@ type Sale struct {
 	From    unit.UTC
 	Product contract.Product
 	Share   unit.Watts
+	Source  Source `json:",omitempty"`
 }
 
-// SameTerms reports whether two sales ask for the same, whenever they were made.
-func (s Sale) SameTerms(other Sale) bool { return s.Product == other.Product && s.Share == other.Share }
+// A Source says how a sale is known, if the log does not record it.
+type Source string
+
+// The sources of a sale in a time that a restore or an accepted loss has forgotten.
+const (
+	Assumed  Source = "assumed"  // from the schedule as it was before
+	Declared Source = "declared" // by the authority
+)
+
+// SameTerms reports whether two sales ask for the same, on the same word, whenever they were made.
+func (s Sale) SameTerms(other Sale) bool {
+	return s.Product == other.Product && s.Share == other.Share && s.Source == other.Source
+}
 
 // A Revision is one version of an event's statement. It holds no records, but an
 // index in each shard's log. Any node derives the same records from the reports up to there.

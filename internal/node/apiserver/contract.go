@@ -31,6 +31,7 @@ func (s *Server) contractRoutes() {
 		})
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/contract/blocks/{from}", id: "cancel-block", summary: "Cancel a booked block"}, s.cancelBlock)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/contract/declarations", id: "declare-sale", summary: "State what was sold in a time that a restore has forgotten"}, s.declareSale)
 }
 
 func (s *Server) contractStatus() api.ContractStatus {
@@ -66,6 +67,15 @@ func (s *Server) setContract(ctx context.Context, in *body[api.Contract]) (*body
 		}
 		return schedule, nil
 	})
+}
+
+func (s *Server) declareSale(ctx context.Context, in *body[api.Declaration]) (*struct{}, error) {
+	d := in.Body
+	if err := checkReason(d.Reason); err != nil {
+		return nil, err
+	}
+	sale := fleet.Declaration{From: unit.FromTime(d.From), To: unit.FromTime(d.To), Product: d.Product, Share: d.Share}
+	return nil, s.do(ctx, fleet.Command{Declare: &fleet.Declare{Declaration: sale, Reason: d.Reason}})
 }
 
 type blockPath struct {

@@ -103,9 +103,7 @@ func (s *Server) eachShard(ctx context.Context, config *fleet.Config, visit func
 // noteClocks commits a command that only carries the leader's clocks. So the fleet group's timeline
 // notices a jump in time even when no operator or meter is active.
 func (s *Server) noteClocks(context.Context) error {
-	if s.committed() == nil {
-		return nil
-	}
-	_, err := s.propose(fleet.Command{})
+	// It waits for a new epoch to begin, since the entry before that marks the start of the time that was forgotten.
+	_, err := s.commit(fleet.Command{})
 	return err
 }

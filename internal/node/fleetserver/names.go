@@ -34,7 +34,7 @@ func (s *Server) reclaimNames(ctx context.Context) error {
 			}
 		}
 	}
-	_, err := s.propose(fleet.Command{Reclaimed: config.Epoch})
+	_, err := s.commit(fleet.Command{Reclaimed: config.Epoch})
 	return err
 }
 
@@ -52,7 +52,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 			owners[i] = fleet.OwnerOf(devices[i].PublicKey, devices[i].Name)
 		}
 		names := fleet.NewNames(map[string]fleet.NameKeys{region: keys})
-		if _, err := s.propose(fleet.Command{Reclaim: names, KeyOwners: fleet.NewKeyOwners(owners)}); err != nil {
+		if _, err := s.commit(fleet.Command{Reclaim: names, KeyOwners: fleet.NewKeyOwners(owners)}); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,93 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"prearm/api/topology"
+	"prearm/internal/core/settlement"
+	"prearm/internal/core/timeline"
+	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// A restore, or an accepted loss in the fleet group, forgets whatever was sold between the log's last entry and the
+// new epoch. The books can only assume that the schedule stayed as they had it. So no statement
+// of that time is closed until the authority has declared what was sold (promise 10).
+
+// maxDeclared bounds the declarations: a year of half hours, and a little more.
+const maxDeclared = 20_000
+
+// A Forgotten is a time in which the schedule may have been changed by entries that are lost.
+type Forgotten struct{ From, To checkin.Moment }
+
+// A Declaration is the authority's word on what was sold from one time on the trace until another.
+type Declaration struct {
+	From, To unit.UTC
+	Product  contract.Product
+	Share    unit.Watts
+}
+
+// A Declare makes a declaration. It counts only in forgotten time, and there it overrides earlier ones.
+type Declare struct {
+	Declaration
+	Reason string
+}
+
+// moment returns the time of the last command.
+func (s *State) moment() checkin.Moment {
+	return checkin.Moment{Era: s.Sales.Timeline.Era(), Time: s.Time}
+}
+
+// followsGap reports whether the command by which c replaced old shows that the log may lack entries: it began
+// the epoch of a restore or of a loss in the fleet group, or brought a fleet config that the log never had.
+func (c *Config) followsGap(old *Config, by *Command) bool {
+	if old == nil || c == old {
+		return false
+	}
+	return by.Found != nil || by.Loss != nil && (by.Loss.Group == topology.Fleet || by.Loss.Config != nil && by.Loss.Config.Newer(old))
+}
+
+// forgetSince records that entries may be missing between a moment and the present command.
+func (s *State) forgetSince(last checkin.Moment) {
+	s.Sales.Forgotten = append(s.Sales.Forgotten, Forgotten{last, s.moment()})
+}
+
+func (s *Sales) forgotten(times *timeline.Map) (spans []settlement.Span) {
+	for _, f := range s.Forgotten {
+		spans = append(spans, settlement.Span{From: times.Locate(f.From).Best, To: times.Locate(f.To).Best})
+	}
+	return spans
+}
+
+func (b *Books) declare(d *Declare) (string, *Refusal) {
+	if d.From <= 0 || d.From >= d.To || d.To > unit.LastUTC || d.Share < 0 || d.Share > contract.MaxShare {
+		return "", refuse(Invalid, "%g MW from %v to %v: give a period with from before to, and from 0 to %g MW", d.Share.MW(), d.From, d.To, contract.MaxShare.MW())
+	}
+	meets := func(s settlement.Span) bool { return s.From < d.To && d.From < s.To }
+	if !slices.ContainsFunc(b.Sales.history(b.Meter.Evidence()).forgotten, meets) {
+		return "", refuse(Conflict, "the books know what was sold from %v to %v: declare only a time that a restore or an accepted loss has forgotten", d.From, d.To)
+	}
+	kept := slices.DeleteFunc(slices.Clone(b.Sales.Declared), func(old Declaration) bool { return d.From <= old.From && old.To <= d.To })
+	if len(kept) == maxDeclared {
+		return "", refuse(Conflict, "there are already %d declarations: give a period that takes the place of some", maxDeclared)
+	}
+	b.Sales.Declared = append(kept, d.Declaration)
+	return fmt.Sprintf("declared that %g MW %v was sold from %v to %v (%s)", d.Share.MW(), d.Product, d.From, d.To, d.Reason), nil
+}
+
+// at returns the contract that was due at t, and says how that is known.
+func (h salesHistory) at(t unit.UTC) settlement.Sale {
+	sale := h.scheduled(t)
+	if !slices.ContainsFunc(h.forgotten, func(s settlement.Span) bool { return s.From < t && t < s.To }) {
+		return sale
+	}
+	for _, d := range slices.Backward(h.declared) {
+		if d.From <= t && t < d.To {
+			return settlement.Sale{From: d.From, Product: d.Product, Share: d.Share, Source: settlement.Declared}
+		}
+	}
+	sale.Source = settlement.Assumed
+	return sale
+}
