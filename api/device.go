@@ -27,7 +27,8 @@ type Applicant struct {
 
 // Applications is a request to enrol devices.
 type Applications struct {
-	Devices []Applicant `json:"devices"`
+	Devices []Applicant      `json:"devices"`
+	Held    map[string]Curve `json:"held_fallbacks,omitempty" doc:"By name, the fallbacks in the credentials that devices already hold, as after a restore. Each is enrolled with that one, or refused."`
 }
 
 // An Enrolment answers Applications, in their order.

@@ -20,15 +20,31 @@ const enrolmentsAtOnce = 4
 // same order. Enrolling a device again gives the same credential. If progress
 // is not nil, it is told how many are done.
 func (c *Client) Enroll(ctx context.Context, devices []api.Applicant, progress func(done int)) ([]api.Credential, error) {
+	return c.EnrollHolding(ctx, devices, nil, progress)
+}
+
+// EnrollHolding is Enroll for devices of which some already hold credentials, with the fallbacks that held gives by name.
+func (c *Client) EnrollHolding(ctx context.Context, devices []api.Applicant, held map[string]api.Curve, progress func(done int)) ([]api.Credential, error) {
 	credentials := make([]api.Credential, len(devices))
 	err := inBatches(ctx, devices, progress, func(ctx context.Context, first int, batch []api.Applicant) error {
+		in := api.Applications{Devices: batch, Held: map[string]api.Curve{}}
+		for _, a := range batch {
+			if fallback, ok := held[a.Name]; ok {
+				in.Held[a.Name] = fallback
+			}
+		}
 		var issuer string
-		out, err := fetch[api.Enrolment](ctx, c, request{method: http.MethodPost, path: "/v1/devices", body: api.Applications{Devices: batch}, answeredBy: &issuer})
+		out, err := fetch[api.Enrolment](ctx, c, request{method: http.MethodPost, path: "/v1/devices", body: in, answeredBy: &issuer})
 		if err != nil {
 			return err
 		}
 		if len(out.Devices) != len(batch) {
 			return fmt.Errorf("asked to enrol %d devices, and got %d credentials", len(batch), len(out.Devices))
+		}
+		for i, a := range batch {
+			if fallback, ok := held[a.Name]; ok && out.Devices[i].Fallback != fallback {
+				return untrusted(issuer, fmt.Errorf("%q has been given another fallback than it holds", a.Name))
+			}
 		}
 		copy(credentials[first:], out.Devices)
 		return c.checkCredentials(ctx, issuer, batch, out.Devices)

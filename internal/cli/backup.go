@@ -99,7 +99,7 @@ Stop every node of the old cluster first: two clusters would each hand out the w
 contract. Devices need no change, so long as the gateways keep their addresses.
 
 What happened after the backup is lost. Enrol, revoke, set and settle again whatever was,
-and say what was sold since with prearm contract declare.`,
+with device enroll --held, and say what was sold since, with contract declare.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.OutOrStdout(), args[0]) },
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,7 +36,7 @@ func deviceCommand() *cobra.Command {
 const enrolmentRound = 10 * api.MaxEnrolment
 
 func enrollCommand() *cobra.Command {
-	var out string
+	var out, heldPath string
 	cmd := remote(&cobra.Command{
 		Use:     "enroll DEVICES.csv --out FILE",
 		Aliases: []string{"enrol"},
@@ -44,6 +45,9 @@ func enrollCommand() *cobra.Command {
 order. A line on its own is the credential file of prearm-agent. Enrolling again
 gives the same credentials, so after a failure just repeat the command. Each public
 key is the 64 hex digits that prearm device keygen printed on that device.
+
+A restore forgets the fallbacks that were given since the backup. So when you enrol
+those devices again, give the credentials that they hold, with --held.
 
 name,region,kind,rating_w,public_key
 home-1,north,battery,5000,8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a
@@ -54,7 +58,11 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		if err != nil {
 			return err
 		}
-		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, input, w) }); err != nil {
+		held, err := readHeldFallbacks(heldPath)
+		if err != nil {
+			return err
+		}
+		if err := writeWhole(out, func(w io.Writer) error { return s.enroll(applicants, held, input, w) }); err != nil {
 			return err
 		}
 		return s.show(map[string]any{"enrolled": len(applicants), "credentials": out}, func(t table) {
@@ -62,7 +70,31 @@ home-2,coast,water_heater,3000,de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674da
 		})
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for the credentials")
+	cmd.Flags().StringVar(&heldPath, "held", "", "keep the fallbacks in this `FILE` of credentials, from before a restore")
 	return command.MustGive(cmd, "out")
+}
+
+// readHeldFallbacks returns, by name, the fallbacks in a file of credentials. With no path there are none.
+func readHeldFallbacks(path string) (map[string]api.Curve, error) {
+	held := make(map[string]api.Curve)
+	if path == "" {
+		return held, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); ; {
+		var c api.Credential
+		switch err := decoder.Decode(&c); {
+		case errors.Is(err, io.EOF) && len(held) > 0:
+			return held, nil
+		case err != nil || c.Name == "" || c.Fallback.Shape == "":
+			return nil, fmt.Errorf("%s: credential %d cannot be read: give a file that prearm device enroll wrote", path, len(held)+1)
+		}
+		held[c.Name] = c.Fallback
+	}
 }
 
 func regionNames(ctx context.Context, c *client.Client) ([]string, error) {
@@ -114,7 +146,7 @@ func (s *csvInput) addDeviceFaults(faults []api.Fault, first int) {
 	}
 }
 
-func (s session) enroll(applicants []api.Applicant, input *csvInput, w io.Writer) error {
+func (s session) enroll(applicants []api.Applicant, held map[string]api.Curve, input *csvInput, w io.Writer) error {
 	explain := func(err error, first int, consequence string) error {
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
 			input.addDeviceFaults(problem.Errors, first)
@@ -132,7 +164,7 @@ func (s session) enroll(applicants []api.Applicant, input *csvInput, w io.Writer
 	encoder, enrolled := json.NewEncoder(buffer), s.progress("enrolled %d of %d")
 	for first := 0; first < len(applicants); first += enrolmentRound {
 		round := applicants[first:min(first+enrolmentRound, len(applicants))]
-		credentials, err := s.Enroll(s.ctx, round, func(done int) { enrolled(first+done, len(applicants)) })
+		credentials, err := s.EnrollHolding(s.ctx, round, held, func(done int) { enrolled(first+done, len(applicants)) })
 		if err != nil {
 			return explain(err, first, "enrolment stopped")
 		}

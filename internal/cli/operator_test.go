@@ -113,6 +113,8 @@ func (o operator) enrols() {
 
 	o.writesDevices("few.csv", "\ufeffrating_w,name,kind,region\n5000,home,battery,north\n3000,tank,water_heater,coast\n")
 	o.types("device enroll few.csv --out keys", command.ExitOK, "enrolled 2 devices")
+	o.types("device enroll few.csv --held few.csv --out same-keys", command.ExitFailed, "credential 1 cannot be read")
+	o.types("device enroll few.csv --held keys --out same-keys", command.ExitOK, "enrolled 2 devices")
 	var credential api.Credential
 	o.ok(json.Unmarshal([]byte(strings.Split(o.reads("keys"), "\n")[1]), &credential))
 	if credential.Region != "coast" || len(credential.Gateways) != 5 || len(credential.HTTPS) != 5 || credential.PublicKey == (checkin.PublicKey{}) {

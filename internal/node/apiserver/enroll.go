@@ -101,7 +101,7 @@ func (s *Server) admit(ctx context.Context, in enrolmentRequest) ([]admitted, er
 		return nil, err
 	}
 	defer release()
-	batches := sortIntoShards(applicants, config.Topology)
+	batches := sortIntoShards(in.Body, config.Topology)
 	var newcomers atomic.Int64
 	if err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
 		n, err := s.cfg.Shards.Vet(ctx, id, own.applicants)
@@ -145,9 +145,9 @@ func enrolmentNote(applicants []api.Applicant, newcomers int) string {
 	}
 }
 
-func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.ID]*shardBatch {
+func sortIntoShards(in api.Applications, t topology.Topology) map[shard.ID]*shardBatch {
 	batches := make(map[shard.ID]*shardBatch)
-	for row, a := range applicants {
+	for row, a := range in.Devices {
 		region, _ := t.Region(a.Region)
 		id := checkin.Place(a.Name, region.Shards)
 		own := batches[id.Shard()]
@@ -155,7 +155,11 @@ func sortIntoShards(applicants []api.Applicant, t topology.Topology) map[shard.I
 			own = &shardBatch{}
 			batches[id.Shard()] = own
 		}
-		own.applicants = append(own.applicants, shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey})
+		applicant := shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey}
+		if held, ok := in.Held[a.Name]; ok {
+			applicant.Holds = new(held.Plan())
+		}
+		own.applicants = append(own.applicants, applicant)
 		own.rows = append(own.rows, row)
 	}
 	return batches

@@ -12,6 +12,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake/handshaketest"
 	"prearm/protocol/unit"
@@ -77,5 +78,35 @@ func TestFallbacksKeepToAFifthOfEveryBookedShare(t *testing.T) {
 		if limit := share.Percent(contract.FallbackPercent); coast.Fallbacks > limit || coast.Devices.Enrolled != 40 {
 			w.Errorf("%d homes have fallbacks of %d W, where the night's limit is %d W", coast.Devices.Enrolled, coast.Fallbacks, limit)
 		}
+	})
+}
+
+// A restore has forgotten these homes. They were first enrolled in another order, under a larger contract.
+func TestDevicesThatAreEnrolledAgainKeepTheFallbacksThatTheyHold(t *testing.T) {
+	list, held := applicants("coast", 10), make(map[string]api.Curve)
+	for i := range list {
+		list[i].Kind, list[i].Rating = checkin.WaterHeater, share/25
+		held[list[i].Name] = api.Curve{Shape: "step"}
+	}
+	list[9].Kind = checkin.Battery
+	held[list[0].Name] = api.Curve{Watts: share / 25, Shape: "step", Level: 9}
+	held[list[9].Name] = api.Curve{Watts: share / 30, Shape: "line"}
+	inWorld(t, 5, func(w *world) {
+		refuses := func(a api.Applicant, fallback api.Curve, reason string) {
+			_, err := w.EnrollHolding(w.ctx, []api.Applicant{a}, map[string]api.Curve{a.Name: fallback}, nil)
+			if err == nil || !strings.Contains(err.Error(), reason) {
+				w.Errorf("holding %+v gives %v, want a refusal with %q", fallback, err, reason)
+			}
+		}
+		large := applicants("coast", 11)[10]
+		refuses(large, api.Curve{Watts: share, Shape: "line"}, "over 20%")
+		refuses(list[0], api.Curve{Watts: 1, Shape: "line"}, "check its credential")
+
+		for _, c := range must(w.EnrollHolding(w.ctx, list, held, nil)) {
+			if got := must(w.Device(w.ctx, c.ID)).Fallback; got != held[c.Name] {
+				w.Errorf("%s holds %+v, and is enrolled with %+v", c.Name, held[c.Name], got)
+			}
+		}
+		refuses(list[9], api.Curve{Watts: 1, Shape: "line"}, "another fallback")
 	})
 }
