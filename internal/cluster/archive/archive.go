@@ -69,10 +69,25 @@ func Open(fs vfs.FS, dir string, fatal func(error)) (*Archive, error) {
 		return nil, err
 	}
 	a.db = db
+	if err := a.checkBlobFiles(fs); err != nil {
+		return nil, errors.Join(a.explain(err), db.Close())
+	}
 	if err := a.verify(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return a, nil
+}
+
+// checkBlobFiles fails if a file of blocks is gone. Pebble would open without it, and panic at the first read.
+func (a *Archive) checkBlobFiles(fs vfs.FS) error {
+	for file := range a.db.DebugCurrentVersion().BlobFiles.All() {
+		_, err := fs.Stat(fs.PathJoin(a.dir, file.Physical.FileNum.String()+".blob"))
+		// A compaction may have deleted it meanwhile.
+		if now, live := a.db.DebugCurrentVersion().BlobFiles.Lookup(file.FileID); err != nil && live && now == file.Physical.FileNum {
+			return err
+		}
+	}
+	return nil
 }
 
 // verify loads the mark of every shelf and counts its blocks, which reads only their keys.

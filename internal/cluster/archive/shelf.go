@@ -257,26 +257,72 @@ func (s *Shelf) Cut(after uint64) error {
 			return err
 		}
 		s.through.Store(left.through)
-		batch := db.NewBatch()
-		defer batch.Close()
-		minutes, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindMinute), UpperBound: s.key(kindMinute + 1)})
-		if err != nil {
-			return err
-		}
-		for ok := minutes.First(); ok; ok = minutes.Next() {
-			if indexOf(minutes.Key()) > after {
-				err = errors.Join(err, batch.Delete(minutes.Key(), nil))
-			}
-		}
-		err = errors.Join(err, minutes.Close(),
-			batch.DeleteRange(s.key(kindBlock, after+1), s.key(kindBlock+1), nil),
-			batch.DeleteRange(s.key(kindHash, after+1), s.key(kindHash+1), nil),
-			batch.Set(s.key(kindSynced), left.encode(), nil))
-		if err != nil {
-			return err
-		}
-		return batch.Commit(pebble.Sync)
+		return s.erase(db, after, math.MaxUint64, left)
 	})
+}
+
+// Remove durably removes any blocks with an index over after and up to through. Unlike
+// Cut, it says that they never belonged here, so the shelf stays synced as far as it was.
+func (s *Shelf) Remove(after, through uint64) error {
+	defer s.lockMark()()
+	return s.archive.use(func(db *pebble.DB) error {
+		if last, err := s.last(db, through); err != nil || last <= after {
+			return err
+		}
+		left, err := s.mark(db)
+		if err != nil {
+			return err
+		}
+		synced, err := s.count(db, min(after, left.through), min(through, left.through))
+		if err != nil {
+			return err
+		}
+		left.blocks -= synced
+		return s.erase(db, after, through, left)
+	})
+}
+
+// erase deletes blocks and sets the mark in one write, so that after a crash the shelf is still found to be whole.
+func (s *Shelf) erase(db *pebble.DB, after, through uint64, left mark) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	minutes, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindMinute), UpperBound: s.key(kindMinute + 1)})
+	if err != nil {
+		return err
+	}
+	for ok := minutes.First(); ok; ok = minutes.Next() {
+		if index := indexOf(minutes.Key()); after < index && index <= through {
+			err = errors.Join(err, batch.Delete(minutes.Key(), nil))
+		}
+	}
+	err = errors.Join(err, minutes.Close(),
+		batch.DeleteRange(s.key(kindBlock, after+1), append(s.key(kindBlock, through), 0), nil),
+		batch.DeleteRange(s.key(kindHash, after+1), append(s.key(kindHash, through), 0), nil),
+		batch.Set(s.key(kindSynced), left.encode(), nil))
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// Last returns the highest index of a block, up to through, or zero if there is none.
+func (s *Shelf) Last(through uint64) (index uint64, err error) {
+	err = s.archive.use(func(db *pebble.DB) (err error) {
+		index, err = s.last(db, through)
+		return err
+	})
+	return index, err
+}
+
+func (s *Shelf) last(db *pebble.DB, through uint64) (index uint64, err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: s.key(kindBlock), UpperBound: append(s.key(kindBlock, through), 0)})
+	if err != nil {
+		return 0, err
+	}
+	if it.Last() {
+		index = indexOf(it.Key())
+	}
+	return index, it.Close()
 }
 
 // each visits the keys from first to last inclusive. An error of visit's ends

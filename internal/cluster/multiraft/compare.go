@@ -44,6 +44,8 @@ type comparison struct {
 	outvoted atomic.Bool
 	// appliedSkipped says that it stepped aside only for having applied entries that were then skipped.
 	appliedSkipped atomic.Bool
+	// givenUpBy is the loss that gave up its log, or nil.
+	givenUpBy atomic.Pointer[raftstore.Loss]
 
 	mu     sync.Mutex
 	hashes []stateHash
@@ -267,8 +269,12 @@ func (rep *Replica) stepAside(index uint64, why string) {
 }
 
 // isCopied waits a moment, and reports whether three other replicas hold the log up to a position.
+// A log that was given up needs no copies.
 func (rep *Replica) isCopied(last position) bool {
 	clock.Sleep(rep.ctx, hashPollInterval)
+	if loss := rep.comparison.givenUpBy.Load(); loss != nil {
+		return rep.isConfirmed(*loss)
+	}
 	ahead := slices.DeleteFunc(rep.askHashes(0), func(a hashAnswer) bool { return a.held.Before(last) })
 	return len(ahead) > maxFaults
 }

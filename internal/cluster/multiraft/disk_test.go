@@ -297,3 +297,48 @@ func TestAReadThatFailsAtStartDeletesNoSavedEntry(t *testing.T) {
 		})
 	}
 }
+
+// A follower's archive loses reports that nobody asks it for. It must not go on counting as one of the three copies.
+func TestAnArchiveThatHasLostItsReportsStopsItsNode(t *testing.T) {
+	for name, damage := range map[string]func(disk vfs.FS, file string) error{
+		"a file is gone": vfs.FS.Remove,
+		"a byte has rotted": func(disk vfs.FS, file string) error {
+			f, err := disk.OpenReadWrite(file, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteAt([]byte{0xff}, 100)
+			return errors.Join(err, f.Sync(), f.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				leader, followers := c.settle()
+				for i := range 30 {
+					if !c.saveEntry(leader, fmt.Sprintf("%2000d", i), 10*time.Second) {
+						t.Fatal("could not save")
+					}
+					time.Sleep(200 * time.Millisecond)
+				}
+				id := followers[0]
+				c.kill(id)
+				c.recover()         // the start has Pebble flush
+				c.kill(everyone...) // so that the wait costs little
+				names, err := c.disks[id].List("history")
+				c.must(err)
+				file := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".blob") })]
+				c.must(damage(c.disks[id], "history/"+file))
+				if err = c.launch(id, func() topology.Topology { return *c.layout.Load() }); err == nil {
+					select {
+					case err = <-c.node(id).fatal:
+					case <-time.After(firstScrubDelay + time.Minute):
+						t.Fatalf("node %d still runs", id)
+					}
+				}
+				if !strings.Contains(err.Error(), "empty data folder") {
+					t.Errorf("it stopped with no remedy: %v", err)
+				}
+			})
+		})
+	}
+}

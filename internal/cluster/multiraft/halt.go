@@ -84,8 +84,8 @@ func (rep *Replica) resumeAfter(h *Halt, entry *raft.Log, done <-chan applyResul
 		return
 	}
 	defer func() { <-rep.applying }()
-	if !rep.halted.CompareAndSwap(h, nil) {
-		return // that machine has been replaced
+	if rep.isSkippedAhead(entry.Index) || !rep.halted.CompareAndSwap(h, nil) {
+		return // that machine is about to be replaced, or has been
 	}
 	rep.log.Warn("a slow log entry has finished", "index", entry.Index)
 	rep.finishApply(entry, late)

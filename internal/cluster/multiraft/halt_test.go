@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"prearm/internal/cluster/archive"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 const poison = "poison"
@@ -326,4 +330,154 @@ func (c *cluster) meddle(dice *rand.Rand, skips *atomic.Int64) {
 			}
 		}
 	}
+}
+
+// One seat is cut off while all five are halted at a slow entry. The others skip it, and on that seat it finishes.
+// If the seat is then sent a snapshot, it never meets the skip.
+func TestASeatThatMissesASkipKeepsNothingOfTheEntry(t *testing.T) {
+	for name, limits := range map[string]limits{"sent a snapshot": tiny, "sent the log": roomy} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, limits, func(c *cluster) {
+				c.misled.Store(true)
+				c.mustSave(1, 5)
+				leader, followers := c.settle()
+				away := followers[0]
+				c.plant(func(*cluster) { time.Sleep(20 * time.Second) }, everyone...)
+				_ = c.poison(leader)
+				halt := c.awaitHalt(everyone...)
+				c.net.split(away)
+				c.must(c.skip(halt.Index))
+				c.mustSave(leader, 40)
+				time.Sleep(30 * time.Second)
+				c.mustSave(leader, 40)
+
+				c.net.heal()
+				last := c.status(leader).Applied
+				c.await("the seat to catch up", 20*time.Second, func() bool { return c.status(away).Applied >= last })
+				if ids := c.poisoned(); len(ids) > 0 {
+					t.Errorf("nodes %v have caught up, and their history holds the skipped entry", ids)
+				}
+				c.kill(away) // its shelf must still be whole
+				c.recover()
+				c.awaitAgreement()
+			})
+		})
+	}
+}
+
+// A halted seat takes no snapshots, and goes on copying the log, so that can grow for days. The cure is to
+// restart its node. Opening the seat must not need memory in proportion to the log.
+func TestASeatThatWasHaltedForLongOpensInBoundedMemory(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	const entries, size = 1500, 64 << 10
+	inCluster(t, roomy, func(c *cluster) {
+		leader, followers := c.settle()
+		halted := followers[0]
+		c.plant(panics, halted)
+		c.must(c.poison(leader))
+		c.awaitHalt(halted)
+		entry := []byte(strings.Repeat("x", size))
+		for range entries {
+			_, err := c.node(leader).Replica(group).Propose(entry).Wait()
+			c.must(err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		c.plant(panics)
+		c.kill(except(halted)...)
+		p := c.node(halted)
+		p.Close(group)
+
+		live := func() int64 {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		var reads, peak atomic.Int64
+		before := live()
+		p.fault.Store(new(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && reads.Add(1)%200 == 0 {
+				peak.Store(max(peak.Load(), live()-before))
+			}
+			return nil
+		}))
+		_, err := c.open(p)
+		p.fault.Store(nil)
+		c.must(err)
+		if log := int64(entries * size); peak.Load() > log/2 {
+			t.Errorf("opening a log of %d MB held %d MB in memory", log>>20, peak.Load()>>20)
+		}
+	})
+}
+
+// Every node loses power before it has taken a snapshot, and comes back with a version that can apply the entry.
+func TestASkippedEntryIsNotTriedAgainAfterARestart(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, _ := c.settle()
+		c.plant(panics, everyone...)
+		_ = c.poison(leader)
+		halt := c.awaitHalt(everyone...)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + time.Millisecond))) // just after a look for snapshots
+		c.must(c.skip(halt.Index))
+		time.Sleep(20 * time.Millisecond)
+		c.kill(everyone...)
+		c.plant(func(*cluster) { t.Error("the skipped entry was tried") }, everyone...)
+		c.recover()
+	})
+}
+
+// Only the leader saves the skip. It comes back to find that a mended majority has applied the entry instead.
+func TestASkipThatWasNeverCommittedHaltsNoSeatForGood(t *testing.T) {
+	inCluster(t, roomy, func(c *cluster) {
+		leader, followers := c.settle()
+		c.plant(panics, everyone...)
+		_ = c.poison(leader)
+		halt := c.awaitHalt(everyone...)
+		time.Sleep(time.Second)
+		rep := c.node(leader).Replica(group)
+		c.net.split(leader)
+		rep.proposeRecord(rep.leadership.Load(), record{skip, halt.Index})
+		time.Sleep(time.Second)
+		c.kill(everyone...)
+		c.plant(panics)
+		c.net.heal()
+		c.start(followers...)
+		time.Sleep(2 * time.Second)
+		c.decide(Decision{Stopped: []NodeID{leader}})
+		c.mustSave(followers[0], 1)
+		c.recover()
+		if ids := c.poisoned(); len(ids) != len(everyone) {
+			t.Errorf("only nodes %v hold the entry", ids)
+		}
+	})
+}
+
+// A slow entry finishes on three seats just before it is skipped. They have published it by then, and three
+// are enough to put a fleet config in force. Were the other two disks lost now, no right state would be left.
+func TestNoSkipLeavesOutWhatAMajorityHasApplied(t *testing.T) {
+	if known.Bug(t, "N15", "was skipped, though three seats had applied it") {
+		return
+	}
+	inCluster(t, roomy, func(c *cluster) {
+		c.misled.Store(true)
+		leader, f := c.settle()
+		late, finish := f[:3], make(chan struct{})
+		c.bug.Store(new(func(id NodeID, entry []byte) []byte {
+			if string(entry) == poison && among(id, late...) {
+				<-finish
+			} else if string(entry) == poison {
+				panics(c)
+			}
+			return entry
+		}))
+		c.net.hold(func(m message) bool { return m.method == methodPeerStatus }) // so that none of the three campaigns
+		c.node(leader).Replica(group).Propose([]byte(poison))
+		halt := c.awaitHalt(everyone...)
+		close(finish)
+		c.await("three to apply it", time.Second, func() bool { return len(c.poisoned()) == len(late) })
+		if c.skip(halt.Index) == nil {
+			t.Error("the entry was skipped, though three seats had applied it")
+		}
+	})
 }

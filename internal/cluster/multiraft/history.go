@@ -14,6 +14,10 @@ import (
 // A snapshot leaves out the history, so a replica that needs one is first sent the
 // blocks that it lacks. A shelf always holds an unbroken start of the history,
 // which makes one number enough to say how far it has got, even after a crash.
+//
+// But a replica that missed a skip may have applied what the others left out, and a snapshot would
+// carry it past that record. Such blocks are the last on its shelf, and the leader has none there.
+// So a chunk starts at the leader's block before it, and the replica removes any that lie between.
 
 var errChunkFull = errors.New("the chunk is full")
 
@@ -57,7 +61,11 @@ func (rep *Replica) sendHistory(ctx context.Context, seat int, through uint64) e
 		if err := r.End(); err != nil || held >= through {
 			return err
 		}
-		next, err = rep.readHistory(held, through)
+		after, err := rep.store.Shelf.Last(held)
+		if err != nil {
+			return err
+		}
+		next, err = rep.readHistory(after, through)
 		if err != nil {
 			return err
 		}
@@ -93,9 +101,24 @@ func (rep *Replica) saveHistoryInTurn(ctx context.Context, p historyChunk) error
 	}
 	defer func() { <-rep.host.savingHistory }()
 	began := time.Now()
-	err := rep.store.SaveHistory(p.blocks, p.through)
+	err := rep.saveHistory(ctx, p)
 	clock.Sleep(ctx, min(time.Since(began), probeInterval))
 	return err
+}
+
+func (rep *Replica) saveHistory(ctx context.Context, p historyChunk) error {
+	if err := rep.acquire(ctx, rep.applying); err != nil { // so that no slow entry adds its block meanwhile
+		return err
+	}
+	defer func() { <-rep.applying }()
+	gapEnd := p.through
+	if len(p.blocks) > 0 {
+		gapEnd = p.blocks[0].Index - 1
+	}
+	if err := rep.store.RemoveHistory(p.after, gapEnd); err != nil {
+		return err
+	}
+	return rep.store.SaveHistory(p.blocks, p.through)
 }
 
 // historyHeld returns the index through which no block is missing.
@@ -103,4 +126,25 @@ func (rep *Replica) historyHeld() (uint64, error) {
 	applied := rep.lastApplied().Index
 	synced, err := rep.store.HistorySynced()
 	return max(applied, synced), err
+}
+
+// scrubHistories reads every shelf through, slowly and again and again. A comparison reads only the
+// hashes that were stored with the blocks, and a follower's blocks may not be needed for years. So
+// without this a replica would count as a copy of reports that had rotted. Damage stops the node.
+func (h *Host) scrubHistories() {
+	for pause := firstScrubDelay; clock.Sleep(h.ctx, pause); pause = scrubInterval {
+		for _, rep := range h.openReplicas() {
+			rep.scrubHistory()
+		}
+	}
+}
+
+func (rep *Replica) scrubHistory() {
+	var next []byte
+	for more := rep.store.Shelf != nil; more && clock.Sleep(rep.ctx, scrubStepDelay); more = next != nil {
+		var err error
+		if next, err = rep.store.Shelf.Scrub(next, scrubStep); err != nil {
+			return // the archive has failed, and is stopping the node
+		}
+	}
 }

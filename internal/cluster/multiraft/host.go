@@ -69,6 +69,7 @@ func newHost(cfg Config, l limits) *Host {
 	h.work.Go(h.runTicker)
 	h.work.Go(h.runSnapshots)
 	h.work.Go(h.proposeComparisons)
+	h.work.Go(h.scrubHistories)
 	return h
 }
 

@@ -6,6 +6,7 @@ import "time"
 const (
 	maxPending = 4096    // proposals; more are refused and counted
 	maxAppend  = 2 << 20 // bytes of entries in one message, beyond the first
+	scrubStep  = 1 << 20 // bytes of history that are read in one step of a scrub
 )
 
 // limits says when logs are cut, and states compared.

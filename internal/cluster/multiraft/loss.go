@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"prearm/internal/cluster/raftstore"
 )
@@ -42,6 +43,7 @@ func (rep *Replica) hearOfLoss(ctx context.Context, l raftstore.Loss) error {
 	}
 	last := rep.store.Last()
 	if l.Number > rep.store.Loss().Number && l.GivesUp(last) { // it may have saved the loss, and taken new entries, meanwhile
+		rep.comparison.givenUpBy.Store(&l)
 		rep.stepAside(min(l.Kept.Index+1, last.Index), "it holds entries that were given up when a loss was accepted")
 		return errGivenUp
 	}
@@ -54,6 +56,23 @@ func (rep *Replica) hearOfLoss(ctx context.Context, l raftstore.Loss) error {
 	}
 	// History that was fetched ahead of a snapshot may be of entries that are now given up.
 	return rep.store.SaveLoss(l, rep.lastApplied().Index)
+}
+
+// isConfirmed reports whether a replica that a loss has given up may be emptied. It cannot wait for three
+// others, as three such replicas would wait for each other. Nor does it take one peer's word: two must hold
+// entries from after the loss. If fewer do, the operator must accept a loss again, and one must hold the kept log.
+func (rep *Replica) isConfirmed(l raftstore.Loss) bool {
+	var kept, wentOn int
+	for _, a := range rep.elector.surveyPeers(censusTimeout, func(survey) bool { return false }).answers {
+		if a == nil || a.loss.Number < l.Number || a.last.Before(l.Kept) {
+			continue
+		}
+		kept++
+		if a.last.Term > l.Number {
+			wentOn++
+		}
+	}
+	return wentOn >= 2 || kept > 0 && rep.elector.decision().AcceptLoss
 }
 
 // loss returns the newest loss that any replica in the survey knows of.
@@ -77,16 +96,16 @@ func (s survey) dropGivenUp() {
 }
 
 // acceptedLoss returns the loss that a decision leads to. All replicas arrive at the same one.
-// It reports false while a replica leads, since the best log may then still grow.
+// It reports false while a replica leads, since the best log may then still grow. And it reports false
+// unless a majority has answered: fewer could not go on, and would only condemn the disks that come back.
 func (s survey) acceptedLoss(d Decision) (raftstore.Loss, bool) {
 	known, kept := s.loss(), s.voteBarrier().last
 	if known.Number != 0 && known.Decided == uint64(d.Time) && !kept.Before(known.Kept) {
 		return known, true
 	}
-	for _, a := range s.answers {
-		if a != nil && a.leading {
-			return raftstore.Loss{}, false
-		}
+	answered := slices.DeleteFunc(slices.Clone(s.answers[:]), func(a *peerStatus) bool { return a == nil })
+	if len(answered) <= maxFaults || slices.ContainsFunc(answered, func(a *peerStatus) bool { return a.leading }) {
+		return raftstore.Loss{}, false
 	}
 	l := raftstore.Loss{Decided: uint64(d.Time), Kept: kept, Previous: known.Previous}
 	// The time puts it above losses that no disk here remembers. A clock may have gone back, though.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/raftstore"
 )
@@ -133,4 +135,60 @@ func (c *cluster) holdsOnly(id NodeID, want map[uint64]string) {
 		}
 		return nil
 	}))
+}
+
+// Three nodes boot without their volumes, and the loss is accepted. Then the volumes are found.
+func TestThreeDisksThatWereGivenUpAreEmptiedWhenTheyComeBackTogether(t *testing.T) {
+	for _, how := range []string{"the others run", "the others restart", "one other is dead"} {
+		t.Run(how, func(t *testing.T) {
+			inCluster(t, tiny, func(c *cluster) {
+				c.misled.Store(true)
+				var volume *vfs.MemFS
+				c.giveUp(30, func() { c.kill(1); volume = c.image(1) })
+				c.mustSave(4, 5)
+				for _, id := range []NodeID{1, 2, 3} {
+					c.rollBack(id, volume)
+				}
+				again := Decision{AcceptLoss: true, Time: 2000}
+				switch how {
+				case "the others restart":
+					c.kill(4, 5)
+					c.start(4, 5)
+				case "one other is dead":
+					c.kill(5)
+					again.Stopped = []NodeID{5}
+				}
+				c.start(1, 2, 3)
+				time.Sleep(10 * time.Second)
+				if how == "one other is dead" {
+					if c.status(1).Last == 0 {
+						t.Error("node 1 was emptied on one peer's word")
+					}
+					c.decide(again)
+					time.Sleep(10 * time.Second)
+				}
+				c.decide(again)
+				c.mustSave(4, 1)
+				c.recover()
+				for _, id := range everyone {
+					c.holdsOnly(id, c.promised())
+				}
+			})
+		})
+	}
+}
+
+// Two nodes are no majority, so their giving up the other three could only destroy what those hold.
+func TestALossThatTwoNodesCannotActOnCondemnsNoDisk(t *testing.T) {
+	inCluster(t, tiny, func(c *cluster) {
+		c.settle()
+		c.kill(4, 5)
+		c.mustSave(1, 10)
+		c.kill(everyone...)
+		c.start(4, 5)
+		time.Sleep(3 * time.Second)
+		c.decide(Decision{Stopped: []NodeID{1, 2, 3}, AcceptLoss: true, Time: 1000})
+		time.Sleep(3 * time.Second)
+		c.recover()
+	})
 }

@@ -95,6 +95,7 @@ func (rep applier) Apply(entry *raft.Log) any {
 	if rep.ctx.Err() != nil {
 		return nil
 	}
+	rep.resumeIfNotSkipped()
 	rep.delivered = entry.Index
 	rep.growth.add(len(entry.Data))
 	r, _ := recordIn(entry) // applyRecord halts at one that is unreadable
@@ -117,8 +118,8 @@ func (rep *Replica) applyEntry(entry *raft.Log) {
 		rep.finishApply(entry, applyResult{err: rep.applyRecord(entry)})
 	case rep.isSkipped(entry.Index):
 		rep.finishApply(entry, applyResult{})
-	case rep.skipAhead.Load() == entry.Index:
-		rep.halted.Store(&Halt{Index: entry.Index, Cause: "the operator has asked to skip it"})
+	case rep.isSkippedAhead(entry.Index):
+		rep.halted.Store(&Halt{Index: entry.Index, Cause: skipAsked})
 		rep.resign(entry.Index)
 	default:
 		rep.applyInTime(entry)

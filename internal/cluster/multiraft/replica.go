@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -42,19 +43,19 @@ type Replica struct {
 	machine    Machine
 	delivered  uint64               // the last index that the library has given to be applied
 	halted     atomic.Pointer[Halt] // nil unless the machine has failed or is overdue
-	skipAhead  atomic.Uint64        // an entry that a later record in the log skips
 
 	growth     logGrowth
 	writes     writes
 	comparison comparison
 
-	mu       sync.Mutex
-	closed   bool
-	applied  position
-	skipped  []span               // by the operator, since this start
-	pending  map[uint64]*proposal // by ticket
-	proposed uint64               // the last ticket given out
-	refused  uint64
+	mu         sync.Mutex
+	closed     bool
+	applied    position
+	skipped    []span               // by the operator, since this start
+	skipsAhead map[span]uint64      // the term of each skip that has yet to be carried out
+	pending    map[uint64]*proposal // by ticket
+	proposed   uint64               // the last ticket given out
+	refused    uint64
 }
 
 func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf *archive.Shelf) (*Replica, error) {
@@ -62,7 +63,7 @@ func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf
 		host: h, id: id, seat: seat, log: h.Log.With("group", id.String()),
 		inbox: make(chan raft.RPC), following: make(chan struct{}, 1),
 		newMachine: newMachine, machine: newMachine(), applying: make(chan struct{}, 1),
-		pending: map[uint64]*proposal{},
+		pending: map[uint64]*proposal{}, skipsAhead: map[span]uint64{},
 	}
 	rep.elector = &elector{rep: rep, startedAt: h.Clock.Now(), leaderLost: make(chan struct{}, 1)}
 	rep.ctx, rep.silence = context.WithCancelCause(h.ctx)
@@ -76,6 +77,10 @@ func openReplica(h *Host, id GroupID, seat int, newMachine func() Machine, shelf
 		return nil, folder.Explain(err)
 	}
 	rep.store = store
+	if err := store.EachEntry(rep.watchForSkip); err != nil {
+		rep.silence(err)
+		return nil, folder.Explain(errors.Join(err, store.Close()))
+	}
 	if store.Dropped > 0 {
 		rep.log.Warn("dropped the end of the log, which is damaged or was overruled; the others will refill it", "entries", store.Dropped)
 	}

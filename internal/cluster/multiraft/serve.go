@@ -90,7 +90,9 @@ func (rep *Replica) serveAppend(ctx context.Context, from int, r *wire.Reader) (
 	}
 	limitCommitIndex(req)
 	rep.skipSnapshotted(req)
-	rep.watchForSkips(req.Entries)
+	for _, entry := range req.Entries {
+		rep.watchForSkip(entry)
+	}
 	answer, err := rep.deliver(ctx, req, nil)
 	if err != nil {
 		return nil, err

@@ -85,6 +85,7 @@ func (rep *Replica) checkUnconfirmed(from uint64) error {
 func (rep *Replica) carryOutSkip(skipped span) {
 	rep.mu.Lock()
 	rep.skipped = append(rep.skipped, skipped)
+	delete(rep.skipsAhead, skipped)
 	rep.mu.Unlock()
 	rep.log.Warn("the operator has skipped log entries, none of which was confirmed", "from", skipped.from, "to", skipped.to)
 	if rep.store.SnapshotPosition().Index >= skipped.from {
@@ -92,7 +93,7 @@ func (rep *Replica) carryOutSkip(skipped span) {
 		rep.stepAside(skipped.from, "its snapshot includes an entry that has been skipped")
 		return
 	}
-	at, snapshot, err := rep.rewind(skipped.from)
+	at, snapshot, err := rep.rewind(skipped)
 	if err != nil || rep.replaceMachine(at, snapshot) != nil {
 		return // the disk has failed, and the replica is silent
 	}
@@ -100,21 +101,13 @@ func (rep *Replica) carryOutSkip(skipped span) {
 	rep.growth.overdue.Store(true) // so that a restart does not meet the entry again
 }
 
-// rewind removes the history of the entries from an index on, if this replica did
-// apply any, and returns its snapshot.
-func (rep *Replica) rewind(from uint64) (at position, snapshot []byte, err error) {
-	held, err := rep.store.HistorySynced()
-	if err != nil {
+// rewind removes the history of skipped entries, if this replica did apply any, and returns its snapshot.
+func (rep *Replica) rewind(skipped span) (at position, snapshot []byte, err error) {
+	if err := rep.store.RemoveHistory(skipped.from-1, skipped.to); err != nil {
 		return at, nil, err
 	}
 	err = diskGuard{rep}.Background("going back to the snapshot", func() (err error) {
-		// History that is synced further than that came from a leader that had skipped them.
-		if rep.store.Shelf != nil && held < from {
-			err = rep.store.Shelf.Cut(from - 1)
-		}
-		if err == nil {
-			at, snapshot, err = rep.store.ReadSnapshot()
-		}
+		at, snapshot, err = rep.store.ReadSnapshot()
 		return err
 	})
 	return at, snapshot, err
@@ -126,12 +119,38 @@ func (rep *Replica) isSkipped(index uint64) bool {
 	return slices.ContainsFunc(rep.skipped, func(s span) bool { return s.covers(index) })
 }
 
-// watchForSkips spares a replica that is catching up from trying an entry that is
-// about to be skipped, which might leave a goroutine spinning for good.
-func (rep *Replica) watchForSkips(entries []*raft.Log) {
-	for _, entry := range slices.Backward(entries) {
-		if r, _ := recordIn(entry); r.kind == skip {
-			rep.skipAhead.Store(r.number)
+// A replica that is catching up, or replaying its own log, meets an entry before the record that skips
+// it. Trying the entry might leave a goroutine spinning for good, or publish effects that no rewind
+// takes back. So the replica looks ahead, and halts at an entry that a record in its log skips.
+
+const skipAsked = "the operator has asked to skip it"
+
+// watchForSkip notes an entry that is in the log, or about to be, if it is a skip.
+func (rep *Replica) watchForSkip(entry *raft.Log) {
+	if r, _ := recordIn(entry); r.kind == skip {
+		rep.mu.Lock()
+		defer rep.mu.Unlock()
+		rep.skipsAhead[span{r.number, entry.Index}] = entry.Term
+	}
+}
+
+// isSkippedAhead reports whether the log holds a record, committed or not, that skips an entry.
+func (rep *Replica) isSkippedAhead(index uint64) bool {
+	var records []position
+	rep.mu.Lock()
+	for s, term := range rep.skipsAhead {
+		if s.covers(index) {
+			records = append(records, position{Term: term, Index: s.to})
 		}
+	}
+	rep.mu.Unlock()
+	return slices.ContainsFunc(records, rep.store.Holds)
+}
+
+// resumeIfNotSkipped ends a halt for a skip that a later leader has overwritten. The caller holds rep.applying.
+func (rep *Replica) resumeIfNotSkipped() {
+	h := rep.halted.Load()
+	if h != nil && h.Cause == skipAsked && !rep.isSkippedAhead(h.Index) && rep.halted.CompareAndSwap(h, nil) {
+		rep.replay(h.Index)
 	}
 }

@@ -78,6 +78,12 @@ const (
 	// snapshotCheckInterval is how often a node looks for a replica whose snapshot is due.
 	snapshotCheckInterval = 500 * time.Millisecond
 
+	// A node first scrubs its histories firstScrubDelay after its start, and then rests for scrubInterval
+	// each time. With scrubStepDelay between steps it reads at most 4 MB a second, or 14 GB an hour.
+	firstScrubDelay = 10 * time.Minute
+	scrubInterval   = 6 * time.Hour
+	scrubStepDelay  = 250 * time.Millisecond
+
 	// calmWait is how long all of a node's logs must have grown slowly before states are compared.
 	calmWait = 5 * time.Second
 	// maxDeferral, in intervals between comparisons, is how long one waits for that calm.

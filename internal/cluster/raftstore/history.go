@@ -28,3 +28,11 @@ func (s *Store) SaveHistory(blocks []archive.Block, through uint64) error {
 		return s.Shelf.Sync(through)
 	})
 }
+
+// RemoveHistory removes any blocks with an index over after and up to through, which skipped entries have made.
+func (s *Store) RemoveHistory(after, through uint64) error {
+	if s.Shelf == nil {
+		return nil
+	}
+	return s.guard.Background("removing the history of skipped entries", func() error { return s.Shelf.Remove(after, through) })
+}

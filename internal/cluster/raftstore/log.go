@@ -197,12 +197,6 @@ func (l *logStore) write(what string, f func() error) error {
 	return l.guard.Foreground(what, syncs, f)
 }
 
-// holds reports whether the log has the very entry at p.
-func (l *logStore) holds(p Position) bool {
-	var entry raft.Log
-	return l.GetLog(p.Index, &entry) == nil && entry.Term == p.Term
-}
-
 // dropDamaged drops the entries that cannot be trusted, at start, and returns how
 // many came after the snapshot. Without them the disk is merely old.
 func (l *logStore) dropDamaged(snapshot Position) (lost uint64, err error) {

@@ -53,7 +53,7 @@ func (s *Store) SaveSnapshot(at Position, state []byte) error {
 	s.mu.Lock()
 	s.snapshot = at
 	s.mu.Unlock()
-	if s.Log.holds(at) {
+	if s.Holds(at) {
 		return nil
 	}
 	// This is a leader's snapshot, and our entries do not lead up to it. Those

@@ -95,17 +95,28 @@ func (s *Store) SnapshotPosition() Position {
 	return s.snapshot
 }
 
+// Holds reports whether the log has the very entry at p, synced or not.
+func (s *Store) Holds(p Position) bool {
+	var entry raft.Log
+	return s.Log.GetLog(p.Index, &entry) == nil && entry.Term == p.Term
+}
+
 // Entries reads all of the log that follows the snapshot, committed or not.
-func (s *Store) Entries() ([]*raft.Log, error) {
-	var entries []*raft.Log
+func (s *Store) Entries() (entries []*raft.Log, err error) {
+	err = s.EachEntry(func(entry *raft.Log) { entries = append(entries, entry) })
+	return entries, err
+}
+
+// EachEntry is Entries for a log that may not fit in memory.
+func (s *Store) EachEntry(visit func(*raft.Log)) error {
 	for index := s.SnapshotPosition().Index + 1; s.Log.has(index); index++ {
 		entry := new(raft.Log)
 		if err := s.Log.read(index, entry); err != nil {
-			return nil, err
+			return err
 		}
-		entries = append(entries, entry)
+		visit(entry)
 	}
-	return entries, nil
+	return nil
 }
 
 // Fill opens a folder that must be empty, has write fill it, and closes it.

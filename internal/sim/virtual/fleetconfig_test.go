@@ -1,9 +1,11 @@
 package virtual
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -246,6 +248,83 @@ func TestARevocationIsConfirmedOnlyIfItIsInForce(t *testing.T) {
 			play(t, s, crash, at(6*time.Second), create, haltFleetSeats(allFive...), mendInTurn, revokeAndUse, installMended(3, 4), pass(6*time.Second), installMended(1, 2))
 			if revoked == nil && used == nil {
 				t.Error("the revocation was confirmed, and 30 s later the token still works")
+			}
+		})
+	}
+}
+
+// Seats restart after a skip, before their next snapshot, with a mended version that could apply the entry.
+// If three did, they would put its fleet config in force.
+func TestASkippedContractNeverComesIntoForce(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	// The bug hangs at a change of contract, and at the making of a token.
+	plant := func(o *operator) error {
+		return plantBug(func(g topology.GroupID, entry []byte) []byte {
+			if g == topology.Fleet && (contains(`"Amend"`)(entry) || contains("planted")(entry)) {
+				<-o.ctx.Done()
+			}
+			return entry
+		}, allFive...)(o)
+	}
+	// Something is queued behind the bad entry, as a live meter's post would be.
+	queueBehind := func(o *operator) error {
+		ctx, cancel := context.WithTimeout(o.ctx, 5*time.Second)
+		time.AfterFunc(time.Second, func() {
+			defer cancel()
+			_, _ = o.client.CreateToken(ctx, "queued", "read")
+		})
+		return nil
+	}
+	// This request is still being tried when the skip is made, and so halts the group again at once.
+	askAgain := func(o *operator) error {
+		go func() { _ = makeToken(o) }()
+		return nil
+	}
+	mendInTurn := func(o *operator) (err error) {
+		for _, i := range allFive {
+			err = errors.Join(err, installMended(i)(o), pass(4*time.Second)(o))
+		}
+		return err
+	}
+	// Nodes look for a snapshot that is due every half second. The skip is made just after they have.
+	skip := func(o *operator) error {
+		_, matched, err := o.warning("seat_halted", `fleet cannot apply entry (\d+)`)
+		if err != nil {
+			return err
+		}
+		index, _ := strconv.ParseUint(matched[1], 10, 64)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + 10*time.Millisecond)))
+		return o.client.Skip(o.ctx, api.Skip{Group: "fleet", Index: index})
+	}
+	for name, chores := range map[string][]chore{
+		"it halts again, and all are mended at once": {askAgain, skip, pass(15 * time.Second), installMended(allFive...)},
+		"it halts again, and each is mended in turn": {askAgain, skip, pass(15 * time.Second), mendInTurn},
+		"all are mended just after the skip":         {skip, installMended(allFive...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := upkeep("skipped-contract")
+			s.Duration = 110 * time.Second
+			var shown api.Capacity
+			look := func(o *operator) (err error) {
+				shown, err = o.client.Capacity(o.ctx)
+				return err
+			}
+			var amended error
+			amend := func(o *operator) error {
+				amended = setShare("north", 65_000)(o)
+				return nil
+			}
+			play(t, s, crash, slices.Concat(
+				[]chore{at(8 * time.Second), plant, queueBehind, setShareInVain}, chores,
+				[]chore{at(95 * time.Second), look, audited(0, "set the contract"), amend},
+			)...)
+			if north := shown.Regions[0]; north.Share != 70_000 {
+				t.Errorf("the north's share is %d W, from an entry that was skipped and is not in the audit log", north.Share)
+			}
+			if amended != nil {
+				t.Errorf("the contract can no longer be set: %v", amended)
 			}
 		})
 	}
