@@ -121,7 +121,7 @@ type ContractStatus struct {
 	Ordered     Contract `json:"ordered" doc:"What shards are ordered to provide now."`
 	Revision    uint64   `json:"revision" doc:"Of the assignment."`
 	Changing    bool     `json:"changing" doc:"Shares are shrinking, and none may grow yet."`
-	Unconfirmed bool     `json:"unconfirmed,omitempty" doc:"This node cannot reach the fleet group's leader, so the contract may have changed."`
+	Unconfirmed bool     `json:"unconfirmed,omitempty" doc:"The fleet group's leader did not confirm it within a second, so the contract may have changed."`
 }
 
 // A Token is a credential for this API.

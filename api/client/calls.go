@@ -237,6 +237,11 @@ func (c *Client) Keys(ctx context.Context) (api.Keys, error) {
 	return fetch[api.Keys](ctx, c, quick("/v1/keys"))
 }
 
+// ConfirmedKeys is Keys from a node with a seat in the fleet group, once it has caught up with that group's leader.
+func (c *Client) ConfirmedKeys(ctx context.Context) (api.Keys, error) {
+	return fetch[api.Keys](ctx, c, get("/v1/keys?confirmed=true"))
+}
+
 // RotateKeys returns once there is a new secret behind the devices' traffic keys.
 func (c *Client) RotateKeys(ctx context.Context, r api.Rotation) (api.Keys, error) {
 	return fetch[api.Keys](ctx, c, request{method: http.MethodPost, path: "/v1/keys/rotations", body: r})

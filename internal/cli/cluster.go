@@ -98,7 +98,7 @@ func (j *joinFlags) join(s session) error {
 }
 
 func printChange(t table, c bootstrap.Change) {
-	t.line("The authority signed directory %d, and a majority of the nodes hold it. Homes are to use:", c.Serial)
+	t.line("The authority signed directory %d, and a majority of the fleet group holds it. Homes are to use:", c.Serial)
 	t.row("", "node", "name", "gateway", "api")
 	for _, n := range c.Kept {
 		t.row("", n.ID, n.Name, n.UDP, n.HTTPS)

@@ -93,7 +93,7 @@ func contractCommand() *cobra.Command {
 		}
 		return s.show(status, func(t table) {
 			if status.Unconfirmed {
-				t.line("# This may be old: no node that answered can reach the fleet group's leader.")
+				t.line("# This may be old: no node could have the fleet group's leader confirm it.")
 			}
 			if status.Changing {
 				t.line("# Not yet in force: shares are shrinking first.")

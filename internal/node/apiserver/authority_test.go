@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -216,5 +217,52 @@ func TestAReplacedThiefIsSignedForByNoSlowerCommand(t *testing.T) {
 		w.answerAsFirstNode(thief)
 		_, _ = authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("y")}, w.bench.Disk, folder)
 		thief.demandNoneAfter(w, theft)
+	})
+}
+
+// A cluster has moved to five new machines, and the old ones were switched off once they were drained.
+// Every group has five seats that have caught up.
+func TestNodesCanBeChangedWhileEveryGroupHasAQuorum(t *testing.T) {
+	inWorld(t, 10, func(w *world) {
+		old := []topology.NodeID{6, 7, 8, 9, 10}
+		for _, id := range old {
+			w.ok(w.authority.DrainNode(w.ctx, fmt.Sprint("n", id)))
+		}
+		w.await("the old nodes hold no seats", func() bool {
+			cluster, err := w.Cluster(w.ctx)
+			return err == nil && cluster.CanLose == 2 && !slices.ContainsFunc(cluster.Groups, func(g api.Group) bool {
+				return slices.ContainsFunc(g.Seats, func(s api.Seat) bool { return s.Node > 5 })
+			})
+		})
+		w.stop(old...)
+		time.Sleep(5 * time.Second)
+		w.awaitHealth()
+
+		authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+		if _, err := authority.Dismiss(w.ctx, w.authority, "n6"); err != nil {
+			w.Errorf("removing a drained node: %v", err)
+		}
+		if _, err := authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("x"), Replaces: "n5", Stolen: true}, w.bench.Disk, folder); err != nil {
+			w.Errorf("shutting out a stolen node: %v", err)
+		}
+	})
+}
+
+// The thief, and two nodes that were cut off while it was replaced, are all that the operator then reaches.
+func TestTheAuthorityBelievesNoNodesThatAreOutOfDate(t *testing.T) {
+	inWorld(t, 7, func(w *world) {
+		thief := &slowThief{keys: must(w.Keys(w.ctx))}
+		authority := must(bootstrap.LoadAuthority(w.bench.Disk, bootstrap.AuthorityPath(folder)))
+		w.answerAsFirstNode(thief)
+		for _, stale := range []topology.NodeID{6, 7} {
+			w.isolate(stale, 2, 3, 4, 5)
+		}
+		time.Sleep(5 * time.Second)
+		must(authority.Admit(w.ctx, w.authority, api.JoinRequest{Site: siteOf("x"), Replaces: "n1", Stolen: true}, w.bench.Disk, folder))
+		w.stop(2, 3, 4, 5)
+		if _, err := authority.Dismiss(w.ctx, w.authority, "x"); err == nil || !strings.Contains(err.Error(), "may not be the newest") {
+			w.Errorf("removing a node: %v", err)
+		}
+		w.bench.Net.Heal()
 	})
 }

@@ -23,10 +23,10 @@ const longSummaryTimeout = 3 * time.Second
 
 func (s *Server) contractRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/contract", id: "get-contract", summary: "See the contract"},
-		func(context.Context, *struct{}) (*body[api.ContractStatus], error) {
-			inTouch := s.inTouch()
+		func(ctx context.Context, _ *struct{}) (*body[api.ContractStatus], error) {
+			current := s.isCurrent(ctx)
 			status := s.contractStatus()
-			status.Unconfirmed = !inTouch
+			status.Unconfirmed = !current
 			return reply(status, nil)
 		})
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/contract", id: "set-contract", summary: "Set the standing contract, and book or change blocks"}, s.setContract)

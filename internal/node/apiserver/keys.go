@@ -15,8 +15,7 @@ import (
 const rotationPollInterval = 10 * time.Millisecond
 
 func (s *Server) keyRoutes() {
-	serve(s, route{role: fleet.Read, pattern: "GET /v1/keys", id: "get-keys", summary: "See the signed directory, and the epochs of the secrets"},
-		func(context.Context, *struct{}) (*body[api.Keys], error) { return reply(s.keys()) })
+	serve(s, route{role: fleet.Read, pattern: "GET /v1/keys", id: "get-keys", summary: "See the signed directory, and the epochs of the secrets"}, s.getKeys)
 	serve(s, route{role: fleet.Administer, pattern: "POST /v1/keys/rotations", id: "rotate-keys", summary: "Make a new secret behind the devices' traffic keys"},
 		s.rotateKeys)
 	serve(s, route{role: fleet.Authority, pattern: "PUT /v1/keys/directory", id: "publish-directory", summary: "Give homes a newer signed directory"},
@@ -26,6 +25,22 @@ func (s *Server) keyRoutes() {
 			}
 			return nil, s.do(ctx, fleet.Command{Publish: in.Body.Directory, Follows: in.Body.Follows})
 		})
+}
+
+type keysQuery struct {
+	Confirmed bool `query:"confirmed" doc:"Answer only if this node has a seat in the fleet group, and has just caught up with its leader."`
+}
+
+func (s *Server) getKeys(ctx context.Context, in *keysQuery) (*body[api.Keys], error) {
+	if in.Confirmed {
+		if err := s.catchUp(ctx); err != nil {
+			return nil, err
+		}
+		if !s.cfg.FleetConfig().Topology.Seats(topology.Fleet).Has(s.cfg.Self) {
+			return nil, conflict("this node has no seat in the fleet group")
+		}
+	}
+	return reply(s.keys())
 }
 
 func (s *Server) keys() (api.Keys, error) {

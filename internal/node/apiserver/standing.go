@@ -26,6 +26,9 @@ const (
 // standingTimeout is how long a read waits for a node that has just started.
 const standingTimeout = 2 * time.Second
 
+// confirmTimeout is how long a read that needs no quorum waits for the fleet group's leader to confirm it.
+const confirmTimeout = time.Second
+
 var errMayBeOld = errors.New("this node has not heard from enough others since it started, and its disk may be old: ask another")
 
 // needs returns the standing without which a route is not served. The fleet group checks the token of a change itself.
@@ -67,6 +70,13 @@ func (s *Server) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	return s.cfg.Fleet.CatchUp(ctx)
+}
+
+// isCurrent is catchUp for a read that needs no quorum, and so waits only a moment for one.
+func (s *Server) isCurrent(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	return s.inTouch() && s.catchUp(ctx) == nil
 }
 
 // inTouch reports whether this node would have heard of a change: the leader hands on each config that it takes.

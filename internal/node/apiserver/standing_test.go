@@ -229,3 +229,23 @@ func TestADecisionThatSomeNodesCannotTakeIsAFailure(t *testing.T) {
 		w.refused(err, http.StatusServiceUnavailable, "disk is empty")
 	})
 }
+
+// A node misses a change while it is cut off, and is asked again and again as the cut ends.
+func TestAnOldContractIsNeverShownAsConfirmed(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		leader, follower, rest := w.roles()
+		w.isolate(follower, append(rest, leader)...)
+		sold, _ := w.withBlock()
+		must(w.At(int(leader-1)).SetContract(w.ctx, sold))
+		time.AfterFunc(3*time.Second, w.bench.Net.Heal)
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if status := must(w.At(int(follower - 1)).Contract(w.ctx)); !status.Unconfirmed {
+				if len(status.Contract.Blocks) == 0 {
+					w.Error("it shows the contract from before a confirmed change as current")
+				}
+				return
+			}
+		}
+		w.Error("it never confirmed its contract")
+	})
+}

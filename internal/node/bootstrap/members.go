@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,10 +23,12 @@ import (
 
 // Any node that answers the authority may be stolen (promise 9). So the authority works out each
 // directory from the last one that it signed and from the operator's command, and believes that a
-// step was taken only when a majority of the nodes show it.
+// step was taken only when a majority of the fleet group's seats show it, each having just caught up with
+// the group's leader. A count of all the nodes would not do: half may be gone, or be out of date.
 const (
 	// agreementTimeout is how long a majority may take to show a step that one node says it has taken.
-	agreementTimeout  = 5 * time.Second
+	// It allows for a commit on slow disks.
+	agreementTimeout  = 10 * time.Second
 	agreementInterval = 100 * time.Millisecond
 	// maxTurns is how often a change is tried while others get in before it.
 	maxTurns = 5
@@ -33,7 +36,7 @@ const (
 
 var errOvertaken = errors.New("another change of the nodes got in first")
 
-var errNoMajority = errors.New("no majority of the nodes confirms it: start those that are down or new, and if they all run, treat the node that answered as stolen")
+var errNoMajority = errors.New("no majority of the fleet group's nodes confirms it: start those that are down or new, and if they all run, treat the node that answered as stolen")
 
 // A Change is a directory that the authority has signed, and how it differs from the last.
 type Change struct {
@@ -84,7 +87,7 @@ func (a Authority) admit(ctx context.Context, c *client.Client, last *directory.
 			return err
 		}
 		return a.checkAdmission(admission, newcomer, last)
-	}, func(ctx context.Context, one *client.Client) bool {
+	}, func(ctx context.Context, one *client.Client, _ api.Keys) bool {
 		cluster, err := one.Cluster(ctx)
 		return err == nil && slices.EqualFunc(cluster.Nodes, admission.Topology.Members(), sameNode)
 	})
@@ -135,7 +138,7 @@ func (a Authority) dismiss(ctx context.Context, c *client.Client, last *director
 	nodes := committee{c, change.Kept}
 	err := nodes.take(ctx, func(one *client.Client) error {
 		return one.RemoveNode(ctx, name)
-	}, func(ctx context.Context, one *client.Client) bool {
+	}, func(ctx context.Context, one *client.Client, _ api.Keys) bool {
 		cluster, err := one.Cluster(ctx)
 		return err == nil && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.Name == name })
 	})
@@ -152,7 +155,7 @@ func except(nodes []directory.Node, names ...string) []directory.Node {
 }
 
 // lastDirectory returns the last directory that the authority signed. A node can offer an older
-// one, so this is the newest that any node offers, and a majority of its own nodes must know of none newer.
+// one, so this is the newest that any node offers, once that is confirmed.
 func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (*directory.Directory, error) {
 	var offered []*directory.Directory
 	var failure error
@@ -169,14 +172,29 @@ func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (*direct
 		return nil, failure
 	}
 	newest := slices.MaxFunc(offered, func(a, b *directory.Directory) int { return cmp.Compare(a.Serial, b.Serial) })
-	noneNewer := func(ctx context.Context, one *client.Client) bool {
-		held, err := a.fetchDirectory(ctx, one)
-		return err == nil && held.Serial <= newest.Serial
+	return a.confirmNewest(ctx, c, newest)
+}
+
+// confirmNewest returns a directory that its own nodes know to be the newest: this one, or a later one that they show.
+func (a Authority) confirmNewest(ctx context.Context, c *client.Client, newest *directory.Directory) (*directory.Directory, error) {
+	for range maxTurns {
+		var later atomic.Pointer[directory.Directory]
+		agreed := committee{c, newest.Nodes}.agree(ctx, func(_ context.Context, _ *client.Client, keys api.Keys) bool {
+			held, err := directory.Open(a.SigningKey.Public(), keys.Directory)
+			if err == nil && held.Serial > newest.Serial {
+				later.Store(held)
+			}
+			return err == nil
+		})
+		if !agreed {
+			break
+		}
+		if later.Load() == nil {
+			return newest, nil
+		}
+		newest = later.Load()
 	}
-	if !(committee{c, newest.Nodes}).agree(ctx, noneNewer) {
-		return nil, fmt.Errorf("directory %d may not be the newest, as %w", newest.Serial, errNoMajority)
-	}
-	return newest, nil
+	return nil, fmt.Errorf("directory %d may not be the newest, as %w", newest.Serial, errNoMajority)
 }
 
 func (a Authority) fetchDirectory(ctx context.Context, one *client.Client) (*directory.Directory, error) {
@@ -187,8 +205,8 @@ func (a Authority) fetchDirectory(ctx context.Context, one *client.Client) (*dir
 	return directory.Open(a.SigningKey.Public(), keys.Directory)
 }
 
-// A check asks one node whether something is so.
-type check func(ctx context.Context, one *client.Client) bool
+// A check asks one node whether something is so. It is given the keys that the node has just confirmed.
+type check func(ctx context.Context, one *client.Client, keys api.Keys) bool
 
 // A committee is the nodes of a signed directory, which are called at the addresses that it gives.
 type committee struct {
@@ -200,9 +218,8 @@ type committee struct {
 func (m committee) publish(ctx context.Context, signed []byte, last *directory.Directory) error {
 	err := m.take(ctx, func(one *client.Client) error {
 		return one.Publish(ctx, api.Publication{Directory: signed, Follows: last.Serial})
-	}, func(ctx context.Context, one *client.Client) bool {
-		keys, err := one.Keys(ctx)
-		return err == nil && slices.Equal(keys.Directory, signed)
+	}, func(_ context.Context, _ *client.Client, keys api.Keys) bool {
+		return slices.Equal(keys.Directory, signed)
 	})
 	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusConflict {
 		return fmt.Errorf("%w: %w", errOvertaken, err)
@@ -227,7 +244,7 @@ func (m committee) take(ctx context.Context, step func(one *client.Client) error
 	return cmp.Or(refusal, failure)
 }
 
-// agree reports whether a majority of the nodes pass a check within agreementTimeout.
+// agree reports whether a majority of the fleet group's seats pass a check within agreementTimeout.
 func (m committee) agree(ctx context.Context, passes check) bool {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
@@ -236,19 +253,21 @@ func (m committee) agree(ctx context.Context, passes check) bool {
 		addresses = append(addresses, n.HTTPS)
 	}
 	poll := func(ctx context.Context, one *client.Client) (struct{}, error) {
-		for !passes(ctx, one) {
+		for {
+			if keys, err := one.ConfirmedKeys(ctx); err == nil && passes(ctx, one, keys) {
+				return struct{}{}, nil
+			}
 			if !clock.Sleep(ctx, agreementInterval) {
 				return struct{}{}, ctx.Err()
 			}
 		}
-		return struct{}{}, nil
 	}
 	passed := 0
 	for result := range callAll(ctx, m.client, addresses, poll) {
 		if result.err == nil {
 			passed++
 		}
-		if passed > len(m.nodes)/2 {
+		if passed > topology.Voters/2 {
 			return true
 		}
 	}
