@@ -25,6 +25,7 @@ import (
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 // startWatched starts nodes of the first cluster, whose disks first give each use to onUse.
@@ -300,6 +301,29 @@ func TestABackupHasEveryChangeThatWasConfirmedBeforeIt(t *testing.T) {
 			if token.Name == leaver.Name {
 				b.Error("the restored cluster honours a token that was revoked before the backup")
 			}
+		}
+	})
+}
+
+// A node is drained, and two others die just as its seat in the fleet group has been vacated. Four of the six still run.
+func TestAnyTwoNodesMayFailWhileASeatMoves(t *testing.T) {
+	if known.Bug(t, "N14", "the fleet group has no leader") {
+		return
+	}
+	onBench(t, func(b bench) {
+		nodes := b.start("/first", "a b c d e f")
+		_, authority := b.clients()
+		b.must(authority.DrainNode(b.Context(), "e"))
+		for end := time.Now().Add(10 * time.Second); !nodes[3].Topology().Seats(topology.Fleet).Has(topology.Nobody); time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				b.Fatal("no seat moves")
+			}
+		}
+		nodes[0].Close()
+		nodes[1].Close()
+		time.Sleep(30 * time.Second)
+		if _, led := nodes[3].Host().Leader(topology.Fleet); !led {
+			b.Error("30 s after two nodes of six died, the fleet group has no leader")
 		}
 	})
 }
