@@ -27,8 +27,7 @@ import (
 // the group's leader. A count of all the nodes would not do: half may be gone, or be out of date.
 const (
 	// agreementTimeout is how long a majority may take to show a step that one node says it has taken.
-	// It allows for a commit on slow disks.
-	agreementTimeout  = 10 * time.Second
+	agreementTimeout  = 5 * time.Second
 	agreementInterval = 100 * time.Millisecond
 	// maxTurns is how often a change is tried while others get in before it.
 	maxTurns = 5
