@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/sys/depth"
+	"prearm/internal/sys/known"
 )
 
 // The south's cut heals just before a dip, while its share is on loan. Then the product changes to droop. By 35 s after
@@ -222,4 +223,21 @@ regions: [{name: north, devices: 250, mw: 0.14}, {name: south, devices: 300, mw:
 fleet: {stuck: {share: 0.01}}
 frequency: {points: [[0s, 50], [35s, 50], [36s, 49.45], [50s, 49.45], [51s, 50]]}
 amendments: [{at: 57s, product: droop, mw: {north: 0.16, south: 0.08}}]`), crash).demandRecovery(t)
+}
+
+// The south is cut off just before its share is halved and the product turns static. Its droop plans last a lease.
+func TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C20", "are armed of 140000 W") {
+		return
+	}
+	play(t, parsed(t, `
+name: static-beside-a-cut
+duration: 70s
+contract: {product: droop, lease: 12s, cover_percent: 0}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
+amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`), crash, at(32*time.Second), armedFor(140_000)).demandRecovery(t)
 }

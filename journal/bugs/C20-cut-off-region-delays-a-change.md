@@ -1,0 +1,8 @@
+# A region that was cut off as its share shrank delayed the whole change
+
+- **Status.** **Open.** No fix was built, since the one that we see breaks promise 5.
+- **Found by.** The promise check's `amend` trial, at c116a11.
+- **Symptom.** Droop turned static, and the south's share was halved, 2 s after the south was cut off. The two connected regions stayed on droop for 10.5 s of a lease of 12 s, and then took 3 s to replan. When the change's one lease was over they could deliver 76% and 61% of their shares.
+- **Cause.** The south's droop plans cannot be cut until their leases end, and no region turns static until every shard's plans fit.
+- **Tests.** `virtual.TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff` is expected to fail.
+- **What is left.** The others could turn static at once if the south's plans counted as excess, as its responses would. But during a change the plans must keep wholly to the old contract or wholly to the new. One static plan is over the old droop line, and the south is over its new share. So the wait lasts until those leases end, which can be a whole lease, and replanning comes on top. Only a promise 5 that allowed such a mix would let the wait go. `capacity` shows the shortfall, and names the shard.
