@@ -346,6 +346,7 @@ func TestASeatThatMissesASkipKeepsNothingOfTheEntry(t *testing.T) {
 				_ = c.poison(leader)
 				halt := c.awaitHalt(everyone...)
 				c.net.split(away)
+				time.Sleep(time.Second) // so that the append which the cut holds back is not the skip's
 				c.must(c.skip(halt.Index))
 				c.mustSave(leader, 40)
 				time.Sleep(30 * time.Second)
@@ -427,25 +428,36 @@ func TestASkippedEntryIsNotTriedAgainAfterARestart(t *testing.T) {
 	})
 }
 
-// Only the leader saves the skip. It comes back to find that a mended majority has applied the entry instead.
+// A mended seat catches up, and halts for a skip that only it and the leader hold. The others then apply the entry instead.
 func TestASkipThatWasNeverCommittedHaltsNoSeatForGood(t *testing.T) {
 	inCluster(t, roomy, func(c *cluster) {
 		leader, followers := c.settle()
-		c.plant(panics, everyone...)
+		late, others := followers[0], followers[1:]
+		c.plant(panics, except(late)...)
+		c.net.hold(func(m message) bool { return m.method == methodPeerStatus }) // so that it does not campaign
+		busy := c.node(late).Replica(group).applying
+		busy <- struct{}{}
 		_ = c.poison(leader)
-		halt := c.awaitHalt(everyone...)
-		time.Sleep(time.Second)
+		halt := c.awaitHalt(except(late)...)
+		c.net.hold(func(m message) bool {
+			return m.method == methodPeerStatus || m.method == methodAppend && among(m.to, others...)
+		})
 		rep := c.node(leader).Replica(group)
-		c.net.split(leader)
 		rep.proposeRecord(rep.leadership.Load(), record{skip, halt.Index})
-		time.Sleep(time.Second)
-		c.kill(everyone...)
+		time.Sleep(100 * time.Millisecond)
+		<-busy
+		if cause := c.awaitHalt(late).Cause; cause != skipAsked {
+			t.Fatalf("the late seat halted because %s", cause)
+		}
+
+		c.kill(except(late)...)
 		c.plant(panics)
-		c.net.heal()
-		c.start(followers...)
+		c.net.split(late) // the held appends are delivered to nobody
+		time.Sleep(100 * time.Millisecond)
+		c.start(others...)
 		time.Sleep(2 * time.Second)
-		c.decide(Decision{Stopped: []NodeID{leader}})
-		c.mustSave(followers[0], 1)
+		c.decide(Decision{Stopped: []NodeID{leader, late}})
+		c.mustSave(others[0], 1)
 		c.recover()
 		if ids := c.poisoned(); len(ids) != len(everyone) {
 			t.Errorf("only nodes %v hold the entry", ids)
