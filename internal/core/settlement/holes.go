@@ -73,6 +73,17 @@ func (tr Trace) Unmeasured(e Event) (u Unmeasured) {
 // silent reports whether sample i comes over maxStep after the one before.
 func (tr Trace) silent(i int) bool { return tr[i].At.Sub(tr[i-1].At) > maxStep }
 
+// steadyRuns splits the trace at its silences and holes.
+func (tr Trace) steadyRuns() (runs []Trace) {
+	for first, i := 0, 1; i <= len(tr); i++ {
+		if i == len(tr) || tr.silent(i) {
+			runs = append(runs, tr[first:i])
+			first = i
+		}
+	}
+	return runs
+}
+
 // hidesEdge reports whether frequency passed plan.Release in a silence before sample i, which is too short to be a hole.
 func (tr Trace) hidesEdge(i int) bool {
 	return tr.joined(i) && tr.silent(i) && (tr[i-1].Frequency < plan.Release) != (tr[i].Frequency < plan.Release)

@@ -226,8 +226,12 @@ func TestCalmAndHolesAreForgotten(t *testing.T) {
 	if most := int((Recent + 2*margin) / time.Second); len(m.Trace) > most {
 		t.Errorf("100 calm hours left %d samples, want at most %d", len(m.Trace), most)
 	}
+	var spotty Trace
 	for i := range 4 * maxKnown {
-		m.Add(hour[:10].later(time.Duration(101+i) * time.Hour))
+		spotty = append(spotty, hour[:10].later(time.Duration(101+i)*time.Hour)...)
+	}
+	for post := range slices.Chunk(spotty, 10_000) {
+		m.Add(post)
 	}
 	if len(m.Trace) > 10*maxKnown {
 		t.Errorf("a meter that keeps dropping out left %d samples", len(m.Trace))
@@ -369,5 +373,67 @@ func TestNoOrderOfPostsAndClosingsMakesEventsOverlap(t *testing.T) {
 				t.Fatalf("seed %d: %+v", seed, m.Events)
 			}
 		}
+	}
+}
+
+// inPieces returns five minutes of trace that is low at the given seconds, in three pieces. The second is only 20 s long.
+func inPieces(low ...float64) (a, b, c Trace) {
+	points := []float64{0, 50}
+	for pair := range slices.Chunk(low, 2) {
+		points = append(points, pair[0]-0.2, 50, pair[0], 49.6, pair[1], 49.6, pair[1]+0.2, 50)
+	}
+	whole := corners(append(points, 300, 50)...).sampled(grain)
+	return whole[:500], whole[500:600], whole[600:]
+}
+
+func TestADipInABriefSilenceIsTheSameWhenItComesLast(t *testing.T) {
+	a, b, c := inPieces(101, 118)
+	now := corners(3600, 50)
+	m := metered(now, a, c)
+	if s, found := m.Contradiction(b); found {
+		t.Errorf("%v contradicts a time that was never measured", s)
+	}
+	m.Add(b)
+	if diff := cmp.Diff(metered(now, a, b, c).Events, m.Events); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestADipInABriefSilenceBesideAClosedEventIsKept(t *testing.T) {
+	a, b, c := inPieces(85, 98, 105, 112)
+	m := metered(corners(3600, 50), a, c)
+	m.Close(&m.Events[0])
+	m.Add(b)
+	if len(m.Events) != 2 {
+		t.Errorf("the events are %+v", m.Events)
+	}
+}
+
+func TestASparseRecordingIsStillContradicted(t *testing.T) {
+	calm, low := corners(0, 50, 300, 50), corners(1.01, 49.5, 300, 49.5)
+	for _, step := range []time.Duration{grain, 10 * time.Second} {
+		if _, found := metered(calm.sampled(10 * time.Second)).Contradiction(low.sampled(step)); !found {
+			t.Errorf("a dip with a sample every %v agrees with a calm", step)
+		}
+	}
+}
+
+func TestOldRecordingsStandHoweverManyFollow(t *testing.T) {
+	a, b, c := inPieces(101, 118)
+	m := metered(a, b, c)
+	var many Trace
+	for i := range maxKnown + 10 {
+		many = append(many, Sample{at(float64(1+i) * 3600), 50_000})
+	}
+	m.Add(many)
+	if _, found := m.Contradiction(corners(90, 49.2, 119, 49.2).sampled(grain)); !found {
+		t.Error("another recording of an old event is not refused")
+	}
+
+	older := corners(0, 50, 10, 49.83, 30, 49.83, 31, 49.6, 40, 49.6, 41, 50, 60, 50).sampled(grain).later(-time.Hour)
+	m.Add(older[:140])
+	m.Add(older[140:])
+	if diff := cmp.Diff(metered(older).Events[0], m.Events[0], onlyItsStay); diff != "" {
+		t.Errorf("an old recording in two parts: %s", diff)
 	}
 }

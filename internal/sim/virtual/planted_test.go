@@ -216,7 +216,7 @@ var plants = []plant{
 	},
 	{
 		"a replaced recording is only erased", "wrong-meter", "settlement",
-		in("internal/core/settlement:Meter.Replace", "m.review(append(m.know(posted), s), samples)", "m.review(append(m.know(posted), s), nil)"),
+		in("internal/core/settlement:Meter.Replace", "m.review(append(m.know(samples), s), samples)", "m.review(append(m.know(samples), s), nil)"),
 	},
 	{
 		"an import forgets the events after it", "meddler", "settlement",
