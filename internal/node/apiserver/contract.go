@@ -111,6 +111,11 @@ func (s *Server) amend(ctx context.Context, basedOn string, edit func(contract.S
 		if err := schedule.Check(config.Regions()); err != nil {
 			return nil, invalid("with the blocks that are booked, %v", err)
 		}
+		if lowersLeastShare(config, schedule) {
+			if _, err := onLeader(ctx, s, pauseCall, s.pauseEnrolments, struct{}{}); err != nil {
+				return nil, err
+			}
+		}
 		if err := s.checkFallbacks(ctx, config, schedule); err != nil {
 			return nil, err
 		}

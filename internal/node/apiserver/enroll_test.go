@@ -12,6 +12,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/api/topology"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/handshake/handshaketest"
@@ -108,5 +109,37 @@ func TestDevicesThatAreEnrolledAgainKeepTheFallbacksThatTheyHold(t *testing.T) {
 			}
 		}
 		refuses(list[9], api.Curve{Watts: 1, Shape: "line"}, "another fallback")
+	})
+}
+
+// A smaller contract waits to hear from another region's shard, and homes are enrolled meanwhile.
+func TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		must(w.Enroll(w.ctx, applicants("coast", 10), nil))
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.BasedOn, sold.Shares["coast"] = "", 10*share
+		must(w.SetContract(w.ctx, sold))
+		w.await("the larger share is ordered", func() bool { return !must(w.Contract(w.ctx)).Changing })
+		time.Sleep(2 * time.Second)
+
+		// North has shards 1 and 2, and coast has 3.
+		groups := must(w.Cluster(w.ctx)).Groups
+		needed := []int{*groups[0].Leader, *groups[3].Leader}
+		slow := slices.IndexFunc(groups, func(g api.Group) bool { return !slices.Contains(needed, *g.Leader) })
+		w.isolate(topology.NodeID(*groups[slow].Leader), 1, 2, 3, 4, 5)
+		c := w.At(needed[0] - 1)
+		sold.Shares["coast"] = share
+		var setting sync.WaitGroup
+		setting.Go(func() { c.SetContract(w.ctx, sold) }) //nolint:errcheck // it may be refused
+		time.Sleep(100 * time.Millisecond)
+		must(c.Enroll(w.ctx, applicants("coast", 40)[10:], nil))
+		setting.Wait()
+
+		time.Sleep(2 * time.Second)
+		limit := must(c.Contract(w.ctx)).Contract.Shares["coast"].Percent(contract.FallbackPercent)
+		if coast := must(c.Capacity(w.ctx)).Regions[1]; coast.Fallbacks > limit {
+			w.Errorf("the fallbacks are %d W, where the limit is %d W", coast.Fallbacks, limit)
+		}
 	})
 }
