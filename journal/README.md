@@ -11,4 +11,4 @@ Besides [the glossary's words](../docs/glossary.md), older sections use a gatewa
 | Replication | [the engine](replication-engine.md), [the census](census.md), [failover](failover.md), [slow disks](slow-disks.md), [seats](seats.md), [zones](zones.md), [history on disk](history-on-disk.md), [cluster time](cluster-time.md), [backup](backup.md), [upgrades](upgrades.md), [bad entries](bad-entries.md), [state hashes](state-hashes.md), [disasters](disasters.md) |
 | The home | [the transport](transport.md), [keys](keys.md), [the envelope](envelope.md), [the device](device.md), [old disks](old-disks.md), [revert timers](revert-timers.md), [state on flash](agent-state-on-flash.md), [the agent's size](agent-footprint.md) |
 | The operator | [who may do what](access.md), [the drills](drills.md), [a stolen node](stolen-node.md), [settlement](settlement.md), [long reports](long-reports.md), [the meter's trace](meter.md), [retention](retention.md), [dating reports](ties.md), [placing reports](placement.md), [the console](console.md) |
-| Testing | [the simulator](simulator.md), [its hosts](host.md), [a hostile world](hostile-world.md), [an honest measure](honest-measure.md), [the checker](checker.md), [replay](replay.md), [the audits](audits.md), [the runs of fault schedules](fault-runs.md), [the bugs it found](bugs.md) |
+| Testing | [the simulator](simulator.md), [its hosts](host.md), [a hostile world](hostile-world.md), [an honest measure](honest-measure.md), [the checker](checker.md), [replay](replay.md), [the audits](audits.md), [the runs of fault schedules](fault-runs.md), [the bugs it found](bugs.md), [later bugs](bugs/README.md), [the promise check](promise-check/README.md) |

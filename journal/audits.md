@@ -4,25 +4,11 @@
 
 ## Open
 
-**Hand-over schedule 9700050 breaks promise 5.** The contract shrinks from 130 to 115 kW as a dip of 30 s begins, under droop, and the region that shrinks is cut off again as it ends.
-At the release, 121,389 W were in force at 49.52 Hz, where the limit is 120,750 W. `scripts/replay TestHandOverSchedules/9700050 1-4` fails in all four orders at 270a420.
-The cause was not traced, so it may lie in the system or in the checker.
+The bugs that are open are in the README's [known issues](../README.md#known-issues), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
+`scripts/audit` has not been run whole since those bugs were mended.
 
-**Harsh schedule 9700021 and slow schedule 9700035 fail `contained`.** In each, a region's cut heals just before a dip, while its budget is lent. The loan is then out until 47 s after the release in the first, and 24 s after a second dip's in the other.
-Meanwhile the lender is planned for as little as 32% and 70% of its share, outside the times that are left out. Without liars it is as short, so they are not to blame, but the shortfall is real.
-`scripts/replay TestHarshSchedules/9700021 1-6` and `scripts/replay TestSlowSchedules/9700035 1-6` fail in 11 orders of 12 at d2c7c3d, and in all 12 at 234f812. Both still fail at b633552.
-
-**Reboot schedule 9601914 breaks promise 10.** A report of an activation at 27.2 s, which was in no event, is counted in the event at 30.2 s. The meter was rebooting from 22 s to 39 s, and homes lost power at 24 s and 28 s.
-`scripts/replay TestRebootSchedules/9601914 1-4` fails in three orders at 8368db1, and in two at f5ec897. The cause was not traced, and CI does not play the seed yet.
-
-**A change from droop to static in a dip can leave other regions short by more than the excess, if covers are over 35%.** Their static shares are [cut for all that they could borrow](contract-changes.md#a-change-in-a-long-dip).
-With a very large cover, or a shard that both lends and borrows, the fleet stays on the droop line until the shrinking region's loads are restored. This is known by reading, and no test plays it.
-
-**Promise 10 asks for one thing that no system can do.** It counts a reply as a clue if the meter's boot that saw the dip could read its clock. But that boot may have had the wrong time throughout, and read no node's clock that another boot read.
-Once its samples are replaced, [nothing says which of two like dips it saw](ties.md#what-no-system-can-know). The system then says `unplaced`, and the checker, which follows the promise, calls that broken.
-To see it, give `TestAMeterThatNeverHadTheRightTimeStillPlacesReports` its first `kill` at 8 s, for 32 s. The owners must say whether such a boot counts as having seen the dip.
-
-**A small region fell short once, and [nothing explains it](planner.md#tiny-regions).** It has not happened again, but no fix is known to have cured it.
+Of what was listed here at 4872d94, hand-over 9700050 is C1, harsh 9700021 is C3, slow 9700035 is C7, reboot 9601914 is B11, the large cover is C9, and the small region is C12.
+A meter's boot that never had the right time is [settled](ties.md#what-no-system-can-know): its reports may be `unplaced`.
 
 ## What each audit found
 

@@ -66,7 +66,7 @@ We first meant a link to be a tie made by hand, but no operator knows what a nod
 | a third time | 3 |
 | a fourth | 1 |
 | a fifth | none; 1.2% of the 800,000 records were `unplaced` |
-| a sixth, with a meter that has the wrong time counted as live | 1: 9601914, which is [open](audits.md#open) |
+| a sixth, with a meter that has the wrong time counted as live | 1: 9601914, which is [B11](bugs/B11-false-trip-settled.md) |
 
 Goroutines ran freely, so each play met other orders, and another may find more. Four of those failures broke promise 5, as a region came back from a cut. They stopped once the hand-over had been rewritten: 0 of 60 orders.
 

@@ -6,4 +6,5 @@
 - **Cause.** An export replays each closed revision, and failed as a whole if one no longer had its reports. Besides, an open revision whose reports had been sent again seemed unchanged, so the unreadable one could be closed.
 - **Fix.** The export has `lost.txt` in place of that revision's files, and reading it gives 410. A revision notes its epoch, and one of an earlier epoch is made again before it can be closed.
 - **Tests.** `node.TestAnExportGoesPastARevisionWhoseReportsWereLost` and `fleet.TestARevisionOfAnEarlierEpochIsMadeAgainBeforeItIsClosed`, which failed before.
+- **Run again.** In the tester's script the export now succeeds. The script still exits 1, since it also wants the lost revision to be readable.
 - **Cost.** Revisions gain a field. After a restore or an accepted loss, each open statement must be settled once more. The lost revision's records stay lost, as the operator accepted: reopen it, to settle what homes have sent again.

@@ -6,4 +6,5 @@
 - **Cause.** A gap of under 30 s counted as posted. So the calm beside it was not kept, and nothing could be put into it.
 - **Fix.** The meter lists its silences of over 2 s. Their margins are kept, as a hole's are, and they stay open when an event is closed. A finer recording need agree only at a silence's ends.
 - **Tests.** `settlement.TestADipInABriefSilenceIsTheSameWhenItComesLast` and `TestADipInABriefSilenceBesideAClosedEventIsKept` failed before. `TestASparseRecordingIsStillContradicted` is a guard.
+- **Run again.** Both of the tester's cases pass on real processes, and none of its 40 random orders differs, where 3 did.
 - **Cost.** The books gain a list, and up to 400 samples for each of the newest 1,024 silences. An older silence counts as posted, as before.

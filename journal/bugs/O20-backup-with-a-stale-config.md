@@ -6,4 +6,5 @@
 - **Cause.** The backup held that node's copy of the fleet config, and a restore puts it in the place of the fleet group's newer one.
 - **Fix.** The node catches up with the fleet group's leader after it has copied the groups, and fails the backup if it cannot.
 - **Test.** `node.TestABackupHasEveryChangeThatWasConfirmedBeforeIt`, which failed before.
+- **Run again.** The tester's script passes.
 - **Cost.** A backup fails if the fleet group has no leader for 10 s as it ends.

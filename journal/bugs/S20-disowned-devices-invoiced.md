@@ -6,4 +6,5 @@
 - **Cause.** Disowning only freed a device's share. Settlement took it for one that was revoked after the event.
 - **Fix.** The shard notes the entry that disowned it. Every revision that is cut after that entry has it as `excluded`, and earlier ones stay the same bytes. The guide says to settle again.
 - **Test.** `apiserver.TestADisownedDeviceIsLeftOutOfLaterRevisions`, which failed before.
+- **Run again.** The tester's script passes: the 300 records have no energy.
 - **Cost.** A member gains a field in snapshots and extracts.

@@ -1,0 +1,12 @@
+# The promise check
+
+[86 promises](PROMISES.md) were listed at 4872d94, by someone who had written none of the code, and the list is frozen. A check that is kept apart from this project plays five node processes
+under load and faults, records what homes and operators send and get back, and judges the record against the list. It is run with a new seed, by someone who wrote none of the fixes.
+
+It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rate of 7.
+
+| commit | seed | played | broken | held |
+|---|---|---|---|---|
+| 4872d94 | several | 32 trials | 12, 15, 23, 25, 44, 45, 53, 70 | the rest |
+| c307398 | 7710131 | the `disks` trial | 53: a rolled-back node honoured a revoked token (N8) | |
+| c116a11 | 8842617 | 8 trials: 148,748 calls, 126 faults, 169,192 saved reports | 15: the fleet stayed on droop while a shrinking region was cut off. 70: a dip began as a cut healed (C7) | the rest |
