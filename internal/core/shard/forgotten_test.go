@@ -180,3 +180,50 @@ func TestAReportThatEndedEarlyIsNoCheckpointOfAForgedOne(t *testing.T) {
 		}
 	}
 }
+
+// The home was first enrolled after the backup, and has the receipt of a long dip since then.
+func TestAHomeThatIsEnrolledAgainAfterARestoreHasItsReceiptsSaved(t *testing.T) {
+	w, l := armedLiar(t, static, 0)
+	r := w.regions[0]
+	backup := r.Snapshot()
+	w.now += time.Hour
+	w.restore(r, backup)
+	w.run(time.Second)
+	late := *l.home
+	late.ID, late.Name = l.ID+1<<40, "late"
+	w.commit(r, shard.Entry{Enroll: []shard.Applicant{late.Applicant}})
+	l = &liar{w: w, home: &late}
+	for number, duration := range []time.Duration{15 * time.Minute, time.Hour} {
+		report := checkin.Report{Nonce: 1, Number: checkin.ReportNumber(number + 1), Crossing: 1, Duration: duration}
+		reply, _ := l.ask(checkin.Request{Reports: []checkin.Report{report}})
+		if saved, fits := reply.Saved == report.Number, number == 0; saved != fits {
+			t.Errorf("an hour after the backup, a report of %v more is saved: %v", duration, saved)
+		}
+	}
+}
+
+// A thief files parts under a home's next number. It may do so again once the true report is saved.
+func TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes(t *testing.T) {
+	points := func(from, to int, watts unit.Watts) (power []checkin.Breakpoint) {
+		for i := from; i < to; i++ {
+			power = append(power, checkin.Breakpoint{After: time.Duration(i) * time.Second, Watts: watts})
+		}
+		return power
+	}
+	var x shard.Extract
+	var index uint64
+	file := func(into *[]shard.Filed, from, to int, watts unit.Watts) {
+		index++
+		*into = append(*into, shard.Filed{Index: index, Device: 1, Report: checkin.Report{Nonce: 1, Number: 1, Skipped: from, Power: points(from, to, watts)}})
+	}
+	file(&x.Parts, 0, 9, 0)
+	file(&x.Parts, 0, 3, 500)
+	file(&x.Parts, 3, 6, 500)
+	file(&x.Parts, 0, 2, 500) // sent again
+	file(&x.Reports, 6, 8, 500)
+	file(&x.Parts, 0, 9, 1)
+	x.JoinParts()
+	if got := x.Reports[0].Report.Power; !slices.Equal(got, points(0, 8, 500)) {
+		t.Errorf("its power is %v", got)
+	}
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"prearm/protocol/checkin"
 )
@@ -33,19 +34,16 @@ func (x *Extract) JoinParts() {
 		report checkin.ReportID
 	}
 	ahead := map[key][]checkin.Breakpoint{}
-	for i := range x.Parts {
-		part := &x.Parts[i].Report
-		k := key{x.Parts[i].Device, part.ID()}
-		// A device that has rebooted sends its parts again, so they can overlap.
-		if points := ahead[k]; part.Skipped <= len(points) {
-			known := min(len(points)-part.Skipped, len(part.Power))
-			ahead[k] = append(points, part.Power[known:]...)
-		}
-		part.Power = nil // so that the points are not in memory twice
-	}
+	parts := x.Parts
 	x.Parts = nil
-
 	for i := range x.Reports {
+		// No part changes a report that was saved before it.
+		for ; len(parts) > 0 && parts[0].Index <= x.Reports[i].Index; parts = parts[1:] {
+			part := &parts[0].Report
+			k := key{parts[0].Device, part.ID()}
+			ahead[k] = withPart(ahead[k], part)
+			part.Power = nil // so that the points are not in memory twice
+		}
 		r := &x.Reports[i].Report
 		if r.Skipped == 0 {
 			continue
@@ -61,6 +59,16 @@ func (x *Extract) JoinParts() {
 		} else {
 			r.Flatten()
 		}
-		delete(ahead, k) // only the first copy of a report is settled
+		delete(ahead, k) // another report with this ID has parts of its own
 	}
+}
+
+// withPart adds a part to the points that came before it. A device that has rebooted sends its parts again, so they
+// can overlap. If they differ the later holds, since a thief can file parts under a number that its home has yet to use.
+func withPart(points []checkin.Breakpoint, part *checkin.Report) []checkin.Breakpoint {
+	end := part.Skipped + len(part.Power)
+	if part.Skipped > len(points) || end <= len(points) && slices.Equal(points[part.Skipped:end], part.Power) {
+		return points
+	}
+	return append(points[:part.Skipped], part.Power...)
 }

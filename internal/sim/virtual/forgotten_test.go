@@ -149,3 +149,31 @@ func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
 	o := play(t, s, powerLoss, at(5200*time.Millisecond), backUp, at(25*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
 	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
+
+// A node is added while two are down. The cluster goes on from those two, and another node is added.
+func TestADirectoryAfterAnAcceptedLossIsNewerThanOneThatWasLost(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "O31", "is no newer than the lost") {
+		return
+	}
+	var lost, later bootstrap.Change
+	sign := func(i int, made *bootstrap.Change) chore {
+		return func(o *operator) error {
+			return o.insist(30*time.Second, func() (err error) {
+				*made, err = o.authority.Admit(o.ctx, o.client, api.JoinRequest{Site: site(i)}, vfs.NewCrashableMem(), folder)
+				return err
+			})
+		}
+	}
+	accept := func(o *operator) error {
+		_, err := o.client.Decide(o.ctx, api.Decision{AcceptLoss: true})
+		return err
+	}
+	s := parsed(t, `{name: lost-directory, duration: 90s, contract: {lease: 12s}, regions: [{name: north, devices: 20, mw: 0.01}]}`)
+	play(t, s, powerLoss, at(5*time.Second), on(kill, 3, 4), at(10*time.Second), sign(5, &lost),
+		at(30*time.Second), on(destroy, 0, 1, 2), on(start, allFive...), at(45*time.Second), accept, at(60*time.Second), sign(6, &later))
+	if later.Serial != 0 && later.Serial <= lost.Serial {
+		t.Errorf("directory %d is no newer than the lost %d, so no home will fetch it", later.Serial, lost.Serial)
+	}
+}

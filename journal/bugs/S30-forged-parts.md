@@ -1,0 +1,8 @@
+# S30: forged parts replaced the power of a true report
+
+- **Status.** Mended. Found by a tester of the fix of [S5](S5-forged-numbers-hide-true-reports.md), by reading. It was shown by a test, and not on real processes.
+- **Symptom.** A thief files parts under a number that a home has yet to use. The home's true report of a long dip is later saved whole, but is scored on the thief's points.
+- **Cause.** Where two parts overlapped, a reader kept the first.
+- **Fix.** Where they differ it keeps the later, and it joins to a report only the parts that were saved before it.
+- **Test.** `shard.TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes`, which failed before.
+- **Cost.** None known. While the node is still stolen it can put its parts after the home's: [S13](S13-what-a-stolen-node-leaves.md).
