@@ -8,3 +8,4 @@
   `virtual.TestHomesOnSlowLinesComeBackWithExpiredKeys` and `TestNewHomesOnSlowLinesJoinALargeCluster`.
 - **Run again.** The review's five tests pass.
 - **Cost.** Forged notices can draw up to five hellos for each send, where they drew one.
+- **Attacked.** By reading, and by the review's five tests, which pass. Nothing was found. No slow line was tried on real processes.

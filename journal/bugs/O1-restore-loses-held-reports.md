@@ -8,3 +8,5 @@
 - **Run again.** The review's test passes.
 - **Cost.** A new option in replies, and a new field in the home's state. Each epoch has every home send up to 4 kB, and replies are up to 7 bytes longer from then on.
 - **What does not come back.** Reports before a home's last 42, and the shape of a receipt that keeps only its mean power. Nor does the meter's trace since the backup: import a recording of it.
+- **Attacked.** On real processes, with 600 homes. Four dips (exported, closed, open, and after the backup) and two restores of one backup: each statement had 600 activations, and there were no strays. Homes that rebooted in and after a dip, in an era that the restore lost, gave the same energy to the millijoule; so did a dip of 130 s.
+  A home whose own disk went back too gave only what that disk held. Homes that were enrolled after the backup had their receipts refused: [O30](O30-enrolled-again-and-refused.md). An accepted loss was not tried on real processes.

@@ -7,3 +7,4 @@
 - **Test.** `shard.TestARestoreFromTheMiddleOfADipMakesNoSuspect` failed before.
 - **Run again.** Some 35 random restores before the fix made no suspect, so they show nothing either way.
 - **Cost.** After a long failover a stuck sensor is found up to 25 s later.
+- **Attacked.** Not aimed at. In six restores on real processes, with dips before and after the backup but none across it, no home was suspected of a false response.

@@ -11,3 +11,4 @@
   `shard.TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain` is expected to fail.
 - **What failed.** Always learning for an hour passes that test. But no share is raised meanwhile, so after any outage longer than a lease the fleet would have only its fallbacks for an hour more. It also breaks `TestARestoredShardRelearnsItsPlans` and two other tests.
   Nothing in between can be sure: the shard has the same backup and hears the same requests, whether or not the silent homes hold long plans.
+- **Attacked.** By reading, and by the review's tests. Nothing new was found. No lease was lengthened on real processes.

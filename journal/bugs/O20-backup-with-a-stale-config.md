@@ -8,3 +8,4 @@
 - **Test.** `node.TestABackupHasEveryChangeThatWasConfirmedBeforeIt`, which failed before.
 - **Run again.** The tester's script passes.
 - **Cost.** A backup fails if the fleet group has no leader for 10 s as it ends.
+- **Attacked.** The first case was run again on real processes, with syncs of 1.5 s: the block is kept, and the token stays revoked.

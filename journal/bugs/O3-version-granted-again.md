@@ -9,3 +9,4 @@
   The second shard then has the same state, time and request as the first had, and nothing by which to order itself after it. The project's test lets a second pass.
 - **Cost.** After a restore versions take up to three more bytes.
 - **What it rests on.** *Read:* the nodes' wall clocks are not behind the time of the lost grants, and no thief has pushed the home's version above the floor. Otherwise, as before, a home must name its last version.
+- **Attacked.** By reading, and by the review's tests: all pass but the one named above, whose project form has a [verdict](checker.md). *Read:* a shard that had no home at the backup takes its floor from its own running time then, so its homes too must name their last versions.

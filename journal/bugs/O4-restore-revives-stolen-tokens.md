@@ -7,3 +7,4 @@
 - **Test.** `cli.TestARestoreAfterATheftDoesNotBringBackTheStolenTokens` fails with the fix taken out.
 - **Run again.** The review's test passes.
 - **Cost.** The meter, Prometheus and each operator need a new token after such a restore.
+- **Attacked.** By reading, and by the review's test, which passes. Nothing was found.

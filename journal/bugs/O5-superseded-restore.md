@@ -7,5 +7,6 @@
 - **Tests.** `virtual.TestARestoreThatALaterOneHasSupersededSaysSo` fails without the warning, and shows that the remedy brings every home back. `TestHomesComeBackToARestoreThatALaterOneHasSuperseded` is expected to fail.
 - **Run again.** `operator-restore-order.sh`, on real nodes, **still exits 1**. Its first warning is the new one.
 - **Why the nodes cannot mend it.** The earlier restore's folders hold only what the authority signed before the later restore. So do the folders of a cluster that was stolen and then replaced by a restore.
-  A home that believed the first would believe the second (promise 9). Only a new signature tells them apart, and the authority is off line.
-- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
+  A home that believed the first would believe the second (promise 9). Only a new signature tells them apart, and the authority is off line. That holds for homes that never go back to an older directory; it does not show that they could not safely do so.
+- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step. Or a home that long hears none of its nodes could take an older directory, if it knows of no theft since that.
+- **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes. The proof above has a gap: see the [verdict](checker.md#proofs-that-no-fix-is-possible).

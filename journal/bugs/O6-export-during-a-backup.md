@@ -7,3 +7,4 @@
 - **Tests.** `fleet.TestEachExportThatOnlyTheConfigKnowsOfIsAdopted` and `apiserver.TestARestoreKnowsEachExportThatWasMadeDuringTheBackup` fail with the fix taken out.
 - **Run again.** The review's test passes.
 - **Cost.** The fleet config's format changes, and it grows by about 120 bytes for each of those exports.
+- **Attacked.** Only by the review's test, which passes.

@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAStolenNodesNewsLeavesNoLoanBehind` fails with the fix taken out, for a loan from a shard and for one from nobody. Its case of a forged return is a guard.
 - **Run again.** The review's test passes.
 - **Cost.** True loans are given back at a theft too, and lent again. While the node is stolen its news is still believed: [S13](S13-what-a-stolen-node-leaves.md).
+- **Attacked.** By reading, and by the review's test, which passes. Nothing was found.

@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAStolenNodeCannotEnrolOtherEquipmentThanWasAsked` fails for all three with the fix taken out.
 - **Run again.** The review's test passes.
 - **Cost.** The answer is larger. The false device is refused by the client, and stays in the roster until it is revoked. A thief that leads the shard answers the second node too: that is a node that [lies inside Raft](../../docs/security.md#limits).
+- **Attacked.** By the review's test, which passes, and on real processes for false alarms: an enrolment that is repeated is accepted, and one with another rating gets the true reason. Nothing was found.

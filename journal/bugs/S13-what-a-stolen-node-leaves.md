@@ -1,6 +1,7 @@
 # S13: five things that a stolen node can do
 
-- **Status.** Three are mended in part, and two cannot be in this design. The review of 4872d94 read them in the limits of `docs/security.md`. Nobody but their author has checked the proofs below.
+- **Status.** Three are mended in part, and two cannot be without a change of the protocol that was not tried. The review of 4872d94 read them in the limits of `docs/security.md`. The proofs below have a second reader's [verdicts](checker.md#proofs-that-no-fix-is-possible).
+- **Attacked.** By reading only.
 
 ## A wrong time misplaces saved reports
 
@@ -23,7 +24,8 @@
 
 - **Still open.** `device.TestEveryReportThatAThiefThrewAwayIsSentAgain` is expected to fail.
 - **What failed.** With ten times the room for receipts the state outgrows its page of flash, which is written at each renewal, and the 421st report is lost in the same way.
-- **Why no size will do.** A home that hears only the thief cannot tell it from a true node. It must at last drop something, and the thief was the only other holder. Waiting for a second node's word does not help, since the thief has the secrets to speak as any.
+- **Why no size will do.** A home that hears only the thief cannot tell it from a true node. It must at last drop something, and the thief was the only other holder. A second node's word under the traffic key does not help, since the thief has the secrets to speak as any.
+- **What is left to try.** Each node has a signing key that no other has. A home could keep a report in its backlog until two nodes had signed for it. That would raise 42 to 1,024, beyond which reports are merged.
 
 ## Two retired identities forge a fleet config
 

@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestADisownedDeviceIsLeftOutOfLaterRevisions`, which failed before.
 - **Run again.** The tester's script passes: the 300 records have no energy.
 - **Cost.** A member gains a field in snapshots and extracts.
+- **Attacked.** The first case was run again on real processes: the 300 disowned devices have 0 J. By reading, a stolen token cannot disown true homes, since revoking takes the authority, and a device that is already revoked can still be disowned.

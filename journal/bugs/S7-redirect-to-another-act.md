@@ -7,3 +7,4 @@
 - **Test.** `apiserver.TestAStolenNodeCannotRedirectTheAuthorityToAnotherAct` fails in all three cases with the fix taken out.
 - **Run again.** The review's test passes.
 - **Cost.** None.
+- **Attacked.** By reading (a redirect that changes the method, the query or the scheme, or loops), and by the review's test, which passes. Nothing was found.

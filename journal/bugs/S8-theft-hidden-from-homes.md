@@ -7,3 +7,4 @@
 - **Tests.** `gateway.TestNoHomeGetsANewKeyWithAnOldDirectory` and `virtual.TestAStolenNodeCannotKeepHomesFromHearingOfTheTheft/relays` fail with the fix taken out. Its case `signs-again` guards against the half fix.
 - **Run again.** The review's two tests and its guard pass.
 - **Cost.** The handshake changes on the wire. `docs/protocol.md`, its vectors and the JavaScript device follow.
+- **Attacked.** By reading the client and the greeter, and by the review's two tests and its guard, which pass. Nothing was found. No thief was run on real processes.

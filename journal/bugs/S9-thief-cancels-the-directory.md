@@ -7,3 +7,4 @@
 - **Tests.** `virtual.TestAStolenNodeCannotKeepHomesFromFetchingTheDirectory` and `TestAStolenNodesWelcomeDoesNotCancelTheDirectory` fail with the fix taken out. The JavaScript device has a test of its own.
 - **Run again.** The review's two tests pass.
 - **Cost.** Steps 1 and 5 of the handshake change. A home may hold the start of one directory, of up to 16 kB, for each gateway.
+- **Attacked.** By reading (a download that is given up, or whose directory changes or shrinks half way), and by the review's two tests, which pass. Nothing was found.

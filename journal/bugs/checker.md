@@ -8,7 +8,7 @@ Each rule was read against the review's ruling, if it had one, and given doctore
 | change | verdict |
 |---|---|
 | 3b613b1 took "all disks at 800 ms" out of `TestARotationOnSlowDisksLapsesNobody`, and made the rest long only | **Undone.** No reason was given, and the review's test has that case. It passes in orders 1 to 3 |
-| 0e4f6ae allowed `no_share` for a share that was taken after the last checkpoint (B17) | The checker was wrong, but the rule was **too wide**. It passed `no_share` for a report that names the plan with the share, and for a home that lost nothing but never reached its step. Both now fail, in `TestDoctoredHistories`. That tightening has had no second reader |
+| 0e4f6ae allowed `no_share` for a share that was taken after the last checkpoint (B17) | The checker was wrong, but the rule was **too wide**. It passed `no_share` for a report that names the plan with the share, and for a home that lost nothing but never reached its step. Both now fail, in `TestDoctoredHistories`. That tightening has a second reader's verdict below |
 | Six schedules of B11, B12 and B16 to B18 were called kept | They were not. They are now |
 
 ## Rightly changed
@@ -29,3 +29,27 @@ Each rule was read against the review's ruling, if it had one, and given doctore
 | f3a1415, 39a499b, fe62ef9: planted bugs follow the code | Each plants the same bug, and must break the same promise. Two more no longer fitted after 85a8f6b, and are mended | All five were built and played, and are caught |
 
 `contained` was not loosened for slow 9700035 or harsh 9700021.
+
+## Changed tests of theft and restoring
+
+By another reader, who wrote none of them.
+
+| change | verdict | what was tried |
+|---|---|---|
+| `TestARestoredShardGrantsNoVersionAgain` lets 1 s pass between restores, where the review's let none | The review's test was wrong: both restores had the same state, time and request, so nothing could order them, and no real restore takes no time. The new one is as strict otherwise, has three restores and two ages, and checks the mark too | The review's fails as written. The new one fails with the floor taken out of the epoch's start |
+| `TestAReplacedThiefIsSignedForByNoSlowerCommand` reads the publication by its fields | Stricter: an equal serial fails too, and so does a thief that was sent nothing | The review's panics on the new field, and passes with only that changed |
+| Two JavaScript tests of a theft expect one more round trip | Right, since receipts now wait for a true time (S13). Both demand the same reports in the same order, and one also that none goes before the reply | Read, and run |
+| e57bee2: `no_share` is excused only if the share came after the last checkpoint, and the report names a plan with none | Right, and narrower than before. A version that the checker never saw granted is still excused, as it was | With the old rule put back, just the two new doctored histories fail |
+
+## Proofs that no fix is possible
+
+By the same reader, and by reading only. **None shows that no fix is possible if the protocol may change.** All of these bugs stay open.
+
+| proof | verdict |
+|---|---|
+| S13: the cluster cannot drop forged reports | Sound while a report is sealed only by a key that nodes hold. Reports that homes sign would end it, and were not tried |
+| S13: no number of receipts will do | Sound that a home with finite memory, which hears only a thief, must at last lose something. **Wrong** that a second node's word cannot help: nodes have signing keys of their own. The page is corrected |
+| S13: a thief commands the fleet | Sound while one node's reply is a grant. Grants that a majority sign were not tried |
+| S13: a misdated report after a reboot | No proof. The home cannot date it again, but could send it with no date, to be placed by its shape |
+| S13: two retired identities | Sound that two survivors look like two retired nodes, until the authority names them. That was not tried |
+| O5: a home that believed an earlier restore would believe a stolen cluster | **Incomplete.** A restore after a declared theft says so in its directory, so a home can tell those two apart. The proof holds only for a theft that nobody declared, and for old machines that were not wiped. To refuse those is a sound choice, but a choice |

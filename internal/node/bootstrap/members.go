@@ -220,14 +220,20 @@ func (m committee) publish(ctx context.Context, signed []byte, last *directory.D
 	}, func(_ context.Context, _ *client.Client, keys api.Keys) bool {
 		return slices.Equal(keys.Directory, signed)
 	})
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status == http.StatusConflict {
+	if isConflict(err) {
 		return fmt.Errorf("%w: %w", errOvertaken, err)
 	}
 	return err
 }
 
+func isConflict(err error) bool {
+	problem, answered := errors.AsType[*api.Problem](err)
+	return answered && problem.Status == http.StatusConflict
+}
+
 // take asks one node after another to take a step, until a majority show that it is taken. So no one
 // node can fake a step, or hold it up. If none succeeds, take returns a node's refusal if there was one.
+// A conflict comes first, so that no node can hide that another change got in.
 func (m committee) take(ctx context.Context, step func(one *client.Client) error, taken check) error {
 	var refusal, failure error
 	for _, n := range m.nodes {
@@ -235,7 +241,7 @@ func (m committee) take(ctx context.Context, step func(one *client.Client) error
 		if err == nil && m.agree(ctx, taken) {
 			return nil
 		}
-		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Status != http.StatusServiceUnavailable {
+		if problem, answered := errors.AsType[*api.Problem](err); answered && problem.Status != http.StatusServiceUnavailable && !isConflict(refusal) {
 			refusal = err
 		}
 		failure = cmp.Or(err, errNoMajority)

@@ -1,0 +1,29 @@
+package bootstrap
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/directory"
+)
+
+// Every true node refuses a directory that has been overtaken, so a thief is sent it too. That one may list the thief,
+// and tell of a later theft. The thief must not keep the command from signing another.
+func TestOneNodeCannotHideThatAChangeWasOvertaken(t *testing.T) {
+	const nodes = 4
+	for thief := range nodes {
+		asked := 0
+		err := committee{new(client.Client), make([]directory.Node, nodes)}.take(t.Context(), func(*client.Client) error {
+			if asked++; asked-1 == thief {
+				return &api.Problem{Status: http.StatusBadRequest}
+			}
+			return &api.Problem{Status: http.StatusConflict}
+		}, nil)
+		if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Status != http.StatusConflict {
+			t.Errorf("with the thief in place %d, got %#v", thief, err)
+		}
+	}
+}
