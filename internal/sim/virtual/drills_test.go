@@ -167,7 +167,7 @@ func (d *drill) armedInTime(o *operator) error {
 	})
 }
 
-// booksAreTrue demands the two true events so far, both open, with nobody left out.
+// booksAreTrue demands the two true events so far, both open. They leave out the thief's devices, and nobody else.
 func (d *drill) booksAreTrue(o *operator) error {
 	events, err := o.client.Events(o.ctx)
 	if err != nil || len(events) != 2 {
@@ -175,8 +175,18 @@ func (d *drill) booksAreTrue(o *operator) error {
 	}
 	for _, event := range events {
 		statement, err := o.client.Settle(o.ctx, event.ID)
-		if err != nil || statement.Closed || statement.Excluded > 0 {
+		if err != nil || statement.Closed {
 			return errors.Join(err, fmt.Errorf("the statement is %+v", statement))
+		}
+		var records bytes.Buffer
+		if err := o.client.Export(o.ctx, event.ID, statement.Revision, client.RecordsCSV, &records); err != nil {
+			return err
+		}
+		for record := range strings.Lines(records.String()) {
+			theirs := slices.ContainsFunc(d.token.Phantoms, func(p api.Credential) bool { return strings.Contains(record, ","+p.ID.String()+",") })
+			if theirs != strings.Contains(record, ",excluded,") {
+				return fmt.Errorf("is it the thief's? %v: %s", theirs, record)
+			}
 		}
 	}
 	return nil
