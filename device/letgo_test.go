@@ -8,6 +8,7 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A thief grants one watt at the release, and frequency falls again before the load is restored.
@@ -83,4 +84,22 @@ func TestAResponseEndsInItsSlotOrAtItsOwnMomentButNotAtTheEarlier(t *testing.T) 
 			t.Fatalf("released %v after the sustain time, it delivers %d W until %v, not %v", r.now.Sub(sustained), r.Setpoint(), r.HandBack(), want)
 		}
 	})
+}
+
+// The cluster has counted on the last dip's load only to come back (promise 5).
+func TestWhatIsLeftOfTheLastResponseNeverRisesAgain(t *testing.T) {
+	r := armedRig(1, plan.Curve{Watts: 2000})
+	r.run(time.Second, 49_600)
+	r.run(1200*time.Millisecond, plan.Nominal)
+	grant := usualPlan(2)
+	grant.Curve = plan.Curve{Watts: 100}
+	r.answer(checkin.Reply{Plan: grant, Saved: 1})
+	r.run(500*time.Millisecond, 49_600)
+	for _, least := range []unit.Watts{-1000, -3000} {
+		r.natural.Least = least
+		r.observe()
+		if r.Setpoint() != 500 {
+			t.Errorf("with a limit of %d W it delivers %d W, want 500 W", least, r.Setpoint())
+		}
+	}
 }

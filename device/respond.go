@@ -9,7 +9,7 @@ import (
 )
 
 // resumeTimeout is how long equipment may take to resume once it is handed back. Until then its draw
-// is not used as the baseline.
+// is not used as the baseline. A load that is still rising is given longer.
 const resumeTimeout = 5 * time.Second
 
 // Sample takes a reading of frequency and returns the setpoint. This is the
@@ -36,11 +36,14 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 	// all later ones.
 	e.Draw = min(max(e.Draw, -checkin.MaxWatts), checkin.MaxWatts)
 	delivered := d.delivered(now)
+	d.resumption.exports = d.resumption.exports || e.Least < 0
 	switch {
 	case !d.affectsDraw(now):
 		d.resumption.noteRest(e.Draw-d.equipment.Draw, d.config.Rating.Percent(2))
 	case d.resumption.noisy() && d.isBattery():
 		d.resumption.assumeLag()
+	case e.Draw != d.equipment.Draw && d.isLoad():
+		d.followLoad(now, e.Draw)
 	case e.Draw != d.equipment.Draw:
 		d.resumption.drawChanged(now, d.baseline-e.Draw)
 	}
@@ -66,6 +69,7 @@ func (d *Device) Observe(now unit.Instant, e Equipment) {
 // act opens or ends an activation, starts a response and updates the setpoint, as far as any of these is due.
 func (d *Device) act(now unit.Instant) {
 	d.awaitBattery(now)
+	d.awaitLoad(now)
 	if d.meter.frequency <= plan.Release {
 		d.activation.lastLow = now
 	}
@@ -83,7 +87,7 @@ func (d *Device) act(now unit.Instant) {
 	if d.activated {
 		d.activation.depth = max(d.activation.depth, plan.Trigger-max(d.meter.frequency, 0))
 	}
-	if d.activated && d.resumption.readSince() {
+	if d.activated && d.resumption.readSince() && !d.resumption.rising {
 		d.baseline = d.equipment.Draw // the home's wants may have changed during the last response
 	}
 	if d.activated && !d.activation.answered && !d.awaitsBaseline(now) {
@@ -176,6 +180,7 @@ func (d *Device) restoreDelay(version plan.Version) time.Duration {
 // updateSetpoint sets the power that the response owes now, as far as the owner's limits allow (promise 7).
 func (d *Device) updateSetpoint(now unit.Instant) {
 	allowed := max(d.baseline-d.equipment.Least, 0)
+	d.response.earlier.watts = min(d.response.earlier.watts, allowed) // once released, power only falls (promise 5)
 	switch {
 	case now >= d.response.ends, allowed == 0 && d.setpoint > 0:
 		d.handBack(now)
@@ -221,6 +226,7 @@ func (d *Device) changeSetpoint(now unit.Instant, w unit.Watts) {
 		d.activation.addPoint(now, delivered)
 	}
 	d.resumption.command(now, w, !d.affectsDraw(now) || d.resumption.done)
+	d.resumption.level = d.equipment.Draw
 	d.setpoint = w
 	d.due = now
 	d.resumesBy = now.Add(resumeTimeout)

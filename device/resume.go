@@ -36,6 +36,13 @@ type resumption struct {
 	shown bool
 	// jitters has a bit for each of the last readings at rest, which is set if the draw moved by a little.
 	jitters uint8
+	// exports says that the equipment has been able to export, and so is no mere load.
+	exports bool
+	// A load may come back gradually. level is its least draw since the last command, or since it rose.
+	// While rising is set it may not have got to what the home wants, so its draw is no baseline.
+	rising bool
+	level  unit.Watts
+	rose   unit.Instant
 }
 
 // noteRest takes the change in the draw between two readings under no command. Up to small, it may be noise.
@@ -64,6 +71,7 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 	r.untaken = true
 	r.done = false
 	r.shown = false
+	r.rising = false
 	if atRest {
 		r.started = now
 		r.timing = true
@@ -112,6 +120,40 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	case r.handedBack():
 		r.done = true
 		r.shown = true
+	}
+}
+
+// riseTimeout is how long a load's draw must not rise for it to have come back. It spans two readings.
+const riseTimeout = 1500 * time.Millisecond
+
+// isLoad reports whether the equipment can only be shed, and so can only resume by drawing more.
+func (d *Device) isLoad() bool { return !d.resumption.exports && !d.isBattery() }
+
+// followLoad records a load's new draw. After a hand-back, a rise of over 2% of the baseline, which is more
+// than noise, shows that the load is resuming. If it rises again it is on a ramp, and still delivers.
+func (d *Device) followLoad(now unit.Instant, draw unit.Watts) {
+	r, noise := &d.resumption, d.baseline.Percent(2)
+	if r.timing {
+		r.timeLag(now)
+	}
+	r.level = min(r.level, draw)
+	switch back := draw >= d.baseline-noise; {
+	case !r.handedBack(), draw <= r.level+noise, r.shown && !r.rising:
+	case back:
+		r.shown, r.done, r.rising = true, true, false
+	default:
+		r.done = !r.shown
+		r.shown, r.rising = true, true
+		r.level, r.rose = draw, now
+		d.resumesBy = max(d.resumesBy, now.Add(riseTimeout))
+	}
+}
+
+// awaitLoad takes a load that has stopped rising, short of its baseline, to draw what the home now wants.
+func (d *Device) awaitLoad(now unit.Instant) {
+	if r := &d.resumption; r.rising && now.Sub(r.rose) >= riseTimeout {
+		d.endDelivery(now)
+		r.rising = false
 	}
 }
 
@@ -166,12 +208,17 @@ func (d *Device) awaitBattery(now unit.Instant) {
 	if !d.isBattery() || !d.resumption.overdue(now) {
 		return
 	}
+	d.endDelivery(now)
+	d.due = now // it wants a reading
+}
+
+// endDelivery takes the equipment to have resumed, in a step.
+func (d *Device) endDelivery(now unit.Instant) {
 	if delivered := d.delivered(now); d.activated && delivered > 0 {
 		d.activation.addPoint(now, delivered)
 		d.activation.addPoint(now, 0)
 	}
 	d.resumption.done = true
-	d.due = now // it wants a reading
 }
 
 // maxBaselineWait returns how long after a crossing a response may wait for a reading of its baseline:

@@ -1,0 +1,74 @@
+package device
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A car stops at once. When it is handed back it waits, and then ramps up to what it wants.
+type car struct {
+	*rig
+	wait, ramp time.Duration
+	wants      unit.Watts
+	noise      unit.Watts // of its meter
+	readEvery  time.Duration
+
+	free   time.Duration // for how long it has been handed back
+	joules float64       // truly delivered, during activations
+}
+
+func (c *car) drive(d time.Duration, f unit.Millihertz) {
+	for end := c.now.Add(d); c.now < end; {
+		c.now = c.now.Add(SamplePeriod)
+		if c.free += SamplePeriod; c.Setpoint() > 0 {
+			c.free = 0
+		}
+		draw := unit.Watts(float64(c.wants) * min(max(float64(c.free-c.wait)/float64(c.ramp), 0), 1))
+		if c.Activated() {
+			c.joules += float64(c.wants-draw) * SamplePeriod.Seconds()
+		}
+		if c.free == 0 || time.Duration(c.now)%c.readEvery == 0 {
+			c.Observe(c.now, Equipment{Draw: draw + c.noise*unit.Watts(1+time.Duration(c.now)/SamplePeriod%3)})
+		}
+		c.Sample(c.now, f)
+		c.serve()
+	}
+}
+
+// Promise 10. Frequency comes back above the car's step for a moment, and falls again while the car resumes.
+func TestACarThatResumesGraduallyKeepsItsBaseline(t *testing.T) {
+	for name, c := range map[string]car{
+		"at once":                {ramp: SamplePeriod, readEvery: SamplePeriod},
+		"over 2 s":               {ramp: 2 * time.Second, readEvery: SamplePeriod},
+		"over 4 s":               {ramp: 4 * time.Second, readEvery: SamplePeriod},
+		"read once a second":     {ramp: 4 * time.Second, readEvery: time.Second},
+		"late, and past 5 s":     {wait: 3 * time.Second, ramp: 5 * time.Second, readEvery: SamplePeriod},
+		"late, on a noisy meter": {wait: 3 * time.Second, ramp: SamplePeriod, noise: 15, readEvery: SamplePeriod},
+	} {
+		for gap := time.Second; gap < 9*time.Second; gap += 350 * time.Millisecond {
+			c.rig, c.wants, c.free, c.joules = armedLoad(10), 3000, time.Hour, 0
+			c.drive(3*time.Second, 49_450)
+			c.drive(gap, 49_810)
+			c.drive(time.Minute, 49_450)
+			c.drive(2*time.Second, plan.Nominal)
+			if got := c.stored().Reports[0].Energy.Joules(); math.Abs(got/c.joules-1) > 0.02 {
+				t.Errorf("%s, shed again after %v: it delivered %.0f J, and reports %.0f J", name, gap, c.joules, got)
+			}
+		}
+	}
+}
+
+func TestACarThatRampsToALowerPowerHasThatAsItsBaseline(t *testing.T) {
+	c := car{rig: armedLoad(10), ramp: time.Second, readEvery: SamplePeriod, wants: 3000, free: time.Hour}
+	c.drive(3*time.Second, 49_450)
+	c.wants = 1500
+	c.drive(3500*time.Millisecond, 49_810)
+	c.drive(time.Second, 49_450)
+	if got := c.Baseline(); got != 1500 {
+		t.Errorf("the car resumed at 1500 W, and its response is measured against %d W", got)
+	}
+}
