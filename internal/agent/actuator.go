@@ -116,6 +116,10 @@ func (a *actuator) send(ctx context.Context, c command) bool {
 	} else if a.failure = a.equipment.Release(ctx); now.Sub(a.switched) > revertTimeout {
 		a.failure = nil // the revert timer has released it by now
 	}
+	if errors.Is(a.failure, driver.ErrTakenOver) {
+		a.sent, a.failure = command{}, nil
+		a.refusal, a.foreign = errOverridden, time.Now()
+	}
 	if a.failure == nil {
 		a.accepted = now
 	}
@@ -132,7 +136,11 @@ func (a *actuator) read(ctx context.Context) observation {
 	ourTimer := state.RevertIn > 0 && state.RevertIn <= 2*revertTimeout
 	a.timed = a.timed || a.sent.hold && ourTimer
 	switch {
-	case errors.Is(a.refusal, errNoTimer), time.Since(a.switched) < followTimeout:
+	case errors.Is(a.refusal, errNoTimer):
+	case a.sent.hold && state.Replaced && state.RevertIn > 0:
+		a.sent = command{} // it ends by its own timer, and is not ours to release
+		a.refusal, a.foreign = errForeign, time.Now()
+	case time.Since(a.switched) < followTimeout:
 	case a.sent.hold && !state.Held:
 		a.refusal = errOverridden
 	case a.sent.hold && !ourTimer && a.timed:

@@ -35,6 +35,44 @@ func TestAnotherControllerInAResponseIsLeftAloneAndCostsOnlyThatResponse(t *test
 	})
 }
 
+// A wary battery's driver knows another's setpoint from its own, at a read or only at its next command.
+type wary struct {
+	*home
+	atRead bool
+}
+
+func (w wary) Read(ctx context.Context) (driver.State, error) {
+	s, err := w.home.Read(ctx)
+	s.Replaced = w.atRead && s.Held && w.now().setpoint != share
+	return s, err
+}
+
+func (w wary) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
+	if f := w.now(); !w.atRead && f.delivering() > 0 && f.setpoint != share {
+		return driver.ErrTakenOver
+	}
+	return w.home.Hold(ctx, draw, revert)
+}
+
+func TestAnotherControllerWithATimerLikeOursIsLeftAlone(t *testing.T) {
+	for _, atRead := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.startOn(wary{h, atRead}, 200*ms)
+			h.pass(10 * time.Second)
+			h.grid(dip, 5*time.Second)
+			h.set(func(f *facts) { f.setpoint, f.until = 1000, time.Now().Add(15*time.Second) })
+			h.pass(14 * time.Second)
+			h.wantDelivering(1000, "under the other controller's command")
+			h.pass(10 * time.Second)
+			h.wantDelivering(0, "once that has ended")
+			h.grid(calm, 10*time.Minute)
+			h.grid(dip, time.Second)
+			h.wantDelivering(share, "in the next dip")
+		})
+	}
+}
+
 // The sensor slows to one reading in 1.1 s. Every reading after the dip says 50 Hz.
 func TestASlowSensorDoesNotKeepAResponseGoing(t *testing.T) {
 	for name, poll := range map[string]time.Duration{"control": 900 * ms, "a reading every 1.1 s": 1100 * ms} {

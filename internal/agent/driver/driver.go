@@ -3,10 +3,14 @@
 package driver
 
 import (
+	"errors"
 	"time"
 
 	"prearm/protocol/unit"
 )
+
+// ErrTakenOver says that a command was not sent, because the last has been cancelled or replaced at the equipment.
+var ErrTakenOver = errors.New("the equipment has been taken over")
 
 // A State is what equipment says about itself. Nothing in it is assumed from
 // the commands that were sent.
@@ -15,6 +19,8 @@ type State struct {
 	Draw unit.Watts
 	// Held says that a remote command, ours or another's, is in force.
 	Held bool
+	// Replaced says that it is surely not the one that the driver sent last, or shortly before.
+	Replaced bool
 	// RevertIn is how long until the equipment drops that command by itself.
 	// It is zero if there is no such timer.
 	RevertIn time.Duration

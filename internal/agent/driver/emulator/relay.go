@@ -39,6 +39,9 @@ func NewRelay(t testing.TB) *Relay {
 // Press switches the relay, as its owner would by hand.
 func (r *Relay) Press(on bool) { r.change(func() { r.turn(on, 0) }) }
 
+// PressFor switches the relay, and has its timer switch it back.
+func (r *Relay) PressFor(on bool, d time.Duration) { r.change(func() { r.turn(on, d) }) }
+
 // SetInitialState sets what the relay says that it does when power returns.
 func (r *Relay) SetInitialState(s string) { r.change(func() { r.atPowerOn = s }) }
 

@@ -48,6 +48,8 @@ func (c *Charger) answer(action string, payload []byte) (any, error) {
 		var start struct{ ConnectorID int }
 		if json.Unmarshal(payload, &start) != nil || start.ConnectorID == c.config.Connector {
 			c.started.Store(true)
+			c.status.CompareAndSwap("Available", "")
+			c.status.CompareAndSwap("Finishing", "")
 		}
 		// The time makes an id that no earlier run of the agent has used.
 		return object{"idTagInfo": accepted, "transactionId": time.Now().Unix() % math.MaxInt32}, nil
@@ -121,4 +123,4 @@ func total(values []sampledValue, measurand string) (sum float64, found bool) {
 	return sum, found
 }
 
-func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }

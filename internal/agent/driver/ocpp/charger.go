@@ -67,10 +67,11 @@ type Charger struct {
 	// namesTransactions says that some sample has had a transaction id. A sample without one then
 	// means that no car is charging.
 	namesTransactions bool
-	firstEnergy       *unit.Joules // the meter when we first saw this transaction
-	heldUntil         time.Time    // the end of the last profile that the charger accepted
-	paused            bool         // the car has obeyed that profile
-	suspended         bool         // the charger has said that it obeys it
+	firstEnergy       *unit.Joules  // the meter when we first saw this transaction
+	ahead             time.Duration // the least by which the charger's clock is ahead of ours
+	heldUntil         time.Time     // the end of the last profile that the charger accepted
+	paused            bool          // the car has obeyed that profile
+	suspended         bool          // the charger has said that it obeys it
 }
 
 // Listen starts to wait for the charger.
@@ -90,7 +91,7 @@ func Listen(c Config) (*Charger, error) {
 		return nil, fmt.Errorf("%w; stop what uses that port, or choose another", err)
 	}
 	c.Connector = max(c.Connector, 1)
-	charger := &Charger{config: c, allowed: allowed.Unmap(), addr: listener.Addr(), samples: make(chan sample, 1)}
+	charger := &Charger{config: c, allowed: allowed.Unmap(), addr: listener.Addr(), ahead: -maxSkew, samples: make(chan sample, 1)}
 	charger.server = http.Server{Handler: http.HandlerFunc(charger.accept), ReadTimeout: 10 * time.Second}
 	go charger.server.Serve(listener) //nolint:errcheck // it returns only on Close
 	return charger, nil
@@ -166,6 +167,9 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	if skew := time.Since(m.at).Abs(); skew > maxSkew {
 		return driver.State{}, fmt.Errorf("the charger's sample is dated %v from now, so neither it nor a revert timer can be trusted: check both clocks", skew.Round(time.Second))
 	}
+	// A sample is dated before it arrives, and often to the whole second, so an earlier one may say more.
+	least := time.Until(m.at)
+	c.ahead = min(max(c.ahead, least), least+time.Second)
 	if c.started.Swap(false) || m.transaction != c.transaction || c.firstEnergy == nil {
 		c.transaction = m.transaction
 		c.firstEnergy = m.energy
@@ -179,7 +183,8 @@ func (c *Charger) Read(ctx context.Context) (driver.State, error) {
 	if c.paused && *m.power > chargingAbove || c.suspended && (status == "Charging" || status == "SuspendedEV") {
 		left = 0 // the owner has overridden the profile
 	}
-	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left, Idle: c.namesTransactions && m.transaction == 0}
+	s := driver.State{Draw: *m.power, Held: left > 0, RevertIn: left}
+	s.Idle = c.namesTransactions && m.transaction == 0 || (status == "Available" || status == "Finishing") && *m.power < pausedBelow
 	if m.energy != nil {
 		s.Charged = max(*m.energy-*c.firstEnergy, 0)
 	}
@@ -221,7 +226,8 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	if err != nil {
 		return err
 	}
-	end := time.Now().Add(revert).Round(time.Second)
+	until := time.Now().Add(revert)
+	end := until.Add(c.ahead) // by the charger's clock
 	profile := object{
 		"chargingProfileId":      profileID,
 		"stackLevel":             0,
@@ -241,7 +247,7 @@ func (c *Charger) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) 
 	if err := s.demand(ctx, "SetChargingProfile", object{"connectorId": c.config.Connector, "csChargingProfiles": profile}); err != nil {
 		return err
 	}
-	c.heldUntil = end
+	c.heldUntil = until
 	return nil
 }
 

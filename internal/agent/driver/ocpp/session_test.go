@@ -27,6 +27,8 @@ type scriptedCharger struct {
 	transaction int
 	wattHours   int
 	pausedUntil time.Time
+	skew        time.Duration // of its clock
+	validTo     time.Time     // of the last profile
 }
 
 func plugIn(t *testing.T, namesTransaction bool) (*Charger, *scriptedCharger) {
@@ -104,6 +106,10 @@ func (c *scriptedCharger) serve() {
 		_ = json.Unmarshal(text, &frame)
 		c.with(func() {
 			if string(frame[0]) == "2" {
+				var request struct{ CsChargingProfiles struct{ ValidTo time.Time } }
+				if json.Unmarshal(frame[3], &request) == nil {
+					c.validTo = request.CsChargingProfiles.ValidTo
+				}
 				c.obey(frame[1], string(frame[2]))
 				return
 			}
@@ -123,7 +129,7 @@ func (c *scriptedCharger) obey(id json.RawMessage, action string) {
 	case `"ClearChargingProfile"`:
 		c.pausedUntil = time.Time{}
 	case `"TriggerMessage"`:
-		values := map[string]any{"connectorId": 1, "meterValue": []any{map[string]any{"timestamp": time.Now(), "sampledValue": []any{
+		values := map[string]any{"connectorId": 1, "meterValue": []any{map[string]any{"timestamp": time.Now().Add(c.skew), "sampledValue": []any{
 			map[string]any{"measurand": "Power.Active.Import", "unit": "W", "value": strconv.Itoa(c.watts())},
 			map[string]any{"measurand": "Energy.Active.Import.Register", "unit": "Wh", "value": strconv.Itoa(c.wattHours)},
 		}}}}
@@ -174,6 +180,46 @@ func TestACarThatChargesAgainIsNoLongerHeld(t *testing.T) {
 	charger.with(func() { charger.pausedUntil = time.Time{} }) // the owner presses "charge now"
 	if s := readState(t, central); s.Held {
 		t.Errorf("after the override: %+v", s)
+	}
+}
+
+// Promise 10: to hold a charger whose car has left delivers nothing.
+func TestACarThatHasLeftIsIdleThoughSamplesNameNoTransaction(t *testing.T) {
+	for _, status := range []string{"Finishing", "Available"} {
+		central, charger := plugIn(t, false)
+		charger.with(func() {
+			charger.stopSession()
+			charger.call("StatusNotification", object{"connectorId": 1, "status": status})
+		})
+		if s := readState(t, central); !s.Idle {
+			t.Errorf("%s: %+v", status, s)
+		}
+		charger.begin()
+		if err := central.Hold(t.Context(), 0, time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		if s := readState(t, central); s.Idle {
+			t.Errorf("the next car is paused, and it reads %+v", s)
+		}
+	}
+}
+
+// Promise 7: the profile of a dead agent ends within the revert time, by the clock that the charger has.
+func TestAProfileEndsOnTimeThoughTheChargersClockIsOut(t *testing.T) {
+	const revert = 10 * time.Second
+	for _, skew := range []time.Duration{-time.Second, 0, 2700 * time.Millisecond} {
+		central, charger := plugIn(t, true)
+		charger.with(func() { charger.skew = skew })
+		began := time.Now()
+		readState(t, central)
+		if err := central.Hold(t.Context(), 0, revert); err != nil {
+			t.Fatal(err)
+		}
+		charger.with(func() {
+			if ends := charger.validTo.Add(-skew); time.Until(ends) > revert || ends.Sub(began) < revert-time.Millisecond {
+				t.Errorf("with a clock that is %v ahead, the profile ends in %v", skew, time.Until(ends))
+			}
+		})
 	}
 }
 

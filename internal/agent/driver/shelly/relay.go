@@ -42,6 +42,8 @@ type Relay struct {
 	holding bool // we turned it off, so we may turn it on
 	// Until doubtEnds, a hold that got no answer may be what turned it off.
 	doubtEnds time.Time
+	// timer is the length of our last.
+	timer time.Duration
 }
 
 // New checks c, but does not connect.
@@ -53,32 +55,49 @@ func New(c Config) (*Relay, error) {
 	return &Relay{Config: c, client: http.Client{Transport: transport}}, nil
 }
 
+// A switchStatus is the answer to Switch.GetStatus.
+type switchStatus struct {
+	Output bool     `json:"output"`
+	Power  *float64 `json:"apower"`
+	Timer  float64  `json:"timer_duration"`
+}
+
+func (r *Relay) status(ctx context.Context) (s switchStatus, err error) {
+	err = r.call(ctx, &s, "Switch.GetStatus?id=%d", r.Switch)
+	return s, err
+}
+
+// offForGood reports whether the relay is off with no timer, which only its owner does.
+func (s switchStatus) offForGood() bool { return !s.Output && s.Timer <= 0 }
+
+// replaced reports whether another's timer runs in place of ours.
+func (r *Relay) replaced(s switchStatus) bool {
+	return r.holding && s.Timer > 0 && (s.Output || math.Abs(s.Timer-r.timer.Seconds()) >= 1)
+}
+
 // Read returns the heater's power and temperature, and the relay's timer.
 func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 	if err := r.vet(ctx); err != nil {
 		return driver.State{}, err
 	}
-	var status struct {
-		Output bool     `json:"output"`
-		Power  *float64 `json:"apower"`
-		Timer  float64  `json:"timer_duration"`
-	}
-	if err := r.call(ctx, &status, "Switch.GetStatus?id=%d", r.Switch); err != nil {
+	status, err := r.status(ctx)
+	if err != nil {
 		return driver.State{}, err
 	}
 	if status.Power == nil || math.Abs(*status.Power) > float64(unit.Megawatt) {
 		return driver.State{}, errors.New("the relay does not meter its load: use a PM model")
 	}
-	s := driver.State{Draw: unit.Watts(math.Round(*status.Power))}
-	if !status.Output && status.Timer > 0 {
+	s := driver.State{Draw: unit.Watts(math.Round(*status.Power)), Idle: status.offForGood(), Replaced: r.replaced(status)}
+	if status.Timer > 0 {
+		// A timer that will turn the heater off is a command too: the relay has only one, so ours would wipe it.
 		// Use the timer's full length. It is an upper bound on the time left, and does not depend on
 		// the relay's clock.
 		s.Held, s.RevertIn = true, time.Duration(min(status.Timer, math.MaxInt32)*float64(time.Second))
 	}
-	if !status.Output && !s.Held {
+	if s.Idle {
 		r.doubtEnds = time.Time{} // it is off by its owner's wish
 	}
-	r.holding = r.mayHold() && s.Held
+	r.holding = r.mayHold() && s.Held && !status.Output
 	if r.Thermometer != nil {
 		var probe struct {
 			Celsius *float64 `json:"tC"`
@@ -93,7 +112,15 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
+	if r.holding {
+		// If this look fails, the command's own answer says more.
+		if status, err := r.status(ctx); err == nil && (r.replaced(status) || status.offForGood()) {
+			r.holding = false
+			return driver.ErrTakenOver
+		}
+	}
 	ours := r.mayHold()
+	r.timer = revert
 	r.holding = true // even if the answer is lost
 	wasOn, err := r.set(ctx, setting{ToggleAfter: revert.Seconds()})
 	if err != nil {

@@ -3,6 +3,7 @@ package shelly
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -74,6 +75,43 @@ func TestAHeaterThatTheOwnerTurnedOffStaysOff(t *testing.T) {
 		must(t, relay.Release(t.Context()))
 		if peer.Draw() != 0 {
 			t.Errorf("%s: the release turned it on", name)
+		}
+	}
+}
+
+// Promise 10: to keep it off delivers nothing.
+func TestAHeaterThatTheOwnerTurnedOffIsIdle(t *testing.T) {
+	relay, peer := start(t)
+	must(t, relay.Hold(t.Context(), 0, time.Minute))
+	if s := read(t, relay); s.Idle {
+		t.Errorf("while held: %+v", s)
+	}
+	peer.Press(false)
+	if s := read(t, relay); !s.Idle {
+		t.Errorf("once its owner has turned it off: %+v", s)
+	}
+}
+
+// The agent commands nothing that another holds.
+func TestAHeaterThatIsOnByItsOwnersTimerIsHeld(t *testing.T) {
+	relay, peer := start(t)
+	peer.PressFor(true, time.Hour)
+	if s := read(t, relay); !s.Held {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAnothersTimerIsNotWrittenOver(t *testing.T) {
+	for _, on := range []bool{false, true} {
+		relay, peer := start(t)
+		must(t, relay.Hold(t.Context(), 0, time.Hour))
+		peer.PressFor(on, 90*time.Minute)
+		if err := relay.Hold(t.Context(), 0, time.Hour); !errors.Is(err, driver.ErrTakenOver) {
+			t.Errorf("the renewal gets %v", err)
+		}
+		must(t, relay.Release(t.Context()))
+		if s := read(t, relay); s.RevertIn != 90*time.Minute || (s.Draw > 0) != on {
+			t.Errorf("it was switched to %v by another, and is %+v", on, s)
 		}
 	}
 }

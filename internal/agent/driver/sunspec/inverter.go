@@ -20,6 +20,7 @@ type Inverter struct {
 	link  registers
 	pace  driver.Pace
 	known atomic.Pointer[layout]
+	hold  hold // only for the goroutine whose equipment it is
 }
 
 // New checks the address, but does not connect.
@@ -57,31 +58,57 @@ func (v *Inverter) Read(context.Context) (s driver.State, err error) {
 		if err != nil {
 			return err
 		}
-		control, err := v.link.Read(modbus.Holding, l.control+ctlWSetEna, ctlWSetRvrtRem+2-ctlWSetEna)
+		control, err := v.readControl(l)
 		if err != nil {
 			return err
 		}
-		remaining := modbus.Uint32(control[ctlWSetRvrtRem-ctlWSetEna:])
 		if power[0] == noInt16 || store[0] == noUint16 || store[1] == noUint16 {
 			return errors.New("the inverter does not implement W, WHRtg or WHAvail, so no offer can be worked out")
 		}
+		v.hold.see(setpoint(control))
 		s = driver.State{
 			Draw:     -unit.Watts(math.Round(float64(int16(power[0])) * l.watts)),
 			Held:     control[0] == enabled,
+			Replaced: v.hold.replacedBy(setpoint(control)),
+			RevertIn: revertIn(control),
 			Capacity: unit.Joules(float64(store[0])*l.storeWH) * driver.WattHour,
 			Stored:   unit.Joules(float64(store[1])*l.storeWH) * driver.WattHour,
-		}
-		if s.Held && remaining != noUint32 && control[ctlWSetEnaRvrt-ctlWSetEna] == disabled {
-			s.RevertIn = time.Duration(remaining) * time.Second
 		}
 		return nil
 	})
 	return s, err
 }
 
-// Hold makes the inverter draw the given power, until revert has passed.
+// readControl returns the registers from WSetEna to WSetRvrtRem.
+func (v *Inverter) readControl(l *layout) ([]uint16, error) {
+	return v.link.Read(modbus.Holding, l.control+ctlWSetEna, ctlWSetRvrtRem+2-ctlWSetEna)
+}
+
+// revertIn returns how long until a timer ends the setpoint in force, or zero if none will.
+func revertIn(control []uint16) time.Duration {
+	remaining := modbus.Uint32(control[ctlWSetRvrtRem-ctlWSetEna:])
+	if control[0] != enabled || remaining == noUint32 || control[ctlWSetEnaRvrt-ctlWSetEna] != disabled {
+		return 0
+	}
+	return time.Duration(remaining) * time.Second
+}
+
+// Hold makes the inverter draw the given power, until revert has passed. It writes over our own
+// running command only after a look that it is still there.
 func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration) error {
 	return v.with(func(l *layout) error {
+		first := !v.hold.running()
+		if first {
+			v.hold = hold{}
+		} else if found, err := v.readSetpoint(l); err != nil {
+			return err
+		} else if v.hold.lostTo(found) {
+			v.hold = hold{}
+			return driver.ErrTakenOver
+		}
+		// If this command fails, the inverter may show anything, so nothing is taken for another's.
+		ends := time.Now().Add(revert)
+		v.hold.ends = time.Time{}
 		// Write the timer first, so that a crash between the two writes cannot leave a setpoint with
 		// no timer. It is at least 1 s, since zero would mean for ever.
 		seconds := uint32(max(1, math.Ceil(revert.Seconds())))
@@ -89,19 +116,37 @@ func (v *Inverter) Hold(_ context.Context, draw unit.Watts, revert time.Duration
 			return err
 		}
 		set := int32(math.Round(float64(-draw) / l.setpoint))
-		block := [...]uint16{
+		block := setpoint{
 			0:                        enabled,
 			ctlWSetMod - ctlWSetEna:  modeWatts,
 			ctlWSet - ctlWSetEna:     uint16(set >> 16),
 			ctlWSet - ctlWSetEna + 1: uint16(set),
 		}
-		return v.link.Write(l.control+ctlWSetEna, block[:]...)
+		if err := v.link.Write(l.control+ctlWSetEna, block[:]...); err != nil {
+			return err
+		}
+		v.hold.add(block)
+		v.hold.unseen, v.hold.ends = true, ends
+		if !first { // a response's first command is followed by a Read, which must not be held up
+			_, _ = v.readSetpoint(l) // if this fails, the next look will do
+		}
+		return nil
 	})
 }
 
-// Release hands the inverter back to its own controller.
+// Release hands the inverter back to its own controller, unless another has commanded it with a timer.
 func (v *Inverter) Release(context.Context) error {
-	return v.with(func(l *layout) error { return v.link.Write(l.control+ctlWSetEna, disabled) })
+	last := v.hold
+	v.hold = hold{}
+	return v.with(func(l *layout) error {
+		if last.running() {
+			control, err := v.readControl(l)
+			if err == nil && last.replacedBy(setpoint(control)) && revertIn(control) > 0 {
+				return nil
+			}
+		}
+		return v.link.Write(l.control+ctlWSetEna, disabled)
+	})
 }
 
 // Close hangs up.

@@ -3,6 +3,7 @@ package sunspec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,4 +125,50 @@ func FuzzRegisters(f *testing.F) {
 			t.Errorf("believed %+v", s)
 		}
 	})
+}
+
+// A clipper is an inverter's registers, which keep what is written, but clip a setpoint to 4 kW.
+type clipper struct{ bank }
+
+func (c *clipper) control() []uint16 { return c.registers[2:] }
+
+func (c *clipper) Write(address uint16, values ...uint16) error {
+	copy(c.registers[address-40000:], values)
+	r := c.control()
+	r[ctlWSet+1], r[ctlWSetRvrtRem+1] = min(r[ctlWSet+1], 4000), r[ctlWSetRvrtRem-1]
+	return nil
+}
+
+func TestASetpointThatWasCancelledOrReplacedIsNotWrittenOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		register        int
+		value           uint16
+		replaced, taken bool
+	}{
+		"nothing":                 {register: ctlWSetEna, value: enabled},
+		"the owner's cancel":      {register: ctlWSetEna, value: disabled, taken: true},
+		"another's, on our timer": {register: ctlWSet + 1, value: 1000, replaced: true, taken: true},
+	} {
+		for _, release := range []bool{false, true} {
+			registers := &clipper{bank{registers: models(704, 65, 701, 153, 713, 7)}}
+			inverter := &Inverter{link: registers}
+			if err := inverter.Hold(t.Context(), -5000, time.Hour); err != nil {
+				t.Fatal(err)
+			}
+			_, _ = inverter.Read(t.Context())
+			registers.control()[c.register] = c.value
+			before := slices.Clone(registers.registers)
+			if s, err := inverter.Read(t.Context()); err != nil || s.Replaced != c.replaced {
+				t.Errorf("after %s it reads %+v, %v", name, s, err)
+			}
+			if release {
+				_ = inverter.Release(t.Context())
+			} else if err := inverter.Hold(t.Context(), -3000, time.Hour); errors.Is(err, driver.ErrTakenOver) != c.taken {
+				t.Errorf("after %s a new setpoint gets %v", name, err)
+			}
+			if slices.Equal(before, registers.registers) != c.taken {
+				t.Errorf("after %s and a release (%v), the setpoint is %v", name, release, registers.control()[ctlWSetEna:ctlWSet+2])
+			}
+		}
+	}
 }

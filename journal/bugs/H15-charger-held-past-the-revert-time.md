@@ -1,0 +1,10 @@
+# A dead agent's charger was held for over 10 s
+
+- **Status.** Mended.
+- **Found by** a tester of the clients and connectors.
+- **Symptom.** After SIGKILL a charger was handed back in 10.4 s, and one whose clock was 2.7 s slow in 13.1 s.
+- **Cause.** The profile's end was rounded to a second, and was by the agent's clock, though the charger reads it by its own.
+- **Fix.** The end is dated by the charger's clock, as its samples show it, and to the millisecond. Every error in that makes it earlier.
+- **Test.** `ocpp.TestAProfileEndsOnTimeThoughTheChargersClockIsOut`, which failed before.
+- **Run again.** Both of the tester's chargers are handed back in 10.0 s.
+- **Cost.** Times in OCPP messages have milliseconds, as its schemas allow. A charger that drops them ends a profile up to a second early, and the probe may refuse it.
