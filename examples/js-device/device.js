@@ -1,10 +1,10 @@
-// A make-believe battery that keeps the rules of docs/protocol.md. This file is all that
+// A make-believe battery that keeps the rules of docs/protocol.md. This file and sensor.js are all that
 // real equipment would replace: the clock, the disk, the sensor and the battery itself.
 const fs = require('node:fs');
 const path = require('node:path');
-const readline = require('node:readline');
 const { Controller } = require('./controller');
 const { Link } = require('./link');
+const { watchSensor } = require('./sensor');
 const { Transport } = require('./transport');
 
 const TICK_INTERVAL = 20;
@@ -76,9 +76,4 @@ const home = { now, credential, disk: new Disk(stateFile), battery: new Battery(
 const controller = new Controller(home, new Link({ ...home, deviceKey, transport: new Transport() }));
 
 setInterval(() => controller.tick(), TICK_INTERVAL);
-readline.createInterface({ input: process.stdin })
-  .on('line', (line) => {
-    const hertz = Number(line);
-    if (hertz >= 45 && hertz <= 55) controller.read(Math.round(hertz * 1000));
-  })
-  .on('close', () => process.exit());
+watchSensor(process.stdin, (reading) => controller.read(reading)).on('close', () => process.exit());
