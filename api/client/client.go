@@ -65,7 +65,7 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if p.Authority != nil {
 		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
 	}
-	web := &http.Client{Transport: transport, CheckRedirect: onlySameRequest}
+	web := &http.Client{Transport: deadlineTransport{transport}, CheckRedirect: onlySameRequest}
 	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web}, nil
 }
 
@@ -194,7 +194,10 @@ func undelivered(err error) bool {
 }
 
 func (c *Client) try(ctx context.Context, node string, r request, payload []byte) (io.ReadCloser, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	if r.timeout == 0 {
+		r.timeout = defaultTimeout
+	}
+	ctx, cancel := context.WithCancelCause(givingUpIn(ctx, r.timeout))
 	req, err := http.NewRequestWithContext(ctx, r.method, "https://"+node+r.path, bytes.NewReader(payload))
 	if err == nil && req.URL.Host != node {
 		err = fmt.Errorf("%q is not a host and a port", node) // it may have come from a stolen node
@@ -206,9 +209,6 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat)) // checked before the cluster deletes anything for being old
-	if r.timeout == 0 {
-		r.timeout = defaultTimeout
-	}
 	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })
 	resp, err := c.http.Do(req)
 	timer.Stop()

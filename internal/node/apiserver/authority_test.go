@@ -33,7 +33,10 @@ func (w *world) answerAsFirstNode(thief http.Handler) (honest *client.Client) {
 	w.Cleanup(honest.Close)
 	w.await("the others have leaders", func() bool { return honest.Vet(w.ctx, applicants("north", 40)[30:], nil) == nil })
 	identity := must(nodedir.LoadIdentity(w.bench.Disk, nodedir.IdentityPath(folder, "n1")))
-	server := &http.Server{Handler: thief, TLSConfig: must(identity.Credentials.APIConfig()), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
+	routes := http.NewServeMux()
+	routes.Handle("/", thief)
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {}) // the client asks before a change
+	server := &http.Server{Handler: routes, TLSConfig: must(identity.Credentials.APIConfig()), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
 	listener := must(w.bench.Net.Host(1).Listen(w.profile.Nodes[0]))
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	w.Cleanup(func() { _ = server.Close() })

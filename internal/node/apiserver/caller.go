@@ -79,6 +79,11 @@ func (s *Server) do(ctx context.Context, c fleet.Command) error {
 	if err := s.rateLimits.wait(ctx, who.Role, &c); err != nil {
 		return err
 	}
+	ctx, cancel, err := s.beforeDeadline(ctx)
+	if err != nil {
+		return err
+	}
+	defer cancel()
 	c.Secret = who.secret
 	return s.cfg.Fleet.Do(ctx, who.Name, c)
 }

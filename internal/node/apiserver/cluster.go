@@ -26,7 +26,10 @@ func (s *Server) clusterRoutes() {
 
 	// These two need no token, since load balancers and init systems have none. They reveal only
 	// whether the node is up and ready.
-	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.NowHeader, s.moment().String())
+		fmt.Fprintln(w, "alive")
+	})
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		// Anyone may ask, and an answer takes a call to every node, so callers share one.
 		ready, _ := s.readiness.get(r.Context(), struct{}{}, readinessCacheTimeout, func(ctx context.Context) (bool, error) { return s.ready(ctx), nil })

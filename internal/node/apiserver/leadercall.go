@@ -32,6 +32,11 @@ type relayCall[In, Out any] = rpc.LeaderCall[relayed[In], Out, *huma.ErrorModel]
 // onLeader runs a request on the leader: here, or by the call if that is another node. The holder of
 // the authority has already been redirected there.
 func onLeader[In, Out any](ctx context.Context, s *Server, call relayCall[In, Out], run func(context.Context, In) (Out, error), in In) (Out, error) {
+	ctx, cancel, err := s.beforeDeadline(ctx)
+	if err != nil {
+		return *new(Out), err
+	}
+	defer cancel()
 	who := caller(ctx)
 	if who.Role == fleet.Authority || s.cfg.Fleet.Leader() == s.cfg.Self {
 		return run(ctx, in)

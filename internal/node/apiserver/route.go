@@ -86,6 +86,12 @@ func serve[I, O any](s *Server, r route, handler func(context.Context, *I) (*O, 
 		op.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{r.media: {}}}}
 	}
 	huma.Register(s.api, op, func(ctx context.Context, in *I) (*O, error) {
+		// The body has been read by now. The handler keeps its own context, since its answer may be long.
+		_, cancel, err := s.beforeDeadline(ctx)
+		if err != nil {
+			return nil, problem(err)
+		}
+		cancel()
 		out, err := handler(ctx, in)
 		if method == http.MethodGet && errors.Is(ctx.Err(), context.Canceled) {
 			err = errStopping // the read was cut short, and would say that nothing is armed
@@ -116,7 +122,11 @@ func (s *Server) guard(r route) func(huma.Context, func(huma.Context)) {
 		}
 		s.cfg.Authorized(request)
 		setDeadlines(w, request, time.Now().Add(longTimeout), time.Time{})
-		ctx := context.WithValue(h.Context(), callerKey{}, who)
+		ctx, err := noteDeadline(context.WithValue(h.Context(), callerKey{}, who), request)
+		if err != nil {
+			s.refuse(h, problem(err))
+			return
+		}
 		if who.Role == fleet.Authority && !r.anyNode {
 			redirected, err := s.redirectToLeader(ctx, w, request)
 			if err != nil {

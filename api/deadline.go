@@ -1,0 +1,32 @@
+package api
+
+import (
+	"fmt"
+
+	"prearm/protocol/unit"
+)
+
+// A change that its sender has given up may still be on its way, and would undo later ones. So the sender
+// reads the node's [Moment] from the NowHeader of GET /healthz, adds how long it will wait, and sends
+// that as the DeadlineHeader. No two clocks need agree.
+const (
+	NowHeader      = "Prearm-Now"
+	DeadlineHeader = "Prearm-Deadline"
+)
+
+// A Moment is a reading of one node's monotonic clock.
+type Moment struct {
+	Clock uint64
+	At    unit.Instant
+}
+
+// String returns the clock's id and its nanoseconds, as the headers have them.
+func (m Moment) String() string { return fmt.Sprintf("%d %d", m.Clock, int64(m.At)) }
+
+// ParseMoment undoes [Moment.String].
+func ParseMoment(text string) (m Moment, err error) {
+	if _, err := fmt.Sscanf(text, "%d %d\n", &m.Clock, &m.At); err != nil {
+		return Moment{}, fmt.Errorf("%q is not a clock's id and its nanoseconds", text)
+	}
+	return m, nil
+}

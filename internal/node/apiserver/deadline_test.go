@@ -1,0 +1,132 @@
+package apiserver_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/internal/sys/known"
+)
+
+// A cutLink is a client's link to the first node. From one write on it keeps what the client sends, and
+// delivers that when it heals, as TCP does.
+type cutLink struct {
+	net.Conn
+	// resets says that the client is told at once that the connection is broken.
+	resets bool
+
+	mu     sync.Mutex
+	passes int // the writes until it is cut, or negative for all
+	kept   []byte
+}
+
+func (l *cutLink) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.passes != 0 {
+		l.passes--
+		return l.Conn.Write(b)
+	}
+	if l.kept == nil { // all that follows is the client's goodbye, which is lost
+		l.kept = slices.Clone(b)
+	}
+	if l.resets {
+		return len(b), l.SetReadDeadline(time.Now())
+	}
+	return len(b), nil
+}
+
+func (l *cutLink) Close() error { return l.SetReadDeadline(time.Now()) }
+
+// cutOff makes a change over a link that is cut after so many writes, and returns what heals it.
+func (w *world) cutOff(link *cutLink, writes int, change func(*client.Client) error) (heal func()) {
+	c := must(client.NewWithDialer(w.profile, func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := w.bench.Dial(ctx, network, address)
+		if err != nil || link.Conn != nil {
+			return conn, err
+		}
+		link.Conn, link.passes = conn, -1
+		return link, nil
+	}))
+	defer c.Close()
+	must(c.Whoami(w.ctx))
+	link.mu.Lock()
+	link.passes = writes
+	link.mu.Unlock()
+	w.ok(change(c))
+	return func() {
+		link.mu.Lock()
+		_ = link.SetWriteDeadline(time.Time{})
+		_, _ = link.Conn.Write(link.kept) // the node may have hung up
+		link.mu.Unlock()
+		time.Sleep(2 * time.Second)
+		_ = link.Conn.Close()
+	}
+}
+
+// undoLate makes two changes whose first copies are cut off, and the opposite changes. Then the links heal.
+func (w *world) undoLate(h *home, writes int, resets bool) {
+	must(w.CreateToken(w.ctx, "meter", "meter"))
+	heal := w.cutOff(&cutLink{resets: resets}, writes, func(c *client.Client) error { return c.RevokeToken(w.ctx, "meter") })
+	token := must(w.CreateToken(w.ctx, "meter", "meter"))
+	heal()
+	if _, err := w.with(token.Secret).Whoami(w.ctx); err != nil {
+		w.Errorf("a confirmed change was undone: the new token gets %v", err)
+	}
+	_ = w.RevokeToken(w.ctx, "meter")
+
+	w.ok(w.Suspend(w.ctx, h.ID))
+	heal = w.cutOff(&cutLink{resets: resets}, writes, func(c *client.Client) error { return c.Resume(w.ctx, h.ID) })
+	w.ok(w.Suspend(w.ctx, h.ID))
+	heal()
+	if d := must(w.Device(w.ctx, h.ID)); d.State != "suspended" {
+		w.Errorf("a confirmed change was undone: the suspended device is %s", d.State)
+	}
+}
+
+func TestAChangeThatWasGivenUpDoesNotLandLater(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		for writes := range 2 { // the client asks the time first
+			w.undoLate(h, writes, false)
+		}
+	})
+}
+
+// Something between the two tells the client that the connection is broken, and yet delivers the change.
+func TestAChangeOnABrokenConnectionDoesNotLandLater(t *testing.T) {
+	if known.Bug(t, "O17", "a confirmed change was undone") {
+		return
+	}
+	inWorld(t, 5, func(w *world) { w.undoLate(w.armedFleet()[0], 1, true) })
+}
+
+func TestADeadlineIsByTheNodesOwnClock(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		node := "https://" + w.profile.Nodes[0]
+		health := must(w.web.Get(node + "/healthz"))
+		health.Body.Close()
+		now := must(api.ParseMoment(health.Header.Get(api.NowHeader)))
+		for deadline, want := range map[string]int{
+			api.Moment{Clock: now.Clock, At: now.At.Add(time.Minute)}.String():     204,
+			api.Moment{Clock: now.Clock + 1, At: now.At.Add(time.Minute)}.String(): 503,
+			now.String(): 503,
+			"soon":       422,
+		} {
+			r := must(http.NewRequestWithContext(w.ctx, http.MethodDelete, node+"/v1/suspensions", nil))
+			r.Header.Set("Authorization", "Bearer "+w.profile.Token)
+			r.Header.Set(api.DeadlineHeader, deadline)
+			answer := must(w.web.Do(r))
+			answer.Body.Close()
+			if answer.StatusCode != want {
+				w.Errorf("at %v, the deadline %q gets %s, want %d", now, deadline, answer.Status, want)
+			}
+		}
+	})
+}
