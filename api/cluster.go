@@ -221,6 +221,9 @@ func (z Zone) Stops() string {
 // AuditPage is the most entries of the audit log that one call returns.
 const AuditPage = 1000
 
+// AuditPageBytes also ends a page, once it has two entries and their actions take so much.
+const AuditPageBytes = 1 << 20
+
 // Follows reports whether e has the right hash, and comes straight after previous. The first entry
 // follows the zero AuditEntry.
 func (e AuditEntry) Follows(previous AuditEntry) bool {

@@ -23,7 +23,11 @@ func (c *Client) Audit(ctx context.Context, after uint64) ([]api.AuditEntry, err
 			return nil, err
 		}
 		entries = append(entries, page...)
-		if len(page) < api.AuditPage {
+		size := 0
+		for _, entry := range page {
+			size += len(entry.Action)
+		}
+		if len(page) < api.AuditPage && size < api.AuditPageBytes {
 			return entries, nil
 		}
 		after = page[len(page)-1].Number

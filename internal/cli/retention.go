@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"archive/zip"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -108,6 +109,9 @@ func (s session) exportExpired(folder string) error {
 		if err != nil {
 			return fmt.Errorf("exporting, so nothing more was deleted: %w", err)
 		}
+		if err := s.tellOfLostRevisions(filepath.Join(folder, exportName(next.Plan.Before, sum))); err != nil {
+			return fmt.Errorf("reading the export, so nothing more was deleted: %w", err)
+		}
 		if _, err := s.ConfirmExport(s.ctx, api.ExportReceipt{Plan: *next.Plan, SHA256: sum}); err != nil {
 			return fmt.Errorf("keep %s if prearm retention show lists it: %w", exportName(next.Plan.Before, sum), err)
 		}
@@ -116,6 +120,21 @@ func (s session) exportExpired(folder string) error {
 		return err
 	}
 	return command.Broken(fmt.Errorf("event %d is past the period or near it, but its statement is not closed: run prearm settle %[1]d --close, and export again", next.Open))
+}
+
+// tellOfLostRevisions names each closed revision of which an export has only a note.
+func (s session) tellOfLostRevisions(path string) error {
+	export, err := zip.OpenReader(path)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	for _, file := range export.File {
+		if revision, lost := strings.CutSuffix(file.Name, "-lost.txt"); lost {
+			fmt.Fprintf(s.err, "%s lacks %s, whose reports a restore or an accepted loss took: keep the files that you invoiced\n", path, revision)
+		}
+	}
+	return nil
 }
 
 // keepExport makes an export durable, and returns the checksum of what it then reads back.

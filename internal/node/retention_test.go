@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"io/fs"
 	"testing"
 	"time"
@@ -16,7 +17,8 @@ import (
 // An accepted loss has taken reports from under a closed revision. One that counted more than its shard holds stands for that.
 func TestAnExportGoesPastARevisionWhoseReportsWereLost(t *testing.T) {
 	onBench(t, func(b bench) {
-		ctx, books := b.Context(), b.start("/first", "a b c d e f")[0].FleetServer()
+		nodes := b.start("/first", "a b c d e f")
+		ctx, books := b.Context(), nodes[0].FleetServer()
 		operator, authority := b.clients()
 		b.must(authority.TrustClock(ctx, api.TrustWall))
 		var dip []api.Sample
@@ -40,6 +42,12 @@ func TestAnExportGoesPastARevisionWhoseReportsWereLost(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		next, err := operator.NextExport(ctx)
 		b.must(err)
+		if authority.DownloadExport(ctx, *next.Plan, io.Discard) == nil {
+			b.Error("with no loss to explain the difference, the export gave the revision up")
+		}
+		loss := fleet.Command{Loss: &fleet.Loss{Group: 1, Number: 1}}
+		b.must(nodes[books.Leader()-1].FleetServer().Do(ctx, "test", loss))
+		time.Sleep(5 * time.Second)
 		var file bytes.Buffer
 		b.must(authority.DownloadExport(ctx, *next.Plan, &file))
 		export, err := zip.NewReader(bytes.NewReader(file.Bytes()), int64(file.Len()))

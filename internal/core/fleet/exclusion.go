@@ -99,6 +99,14 @@ func (b *Books) movedExclusions(r *Replace) (moves [][2]settlement.EventID, refu
 	after := b.Meter.AsReplaced(r.Span, r.Samples)
 	withdrawn := slices.DeleteFunc(slices.Clone(near), func(e settlement.Event) bool { return len(heirs(after, e)) > 0 })
 	shown := slices.DeleteFunc(slices.Clone(after.Near(r.Span)), func(e settlement.Event) bool { return len(heirs(&b.Meter, e)) > 0 })
+	// If some dips have moved, one that overlaps an old event may be another dip. Only the same order speaks against that.
+	movedAlike := func(old, now settlement.Event) bool {
+		return slices.Contains(withdrawn, old) == slices.Contains(shown, now)
+	}
+	if len(withdrawn) > 0 && len(shown) > 0 && !slices.EqualFunc(near, after.Near(r.Span), movedAlike) {
+		return nil, refuse(Conflict, "that would move dips so that nothing says which is which, and some leave out devices: "+
+			"put those back with prearm device include, replace the trace, and then leave them out again")
+	}
 	for i, e := range withdrawn {
 		switch n := len(b.Exclusions[e.ID]); {
 		case n == 0:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/internal/core/settlement"
+	"prearm/protocol/unit"
 )
 
 func dipAt(start time.Duration) settlement.Trace {
@@ -52,4 +53,29 @@ func TestAnEventIsNotErasedFromUnderItsExclusions(t *testing.T) {
 	g.wantExcludedEverywhere(1)
 	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7}})
 	g.must(erase)
+}
+
+// The meter is 40 s slow, so the first dip's true time is the second's wrong one.
+func TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace(t *testing.T) {
+	dips := func(first, gap time.Duration) settlement.Trace {
+		one, two := lowBetween(first, first+8*time.Second), lowBetween(first+gap, first+gap+8*time.Second)
+		return grid(func(t time.Duration) unit.Millihertz { return min(one(t), two(t)) }).record(0, 10*time.Minute, time.Second)
+	}
+	for _, excluded := range []settlement.EventID{1, 2} {
+		g := founded(t)
+		g.post(dips(time.Minute, 40*time.Second))
+		g.must(Command{Exclude: &Exclude{Event: excluded, Device: 7, Reason: "its meter was bypassed"}})
+		replace := Command{Replace: replacing(dips(100*time.Second, 40*time.Second))}
+		g.refuses(replace, "which is which")
+		g.must(Command{Exclude: &Exclude{Event: excluded, Device: 7}})
+		g.must(replace)
+	}
+
+	g := founded(t)
+	g.post(dips(time.Minute, 100*time.Second))
+	g.must(Command{Exclude: &Exclude{Event: 1, Device: 7, Reason: "its meter was bypassed"}})
+	g.must(Command{Replace: replacing(dips(100*time.Second, 100*time.Second))})
+	if events := g.Meter.Events; len(g.Exclusions[events[0].ID]) != 1 || len(g.Exclusions[events[1].ID]) != 0 {
+		t.Errorf("dips that are far apart became %+v, with the exclusions %+v", events, g.Exclusions)
+	}
 }

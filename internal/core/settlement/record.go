@@ -1,9 +1,12 @@
 package settlement
 
 import (
+	"hash/fnv"
+
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
+	"prearm/protocol/wire"
 )
 
 // A Status is what one device did in one event.
@@ -52,6 +55,24 @@ type Record struct {
 	Inferred bool
 	// Excluded, unless empty, is why the operator has left it out.
 	Excluded string
+	// saved sums the fingerprints of the reports that were placed in it.
+	saved uint64
+}
+
+// fingerprint names a report as it was saved. One that a home sends again after a loss lands in another entry, or has another date.
+func fingerprint(f *shard.Filed) uint64 {
+	b := wire.Int(wire.Uint(wire.Uint(wire.Fixed(nil, f.Device), f.Report.Number), f.Index), f.Report.Crossing)
+	hash := fnv.New64a()
+	_, _ = hash.Write(b) // it never fails
+	return hash.Sum64()
+}
+
+// Digest identifies the saved reports that records were made from. Those of a shard's slices add up to the whole's.
+func Digest(records []Record) (sum uint64) {
+	for i := range records {
+		sum += records[i].saved
+	}
+	return sum
 }
 
 // running returns the activations that ran during the event, in order.
@@ -85,6 +106,7 @@ func (r *Revision) Fold(x *shard.Extract) *Folded {
 		for j, p := range placements {
 			switch {
 			case p.Event == e.ID:
+				record.saved += fingerprint(p.Filed)
 				p.Report.Crossing = p.Crossing
 				record.Reports = append(record.Reports, &p.Report)
 				record.Inferred = record.Inferred || p.date.loose
@@ -92,6 +114,7 @@ func (r *Revision) Fold(x *shard.Extract) *Folded {
 					f.outOfStep = append(f.outOfStep, p)
 				}
 			case p.Event != 0 && r.carries(&p):
+				record.saved += fingerprint(p.Filed)
 				p.Report.Crossing = p.Crossing
 				record.Carried, record.Unplaced = &p.Report, true
 			case p.Event == 0 && !record.Unplaced:

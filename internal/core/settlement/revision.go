@@ -68,6 +68,8 @@ type Cut struct {
 	Shard   shard.ID
 	Through uint64
 	Totals  Totals
+	// Digest is that of its records. After a loss, the same index can hold other reports with the same totals.
+	Digest uint64 `json:",omitempty"`
 	// FirstMinute is the earliest minute that was read from the archive's index.
 	// Retention keeps everything from it on for as long as a closed revision needs it.
 	FirstMinute int64 `json:",omitempty"`

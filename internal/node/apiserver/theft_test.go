@@ -295,6 +295,36 @@ func TestTheAuditLogIsWholeOnAWipedNodeAndAcrossPages(t *testing.T) {
 	})
 }
 
+// With a week of half hours booked, each change of the contract is an entry of some 30 KB.
+func TestAPageOfTheAuditLogIsBoundedInBytes(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		sold := must(w.Contract(w.ctx)).Contract
+		sold.BasedOn = ""
+		for from := time.Now().Add(time.Hour); len(sold.Blocks) < 336; from = from.Add(30 * time.Minute) {
+			sold.Blocks = append(sold.Blocks, api.Block{From: from, To: from.Add(30 * time.Minute), Shares: sold.Shares})
+		}
+		const changes = 50
+		for range changes {
+			must(w.authority.SetContract(w.ctx, sold))
+		}
+		whole := must(w.Audit(w.ctx, 0))
+		if len(whole) <= changes {
+			w.Fatalf("the client read %d entries, after %d changes", len(whole), changes)
+		}
+		for query, end := range map[string]bool{"after=0": false, "newest=100": true} {
+			var page []api.AuditEntry
+			w.ok(w.Call(w.ctx, http.MethodGet, "/v1/audit?"+query, nil, &page))
+			size := 0
+			for _, entry := range page[:len(page)-1] {
+				size += len(entry.Action)
+			}
+			if last := page[len(page)-1]; size >= api.AuditPageBytes || (last == whole[len(whole)-1]) != end {
+				w.Errorf("%s gives over %d bytes, up to entry %d of %d", query, size, last.Number, len(whole))
+			}
+		}
+	})
+}
+
 func TestADecisionMadeWithNoQuorumReachesTheAuditLog(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.stop(1, 2, 3, 4, 5)

@@ -3,6 +3,7 @@ package fleetserver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 
 	"prearm/api"
@@ -15,6 +16,8 @@ import (
 // these are indexed by the entry's number.
 
 var auditCall = newCall[AuditQuery, []fleet.AuditEntry]("fleet.audit")
+
+var errPageFull = errors.New("the page is full")
 
 // An AuditQuery asks for one page of the audit log.
 type AuditQuery struct {
@@ -42,11 +45,23 @@ func (s *Server) readAudit(ctx context.Context, _ topology.GroupID, q AuditQuery
 		after = last - q.Newest
 	}
 	var entries []fleet.AuditEntry
+	size := 0
+	// A copy goes on by asking for its last entry again, so a page of one would get it nowhere.
+	full := func() bool { return size >= api.AuditPageBytes && len(entries) >= 2 }
 	err := s.cfg.Shelf.Scan(int64(after+1), int64(min(last, after+api.AuditPage)), math.MaxUint64, func(_ uint64, block []byte) error {
+		for full() {
+			if q.Newest == 0 {
+				return errPageFull
+			}
+			size, entries = size-len(entries[0].Action), entries[1:] // it is the latest that are wanted
+		}
 		var entry fleet.AuditEntry
 		err := json.Unmarshal(block, &entry)
-		entries = append(entries, entry)
+		size, entries = size+len(entry.Action), append(entries, entry)
 		return err
 	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
 	return entries, err
 }

@@ -298,3 +298,25 @@ func TestOnlyAReportOfNoOtherEventMakesADarkRegionUnplaced(t *testing.T) {
 		}
 	}
 }
+
+// After an accepted loss the homes send their reports again, under indexes that the revision has used, and dated a little differently.
+func TestARevisionIsNotReplayedFromReportsThatWereSentAgain(t *testing.T) {
+	dated := crossing - 500
+	f := &madeUpFleet{homes: 10, blocks: 10}
+	f.block = func(home int, add func(int, *checkin.Report)) {
+		add(home, &checkin.Report{Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: dated, Duration: 21 * time.Second, Energy: 5_000_000})
+	}
+	s := f.dips(49_600, 20*time.Second).settler(1)
+	draft, err := s.Draft(t.Context(), f.event(settlement.Wall), nil)
+	if err != nil || delivered(&draft.Revision) != 10 {
+		t.Fatalf("%d homes delivered: %v", delivered(&draft.Revision), err)
+	}
+	replay := func() error { return s.WriteRecords(t.Context(), &draft.Revision, settlement.NewCSV(new(bytes.Buffer))) }
+	if err := replay(); err != nil {
+		t.Fatal(err)
+	}
+	dated += 3
+	if err := replay(); !errors.Is(err, ErrLost) {
+		t.Errorf("other records are served as the revision's, and the error is %v", err)
+	}
+}
