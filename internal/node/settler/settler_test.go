@@ -311,7 +311,9 @@ func TestARevisionIsNotReplayedFromReportsThatWereSentAgain(t *testing.T) {
 	if err != nil || delivered(&draft.Revision) != 10 {
 		t.Fatalf("%d homes delivered: %v", delivered(&draft.Revision), err)
 	}
-	replay := func() error { return s.WriteRecords(t.Context(), &draft.Revision, settlement.NewCSV(new(bytes.Buffer))) }
+	replay := func() error {
+		return s.WriteRecords(t.Context(), &draft.Revision, settlement.NewCSV(new(bytes.Buffer)))
+	}
 	if err := replay(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,10 @@
+# An exclusion went to another dip
+
+- **Status.** Mended.
+- **Found by** a tester of the operator's tools, in the fix of B20.
+- **Symptom.** Two dips were 40 s apart, on a meter that was 40 s slow, and a home was left out of the first. After the true recording it was left out of the second instead, and nothing said so.
+- **Cause.** An old event kept whatever dip overlapped it, and only the rest were paired in order.
+- **Fix.** If a replacement both withdraws and shows events, and any near it has exclusions, overlap and order must agree on every pair. Otherwise it is refused, and says to put the devices back and leave them out again. Order alone would not do: the same events come of a false dip before a true one, and a hidden dip after it. The audit log names each pair whose exclusions a replacement moves.
+- **Test.** `fleet.TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace`, which failed before.
+- **Run again.** In the tester's script the replacement is refused, and the exclusion stays with the first dip.
+- **Cost.** The operator redoes such exclusions by hand. One false event that is replaced by one true dip still hands its exclusions on, now with a line in the audit log.
