@@ -30,19 +30,25 @@ var errNotInForce = errors.New("the fleet group's last change is not yet in forc
 // holders remembers which fleet config each node has said that it holds, since this one started.
 type holders struct {
 	mu sync.Mutex
-	by map[mesh.NodeID]fleet.Edition
+	by map[mesh.NodeID]holding
 }
 
-func (h *holders) note(node mesh.NodeID, held fleet.Edition) {
+// A holding is a node's fleet config, and whether the node had caught up.
+type holding struct {
+	fleet.Edition
+	caughtUp bool
+}
+
+func (h *holders) note(node mesh.NodeID, held holding) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.by == nil {
-		h.by = make(map[mesh.NodeID]fleet.Edition)
+		h.by = make(map[mesh.NodeID]holding)
 	}
 	h.by[node] = held
 }
 
-func (h *holders) all() map[mesh.NodeID]fleet.Edition {
+func (h *holders) all() map[mesh.NodeID]holding {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return maps.Clone(h.by)
@@ -66,13 +72,13 @@ func (n *Node) awaitInForce(edition fleet.Edition, news bool) error {
 }
 
 func (n *Node) isInForce(edition fleet.Edition) bool {
-	holding := 1
+	copies := 1
 	for node, held := range n.holders.all() {
 		if node != n.self.ID && !held.Before(edition) {
-			holding++
+			copies++
 		}
 	}
-	return holding >= fleetConfigQuorum && !n.FleetConfig().Edition().Before(edition)
+	return copies >= fleetConfigQuorum && !n.FleetConfig().Edition().Before(edition)
 }
 
 func (n *Node) hasLaggards(edition fleet.Edition) bool {
@@ -88,6 +94,9 @@ func (n *Node) hasLaggards(edition fleet.Edition) bool {
 // standing says how far this node's fleet config can be trusted. A confirmed change is on three disks,
 // and at most two are old (promise 6). So a node has caught up once no member holds a newer config, or
 // the fleet group's leader has said so. It then stays so until it stops.
+//
+// Three peers that hold nothing newer prove less: two may have missed a change, and the third lost it.
+// So they are made to do only after a blackout, when the caller would find no node that has caught up.
 func (n *Node) standing() apiserver.Standing {
 	own := n.FleetConfig()
 	switch {
@@ -96,17 +105,19 @@ func (n *Node) standing() apiserver.Standing {
 	case n.caughtUp.Load():
 		return apiserver.CaughtUp
 	}
-	members, held, agreeing := own.Topology.Members(), n.holders.all(), 0
+	members, held, agreeing, blackout := own.Topology.Members(), n.holders.all(), 0, true
 	for _, peer := range members {
-		if edition, heard := held[peer.ID]; heard && peer.ID != n.self.ID && !own.Edition().Before(edition) {
+		theirs, heard := held[peer.ID]
+		if heard && peer.ID != n.self.ID && !own.Edition().Before(theirs.Edition) {
 			agreeing++
 		}
+		blackout = blackout && !theirs.caughtUp
 	}
 	if agreeing >= max(len(members)-1, fleetConfigQuorum) {
 		n.caughtUp.Store(true)
 		return apiserver.CaughtUp
 	}
-	if agreeing >= fleetConfigQuorum {
+	if agreeing >= fleetConfigQuorum && blackout {
 		n.compared.Store(true)
 	}
 	if n.compared.Load() {

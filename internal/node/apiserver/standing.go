@@ -17,7 +17,8 @@ type Standing int
 const (
 	// Unchecked is the standing of a node that has just started.
 	Unchecked Standing = iota
-	// Compared says that three other nodes have held no newer config. That may be all that can be had in an outage.
+	// Compared says that three other nodes have held no newer config, and that none had caught up.
+	// That may be all that can be had after a blackout.
 	Compared
 	// CaughtUp says that the config has every change that was confirmed before the node started.
 	CaughtUp

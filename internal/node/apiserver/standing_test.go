@@ -13,6 +13,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/node/nodedir"
+	"prearm/internal/sys/known"
 	"prearm/protocol/unit"
 )
 
@@ -117,6 +118,76 @@ func TestANodeWithAnOldDiskHonoursNoRevokedToken(t *testing.T) {
 			t.Errorf("a token that this node had refused is honoured again, and shown a contract with %d blocks of 1", len(status.Contract.Blocks))
 		}
 		w.bench.Net.Heal()
+	})
+}
+
+// loseARevocation has nodes 1 to 3 alone confirm a revocation, and then stops them. The disks of 1 and 2
+// go back to before it. It returns the token's secret.
+func (w *world) loseARevocation() string {
+	secret := must(w.CreateToken(w.ctx, "stolen", "read")).Secret
+	time.Sleep(2 * time.Second)
+	data := func(id topology.NodeID) string { return nodedir.DataPath(folder, fmt.Sprint("n", id)) }
+	for _, id := range []topology.NodeID{1, 2} {
+		w.stop(id)
+		must(vfs.Clone(w.bench.Disk, w.bench.Disk, data(id), fmt.Sprint("/old", id)))
+		w.start(id)
+		w.awaitHealth()
+	}
+	w.isolate(4, 1, 2, 3)
+	w.isolate(5, 1, 2, 3)
+	time.Sleep(10 * time.Second)
+	w.ok(w.At(0).RevokeToken(w.ctx, "stolen"))
+	w.stop(1, 2, 3)
+	w.bench.Net.Heal()
+	for _, id := range []topology.NodeID{1, 2} {
+		w.ok(w.bench.Disk.RemoveAll(data(id)))
+		must(vfs.Clone(w.bench.Disk, w.bench.Disk, fmt.Sprint("/old", id), data(id)))
+	}
+	return secret
+}
+
+func TestAnOldDiskIsNotBorneOutByNodesThatMissedARevocation(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		stolen := w.with(w.loseARevocation())
+		w.start(1)
+		w.start(2)
+		time.Sleep(10 * time.Second)
+		if _, err := stolen.At(0).Whoami(w.ctx); err == nil {
+			t.Error("the revoked token is honoured again")
+		}
+		must(w.Whoami(w.ctx)) // at a node that never stopped
+	})
+}
+
+// Nothing tells this from TestTheConsoleLogsInWhileTheClusterWaitsAfterABlackout.
+func TestOldDisksHonourNoRevokedTokenAfterABlackout(t *testing.T) {
+	if known.Bug(t, "N8", "honoured again") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		stolen := w.with(w.loseARevocation())
+		w.stop(4, 5)
+		for _, id := range []topology.NodeID{1, 2, 4, 5} {
+			w.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := stolen.At(0).Whoami(w.ctx); err == nil {
+			t.Error("the revoked token is honoured again")
+		}
+	})
+}
+
+func TestAnOldDiskShowsARevokedTokenNoCapacity(t *testing.T) {
+	if known.Bug(t, "N8", "honoured again") {
+		return
+	}
+	inWorld(t, 5, func(w *world) {
+		stolen := w.with(w.loseARevocation())
+		w.start(1)
+		time.Sleep(10 * time.Second)
+		if _, err := stolen.At(0).Capacity(w.ctx); err == nil {
+			t.Error("the revoked token is honoured again")
+		}
 	})
 }
 
