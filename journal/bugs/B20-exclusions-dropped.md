@@ -8,3 +8,4 @@
 - **Tests.** `fleet.TestAnExclusionFollowsItsDipToTheTrueTime`, `TestAnExclusionOutlastsAMergeAndASplit` and `TestAnEventIsNotErasedFromUnderItsExclusions`, which failed before.
 - **Run again.** The tester's script passes: the home is `excluded`.
 - **Cost.** Such a replacement is first tried on a copy of the trace. To erase a false event, its devices must first be put back. A merged event can leave out more than 5,000 devices.
+- **Attacked.** On real nodes, with two dips: right for a meter that is 40 s slow, and wrong for one as slow as the dips are apart. That is [B28](B28-exclusion-went-to-another-dip.md), which another tester also found.

@@ -8,3 +8,4 @@
 - **Tests.** `settlement.TestADipInABriefSilenceIsTheSameWhenItComesLast` and `TestADipInABriefSilenceBesideAClosedEventIsKept` failed before. `TestASparseRecordingIsStillContradicted` is a guard.
 - **Run again.** Both of the tester's cases pass on real processes, and none of its 40 random orders differs, where 3 did.
 - **Cost.** The books gain a list, and up to 400 samples for each of the newest 1,024 silences. An older silence counts as posted, as before.
+- **Attacked.** On real nodes, 75 random traces were posted whole and in shuffled pieces, 50 of them with statements closed in between. The events never differed.

@@ -8,3 +8,4 @@
 - **Test.** `settlement.TestOldRecordingsStandHoweverManyFollow`, which failed before. `TestCalmAndHolesAreForgotten` has the same trace and limit for each hole, but in larger posts.
 - **Run again.** The tester's script passes, though its 260 stretches are now within the list.
 - **Cost.** Up to 1.6 million more samples are kept, and with the list full a post takes some milliseconds. Calm that is older than the list counts as a hole.
+- **Attacked.** Only by reading, which found nothing.

@@ -7,3 +7,4 @@
 - **Test.** `virtual.TestARotationOnSlowDisksLapsesNobody` fails without the fix, at 0.55 s and at 1 s.
 - **Run again.** Five real nodes, with 0.6 s added to each of the leader's syncs: before, the epoch ran to 13 and no node held a secret. Now it goes to 2, and all five hold both. The review's tests pass too.
 - **Cost.** None found. The proposed secret is only in memory, so if its maker dies first the next leader makes another, as before.
+- **Attacked.** Five real nodes rotated with syncs of 0.9 s on the followers and 1.4 s on all, and with the maker killed as it saved the secret (0.6 s on it, and 0.8 s on all). The old secret always stayed, and the rest agreed on a new one. At 1.4 s the rotation answers 503, and then happens. The review's script passes.

@@ -8,3 +8,4 @@
 - **Test.** `multiraft.TestASeatThatMissesASkipKeepsNothingOfTheEntry` fails without the fix.
 - **Run again.** The review's test passes. Of its random runs, over 860 seeds passed once each, and its seeds 139 and 1735 five times each. Seed 1837 still failed in 3 of 275 runs.
 - **Cost.** A seat applies nothing while it saves a chunk of history. It may lose expired blocks a little sooner, if the leader has pruned them. The wire is as it was.
+- **Attacked.** Only by reading, which found nothing beyond N15.

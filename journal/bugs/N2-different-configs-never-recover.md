@@ -10,3 +10,4 @@
 - **Run again.** Five real nodes, of which one misses a change and three then lose their disks: before, nothing had moved after a minute. Now the guide's steps make the cluster whole. The review's four tests and both guards pass.
 - **Cost.** An offer between nodes and `fleet-config.json` carry signatures. One stolen node can bring another to a newer true config, but to no older or forged one.
 - **What failed.** The review's trial fix took a proof from one peer on an empty disk too, and ordered configs by epoch alone. One thief, or one disk that had been given up, could then revive a revoked token.
+- **Attacked.** The review's script passes on real nodes. Three real disks ran 15 configs ahead, were given up, and came back together after a revocation: no node's `whoami` took the token, or listed the lost ones. A thief was tried only by reading.

@@ -7,3 +7,4 @@
 - **Test.** `multiraft.TestAReadThatFailsAtStartDeletesNoSavedEntry` fails without the fix, with three nodes.
 - **Run again.** The review's test passes, with two nodes and with three.
 - **Cost.** A node with a sector of log that can never be read no longer mends itself. It stops, and must be started on an empty folder.
+- **Attacked.** A real node was started with one `EIO` at each of 17 places in the reading of its fleet log, and at the opening and reading of its votes, list of segments, owner and fleet config. Each time it stopped, and no log was cut. With unreadable secrets it runs, and keeps the file. Snapshots and the archive were not tried.

@@ -9,3 +9,4 @@
   An empty node takes no fleet config from one peer, [on purpose](N2-different-configs-never-recover.md), so a lone disk needs `prearm recover`. The guide now says so.
 - **Cost.** Two nodes that lie inside Raft can have the others emptied, where it took three. With one good disk the operator gives the decision twice.
 - **What failed.** The review's trial fix counted what peers had applied, and always needed two, so it waited for a dead node.
+- **Attacked.** On real nodes, three disks that had been given up came back together. They were emptied, and the cluster then waited, since three disks were again lost. A second `--accept-loss` made it whole at once, with what had been confirmed since the first. So the operator decides twice even with two good disks.

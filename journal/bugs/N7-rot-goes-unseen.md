@@ -8,3 +8,4 @@
 - **Run again.** The review's test passes. It was not run on real processes, nor with a large archive.
 - **Cost.** Up to 4 MB a second of reading, so a pass over 100 GB takes 7 hours. A node that restarts more often than a pass takes never reads the end. Rot that was harmless now stops a node, so three nodes with some stop the cluster, 10 minutes after each start.
 - **What failed.** With the scrub alone, a file that was gone at the start made Pebble panic at the first read, past the shield of [N13](N13-pebble-panics-on-blob-files.md). So the start checks for it.
+- **Attacked.** Only by reading, which found nothing.

@@ -1,12 +1,16 @@
 # N8: a node with an old disk honoured a revoked token
 
-- **Status.** Mended. Found by the review of 4872d94.
+- **Status.** Mended in part. Found by the review of 4872d94.
 - **Symptom.** A node that was rolled back, and came up cut off, served its old contract, and took a token that it had earlier refused.
 - **Cause.** The API trusted the fleet config on the disk from the first moment, though a node cannot tell whether its disk is old.
-- **Fix.** A node has a *standing* (`apiserver/standing.go`). Until three others have shown no newer config, it answers no read but `cluster`, `capacity`, `clock` and `/metrics`.
-  It shows `contract`, `tokens` and `keys` only once every other node has, or the fleet group's leader. It then keeps that standing until it stops.
-- **Tests.** `apiserver.TestANodeWithAnOldDiskHonoursNoRevokedToken` fails without the fix. `TestANodeThatNeverRestartedAnswersWithoutAQuorum` and `TestTheConsoleLogsInWhileTheClusterWaitsAfterABlackout` are guards.
-- **Run again.** The review's test and both guards pass. The trial of old disks on real processes was not run for this page.
+- **Fix.** A node has a *standing* (`apiserver/standing.go`). Until every other node has shown no newer config, or the fleet group's leader has, it answers no read but `cluster`, `capacity`, `clock` and `/metrics`.
+  After a blackout, when no peer has caught up either, three are enough, except for `contract`, `tokens` and `keys`. It then keeps that standing until it stops.
+- **Tests.** `apiserver.TestANodeWithAnOldDiskHonoursNoRevokedToken` and `TestAnOldDiskIsNotBorneOutByNodesThatMissedARevocation` fail without the fix. `TestANodeThatNeverRestartedAnswersWithoutAQuorum` and `TestTheConsoleLogsInWhileTheClusterWaitsAfterABlackout` are guards.
+- **Run again.** The review's test and both guards pass. So does the trial of old disks on real processes, with the seed that had failed (7710131), run once.
 - **Cost.** After a blackout in which two nodes stay down, the console cannot log in, though `prearm status` works. With one down, `contract show` waits for a leader.
+  While a node is down and the fleet group has no leader, one must log in at a node that did not restart, if there is one. An offer between nodes says whether its sender has caught up.
 - **What is left.** Those four reads take any token on the old disk, since they are how an operator learns why the node waits. A node that is merely cut off does the same.
+  And after a blackout three peers can still be wrong. Nothing tells that from a blackout with sound disks, after which the console must log in.
+  `TestAnOldDiskShowsARevokedTokenNoCapacity` and `TestOldDisksHonourNoRevokedTokenAfterABlackout` are expected to fail. Either can be ended only by giving up the promise that these calls need no quorum.
 - **What failed.** The review's trial fix asked for a quorum at the first request, so nodes that had never restarted refused calls in an outage.
+- **Attacked.** The first fix always took three peers' word. A tester of the core broke it on real processes: two peers had missed the revocation, and the third had lost its disk. That script now gets 503 for `whoami` and `frequency`, and still 200 for `capacity`. Nobody else has attacked the second fix.

@@ -10,3 +10,4 @@
 - **Run again.** The review's test passes in all four forms, and so does its guard.
 - **Cost.** A start reads the log once more.
 - **What failed.** The review's trial fix held the whole log in memory.
+- **Attacked.** Only by reading, which found nothing beyond N15.

@@ -8,3 +8,4 @@
 - **Run again.** Six real nodes lose a zone, and one of its nodes is replaced. The review's test and its guard pass.
 - **Cost.** Each confirmation is a commit, which must end within 5 s; that was not tried on slow disks. With over five nodes, a thief that lies inside Raft needs two of the fleet group's seats cut off with it, where it needed half of all nodes.
 - **What failed.** The review's trial fix took any three nodes' word, so a thief and two that were out of date got a directory signed.
+- **Attacked.** The review's script passes on six real nodes. The rest was only read.
