@@ -8,4 +8,4 @@
 - **Tests.** `node.TestAnExportGoesPastARevisionWhoseReportsWereLost` and `fleet.TestARevisionOfAnEarlierEpochIsMadeAgainBeforeItIsClosed`, which failed before.
 - **Run again.** In the tester's script the export now succeeds. The script still exits 1, since it also wants the lost revision to be readable.
 - **Cost.** Revisions gain a field. After a restore or an accepted loss, each open statement must be settled once more. The lost revision's records stay lost, as the operator accepted: reopen it, to settle what homes have sent again.
-- **Attacked.** Only by reading. *Any* difference from a revision's totals is taken for a loss, even if no epoch has begun since. So a fault in replaying would also give `lost.txt`, and then deletion. No such fault is known, and the export still has the reports that remain.
+- **Attacked.** Here only by reading: *any* difference from a revision was taken for a loss. That was mended with [B27](B27-closed-revision-served-with-other-bytes.md).

@@ -8,3 +8,4 @@
 - **Test.** `fleet.TestAnExclusionIsNotGivenToADipThatTakesAnothersPlace`, which failed before.
 - **Run again.** In the tester's script the replacement is refused, and the exclusion stays with the first dip.
 - **Cost.** The operator redoes such exclusions by hand. One false event that is replaced by one true dip still hands its exclusions on, now with a line in the audit log.
+- **Attacked.** On real nodes, two dips 120 s apart are refused for a meter that is 120 s slow.
