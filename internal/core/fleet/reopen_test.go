@@ -102,3 +102,22 @@ func TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed(t *test
 		t.Errorf("the whole dip of two minutes was posted, and the event lasts %v, with %+v unmeasured", c.Event.End.Sub(c.Event.Start), c.Unmeasured)
 	}
 }
+
+// The survivors of an accepted loss had lagged, so shard 1's log is now shorter than the last revision's cut of it.
+func TestAnEventIsSettledAgainFromALogThatALossHasShortened(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(time.Minute))
+	g.must(Command{Revise: g.shortened(1000, g.cut(1, 1, 1, 1))})
+	g.refuses(Command{Revise: g.shortened(10, g.cut(1, 2, 1, 1))}, "holds reports that this one would not")
+
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
+	g.refuses(Command{Revise: g.shortened(10, g.cut(1, 1, 1))}, "every shard can be heard")
+	g.must(Command{Revise: g.shortened(10, g.cut(1, 1, 1, 1))})
+	g.must(Command{Close: g.closing(1, 2)})
+}
+
+// shortened makes a revision one of the present epoch, whose first cut is at the given index.
+func (g *group) shortened(through uint64, r *settlement.Revision) *settlement.Revision {
+	r.Epoch, r.Cuts[0].Through = g.Config.Epoch, through
+	return r
+}

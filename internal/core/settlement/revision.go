@@ -108,10 +108,11 @@ func (r *Revision) Same(other *Revision) bool {
 		slices.EqualFunc(r.Cuts, other.Cuts, func(a, b Cut) bool { return a.Shard == b.Shard && a.Totals == b.Totals })
 }
 
-// Covers reports whether r has read every shard that an earlier revision did, at least as far.
+// Covers reports whether r has read every shard that an earlier revision did, at least as far. Across a new epoch
+// indexes say nothing, since a restore or an accepted loss may have shortened the logs.
 func (r *Revision) Covers(earlier *Revision) bool {
 	return !slices.ContainsFunc(earlier.Cuts, func(old Cut) bool {
 		cut, ok := r.Cut(old.Shard)
-		return !ok || cut.Through < old.Through
+		return !ok || cut.Through < old.Through && r.Epoch <= earlier.Epoch
 	})
 }
