@@ -145,6 +145,7 @@ type Keys struct {
 	Authority checkin.PublicKey `json:"authority" doc:"The key that signs the directory."`
 	Directory []byte            `json:"directory" doc:"The authority's signed list of nodes, as homes are given it."`
 	Serial    uint64            `json:"serial" doc:"The directory's."`
+	Skip      uint64            `json:"skip,omitempty" doc:"How many serials after it the next directory must skip, since an accepted loss may have undone their use."`
 	Nodes     []directory.Node  `json:"nodes" doc:"What the directory lists."`
 	Secrets   []Secret          `json:"secrets" doc:"Those that are good now, oldest first."`
 }

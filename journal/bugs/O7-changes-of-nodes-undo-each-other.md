@@ -8,4 +8,4 @@
 - **Tests.** `apiserver.TestTwoChangesOfTheNodesAtOnceDoNotUndoEachOther`, `TestAnInterruptedReplacementCanBeRepeatedAfterAnother` and `TestAReplacedThiefIsSignedForByNoSlowerCommand` fail with the fix taken out.
 - **Run again.** `operator-two-replacements.sh` exits 0 on real nodes. The review's two tests pass. So does its guard, once its thief is taught to read the new field.
 - **Cost.** `follows` is new in the API and in the fleet group's log.
-- **Attacked.** `operator-two-replacements.sh` exits 0 on real processes, and the review's tests and guards pass. On real processes an accepted loss made the authority sign one serial twice: [O31](O31-serial-signed-twice.md). By reading, a slow command that itself tells of a theft does sign a later directory: [S31](S31-thief-hid-that-a-change-was-overtaken.md).
+- **Attacked.** `operator-two-replacements.sh` exits 0 on real processes, and the review's tests and guards pass. On real processes an accepted loss made the authority sign one serial twice: [O31](O31-serial-signed-twice.md), since mended. By reading, a slow command that itself tells of a theft does sign a later directory: [S31](S31-thief-hid-that-a-change-was-overtaken.md).

@@ -26,6 +26,11 @@ const (
 	// maxSecrets bounds the secrets that are good at once; the oldest is dropped. So even if
 	// restarts keep resetting the RetirementDelay, no secret outlives four rotations.
 	maxSecrets = 4
+
+	// serialsPerLoss is more changes of the nodes than one accepted loss can be expected to take back.
+	serialsPerLoss = 100
+	// MaxSkip bounds [Keys.Skip], so that no stolen node can use it to drive serials past that of a theft.
+	MaxSkip = 5 * serialsPerLoss
 )
 
 // Keys is the public side of what protects the devices' traffic. The secrets
@@ -36,6 +41,9 @@ type Keys struct {
 	Directory []byte
 	// LastTheft is a copy of the Directory's, so that reading it needs no check of a signature.
 	LastTheft uint64 `json:",omitempty"`
+	// Skip is how many serials after the Directory's are not to be used. An accepted
+	// loss may have taken back directories that had them, and that homes still hold.
+	Skip uint64 `json:",omitempty"`
 
 	// Secrets are those that are good now, oldest first. Nodes destroy any other.
 	Secrets []SecretName
@@ -145,11 +153,14 @@ func (s *State) publish(signed []byte, follows uint64) (string, *Refusal) {
 	case err != nil:
 	case next.Serial <= held.Serial:
 		return "", refuse(Conflict, "directory %d is no newer than the cluster's %d: sign another", next.Serial, held.Serial)
+	case next.Serial <= held.Serial+min(s.Config.Keys.Skip, MaxSkip):
+		return "", refuse(Conflict, "homes may hold another directory %d, from before the accepted loss: sign another", next.Serial)
 	case follows != 0 && follows != held.Serial:
 		return "", refuse(Conflict, "directory %d would undo directory %d, which was signed meanwhile: sign another", next.Serial, held.Serial)
 	}
 	keys := s.changeKeys()
 	keys.Directory = signed
+	keys.Skip = 0
 	keys.Wanted = true
 	gateways := make([]string, len(next.Nodes))
 	for i, n := range next.Nodes {

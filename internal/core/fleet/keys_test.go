@@ -62,6 +62,26 @@ func TestADirectoryNeverGoesBack(t *testing.T) {
 	g.refuses(publish(1), "no newer")
 }
 
+func TestAnAcceptedLossBarsTheSerialsThatItMayHaveTakenBack(t *testing.T) {
+	g, authority := founded(t), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	g.Config.Keys.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+	publish := func(serial uint64) Command {
+		return Command{Publish: directory.Directory{Serial: serial, Nodes: []directory.Node{{ID: 1}}}.Sign(authority).Signed}
+	}
+	g.must(publish(1))
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}}) // a shard holds no directory
+	g.must(publish(2))
+	g.must(Command{Loss: &Loss{Number: 1}})
+	g.refuses(publish(3), "before the accepted loss")
+	g.must(Command{Loss: &Loss{Number: 2}})
+	g.refuses(publish(202), "before the accepted loss")
+	g.must(publish(203))
+	g.must(publish(204))
+
+	g.Config.Keys.Skip = 1 << 60 // as a stolen leader might, to keep its replacement out
+	g.must(publish(205 + MaxSkip))
+}
+
 func TestAContractOutsideTheEnvelopeIsRefused(t *testing.T) {
 	g := founded(t)
 	g.Config.Envelope.Lease = 5 * time.Minute

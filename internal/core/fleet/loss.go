@@ -41,10 +41,12 @@ func (s *State) answerLoss(l *Loss) string {
 	if l.Config != nil && l.Config.Newer(s.Config) {
 		s.adopt(l.Config)
 	}
+	next := s.Config.next()
 	if l.Group == topology.Fleet {
 		s.NamesInDoubt = true
+		next.Keys.Skip = min(next.Keys.Skip+serialsPerLoss, MaxSkip)
+		next.Keys.Revision++
 	}
-	next := s.Config.next()
 	next.Epoch++
 	next.Rollout = next.Rollout.relearn(s.Time)
 	next.Losses = map[topology.GroupID]uint64{}

@@ -50,7 +50,7 @@ func (s *Server) keys() (api.Keys, error) {
 		return api.Keys{}, err
 	}
 	return api.Keys{
-		Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Nodes: listed.Nodes,
+		Authority: keys.Authority, Directory: keys.Directory, Serial: listed.Serial, Skip: keys.Skip, Nodes: listed.Nodes,
 		Secrets: each(keys.Secrets, func(name fleet.SecretName) api.Secret { return api.Secret{Epoch: name.Epoch, Made: timeOf(name.Made)} }),
 	}, nil
 }

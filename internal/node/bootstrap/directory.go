@@ -37,11 +37,25 @@ func successor(before *directory.Directory, nodes []directory.Node) directory.Di
 	return next
 }
 
+// A head is the last directory that a running cluster holds, and the serials to skip after it: see [fleet.Keys.Skip].
+type head struct {
+	*directory.Directory
+	skip uint64
+}
+
+// next returns the successor that the cluster will take. It still stays below any overriding serial. So if an accepted
+// loss took back the news of a theft, no ordinary change makes homes trust the thief again.
+func (h head) next(nodes []directory.Node) directory.Directory {
+	next := successor(h.Directory, nodes)
+	next.Serial += min(h.skip, fleet.MaxSkip)
+	return next
+}
+
 // overriding returns the serial of a directory that must displace all others: a new or restored cluster's, or
-// one that tells of a theft. It is above any successor of before. It is also at least the time in
+// one that tells of a theft. It is above any successor of before, whatever that skips. It is also at least the time in
 // milliseconds, and so above any that was signed since an old backup.
 func overriding(before *directory.Directory) uint64 {
-	return max(uint64(time.Now().UnixMilli()), before.Serial+2)
+	return max(uint64(time.Now().UnixMilli()), before.Serial+fleet.MaxSkip+2)
 }
 
 func (a Authority) sign(d directory.Directory) []byte { return d.Sign(a.SigningKey.Private()).Signed }

@@ -49,12 +49,12 @@ type Change struct {
 // authority's powers. If the node replaces one that was stolen, the secrets are then destroyed.
 // After a failure, admit the same node again.
 func (a Authority) Admit(ctx context.Context, c *client.Client, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
-	return a.inTurn(ctx, c, func(last *directory.Directory) (Change, error) { return a.admit(ctx, c, last, newcomer, disk, dir) })
+	return a.inTurn(ctx, c, func(last head) (Change, error) { return a.admit(ctx, c, last, newcomer, disk, dir) })
 }
 
 // inTurn makes a change to the last directory. If another operator's gets in first, the cluster refuses
 // this one, which is then made again from theirs.
-func (a Authority) inTurn(ctx context.Context, c *client.Client, change func(last *directory.Directory) (Change, error)) (Change, error) {
+func (a Authority) inTurn(ctx context.Context, c *client.Client, change func(last head) (Change, error)) (Change, error) {
 	for turn := 1; ; turn++ {
 		last, err := a.lastDirectory(ctx, c)
 		if err != nil {
@@ -67,7 +67,7 @@ func (a Authority) inTurn(ctx context.Context, c *client.Client, change func(las
 	}
 }
 
-func (a Authority) admit(ctx context.Context, c *client.Client, last *directory.Directory, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
+func (a Authority) admit(ctx context.Context, c *client.Client, last head, newcomer api.JoinRequest, disk vfs.FS, dir string) (Change, error) {
 	change := Change{Kept: except(last.Nodes, newcomer.Name, newcomer.Replaces), Removed: last.Named(newcomer.Replaces)}
 	if signed := cmp.Or(change.Removed, last.Named(newcomer.Name)); signed != nil {
 		newcomer.Gateway = cmp.Or(newcomer.Gateway, signed.UDP)
@@ -85,7 +85,7 @@ func (a Authority) admit(ctx context.Context, c *client.Client, last *directory.
 		if err != nil {
 			return err
 		}
-		return a.checkAdmission(admission, newcomer, last)
+		return a.checkAdmission(admission, newcomer, last.Directory)
 	}, func(ctx context.Context, one *client.Client, _ api.Keys) bool {
 		cluster, err := one.Cluster(ctx)
 		return err == nil && slices.EqualFunc(cluster.Nodes, admission.Topology.Members(), sameNode)
@@ -96,13 +96,13 @@ func (a Authority) admit(ctx context.Context, c *client.Client, last *directory.
 
 	added, _ := admission.Topology.Node(admission.Node)
 	change.Added = new(a.listing(added))
-	next := successor(last, append(slices.Clone(change.Kept), *change.Added))
+	next := last.next(append(slices.Clone(change.Kept), *change.Added))
 	if newcomer.Stolen {
-		next.Serial = overriding(last)
+		next.Serial = overriding(last.Directory)
 		next.LastTheft = next.Serial
 	}
 	change.Serial = next.Serial
-	if err := nodes.publish(ctx, a.sign(next), last); err != nil {
+	if err := nodes.publish(ctx, a.sign(next), last.Directory); err != nil {
 		return Change{}, fmt.Errorf("%s was added, but homes may not have been told: %w; run the same command again", added.Name, err)
 	}
 	return change, a.WriteIdentity(disk, dir, admission.Topology, admission.Node)
@@ -129,10 +129,10 @@ func sameNode(shown api.Node, n topology.Node) bool {
 // Dismiss removes a drained node, and signs a directory without it. The client
 // must have the authority's powers. After a failure, dismiss the node again.
 func (a Authority) Dismiss(ctx context.Context, c *client.Client, name string) (Change, error) {
-	return a.inTurn(ctx, c, func(last *directory.Directory) (Change, error) { return a.dismiss(ctx, c, last, name) })
+	return a.inTurn(ctx, c, func(last head) (Change, error) { return a.dismiss(ctx, c, last, name) })
 }
 
-func (a Authority) dismiss(ctx context.Context, c *client.Client, last *directory.Directory, name string) (Change, error) {
+func (a Authority) dismiss(ctx context.Context, c *client.Client, last head, name string) (Change, error) {
 	change := Change{Kept: except(last.Nodes, name), Removed: last.Named(name)}
 	nodes := committee{c, change.Kept}
 	err := nodes.take(ctx, func(one *client.Client) error {
@@ -144,9 +144,9 @@ func (a Authority) dismiss(ctx context.Context, c *client.Client, last *director
 	if err != nil {
 		return Change{}, err
 	}
-	next := successor(last, change.Kept)
+	next := last.next(change.Kept)
 	change.Serial = next.Serial
-	return change, nodes.publish(ctx, a.sign(next), last)
+	return change, nodes.publish(ctx, a.sign(next), last.Directory)
 }
 
 func except(nodes []directory.Node, names ...string) []directory.Node {
@@ -155,7 +155,7 @@ func except(nodes []directory.Node, names ...string) []directory.Node {
 
 // lastDirectory returns the last directory that the authority signed. A node can offer an older
 // one, so this is the newest that any node offers, once that is confirmed.
-func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (*directory.Directory, error) {
+func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (head, error) {
 	var offered []*directory.Directory
 	var failure error
 	for result := range callAll(ctx, c, c.Addresses(), a.fetchDirectory) {
@@ -168,32 +168,38 @@ func (a Authority) lastDirectory(ctx context.Context, c *client.Client) (*direct
 		}
 	}
 	if len(offered) == 0 {
-		return nil, failure
+		return head{}, failure
 	}
 	newest := slices.MaxFunc(offered, func(a, b *directory.Directory) int { return cmp.Compare(a.Serial, b.Serial) })
 	return a.confirmNewest(ctx, c, newest)
 }
 
 // confirmNewest returns a directory that its own nodes know to be the newest: this one, or a later one that they show.
-func (a Authority) confirmNewest(ctx context.Context, c *client.Client, newest *directory.Directory) (*directory.Directory, error) {
+// It takes the greatest skip that any shows, so that no one node can hide a loss.
+func (a Authority) confirmNewest(ctx context.Context, c *client.Client, newest *directory.Directory) (head, error) {
 	for range maxTurns {
 		var later atomic.Pointer[directory.Directory]
+		var mu sync.Mutex
+		var skip uint64
 		agreed := committee{c, newest.Nodes}.agree(ctx, func(_ context.Context, _ *client.Client, keys api.Keys) bool {
 			held, err := directory.Open(a.SigningKey.Public(), keys.Directory)
 			if err == nil && held.Serial > newest.Serial {
 				later.Store(held)
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			skip = max(skip, keys.Skip)
 			return err == nil
 		})
 		if !agreed {
 			break
 		}
 		if later.Load() == nil {
-			return newest, nil
+			return head{newest, skip}, nil
 		}
 		newest = later.Load()
 	}
-	return nil, fmt.Errorf("directory %d may not be the newest, as %w", newest.Serial, errNoMajority)
+	return head{}, fmt.Errorf("directory %d may not be the newest, as %w", newest.Serial, errNoMajority)
 }
 
 func (a Authority) fetchDirectory(ctx context.Context, one *client.Client) (*directory.Directory, error) {

@@ -2,8 +2,10 @@ package bootstrap
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"testing"
+	"time"
 
 	"prearm/api"
 	"prearm/api/client"
@@ -24,6 +26,16 @@ func TestOneNodeCannotHideThatAChangeWasOvertaken(t *testing.T) {
 		}, nil)
 		if problem, _ := errors.AsType[*api.Problem](err); problem == nil || problem.Status != http.StatusConflict {
 			t.Errorf("with the thief in place %d, got %#v", thief, err)
+		}
+	}
+}
+
+// A thief may claim any skip, and the authority's clock may be behind the last serial.
+func TestNoSkipLiftsAnOrdinaryChangeOverATheft(t *testing.T) {
+	last := &directory.Directory{Serial: uint64(time.Now().Add(time.Hour).UnixMilli())}
+	for _, skip := range []uint64{0, 100, 1 << 40, math.MaxUint64} {
+		if got := (head{last, skip}).next(nil).Serial; got <= last.Serial || got >= overriding(last) {
+			t.Errorf("with a skip of %d, directory %d follows %d, where a theft gets %d", skip, got, last.Serial, overriding(last))
 		}
 	}
 }

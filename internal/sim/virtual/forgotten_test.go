@@ -150,14 +150,8 @@ func TestARestorePublishesNoCoverOfAContractThatHasEnded(t *testing.T) {
 	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
 }
 
-// A node is added while two are down. The cluster goes on from those two, and another node is added.
-func TestADirectoryAfterAnAcceptedLossIsNewerThanOneThatWasLost(t *testing.T) {
-	depth.SkipUnlessLong(t)
-	t.Parallel()
-	if known.Bug(t, "O31", "is no newer than the lost") {
-		return
-	}
-	var lost, later bootstrap.Change
+// addAroundALoss adds a node while two are down. The cluster goes on from those two, and another node is added.
+func addAroundALoss(t *testing.T) (lost, later bootstrap.Change) {
 	sign := func(i int, made *bootstrap.Change) chore {
 		return func(o *operator) error {
 			return o.insist(30*time.Second, func() (err error) {
@@ -173,7 +167,27 @@ func TestADirectoryAfterAnAcceptedLossIsNewerThanOneThatWasLost(t *testing.T) {
 	s := parsed(t, `{name: lost-directory, duration: 90s, contract: {lease: 12s}, regions: [{name: north, devices: 20, mw: 0.01}]}`)
 	play(t, s, powerLoss, at(5*time.Second), on(kill, 3, 4), at(10*time.Second), sign(5, &lost),
 		at(30*time.Second), on(destroy, 0, 1, 2), on(start, allFive...), at(45*time.Second), accept, at(60*time.Second), sign(6, &later))
-	if later.Serial != 0 && later.Serial <= lost.Serial {
+	if lost.Added == nil || later.Added == nil {
+		t.Fatal("a node was not added")
+	}
+	return lost, later
+}
+
+func TestADirectoryAfterAnAcceptedLossIsNewerThanOneThatWasLost(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if lost, later := addAroundALoss(t); later.Serial <= lost.Serial {
 		t.Errorf("directory %d is no newer than the lost %d, so no home will fetch it", later.Serial, lost.Serial)
+	}
+}
+
+func TestANodeAddedAfterAnAcceptedLossHasAKeyOfItsOwn(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "O40", "has the key of the forgotten") {
+		return
+	}
+	if lost, later := addAroundALoss(t); later.Added.Key == lost.Added.Key {
+		t.Errorf("%s has the key of the forgotten %s", later.Added.Name, lost.Added.Name)
 	}
 }
