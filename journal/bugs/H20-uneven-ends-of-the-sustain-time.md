@@ -1,7 +1,9 @@
 # H20: load comes back a little too fast after the sustain time
 
-- **Status.** Open. No fix has been tried yet.
+- **Status.** Open. One fix was tried, and did not help.
 - **Symptom.** Held to the promised 2.5% of the contract a second, `TestScenarios/just-outlasted` passed at 2.46% and failed at 2.51%, with 12,000 homes. It had always allowed 3%.
 - **Cause.** A response that outlasts the sustain time ends at a moment that the home's id fixes. A perfect ramp from 105% is 2.33% a second, and chance adds to that. A shard evens out restore slots, but not these moments.
 - **Test.** `virtual.TestLoadComesBackNoFasterThanPromisedAfterTheSustainTime` is expected to fail. It has 400 homes, so that it does so every time.
-- **What is left to try.** Let the shard choose between two moments, as it does between two slots. [That gives a thief more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time).
+- **The attempt that failed.** A home took its moment from the restore slot that its shard had chosen, shifted round the 45 s to fit the sustain time. With 400 homes load came back at 3.4% to 3.6% a second in five runs, where it had been 2.7% to 2.8%.
+  With 12,000 it was 2.49%, in one run. Why the small fleet did worse was not found. The change was dropped.
+- **What is left to try.** Let the shard choose between two moments, and even those out apart from the slots. That needs a new field in each plan. [That gives a thief more to aim with](../restoring.md#a-dip-that-ends-near-the-sustain-time).

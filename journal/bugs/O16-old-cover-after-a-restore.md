@@ -5,5 +5,7 @@
 - **Cause.** A region that is learning publishes the most that it can be covering, and a change of contract cannot finish while any shard is learning.
 - **Test.** `virtual.TestARestorePublishesNoCoverOfAContractThatHasEnded` is expected to fail.
 - **Why it was left.** A response that began on the old loan may run for its sustain time. The restored shard has forgotten its loans, and does not know whether the grid has been calm.
-  To publish the new cover would understate the limit in just that case, and the present figure errs on the safe side. No change was tried.
-- **What is left to try.** Lower the figure once every forgotten plan of the old contract must have ended, which can be sooner than the end of the learning.
+  To publish the new cover would understate the limit in just that case, and the present figure errs on the safe side.
+- **The attempt that failed.** A learning region published the cover of the contract that is ordered. The expected failure then passed. But where a dip had begun on a loan of 25 kW, and the share was lowered in it, the restored cluster published 15 kW.
+  That broke promise 5: 129,125 W were in force, against a limit of 128,110 W. The change was dropped, and `virtual.TestARestorePublishesALoanThatResponsesStillHold` keeps that case.
+- **What is left to try.** Lower the figure once every forgotten plan of the old contract must have ended, which can be sooner than the end of the learning. That would shorten the fault and not end it: in its first moments a restored cluster has heard no home.

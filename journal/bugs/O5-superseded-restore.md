@@ -8,5 +8,9 @@
 - **Run again.** `operator-restore-order.sh`, on real nodes, **still exits 1**. Its first warning is the new one.
 - **Why the nodes cannot mend it.** The earlier restore's folders hold only what the authority signed before the later restore. So do the folders of a cluster that was stolen and then replaced by a restore.
   A home that believed the first would believe the second (promise 9). Only a new signature tells them apart, and the authority is off line. That holds for homes that never go back to an older directory; it does not show that they could not safely do so.
-- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step. Or a home that long hears none of its nodes could take an older directory, if it knows of no theft since that.
+- **What is left to try.** A command that signs a running cluster's directory again. It would save the second restore, but not the operator's step.
+- **The attempt that failed.** After 50 unanswered sends, a home took any directory that was no older than the last theft it knew of. The expected failure then passed, and so did the client's tests of declared thefts.
+  But at the 51st try a home believed the nodes of a cluster that an ordinary restore had replaced. Whoever finds such a machine and can drop a home's packets would command that home. A shortfall that is warned of, and has a remedy, is the lesser harm, so the change was dropped.
+  `handshake.TestNoSilenceMakesAHomeBelieveARetiredCluster` keeps that case. This shows that one fix is unsafe, not that all are.
+  *By reasoning only:* to allow just directories that the home has never held would still leave an abandoned restore's folders good for ever, and two restores that both ran could each arm the whole contract.
 - **Attacked.** On real processes the warning came. `cluster replace --stolen` on the earlier restore, which signs a newer directory, also ended the shortfall, with no second restore. The warning stays for up to a minute after that, and also came after an accepted loss that undid a change of the nodes. The proof above has a gap: see the [verdict](checker.md#proofs-that-no-fix-is-possible).

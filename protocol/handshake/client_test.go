@@ -122,6 +122,22 @@ func TestAStolenNodeIsNotBelievedAgain(t *testing.T) {
 	}
 }
 
+// No theft was declared, but the machines of a cluster that a restore replaced may be anywhere.
+func TestNoSilenceMakesAHomeBelieveARetiredCluster(t *testing.T) {
+	retired, restored := newCluster(5), newCluster(5)
+	restored.Authority = retired.Authority
+	restored.Directory = directory.Directory{Serial: 2, Nodes: restored.Directory.Nodes}.Sign(restored.Authority.Private())
+	client := newClient(retired, handshake.Kept{})
+	if !getsIn(client, asking(retired, checkin.Reply{})) || !getsIn(client, asking(restored, checkin.Reply{})) {
+		t.Fatal("it did not follow the restore")
+	}
+	for try := range 100 {
+		if getsIn(client, asking(retired, checkin.Reply{})) {
+			t.Fatalf("the retired cluster was believed at try %d", try)
+		}
+	}
+}
+
 func TestANewCredentialBelievesNoOlderDirectory(t *testing.T) {
 	stolen := newCluster(5)
 	client := newClient(afterTheft(stolen), handshake.Kept{Directory: stolen.Directory})

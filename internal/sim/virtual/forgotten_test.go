@@ -191,3 +191,16 @@ func TestANodeAddedAfterAnAcceptedLossHasAKeyOfItsOwn(t *testing.T) {
 		t.Errorf("%s has the key of the forgotten %s", later.Added.Name, lost.Added.Name)
 	}
 }
+
+// North covers for south when a dip begins, and its share is lowered in the dip. The restored cluster has
+// forgotten the loan, on which responses still run. So it may not publish the new contract's cover (promise 5).
+func TestARestorePublishesALoanThatResponsesStillHold(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := parsed(t, `{name: loan-in-a-dip, duration: 75s, contract: {lease: 12s},
+  regions: [{name: north, devices: 200, mw: 0.1}, {name: south, devices: 150, mw: 0.1}], amendments: [{at: 32s, mw: {north: 0.06}}],
+  frequency: {points: [[0s, 50], [30s, 50], [31s, 49.6], [70s, 49.6], [71s, 50]]},
+  faults: [{at: 3s, do: cut_region, region: south, for: 70s}]}`)
+	o := play(t, s, powerLoss, at(40*time.Second), backUp, at(42*time.Second), on(destroy, allFive...), restore, on(start, allFive...))
+	o.demand(t, o.Promises.Overshoot.Broken == 0, "%v", o.Promises.Overshoot.Examples)
+}
