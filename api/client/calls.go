@@ -89,7 +89,7 @@ func (c *Client) SetContract(ctx context.Context, contract api.Contract) (api.Co
 
 // CancelBlock cancels the booked block that starts at the given time.
 func (c *Client) CancelBlock(ctx context.Context, from time.Time) (api.ContractStatus, error) {
-	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano)})
+	return fetch[api.ContractStatus](ctx, c, request{method: http.MethodDelete, path: "/v1/contract/blocks/" + from.UTC().Format(time.RFC3339Nano), removes: true})
 }
 
 // DeclareSale states what was sold in a time that a restore or an accepted loss has forgotten. It needs the authority.

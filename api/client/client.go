@@ -110,8 +110,10 @@ type request struct {
 	method, path string
 	body         any
 	timeout      time.Duration // defaultTimeout if zero
-	once         bool          // not idempotent, so never sent again once it may have arrived
-	answeredBy   *string       // if set, takes the address of the node that answers
+	// removes says that a repeat of the request gets a 404, which then does not show that nothing was done.
+	removes    bool
+	once       bool    // not idempotent, so never sent again once it may have arrived
+	answeredBy *string // if set, takes the address of the node that answers
 }
 
 // Call sends in as JSON, unless it is nil, and decodes the answer into out,
@@ -157,7 +159,7 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 		}
 	}
 	first := int(c.current.Load())
-	var failure error
+	var failure, inDoubt error
 	for i := range c.nodes {
 		node := (first + i) % len(c.nodes)
 		body, err := c.try(ctx, c.nodes[node], r, payload)
@@ -165,6 +167,10 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 			r.timeout = failoverTimeout
 		}
 		problem, answered := errors.AsType[*api.Problem](err)
+		if r.removes && inDoubt != nil && answered && problem.Status == http.StatusNotFound {
+			c.Prefer(node)
+			return nil, fmt.Errorf("%s; an earlier try may have removed it, though that ended with: %w", problem.Detail, inDoubt)
+		}
 		if err == nil || answered && problem.Status != http.StatusServiceUnavailable {
 			c.Prefer(node)
 			if r.answeredBy != nil {
@@ -174,6 +180,9 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 		}
 		if answered || failure == nil {
 			failure = err
+		}
+		if !undelivered(err) {
+			inDoubt = err
 		}
 		if ctx.Err() != nil || r.once && !undelivered(err) {
 			c.Prefer(node + 1)
