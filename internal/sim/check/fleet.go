@@ -99,8 +99,12 @@ func (f *fleet) checkCovers() {
 		for _, call := range f.calls {
 			f.findings.Overshoot.Checked++
 			due, _ := f.contractsAt(call.to)
-			before, old := f.contractsAt(call.from)
-			limit := max(due.shares[i], before.shares[i], old.shares[i]) * float64(region.CoverPercent()) / 100
+			_, old := f.contractsAt(call.from)
+			var limit float64
+			// The answer may be from any moment of the call, and a whole block can pass during one.
+			for _, c := range f.contracts[old.index : due.index+1] {
+				limit = max(limit, c.shares[i]*float64(region.CoverPercent())/100)
+			}
 			if borrowed := call.regions[i].Borrowed; float64(borrowed) > limit && float64(borrowed) > f.keptLoan(i, call.from) {
 				f.findings.Overshoot.breaks(func() string {
 					return fmt.Sprintf("at %s %s was published as covering %d W for others, where its cover allows %.0f W", seconds(call.from), region.Name, borrowed, limit)

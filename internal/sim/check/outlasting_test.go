@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"prearm/internal/sim/history"
-	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -204,10 +203,9 @@ func aBlockPassesInACall(answered float64, loan unit.Watts) *story {
 }
 
 func TestAnAnswerMayShowTheLoanOfABlockThatPassedDuringItsCall(t *testing.T) {
-	if known.Bug(t, "C17", "where its cover allows 25000 W") {
-		return
-	}
 	if summary := aBlockPassesInACall(67, 30_000).judge(t); !summary.Kept() {
 		t.Errorf("a loan within the block's cover was called a breach: %+v", summary.Promises.Overshoot)
 	}
+	expect(t, "with a watt more, that the promises are kept", aBlockPassesInACall(67, 30_001).judge(t).Kept(), false)
+	expect(t, "with an answer before the block, that they are kept", aBlockPassesInACall(60.9, 25_001).judge(t).Kept(), false)
 }
