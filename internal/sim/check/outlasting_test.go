@@ -209,3 +209,29 @@ func TestAnAnswerMayShowTheLoanOfABlockThatPassedDuringItsCall(t *testing.T) {
 	expect(t, "with a watt more, that the promises are kept", aBlockPassesInACall(67, 30_001).judge(t).Kept(), false)
 	expect(t, "with an answer before the block, that they are kept", aBlockPassesInACall(60.9, 25_001).judge(t).Kept(), false)
 }
+
+// Each has an answer that was asked for at 60 s and came at 75 s. The standing cover is 25 kW.
+func TestALongCallExcusesOnlyTheCoversThatAppliedDuringIt(t *testing.T) {
+	block := func(from, to float64, share unit.Watts) []history.Change {
+		return []history.Change{{At: after(from), Shares: []unit.Watts{share}}, {At: after(to), Shares: []unit.Watts{100_000}}}
+	}
+	for name, c := range map[string]struct {
+		changes []history.Change
+		most    unit.Watts
+	}{
+		"a block whose last lease ended before the call": {block(49, 54.9, 120_000), 25_000},
+		"a block whose last lease ended in the call":     {block(50, 55.1, 120_000), 30_000},
+		"a block that began after the answer":            {block(75.1, 79, 120_000), 25_000},
+		"a smaller block":                                {block(61, 66, 99_000), 25_000},
+		"a block in the call, and a larger one after":    {append(block(61, 66, 120_000), block(75.1, 79, 200_000)...), 30_000},
+		"a block in the call, and a larger one before":   {append(block(49, 54.9, 200_000), block(61, 66, 120_000)...), 30_000},
+	} {
+		for _, loan := range []unit.Watts{c.most, c.most + 1} {
+			s := aBlockPassesInACall(75, loan)
+			s.run.Changes = c.changes
+			if kept := s.judge(t).Kept(); kept != (loan == c.most) {
+				t.Errorf("%s: with a loan of %d W, that the promises are kept is %v", name, loan, kept)
+			}
+		}
+	}
+}
