@@ -50,6 +50,18 @@ func (s Schedule) LastEdge(t unit.UTC) (last unit.UTC) {
 	return last
 }
 
+// Between returns, in order, the contract that is due at each start or end of a block after from, and up to to.
+func (s Schedule) Between(from, to unit.UTC) (due []Contract) {
+	for _, block := range s.Blocks {
+		for _, edge := range []unit.UTC{block.From, block.To} {
+			if from < edge && edge <= to {
+				due = append(due, s.At(edge))
+			}
+		}
+	}
+	return due
+}
+
 // Check says what is wrong with the schedule, for a fleet with the given regions.
 func (s Schedule) Check(regions []string) error {
 	if err := s.Standing.Check(regions); err != nil {

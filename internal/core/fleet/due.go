@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -36,6 +38,22 @@ func (c *Config) due(now Now) contract.Contract {
 // ChangeDue reports whether the schedule asks for a change that has not begun.
 func (c *Config) ChangeDue(now Now) bool { return !c.due(now).Equal(c.Rollout.Due) }
 
+// begin returns the rollout once the change that is due has begun, at the time since. Shards came down by themselves
+// to each contract that the fleet group missed. To go back up from one is to grow, perhaps while others have yet to
+// shrink (promise 5). So they stay down, unless a later contract had room for all that was ordered.
+func (c *Config) begin(now Now, since unit.UTC) Rollout {
+	r, ordered := c.Rollout, c.Rollout.Ordered
+	missed := c.Schedule.Between(r.Since, min(now.Cluster, cmp.Or(now.Meter, now.Cluster)))
+	for _, due := range append(missed, c.due(now)) {
+		if due.Within(ordered).Equal(ordered) {
+			r = c.Rollout
+		}
+		r = r.begin(due, since)
+	}
+	r.Revision = c.Rollout.Revision + 1
+	return r
+}
+
 // At returns the fleet config as it will be once the fleet group has begun the change that is due, but with the
 // present revision. Every node holds the schedule, so shards come down to a block on time even while that group is
 // away (promise 5). A share grows only by the fleet group's order, since other shards must have shrunk first.
@@ -44,7 +62,7 @@ func (c *Config) At(now Now) *Config {
 		return c
 	}
 	begun := *c
-	begun.Rollout = c.Rollout.begin(c.due(now), max(c.Rollout.Since, c.Schedule.LastEdge(now.Cluster)))
+	begun.Rollout = c.begin(now, max(c.Rollout.Since, c.Schedule.LastEdge(now.Cluster)))
 	begun.Rollout.Revision = c.Rollout.Revision
 	return &begun
 }

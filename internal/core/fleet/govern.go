@@ -59,6 +59,9 @@ func (s *State) amend(schedule contract.Schedule, version uint64, now Now) (stri
 		}
 	}
 	s.Config = s.Config.next()
+	if s.Config.ChangeDue(now) {
+		s.Config.Rollout = s.Config.begin(now, s.Time) // shards have already come down by the old schedule
+	}
 	s.Config.Schedule = schedule
 	s.Sales.sell(schedule, now.Cluster, max(now.Cluster, now.Meter))
 	s.advance(&Advance{}, now)
@@ -79,7 +82,7 @@ func (s *State) advance(step *Advance, now Now) string {
 	switch rollout := s.Config.Rollout; {
 	case s.Config.ChangeDue(now):
 		s.Config = s.Config.next()
-		s.Config.Rollout = rollout.begin(s.Config.due(now), s.Time)
+		s.Config.Rollout = s.Config.begin(now, s.Time)
 		return "began a scheduled change to " + describe(s.Config.Rollout.Due)
 	case rollout.Shrinking && step.Shrunk == rollout.Revision:
 		s.Config = s.Config.next()

@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"prearm/protocol/contract"
+	"prearm/protocol/unit"
+)
+
+// Each region is sold for 1,000 W. The fleet group misses a block from 1 h to 2 h, and the start of another that follows.
+func TestNoShareGoesBackUpWhileAnotherMustShrink(t *testing.T) {
+	type shares = map[string]unit.Watts
+	lessNorth := contract.Block{Product: contract.Static, Shares: shares{"north": 400}}
+	lessCoast := contract.Block{Product: contract.Static, Shares: shares{"coast": 400}}
+	for name, c := range map[string]struct {
+		second contract.Block
+		gap    time.Duration
+		want   contract.Contract
+	}{
+		"the other region shrinks":            {lessCoast, 0, sold(contract.Static, 400, 400)},
+		"the product turns to droop":          {contract.Block{Product: contract.Droop}, 0, sold(contract.Droop, 400, 1000)},
+		"the standing contract comes between": {lessCoast, time.Second, sold(contract.Static, 1000, 400)},
+		"nothing shrinks":                     {contract.Block{Product: contract.Static, Shares: shares{"coast": 1200}}, 0, sold(contract.Static, 1000, 1000)},
+	} {
+		first, second := lessNorth, c.second
+		first.From, first.To = zero.Add(time.Hour), zero.Add(2*time.Hour)
+		second.From, second.To = first.To.Add(c.gap), zero.Add(3*time.Hour)
+		standing := sold(contract.Static, 1000, 1000)
+		for back, command := range map[string]Command{
+			"advances":              {Advance: &Advance{}},
+			"drops the ended block": {Amend: &contract.Schedule{Standing: standing, Blocks: []contract.Block{second}}},
+		} {
+			g := founded(t)
+			g.must(Command{Amend: &contract.Schedule{Standing: standing, Blocks: []contract.Block{first, second}}})
+			g.must(Command{Advance: &Advance{Shrunk: g.Config.Rollout.Revision}})
+			g.now = second.From.Add(time.Second)
+			if got := g.Config.At(Now{Cluster: g.now}).Rollout.Ordered; !got.Equal(c.want) {
+				t.Errorf("%s: a node by itself orders %+v", name, got)
+			}
+			g.must(command)
+			if got := g.Config.Rollout.Ordered; !got.Equal(c.want) {
+				t.Errorf("%s: the fleet group comes back and %s, and orders %+v", name, back, got)
+			}
+		}
+	}
+}
