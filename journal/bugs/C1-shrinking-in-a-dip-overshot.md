@@ -9,3 +9,4 @@
 - **Run again.** The review's three cases pass. Hand-over schedules 9700050 and 4100007 are kept, and pass under orders 1 to 3. The promise check's `amend` trial kept promise 5 at c116a11, and showed [C20](C20-cut-off-region-delays-a-change.md).
 - **Cost.** More responding homes get an empty plan, and have a share again only once they are heard after the release. A borrower fills no gap until its ceiling is within what it keeps.
 - **What failed.** The first fix still raised plans into a recalled loan, and 4100007 was 0.7% over under order 2. It also took rested homes for unheard ones after the release, so a share that shrank while loads came back fell to 70% of its new size. A tester of the fix found that, and `TestAShareThatShrinksWhileLoadsComeBackStaysWhole` failed with it.
+- **Attacked.** The review's three cases pass at 10da2df. On real processes a lender and a borrower both shrank as a dip began, the other borrower's leader was killed, and half of the first was then cut off. Every promise was kept.

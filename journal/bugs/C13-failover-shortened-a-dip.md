@@ -8,3 +8,4 @@
 - **Tests.** `shard.TestAFailoverDoesNotMakeADipSeemShort` fails on the old code.
 - **Run again.** The review's case passes. Hand-over schedule 4100031 is kept, and passes under orders 1 to 3.
 - **Cost.** After a failover in a dip, silent homes' responses may stay in the ceiling for up to 45 s longer.
+- **Attacked.** The review's case passes at 10da2df. The change was read, and nothing was found. No new case was tried.

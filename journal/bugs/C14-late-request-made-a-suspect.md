@@ -8,3 +8,4 @@
 - **Tests.** `shard.TestALateRequestAndThenATrueDipMakeNoSuspect` and `TestALateRequestIsNotHeldAgainstTheNextDip` fail on the old code.
 - **Run again.** The review's case passes. Hand-over schedules 4100016, 4100109 and 9900077 are kept, and pass under orders 1 to 3.
 - **Cost.** A liar that ends each false response is judged afresh at the next.
+- **Attacked.** The review's case passes at 10da2df. The change was read, and nothing was found. No new case was tried.

@@ -8,3 +8,4 @@
 - **Tests.** `check.TestAnAnswerMayShowTheLoanOfABlockThatPassedDuringItsCall` failed before. Its two doctored histories must still fail: a watt over the block's cover, and an answer that comes before the block.
 - **Run again.** The schedule is kept, and passes under orders 1 to 6.
 - **Cost.** The checker is looser for a call that spans two changes, and the same for any other.
+- **Attacked.** A second reader [found the change right](checker.md#later-changes), with twelve more doctored histories.

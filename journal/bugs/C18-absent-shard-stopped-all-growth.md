@@ -8,3 +8,4 @@
 - **Tests.** `fleet.TestGrowthWaitsOnlyForShardsThatMustGiveSomethingUp` and `virtual.TestAShareGrowsWhileAnotherRegionsShardIsAway` fail without the fix. `fleet.TestNoMixOfOrdersExceedsAContractThatWasSold` passes 3,000 cases with it.
 - **Run again.** The virtual test is that case, with a smaller fleet. It was not run again on real processes.
 - **Cost.** None known. Growth still waits for an absent shard that must shrink or change its product, as promise 5 demands.
+- **Attacked.** On ten real node processes, a block raised one region while the other two shards had no majority. It had its larger share within a lease, and every promise was kept. By reading, an absent shard that lends or borrows, or whose change is undone, is still counted or waited for.

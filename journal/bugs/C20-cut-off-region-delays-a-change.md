@@ -6,3 +6,4 @@
 - **Cause.** The south's droop plans cannot be cut until their leases end, and no region turns static until every shard's plans fit.
 - **Tests.** `virtual.TestTheFleetIsStaticWithinALeaseThoughAShrinkingRegionIsCutOff` is expected to fail.
 - **What is left.** The others could turn static at once if the south's plans counted as excess, as its responses would. But during a change the plans must keep wholly to the old contract or wholly to the new. One static plan is over the old droop line, and the south is over its new share. So the wait lasts until those leases end, which can be a whole lease, and replanning comes on top. Only a promise 5 that allowed such a mix would let the wait go. `capacity` shows the shortfall, and names the shard.
+- **Attacked.** By reading only. The argument holds for a change that comes unannounced: while the south is over its new share, the plans must keep to the old line, so nothing may grow or turn static. It does not cover a block that was booked over a lease before. There the leases of a region that is to shrink could be cut to end soon after the block's start. That was not tried, and the test's change is not a block.

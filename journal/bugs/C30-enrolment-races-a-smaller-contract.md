@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestFallbacksKeepToAFifthThoughAnEnrolmentRacesASmallerContract`, which failed before.
 - **Run again.** The tester's script passes.
 - **Cost.** One more call between nodes. After such a change is refused, enrolments wait for up to 10 s. By reading, the pause is lost if the fleet group's leader changes in that moment; that has not been shown.
+- **Attacked.** On real processes, the tester's race was run with five nodes and with ten, where the shard's leader has no seat in the fleet group. With ten, that leader was also paused across the commit. The limit held in all eight races. By reading, the shard's leader takes the least share from its own copy of the fleet config, so one that lags behind a whole enrolment could still pass the limit. That has not been shown.

@@ -8,3 +8,4 @@
 - **Tests.** `virtual.TestAStaticContractIsNotShownAsCoveredByDroopPlans` and `shard.TestDroopPlansAreNotAvailableToAStaticContract` fail on the old code. `apiserver.TestOnlyWhatIsArmedForTheProductThatIsSoldCoversIt` is new.
 - **Run again.** The review's two cases pass, one of them in the console. The promise check's `blocks` trial passed at c116a11.
 - **Cost.** `product` in `capacity` is now the one that is sold, not the one that is ordered. A static block after droop begins with a true shortfall, so its first half hour has a low point near zero. The log entry and the snapshot changed.
+- **Attacked.** The review's two cases pass at 10da2df. On real processes, in changes from droop to static, the reported reserve fell to about zero until plans were static, as it should.

@@ -8,3 +8,4 @@
 - **Tests.** `shard.TestALiarInARegionThatIsCutOffCannotVoteADipAway` and `TestAFewVotersCannotVoteADipAway` fail on the old code.
 - **Run again.** They are the review's two cases, which pass.
 - **Cost.** A shard finds no calm of its own for 15 s after a silence, or while nearly all of its homes are away. With no other shard to ask, silent homes' room is freed that much later.
+- **Attacked.** The review's cases were run again at 10da2df, and pass. On real processes, 93% of one region and 85% of another were cut off through a dip, with 2% of all homes flooding votes for calm. Every promise was kept. By test, promise 5 also held for regions of 10 to 50 homes in a dip of 14 minutes, with one liar and up to four honest homes heard.

@@ -9,3 +9,4 @@
 - **Cost.** If only a part of a cut heals, the hand-over of the rest pauses for 3 s. The log entry and the snapshot changed.
 - **What failed.** Slow schedule 9700035 still fails `contained`, under four of orders 1 to 6, so it is not among the kept schedules. In the order that we traced, 41 kW were lent before any home could be heard again. The promise check's `heal` trial still fails `contained` too, on real processes, with seed 730051. There the loan did not grow after the healing. The checker is unchanged.
 - **What is left.** A response that began under a loan holds it until its load is back. No server can end a response, promise 5 counts it, and load may return at only 2.5% of the contract a second: see [a dip as the cut heals](../loans.md#a-dip-as-the-cut-heals). In that trial 1.45 MW of a contract of 3.4 MW were in the borrowers' responses, which takes 17 s to restore at that rate. The region's grace ended 10 s after the release, and it was whole after 21 s. Lending less would leave the whole fleet short for as long as each cut lasts. A smaller `cover_percent` makes that trade.
+- **Attacked.** By reading only. The argument holds that some shortfall is unavoidable: the lender cannot plan for watts that are still in others' responses, and those may come back only so fast. It does not show that this shortfall is the least. The page's own bound is 17 s, and it took 21 s. Giving the earliest slots of restoring to plans that stand on a loan was not tried.

@@ -8,3 +8,4 @@
 - **Tests.** `virtual.TestALargeCoverLeavesOtherRegionsShortOnlyByTheExcess` and `TestAStaticBlockBeginsInADroopDipWithLargeCovers` fail on the old code.
 - **Run again.** The first is the review's case, which passes.
 - **Cost.** The log entry, the snapshot and the fleet config changed.
+- **Attacked.** The review's case passes at 10da2df, and so does its scenario on real processes. The two unchanged regions kept 69% of their shares, which the checker finds to be within the excess.

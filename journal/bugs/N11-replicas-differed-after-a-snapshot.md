@@ -8,3 +8,4 @@
 - **Tests.** `shard.TestAReplicaFromASnapshotStaysTheSameInAStaggeredRegion` fails on the old code.
 - **Run again.** That is the review's case, which passes.
 - **Cost.** None.
+- **Attacked.** Only the review's case, which passes at 10da2df.

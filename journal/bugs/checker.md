@@ -41,6 +41,18 @@ By another reader, who wrote none of them.
 | Two JavaScript tests of a theft expect one more round trip | Right, since receipts now wait for a true time (S13). Both demand the same reports in the same order, and one also that none goes before the reply | Read, and run |
 | e57bee2: `no_share` is excused only if the share came after the last checkpoint, and the report names a plan with none | Right, and narrower than before. A version that the checker never saw granted is still excused, as it was | With the old rule put back, just the two new doctored histories fail |
 
+## Later changes
+
+These are on 948c1cf, the mending of C17, and every change to `internal/sim` from 4a46e23 to 12779dd, by a second reader who wrote none of them.
+
+| change | verdict | what was tried |
+|---|---|---|
+| A published loan may be within the cover of any contract that applies during its call ([C17](C17-cover-judged-across-a-block.md)) | The checker was wrong: an answer may be from any moment of its call. The rule is the same as before unless a call spans two changes | `TestALongCallExcusesOnlyTheCoversThatAppliedDuringIt`. A block excuses nothing if its last lease ended 0.1 s before the call, if it began 0.1 s after the answer, or if it is smaller. A larger one beside the call adds nothing, and a watt more fails each time |
+| 948c1cf: a scenario may undo a change within a lease | It loosens no check, and only admits more scenarios. The checker allows the due contract or the one before, and after an undoing those are the only two. Blocks, and any third contract, must still wait a lease | Read. That wait is also why no schedule could show [C40](C40-back-to-back-blocks-overshot.md) |
+| 41b2f05: the drills expect the thief's devices to be excluded | The test was wrong: it demanded S20. It still fails if any other device is excluded, and now also if one of the thief's is not | Read |
+| 4a81910, bfc8b90: planted bugs follow the code | Each plants the same bug, and must break the same promise | Read |
+| 02c5b6e, 10da2df, 89c170e | They only add tests | Read |
+
 ## Proofs that no fix is possible
 
 By the same reader, and by reading only. **None shows that no fix is possible if the protocol may change.** All of these bugs stay open.
