@@ -8,3 +8,4 @@
 - **Tests.** `shard.TestShallowStepsDoNotKeepATinyRegionShort` fails on the old code.
 - **Run again.** `TestSmallRegionsStayWhole/5225` is kept, and passes under orders 1 to 3.
 - **Cost.** The first loads to be heard get deeper steps.
+- **Attacked.** Only its schedule, which still passes under order 2.
