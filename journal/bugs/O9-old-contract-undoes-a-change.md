@@ -10,4 +10,4 @@
 - **Cost.** One more commit for each of those routes. The API gains two fields, and `contract set` gains `--overwrite`. A file without `based_on` is not checked.
 - **What failed.** The review's trial fix tried again while the node's config was old. On slow disks one change then committed five times, and reported failure.
   Our own first fix called a contract confirmed if the node merely knew of a leader. An audit had seen an old one served as a cut ended, and it still was: `TestAnOldContractIsNeverShownAsConfirmed` failed until that read asked the leader too.
-- **Attacked.** Three clients raised one share by 1 W, each by read, edit and set at random real nodes, under kills, pauses and wiped disks. 23 edits were confirmed and 44 refused, and the share rose by 23 W. Cut links were not tried. Its guard on slow disks had begun to fail: [O40](O40-cancelled-block-denied.md).
+- **Attacked.** Three clients raised one share by 1 W, each by read, edit and set at random real nodes, under kills, pauses and wiped disks. 23 edits were confirmed and 44 refused, and the share rose by 23 W. Cut links were not tried. Its guard on slow disks had begun to fail: [O41](O41-cancelled-block-denied.md).

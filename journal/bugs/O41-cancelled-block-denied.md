@@ -1,4 +1,4 @@
-# O40: a cancellation that had worked was reported as refused
+# O41: a cancellation that had worked was reported as refused
 
 - **Status.** Mended. Found by a tester of the fix of [O9](O9-old-contract-undoes-a-change.md), by its guard. It was not shown on real processes.
 - **Symptom.** With 2 s for each sync, `contract cancel` cancelled the block, and answered 404, which says that nothing changed.
