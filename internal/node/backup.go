@@ -29,10 +29,11 @@ func (n *Node) writeContents(ctx context.Context, w io.Writer) error {
 			return fmt.Errorf("backing up %v: %w", g, err)
 		}
 	}
-	// A restore puts this config in the place of the fleet group's, so it must be no older.
+	// A restore puts this config in the place of the fleet group's, so it must have every confirmed change.
+	// If the seats' states are disputed, the leader's last change never comes into force, and a backup is needed most.
 	brief, cancel := context.WithTimeout(ctx, inForceTimeout)
 	defer cancel()
-	if err := n.fleetServer.CatchUp(brief); err != nil {
+	if err := n.fleetServer.CatchUp(brief); err != nil && n.newerMayBeInForce() {
 		return fmt.Errorf("backing up the fleet config: %w", err)
 	}
 	if err := backup.WriteMember(out, backup.ManifestName, backup.Manifest{FleetConfig: n.FleetConfig()}); err != nil {

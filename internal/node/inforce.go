@@ -91,6 +91,18 @@ func (n *Node) hasLaggards(edition fleet.Edition) bool {
 	return false
 }
 
+// newerMayBeInForce reports whether three nodes may hold a newer fleet config than this one, being out of reach or having said so.
+func (n *Node) newerMayBeInForce() bool {
+	own, held, ahead := n.FleetConfig(), n.holders.all(), 0
+	for _, peer := range own.Topology.Members() {
+		holds, heard := held[peer.ID]
+		if peer.ID != n.self.ID && (!heard || !n.mesh.Reachable(peer.ID) || own.Edition().Before(holds.Edition)) {
+			ahead++
+		}
+	}
+	return ahead >= fleetConfigQuorum
+}
+
 // standing says how far this node's fleet config can be trusted. A confirmed change is on three disks,
 // and at most two are old (promise 6). So a node has caught up once no member holds a newer config, or
 // the fleet group's leader has said so. It then stays so until it stops.
