@@ -1,6 +1,7 @@
 # A slow recovery through 49.85 Hz underpaid sound homes
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Statements were 3 to 11% short, and homes that never released between two dips were `missing` in the second.
 - **Cause.** The cap allowed 5 s for frequency to reach 49.86 Hz, where every sound sensor releases. The checker excused any cap on a home that released over a second after the event.
 - **Fix.** That of [B2](B2-meter-silent-in-a-dip.md). The checker now excuses a cap only after the latest release of a sound sensor. It allows `unplaced` for an activation that ran on from an earlier event, but only if frequency was never clear between them.

@@ -1,6 +1,7 @@
 # A false trip with a loose date was settled in an event
 
 - **Status.** Mended, unless nothing dates the trip outside the event.
+- **Found by** the review of 4872d94.
 - **Symptom.** A home with a stuck sensor was paid for a dip that came ten seconds later.
 - **Cause.** A report that saw neither end of a dip fits anywhere in one, so it was placed as soon as its date touched the event.
 - **Fix.** A part of a dip gets no margin for its date, and any era that two of a home's reports share gives their distance. A report with no shape at all also needs the best guess at its date to lie in an event, or it is `unplaced`. With these came a rule that a steep dip dates a report better than a clock that nobody read.

@@ -1,6 +1,7 @@
 # Two live meters erased every earlier run
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** After nine minutes of both, an open statement from the day before became `unplaced`.
 - **Cause.** Each post began a run, only 1,024 are kept, and the oldest went first.
 - **Fix.** The shortest run goes first, unless it is near an event and has lasted 5 s.

@@ -1,6 +1,7 @@
 # A long wobble was scored on the wrong power
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** With `sustain: 30m`, the scored power was wrong from 23 minutes on.
 - **Cause.** A report spent its 8,192 points at up to 64 in 10 s, and the last 64 had to cover all the rest.
 - **Fix.** A stretch of 64 points now covers at least its share of the time that the response has left. Up to 21 minutes nothing changes. Rule 18 and the JavaScript device follow.

@@ -1,6 +1,7 @@
 # A saved report that could not be placed left its record missing
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Forgetful schedule 4200043 failed in every order.
 - **Cause.** The system's. A sensor became biased, so its undated report of the third dip was too deep for it, and fitted the first two. Only those two records said `unplaced`.
 - **Fix.** A report that several events fit also makes `unplaced` any other that its loose date takes in.

@@ -1,6 +1,7 @@
 # A home was unplaced in an event that its report could not be of
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Reboot schedule 4200029 failed in every order.
 - **Cause.** The system's. A faulty sensor's report fitted no event, so it made every record within 30 s of its loose date `unplaced`. But the home's previous report was surely of a later event than one of those.
 - **Fix.** A report makes no record `unplaced` if a well dated neighbour rules that event out.

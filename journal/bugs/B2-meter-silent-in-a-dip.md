@@ -1,6 +1,7 @@
 # A silent meter halved a dip's pay
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** 40 s of silence in a dip of 120 s settled 5.6 of 10.8 MJ, and left a second event with every record `missing`. 29 s of silence round the dip's end lost 6.7%.
 - **Cause.** Energy was capped by the first event's length and the hole after it. A gap of under 30 s was taken for a straight line.
 - **Fix.** The cap runs until the trace shows that every sound sensor has released (`settlement.Spell`), across holes and later events. An activation that runs into a later event is scored there, and its record says `unplaced`. A silence of over 2 s across an event's start or end is listed as unmeasured, and not scored.

@@ -1,6 +1,7 @@
 # An export stopped at an open event's first millisecond
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A recording that put the dip 20 ms sooner made the event expired, with its statement in no export.
 - **Cause.** The export left no room for the event to move.
 - **Fix.** It stops short by the retention period, but by at least two minutes and at most 26 hours, which covers a wrong time zone.

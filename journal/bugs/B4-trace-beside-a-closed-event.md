@@ -1,6 +1,7 @@
 # Trace that was posted beside a closed event was lost to it
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** After reopening, 400 kJ became 164. A closed revision's series could change too.
 - **Cause.** The whole of a closed event's time was frozen, holes included, and a stay that outgrew it was thinned away as calm. Reopening did not look at the trace again.
 - **Fix.** Closing freezes only what was measured. If there are holes or unmeasured silences, the revision keeps a copy of its trace, and they can still be filled. A stay that outgrows a closed event is kept, and reopening reviews it.

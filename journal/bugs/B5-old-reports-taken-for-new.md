@@ -1,6 +1,7 @@
 # Reports from over 64 events ago were taken for a new event's
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A dark region was `unplaced` instead of `missing`. An export of those old reports then made the statement unreadable, and blocked every later export.
 - **Cause.** The search for a wrongly dated recording passes over the reports of other events, but knew only 64 each way. An export kept only what closed revisions had read.
 - **Fix.** The search is given the times of all other events. An export also keeps what the latest open revision read.

@@ -1,6 +1,7 @@
 # One request loaded every report, and exhausted three nodes
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Once a live meter followed months without one, `strays` or `settle` took nodes past 4 GB.
 - **Cause.** Nothing dates those reports, so each may be of any time, and a shard's were all read into memory.
 - **Fix.** That of [B7](B7-long-event-exhausts-a-node.md): a reader holds 96 MB at most. If most homes have over 64 such reports, placing them is hopeless, and the answer is 409 with the remedy, `prearm clock link`.

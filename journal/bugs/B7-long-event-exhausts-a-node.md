@@ -1,6 +1,7 @@
 # Settling a long droop event took 7 GB
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A node has 4 GB.
 - **Cause.** Every point of three shards' reports was in memory at once.
 - **Fix.** A shard is read a slice of its devices at a time, of up to 96 MB. What the whole shard says of a recording's clock is counted first, and each slice is then folded and dropped. An ordinary event is one slice, and is read once as before.

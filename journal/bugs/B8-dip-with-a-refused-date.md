@@ -1,6 +1,7 @@
 # A dip whose times were refused stopped the meter, or was dropped
 
 - **Status.** Mended, but for a meter that takes over from another during a dip.
+- **Found by** the review of 4872d94.
 - **Symptom.** A dip just after the meter's clock stepped back stopped all later posts. A dip before the clock was set was thrown away.
 - **Cause.** The cluster refuses a dip at times that it already has, or in the future. The meter offered the same batch for ever, or forgot it once a later run was taken.
 - **Fix.** A refused dip is dated again, by a later run of its boot or by the last that was taken: the steps between them are known. A dip from before a restart is dated through a node's clock that both boots read. One in a boot's first minute may be moved by up to a minute, past a boot that ran fast. Refused calm no longer holds back what follows it.

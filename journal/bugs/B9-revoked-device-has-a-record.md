@@ -1,6 +1,7 @@
 # A device that was revoked before an event had a record in it
 
 - **Status.** Mended, unless the nodes lose power too.
+- **Found by** the review of 4872d94.
 - **Symptom.** It happened in a revision that was made just as the meter came back from a reboot, and that revision could be closed.
 - **Cause.** The meter posts before it has read the nodes' clocks. Until then its new run may have any offset from the last, so the revocation could have been after the event.
 - **Fix.** Settling waits, for up to 5 s, while a new run is that young and no reading connects it to the one before.

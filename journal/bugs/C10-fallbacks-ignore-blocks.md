@@ -1,6 +1,7 @@
 # Enrolment ignored booked blocks
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Homes that were enrolled beyond a region's expected number took its fallbacks to 40% of a smaller, booked share. The limit is 20%.
 - **Cause.** A shard sized fallbacks by the share of the moment.
 - **Fix.** An entry that enrols carries the shard's part of the least share in the schedule, and the shard hands out no fallback beyond a fifth of that.

@@ -1,6 +1,7 @@
 # With most homes dark, the check passed
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** For 90 s after 70% of homes lost power, `prearm status --check` passed, and a dip got a third.
 - **Cause.** Their plans count until their leases end, and a shard is silent only when it hears hardly anyone.
 - **Fix.** A region warns, as `devices_overdue`, once over a fifth of its ceiling is with homes that have missed two check-ins. The figure is `overdue_w` and `prearm_region_overdue_watts`, and the alert is `PrearmDevicesOverdue`.

@@ -1,6 +1,7 @@
 # A command that reached the relay twice left a heater off
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** After one lost or late answer, a water heater was off with no timer, for good.
 - **Cause.** The driver takes a relay that was already off for the owner's doing, and cancels its own timer. But `net/http` repeats a GET whose answer is lost, and TCP can deliver a command after the agent has given it up.
 - **Fix.** Commands are posted, so nothing repeats them unseen. For two minutes after a hold that got no answer, a relay that is off counts as ours, unless a reading shows it off with no timer.

@@ -1,6 +1,7 @@
 # A noisy power meter moved a battery's baseline
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Under droop, with 5 W of noise, batteries reported 3.3% less than they delivered.
 - **Cause.** The device took any change in the draw as a sign: first of the battery's lag, and after a hand-back that it had resumed. Noise gave both too early, so part of the response became the baseline.
 - **Fix.** A device notices a draw that moves a little even at rest. For such a battery it goes by time alone, and takes the lag to be the probe's. Exact meters are treated as before.

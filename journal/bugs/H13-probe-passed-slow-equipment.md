@@ -1,6 +1,7 @@
 # The probe passed equipment that was too slow
 
 - **Status.** Mended.
+- **Found by** the authors of the probe, in work that was shelved.
 - **Symptom.** In earlier runs with slower simulated homes, some that had passed the probe took 1.04 s on a step, and 1.34 s on a line. Those homes are not in the simulator.
 - **Cause.** The probe gave the whole second to three readings and one command. A sensor that reads a few millihertz high sees a slow crossing late. And a battery on a line gets a stream of commands, of which one may wait for the last.
 - **Fix.** The probe leaves 0.2 s for the first, and counts a battery's rise twice for the second.

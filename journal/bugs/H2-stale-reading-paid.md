@@ -1,6 +1,7 @@
 # The last power reading counted until the next, however late
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** An agent that was stopped for the rest of a dip was paid 122 kJ for 31. One whose driver hung went on responding.
 - **Cause.** Only a read that *failed* ended a reading. A process that stands still, or a driver stuck in a dial, reports no failure.
 - **Fix.** Before every event the agent checks the age of its last reading. Over 3 s, delivery ends as of the last time that the device ran, and the response is given up. So that a sound link never looks silent, a read goes before further commands once it is a second late, and a failed read is tried again at once.

@@ -1,6 +1,7 @@
 # An override at the charger was undone, and a long session could not be stopped
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** The agent paused the car again within 3 s of the owner's "charge now". A `StopTransaction` of over 32 KiB closed the socket, at every reconnection.
 - **Cause.** The driver said "held" from its own last command, and not from the charger. The socket had its library's limit on a message.
 - **Fix.** A car that has been seen paused, and then draws over 1 kW, is no longer held. A message may have 4 MiB.

@@ -1,6 +1,7 @@
 # A restart in a dip took the old response as its baseline
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A battery exported 3,400 W on a fallback of 400 W.
 - **Cause.** Power follows the end of a command late. A reading just after the old command had ended showed no command, and its power.
 - **Fix.** After another's command was last seen, 2.5 s pass before the equipment is used. At a start the agent reads the equipment once, and waits for the probe's time to act before it takes a baseline.

@@ -1,6 +1,7 @@
 # With two agents on one box, the first never started again
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** After the next restart the first agent said that its equipment had changed since the probe.
 - **Cause.** Both had the same `state` folder, so the second probe replaced the first one's findings. Keys and the opt-out were shared too.
 - **Fix.** The probe refuses a folder that holds another device's state, while the installer is still there. The guide says what each agent needs of its own.

@@ -1,6 +1,7 @@
 # N12: an emptied node never caught up over a slow line
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** With 240,000 homes and a line of under about 10 Mbit/s, an emptied node was sent its snapshots again and again.
 - **Cause.** Every call between seats had 10 s, however large it was, and all of a node's groups share its line.
 - **Fix.** A snapshot or a chunk of history has one more second for each 16 KiB.

@@ -1,6 +1,7 @@
 # N13: a full disk, or a damaged blob file, crashed a node without the remedy
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** The node ended in a panic inside Pebble, and did not say what to do.
 - **Cause.** Pebble panics if it cannot finish a blob file, or opens one that is missing or whose footer is damaged. Only its log was shielded.
 - **Fix.** A blob file's failed write breaks the archive, as the log's does, and from then on no file takes a write. A blob file's footer is checked before Pebble opens it.

@@ -1,6 +1,7 @@
 # N5: in an outage the homes locked the operator out
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Some 30 s into an outage, `prearm status` could reach no node, and neither could the commands that mend a cluster.
 - **Cause.** A home that gets no answer tries HTTPS too. The port kept its first 10,000 connections, whoever made them, and left the rest waiting.
 - **Fix.** [`door`](../../internal/node/door/door.go) always takes a new connection. It keeps 4,096 that have shown no token, and closes the one longest unused to make room. One that shows a token is kept apart.

@@ -1,6 +1,7 @@
 # A second copier spoilt the copy of the audit log
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** `audit copy` beside `--follow` broke the chain, and `restore --audit` then refused every backup.
 - **Cause.** Both appended the same entries.
 - **Fix.** A copier locks its file, and a second is refused.

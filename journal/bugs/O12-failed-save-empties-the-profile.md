@@ -1,6 +1,7 @@
 # A failed save emptied the profile
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** With a full disk, `prearm token reset` left `profile.json` empty.
 - **Cause.** The file was cut before it was written.
 - **Fix.** A new file is written, synced and renamed over it.

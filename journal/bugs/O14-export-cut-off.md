@@ -1,6 +1,7 @@
 # An export was cut off after ten minutes
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A download that never stalled broke off. An export of 16 events is 961 MB.
 - **Cause.** Downloading and confirming each had one deadline for the whole.
 - **Fix.** Neither has one now. Each read from a shard keeps its own, and a download that stalls for a minute still ends. The client waits 12 hours for a confirmation, in which a node is silent.

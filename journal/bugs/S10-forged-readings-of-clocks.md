@@ -1,6 +1,7 @@
 # A stolen meter token's readings of the clocks could not be undone
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** Forged readings turned a past event's records to `missing`, and the guide's steps left them so.
 - **Cause.** A reading names the time that it is of, and stays when samples are replaced. That is right for a meter whose wall clock was wrong, so a plain replacement cannot drop it.
 - **Fix.** Each tie notes when it was posted. A replacement with `--forged` forgets those that were posted in its period, and the guide says to use it.

@@ -1,6 +1,7 @@
 # S13: five things that a stolen node can do
 
 - **Status.** Three are mended in part, and two cannot be without a change of the protocol that was not tried. The review of 4872d94 read them in the limits of `docs/security.md`. The proofs below have a second reader's [verdicts](checker.md#proofs-that-no-fix-is-possible).
+- **Found by** the review of 4872d94.
 - **Attacked.** By reading only.
 
 ## A wrong time misplaces saved reports

@@ -1,6 +1,7 @@
 # S2: a flood of reads stopped check-ins
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A stranger with 100 connections to `/readyz` stopped nearly all check-ins. So did a read token that asked for one device again and again.
 - **Cause.** Each `/readyz` called every node, and filled the mesh. Each read of a shard took a place in the queue that check-ins use. Most routes had no limit on requests at once.
 - **Fix.** Callers of `/readyz` share one answer for 100 ms. Readers of a shard share one job in its next entry. Every route has a gate, by default one for each role: 32 requests at once, and 1,024 waiting.

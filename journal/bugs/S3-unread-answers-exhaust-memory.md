@@ -1,6 +1,7 @@
 # S3: a stranger's unread answers exhausted a node's memory
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** 400 connections that never read their answers took a node past 4 GB.
 - **Cause.** Under HTTP/2 each connection holds 250 requests, so the limit on connections bounded nothing.
 - **Fix.** The API speaks only HTTP/1.1. A header may have 8 KiB, and a node keeps [4,096 connections](N5-homes-lock-the-operator-out.md) that have shown no token.

@@ -1,6 +1,7 @@
 # A meter token could delete a closed event's samples
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** A stay of over a day that ended just before a closed event changed its series, and one more sample halted the fleet group.
 - **Cause.** A stay is ended after a day by dropping 30 s of samples, which spared none. The next post then took the span of an empty trace.
 - **Fix.** Frozen samples are never dropped, and an empty trace is allowed for.

@@ -1,6 +1,7 @@
 # One bad answer from a node blinded the meter
 
 - **Status.** Mended.
+- **Found by** the review of 4872d94.
 - **Symptom.** After a stolen node had once answered `GET /v1/clock` with a malformed name, no later dip became an event.
 - **Cause.** The meter posted whatever it was told. The cluster refuses a whole post for one bad trip, and the meter keeps a trip until a post is taken.
 - **Fix.** A reading that the cluster would refuse makes no trip. One answer can also name at most 256 nodes to read.
