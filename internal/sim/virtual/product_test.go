@@ -241,3 +241,76 @@ network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
 faults: [{at: 20s, for: 25s, do: cut_region, region: south}]
 amendments: [{at: 20s, product: static, mw: {south: 0.07}}]`), crash, at(32*time.Second), armedFor(140_000)).demandRecovery(t)
 }
+
+// Static loads are still off a lease after the product has turned to droop. Nothing fails, and no share changes.
+func TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	for name, text := range map[string]string{
+		"after-a-dip": `
+duration: 80s
+contract: {lease: 12s}
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [16s, 49.6], [16.5s, 50]]}
+amendments: [{at: 35s, product: droop}]`,
+		"before-a-long-dip": `
+duration: 200s
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [130s, 49.6], [130.5s, 50]]}
+amendments: [{at: 7s, product: droop}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if known.Bug(t, "C21", "could deliver only") {
+				return
+			}
+			o := play(t, parsed(t, `
+name: droop-beside-static-loads
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]`+text), crash)
+			o.demandWholeRegions(t)
+		})
+	}
+}
+
+// A part of the north's share moves to the south in a dip. The north's loads come back over the 45 s after it.
+func TestAShareGrowsWithinALeaseThoughAnotherShrankInADip(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C22", "the south could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: share-moved-in-a-dip
+duration: 90s
+contract: {lease: 12s}
+regions: [{name: north, devices: 200, mw: 0.14}, {name: south, devices: 200, mw: 0.14}]
+frequency: {points: [[0s, 50], [10s, 50], [10.5s, 49.6], [30s, 49.6], [30.5s, 50]]}
+amendments: [{at: 15s, mw: {north: 0.07, south: 0.18}}]`), crash).demandWholeRegions(t)
+}
+
+// The product turns to droop in a dip. The last of the static loads are still off when it turns back, and both shares shrink.
+func TestAShareThatShrinksBesideStaticLoadsUnderDroopStaysWhole(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	if known.Bug(t, "C23", "could deliver only") {
+		return
+	}
+	play(t, parsed(t, `
+name: smaller-beside-static-loads
+duration: 80s
+contract: {lease: 12s}
+regions: [{name: north, devices: 600, mw: 0.4}, {name: south, devices: 600, mw: 0.4}]
+network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
+frequency: {points: [[0s, 50], [5s, 50], [5.5s, 49.65], [15.5s, 49.65], [16s, 50]]}
+amendments: [{at: 9s, product: droop}, {at: 49s, product: static, mw: {north: 0.24, south: 0.24}}]`), crash).demandWholeRegions(t)
+}
+
+// demandWholeRegions demands recovery, and 97% of each share. Unlike Counts, it does not let other regions' responses
+// excuse a shortfall. A broken promise ends the test, so that it cannot pass for a known shortfall.
+func (o outcome) demandWholeRegions(t *testing.T) {
+	t.Helper()
+	o.demandRecovery(t)
+	if t.Failed() {
+		return
+	}
+	for _, r := range o.Regions {
+		o.demand(t, r.DeliverableMin >= 0.97-r.DeviceRating, "the %s could deliver only %v of its share", r.Name, r.DeliverableMin)
+	}
+}

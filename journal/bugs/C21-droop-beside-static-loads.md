@@ -1,0 +1,24 @@
+# A region that turned to droop was short until its static loads were back
+
+- **Status.** **Open.**
+- **Found by.** A tester of the core, at fe62ef9 and c116a11, on real processes.
+- **Symptom.** Static turned to droop 18 s after a dip, with no fault and a lease of 24 s. Every region was at 82 to 85% of its share for 24 s. In virtual time it is 59 to 77% with a lease of 12 s, and nothing is lost with one of 120 s. It is worst if the dip begins a second or two after the change: about 20% with a lease of 12 s, and 28% on real processes. The default lease is no cure if the dip lasts about a lease: 76% after a dip of two minutes that began 3 s after the change.
+- **Cause.** This is the cost of [C3](C3-static-responses-stalled-a-change.md)'s fix. A static load that is still off is over the droop line. A lease after the change, promise 5 holds a region to the greater of its line and the peak of its old responses. So `besideStaticResponses` in `shard/change.go` empties as large a part of the line as will still be off of that peak. The smaller the peak, the deeper the cut.
+- **Tests.** `virtual.TestARegionIsWholeWhileStaticLoadsComeBackUnderDroop` is expected to fail, with both leases.
+- **What failed.**
+  - With no cut, the regions stay whole, but promise 5 breaks: three of the four cases of `TestTheProductTurnsToDroopWhileLoadsComeBack` fail, by up to 2.6%.
+  - Droop responses that begin within the lease count towards the peak too, and the shard ignores them. Adding their peak lifted the worst case from 23% to 97%, but a shallow dip only to 66%, and the first case above not at all. Promise 5 held in 13 directed runs. But the two peaks need not come at one time, so their sum can overstate what is allowed. We did not keep it, and did not play the kept schedules with it.
+- **What is left.** The limit is tight only at the level where the line meets the peak. A planner that filled the levels beyond it might keep both promises. Ours plans only under a straight line.
+
+## The tester's random runs
+
+Of 21 runs that were played, on several commits up to c116a11, 16 had a region under 97% outside dips and cuts. We sorted the shortfalls by their records: what had changed, and when. Each of C21 to C23 was then reproduced in virtual time, but not each run. A run can have several causes.
+
+| what came before | runs | least | |
+|---|---|---|---|
+| static turned to droop, with static loads off | 12 | 28% | C21. In some a share shrank too, so C22 or C23 may have added to it |
+| a share grew while another region's responses were over its new one | 3 | 78% | [C22](C22-growth-waits-for-responses.md) |
+| a share shrank under droop, with the last static loads off | 1 | 76% | [C23](C23-shrinking-beside-static-loads.md) |
+| a static share shrank while loads came back | 2 | 75% | both runs were before the second fix of [C1](C1-shrinking-in-a-dip-overshot.md) |
+| a block ended while three nodes of seven were dead | 1 | 60% | [C2](C2-no-block-without-the-fleet-group.md) |
+| three nodes were paused for a lease, and a shard had no majority | 1 | 6% | no bug: its plans ended, as [they should](../../docs/reserve.md) |
