@@ -8,3 +8,4 @@
 - **Tests.** `apiserver.TestAvailabilityGivesEachHalfHourTheContractThatWasSoldForIt` and `TestAvailabilityGivesEachHalfHourTheShareOfItsOwnBlock`, `fleet.TestADipInABlockThatBeganLateIsScoredAgainstTheBlock` and `TestEachHalfHourHasWhatTheScheduleSoldForIt`. All four fail on the old code.
 - **Run again.** The review's three cases pass, and so does its guard, `virtual.TestADipIsScoredAgainstTheContractThatTheShardsKeptTo`.
 - **Cost.** The fleet group's snapshot changed, and keeps a record of each block that has begun. A restore does not know when a block that is new to its books was booked, and counts it from its start. A block that [the fleet could not fill](C2-no-block-without-the-fleet-group.md) is scored as sold.
+- **Attacked.** The review's three cases and its guard pass at 10da2df. On real processes a block began on the half hour while three of five nodes were dead. `availability` gave that half hour the block's share, and kept it through a change of the standing contract, the block's cancellation and a blackout. In another run a dip fell in a block that the fleet group missed altogether, and its statement named that block's contract.

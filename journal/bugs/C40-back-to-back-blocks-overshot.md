@@ -8,4 +8,4 @@
 - **Tests.** `fleet.TestNoShareGoesBackUpWhileAnotherMustShrink` fails without the fix.
 - **Run again.** With ten node processes, three of them killed, the case keeps promise 5. So did the old code with none killed. No scenario can book such blocks, so they were booked through the API, and the history was told of them.
 - **Cost.** The north stays at its smaller share until the fleet group is back, or a contract has room for the last order again. That is the open part of C2, and the shortfall is shown.
-- **Attacked.** Not yet by anyone but its author.
+- **Attacked.** Only by its author. On real processes, three blocks followed each other, with a dip across a turn to droop, and the fleet group came back just after the third began. Every promise was kept.
