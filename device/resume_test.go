@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/sys/known"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -70,5 +71,28 @@ func TestACarThatRampsToALowerPowerHasThatAsItsBaseline(t *testing.T) {
 	c.drive(time.Second, 49_450)
 	if got := c.Baseline(); got != 1500 {
 		t.Errorf("the car resumed at 1500 W, and its response is measured against %d W", got)
+	}
+}
+
+// Promise 10. When it is shed again, the first of these cars looks like one on a ramp, and the second like one that wants less.
+func TestACarThatIsShedAsItResumesHasWhatItWantsAsItsBaseline(t *testing.T) {
+	if known.Bug(t, "H14", "its response is measured against") {
+		return
+	}
+	for name, c := range map[string]struct {
+		resumesAt, wants unit.Watts
+		gap              time.Duration
+	}{
+		"it has just resumed at a lower power": {1500, 1500, 1200 * time.Millisecond},
+		"it pauses on its way to full power":   {200, 3000, 2500 * time.Millisecond},
+	} {
+		car := car{rig: armedLoad(10), ramp: SamplePeriod, readEvery: SamplePeriod, wants: 3000, free: time.Hour}
+		car.drive(3*time.Second, 49_450)
+		car.wants = c.resumesAt
+		car.drive(c.gap, 49_810)
+		car.drive(time.Second, 49_450)
+		if got := car.Baseline(); got != c.wants {
+			t.Errorf("%s: the car wants %d W, and its response is measured against %d W", name, c.wants, got)
+		}
 	}
 }

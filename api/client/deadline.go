@@ -25,10 +25,10 @@ func givingUpIn(ctx context.Context, timeout time.Duration) context.Context {
 type deadlineTransport struct{ *http.Transport }
 
 func (t deadlineTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	// Samples are only ever added, so a late post of them undoes nothing.
-	harmless := r.Method == http.MethodGet || r.Method == http.MethodPost && r.URL.Path == "/v1/meter"
+	// A live meter posts every second, and is spared the round trip. An import, which has a query, is not.
+	exempt := r.Method == http.MethodGet || r.Method == http.MethodPost && r.URL.RequestURI() == "/v1/meter"
 	giveUp, timed := r.Context().Value(giveUpKey{}).(time.Time)
-	if harmless || !timed {
+	if exempt || !timed {
 		return t.Transport.RoundTrip(r)
 	}
 	now, err := t.askTime(r.Context(), r.URL.Host)

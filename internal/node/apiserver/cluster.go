@@ -25,7 +25,7 @@ func (s *Server) clusterRoutes() {
 		func(ctx context.Context, _ *struct{}) (*body[api.Cluster], error) { return reply(s.cluster(ctx), nil) })
 
 	// These two need no token, since load balancers and init systems have none. They reveal only
-	// whether the node is up and ready.
+	// whether the node is up and ready, and its monotonic clock.
 	s.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(api.NowHeader, s.moment().String())
 		fmt.Fprintln(w, "alive")

@@ -130,3 +130,21 @@ func TestADeadlineIsByTheNodesOwnClock(t *testing.T) {
 		}
 	})
 }
+
+// An erasure leaves a hole, in which nothing contradicts the late copy.
+func TestAnImportThatWasGivenUpDoesNotUndoAnErasure(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.armedFleet()
+		for writes := range 2 {
+			time.Sleep(time.Minute)
+			from := time.Now().Add(-30 * time.Second)
+			wrong := recording(from, 50, 49.7, 49.5, 49.7, 50, 50, 50, 50, 50, 50)
+			heal := w.cutOff(&cutLink{}, writes, func(c *client.Client) error { return c.ImportMeter(w.ctx, wrong) })
+			erased := must(w.authority.ReplaceMeter(w.ctx, api.Recording{Reason: "the wrong file", From: from, To: time.Now()}))
+			heal()
+			if events := must(w.Events(w.ctx)); len(erased.Withdrawn) != 1 || len(events) != 0 {
+				w.Fatalf("%d events were withdrawn, and then there are %+v", len(erased.Withdrawn), events)
+			}
+		}
+	})
+}
