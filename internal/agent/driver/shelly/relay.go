@@ -112,12 +112,9 @@ func (r *Relay) Read(ctx context.Context) (driver.State, error) {
 
 // Hold turns the heater off until revert has passed. It ignores the draw, since a relay is only on or off.
 func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) error {
-	if r.holding {
-		// If this look fails, the command's own answer says more.
-		if status, err := r.status(ctx); err == nil && (r.replaced(status) || status.offForGood()) {
-			r.holding = false
-			return driver.ErrTakenOver
-		}
+	if r.holding && r.takenOver(ctx) {
+		r.holding = false
+		return driver.ErrTakenOver
 	}
 	ours := r.mayHold()
 	r.timer = revert
@@ -135,12 +132,19 @@ func (r *Relay) Hold(ctx context.Context, _ unit.Watts, revert time.Duration) er
 	return err
 }
 
+// takenOver looks whether our timer has been replaced or cancelled. If the look fails, the next command's own answer says more.
+func (r *Relay) takenOver(ctx context.Context) bool {
+	status, err := r.status(ctx)
+	return err == nil && (r.replaced(status) || status.offForGood())
+}
+
 // mayHold reports whether a relay that is off may be so by our command. Its timer must then be left running (promise 7).
 func (r *Relay) mayHold() bool { return r.holding || time.Now().Before(r.doubtEnds) }
 
-// Release closes the relay, if it was we who opened it.
+// Release closes the relay, if it was we who opened it, and nobody has switched it since.
 func (r *Relay) Release(ctx context.Context) error {
-	if !r.holding {
+	if !r.holding || r.takenOver(ctx) {
+		r.holding = false
 		return nil
 	}
 	_, err := r.set(ctx, setting{On: true})

@@ -116,6 +116,19 @@ func TestAnothersTimerIsNotWrittenOver(t *testing.T) {
 	}
 }
 
+// Promise 7. The owner acts after the last reading of the response.
+func TestAReleaseLeavesWhatTheOwnerHasJustDone(t *testing.T) {
+	for _, boost := range []time.Duration{0, 90 * time.Minute} {
+		relay, peer := start(t)
+		must(t, relay.Hold(t.Context(), 0, time.Hour))
+		peer.PressFor(boost > 0, boost)
+		must(t, relay.Release(t.Context()))
+		if s := read(t, relay); s.RevertIn != boost || (s.Draw > 0) != (boost > 0) {
+			t.Errorf("the owner wanted it on for %v, and it is %+v", boost, s)
+		}
+	}
+}
+
 func read(t *testing.T, relay *Relay) driver.State {
 	t.Helper()
 	s, err := relay.Read(t.Context())
