@@ -16,3 +16,4 @@
   Each test failed before, and all 400 mixes now pass. A dip behind a fast boot is now posted up to 65 s late. The second meter still posts nothing more until it is restarted.
 - **Open.** If the first meter stops within about a minute of that dip, the second still posts it again, up to a minute late. Waiting did not mend this, since a stopped meter looks like a fast boot; only the cluster can tell that the dip is the same.
   `TestAMeterThatTakesOverFromAnotherDoesNotRepeatItsDip` is expected to fail.
+- **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.

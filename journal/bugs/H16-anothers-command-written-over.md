@@ -10,3 +10,4 @@
 - **Cost.** Each later command to an inverter takes four round trips, not two, and to a relay two, not one. Neither protocol can look and write in one step, so a command that comes between the two is still lost.
   An inverter that changes the setpoint's register by itself, some time after the write, loses that response.
 - **What failed.** At first the first command was read back too. That lengthened the rise that the probe measures, and on a busy machine it refused 3 of 12 batteries.
+- **Attacked.** With real agents under droop, the 12 overrides were again left alone. The relay's release did not look first: see [H30](H30-release-undoes-the-owner.md).

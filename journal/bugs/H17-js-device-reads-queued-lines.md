@@ -8,3 +8,4 @@
 - **Test.** `examples/js-device/sensor.test.js`. It fails if every line is passed on, as before.
 - **Run again.** The tester's stopped device gives no setpoint, and files no report.
 - **Cost.** None.
+- **Attacked.** By reading, and by the first case again on real nodes: no setpoint, and no report.

@@ -8,3 +8,4 @@
 - **Tests.** `ocpp.TestACarThatHasLeftIsIdleThoughSamplesNameNoTransaction` and `shelly.TestAHeaterThatTheOwnerTurnedOffIsIdle`, which failed before.
 - **Run again.** The car is settled 73.3 kJ, and its control 73.1. The heater is settled 31.3 kJ.
 - **Cost.** None. The equipment is read once a second, so up to a second is still paid.
+- **Attacked.** By reading, and by the first case again with real agents: 72.9 kJ for the car and its control, and 31.3 kJ for the heater. Nothing was found.

@@ -8,3 +8,4 @@
 - **Test.** `device.TestWhatIsLeftOfTheLastResponseNeverRisesAgain`, which failed before.
 - **Run again.** The failing case passes, and 1,500 more.
 - **Cost.** None.
+- **Attacked.** By reading, and by running its test. Nothing was found.

@@ -10,3 +10,4 @@
 - **Cost.** None. An override before the car has been read as paused is not seen.
 - **Attacked.** A tester of this fix ran the review's cases again, and saw by reading that a car which takes seconds to wake is paused again by the next renewal, before it draws anything.
   So a connector that goes from `SuspendedEVSE` to `Charging` or `SuspendedEV` under our profile now counts as overridden too. `ocpp.TestAnOverrideIsSeenBeforeTheCarDraws` failed before. Only a scripted charger has sent those.
+- **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.

@@ -13,4 +13,5 @@
   And after a blackout three peers can still be wrong. Nothing tells that from a blackout with sound disks, after which the console must log in.
   `TestAnOldDiskShowsARevokedTokenNoCapacity` and `TestOldDisksHonourNoRevokedTokenAfterABlackout` are expected to fail. Either can be ended only by giving up the promise that these calls need no quorum.
 - **What failed.** The review's trial fix asked for a quorum at the first request, so nodes that had never restarted refused calls in an outage.
-- **Attacked.** The first fix always took three peers' word. A tester of the core broke it on real processes: two peers had missed the revocation, and the third had lost its disk. That script now gets 503 for `whoami` and `frequency`, and still 200 for `capacity`. Nobody else has attacked the second fix.
+- **Attacked.** The first fix always took three peers' word. A tester of the core broke it on real processes: two peers had missed the revocation, and the third had lost its disk. That script now gets 503 for `whoami` and `frequency`, and still 200 for `capacity`.
+  A tester of the second fix got the same, and the guards passed. But what is left needs no full blackout: with the two peers killed and not paused, and the node that remembers only paused, `whoami` got 200 on real processes. The README now says so.

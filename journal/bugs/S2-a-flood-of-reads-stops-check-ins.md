@@ -14,3 +14,4 @@
   But 40 connections of a read token that never read their answers kept a route's gate for good, even once the token was revoked, and every other reader of `/metrics` got 503.
   An answer must now be read within a minute of its route's timeout, so after 70 s on most routes and 11 minutes on the slowest. `apiserver.TestACallerThatReadsNoAnswersIsCutOff` failed before.
   Until it is revoked, a token can still keep others of its role from a route.
+- **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.

@@ -11,3 +11,4 @@
 - **Attacked.** A tester of this fix ran the review's case again, and then had a stolen identity answer on 256 ports, each naming 256 more. A real meter grew from 17 to 93 MB, and for seconds on end read no node's clock.
   Now only the first three nodes that answer may name others, the longest known first, and the same meter stays at 33 MB and logs no failure. `client.TestTheNodesThatAnswersNameDoNotMultiply` failed before.
   Not tried: a thief's many clocks crowding true trips out of the 1,000 that wait in an outage.
+- **Attacked again.** A tester of the second fix only read it, and ran its tests. Nothing was found.
