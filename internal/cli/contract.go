@@ -129,8 +129,8 @@ func contractDeclareCommand() *cobra.Command {
 forgotten. Until then its contract is only assumed, and no statement of it can be closed.
 Then settle again.
 
-This changes the books alone, and only in the forgotten time. Where declarations
-overlap, the later one counts. A statement that rests on one says so.`,
+This changes the books alone, and only in time that is already forgotten. Where
+declarations overlap, the later one counts. A statement that rests on one says so.`,
 	}, func(s session, _ []string) error {
 		if from.IsZero() || to.IsZero() || d.Reason == "" || !(mw >= 0 && mw <= contract.MaxShare.MW()) {
 			return errors.New("give the period, with --from and --to, the sum of the shares, with --mw, and how you know, with --reason")

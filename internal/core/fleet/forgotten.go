@@ -29,7 +29,7 @@ type Declaration struct {
 	Share    unit.Watts
 }
 
-// A Declare makes a declaration. It counts only in forgotten time, and there it overrides earlier ones.
+// A Declare makes a declaration. It counts only in time that is already forgotten, and there it overrides earlier ones.
 type Declare struct {
 	Declaration
 	Reason string
@@ -65,15 +65,21 @@ func (b *Books) declare(d *Declare) (string, *Refusal) {
 	if d.From <= 0 || d.From >= d.To || d.To > unit.LastUTC || d.Share < 0 || d.Share > contract.MaxShare {
 		return "", refuse(Invalid, "%g MW from %v to %v: give a period with from before to, and from 0 to %g MW", d.Share.MW(), d.From, d.To, contract.MaxShare.MW())
 	}
-	meets := func(s settlement.Span) bool { return s.From < d.To && d.From < s.To }
-	if !slices.ContainsFunc(b.Sales.history(b.Meter.Evidence()).forgotten, meets) {
+	// It ends with the last forgotten time that it meets, since it cannot speak for one that is still to come.
+	var end unit.UTC
+	for _, s := range b.Sales.history(b.Meter.Evidence()).forgotten {
+		if s.From < d.To && d.From < s.To {
+			end = max(end, min(s.To, d.To))
+		}
+	}
+	if end == 0 {
 		return "", refuse(Conflict, "the books know what was sold from %v to %v: declare only a time that a restore or an accepted loss has forgotten", d.From, d.To)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Sales.Declared), func(old Declaration) bool { return d.From <= old.From && old.To <= d.To })
 	if len(kept) == maxDeclared {
 		return "", refuse(Conflict, "there are already %d declarations: give a period that takes the place of some", maxDeclared)
 	}
-	b.Sales.Declared = append(kept, d.Declaration)
+	b.Sales.Declared = append(kept, Declaration{From: d.From, To: end, Product: d.Product, Share: d.Share})
 	return fmt.Sprintf("declared that %g MW %v was sold from %v to %v (%s)", d.Share.MW(), d.Product, d.From, d.To, d.Reason), nil
 }
 

@@ -121,3 +121,19 @@ func (g *group) shortened(through uint64, r *settlement.Revision) *settlement.Re
 	r.Epoch, r.Cuts[0].Through = g.Config.Epoch, through
 	return r
 }
+
+// The clocks were fast when the last revision was made, and have been put right since.
+func TestNoRevisionOfAnEarlierEpochOvertakesANewOne(t *testing.T) {
+	g := founded(t)
+	g.post(dipAt(time.Minute))
+	first := g.cut(1, 1, 1, 1)
+	first.Made = g.now.Add(time.Hour)
+	for i := range first.Cuts {
+		first.Cuts[i].Through += 1000
+	}
+	g.must(Command{Revise: first})
+
+	g.must(Command{Loss: &Loss{Group: 1, Number: 1}})
+	g.must(Command{Revise: g.shortened(10, g.cut(1, 1, 1, 1))})
+	g.must(Command{Close: g.closing(1, 2)})
+}
