@@ -172,7 +172,7 @@ type Activation struct {
 	Device   checkin.DeviceID     `json:"device"`
 	Number   checkin.ReportNumber `json:"number"`
 	Event    uint64               `json:"event,omitempty" doc:"The event that it belongs to, if any."`
-	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,merged,late" doc:"Why it is in no statement: several events fit it, or none, or it sums several activations. A late one was saved, or could be placed, only after its statement was closed."`
+	Stray    string               `json:"stray,omitempty" enum:"several_events,no_event,merged,late,late_or_paid" doc:"Why it is in no statement: several events fit it, or none, or it sums several activations. A late one was saved, or could be placed, only after its statement was closed. If a new epoch has begun since, it is late_or_paid: the statement may hold it after all, if it was lost and sent again."`
 	Version  plan.Version         `json:"plan_version" doc:"Zero for the fallback."`
 	Curve    Curve                `json:"curve"`
 	Crossing time.Time            `json:"crossing,omitzero"`

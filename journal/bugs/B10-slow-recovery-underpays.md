@@ -9,3 +9,4 @@
 - **Run again.** That test is the review's case.
 - **Cost.** The trace after an event is kept until frequency is clear, and a liar may claim its rating for that time.
 - **Attacked.** By test. Only 40 s of that trace were kept at first, so once the rest was thinned a cap of 191 s became 23 minutes, against promise 8. That is mended (`settlement.TestASpellIsNoLongerOnceItsTraceIsOld`).
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

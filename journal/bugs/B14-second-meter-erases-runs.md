@@ -9,3 +9,4 @@
 - **Run again.** That test is the review's case.
 - **Cost.** None. Refusing one of the meters was not chosen, since a thief could then shut the true one out.
 - **Attacked.** By test. At first every run near an event was spared, so two meters in a dip of ten minutes still erased the earlier runs. That is mended (`settlement.TestTwoMetersInALongDipLeaveAnEarlierEventMeasured`).
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

@@ -12,3 +12,4 @@
 - **Attacked.** On five real nodes with 600 homes, 35 s of silence in a dip paid the same energy as the whole trace. Tests showed two faults, both now mended.
   A report that began in a brief silence and ran on into the event could be `unplaced` (`settlement.TestAReportThatBeganInABriefSilenceIsOfTheEventThatItRanInto`).
   And a statement could not be closed while a silence at its end was dated ahead of cluster time (`cli.TestAnOperatorsDay`).
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

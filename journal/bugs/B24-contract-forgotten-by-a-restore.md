@@ -8,3 +8,4 @@
 - **Test.** `fleet.TestADipInForgottenTimeIsClosedOnlyAgainstADeclaredContract`, which fails if no forgotten time is recorded.
 - **Run again.** The tester's script, on five real nodes, with the new step added: the statement says that its contract is assumed, closing is refused, and after the declaration it closes at 0.30 MW and 1.00.
 - **Cost.** One more command before a dip of that time can be closed, even if the contract never changed. The fleet group's commands, snapshots and revisions gain fields.
+- **Attacked.** On real processes: declarations of 0 MW, 1 W and droop, one after another, and a restart of every node before closing, which all held. A second restore found [B50](B50-old-declaration-after-another-restore.md). By reading, no token can declare. `recover` and a loss in the fleet group were not played.

@@ -9,3 +9,4 @@
 - **Run again.** The review's own run was not kept. The denser posts show no overlap in 105,000 runs.
 - **What failed.** Cutting alone still listed an event twice in 6 of 57,640 runs.
 - **Cost.** None is known.
+- **Attacked.** Only by reading, which found nothing.

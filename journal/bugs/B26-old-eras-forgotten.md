@@ -7,3 +7,4 @@
 - **Fix.** A timeline forgets nothing, as the audit log and the roster do not. Retention cannot say which eras are spent, since enrolments and revocations are dated by them for good.
 - **Test.** `timeline.TestManyChangesOfLeaderLoseNoEra`, which failed before. No cluster was taken through that many changes.
 - **Cost.** A group's snapshot, and each read of a shard for a statement, grows by about 35 bytes with each change of leader, with no fixed bound: 1.5 MB for a whole day of one every 2 s. A new era's id is checked against all the others.
+- **Attacked.** Only by reading, which found nothing.

@@ -8,3 +8,4 @@
 - **Tests.** `settler.TestARevisionIsNotReplayedFromReportsThatWereSentAgain` and `node.TestAnExportGoesPastARevisionWhoseReportsWereLost`, which failed before. The second now first expects a refusal, and then begins the epoch of a loss.
 - **Run again.** The tester's script, twice, on six real nodes: the closed revision is refused as lost, a new one closes, and the export names the lost one. The script still calls that broken, since it takes a refusal for a change.
 - **Cost.** Cuts gain a field. The invoiced bytes are lost with the disks, as the operator accepted.
+- **Attacked.** On real processes: the first case, a log that is shorter than the cut, and a closed revision after two restores that lost none of it. The first two are refused as lost and named by the export, and the third has the same bytes. Two other readers still trusted a lost cut: [B51](B51-paid-twice-after-a-loss.md) and [B52](B52-paid-reports-listed-as-late.md).

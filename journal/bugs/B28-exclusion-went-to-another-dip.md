@@ -9,3 +9,4 @@
 - **Run again.** In the tester's script the replacement is refused, and the exclusion stays with the first dip.
 - **Cost.** The operator redoes such exclusions by hand. One false event that is replaced by one true dip still hands its exclusions on, now with a line in the audit log.
 - **Attacked.** On real nodes, two dips 120 s apart are refused for a meter that is 120 s slow.
+  Another tester ran the first case again, and it is refused. If only the later part of a slow meter's time is replaced, a true dip that lands on an old event takes its exclusions, since that looks like a dip that the meter missed: replace the whole of the wrong time at once.

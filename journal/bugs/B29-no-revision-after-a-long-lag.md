@@ -8,3 +8,4 @@
 - **Test.** `fleet.TestAnEventIsSettledAgainFromALogThatALossHasShortened`, which failed before.
 - **Run again.** The tester's script, on six real nodes: the statement settles and closes at the first try, with the same totals.
 - **Cost.** None.
+- **Attacked.** On six real nodes, a closed statement over a shortened log was reopened, settled and closed with the same totals. By test, a revision of the old epoch that was made under fast clocks still overtook the new one, if every log was shorter, so that nothing could be closed for a while. It no longer does: `fleet.TestNoRevisionOfAnEarlierEpochOvertakesANewOne` failed before.

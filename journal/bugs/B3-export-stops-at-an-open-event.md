@@ -11,3 +11,4 @@
 - **What failed.** No margin covers every error. An event that turns out to lie in time whose reports the operator has had deleted cannot be settled by any system, and the refusal says so. Its reports are in that export.
 - **Attacked.** By test. The margin was left out if the export would have ended at a closed event first, so it could stop 30 minutes short. That is mended (`fleet.TestAnExportLeavesThatRoomThoughAClosedEventComesFirst`).
   The margin had also broken `TestReportsExpireOnlyAsFarAsAnExportThatIsStillTrue`, whose events are an hour apart. Its period is now ten minutes, and it demands the same.
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

@@ -10,3 +10,4 @@
 - **Cost.** An event that is closed with a hole has its trace stored twice. The books gain a field.
 - **Attacked.** On five real nodes with 600 homes. A silence of 20 s across the event's start is too short to be a hole, so closing froze it. An import was confirmed and dropped, and after reopening the dip of 30 s still lasted 21.
   That is mended (`fleet.TestAReopenedEventHasTheBriefSilencesThatWereFilledWhileItWasClosed`), and the same run then passed, with the closed series unchanged.
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestDevicesThatAreEnrolledAgainKeepTheFallbacksThatTheyHold`, which fails if the shard is not told what is held.
 - **Run again.** The tester's script, on five real nodes, with `--held` and the fallbacks from before the restore: none of 600 differs.
 - **Cost.** The format of an entry that enrols. The operator must keep the credentials: a home does not tell its fallback, so without `--held` it needs its new credential.
+- **Attacked.** On five real nodes, 2,500 batteries, heaters and chargers of three ratings were enrolled after a backup, until the allowance for fallbacks was spent. After the restore they were enrolled with `--held`, shuffled, and then once more: no fallback differed.

@@ -8,3 +8,4 @@
 - **Test.** `apiserver.TestAPageOfTheAuditLogIsBoundedInBytes`, which failed before.
 - **Run again.** The tester's script made 754 changes in its time, or 43 MB. The copy was whole, and 16 readers took the node to 0.41 GB.
 - **Cost.** Another client must not take a page of under 1,000 entries for the last: it should read until one is empty.
+- **Attacked.** Only by reading, which found nothing: the client and the node end a page by the same rule.

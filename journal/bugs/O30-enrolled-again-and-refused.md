@@ -8,3 +8,4 @@
 - **Test.** `shard.TestAHomeThatIsEnrolledAgainAfterARestoreHasItsReceiptsSaved`, which failed before.
 - **Run again.** On real processes the statement has all 600, with the same energy, and no home is a suspect.
 - **Cost.** After a restore a new home that lies has the same allowance of time as the shard's oldest. A statement still cuts each home to its rating for the event's length.
+- **Attacked.** Only by reading, which found nothing.

@@ -11,3 +11,4 @@
 - **What failed.** Posting a reading is still not audited, since a live meter does it all day. A thief who posts over 16,000 ties can push out true ones that are near no open event, which makes dates wider but never wrong.
 - **Attacked.** By test. Such a flood also pushed out the ties of open events, for good. Those now have half of the room, in the order that they were posted (`settlement.TestAFloodOfForgedTiesLeavesThoseOfAnOpenEvent`).
   The review's own test still fails, since it does not give `--forged`.
+- **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.

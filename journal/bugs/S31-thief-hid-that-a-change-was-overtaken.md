@@ -7,3 +7,4 @@
 - **Fix.** A conflict from any node counts.
 - **Test.** `bootstrap.TestOneNodeCannotHideThatAChangeWasOvertaken`, which failed before.
 - **Cost.** None. A command that is interrupted at that point must still be run again.
+- **Attacked.** Only by reading, which found nothing.

@@ -53,6 +53,17 @@ These are on 948c1cf, the mending of C17, and every change to `internal/sim` fro
 | 4a81910, bfc8b90: planted bugs follow the code | Each plants the same bug, and must break the same promise | Read |
 | 02c5b6e, 10da2df, 89c170e | They only add tests | Read |
 
+## Changed tests of statements, exports and the guide
+
+By a third reader, who wrote none of them.
+
+| change | verdict | what was tried |
+|---|---|---|
+| f50d0c4: `TestAnExportGoesPastARevisionWhoseReportsWereLost` first expects a refusal, and then begins an epoch | Stricter. The old one gave up a revision with no loss to explain it, and every other demand is kept | It fails if an export gives up any revision that differs, and if it gives up none |
+| 1a92505: the thief in the operating guide sets ten times a share, not five sixths, and enrols 200 devices | Stricter for O22, and no step is dropped. But the guide's thief no longer lowers a share | It passes, and with the steps in their old order it fails, by the refusal of the fallbacks |
+| 41b2f05: `booksAreTrue` demands that exactly the thief's devices are left out | The old one was wrong: it demanded S20. The new one is as strict for true homes, and looks at every record | The drill for a stolen node fails if no disowned device is left out, and if some true homes are |
+| bfc8b90: `TestCalmAndHolesAreForgotten` posts its holes 1,000 at a time | As strict for each hole. Its limit is 16 times as large, since it follows the list that B23 lengthened, and so does the number of holes | It also passes with one post for each hole, as before, in 55 s. It fails if twice as many are kept |
+
 ## Proofs that no fix is possible
 
 By the same reader, and by reading only. **None shows that no fix is possible if the protocol may change.** All of these bugs stay open.

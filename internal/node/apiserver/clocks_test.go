@@ -11,6 +11,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -171,6 +172,30 @@ func TestAReportThatIsPlacedOnlyAfterClosingIsAStray(t *testing.T) {
 		strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations
 		if len(strays) != 1 || strays[0].Event != 1 || strays[0].Stray != "late" {
 			w.Errorf("the report is in no statement, and the strays are %+v", strays)
+		}
+	})
+}
+
+// After a loss, a report that is saved beyond a closed statement's cut may be one that it paid, sent again.
+func TestAfterALossNoReportIsSaidToBeSurelyLate(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		h := w.armedFleet()[0]
+		crossing := w.dip()
+		must(w.Settle(w.ctx, 1))
+		must(w.CloseStatement(w.ctx, 1, 1))
+		time.Sleep(time.Second)
+		w.stop(1, 2, 3)
+		for id := range topology.NodeID(3) {
+			w.ok(w.bench.Disk.RemoveAll(nodedir.DataPath(folder, fmt.Sprint("n", id+1))))
+			w.start(id + 1)
+		}
+		time.Sleep(10 * time.Second)
+		must(w.authority.Decide(w.ctx, api.Decision{AcceptLoss: true}))
+		w.awaitHealth()
+		time.Sleep(5 * time.Second)
+		w.checkIn(h, h.report(1, crossing))
+		if strays := must(w.Strays(w.ctx, time.Time{}, time.Time{})).Activations; len(strays) != 1 || strays[0].Stray != "late_or_paid" {
+			w.Errorf("the strays are %+v", strays)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package settler
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -28,6 +29,7 @@ const crossing unit.UTC = 1_800_000_000_000
 type madeUpFleet struct {
 	meter         settlement.Meter
 	homes, blocks int
+	closed        []settlement.Revision
 	// block adds the reports of the nth block, from zero.
 	block func(n int, add func(home int, r *checkin.Report))
 }
@@ -38,8 +40,8 @@ func (f *madeUpFleet) Surroundings(_ context.Context, s settlement.Span) (settle
 	return f.meter.Surroundings(s), nil
 }
 
-func (*madeUpFleet) Closed(context.Context, settlement.Span) ([]settlement.Revision, error) {
-	return nil, nil
+func (f *madeUpFleet) Closed(context.Context, settlement.Span) ([]settlement.Revision, error) {
+	return slices.Clone(f.closed), nil
 }
 
 func (f *madeUpFleet) Extract(_ context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
@@ -47,13 +49,13 @@ func (f *madeUpFleet) Extract(_ context.Context, id shard.ID, q shard.Query) (sh
 	device := func(home int) checkin.DeviceID {
 		return checkin.DeviceID(id)<<48 | checkin.DeviceID(uint32(home+1)*2654435761)
 	}
-	x := shard.Extract{Through: uint64(f.blocks)}
+	x := shard.Extract{Through: cmp.Or(q.Through, uint64(f.blocks))}
 	for i := 0; i < f.homes && !q.NoMembers; i++ {
 		x.Members = append(x.Members, shard.Member{Applicant: shard.Applicant{ID: device(i), Rating: 3000}, Enrolled: 1})
 	}
 	w := shard.NewExtractWriter(q, x)
 	var block []byte
-	for n := int(q.After); n < f.blocks; n++ {
+	for n := int(q.After); n < int(x.Through); n++ {
 		block = block[:0]
 		f.block(n, func(home int, r *checkin.Report) { block = r.Append(wire.Fixed(block, device(home))) })
 		if err := w.Add(uint64(n+1), block); errors.Is(err, shard.ErrPageFull) {
@@ -320,5 +322,32 @@ func TestARevisionIsNotReplayedFromReportsThatWereSentAgain(t *testing.T) {
 	dated += 3
 	if err := replay(); !errors.Is(err, ErrLost) {
 		t.Errorf("other records are served as the revision's, and the error is %v", err)
+	}
+}
+
+// Another event's closed statement paid these reports. Since a loss they are saved beyond its cut.
+func TestAReportThatWasSentAgainAfterALossIsNotPaidTwice(t *testing.T) {
+	first := 0
+	f := &madeUpFleet{homes: 10, blocks: 10}
+	f.block = func(n int, add func(int, *checkin.Report)) {
+		if n >= first {
+			add(n-first, &checkin.Report{Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: crossing - 500, Duration: 21 * time.Second})
+		}
+	}
+	s := f.dips(49_600, 20*time.Second).settler(1)
+	draft := func() *settlement.Revision {
+		d, err := s.Draft(t.Context(), f.event(settlement.Wall), nil)
+		if err != nil || delivered(&d.Revision) != 10 {
+			t.Fatalf("%d homes delivered: %v", delivered(&d.Revision), err)
+		}
+		return &d.Revision
+	}
+	f.closed = append(f.closed, *draft())
+
+	first, f.blocks = 10, 20
+	s.FleetConfig().Epoch++
+	f.meter.Events[0].ID++
+	if err := s.CheckPaidOnce(t.Context(), draft()); !errors.Is(err, ErrPaidTwice) {
+		t.Errorf("the statement can be closed, or the error is %v", err)
 	}
 }

@@ -53,11 +53,15 @@ func (s *Settler) checkCut(ctx context.Context, r *settlement.Revision, cut sett
 	for _, other := range suspects {
 		var shared []paidReport
 		otherCut, _ := other.Cut(cut.Shard)
-		theirs := s.readPortion(ctx, other, otherCut, eachReport(func(report paidReport) {
+		share := eachReport(func(report paidReport) {
 			if paid[report] && shared == nil {
 				shared = append(shared, report)
 			}
-		}))
+		})
+		theirs := s.readPortion(ctx, other, otherCut, share)
+		if wide := widestCut(other, r, cut); theirs.err == nil && theirs.cut != otherCut && wide != otherCut {
+			theirs = s.readPortion(ctx, other, wide, share) // its reports were lost
+		}
 		if theirs.err != nil {
 			return theirs.err
 		}
@@ -67,6 +71,16 @@ func (s *Settler) checkCut(ctx context.Context, r *settlement.Revision, cut sett
 		}
 	}
 	return nil
+}
+
+// widestCut returns how much of the log that r has cut may hold a closed revision's reports. If they were
+// lost in an earlier epoch, the homes have sent them again, and they can be anywhere.
+func widestCut(closed, r *settlement.Revision, cut settlement.Cut) settlement.Cut {
+	own, _ := closed.Cut(cut.Shard)
+	if closed.Epoch < r.Epoch {
+		own.Through = max(own.Through, cut.Through)
+	}
+	return own
 }
 
 // mayHold returns the closed revisions that could have placed one of the reports that a cut pays.
@@ -85,7 +99,7 @@ func (s *Settler) mayHold(ctx context.Context, r *settlement.Revision, cut settl
 		x.Reports = slices.DeleteFunc(x.Reports, func(f shard.Filed) bool { return !paid[paidReport{f.Device, f.Report.ID()}] })
 		for i := range closed {
 			other := &closed[i]
-			if otherCut, _ := other.Cut(cut.Shard); !slices.Contains(suspects, other) && other.MayHold(otherCut, x) {
+			if !slices.Contains(suspects, other) && other.MayHold(widestCut(other, r, cut), x) {
 				suspects = append(suspects, other)
 			}
 		}

@@ -8,7 +8,8 @@ import { covering, plot } from "./plot.js";
 import { seconds } from "./watch.js";
 
 const TONES = { new: "quiet", armed: "", standby: "quiet", responding: "active", fallback: "warning", suspended: "warning", revoked: "alarm" };
-const STRAYS = { several_events: "fits several events", no_event: "fits no event", merged: "sums several activations", late: "came after the close" };
+const STRAYS = { several_events: "fits several events", no_event: "fits no event", merged: "sums several activations", late: "came after the close",
+  late_or_paid: "came after the close, or was paid before a loss" };
 
 const kind = (device) => device.kind.replace("_", " ").replace("ev", "EV");
 const kW = (watts) => fixed(watts / 1000, 2);
