@@ -55,7 +55,7 @@ These are on 948c1cf, the mending of C17, and every change to `internal/sim` fro
 
 ## Changed tests of statements, exports and the guide
 
-By a third reader, who wrote none of them.
+By yet another reader, who wrote none of them.
 
 | change | verdict | what was tried |
 |---|---|---|
@@ -66,7 +66,7 @@ By a third reader, who wrote none of them.
 
 ## Proofs that no fix is possible
 
-By the same reader, and by reading only. **None shows that no fix is possible if the protocol may change.** All of these bugs stay open.
+By the reader of the tests of theft and restoring, and by reading only. **None shows that no fix is possible if the protocol may change.** All of these bugs stay open.
 
 | proof | verdict |
 |---|---|
