@@ -1,7 +1,8 @@
 package settlement
 
 import (
-	"hash/fnv"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -62,9 +63,8 @@ type Record struct {
 // fingerprint names a report as it was saved. One that a home sends again after a loss lands in another entry, or has another date.
 func fingerprint(f *shard.Filed) uint64 {
 	b := wire.Int(wire.Uint(wire.Uint(wire.Fixed(nil, f.Device), f.Report.Number), f.Index), f.Report.Crossing)
-	hash := fnv.New64a()
-	_, _ = hash.Write(b) // it never fails
-	return hash.Sum64()
+	hash := sha256.Sum256(b)
+	return binary.LittleEndian.Uint64(hash[:])
 }
 
 // Digest identifies the saved reports that records were made from. Those of a shard's slices add up to the whole's.
