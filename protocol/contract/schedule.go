@@ -50,16 +50,16 @@ func (s Schedule) LastEdge(t unit.UTC) (last unit.UTC) {
 	return last
 }
 
-// Between returns, in order, the contract that is due at each start or end of a block after from, and up to to.
-func (s Schedule) Between(from, to unit.UTC) (due []Contract) {
+// Edges returns, in order, the starts and ends of blocks that are after from, and up to to.
+func (s Schedule) Edges(from, to unit.UTC) (edges []unit.UTC) {
 	for _, block := range s.Blocks {
 		for _, edge := range []unit.UTC{block.From, block.To} {
 			if from < edge && edge <= to {
-				due = append(due, s.At(edge))
+				edges = append(edges, edge)
 			}
 		}
 	}
-	return due
+	return edges
 }
 
 // Check says what is wrong with the schedule, for a fleet with the given regions.

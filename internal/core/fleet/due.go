@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"cmp"
+	"slices"
 
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -38,13 +38,29 @@ func (c *Config) due(now Now) contract.Contract {
 // ChangeDue reports whether the schedule asks for a change that has not begun.
 func (c *Config) ChangeDue(now Now) bool { return !c.due(now).Equal(c.Rollout.Due) }
 
+// missed returns, in order, what became due each time that either clock passed the start or the end of a block,
+// since the fleet group last began a change. It takes the clocks to have been as far apart as they are now.
+func (c *Config) missed(now Now) (due []contract.Contract) {
+	edges, lead := c.Schedule.Edges(c.Rollout.Since, now.Cluster), unit.UTC(0)
+	if now.Meter != 0 {
+		lead = now.Meter - now.Cluster
+		for _, edge := range c.Schedule.Edges(c.Rollout.Since+lead, now.Meter) {
+			edges = append(edges, edge-lead)
+		}
+		slices.Sort(edges)
+	}
+	for _, edge := range edges {
+		due = append(due, c.due(NowBy(edge, edge+lead)))
+	}
+	return due
+}
+
 // begin returns the rollout once the change that is due has begun, at the time since. Shards came down by themselves
 // to each contract that the fleet group missed. To go back up from one is to grow, perhaps while others have yet to
 // shrink (promise 5). So they stay down, unless a later contract had room for all that was ordered.
 func (c *Config) begin(now Now, since unit.UTC) Rollout {
 	r, ordered := c.Rollout, c.Rollout.Ordered
-	missed := c.Schedule.Between(r.Since, min(now.Cluster, cmp.Or(now.Meter, now.Cluster)))
-	for _, due := range append(missed, c.due(now)) {
+	for _, due := range append(c.missed(now), c.due(now)) {
 		if due.Within(ordered).Equal(ordered) {
 			r = c.Rollout
 		}

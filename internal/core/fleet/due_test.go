@@ -45,3 +45,31 @@ func TestNoShareGoesBackUpWhileAnotherMustShrink(t *testing.T) {
 		}
 	}
 }
+
+// One of the two clocks is wrong by more than the blocks last, and nothing says which.
+func TestNoShareGoesBackUpBetweenBlocksWhileTheClocksDisagree(t *testing.T) {
+	const wrong = 5 * time.Hour
+	for name, ahead := range map[string]struct{ cluster, meter time.Duration }{
+		"the cluster is behind": {cluster: -wrong},
+		"the cluster is ahead":  {cluster: wrong},
+		"the meter is behind":   {meter: -wrong},
+		"the meter is ahead":    {meter: wrong},
+	} {
+		at := func(t unit.UTC) Now { return Now{t.Add(ahead.cluster), t.Add(ahead.meter)} }
+		start, turn := zero.Add(10*time.Hour), zero.Add(11*time.Hour)
+		standing := sold(contract.Static, 1000, 1000)
+		c := Config{
+			Rollout: Rollout{Since: at(start).Cluster.Add(-time.Minute), Due: standing, Ordered: standing},
+			Schedule: contract.Schedule{Standing: standing, Blocks: []contract.Block{
+				{From: start, To: turn, Product: contract.Static, Shares: map[string]unit.Watts{"north": 400}},
+				{From: turn, To: turn.Add(time.Hour), Product: contract.Static, Shares: map[string]unit.Watts{"coast": 400}},
+			}},
+		}
+		if got := c.At(at(turn.Add(time.Second))).Rollout.Ordered; !got.Equal(sold(contract.Static, 400, 400)) {
+			t.Errorf("%s: in the second block a node by itself orders %v", name, got.Shares)
+		}
+		if got := c.At(at(turn.Add(time.Hour))).Rollout.Ordered; !got.Equal(standing) {
+			t.Errorf("%s: after the blocks a node by itself orders %v", name, got.Shares)
+		}
+	}
+}
