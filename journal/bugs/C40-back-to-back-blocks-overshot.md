@@ -8,4 +8,6 @@
 - **Tests.** `fleet.TestNoShareGoesBackUpWhileAnotherMustShrink` fails without the fix.
 - **Run again.** With ten node processes, three of them killed, the case keeps promise 5. So did the old code with none killed. No scenario can book such blocks, so they were booked through the API, and the history was told of them.
 - **Cost.** The north stays at its smaller share until the fleet group is back, or a contract has room for the last order again. That is the open part of C2, and the shortfall is shown.
-- **Attacked.** Only by its author. On real processes, three blocks followed each other, with a dip across a turn to droop, and the fleet group came back just after the third began. Every promise was kept.
+- **Attacked.** By its author: on real processes, three blocks followed each other, with a dip across a turn to droop, and the fleet group came back just after the third began. Every promise was kept.
+  Then by another tester, with ten node processes: three blocks followed each other, a region was cut off across each turn, and three nodes were dead until the third block was under way. Every promise was kept.
+  With the meter an hour behind, the fix did nothing: that is [C50](C50-blocks-overshot-while-clocks-disagree.md).

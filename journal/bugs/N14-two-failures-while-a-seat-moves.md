@@ -12,7 +12,7 @@ Found by the review of 4872d94, in the README's claim.
   A sixth voter during the move would mend it, but the census, and the rule that three disks are a commit, rest on five fixed seats. So it is not impossible, but it is another design.
 - **Way round.** Move seats when all nodes are well. `prearm status` says how many may fail.
 
-## If a third restarts: it cannot be otherwise
+## If a third restarts: it cannot be otherwise while any three can commit
 
 Let A and B be down, and let C restart. Compare two histories.
 
@@ -22,5 +22,7 @@ Let A and B be down, and let C restart. Compare two histories.
 Give D and E the same cut in both. Then C, D and E have the same disks and get the same messages in both, so they must act alike. If they go on, then in the second a saved report is lost
 with only one old disk, which promise 6 forbids. So they must wait in both, until A or B is back, or the operator says that they are stopped, and so vouches for C's disk.
 Only something that survives a rollback, outside the disk, could tell the two apart, and we assume none.
+
+This covers a restart that comes with the two failures. For a later one, another design could rule out the second history: see [the verdict](checker.md#the-proof-of-n14-and-a-thief-that-answers-healthz).
 
 `multiraft.TestAWipedVoterWaitsForThoseWhoRemember` plays the second history with an empty disk. The alert `PrearmRestartWouldWait` warns beforehand.

@@ -8,5 +8,7 @@
 - **Test.** `node.TestABackupHasEveryChangeThatWasConfirmedBeforeIt`, which failed before.
 - **Run again.** The tester's script passes.
 - **Cost.** A backup can wait 10 s more, and fails if its node is still behind then.
-- **What failed.** At first every failure to catch up failed the backup. So none could be taken while the seats' states were disputed, which `TestStatesWithNoMajorityRaiseAnAlarmAndAreKept` showed. The exception for that came after the attack.
+- **What failed.** At first every failure to catch up failed the backup. So none could be taken while the seats' states were disputed, which `TestStatesWithNoMajorityRaiseAnAlarmAndAreKept` showed. Hence the exception.
 - **Attacked.** The first case was run again on real processes, with syncs of 1.5 s: the block is kept, and the token stays revoked.
+  The exception was attacked later, also on real processes. The first case still passes. With syncs of 6 s and of 30 s the backup fails, as it should, though the command says only that no node answered.
+  It is also refused when two of the three nodes that held a revocation are dead and the third is wiped. By reading, the exception does not allow for a holder whose disk is old, but copying the groups needs a quorum just before. No stale backup was got.

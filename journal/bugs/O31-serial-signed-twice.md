@@ -12,3 +12,5 @@
 - **Cost.** `Skip` is new in the fleet config, and `skip` in `GET /v1/keys`.
 - **Limits,** by reading. A serial can still come twice if one loss takes back over 100 changes, if six losses come with no change that lasts, or if the survivors of a second loss never heard of the first. Further changes of the nodes move past it.
 - **What was ruled out,** by reasoning only. A serial from the clock, even for just the first change after a loss, would have homes trust a thief whose replacement was lost. So would signing the directory again when the loss is accepted.
+- **Attacked.** On real processes. The first case passes. In another run the loss took back two changes, and the skip outlasted a blackout. Two nodes that were then added at once were both listed, above the lost serials, and a restore and a further change went above those.
+  No serial came twice. The alarm `directory_superseded` stayed on for about a minute after g had been added, though the homes were heard again: a node remembers such a hello for that long. Thefts and the limits above were only read.

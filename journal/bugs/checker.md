@@ -76,3 +76,12 @@ By the reader of the tests of theft and restoring, and by reading only. **None s
 | S13: a misdated report after a reboot | No proof. The home cannot date it again, but could send it with no date, to be placed by its shape |
 | S13: two retired identities | Sound that two survivors look like two retired nodes, until the authority names them. That was not tried |
 | O5: a home that believed an earlier restore would believe a stolen cluster | **Incomplete.** A restore after a declared theft says so in its directory, so a home can tell those two apart. The proof holds only for a theft that nobody declared, and for old machines that were not wiped. To refuse those is a sound choice, but a choice |
+
+## The proof of N14, and a thief that answers /healthz
+
+By a further reader, who wrote neither.
+
+| what | verdict | what was tried |
+|---|---|---|
+| [N14](N14-two-failures-while-a-seat-moves.md): with two nodes down, a third that restarts must wait | Sound for this protocol, and for any in which every three nodes can always commit. **Too wide** as "it cannot be otherwise". If C restarts well after A and B failed, the three could first have agreed that nothing commits without D or E, which rules out the second history. That is another design, and was not tried. The page is corrected | Read, with the test that it names |
+| 937f828: the stolen node of `answerAsFirstNode` answers `GET /healthz` itself | Right, and no looser. The client now asks that before each change, and one test's thief took it for the enrolment. A real thief can answer it, and every other request still reaches the thief. No assertion changed. This thief gives no time, so it tries no false one | The four tests that use it pass. Without the route, three cases of the enrolment test fail. With the route, and the client's checks of redirects and addresses taken out, all three cases of `TestAStolenNodeCannotRedirectTheAuthorityToAnotherAct` fail |
