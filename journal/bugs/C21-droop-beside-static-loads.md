@@ -22,3 +22,4 @@ Of 21 runs that were played, on several commits up to c116a11, 16 had a region u
 | a static share shrank while loads came back | 2 | 75% | both runs were before the second fix of [C1](C1-shrinking-in-a-dip-overshot.md) |
 | a block ended while three nodes of seven were dead | 1 | 60% | [C2](C2-no-block-without-the-fleet-group.md) |
 | three nodes were paused for a lease, and a shard had no majority | 1 | 6% | no bug: its plans ended, as [they should](../../docs/reserve.md) |
+- **Seen again.** The promise check's `heal` trial, with seed 93641529 at 207bdce, left a region at 80% for this reason, and failed `contained`.

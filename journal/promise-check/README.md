@@ -10,3 +10,6 @@ It does not check 37, 55, 56, 59, 61, 63, 64, 69, 72 to 75, 77 to 86, or the rat
 | 4872d94 | several | 32 trials | 12, 15, 23, 25, 44, 45, 53, 70 | the rest |
 | c307398 | 7710131 | the `disks` trial | 53: a rolled-back node honoured a revoked token (N8) | |
 | c116a11 | 8842617 | 8 trials: 148,748 calls, 126 faults, 169,192 saved reports | 15: the fleet stayed on droop while a shrinking region was cut off. 70: a dip began as a cut healed (C7) | the rest |
+| 207bdce | 93641529 | 8 trials: 156,212 calls, 130 faults, 167,908 saved reports | 70: static turned to droop in a dip that began as a cut healed (C21, and some C7). 15, in the same trial, where regions fell to 80% and 89% (C21, C22): the check does not name it beside 70, but the record shows it | the rest |
+
+No run has lost a saved report. The check has yet to exit 0.
