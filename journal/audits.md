@@ -5,7 +5,7 @@
 ## Open
 
 The bugs that are open are in the README's [known issues](../README.md#known-issues), each with [a page](bugs/README.md). [The promise check](promise-check/README.md) has its own results.
-`scripts/audit` has not been run whole since those bugs were mended.
+`scripts/audit` has not been run whole since the bugs of that review were mended. At 213ae15, 629 of the 1,800 schedules with seeds 4100001 to 4100200 were played, under order 1, and all passed.
 
 Of what was listed here at 4872d94, hand-over 9700050 is C1, harsh 9700021 is C3, slow 9700035 is C7, reboot 9601914 is B11, the large cover is C9, and the small region is C12.
 A meter's boot that never had the right time is [settled](ties.md#what-no-system-can-know): its reports may be `unplaced`.
