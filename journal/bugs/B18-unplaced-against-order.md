@@ -8,4 +8,5 @@
 - **Tests.** That schedule, which is kept.
 - **Run again.** It passes in three orders.
 - **Cost.** None.
+- **What failed.** The rule was first applied to merged reports too, whose activations lie on either side of the others. That left records `missing`, which `virtual.TestAFullBacklogIsMergedSavedAndSettled` showed. Their exception came after the attack.
 - **Attacked.** By reading, and by playing the schedule in orders 1 and 2, which pass. It had not been kept, and now is.
